@@ -1,0 +1,33 @@
+cmake_minimum_required(VERSION 3.28)
+
+set(SIDEDB_DEPENDENCY_DIRECTORY "${CMAKE_SOURCE_DIR}/.deps" CACHE PATH "Output of scripts/install_dependencies.sh")
+set(SIDEDB_SANITIZER "" CACHE STRING "Value of -fsanitize, or empty")
+set(SIDEDB_ENVIRONMENT "${SIDEDB_DEPENDENCY_DIRECTORY}/env")
+set(CMAKE_CXX_COMPILER "${SIDEDB_ENVIRONMENT}/bin/x86_64-conda-linux-gnu-g++")
+set(CMAKE_CXX_COMPILER_LAUNCHER "${SIDEDB_ENVIRONMENT}/bin/ccache")
+set(CMAKE_PREFIX_PATH "${SIDEDB_ENVIRONMENT}")
+
+project(sidedb VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY "${CMAKE_BINARY_DIR}/bin")
+add_compile_options(-O2 -g1 -fno-omit-frame-pointer -march=x86-64-v2)
+add_link_options(-fuse-ld=mold "-B${SIDEDB_ENVIRONMENT}/bin")
+if(SIDEDB_SANITIZER)
+  add_compile_options(-fsanitize=${SIDEDB_SANITIZER} -fno-sanitize-recover=all -Wno-tsan)
+  add_link_options(-fsanitize=${SIDEDB_SANITIZER})
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+enable_testing()
+
+file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt
+     bench/CMakeLists.txt)
+foreach(module_list IN LISTS module_lists)
+  cmake_path(GET module_list PARENT_PATH module_directory)
+  add_subdirectory("${module_directory}")
+endforeach()

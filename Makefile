@@ -1,0 +1,63 @@
+# Entry points for building, testing and packaging. Every target installs the dependencies that it needs.
+DEPENDENCY_DIRECTORY ?= $(CURDIR)/.deps
+# SANITIZER is empty, "address,undefined" or "thread".
+SANITIZER ?=
+comma := ,
+BUILD_DIRECTORY ?= build/$(if $(SANITIZER),$(subst $(comma),-,$(SANITIZER)),release)
+JOBS ?= $(shell nproc)
+PREFIX ?= /usr/local
+
+export PATH := $(DEPENDENCY_DIRECTORY)/env/bin:$(PATH)
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := true
+CPP_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
+
+.PHONY: dependencies configure compile build test unit-test cluster-test lint format demo package install clean
+
+build: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target sidedb
+	cmake --install $(BUILD_DIRECTORY) --prefix $(CURDIR)/build/install >/dev/null
+
+dependencies:
+	@scripts/install_dependencies.sh $(DEPENDENCY_DIRECTORY)
+
+configure: dependencies
+	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING \
+	  -DSIDEDB_DEPENDENCY_DIRECTORY=$(DEPENDENCY_DIRECTORY) -DSIDEDB_SANITIZER=$(SANITIZER)
+
+# Compiles TARGETS (default: everything) without installing.
+compile: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) $(if $(TARGETS),--target $(TARGETS))
+
+test: unit-test cluster-test
+
+unit-test: compile
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout 900 --output-on-failure
+
+cluster-test: build
+	pytest --numprocesses $$(( ($(JOBS) + 7) / 8 )) $(PYTEST_ARGUMENTS)
+
+# FILES restricts clang-tidy to the given source files.
+lint: configure
+	clang-format --dry-run --Werror $(CPP_FILES)
+	ruff check .
+	ruff format --check .
+	printf '%s\n' $(or $(FILES),$(filter %.cc,$(CPP_FILES))) | \
+	  xargs -P $(JOBS) -n 1 clang-tidy --quiet -p $(BUILD_DIRECTORY) --extra-arg=-Wno-unknown-warning-option
+
+format: dependencies
+	clang-format -i $(CPP_FILES)
+	ruff format .
+
+demo: build
+	scripts/run_demo.sh build/install/bin/sidedb
+
+package: build
+	tar -czf build/sidedb-linux-$$(uname -m).tar.gz -C build --transform 's/^install/sidedb/' install
+
+install: build
+	mkdir -p $(PREFIX)
+	cp -a build/install/. $(PREFIX)
+
+clean:
+	rm -rf build

@@ -1,0 +1,80 @@
+// The cluster's metadata at one log position: a pure function of the log's catalog changes. Nodes share it as an
+// immutable CatalogPointer, from any thread. Copies are cheap because the large parts are shared.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+
+#include "catalog/catalog_change.h"
+#include "catalog/shard_map.h"
+#include "common/result.h"
+#include "common/version.h"
+
+namespace sidedb {
+
+struct OpenLoad {
+  LoadId id;
+  BeginLoad begin;  // since_lsn is resolved
+  Lsn seal_lsn;     // zero while the load is not sealed
+  SealLoad seal;
+
+  // The stamp of the load's versions in map if it is published at publish_lsn.
+  VersionStamp get_stamp(MapId map, Lsn publish_lsn) const;
+};
+
+struct PublishedLoad {
+  LoadId id;
+  Lsn publish_lsn;
+  uint64_t row_count = 0;
+  uint64_t input_fingerprint = 0;
+  std::vector<MapId> tables;
+};
+
+using PublishedLoads = std::map<std::string, PublishedLoad>;  // by label
+
+struct Catalog;
+using CatalogPointer = std::shared_ptr<const Catalog>;
+
+// Stored in checkpoints: see common/serialization.h before changing it.
+struct Catalog {
+  Lsn lsn;  // of the last record that changed the catalog
+  Term term;
+  NodeName primary;
+  Lsn controller_epoch;
+  NodeName controller;
+  uint32_t last_object_id = 0;  // maps and sequences share one id space
+  ShardId last_shard_id;
+  uint64_t schema_version = 0;  // grows with every change of a table or sequence definition
+  std::map<MapId, std::shared_ptr<const Table>> tables;
+  std::map<SequenceId, Sequence> sequences;
+  std::map<MapId, std::shared_ptr<const ShardMap>> maps;
+  std::map<LoadId, OpenLoad> open_loads;
+  std::shared_ptr<const PublishedLoads> published_loads = std::make_shared<PublishedLoads>();
+  std::map<Lsn, int64_t> recorded_times;
+  // Tombstones of table rows above it are kept, because a keep-newer load may still be compared with them.
+  Lsn tombstone_horizon;
+
+  // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
+  // appends only records that apply, so an error while following the log is a broken invariant.
+  Result<CatalogPointer> apply(std::span<const CatalogChange> changes, Lsn record_lsn) const;
+
+  // The find_ functions return null for an unknown name or id.
+  std::shared_ptr<const Table> find_table(std::string_view name) const;
+  std::shared_ptr<const Table> find_table(MapId id) const;
+  std::shared_ptr<const Table> find_table_of_index(std::string_view index_name) const;
+  const Sequence* find_sequence(std::string_view name) const;
+  const ShardMap* find_map(MapId id) const;
+  const OpenLoad* find_open_load(LoadId id) const;
+  const OpenLoad* find_open_load(std::string_view label) const;
+  const PublishedLoad* find_published_load(const std::string& label) const;
+  // Tables, indexes, primary keys and sequences share one namespace.
+  bool has_relation(std::string_view name) const;
+  size_t count_under_replicated_shards() const;
+};
+
+// Up to count of candidates, those with the fewest shards first: of map, then of all maps.
+std::vector<NodeName> choose_page_servers(const Catalog& catalog, MapId map, std::vector<NodeName> candidates,
+                                          size_t count);
+
+}  // namespace sidedb

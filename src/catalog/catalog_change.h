@@ -1,0 +1,116 @@
+// The changes that log records make to the catalog. Catalog::apply() enforces the preconditions stated here.
+// These types are stored in the log: see common/serialization.h before changing them.
+#pragma once
+
+#include <variant>
+
+#include "catalog/schema.h"
+
+namespace sidedb {
+
+// The first record of every term. Invalidates all seals: the new primary knows no writes made since them.
+struct StartTerm {
+  Term term;
+  NodeName primary;
+};
+
+// Creates a table or replaces its definition. Ids of new maps must exceed Catalog::last_object_id; each gets one shard
+// on initial_replicas. Maps of indexes that the definition no longer has are dropped. Open loads of the table abort.
+struct PutTable {
+  Table table;
+  std::vector<NodeName> initial_replicas;
+  uint32_t replica_count = 0;
+};
+
+// Also drops the table's indexes and owned sequences, and aborts its open loads.
+struct DropTable {
+  MapId table;
+};
+
+// Creates a sequence or replaces its state.
+struct PutSequence {
+  Sequence sequence;
+};
+
+struct DropSequence {
+  SequenceId sequence;
+};
+
+// Adds count to Sequence::reserved_count. The proposer owns the values between the old and the new count.
+struct ReserveSequenceValues {
+  SequenceId sequence;
+  uint64_t count = 0;
+};
+
+// Makes controller the active one. The record's LSN is its epoch.
+struct ClaimController {
+  NodeName controller;
+};
+
+// Replaces a shard by split_keys.size() + 1 new shards on the same servers. The keys ascend strictly inside its range.
+struct SplitShard {
+  MapId map;
+  ShardId shard;
+  std::vector<std::string> split_keys;
+};
+
+// Sets a shard's servers if its version is still expected_version, and invalidates the seals of its table's loads.
+// A server enters replicas only from joining, and only if it was complete at a ready_lsn that is at or after both the
+// shard's version and the map's last publish. At least one server must remain from the old replicas.
+struct ChangeReplicas {
+  MapId map;
+  ShardId shard;
+  Lsn expected_version;
+  std::vector<NodeName> replicas;
+  std::vector<NodeName> joining;
+  Lsn ready_lsn;
+};
+
+// Associates the record's LSN with a wall-clock time, from which the tombstone horizon advances.
+struct RecordTime {
+  int64_t unix_microseconds = 0;
+};
+
+enum class ConflictPolicy : uint8_t { kFail, kReplace, kKeepNewer };
+
+constexpr size_t kMaximumLabelBytes = 256;
+constexpr size_t kMaximumTablesPerLoad = 32;
+
+// Opens a load, whose id is the record's LSN. An open label is kObjectInUse; a published one is kDuplicateObject.
+struct BeginLoad {
+  std::string label;
+  std::vector<MapId> tables;
+  ConflictPolicy policy = ConflictPolicy::kFail;
+  Lsn since_lsn;              // kKeepNewer: the extract position; zero means this record's LSN
+  uint64_t driver_token = 0;  // random; lets a driver whose response was lost recognize its own load
+};
+
+// States that every replica in the catalog at prepared_lsn durably holds the manifest and its part of the segments.
+// kLoadNotSealed if a shard's servers changed after prepared_lsn or a shard lacks replicas; kLoadAborted if not open.
+struct SealLoad {
+  LoadId load;
+  uint64_t manifest_hash = 0;
+  Lsn prepared_lsn;
+  uint64_t row_count = 0;
+  uint64_t input_fingerprint = 0;  // of the input's sizes and sampled contents
+};
+
+// Makes a sealed load visible. kLoadNotSealed unless seal_lsn is its current seal; kLoadAborted if it is not open.
+// Invalidates the seals of other kFail loads of the same tables, whose conflict check did not see these rows.
+struct PublishLoad {
+  LoadId load;
+  std::vector<MapId> tables;
+  uint64_t manifest_hash = 0;
+  Lsn seal_lsn;
+};
+
+// kLoadAborted if the load is not open, whether it was aborted or published.
+struct AbortLoad {
+  LoadId load;
+};
+
+using CatalogChange =
+    std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues, ClaimController,
+                 SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad>;
+
+}  // namespace sidedb

@@ -1,0 +1,59 @@
+#include "catalog/log_record.h"
+
+#include "common/serialization.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint8_t kLogFormatVersion = 1;
+constexpr size_t kChecksumOffset = 4;
+constexpr size_t kVersionOffset = 8;
+
+uint32_t compute_record_checksum(std::string_view record) {
+  return static_cast<uint32_t>(compute_checksum(record.substr(kVersionOffset)));
+}
+
+}  // namespace
+
+void append_mutation(std::string& output, const Mutation& mutation) {
+  append_varint(output, uint64_t{mutation.map.value} << 2 | static_cast<uint8_t>(mutation.kind));
+  append_length_prefixed(output, mutation.key);
+  append_length_prefixed(output, mutation.row);
+}
+
+void begin_log_record(std::string& record, std::span<const CatalogChange> changes) {
+  record.assign(kVersionOffset, '\0');
+  append_fixed(record, kLogFormatVersion);
+  append_length_prefixed(record, changes.empty() ? std::string() : serialize(changes));
+}
+
+void finish_log_record(std::string& record) {
+  SIDEDB_CHECK(record.size() <= kMaximumLogRecordBytes);
+  store_fixed(record.data(), static_cast<uint32_t>(record.size()));
+  store_fixed(record.data() + kChecksumOffset, compute_record_checksum(record));
+}
+
+Result<LogRecord> parse_log_record(std::string_view bytes) {
+  const size_t size = bytes.size() < kLogRecordHeaderBytes ? 0 : peek_log_record_size(bytes);
+  if (size <= kLogRecordHeaderBytes || size > bytes.size()) {
+    return make_error(ErrorCode::kDataCorrupted, "log record declares {} bytes; {} are available", size, bytes.size());
+  }
+  bytes = bytes.substr(0, size);
+  if (load_fixed<uint32_t>(bytes.data() + kChecksumOffset) != compute_record_checksum(bytes)) {
+    return make_error(ErrorCode::kDataCorrupted, "log record of {} bytes has a wrong checksum", size);
+  }
+  ByteReader reader(bytes.substr(kVersionOffset));
+  if (const auto version = reader.read_fixed<uint8_t>(); version != kLogFormatVersion) {
+    return make_error(ErrorCode::kFeatureNotSupported, "log record has format version {}; this release reads {}",
+                      version, kLogFormatVersion);
+  }
+  const std::string_view catalog_changes = reader.read_length_prefixed();
+  if (reader.has_failed()) return make_error(ErrorCode::kDataCorrupted, "log record of {} bytes is malformed", size);
+  return LogRecord{size, catalog_changes, reader.get_remaining()};
+}
+
+Result<std::vector<CatalogChange>> parse_catalog_changes(std::string_view catalog_changes) {
+  return deserialize<std::vector<CatalogChange>>(catalog_changes);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,75 @@
+// The format of log records. The log is their concatenation.
+//
+//   u32 size of the whole record | u32 checksum of all that follows it | u8 format version
+//   length-prefixed serialized catalog changes (empty if there are none)
+//   mutations to the end: varint(map id << 2 | kind), length-prefixed key, length-prefixed row
+//
+// A record is atomic. Its catalog changes apply before its mutations, and it has at most one mutation per key.
+#pragma once
+
+#include <span>
+
+#include "catalog/catalog_change.h"
+#include "common/bytes.h"
+#include "common/result.h"
+#include "common/version.h"
+
+namespace sidedb {
+
+constexpr size_t kLogRecordHeaderBytes = 9;
+constexpr size_t kMaximumLogRecordBytes = size_t{512} << 20;
+
+// A view.
+struct Mutation {
+  MapId map;
+  VersionKind kind = VersionKind::kRow;
+  std::string_view key;
+  std::string_view row;
+};
+
+void append_mutation(std::string& output, const Mutation& mutation);
+
+// Iterates over encoded mutations, which must outlive the reader and its results.
+class MutationReader {
+ public:
+  explicit MutationReader(std::string_view mutations) : reader_(mutations) {}
+
+  // Returns false at the end or at malformed bytes.
+  bool read_next(Mutation& mutation) {
+    if (reader_.is_at_end()) return false;
+    const uint64_t tag = reader_.read_varint();
+    mutation.map = MapId(static_cast<uint32_t>(tag >> 2));
+    mutation.kind = static_cast<VersionKind>(tag & 3);
+    mutation.key = reader_.read_length_prefixed();
+    mutation.row = reader_.read_length_prefixed();
+    return !reader_.has_failed();
+  }
+
+  bool has_failed() const { return reader_.has_failed(); }
+
+ private:
+  ByteReader reader_;
+};
+
+// Builds a record in place: begin_log_record(), append_mutation() for each mutation, then finish_log_record().
+// record is cleared first, so its capacity can be reused.
+void begin_log_record(std::string& record, std::span<const CatalogChange> changes = {});
+void finish_log_record(std::string& record);
+
+// Views into the parsed bytes.
+struct LogRecord {
+  size_t size = 0;
+  std::string_view catalog_changes;  // serialized; empty if there are none
+  std::string_view mutations;
+};
+
+// The size that the record at the start of bytes declares. bytes holds at least kLogRecordHeaderBytes.
+inline size_t peek_log_record_size(std::string_view bytes) { return load_fixed<uint32_t>(bytes.data()); }
+
+// Parses the record at the start of bytes. An incomplete or damaged record is kDataCorrupted; an intact one of another
+// format version is kFeatureNotSupported.
+Result<LogRecord> parse_log_record(std::string_view bytes);
+
+Result<std::vector<CatalogChange>> parse_catalog_changes(std::string_view catalog_changes);
+
+}  // namespace sidedb

@@ -1,0 +1,2 @@
+sidedb_add_library(common fmt::fmt spdlog::spdlog absl::flat_hash_map absl::flat_hash_set absl::btree
+                   absl::any_invocable absl::inlined_vector absl::strings absl::time Threads::Threads)

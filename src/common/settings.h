@@ -1,0 +1,34 @@
+// Tunable values of a node. The cluster file sets them by field name, under [settings] or per node.
+#pragma once
+
+#include <cstdint>
+
+namespace sidedb {
+
+struct Settings {
+  // All roles.
+  uint64_t thread_count = 2;  // event loops of a primary; bulk threads of a page server, loader or scan worker
+  uint64_t cache_bytes = uint64_t{256} << 20;   // row cache of a primary; page cache of a page server
+  uint64_t memory_bytes = uint64_t{256} << 20;  // memtables of a page server; working memory of a loader or scan worker
+  uint64_t replica_count = 2;
+
+  // Log.
+  uint64_t primary_lease_ms = 1000;
+  uint64_t log_file_bytes = uint64_t{64} << 20;
+  uint64_t log_retention_limit_bytes = uint64_t{4} << 30;  // beyond it, the primary evicts lagging replicas
+
+  // Primary.
+  uint64_t statement_row_budget = 100'000;
+
+  // Page servers.
+  uint64_t read_lease_ms = 10'000;
+  uint64_t minimum_history_ms = 5'000;
+
+  // Controller.
+  uint64_t load_lease_ms = 10'000;
+  uint64_t page_server_timeout_ms = 15'000;  // after it, a silent page server's replicas are replaced
+  uint64_t minimum_shard_bytes = uint64_t{8} << 20;
+  uint64_t maximum_shard_bytes = uint64_t{512} << 20;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,28 @@
+// The RPCs that the active controller offers on its RPC address. Any other answers kUnavailable.
+#pragma once
+
+#include <vector>
+
+#include "common/ids.h"
+#include "common/result.h"
+
+namespace sidedb {
+
+// Postpones the abort of an open load by load_lease_ms. kLoadAborted if it is not open.
+struct RenewLoadLease {
+  static constexpr std::string_view kMethod = "controller.renew_load_lease";
+  using Response = Ok;
+  LoadId load;
+};
+
+// Splits and spreads map's shards for a load of about added_bytes stored bytes, and answers when the shard map is
+// stable at the returned LSN. Loads are correct without it, so a driver may go on after a failure.
+struct PrepareShards {
+  static constexpr std::string_view kMethod = "controller.prepare_shards";
+  using Response = Lsn;
+  MapId map;
+  std::vector<std::string> sample_keys;  // sorted; each stands for an equal share of added_bytes
+  uint64_t added_bytes = 0;
+};
+
+}  // namespace sidedb

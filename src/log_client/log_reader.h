@@ -1,0 +1,54 @@
+// Reads committed state from the log nodes, without the primary.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "common/cluster_config.h"
+#include "runtime/task.h"
+
+namespace sidedb {
+
+struct MapRange {
+  MapId map;
+  KeyRange range;
+
+  bool operator==(const MapRange&) const = default;
+};
+
+// A committed record, reduced to the mutations that pass the reader's filter.
+struct FilteredRecord {
+  Lsn lsn;
+  std::string mutations;  // for MutationReader
+};
+
+struct LogBatch {
+  std::vector<FilteredRecord> records;
+  // If not empty, the serialized changes of the record at end_lsn. A batch ends at a record with catalog changes, and
+  // that record's mutations are not filtered, because the changes may alter the reader's ranges.
+  std::string catalog_changes;
+  Lsn end_lsn;  // the batch covers the log up to here; it advances even when no record passes the filter
+};
+
+// Belongs to the event loop that created it and lives as long as its node. It fails over between log nodes by itself.
+class LogReader {
+ public:
+  virtual ~LogReader() = default;
+  static std::unique_ptr<LogReader> create(const ClusterConfig& cluster);
+
+  // A committed position at or after every commit acknowledged before this call. Needs a majority of log nodes.
+  virtual Task<Result<Lsn>> read_latest_lsn(Duration timeout) = 0;
+
+  // A committed catalog that includes every change up to minimum_lsn.
+  virtual Task<Result<CatalogPointer>> read_catalog(Lsn minimum_lsn, Duration timeout) = 0;
+
+  // A position from which read_batch() can start, as early as the log nodes still have, and the catalog there.
+  virtual Task<Result<std::pair<Lsn, CatalogPointer>>> read_checkpoint(Duration timeout) = 0;
+
+  // Selects the mutations of later read_batch() calls. ranges are disjoint and sorted by map and key.
+  virtual void set_filter(std::vector<MapRange> ranges) = 0;
+
+  // The next committed records after from_lsn, which is a record boundary. Returns an empty batch if nothing commits
+  // for a while, and kLogTruncated if no log node has from_lsn any more. One call at a time.
+  virtual Task<Result<LogBatch>> read_batch(Lsn from_lsn) = 0;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,36 @@
+// The proposer: the primary's side of the log protocol, for one term.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "common/cluster_config.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+
+// Runs on an event loop of its own and lives as long as its node. All methods are thread-safe. When it learns of a
+// higher term it calls Environment::restart_node(), so the node comes back as a standby with no state.
+class LogWriter {
+ public:
+  virtual ~LogWriter() = default;
+
+  // Waits, as a standby, until no primary holds a lease, wins a term and commits its StartTerm record.
+  static Task<std::unique_ptr<LogWriter>> win_election(const ClusterConfig& cluster, const NodeConfig& config);
+
+  // The catalog after this term's StartTerm record, whose LSN is Catalog::lsn.
+  virtual CatalogPointer get_initial_catalog() const = 0;
+
+  // Buffers one finished record and returns its LSN: the previous end of the log plus record.size(). It never blocks.
+  virtual Lsn append(std::string_view record) = 0;
+  // Callers bound the buffer by waiting for the commit watermark while it is far behind this.
+  virtual Lsn get_end_lsn() const = 0;
+  // A majority of log nodes durably holds every record up to it.
+  virtual LsnWatermark& get_commit_watermark() = 0;
+
+  // True if no other primary can have committed anything yet. Check it after reading and before replying.
+  virtual bool has_lease() const = 0;
+
+  // Allows log nodes to drop records up to lsn.
+  virtual void set_truncation_lsn(Lsn lsn) = 0;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,152 @@
+// The RPCs that page servers offer to other roles.
+//
+// Every read names an LSN and is answered with exactly that state, or fails with kReplicaBehind (not applied after a
+// short wait), kSnapshotTooOld (collected) or kWrongServer (no usable replica). Reads are addressed by key, not by
+// shard id, so splits do not affect them.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "page_server/load_manifest.h"
+#include "storage/scan_request.h"
+
+namespace sidedb {
+
+struct ReadPosition {
+  Lsn lsn;
+  // The caller knows that the requested keys have no version in (not_modified_since, lsn], so the server waits only for
+  // this position. At most lsn.
+  Lsn not_modified_since;
+};
+
+// ---- On the RPC address ----
+
+struct RowRead {
+  MapId map;
+  std::string key;
+  ReadPosition position;
+  LoadId staged_load;  // if set: also look the key up in this prepared load, whether or not it has been published
+};
+
+struct RowReadResult {
+  std::optional<Error> error;  // kLoadNotSealed: staged_load is not prepared here, or its objects are gone
+  RowVersion version;
+  std::optional<RowVersion> staged_version;  // without a stamp; nullopt if staged_load does not have the key
+};
+
+struct ReadRows {
+  static constexpr std::string_view kMethod = "page_server.read_rows";
+  using Response = std::vector<RowReadResult>;
+  std::vector<RowRead> reads;
+};
+
+struct RangeReadResult {
+  std::vector<KeyedVersion> rows;  // existing rows only, in the requested direction
+  // The part of the range that was not read, because of the limit, the response size or a shard boundary.
+  std::optional<KeyRange> remaining;
+};
+
+// Reads from the shard at the range's first key in the given direction.
+struct ReadRange {
+  static constexpr std::string_view kMethod = "page_server.read_range";
+  using Response = RangeReadResult;
+  MapId map;
+  KeyRange range;
+  ReadPosition position;
+  Direction direction = Direction::kForward;
+  uint32_t row_limit = 0;
+};
+
+struct ServerProgress {
+  Lsn applied_lsn;
+  Lsn flushed_lsn;  // after a restart the server needs only the log after it
+};
+
+// Keeps the history at and after lsn for read_lease_ms, replacing the holder's previous lease. A zero lsn releases it.
+// kSnapshotTooOld if that history is already gone.
+struct RenewReadLease {
+  static constexpr std::string_view kMethod = "page_server.renew_read_lease";
+  using Response = ServerProgress;
+  uint64_t holder = 0;
+  Lsn lsn;
+};
+
+// The catalog at exactly lsn. A null result means that it is the caller's known_lsn catalog.
+struct GetCatalogAt {
+  static constexpr std::string_view kMethod = "page_server.get_catalog_at";
+  using Response = std::optional<CatalogPointer>;
+  Lsn lsn;
+  Lsn known_lsn;  // Catalog::lsn of a catalog that the caller has, or zero
+};
+
+struct ReplicaReport {
+  MapId map;
+  ShardId shard;
+  bool is_complete = false;  // it serves reads, and durably holds everything that the retained log cannot restore
+  uint64_t size_bytes = 0;
+  uint64_t row_count = 0;  // an estimate: it counts versions
+  std::string middle_key;  // divides the bytes about evenly; empty if the replica is too small to tell
+};
+
+struct ServerReport {
+  ServerProgress progress;  // the replicas are described at progress.applied_lsn
+  std::vector<ReplicaReport> replicas;
+};
+
+// Waits briefly until minimum_lsn is applied.
+struct GetServerReport {
+  static constexpr std::string_view kMethod = "page_server.get_server_report";
+  using Response = ServerReport;
+  Lsn minimum_lsn;
+};
+
+// ---- On the bulk address ----
+
+// Scans from the shard at request.range.begin. The resume key is at most that shard's end.
+struct ScanRange {
+  static constexpr std::string_view kMethod = "page_server.scan_range";
+  using Response = ScanResponse;
+  MapId map;
+  ScanRequest request;
+};
+
+// Writes part part_index of an object. The response is the credit for another part: an uploader keeps a small, fixed
+// number in flight. kLoadAborted if the load is not open; kDiskFull if it would use the space kept for transactions.
+struct UploadPart {
+  static constexpr std::string_view kMethod = "page_server.upload_part";
+  using Response = Ok;
+  LoadId load;
+  ObjectName name;
+  uint32_t part_index = 0;
+  std::string bytes;
+};
+
+// Verifies the uploaded object's size, checksum and format, and makes it durable. Idempotent.
+struct FinishUpload {
+  static constexpr std::string_view kMethod = "page_server.finish_upload";
+  using Response = Ok;
+  LoadId load;
+  LoadObject object;
+};
+
+// Succeeds once the server durably holds the manifest and every object that overlaps one of its shards in a catalog at
+// or after catalog_lsn. It fetches missing objects from their holders or other page servers; kUndefinedFile means that
+// no reachable server has one, which is then named in Error::detail by its task number. kReplicaBehind while one of
+// those replicas is not complete. Idempotent.
+struct PrepareLoad {
+  static constexpr std::string_view kMethod = "page_server.prepare_load";
+  using Response = Ok;
+  LoadManifest manifest;
+  Lsn catalog_lsn;
+};
+
+// Returns a key in range that both a prepared load and the map at lsn hold, if any. range is inside one shard.
+struct FindLoadConflict {
+  static constexpr std::string_view kMethod = "page_server.find_load_conflict";
+  using Response = std::optional<KeyedVersion>;  // the load's row
+  LoadId load;
+  MapId map;
+  KeyRange range;
+  Lsn lsn;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,85 @@
+// Files. Every call blocks, so event loops make them through run_blocking(). All classes are thread-safe.
+//
+// Durability: written bytes survive a power loss only after File::sync(); a created, renamed or removed name only after
+// sync_directory(). A missing file is kUndefinedFile, a full disk kDiskFull, any other failure kIoError.
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace sidedb {
+
+// Direct I/O needs offsets, sizes and buffer addresses that are multiples of this.
+constexpr size_t kBlockSize = 4096;
+
+constexpr uint64_t round_down_to_block(uint64_t size) { return size / kBlockSize * kBlockSize; }
+constexpr uint64_t round_up_to_block(uint64_t size) { return round_down_to_block(size + kBlockSize - 1); }
+
+// Uninitialized memory for direct I/O.
+class AlignedBuffer {
+ public:
+  AlignedBuffer() = default;
+  // size is rounded up to a multiple of kBlockSize.
+  explicit AlignedBuffer(size_t size)
+      : size_(round_up_to_block(size)), data_(static_cast<char*>(std::aligned_alloc(kBlockSize, size_))) {}
+
+  std::span<char> get_span() const { return {data_.get(), size_}; }
+  std::string_view get_view() const { return {data_.get(), size_}; }
+
+ private:
+  struct Deleter {
+    void operator()(char* data) const { std::free(data); }
+  };
+  size_t size_ = 0;
+  std::unique_ptr<char, Deleter> data_;
+};
+
+// An open file. It stays readable after its name is removed.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns the number of bytes read, which is less than buffer.size() only at the end of the file.
+  virtual Result<size_t> read(uint64_t offset, std::span<char> buffer) = 0;
+  virtual Status write(uint64_t offset, std::string_view bytes) = 0;
+  virtual Status sync() = 0;
+  virtual Status truncate(uint64_t size) = 0;
+  virtual Result<uint64_t> get_size() = 0;
+};
+
+enum class OpenMode : uint8_t {
+  kRead,
+  kReadWrite,
+  kCreate /* read-write; replaces the contents of an existing file */
+};
+// Bulk writes use kDirect: flushing a large page cache stalls the log's fsync on a shared disk.
+enum class Caching : uint8_t { kBuffered, kDirect };
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode, Caching caching) = 0;
+  // Creates missing parents too, durably.
+  virtual Status create_directories(const std::string& path) = 0;
+  // The names of the entries, sorted.
+  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  virtual Status rename_file(const std::string& source, const std::string& destination) = 0;
+  // Removes a file or a directory tree. A missing path is not an error.
+  virtual Status remove_path(const std::string& path) = 0;
+  virtual Status sync_directory(const std::string& path) = 0;
+  virtual Result<uint64_t> get_free_bytes(const std::string& path) = 0;
+};
+
+// Replaces path atomically and durably with payload, format_version and a checksum.
+Status write_metadata_file(FileSystem& file_system, const std::string& path, uint32_t format_version,
+                           std::string_view payload);
+// Returns the payload. A bad checksum is kDataCorrupted; another version is kFeatureNotSupported.
+Result<std::string> read_metadata_file(FileSystem& file_system, const std::string& path, uint32_t format_version);
+
+}  // namespace sidedb

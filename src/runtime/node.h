@@ -1,0 +1,30 @@
+// What every role has in common. Each role declares, in src/ROLE/ROLE.h,
+//   Task<Result<std::unique_ptr<Node>>> start_ROLE(const ClusterConfig& cluster, const NodeConfig& config);
+// which is awaited on a foreground loop and returns once the node listens; it never waits for another node. Both
+// arguments outlive the node.
+#pragma once
+
+#include <map>
+#include <string>
+
+namespace sidedb {
+
+// Owns a running role's state.
+class Node {
+ public:
+  virtual ~Node() = default;
+};
+
+struct NodeStatus {
+  bool is_recovering = false;
+  bool is_active = false;                   // primaries and controllers: this node currently holds the role
+  std::map<std::string, uint64_t> metrics;  // counters and gauges, named with their unit
+};
+
+// Every node answers this on its RPC address, at once and in any state.
+struct GetNodeStatus {
+  static constexpr std::string_view kMethod = "node.get_status";
+  using Response = NodeStatus;
+};
+
+}  // namespace sidedb

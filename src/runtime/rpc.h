@@ -1,0 +1,101 @@
+// Typed request-response calls between nodes, multiplexed over TCP and batched per event-loop iteration.
+//
+// A request is a serializable aggregate (common/serialization.h) with two more members:
+//   static constexpr std::string_view kMethod = "role.verb_noun";
+//   using Response = ...;
+// A call is sent at most once. After kUnavailable or kTimeout its outcome is unknown. The handlers of calls made on one
+// channel start in the order of the calls, unless the connection broke between them.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "common/serialization.h"
+#include "runtime/future.h"
+#include "runtime/network.h"
+
+namespace sidedb {
+
+constexpr size_t kMaximumRpcMessageBytes = size_t{1} << 30;
+
+// FNV-1a of the method's name.
+consteval uint32_t compute_method_id(std::string_view method) {
+  uint32_t hash = 2166136261;
+  for (const char character : method) hash = (hash ^ static_cast<uint8_t>(character)) * 16777619;
+  return hash;
+}
+
+// The client side of a connection, which is opened on demand and reopened after a failure. It belongs to the event loop
+// that makes its calls. Destroying it fails the pending calls.
+class RpcChannel {
+ public:
+  explicit RpcChannel(Address address);
+  RpcChannel(const RpcChannel&) = delete;
+  ~RpcChannel();
+
+  // Queues the request at once: it need not outlive this call, and several calls can be in flight. The returned task
+  // must be awaited; timeout counts from then.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(const Request& request, Duration timeout) {
+    return decode_response<typename Request::Response>(
+        send_request(compute_method_id(Request::kMethod), serialize(request), timeout));
+  }
+
+  const Address& get_address() const { return address_; }
+
+ private:
+  struct Session;
+
+  Task<Result<std::string>> send_request(uint32_t method_id, std::string payload, Duration timeout);
+
+  template <typename Response>
+  static Task<Result<Response>> decode_response(Task<Result<std::string>> payload_task) {
+    SIDEDB_CO_ASSIGN(const std::string payload, co_await payload_task);
+    co_return deserialize<Response>(payload);
+  }
+
+  Address address_;
+  std::shared_ptr<Session> session_;
+};
+
+// One channel per address, for one event loop.
+class RpcChannelPool {
+ public:
+  RpcChannel& get_channel(const Address& address) { return channels_.try_emplace(address, address).first->second; }
+
+ private:
+  std::map<Address, RpcChannel> channels_;
+};
+
+// Serves requests concurrently. Register all handlers before listen(). The server must live as long as its node.
+class RpcServer {
+ public:
+  // handler is called as Task<Result<Request::Response>>(Request), on the loop of the request's connection.
+  template <typename Request, typename Handler>
+  void add_handler(Handler handler) {
+    add_raw_handler(compute_method_id(Request::kMethod), [handler = std::move(handler)](std::string_view payload) {
+      return run_handler<Request>(handler, deserialize<Request>(payload));
+    });
+  }
+
+  // Connections are spread over loops; by default all use the calling loop.
+  Status listen(const Address& address, std::vector<EventLoop*> loops = {});
+
+ private:
+  using RawHandler = std::function<Task<Result<std::string>>(std::string_view payload)>;
+
+  template <typename Request, typename Handler>
+  static Task<Result<std::string>> run_handler(const Handler& handler, Result<Request> request) {
+    SIDEDB_CO_TRY(request);
+    SIDEDB_CO_ASSIGN(const typename Request::Response response, co_await handler(*std::move(request)));
+    co_return serialize(response);
+  }
+
+  void add_raw_handler(uint32_t method_id, RawHandler handler);
+  Task<> serve_connection(std::unique_ptr<Stream> stream) const;
+
+  std::map<uint32_t, RawHandler> handlers_;
+};
+
+}  // namespace sidedb

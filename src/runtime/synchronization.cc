@@ -1,0 +1,74 @@
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+
+void LsnWatermark::advance_to(Lsn lsn) {
+  const std::scoped_lock lock(mutex_);
+  if (lsn <= get_lsn()) return;
+  lsn_.store(lsn, std::memory_order_release);
+  while (!waiters_.empty() && waiters_.begin()->first.first <= lsn) {
+    waiters_.begin()->second.set_value({});
+    waiters_.erase(waiters_.begin());
+  }
+}
+
+Task<bool> LsnWatermark::wait_until(Lsn lsn, Duration timeout) {
+  if (get_lsn() >= lsn) co_return true;
+  const Future<> reached;
+  std::pair<Lsn, uint64_t> waiter_key;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (get_lsn() >= lsn) co_return true;
+    waiter_key = {lsn, next_waiter_id_++};
+    waiters_.emplace(waiter_key, reached);
+  }
+  if (co_await reached.wait_for(timeout)) co_return true;
+  const std::scoped_lock lock(mutex_);
+  waiters_.erase(waiter_key);
+  co_return get_lsn() >= lsn;
+}
+
+void Notifier::notify() {
+  const std::scoped_lock lock(mutex_);
+  notification_.set_value({});
+}
+
+Task<bool> Notifier::wait_for(Duration timeout) {
+  // Only the single waiter replaces notification_, so it can read it without the lock.
+  if (!co_await notification_.wait_for(timeout)) co_return false;
+  const std::scoped_lock lock(mutex_);
+  notification_ = {};
+  co_return true;
+}
+
+Task<Semaphore::Permit> Semaphore::acquire(uint64_t units) {
+  units = std::min(units, capacity_);
+  std::optional<Future<>> granted;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (waiters_.empty() && units <= available_) {
+      available_ -= units;
+    } else {
+      waiters_.emplace_back(units, granted.emplace());
+    }
+  }
+  if (granted) co_await *granted;
+  co_return Permit(this, Releaser{units});
+}
+
+size_t Semaphore::get_waiter_count() const {
+  const std::scoped_lock lock(mutex_);
+  return waiters_.size();
+}
+
+void Semaphore::release(uint64_t units) {
+  const std::scoped_lock lock(mutex_);
+  available_ += units;
+  while (!waiters_.empty() && waiters_.front().first <= available_) {
+    available_ -= waiters_.front().first;
+    waiters_.front().second.set_value({});
+    waiters_.pop_front();
+  }
+}
+
+}  // namespace sidedb

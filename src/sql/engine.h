@@ -1,0 +1,94 @@
+// What the SQL layer needs from the transaction engine, which src/primary implements. The engine knows maps, keys and
+// encoded rows; types, constraints and index maintenance belong to the SQL layer.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "catalog/catalog.h"
+#include "runtime/task.h"
+
+namespace sidedb {
+
+enum class IsolationLevel : uint8_t { kReadCommitted, kRepeatableRead };
+enum class LockWaitPolicy : uint8_t { kWait, kFail /* kLockNotAvailable at once */ };
+// Statements that use a table hold kShared until their transaction ends; DDL holds kExclusive.
+enum class TableLockMode : uint8_t { kShared, kExclusive };
+
+// An encoded row (common/row.h). Null means that the key has no row.
+using RowPointer = std::shared_ptr<const std::string>;
+
+struct KeyedRow {
+  std::string key;
+  RowPointer row;
+};
+
+struct RowBatch {
+  std::vector<KeyedRow> rows;         // in the requested direction; may be empty although remaining is set
+  std::optional<KeyRange> remaining;  // the part of the range still to be read
+};
+
+// One SQL connection's access to the engine: at most one transaction at a time, and one pending call. It belongs to the
+// connection's event loop, except for interrupt(). Destroying it rolls back.
+class EngineSession {
+ public:
+  virtual ~EngineSession() = default;
+
+  // ---- Transactions ----
+
+  virtual void begin_transaction() = 0;
+  // The level of the open transaction; kReadCommitted by default. Only before its first begin_statement().
+  virtual void set_isolation_level(IsolationLevel level) = 0;
+  // Takes the snapshot: for every statement under kReadCommitted, for the first under kRepeatableRead.
+  virtual void begin_statement() = 0;
+  // Buffers the commit record and releases the locks. The transaction has ended, whatever the result.
+  virtual Task<Status> commit() = 0;
+  virtual void rollback() = 0;
+  // Waits until everything that this session has read or committed is durable, and confirms the primary's lease. No
+  // byte may be sent to the client before it succeeds; after an error the connection must be closed without a reply.
+  virtual Task<Status> wait_until_durable() = 0;
+
+  // Thread-safe. Makes the pending or next lock wait or read fail with error, until clear_interrupt().
+  virtual void interrupt(Error error) = 0;
+  virtual void clear_interrupt() = 0;
+
+  // ---- Catalog ----
+
+  // The newest catalog plus the open transaction's own changes. Callable outside a transaction too.
+  virtual const CatalogPointer& get_catalog() = 0;
+  // After it returns, get_catalog() may show another definition of the table, or none: check again. Deadlocks are
+  // kDeadlockDetected.
+  virtual Task<Status> lock_table(MapId table, TableLockMode mode) = 0;
+  // Excludes other transactions' DDL until this one ends. Take it before choosing ids from Catalog::last_object_id.
+  virtual Task<Status> lock_schema() = 0;
+  // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.
+  virtual Status change_catalog(CatalogChange change) = 0;
+
+  // ---- Rows. Reads see the snapshot and the transaction's own writes. ----
+
+  virtual Task<Result<RowPointer>> read_row(MapId map, std::string_view key) = 0;
+  virtual Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) = 0;
+  // Starts fetching a row that a later call will probably need. Callable outside a transaction too.
+  virtual void prefetch_row(MapId map, std::string_view key) = 0;
+
+  // Locks key, whether or not it has a row, until the transaction ends, and returns its newest row. Under
+  // kRepeatableRead a version after the snapshot is kSerializationFailure, unless ignore_snapshot is set (for
+  // uniqueness checks). The SQL layer rechecks its predicate on the result.
+  virtual Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
+                                            bool ignore_snapshot) = 0;
+  // Writes row, or a tombstone if it is null. For a table's map key is locked; an index entry is covered by the lock on
+  // its row. kProgramLimitExceeded if the transaction outgrows one log record.
+  virtual Status write_row(MapId map, std::string_view key, RowPointer row) = 0;
+
+  // ---- Not transactional ----
+
+  virtual Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) = 0;
+  // As setval().
+  virtual Task<Status> set_sequence_value(SequenceId sequence, int64_t value, bool is_called) = 0;
+  // A key for a table without a primary key: unique in the cluster's lifetime, and ascending.
+  virtual std::string generate_hidden_key() = 0;
+  // At or after every commit acknowledged so far.
+  virtual Lsn get_current_lsn() = 0;
+};
+
+}  // namespace sidedb

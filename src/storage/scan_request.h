@@ -1,0 +1,37 @@
+// What a scan asks of one key range. Sent between nodes: see common/serialization.h before changing it.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/key_range.h"
+
+namespace sidedb {
+
+// Inclusive bounds on a column's cells, compared as signed integers or as unsigned bytes. They only allow skipping:
+// rows outside them, or with a NULL cell, may or may not be returned.
+struct ColumnBounds {
+  using Bound = std::variant<int64_t, std::string>;
+
+  ColumnId column;
+  std::optional<Bound> minimum;
+  std::optional<Bound> maximum;
+};
+
+struct ScanRequest {
+  KeyRange range;
+  Lsn lsn;
+  std::vector<ColumnId> columns;
+  std::vector<ColumnBounds> bounds;
+  uint32_t target_bytes = 1 << 20;  // approximate size of one batch
+};
+
+// Every row that exists at the LSN in [range.begin, resume_key), each once, in no particular order.
+struct ScanResponse {
+  std::string batch;       // encoded column chunks and row selections; see storage/scan_batch.h
+  std::string resume_key;  // empty: the batch reaches range.end
+};
+
+}  // namespace sidedb
