@@ -1,0 +1,88 @@
+// The client side of a bulk load: plans it, schedules its tasks on the loaders, then seals and publishes it.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "catalog/catalog.h"
+#include "common/cluster_config.h"
+#include "runtime/task.h"
+
+namespace sidedb {
+
+struct LoadInput {
+  std::string table;
+  // Paths of CSV files with a header line. Components may contain the wildcards *, ? and [...]. With
+  // LoadOptions::is_on_workers, a relative path is relative to each import directory.
+  std::vector<std::string> patterns;
+};
+
+enum class LoadPhase : uint8_t {
+  kWaitingForLabel,  // another driver has the label open
+  kPlanning,
+  kMapping,
+  kBuilding,
+  kSealing,
+  kPublishing,
+};
+
+struct LoadProgress {
+  LoadPhase phase = LoadPhase::kPlanning;
+  uint64_t estimated_row_count = 0;  // exact after kMapping
+  uint64_t mapped_row_count = 0;
+  uint64_t built_row_count = 0;
+  std::string delay_reason;  // not empty while the load waits for something other than its own work
+};
+
+struct LoadOptions {
+  std::vector<LoadInput> inputs;
+  std::string label;  // required; see generate_load_label()
+  ConflictPolicy policy = ConflictPolicy::kFail;
+  Lsn since_lsn;               // kKeepNewer: the extract position; zero means the load's begin
+  bool is_on_workers = false;  // the loaders read the files, from their import directories
+  bool is_dry_run = false;     // runs every check and aborts instead of publishing
+
+  // Optional. Called on the driver's loop, several times a second and at every change of phase.
+  std::function<void(const LoadProgress&)> report_progress;
+  // Optional. Any thread or signal handler may set it; the load then aborts with kQueryCanceled, unless it has already
+  // been published.
+  const std::atomic<bool>* is_canceled = nullptr;
+
+  // Zero selects a size from the input's size and the loaders' memory.
+  uint64_t split_bytes = 0;      // input bytes per map task
+  uint64_t partition_bytes = 0;  // input bytes per build task
+};
+
+enum class LoadState : uint8_t { kPublished, kAlreadyPublished, kValidated /* a dry run */ };
+
+struct LoadResult {
+  LoadState state = LoadState::kPublished;
+  uint64_t row_count = 0;
+  Lsn publish_lsn;  // zero for kValidated
+};
+
+// Belongs to the event loop that created it and lives as long as its node, like cluster. Loads may run concurrently.
+class LoadDriver {
+ public:
+  virtual ~LoadDriver() = default;
+  static std::unique_ptr<LoadDriver> create(const ClusterConfig& cluster);
+
+  // After an error nothing of the load is visible and its label can be used again, except after kOutcomeUnknown, which
+  // a second run under the same label resolves. is_load_retryable() classifies the errors.
+  virtual Task<Result<LoadResult>> run_load(LoadOptions options) = 0;
+
+  // A catalog that includes every change acknowledged before this call.
+  virtual Task<Result<CatalogPointer>> read_latest_catalog() = 0;
+  // Aborts the open load with this label. kUndefinedObject if there is none; kObjectNotInPrerequisiteState if it has
+  // been published.
+  virtual Task<Status> abort_load(std::string label) = 0;
+};
+
+// A unique label. Call it on an executor.
+std::string generate_load_label();
+
+// True if running the same load again may succeed.
+bool is_load_retryable(ErrorCode code);
+
+}  // namespace sidedb
