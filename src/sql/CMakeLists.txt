@@ -1,0 +1,1 @@
+sidedb_add_library(sql sidedb_catalog sidedb_runtime external_pg_query)
