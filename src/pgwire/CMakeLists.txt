@@ -1,0 +1,1 @@
+sidedb_add_library(pgwire sidedb_types sidedb_runtime)

@@ -1,0 +1,73 @@
+#include "pgwire/backend_messages.h"
+
+#include "pgwire/message_io.h"
+#include "types/binary_format.h"
+
+namespace sidedb {
+namespace {
+
+constexpr int32_t kNullLength = -1;
+
+void append_field(std::string& output, const DataRowEncoder& encoder, size_t column_index, const Value& value) {
+  const size_t length_offset = output.size();
+  append_big_endian(output, kNullLength);
+  if (value.is_null()) return;
+  const TypeId type = encoder.columns[column_index].type.id;
+  if (encoder.formats[column_index] == WireFormat::kBinary) {
+    append_binary_value(output, type, value);
+  } else {
+    append_text_value(output, type, value, encoder.text_options);
+  }
+  store_big_endian<int32_t>(&output[length_offset], output.size() - length_offset - sizeof(int32_t));
+}
+
+}  // namespace
+
+void append_error_message(std::string& output, Severity severity, const Error& error) {
+  constexpr std::string_view kSeverityNames[] = {"NOTICE", "WARNING", "ERROR", "FATAL"};
+  MessageBuilder message(output, severity >= Severity::kError ? 'E' : 'N');
+  const auto add_field = [&](char code, std::string_view text) { message.add_integer(code).add_string(text); };
+  add_field('S', kSeverityNames[static_cast<size_t>(severity)]);
+  add_field('V', kSeverityNames[static_cast<size_t>(severity)]);
+  add_field('C', format_sqlstate(error.code));
+  add_field('M', error.message);
+  if (!error.detail.empty()) add_field('D', error.detail);
+  if (!error.hint.empty()) add_field('H', error.hint);
+  message.add_integer('\0');
+}
+
+void DataRowEncoder::append_row(std::string& output, std::span<const Value> values) const {
+  SIDEDB_CHECK(values.size() == columns.size());
+  MessageBuilder message(output, 'D');
+  message.add_integer<uint16_t>(values.size());
+  for (size_t i = 0; i < values.size(); ++i) append_field(output, *this, i, values[i]);
+}
+
+void DataRowEncoder::append_row(std::string& output, std::span<const Cell> cells) const {
+  SIDEDB_CHECK(cells.size() == columns.size());
+  MessageBuilder message(output, 'D');
+  message.add_integer<uint16_t>(cells.size());
+  for (size_t i = 0; i < cells.size(); ++i) {
+    if (cells[i].kind == CellKind::kBytes && is_string_type(columns[i].type.id)) {
+      message.add_integer<int32_t>(cells[i].bytes.size());
+      output.append(cells[i].bytes);
+    } else {
+      append_field(output, *this, i, convert_cell_to_value(columns[i].type, cells[i]));
+    }
+  }
+}
+
+void append_row_description(std::string& output, std::span<const ResultColumn> columns,
+                            std::span<const WireFormat> formats) {
+  MessageBuilder message(output, 'T');
+  message.add_integer<uint16_t>(columns.size());
+  for (size_t i = 0; i < columns.size(); ++i) {
+    const SqlType type = columns[i].type;
+    const WireFormat format = formats.empty() ? WireFormat::kText : formats[i];
+    message.add_string(columns[i].name).add_integer<uint32_t>(0).add_integer<uint16_t>(0);  // no source table or column
+    message.add_integer(static_cast<uint32_t>(type.id)).add_integer(get_type_size(type.id)).add_integer(type.modifier);
+    message.add_integer(static_cast<uint16_t>(format));
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,38 @@
+// Encoders of the messages that a server sends.
+#pragma once
+
+#include <span>
+
+#include "types/cell.h"
+#include "types/text_format.h"
+
+namespace sidedb {
+
+enum class Severity : uint8_t { kNotice, kWarning, kError, kFatal };
+enum class WireFormat : uint8_t { kText, kBinary };
+
+struct ResultColumn {
+  std::string name;
+  SqlType type;  // any OID; the values of an unsupported type are strings in text form
+
+  bool operator==(const ResultColumn&) const = default;
+};
+
+// Appends an ErrorResponse or, below kError, a NoticeResponse.
+void append_error_message(std::string& output, Severity severity, const Error& error);
+
+// Encodes the DataRow messages of one result. It views the portal; a copy may be used on any thread.
+struct DataRowEncoder {
+  std::span<const ResultColumn> columns;
+  std::span<const WireFormat> formats;  // one per column
+  TextOptions text_options;
+
+  // One value or cell per column.
+  void append_row(std::string& output, std::span<const Value> values) const;
+  void append_row(std::string& output, std::span<const Cell> cells) const;
+};
+
+void append_row_description(std::string& output, std::span<const ResultColumn> columns,
+                            std::span<const WireFormat> formats);
+
+}  // namespace sidedb

@@ -1,0 +1,125 @@
+// The interface between the protocol and a SQL endpoint. Everything here belongs to the connection's event loop.
+//
+//   Parse      prepare_statement()
+//   Bind       bind_portal()
+//   Execute    execute_portal()
+//   Sync       end_implicit_transaction()
+//   Query      split_query(); the first three for each statement; end_implicit_transaction()
+//
+// After any error, its own or the protocol's, the handler gets fail_transaction().
+#pragma once
+
+#include "pgwire/backend_messages.h"
+#include "pgwire/session_settings.h"
+#include "pgwire/startup.h"
+
+namespace sidedb {
+
+enum class TransactionStatus : char { kIdle = 'I', kInTransaction = 'T', kFailed = 'E' };
+
+// Handlers derive from it to attach their plan.
+struct WireStatement {
+  virtual ~WireStatement() = default;
+
+  std::vector<TypeId> parameter_types;  // all resolved
+  bool returns_rows = false;
+  std::vector<ResultColumn> columns;
+  bool is_empty = false;  // the text has no statement: it is neither bound nor executed by the handler
+};
+using WireStatementPointer = std::shared_ptr<WireStatement>;
+
+// Handlers derive from it to keep the position of a suspended portal.
+struct PortalState {
+  virtual ~PortalState() = default;
+};
+
+// It is closed at the end of its transaction, and always before the handler is destroyed.
+struct Portal {
+  WireStatementPointer statement;
+  std::vector<Value> parameters;  // of statement->parameter_types
+  std::unique_ptr<PortalState> state;
+};
+
+// A parameter of a Bind message. It views the input buffer.
+struct RawParameter {
+  std::optional<std::string_view> bytes;  // nullopt: NULL
+  WireFormat format = WireFormat::kText;
+};
+
+Result<Value> decode_parameter(TypeId type, const RawParameter& parameter, TimeZone time_zone);
+
+// Takes the rows of one execute_portal() call.
+class ResultWriter {
+ public:
+  virtual ~ResultWriter() = default;
+
+  // The number of rows that this call may still write; the maximum of uint64_t if the client set no limit.
+  virtual uint64_t get_remaining_row_count() const = 0;
+  virtual void write_row(std::span<const Value> values) = 0;
+  // For encoding rows elsewhere, and writing them with write_encoded_rows().
+  virtual const DataRowEncoder& get_encoder() const = 0;
+  virtual void write_encoded_rows(std::string_view messages, uint64_t row_count) = 0;
+
+  // Back-pressure: between rows, if should_flush(), await flush(). It fails if the connection is lost.
+  virtual bool should_flush() const = 0;
+  virtual Task<Status> flush() = 0;
+};
+
+// The content of CommandComplete: {"INSERT 0", 1}, {"SELECT", rows written by this call} or {"BEGIN"}.
+struct ExecutionResult {
+  std::string_view command;  // must outlive the call: a literal, or owned by the statement
+  std::optional<uint64_t> row_count;
+  // The row limit was reached. The next Execute calls execute_portal() again, with the same portal.
+  bool is_suspended = false;
+};
+
+// The connection, as its handler sees it. It outlives the handler.
+class SessionContext {
+ public:
+  virtual ~SessionContext() = default;
+
+  virtual const StartupRequest& get_startup_request() const = 0;
+  virtual uint32_t get_process_id() const = 0;
+  virtual SessionSettings& get_settings() = 0;
+  // severity is kNotice or kWarning. client_min_messages is honoured.
+  virtual void send_notice(Severity severity, const Error& notice) = 0;
+  // For DEALLOCATE. kInvalidSqlStatementName if there is no such statement.
+  virtual Status close_statement(std::string_view name) = 0;
+  virtual void close_all_statements() = 0;
+};
+
+// At most one call is pending, except for interrupt() and, within ResultWriter::flush(), wait_before_write(). All text
+// is valid UTF-8. The destructor runs when the connection ends, with no call pending, and must roll back.
+class SessionHandler {
+ public:
+  virtual ~SessionHandler() = default;
+
+  // Returns the statements of a Query message, as views of sql. Empty ones may be included.
+  virtual Result<std::vector<std::string_view>> split_query(std::string_view sql) = 0;
+  // parameter_types may be incomplete or hold kUnspecified. Several statements in sql are a kSyntaxError.
+  virtual Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql,
+                                                               std::span<const TypeId> parameter_types) = 0;
+  // Called after the parameters are decoded.
+  virtual Status bind_portal(Portal& /*portal*/) { return Ok{}; }
+  // Not called again for a portal that has completed or failed.
+  virtual Task<Result<ExecutionResult>> execute_portal(Portal& portal, ResultWriter& writer) = 0;
+  // Commits the statements executed outside a transaction block, if any.
+  virtual Task<Status> end_implicit_transaction() = 0;
+  // Rolls back an implicit transaction, or marks a transaction block as failed.
+  virtual void fail_transaction(const Error& error) = 0;
+  // kIdle during an implicit transaction.
+  virtual TransactionStatus get_transaction_status() const = 0;
+
+  // Makes the pending call fail soon with error: a cancel request, statement_timeout or a lost connection. It is called
+  // only while a call is suspended. clear_interrupt() follows once that call has returned.
+  virtual void interrupt(const Error& error) = 0;
+  virtual void clear_interrupt() = 0;
+
+  // Awaited before every write to the socket. After an error the connection is closed and nothing more is sent.
+  virtual Task<Status> wait_before_write() { co_return Ok{}; }
+  // A hint, given for each Bind message of a pipeline that has arrived, before the first of them is processed. The
+  // parameters match statement.parameter_types in number but are not validated.
+  virtual void prefetch(WireStatement& /*statement*/, std::span<const RawParameter> /*parameters*/) {}
+};
+
+}  // namespace sidedb

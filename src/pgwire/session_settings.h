@@ -1,0 +1,97 @@
+// The run-time parameters of one connection: the store behind SET, SHOW, RESET and the startup packet.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "runtime/environment.h"
+#include "types/text_format.h"
+
+namespace sidedb {
+
+// Returns the canonical form of value, or an error such as kInvalidParameterValue.
+using SettingValidator = Result<std::string> (*)(std::string_view name, std::string_view value);
+
+struct SettingDefinition {
+  std::string_view name;  // with static storage duration
+  std::string_view default_value;
+  SettingValidator validate = nullptr;  // null: the parameter is read-only
+  bool is_reported = false;             // sent to the client as ParameterStatus
+  std::string_view description;
+};
+
+// For definitions of an endpoint's own parameters. The canonical forms are "on" and "off", and decimal digits.
+Result<std::string> validate_boolean_setting(std::string_view name, std::string_view value);
+Result<std::string> validate_unsigned_setting(std::string_view name, std::string_view value);
+
+enum class SettingScope : uint8_t { kSession, kTransaction /* SET LOCAL */ };
+
+// Names are case-insensitive. A name with a dot that is not defined is a user's parameter and holds any text, except
+// under "sidedb.". Changes are provisional until commit_changes() or roll_back_changes(), one of which the handler
+// calls at the end of every transaction, implicit ones included; both cost nothing if there was no change.
+class SessionSettings {
+ public:
+  struct Setting {
+    std::string name;
+    std::string value;
+    std::string_view description;
+  };
+
+  // endpoint_definitions add to the common parameters, or replace those of the same name.
+  explicit SessionSettings(std::span<const SettingDefinition> endpoint_definitions = {});
+
+  // Sets the value that RESET restores. Not provisional.
+  Status set_startup_value(std::string_view name, std::string_view value);
+  Status set_value(std::string_view name, std::string_view value, SettingScope scope = SettingScope::kSession);
+  Status reset_value(std::string_view name, SettingScope scope = SettingScope::kSession);
+  void reset_all_values();
+  void commit_changes();
+  void roll_back_changes();
+
+  // For SHOW: the canonical name is the name of the result column. kUndefinedObject for an unknown name.
+  Result<Setting> get_setting(std::string_view name) const;
+  // For SHOW ALL, sorted by name.
+  std::vector<Setting> list_settings() const;
+  // The reported parameters whose values differ from those that the previous call returned.
+  std::vector<Setting> take_unreported_settings();
+
+  // Parsed values, for hot paths. A zero timeout is disabled. pgwire enforces the statement and idle timeouts.
+  const TextOptions& get_text_options() const { return text_options_; }
+  TimeZone get_time_zone() const { return text_options_.time_zone; }
+  Duration get_statement_timeout() const { return statement_timeout_; }
+  Duration get_lock_timeout() const { return lock_timeout_; }
+  Duration get_idle_in_transaction_timeout() const { return idle_in_transaction_timeout_; }
+  // In lower case, such as "read committed".
+  const std::string& get_default_isolation() const { return default_isolation_; }
+  bool is_default_read_only() const { return is_default_read_only_; }
+
+ private:
+  struct Entry {
+    std::string name;
+    SettingDefinition definition;
+    std::string value;
+    std::string reset_value;
+    std::string commit_value;    // differs from value after SET LOCAL
+    std::string rollback_value;  // the value at the start of the transaction
+    std::optional<std::string> reported_value;
+  };
+
+  const Entry* find_entry(std::string_view name) const;
+  Result<Entry*> find_writable_entry(std::string_view name);
+  void assign_value(Entry& entry, const std::string& value, SettingScope scope);
+  void end_transaction(std::string Entry::* final_value);
+  void update_parsed_values();
+
+  std::vector<Entry> entries_;
+  bool has_provisional_changes_ = false;
+  bool has_unreported_changes_ = true;
+
+  TextOptions text_options_;
+  Duration statement_timeout_{};
+  Duration lock_timeout_{};
+  Duration idle_in_transaction_timeout_{};
+  std::string default_isolation_;
+  bool is_default_read_only_ = false;
+};
+
+}  // namespace sidedb

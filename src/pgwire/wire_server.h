@@ -1,0 +1,41 @@
+// The server side of PostgreSQL protocol 3.0, with trust authentication and without encryption.
+#pragma once
+
+#include <functional>
+
+#include "pgwire/session_handler.h"
+
+namespace sidedb {
+
+class CancelRegistry;
+
+struct WireServerOptions {
+  // Called on the connection's loop, after the startup parameters are applied. An error refuses the connection.
+  std::function<Task<Result<std::unique_ptr<SessionHandler>>>(SessionContext&)> create_handler;
+  // The endpoint's own parameters. Replacing default_transaction_read_only with "on" marks a read-only endpoint.
+  std::vector<SettingDefinition> setting_definitions;
+  // Process ids are taken from this range, so a proxy can route cancel requests by them. Its size limits the number of
+  // connections.
+  uint32_t first_process_id = 1;
+  uint32_t process_id_count = 10'000;
+  size_t maximum_message_bytes = size_t{128} << 20;
+};
+
+// Thread-safe. It must outlive its connections.
+class WireServer {
+ public:
+  explicit WireServer(WireServerOptions options);
+  ~WireServer();
+
+  // Serves stream on the current loop until the connection ends. Pass it to accept_connections().
+  Task<> serve_connection(std::unique_ptr<Stream> stream);
+  size_t get_connection_count() const;
+  // Ends every open connection with a FATAL error, interrupting its handler. New connections are still accepted.
+  void terminate_connections(const Error& error);
+
+ private:
+  WireServerOptions options_;
+  std::unique_ptr<CancelRegistry> cancel_registry_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,1 @@
+sidedb_add_library(types sidedb_common)

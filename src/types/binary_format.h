@@ -1,0 +1,14 @@
+// The binary form of values in the PostgreSQL protocol.
+#pragma once
+
+#include "types/value.h"
+
+namespace sidedb {
+
+// Validates untrusted bytes. kFeatureNotSupported unless is_supported_type(type).
+Result<Value> parse_binary_value(TypeId type, std::string_view bytes);
+
+// value is not NULL, and type is supported.
+void append_binary_value(std::string& output, TypeId type, const Value& value);
+
+}  // namespace sidedb

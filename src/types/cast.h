@@ -1,0 +1,20 @@
+// Conversions between types, and type modifiers. NULL passes through all of them.
+#pragma once
+
+#include "types/value.h"
+
+namespace sidedb {
+
+// Each context permits the casts of those before it.
+enum class CastContext : uint8_t { kImplicit, kAssignment, kExplicit };
+
+// As pg_cast, plus the conversions through the text form. kUnknown casts implicitly to every type.
+bool is_cast_allowed(TypeId source, TypeId target, CastContext context);
+
+// Rounds, pads or truncates value to type.modifier. Only kExplicit truncates characters other than trailing spaces.
+Result<Value> apply_modifier(SqlType type, Value value, CastContext context);
+
+// Converts value and applies target.modifier. kCannotCoerce if not even an explicit cast exists.
+Result<Value> cast_value(TypeId source, SqlType target, Value value, CastContext context, TimeZone time_zone = {});
+
+}  // namespace sidedb

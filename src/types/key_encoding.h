@@ -1,0 +1,36 @@
+// Memcomparable keys: bytewise order equals SQL order, and equal values have equal keys. It is a stored format.
+//
+// A key is a concatenation of parts, and no part is a prefix of another of the same format. A part is:
+//
+//   NULL marker, if nullable   0x01 before a value; 0x02 alone for NULL
+//   kInteger cells             8 bytes, big-endian, with the sign bit flipped; floats are first mapped to ordered
+//   integers uuid                       16 bytes strings and bytea          the bytes with 0x00 escaped as 0x00 0xff,
+//   then 0x00 0x01; char loses its trailing spaces other numerics             a sign class, the decimal exponent, the
+//   significant digits and a terminator
+//
+// A descending part has every bit inverted, so NULL sorts last ascending and first descending.
+#pragma once
+
+#include "types/cell.h"
+
+namespace sidedb {
+
+// The limit of a primary key, and of the index columns of an index entry.
+constexpr size_t kMaximumKeyBytes = 2704;
+
+struct KeyPartFormat {
+  SqlType type;
+  bool is_nullable = false;
+  bool is_descending = false;
+};
+
+// False for jsonb and interval.
+constexpr bool is_key_type(TypeId type) { return type != TypeId::kJsonb && type != TypeId::kInterval; }
+
+// cell is NULL (or absent) only if format.is_nullable.
+void append_key_part(std::string& key, const KeyPartFormat& format, const Cell& cell);
+
+// The size of the part at the start of key, or nullopt if key ends within it.
+std::optional<size_t> get_key_part_size(std::string_view key, const KeyPartFormat& format);
+
+}  // namespace sidedb

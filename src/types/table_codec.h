@@ -1,0 +1,68 @@
+// Encodes the rows, primary keys and index entries of one table.
+#pragma once
+
+#include <span>
+
+#include "catalog/schema.h"
+#include "types/key_encoding.h"
+
+namespace sidedb {
+
+// The columns of a primary key or an index. Immutable. In all methods, cells has one cell per table column.
+class KeyCodec {
+ public:
+  struct Part {
+    size_t column_index = 0;  // in Table::columns
+    std::string column_name;
+    KeyPartFormat format;
+  };
+
+  KeyCodec(const Table& table, std::string key_name, std::span<const KeyColumn> columns);
+
+  // For building a search key or a prefix with append_key_part().
+  std::span<const Part> get_parts() const { return parts_; }
+  // kProgramLimitExceeded if it appends more than kMaximumKeyBytes; kNotNullViolation for NULL in a part without a
+  // NULL marker.
+  Status append_key(std::string& output, std::span<const Cell> cells) const;
+  bool has_null(std::span<const Cell> cells) const;
+  // The bytes of key after the last part: for an index entry, its primary key. kDataCorrupted if key is too short.
+  Result<std::string_view> get_key_suffix(std::string_view key) const;
+  // "(a, b)=(1, x)", for error messages.
+  std::string format_key(std::span<const Cell> cells) const;
+
+ private:
+  std::string key_name_;
+  std::vector<Part> parts_;
+};
+
+// Immutable, and independent of the Table that it was built from. Build it once per plan or load, not per row. In all
+// methods, cells has one cell per table column, and index_position is a position in Table::indexes.
+class TableCodec {
+ public:
+  explicit TableCodec(const Table& table);
+
+  void append_row(std::string& output, std::span<const Cell> cells) const;
+  // The cells view row. A column that row does not store is NULL. kDataCorrupted if row is malformed.
+  Status decode_row(std::string_view row, std::span<Cell> cells) const;
+
+  // It has no parts if the table has a hidden key.
+  const KeyCodec& get_primary_key_codec() const { return primary_key_; }
+  const KeyCodec& get_index_codec(size_t index_position) const { return indexes_[index_position]; }
+
+  Status append_primary_key(std::string& output, std::span<const Cell> cells) const {
+    return primary_key_.append_key(output, cells);
+  }
+  // The index columns, then primary_key.
+  Status append_index_key(std::string& output, size_t index_position, std::span<const Cell> cells,
+                          std::string_view primary_key) const;
+  Result<std::string_view> extract_primary_key(size_t index_position, std::string_view index_key) const {
+    return indexes_[index_position].get_key_suffix(index_key);
+  }
+
+ private:
+  std::vector<ColumnId> column_ids_;
+  KeyCodec primary_key_;
+  std::vector<KeyCodec> indexes_;
+};
+
+}  // namespace sidedb
