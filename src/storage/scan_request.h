@@ -26,6 +26,8 @@ struct ScanRequest {
   std::vector<ColumnId> columns;
   std::vector<ColumnBounds> bounds;
   uint32_t target_bytes = 1 << 20;  // approximate size of one batch
+  // ScanBatch::get_dictionary_ids() of the previous batch, if the caller kept it: these are not sent again.
+  std::vector<uint64_t> known_dictionaries;
 };
 
 // Every row that exists at the LSN in [range.begin, resume_key), each once, in no particular order.

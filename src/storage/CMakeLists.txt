@@ -1,0 +1,1 @@
+sidedb_add_library(storage sidedb_runtime external_fsst)

@@ -1,0 +1,37 @@
+// An approximate set of a segment's keys. Stored: see common/serialization.h before changing it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace sidedb {
+
+struct KeyFilter {
+  enum class Type : uint8_t {
+    kNone,    // contains every key
+    kBitmap,  // exact: one bit per 8-byte key from first_word on
+    kBloom,   // about 1% false positives; a lookup reads one 64-byte block
+  };
+
+  Type type = Type::kNone;
+  uint64_t first_word = 0;
+  std::string bits;
+
+  bool may_contain(std::string_view key) const;
+};
+
+class KeyFilterBuilder {
+ public:
+  // Keys must strictly ascend.
+  void add_key(std::string_view key);
+  // Returns the smaller of a bitmap and a Bloom filter.
+  KeyFilter build_filter() const;
+
+ private:
+  std::vector<uint64_t> fingerprints_;
+  bool has_only_word_keys_ = true;
+};
+
+}  // namespace sidedb

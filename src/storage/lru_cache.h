@@ -1,0 +1,113 @@
+// A thread-safe, sharded cache of immutable values, bounded in bytes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <array>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+namespace sidedb {
+
+struct CacheKey {
+  uint64_t segment_id = 0;
+  uint32_t index = 0;  // of a page or stripe
+  uint32_t column = 0;
+
+  bool operator==(const CacheKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const CacheKey& key) {
+    return Hash::combine(std::move(hash), key.segment_id, key.index, key.column);
+  }
+};
+
+// Entries of low priority are evicted first, as long as they use more than an eighth of the capacity.
+enum class CachePriority : uint8_t { kLow, kHigh };
+
+template <typename Value>
+class LruCache {
+ public:
+  using Pointer = std::shared_ptr<const Value>;
+
+  explicit LruCache(uint64_t capacity_bytes)
+      : shards_(std::clamp<uint64_t>(capacity_bytes / kMinimumShardBytes, 1, kMaximumShardCount)),
+        shard_capacity_bytes_(capacity_bytes / shards_.size()) {}
+
+  // Returns null if key is not cached.
+  Pointer find_value(const CacheKey& key) {
+    Shard& shard = get_shard(key);
+    const std::lock_guard lock(shard.mutex);
+    const auto found = shard.entries.find(key);
+    if (found == shard.entries.end()) return nullptr;
+    std::list<Entry>& entries = shard.get_queue(found->second->priority).entries;
+    entries.splice(entries.begin(), entries, found->second);
+    return found->second->value;
+  }
+
+  // Does nothing if key is cached already or the value exceeds the capacity of a shard.
+  void insert_value(const CacheKey& key, Pointer value, uint64_t size_bytes, CachePriority priority) {
+    size_bytes += kEntryOverheadBytes;
+    if (size_bytes > shard_capacity_bytes_) return;
+    std::list<Entry> detached;  // allocated and freed outside the lock
+    detached.push_back({key, std::move(value), size_bytes, priority});
+    Shard& shard = get_shard(key);
+    const std::lock_guard lock(shard.mutex);
+    if (!shard.entries.emplace(key, detached.begin()).second) return;
+    Queue& queue = shard.get_queue(priority);
+    queue.entries.splice(queue.entries.begin(), detached);
+    queue.size_bytes += size_bytes;
+    while (shard.low.size_bytes + shard.high.size_bytes > shard_capacity_bytes_) {
+      Queue& victim = shard.low.size_bytes > shard_capacity_bytes_ / 8 ? shard.low : shard.high;
+      victim.size_bytes -= victim.entries.back().size_bytes;
+      shard.entries.erase(victim.entries.back().key);
+      detached.splice(detached.begin(), victim.entries, std::prev(victim.entries.end()));
+    }
+  }
+
+  uint64_t get_size_bytes() {
+    uint64_t size_bytes = 0;
+    for (Shard& shard : shards_) {
+      const std::lock_guard lock(shard.mutex);
+      size_bytes += shard.low.size_bytes + shard.high.size_bytes;
+    }
+    return size_bytes;
+  }
+
+ private:
+  static constexpr uint64_t kMinimumShardBytes = uint64_t{4} << 20;
+  static constexpr uint64_t kMaximumShardCount = 64;
+  static constexpr uint64_t kEntryOverheadBytes = 128;
+
+  struct Entry {
+    CacheKey key;
+    Pointer value;
+    uint64_t size_bytes;
+    CachePriority priority;
+  };
+
+  struct Queue {
+    std::list<Entry> entries;  // most recently used first
+    uint64_t size_bytes = 0;
+  };
+
+  struct alignas(64) Shard {
+    std::mutex mutex;
+    absl::flat_hash_map<CacheKey, typename std::list<Entry>::iterator> entries;
+    Queue low;
+    Queue high;
+
+    Queue& get_queue(CachePriority priority) { return priority == CachePriority::kLow ? low : high; }
+  };
+
+  // Not absl::Hash, whose seed differs between processes: evictions must be reproducible in simulation. All columns
+  // of a stripe share a shard, so they are evicted together.
+  Shard& get_shard(const CacheKey& key) { return shards_[(key.segment_id * 7 + key.index) % shards_.size()]; }
+
+  std::vector<Shard> shards_;
+  uint64_t shard_capacity_bytes_;
+};
+
+}  // namespace sidedb

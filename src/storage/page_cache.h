@@ -1,0 +1,30 @@
+// The cache that all segments of a page server share.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "storage/lru_cache.h"
+
+namespace sidedb {
+
+class Page;
+struct StripeColumn;
+
+// Thread-safe. Point and range reads use only `pages`, scans only `stripe_columns`, and compaction and verification
+// neither. The two have separate budgets and locks, so bulk threads cannot evict or delay foreground reads.
+struct PageCache {
+  explicit PageCache(uint64_t capacity_bytes)
+      : pages(capacity_bytes / 4), stripe_columns(capacity_bytes - capacity_bytes / 4) {}
+
+  LruCache<Page> pages;
+  LruCache<StripeColumn> stripe_columns;
+  std::atomic<uint64_t> next_segment_id{1};
+
+  // Disk reads, for metrics.
+  std::atomic<uint64_t> page_read_count{0};
+  std::atomic<uint64_t> page_read_bytes{0};
+  std::atomic<uint64_t> scan_read_bytes{0};
+};
+
+}  // namespace sidedb

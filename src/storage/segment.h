@@ -1,0 +1,94 @@
+// Reads one immutable segment file with direct I/O.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "runtime/file_system.h"
+#include "storage/dictionary.h"
+#include "storage/page_cache.h"
+#include "storage/segment_builder.h"
+#include "storage/segment_metadata.h"
+
+namespace sidedb {
+
+class Segment;
+using SegmentPointer = std::shared_ptr<const Segment>;
+using PagePointer = std::shared_ptr<const Page>;
+
+// Long operations call it after about every 256 KiB of input, and stop with its error. It may block, to pace them.
+using ProgressCallback = std::function<Status()>;
+
+// The verified chunks of one column in the pages of one stripe.
+struct StripeColumn {
+  std::string bytes;
+  std::vector<uint32_t> end_offsets;  // one per page
+
+  // Empty if the column is absent from all rows of the page.
+  std::string_view get_chunk(size_t page_in_stripe) const {
+    const uint32_t begin = page_in_stripe == 0 ? 0 : end_offsets[page_in_stripe - 1];
+    return std::string_view(bytes).substr(begin, end_offsets[page_in_stripe] - begin);
+  }
+};
+using StripeColumnPointer = std::shared_ptr<const StripeColumn>;
+
+// Thread-safe. It keeps the file open and its footer in memory, so it stays readable after the file is removed.
+// Damage is kDataCorrupted, with the file's path in Error::detail.
+class Segment {
+ public:
+  // cache must outlive the segment. An unknown format version is kFeatureNotSupported.
+  static Result<SegmentPointer> open_file(FileSystem& file_system, const std::string& path, PageCache& cache);
+
+  const std::string& get_path() const { return path_; }
+  const SegmentSummary& get_summary() const { return summary_; }
+  // For copying the segment. Reads must be aligned for direct I/O.
+  File& get_file() const { return *file_; }
+
+  // Reads the whole file, bypassing the cache, and checks every checksum, the key order and the page index.
+  Status verify_contents(const ProgressCallback& on_progress = {}) const;
+
+  // ---- For the other parts of this library ----
+
+  const SegmentMetadata& get_metadata() const { return metadata_; }
+  // Null if the column has none.
+  const Dictionary* find_dictionary(ColumnId column) const;
+  // The first page whose last key is at least key, or the page count.
+  size_t find_page(std::string_view key) const;
+  size_t find_stripe_of_page(size_t page) const;
+  size_t get_first_page(size_t stripe) const { return stripe == 0 ? 0 : metadata_.stripes[stripe - 1].end_page; }
+  uint64_t get_page_offset(size_t page) const { return page == 0 ? 0 : metadata_.pages[page - 1].end_offset; }
+  uint64_t get_first_row(size_t page) const { return page == 0 ? 0 : metadata_.pages[page - 1].end_row; }
+  uint32_t get_page_row_count(size_t page) const { return metadata_.pages[page].end_row - get_first_row(page); }
+
+  // Uses PageCache::pages. A page must not be used after its segment is destroyed.
+  Result<PagePointer> read_page(size_t page) const;
+  PagePointer find_cached_page(size_t page) const;
+  // Bypasses the cache.
+  Result<std::vector<std::shared_ptr<Page>>> read_stripe_pages(size_t stripe) const;
+  // Uses PageCache::stripe_columns, and reads the disk at most once. The result is parallel to columns.
+  Result<std::vector<StripeColumnPointer>> read_stripe_columns(size_t stripe, std::span<const ColumnId> columns) const;
+
+  Error make_corruption_error(std::string_view description) const;
+
+ private:
+  struct FileBytes;
+
+  Segment(std::string path, std::unique_ptr<File> file, PageCache& cache);
+  Status read_metadata();
+  Status validate_metadata(uint64_t metadata_offset) const;
+  Result<FileBytes> read_bytes(uint64_t begin, uint64_t end) const;
+  Result<FileBytes> read_stripe_bytes(size_t stripe) const;
+  std::string_view get_page_bytes(const FileBytes& bytes, size_t page) const;
+  Result<std::shared_ptr<Page>> parse_page(const FileBytes& bytes, size_t page) const;
+
+  std::string path_;
+  std::unique_ptr<File> file_;
+  PageCache& cache_;
+  uint64_t id_;
+  SegmentSummary summary_;
+  SegmentMetadata metadata_;
+  std::vector<DictionaryPointer> dictionaries_;  // parallel to metadata_.dictionaries
+};
+
+}  // namespace sidedb

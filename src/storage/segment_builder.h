@@ -1,0 +1,73 @@
+// Builds segment files (docs/storage-format.md) from sorted versions, for loads, flushes and compactions.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "common/key_range.h"
+#include "common/result.h"
+#include "common/row.h"
+#include "common/version.h"
+
+namespace sidedb {
+
+constexpr size_t kSegmentPartBytes = size_t{256} << 10;
+
+struct SegmentSummary {
+  KeyRange range;          // from the first key to just after the last
+  uint64_t row_count = 0;  // it counts versions
+  uint64_t size_bytes = 0;
+};
+
+// Receives segment files, one after the other. Calls come from the thread that calls the builder, and may block.
+class SegmentSink {
+ public:
+  virtual ~SegmentSink() = default;
+
+  // Appends to the current segment; offset 0 starts a new one. Every part except a segment's last has
+  // kSegmentPartBytes. The address and size of part are aligned for direct I/O; it is valid only during the call.
+  virtual Status write_part(uint64_t offset, std::string_view part) = 0;
+  virtual Status finish_segment(const SegmentSummary& summary) = 0;
+};
+
+struct SegmentOptions {
+  // A segment ends at the first new key after this size.
+  uint64_t target_segment_bytes = uint64_t{64} << 20;
+  uint32_t target_page_bytes = 32 << 10;
+};
+
+struct ColumnCell {
+  ColumnId column;
+  Cell cell;
+};
+
+// Writes one run: zero or more segments with disjoint key ranges. Not thread-safe, but it may move between threads.
+// It holds a few MiB, the largest row, and 8 bytes per key of the current segment. After an error it is unusable.
+class SegmentBuilder {
+ public:
+  // sink must outlive the builder.
+  explicit SegmentBuilder(SegmentSink& sink, const SegmentOptions& options = {});
+  ~SegmentBuilder();
+
+  // Keys must ascend, and the stamps of one key must strictly descend; any other order is kInternalError. A load
+  // passes a zero stamp. row has the format of common/row.h and is copied.
+  Status append_row(std::string_view key, VersionKind kind, VersionStamp stamp, std::string_view row);
+  // As append_row(), for cells in ascending column order.
+  Status append_cells(std::string_view key, VersionKind kind, VersionStamp stamp, std::span<const ColumnCell> cells);
+
+  // Completes the current segment, if it has a row. A later append starts another segment.
+  Status finish();
+
+ private:
+  class SegmentWriter;
+
+  Status begin_version(std::string_view key, VersionKind kind, VersionStamp stamp);
+
+  SegmentSink& sink_;
+  SegmentOptions options_;
+  std::unique_ptr<SegmentWriter> writer_;  // null between segments
+  std::string last_key_;
+  VersionStamp last_stamp_;
+};
+
+}  // namespace sidedb

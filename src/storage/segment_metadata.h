@@ -1,0 +1,83 @@
+// The footer of a segment file. Stored: see common/serialization.h before changing it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/row.h"
+#include "common/version.h"
+#include "storage/key_filter.h"
+
+namespace sidedb {
+
+constexpr uint32_t kSegmentFormatVersion = 1;
+constexpr uint32_t kSegmentMagic = 0x47455353;  // "SSEG"
+constexpr uint32_t kMaximumPageRows = 1024;
+// The chunk of a page that holds its keys, version kinds and stamps.
+constexpr ColumnId kKeyColumn{0};
+
+// The last bytes of the file. The serialized SegmentMetadata starts at metadata_offset, and zeros fill the gap.
+struct SegmentTrailer {
+  uint64_t metadata_offset;
+  uint64_t metadata_bytes;
+  uint64_t checksum;  // of the bytes from metadata_offset up to this field
+  uint32_t format_version;
+  uint32_t magic;
+};
+
+constexpr uint8_t get_kind_bit(CellKind kind) { return 1 << static_cast<int>(kind); }
+
+// Maps a cell to an integer of the same order. Byte strings are truncated to 8 bytes, so they may compare as equal.
+constexpr uint64_t get_sort_prefix(int64_t value) {
+  return static_cast<uint64_t>(value) ^ uint64_t { 1 } << 63;
+}
+inline uint64_t get_sort_prefix(std::string_view value) {
+  if (value.size() >= 8) return __builtin_bswap64(load_fixed<uint64_t>(value.data()));
+  uint64_t prefix = 0;
+  for (size_t i = 0; i < value.size(); ++i) prefix |= uint64_t{static_cast<uint8_t>(value[i])} << (56 - 8 * i);
+  return prefix;
+}
+
+// One column of one stripe.
+struct ColumnStatistics {
+  ColumnId column;
+  uint8_t kind_mask = 0;  // get_kind_bit() of every cell of an existing row
+  uint64_t size_bytes = 0;
+  uint64_t minimum = UINT64_MAX;  // get_sort_prefix() of the integer and byte string cells
+  uint64_t maximum = 0;
+};
+
+struct PageMetadata {
+  uint64_t end_offset = 0;  // a page starts at the end of the previous one
+  uint64_t end_row = 0;     // the number of rows up to and including this page
+  std::string last_key;
+};
+
+// Consecutive pages: the unit of a scan's disk reads, caching and skipping.
+struct StripeMetadata {
+  uint32_t end_page = 0;
+  std::string first_key;
+  bool has_only_live_rows = true;  // no tombstone, and none of its keys has a second version in the segment
+  Lsn maximum_visibility;
+  std::vector<ColumnStatistics> columns;  // ascending; without the columns that are absent from all rows
+};
+
+struct StoredDictionary {
+  ColumnId column;
+  std::string bytes;  // see Dictionary
+};
+
+struct SegmentMetadata {
+  std::vector<PageMetadata> pages;
+  std::vector<StripeMetadata> stripes;
+  std::vector<StoredDictionary> dictionaries;  // ascending
+  KeyFilter key_filter;
+  uint64_t key_count = 0;
+  uint64_t tombstone_count = 0;
+  VersionStamp minimum_stamp;
+  VersionStamp maximum_stamp;
+  Lsn minimum_visibility;
+  Lsn maximum_visibility;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,82 @@
+// The contents of one shard replica at one moment, and the reads on it.
+//
+// Every function is thread-safe, may block on disk reads unless it says otherwise, and ignores the keys outside the
+// view's range, so the children of a split share memtables and segments. The caller ensures that the view holds
+// everything that is visible at the LSN of a read. Errors are those of Segment.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "storage/memtable.h"
+#include "storage/scan_request.h"
+#include "storage/segment.h"
+
+namespace sidedb {
+
+// The output of one flush, compaction or load.
+struct SortedRun {
+  std::vector<SegmentPointer> segments;    // ascending, with disjoint key ranges
+  std::optional<VersionStamp> load_stamp;  // if set: the stamp of all versions, which have none of their own
+
+  // The segments whose key ranges overlap range.
+  std::span<const SegmentPointer> find_segments(const KeyRange& range) const;
+  // Null if key is outside the key ranges of all segments.
+  const Segment* find_segment(std::string_view key) const;
+};
+using RunPointer = std::shared_ptr<const SortedRun>;
+
+// Stamps alone decide which version wins, so any order of memtables and runs gives the same answers. Newest first is
+// the fastest. To read a load that is not published, make a view of its run with any nonzero load_stamp.
+struct ShardView {
+  KeyRange range;
+  std::vector<MemtablePointer> memtables;
+  std::vector<RunPointer> runs;
+};
+
+// ---- Foreground ----
+
+Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn);
+// Never blocks: returns nullopt if the answer needs a disk read.
+Result<std::optional<RowVersion>> read_cached_row(const ShardView& view, std::string_view key, Lsn lsn);
+
+struct RangeLimits {
+  uint64_t row_count = UINT64_MAX;
+  uint64_t size_bytes = 1 << 20;         // exceeded by at most one row
+  uint64_t examined_key_count = 65'536;  // includes the keys that have no row at the LSN
+};
+
+struct RangeRows {
+  std::vector<KeyedVersion> rows;  // existing rows only, in the requested direction
+  // The part of the requested range that was not read, because of a limit or because it is beyond the view's range.
+  std::optional<KeyRange> remaining;
+};
+
+// The view's range must contain the start of range in the given direction.
+Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn lsn, Direction direction,
+                             const RangeLimits& limits);
+
+// ---- Bulk: these share no lock with the foreground reads ----
+
+// Returns one batch. The view's range must contain request.range.begin. The resume key is at most the view's end.
+Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& request);
+
+// Returns the row of `load` with the least key in range that also exists in the view at lsn.
+Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
+                                                          const KeyRange& range, Lsn lsn);
+
+// ---- Estimates from metadata: these never block ----
+
+struct SizeEstimate {
+  uint64_t size_bytes = 0;
+  uint64_t row_count = 0;  // it counts versions
+};
+
+SizeEstimate estimate_run_size(const SortedRun& run, const KeyRange& range);
+// Counts each memtable in full, whatever its keys are.
+SizeEstimate estimate_view_size(const ShardView& view);
+// A key strictly inside the view's range that divides the bytes of its runs about evenly. Empty if there is none.
+std::string estimate_middle_key(const ShardView& view);
+
+}  // namespace sidedb
