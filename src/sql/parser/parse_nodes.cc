@@ -1,0 +1,173 @@
+#include "sql/parser/parse_nodes.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "common/bytes.h"
+
+namespace sidedb {
+namespace {
+
+// The SQL names of node types and of fields. Those not listed are reported under the parser's name for them.
+constexpr std::pair<std::string_view, std::string_view> kFeatureNames[] = {
+    {"A_ArrayExpr", "ARRAY"},
+    {"A_Indirection", "subscripting or field selection"},
+    {"CreateTableAsStmt", "CREATE TABLE AS"},
+    {"CreateTrigStmt", "CREATE TRIGGER"},
+    {"CollateClause", "COLLATE"},
+    {"CurrentOfExpr", "WHERE CURRENT OF"},
+    {"GroupingSet", "GROUPING SETS, ROLLUP or CUBE"},
+    {"JoinExpr", "JOIN"},
+    {"NamedArgExpr", "named argument"},
+    {"RangeFunction", "function in FROM"},
+    {"RangeSubselect", "subquery in FROM"},
+    {"RangeTableSample", "TABLESAMPLE"},
+    {"RowExpr", "row constructor"},
+    {"SubLink", "subquery"},
+    {"TableLikeClause", "CREATE TABLE with LIKE"},
+    {"ViewStmt", "CREATE VIEW"},
+    {"ColumnDef.coll_clause", "COLLATE"},
+    {"Constraint.including", "INCLUDE"},
+    {"Constraint.indexspace", "TABLESPACE"},
+    {"Constraint.options", "WITH (storage parameters)"},
+    {"CreateStmt.access_method", "table access method"},
+    {"CreateStmt.inh_relations", "INHERITS or PARTITION OF"},
+    {"CreateStmt.of_typename", "typed table"},
+    {"CreateStmt.oncommit", "ON COMMIT"},
+    {"CreateStmt.options", "WITH (storage parameters)"},
+    {"CreateStmt.partspec", "PARTITION BY"},
+    {"CreateStmt.tablespacename", "TABLESPACE"},
+    {"DeleteStmt.using_clause", "DELETE with USING"},
+    {"DeleteStmt.with_clause", "WITH"},
+    {"DropStmt.concurrent", "DROP INDEX CONCURRENTLY"},
+    {"FuncCall.agg_filter", "FILTER"},
+    {"FuncCall.agg_order", "ORDER BY in an aggregate"},
+    {"FuncCall.func_variadic", "VARIADIC"},
+    {"FuncCall.over", "window function"},
+    {"IndexElem.collation", "COLLATE"},
+    {"IndexElem.expr", "index expression"},
+    {"IndexElem.nulls_ordering", "NULLS FIRST or NULLS LAST in an index"},
+    {"IndexElem.opclass", "operator class"},
+    {"IndexStmt.concurrent", "CREATE INDEX CONCURRENTLY"},
+    {"IndexStmt.index_including_params", "INCLUDE"},
+    {"IndexStmt.options", "WITH (storage parameters)"},
+    {"IndexStmt.table_space", "TABLESPACE"},
+    {"IndexStmt.unique", "UNIQUE index"},
+    {"IndexStmt.where_clause", "partial index"},
+    {"InferClause.where_clause", "index predicate in ON CONFLICT"},
+    {"InsertStmt.override", "OVERRIDING"},
+    {"InsertStmt.with_clause", "WITH"},
+    {"ResTarget.indirection", "subscripting or field selection"},
+    {"SelectStmt.into_clause", "SELECT INTO"},
+    {"SelectStmt.op", "UNION, INTERSECT or EXCEPT"},
+    {"SelectStmt.values_lists", "VALUES as a query"},
+    {"SelectStmt.window_clause", "WINDOW"},
+    {"SelectStmt.with_clause", "WITH"},
+    {"SortBy.use_op", "ORDER BY with USING"},
+    {"TypeName.array_bounds", "array type"},
+    {"UpdateStmt.from_clause", "UPDATE with FROM"},
+    {"UpdateStmt.with_clause", "WITH"},
+};
+
+// "AlterTableStmt" becomes "ALTER TABLE".
+std::string format_statement_name(std::string_view node_type) {
+  std::string name;
+  for (const char character : node_type.substr(0, node_type.rfind("Stmt"))) {
+    if (!name.empty() && absl::ascii_isupper(character)) name += ' ';
+    name += absl::ascii_toupper(character);
+  }
+  return name;
+}
+
+std::string get_feature_name(std::string_view parser_name) {
+  for (const auto& [name, feature] : kFeatureNames) {
+    if (name == parser_name) return std::string(feature);
+  }
+  return parser_name.ends_with("Stmt") ? format_statement_name(parser_name) : std::string(parser_name);
+}
+
+bool is_field_set(const ProtobufCMessage& message, const ProtobufCFieldDescriptor& field) {
+  const char* const base = reinterpret_cast<const char*>(&message);
+  if (field.label == PROTOBUF_C_LABEL_REPEATED) return load_fixed<size_t>(base + field.quantifier_offset) != 0;
+  switch (field.type) {
+    case PROTOBUF_C_TYPE_MESSAGE:
+      return load_fixed<const void*>(base + field.offset) != nullptr;
+    case PROTOBUF_C_TYPE_STRING:
+      return *load_fixed<const char*>(base + field.offset) != '\0';
+    case PROTOBUF_C_TYPE_ENUM:  // 0 is protobuf's undefined value, and 1 is PostgreSQL's default
+      return load_fixed<int32_t>(base + field.offset) > 1;
+    default:
+      return load_fixed<int32_t>(base + field.offset) != 0;
+  }
+}
+
+}  // namespace
+
+Error make_unsupported_error(std::string_view feature) {
+  return make_error(ErrorCode::kFeatureNotSupported, "{} is not supported", feature);
+}
+
+Error make_unsupported_error(const ParseNode& node) {
+  return make_unsupported_error(get_feature_name(get_node_type_name(node)));
+}
+
+Status check_supported_fields(const ProtobufCMessage& message,
+                              std::initializer_list<std::string_view> supported_fields) {
+  for (const ProtobufCFieldDescriptor& field : std::span(message.descriptor->fields, message.descriptor->n_fields)) {
+    if (!is_field_set(message, field)) continue;
+    const std::string_view name = field.name;
+    if (name == "location" || std::ranges::find(supported_fields, name) != supported_fields.end()) continue;
+    return make_unsupported_error(get_feature_name(fmt::format("{}.{}", message.descriptor->short_name, name)));
+  }
+  return Ok{};
+}
+
+Result<std::string_view> get_builtin_name(ParseNodeList name_parts) {
+  if (name_parts.size() > 2 || (name_parts.size() == 2 && get_string(*name_parts[0]) != "pg_catalog")) {
+    return make_unsupported_error(fmt::format("a function, operator or type in \"{}\"", get_string(*name_parts[0])));
+  }
+  return get_string(*name_parts.back());
+}
+
+Status check_schema_name(std::string_view schema_name) {
+  if (schema_name.empty() || schema_name == "public") return Ok{};
+  return make_unsupported_error(fmt::format("schema \"{}\"", schema_name));
+}
+
+Result<std::string_view> get_relation_name(const PgQuery__RangeVar& relation) {
+  if (*relation.catalogname != '\0') return make_unsupported_error("a database-qualified name");
+  if (*relation.relpersistence != 'p') return make_unsupported_error("a TEMPORARY or UNLOGGED relation");
+  SIDEDB_TRY(check_schema_name(relation.schemaname));
+  return relation.relname;
+}
+
+Result<std::string_view> get_relation_name(ParseNodeList name_parts) {
+  if (name_parts.size() > 2) return make_unsupported_error("a database-qualified name");
+  if (name_parts.size() == 2) SIDEDB_TRY(check_schema_name(get_string(*name_parts[0])));
+  return get_string(*name_parts.back());
+}
+
+Result<std::string> get_constant_text(const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_INTEGER) return std::to_string(node.integer->ival);
+  if (node.node_case == PG_QUERY__NODE__NODE_FLOAT) return node.float_->fval;
+  if (node.node_case == PG_QUERY__NODE__NODE_BOOLEAN) return node.boolean->boolval ? "true" : "false";
+  if (node.node_case == PG_QUERY__NODE__NODE_STRING) return node.string->sval;
+  if (node.node_case != PG_QUERY__NODE__NODE_A_CONST) return make_unsupported_error(node);
+  switch (const PgQuery__AConst& constant = *node.a_const; constant.val_case) {
+    case PG_QUERY__A__CONST__VAL_IVAL:
+      return std::to_string(constant.ival->ival);
+    case PG_QUERY__A__CONST__VAL_FVAL:
+      return constant.fval->fval;
+    case PG_QUERY__A__CONST__VAL_BOOLVAL:
+      return constant.boolval->boolval ? "true" : "false";
+    case PG_QUERY__A__CONST__VAL_SVAL:
+      return constant.sval->sval;
+    case PG_QUERY__A__CONST__VAL_BSVAL:
+      return make_unsupported_error("a bit string");
+    default:
+      return Error{ErrorCode::kSyntaxError, "expected a constant other than NULL"};
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,37 @@
+// Accessors for parse nodes, and the check that refuses every clause that their reader does not implement.
+#pragma once
+
+#include <initializer_list>
+
+#include "sql/parser/parse_tree.h"
+
+// The repeated field of a protobuf-c message, as a ParseNodeList.
+#define SIDEDB_NODE_LIST(message, field) ::sidedb::ParseNodeList((message).field, (message).n_##field)
+
+namespace sidedb {
+
+// kFeatureNotSupported, with the name of the feature.
+Error make_unsupported_error(std::string_view feature);
+// The same for a statement or expression, named after its node type.
+Error make_unsupported_error(const ParseNode& node);
+
+// Fails with kFeatureNotSupported, naming the clause, if message sets a field other than supported_fields and location.
+Status check_supported_fields(const ProtobufCMessage& message,
+                              std::initializer_list<std::string_view> supported_fields);
+
+// node is a String node.
+inline std::string_view get_string(const ParseNode& node) { return node.string->sval; }
+
+// The last part of the name of a built-in function, operator or type, which may be qualified with pg_catalog.
+Result<std::string_view> get_builtin_name(ParseNodeList name_parts);
+
+// Fails unless schema_name is empty or "public", the only schema for user objects.
+Status check_schema_name(std::string_view schema_name);
+// The unqualified name of a table, index or sequence.
+Result<std::string_view> get_relation_name(const PgQuery__RangeVar& relation);
+Result<std::string_view> get_relation_name(ParseNodeList name_parts);
+
+// The text of a constant: an A_Const, Integer, Float, Boolean or String node.
+Result<std::string> get_constant_text(const ParseNode& node);
+
+}  // namespace sidedb

@@ -1,0 +1,34 @@
+// Prepared statements by their text, shared by the connections of one event loop. Not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <memory>
+#include <string>
+
+namespace sidedb {
+
+struct SqlStatement;
+
+// Bounded by the total size of its keys, to which the size of parse trees and plans is proportional. It evicts the
+// least recently used statement.
+class StatementCache {
+ public:
+  // Null if key is not cached.
+  std::shared_ptr<SqlStatement> find_statement(std::string_view key);
+  // Replaces any statement under key. A key too large to be worth keeping is ignored.
+  void insert_statement(std::string_view key, std::shared_ptr<SqlStatement> statement);
+
+ private:
+  struct Entry {
+    std::string key;
+    std::shared_ptr<SqlStatement> statement;
+  };
+
+  std::list<Entry> entries_;  // the most recently used first
+  absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_key_;
+  size_t key_bytes_ = 0;
+};
+
+}  // namespace sidedb
