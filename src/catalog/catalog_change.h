@@ -2,6 +2,7 @@
 // These types are stored in the log: see common/serialization.h before changing them.
 #pragma once
 
+#include <map>
 #include <variant>
 
 #include "catalog/schema.h"
@@ -93,6 +94,8 @@ struct SealLoad {
   Lsn prepared_lsn;
   uint64_t row_count = 0;
   uint64_t input_fingerprint = 0;  // of the input's sizes and sampled contents
+  // Optional, by table: a key that is greater than every key of the load. It spares ascending inserts a remote check.
+  std::map<MapId, std::string> key_upper_bounds;
 };
 
 // Makes a sealed load visible. kLoadNotSealed unless seal_lsn is its current seal; kLoadAborted if it is not open.

@@ -8,8 +8,9 @@ namespace sidedb {
 struct Settings {
   // All roles.
   uint64_t thread_count = 2;  // event loops of a primary; bulk threads of a page server, loader or scan worker
-  uint64_t cache_bytes = uint64_t{256} << 20;   // row cache of a primary; page cache of a page server
-  uint64_t memory_bytes = uint64_t{256} << 20;  // memtables of a page server; working memory of a loader or scan worker
+  uint64_t cache_bytes = uint64_t{256} << 20;  // row cache of a primary; page cache of a page server
+  // Recent versions of a primary; memtables of a page server; working memory of a loader or scan worker.
+  uint64_t memory_bytes = uint64_t{256} << 20;
   uint64_t replica_count = 2;
 
   // Log.
@@ -19,6 +20,8 @@ struct Settings {
 
   // Primary.
   uint64_t statement_row_budget = 100'000;
+  uint64_t publish_warmup_ms = 5'000;    // before a publish, cached keys are checked against the load for this long
+  uint64_t publish_timeout_ms = 10'000;  // after it, a publish that transactions still block is kLockNotAvailable
 
   // Page servers.
   uint64_t read_lease_ms = 10'000;
