@@ -53,6 +53,9 @@ struct ClusterConfig {
   std::string format_scan_url() const;
 };
 
+// Sets the field of settings called name. value must be positive.
+Status assign_setting(Settings& settings, std::string_view name, int64_t value);
+
 // Relative directories are resolved against the directory of path. Unknown keys are errors.
 Result<ClusterConfig> read_cluster_config(const std::string& path);
 std::string format_cluster_config(const ClusterConfig& config);

@@ -1,0 +1,92 @@
+#include "catalog/catalog.h"
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+template <typename Map>
+const typename Map::mapped_type* find_value(const Map& map, const typename Map::key_type& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+template <typename Map, typename Predicate>
+const typename Map::mapped_type* find_value_if(const Map& map, Predicate matches) {
+  const auto entry = std::ranges::find_if(map, [&](const auto& candidate) { return matches(candidate.second); });
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+}  // namespace
+
+VersionStamp OpenLoad::get_stamp(MapId map, Lsn publish_lsn) const {
+  // Index entries always take the publish LSN: an entry may be surplus, but must never lose to an older tombstone.
+  const bool keeps_newer = begin.policy == ConflictPolicy::kKeepNewer && std::ranges::count(begin.tables, map) > 0;
+  return {keeps_newer ? begin.since_lsn : publish_lsn, publish_lsn};
+}
+
+std::shared_ptr<const Table> Catalog::find_table(std::string_view name) const {
+  const auto* table = find_value_if(tables, [&](const auto& candidate) { return candidate->name == name; });
+  return table ? *table : nullptr;
+}
+
+std::shared_ptr<const Table> Catalog::find_table(MapId id) const {
+  const auto* table = find_value(tables, id);
+  return table ? *table : nullptr;
+}
+
+std::shared_ptr<const Table> Catalog::find_table_of_index(std::string_view index_name) const {
+  const auto* table = find_value_if(
+      tables, [&](const auto& candidate) { return std::ranges::count(candidate->indexes, index_name, &Index::name); });
+  return table ? *table : nullptr;
+}
+
+const Sequence* Catalog::find_sequence(std::string_view name) const {
+  return find_value_if(sequences, [&](const Sequence& sequence) { return sequence.name == name; });
+}
+
+const ShardMap* Catalog::find_map(MapId id) const {
+  const auto* map = find_value(maps, id);
+  return map ? map->get() : nullptr;
+}
+
+const OpenLoad* Catalog::find_open_load(LoadId id) const { return find_value(open_loads, id); }
+
+const OpenLoad* Catalog::find_open_load(std::string_view label) const {
+  return find_value_if(open_loads, [&](const OpenLoad& load) { return load.begin.label == label; });
+}
+
+const PublishedLoad* Catalog::find_published_load(const std::string& label) const {
+  return find_value(*published_loads, label);
+}
+
+bool Catalog::has_relation(std::string_view name) const {
+  return find_table(name) || find_table_of_index(name) || find_sequence(name) ||
+         find_value_if(tables, [&](const auto& table) { return table->primary_key_name == name; });
+}
+
+size_t Catalog::count_under_replicated_shards() const {
+  size_t shard_count = 0;
+  for (const auto& [id, map] : maps) shard_count += map->count_under_replicated_shards();
+  return shard_count;
+}
+
+std::vector<NodeName> choose_page_servers(const Catalog& catalog, MapId map, std::vector<NodeName> candidates,
+                                          size_t count) {
+  std::map<NodeName, std::pair<size_t, size_t>> shard_counts;  // of map, and of all maps
+  for (const auto& [id, shard_map] : catalog.maps) {
+    for (const Shard& shard : shard_map->shards) {
+      for (const std::vector<NodeName>* servers : {&shard.replicas, &shard.joining}) {
+        for (const NodeName& server : *servers) {
+          shard_counts[server].first += id == map;
+          shard_counts[server].second += 1;
+        }
+      }
+    }
+  }
+  std::ranges::stable_sort(candidates, {}, [&](const NodeName& server) { return shard_counts[server]; });
+  candidates.resize(std::min(count, candidates.size()));
+  return candidates;
+}
+
+}  // namespace sidedb

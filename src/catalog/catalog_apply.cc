@@ -1,0 +1,279 @@
+// Catalog::apply(): the state machine that every follower of the log runs. Stored logs are replayed through it, so a
+// change that a release accepted must stay accepted, with the same effect.
+#include <algorithm>
+#include <chrono>
+#include <set>
+
+#include "catalog/catalog.h"
+
+namespace sidedb {
+namespace {
+
+constexpr int64_t kTombstoneRetentionMicroseconds = std::chrono::microseconds(std::chrono::hours(48)).count();
+
+bool loads_table(const OpenLoad& load, MapId table) { return std::ranges::count(load.begin.tables, table) > 0; }
+
+Error make_load_not_open_error(LoadId load) { return make_error(ErrorCode::kLoadAborted, "load {} is not open", load); }
+
+// Applies changes to a private copy of the catalog, which the caller discards after an error.
+class ChangeApplier {
+ public:
+  explicit ChangeApplier(Catalog& catalog) : catalog_(catalog) {}
+
+  Status apply(const StartTerm& change) {
+    catalog_.term = change.term;
+    catalog_.primary = change.primary;
+    for (auto& [id, load] : catalog_.open_loads) load.seal_lsn = {};
+    return Ok{};
+  }
+
+  Status apply(const PutTable& change) {
+    const std::vector<MapId> map_ids = change.table.list_maps();
+    const uint32_t previous_last_object_id = catalog_.last_object_id;
+    for (const MapId id : map_ids) {
+      const ShardMap* existing = catalog_.find_map(id);
+      if (existing && existing->table == change.table.id) continue;
+      if (id.value <= previous_last_object_id || change.initial_replicas.empty()) {
+        return make_error(ErrorCode::kPreconditionFailed, "map id {} was used before or has no replicas", id);
+      }
+      catalog_.last_object_id = std::max(catalog_.last_object_id, id.value);
+      const Shard shard{.id = allocate_shard_id(), .replicas = change.initial_replicas, .version = catalog_.lsn};
+      catalog_.maps[id] =
+          std::make_shared<ShardMap>(change.table.id, std::vector{shard}, change.replica_count, catalog_.lsn);
+    }
+    retire_definition(change.table.id, map_ids);
+    auto table = std::make_shared<Table>(change.table);
+    table->schema_lsn = catalog_.lsn;
+    catalog_.tables[change.table.id] = std::move(table);
+    return Ok{};
+  }
+
+  Status apply(const DropTable& change) {
+    if (catalog_.tables.erase(change.table) == 0) {
+      return make_error(ErrorCode::kUndefinedTable, "table with id {} does not exist", change.table);
+    }
+    retire_definition(change.table, {});
+    std::erase_if(catalog_.sequences, [&](const auto& entry) { return entry.second.owner_table == change.table; });
+    return Ok{};
+  }
+
+  Status apply(const PutSequence& change) {
+    const SequenceId id = change.sequence.id;
+    if (!catalog_.sequences.contains(id) && id.value <= catalog_.last_object_id) {
+      return make_error(ErrorCode::kPreconditionFailed, "sequence id {} was used before", id);
+    }
+    catalog_.last_object_id = std::max(catalog_.last_object_id, id.value);
+    catalog_.sequences[id] = change.sequence;
+    ++catalog_.schema_version;
+    return Ok{};
+  }
+
+  Status apply(const DropSequence& change) {
+    SIDEDB_TRY(get_sequence(change.sequence));
+    catalog_.sequences.erase(change.sequence);
+    ++catalog_.schema_version;
+    return Ok{};
+  }
+
+  Status apply(const ReserveSequenceValues& change) {
+    SIDEDB_ASSIGN(Sequence * sequence, get_sequence(change.sequence));
+    if (__builtin_add_overflow(sequence->reserved_count, change.count, &sequence->reserved_count)) {
+      return make_error(ErrorCode::kSequenceLimitExceeded, "sequence \"{}\" has no values left", sequence->name);
+    }
+    return Ok{};
+  }
+
+  Status apply(const ClaimController& change) {
+    catalog_.controller = change.controller;
+    catalog_.controller_epoch = catalog_.lsn;
+    return Ok{};
+  }
+
+  Status apply(const SplitShard& change) {
+    SIDEDB_ASSIGN(const auto location, edit_shard(change.map, change.shard));
+    auto [map, shard] = location;
+    std::vector<Shard> children(change.split_keys.size() + 1, *shard);
+    for (size_t i = 0; i < children.size(); ++i) {
+      children[i].id = allocate_shard_id();
+      children[i].version = catalog_.lsn;
+      if (i > 0) children[i].range.begin = change.split_keys[i - 1];
+      if (i < change.split_keys.size()) children[i].range.end = change.split_keys[i];
+      if (children[i].range.is_empty() || (i > 0 && children[i].range.begin.empty())) {
+        return make_error(ErrorCode::kInvalidParameterValue, "split_keys do not ascend inside shard {}", change.shard);
+      }
+    }
+    map->shards.insert(map->shards.erase(shard), children.begin(), children.end());
+    return Ok{};
+  }
+
+  Status apply(const ChangeReplicas& change) {
+    SIDEDB_ASSIGN(const auto location, edit_shard(change.map, change.shard));
+    auto [map, shard] = location;
+    if (shard->version != change.expected_version) {
+      return make_error(ErrorCode::kPreconditionFailed, "shard {} has version {}, not {}", shard->id, shard->version,
+                        change.expected_version);
+    }
+    std::set<NodeName> servers(change.replicas.begin(), change.replicas.end());
+    servers.insert(change.joining.begin(), change.joining.end());
+    if (servers.size() != change.replicas.size() + change.joining.size() ||
+        std::ranges::find_first_of(change.replicas, shard->replicas) == change.replicas.end()) {
+      return make_error(ErrorCode::kInvalidParameterValue,
+                        "shard {} would repeat a server or keep none of its replicas", shard->id);
+    }
+    const bool is_ready = change.ready_lsn >= std::max(shard->version, map->last_publish_lsn);
+    for (const NodeName& server : change.replicas) {
+      if (!shard->has_replica(server) && !(shard->has_joining_replica(server) && is_ready)) {
+        return make_error(ErrorCode::kPreconditionFailed, "{} is not known to hold all of shard {}", server, shard->id);
+      }
+    }
+    shard->replicas = change.replicas;
+    shard->joining = change.joining;
+    shard->version = map->placement_lsn = catalog_.lsn;
+    for (auto& [id, load] : catalog_.open_loads) {
+      if (loads_table(load, map->table)) load.seal_lsn = {};
+    }
+    return Ok{};
+  }
+
+  Status apply(const RecordTime& change) {
+    auto& times = catalog_.recorded_times;
+    times[catalog_.lsn] = change.unix_microseconds;
+    Lsn horizon;
+    while (times.begin()->second + kTombstoneRetentionMicroseconds < change.unix_microseconds) {
+      horizon = times.extract(times.begin()).key();
+    }
+    for (const auto& [id, load] : catalog_.open_loads) horizon = std::min(horizon, load.begin.since_lsn);
+    catalog_.tombstone_horizon = std::max(catalog_.tombstone_horizon, horizon);
+    return Ok{};
+  }
+
+  Status apply(const BeginLoad& change) {
+    if (change.label.empty() || change.label.size() > kMaximumLabelBytes) {
+      return make_error(ErrorCode::kInvalidParameterValue, "a label has 1 to {} bytes, not {}", kMaximumLabelBytes,
+                        change.label.size());
+    }
+    if (change.tables.empty() || change.tables.size() > kMaximumTablesPerLoad) {
+      return make_error(ErrorCode::kProgramLimitExceeded, "a load has 1 to {} tables, not {}", kMaximumTablesPerLoad,
+                        change.tables.size());
+    }
+    if (catalog_.find_published_load(change.label)) {
+      return make_error(ErrorCode::kDuplicateObject, "label \"{}\" is already published", change.label);
+    }
+    if (catalog_.find_open_load(change.label)) {
+      return make_error(ErrorCode::kObjectInUse, "label \"{}\" belongs to an open load", change.label);
+    }
+    for (const MapId table : change.tables) {
+      if (!catalog_.find_table(table)) {
+        return make_error(ErrorCode::kUndefinedTable, "table with id {} does not exist", table);
+      }
+    }
+    OpenLoad load{LoadId(catalog_.lsn.value), change};
+    if (!change.since_lsn) load.begin.since_lsn = catalog_.lsn;
+    if (load.begin.since_lsn > catalog_.lsn || load.begin.since_lsn < catalog_.tombstone_horizon) {
+      return make_error(ErrorCode::kInvalidParameterValue,
+                        "extract position {} is not between the tombstone horizon {} and the current position {}",
+                        change.since_lsn, catalog_.tombstone_horizon, catalog_.lsn);
+    }
+    catalog_.open_loads.emplace(load.id, load);
+    return Ok{};
+  }
+
+  Status apply(const SealLoad& change) {
+    SIDEDB_ASSIGN(OpenLoad * load, get_open_load(change.load));
+    for (const auto& [id, map] : catalog_.maps) {
+      if (!loads_table(*load, map->table)) continue;
+      if (map->placement_lsn > change.prepared_lsn) {
+        return make_error(ErrorCode::kLoadNotSealed, "replicas of map {} changed at {}, after prepared_lsn {}", id,
+                          map->placement_lsn, change.prepared_lsn);
+      }
+      if (map->count_under_replicated_shards() > 0) {
+        return make_error(ErrorCode::kLoadNotSealed, "{} shards of table \"{}\" have fewer than {} replicas",
+                          map->count_under_replicated_shards(), catalog_.find_table(map->table)->name,
+                          map->replica_count);
+      }
+    }
+    load->seal = change;
+    load->seal_lsn = catalog_.lsn;
+    return Ok{};
+  }
+
+  Status apply(const PublishLoad& change) {
+    SIDEDB_ASSIGN(const OpenLoad* load, get_open_load(change.load));
+    if (!load->seal_lsn || load->seal_lsn != change.seal_lsn || load->seal.manifest_hash != change.manifest_hash ||
+        load->begin.tables != change.tables) {
+      return make_error(ErrorCode::kLoadNotSealed, "load {} has no valid seal at {}", change.load, change.seal_lsn);
+    }
+    auto published_loads = std::make_shared<PublishedLoads>(*catalog_.published_loads);
+    published_loads->emplace(load->begin.label, PublishedLoad{load->id, catalog_.lsn, load->seal.row_count,
+                                                              load->seal.input_fingerprint, change.tables});
+    catalog_.published_loads = std::move(published_loads);
+    catalog_.open_loads.erase(change.load);
+    for (const MapId table : change.tables) {
+      for (const MapId map : catalog_.find_table(table)->list_maps()) edit_map(map).last_publish_lsn = catalog_.lsn;
+      for (auto& [id, other] : catalog_.open_loads) {
+        if (other.begin.policy == ConflictPolicy::kFail && loads_table(other, table)) other.seal_lsn = {};
+      }
+    }
+    return Ok{};
+  }
+
+  Status apply(const AbortLoad& change) {
+    if (catalog_.open_loads.erase(change.load) == 0) return make_load_not_open_error(change.load);
+    return Ok{};
+  }
+
+ private:
+  ShardId allocate_shard_id() { return ShardId(++catalog_.last_shard_id.value); }
+
+  // Removes what depends on the table's previous definition: its open loads, and its maps other than kept_maps.
+  void retire_definition(MapId table, const std::vector<MapId>& kept_maps) {
+    std::erase_if(catalog_.maps, [&](const auto& entry) {
+      return entry.second->table == table && std::ranges::count(kept_maps, entry.first) == 0;
+    });
+    std::erase_if(catalog_.open_loads, [&](const auto& entry) { return loads_table(entry.second, table); });
+    ++catalog_.schema_version;
+  }
+
+  Result<Sequence*> get_sequence(SequenceId id) {
+    if (!catalog_.sequences.contains(id)) {
+      return make_error(ErrorCode::kUndefinedTable, "sequence with id {} does not exist", id);
+    }
+    return &catalog_.sequences.at(id);
+  }
+
+  Result<OpenLoad*> get_open_load(LoadId id) {
+    if (!catalog_.open_loads.contains(id)) return make_load_not_open_error(id);
+    return &catalog_.open_loads.at(id);
+  }
+
+  // Replaces an existing map by a copy, which earlier catalogs do not share.
+  ShardMap& edit_map(MapId id) {
+    const auto copy = std::make_shared<ShardMap>(*catalog_.maps.at(id));
+    catalog_.maps[id] = copy;
+    return *copy;
+  }
+
+  Result<std::pair<ShardMap*, std::vector<Shard>::iterator>> edit_shard(MapId map_id, ShardId shard_id) {
+    if (!catalog_.find_map(map_id) || !catalog_.find_map(map_id)->find_shard(shard_id)) {
+      return make_error(ErrorCode::kPreconditionFailed, "map {} has no shard {}", map_id, shard_id);
+    }
+    ShardMap& map = edit_map(map_id);
+    return std::pair(&map, std::ranges::find(map.shards, shard_id, &Shard::id));
+  }
+
+  Catalog& catalog_;
+};
+
+}  // namespace
+
+Result<CatalogPointer> Catalog::apply(std::span<const CatalogChange> changes, Lsn record_lsn) const {
+  auto next = std::make_shared<Catalog>(*this);
+  next->lsn = record_lsn;
+  ChangeApplier applier(*next);
+  for (const CatalogChange& change : changes) {
+    SIDEDB_TRY(std::visit([&](const auto& alternative) { return applier.apply(alternative); }, change));
+  }
+  return next;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,44 @@
+// The framing of RPC messages on a stream. Internal to the RPC layer.
+#pragma once
+
+#include <memory>
+
+#include "runtime/network.h"
+
+namespace sidedb {
+
+struct Frame {
+  uint64_t call_id = 0;
+  uint32_t method_id = 0;  // requests only
+  bool is_error = false;   // responses only: payload is a serialized Error
+  std::string payload;
+};
+
+// Belongs to one event loop. Frames queued during one loop iteration leave in one write.
+class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
+ public:
+  // Frames may be queued before a stream is attached.
+  void attach_stream(std::unique_ptr<Stream> stream);
+  void queue_frame(const Frame& frame);
+  // Needs a stream. One call at a time.
+  Task<Result<Frame>> read_frame();
+  void close();
+
+  bool is_closed() const { return is_closed_; }
+  // True while the peer is so far behind that no more should be queued.
+  bool is_congested() const;
+
+ private:
+  void start_writer();
+  static Task<> write_queued_frames(std::shared_ptr<FrameConnection> self);
+  Task<Status> read_exactly(std::span<char> destination);
+
+  std::unique_ptr<Stream> stream_;
+  bool is_closed_ = false;
+  bool is_writing_ = false;
+  std::string queued_output_;
+  std::string input_buffer_ = std::string(size_t{16} << 10, '\0');
+  std::string_view unread_input_;  // into input_buffer_
+};
+
+}  // namespace sidedb

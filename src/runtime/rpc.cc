@@ -1,0 +1,134 @@
+#include "runtime/rpc.h"
+
+#include "runtime/frame_connection.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kConnectTimeout = 2s;
+// A connection on which calls time out for this long with nothing received is replaced: after a partition heals, a new
+// connection works sooner than TCP's retransmission back-off.
+constexpr Duration kSilenceLimit = 1s;
+constexpr size_t kMaximumCallsPerConnection = 65'536;
+
+Status check_message_size(size_t size) {
+  if (size <= kMaximumRpcMessageBytes) return Ok{};
+  return make_error(ErrorCode::kProgramLimitExceeded, "an RPC message of {} bytes exceeds the limit of {}", size,
+                    kMaximumRpcMessageBytes);
+}
+
+Task<Result<std::string>> fail_call(Error error) { co_return error; }
+
+Task<> send_response(std::shared_ptr<FrameConnection> connection, uint64_t call_id, Task<Result<std::string>> handler,
+                     std::shared_ptr<size_t> running_count) {
+  ++*running_count;
+  Result<std::string> response = co_await handler;
+  --*running_count;
+  if (response) {
+    if (const Status status = check_message_size(response->size()); !status) response = status.get_error();
+  }
+  const bool is_error = !response;
+  connection->queue_frame({call_id, 0, is_error, is_error ? serialize(response.get_error()) : *std::move(response)});
+}
+
+}  // namespace
+
+// One connection attempt and the calls made on it.
+struct RpcChannel::Session {
+  using Response = Future<Result<std::string>>;
+
+  Address address;
+  std::shared_ptr<FrameConnection> connection = std::make_shared<FrameConnection>();
+  std::map<uint64_t, Response> pending_calls;
+  uint64_t last_call_id = 0;
+  std::optional<TimePoint> first_timeout_since_receive;
+
+  static Task<> run(std::shared_ptr<Session> session) {
+    const Error cause = (co_await session->receive_responses()).get_error();
+    session->connection->close();
+    for (const auto& [call_id, response] : session->pending_calls) {
+      response.set_value(make_error(ErrorCode::kUnavailable, "{}: {}", session->address, cause.message));
+    }
+  }
+
+  // Returns only with an error.
+  Task<Status> receive_responses() {
+    SIDEDB_CO_ASSIGN(auto stream, co_await get_environment().get_network().connect(address, kConnectTimeout));
+    connection->attach_stream(std::move(stream));
+    for (;;) {
+      SIDEDB_CO_ASSIGN(Frame frame, co_await connection->read_frame());
+      first_timeout_since_receive.reset();
+      const auto call = pending_calls.find(frame.call_id);
+      if (call == pending_calls.end()) continue;
+      if (frame.is_error) {
+        SIDEDB_CO_ASSIGN(Error error, deserialize<Error>(frame.payload));
+        call->second.set_value(std::move(error));
+      } else {
+        call->second.set_value(std::move(frame.payload));
+      }
+      pending_calls.erase(call);
+    }
+  }
+
+  static Task<Result<std::string>> wait_for_response(std::shared_ptr<Session> session, uint64_t call_id,
+                                                     Response response, Duration timeout) {
+    std::optional<Result<std::string>> result = co_await response.wait_for(timeout);
+    if (result) co_return *std::move(result);
+    session->pending_calls.erase(call_id);
+    const TimePoint now = get_monotonic_time();
+    if (!session->first_timeout_since_receive) session->first_timeout_since_receive = now;
+    if (now - *session->first_timeout_since_receive >= kSilenceLimit) session->connection->close();
+    co_return make_error(ErrorCode::kTimeout, "{}: no response within {} ms", session->address, timeout / 1ms);
+  }
+};
+
+RpcChannel::RpcChannel(Address address) : address_(std::move(address)) {}
+
+RpcChannel::~RpcChannel() {
+  if (session_) session_->connection->close();
+}
+
+Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::string payload, Duration timeout) {
+  if (const Status status = check_message_size(payload.size()); !status) return fail_call(status.get_error());
+  const bool needs_session = !session_ || session_->connection->is_closed();
+  if (needs_session) session_ = std::make_shared<Session>(address_);
+  if (session_->connection->is_congested()) {
+    return fail_call(make_error(ErrorCode::kUnavailable, "{}: the send queue is full", address_));
+  }
+  const uint64_t call_id = ++session_->last_call_id;
+  const Session::Response& response = session_->pending_calls[call_id];
+  session_->connection->queue_frame({call_id, method_id, false, std::move(payload)});
+  if (needs_session) spawn(Session::run(session_));
+  return Session::wait_for_response(session_, call_id, response, timeout);
+}
+
+void RpcServer::add_raw_handler(uint32_t method_id, RawHandler handler) {
+  SIDEDB_CHECK(handlers_.emplace(method_id, std::move(handler)).second, "method id {} is registered twice", method_id);
+}
+
+Status RpcServer::listen(const Address& address, std::vector<EventLoop*> loops) {
+  SIDEDB_ASSIGN(auto listener, get_environment().get_network().listen(address));
+  if (loops.empty()) loops.push_back(&get_current_loop());
+  spawn(accept_connections(std::move(listener), std::move(loops),
+                           [this](std::unique_ptr<Stream> stream) { return serve_connection(std::move(stream)); }));
+  return Ok{};
+}
+
+Task<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) const {
+  const auto connection = std::make_shared<FrameConnection>();
+  const auto running_count = std::make_shared<size_t>();
+  connection->attach_stream(std::move(stream));
+  while (const Result<Frame> request = co_await connection->read_frame()) {
+    const auto handler = handlers_.find(request->method_id);
+    spawn(send_response(connection, request->call_id,
+                        handler != handlers_.end()
+                            ? handler->second(request->payload)
+                            : fail_call(make_error(ErrorCode::kProtocolViolation,
+                                                   "this address serves no RPC method with id {}", request->method_id)),
+                        running_count));
+    while (connection->is_congested() || *running_count >= kMaximumCallsPerConnection) co_await sleep_for(1ms);
+  }
+  connection->close();
+}
+
+}  // namespace sidedb

@@ -1,0 +1,151 @@
+#include "runtime/system_environment.h"
+
+#include <absl/random/random.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <condition_variable>
+#include <deque>
+#include <fstream>
+#include <thread>
+
+#include "runtime/asio_event_loop.h"
+
+namespace sidedb {
+namespace {
+
+// Starts a thread that runs body as executor. SCHED_IDLE also gives the thread the idle I/O class.
+std::jthread start_thread(Executor& executor, std::string_view name, Priority priority, Callback body) {
+  constexpr size_t kMaximumThreadNameLength = 15;
+  return std::jthread([&executor, thread_name = std::string(name.substr(0, kMaximumThreadNameLength)), priority,
+                       body = std::move(body)]() mutable {
+    pthread_setname_np(pthread_self(), thread_name.c_str());
+    const sched_param parameters{};
+    if (priority == Priority::kBulk) pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters);
+    Executor::current = &executor;
+    body();
+  });
+}
+
+class ThreadPool final : public Executor {
+ public:
+  using Executor::Executor;
+
+  void post(Callback callback) override {
+    {
+      const std::scoped_lock lock(mutex_);
+      jobs_.push_back(std::move(callback));
+    }
+    job_available_.notify_one();
+  }
+
+  void run_jobs() {
+    while (Callback job = take_job()) job();
+  }
+
+  void stop() {
+    const std::scoped_lock lock(mutex_);
+    is_stopped_ = true;
+    job_available_.notify_all();
+  }
+
+ private:
+  Callback take_job() {
+    std::unique_lock lock(mutex_);
+    job_available_.wait(lock, [this] { return is_stopped_ || !jobs_.empty(); });
+    if (is_stopped_) return nullptr;
+    Callback job = std::move(jobs_.front());
+    jobs_.pop_front();
+    return job;
+  }
+
+  std::mutex mutex_;
+  std::condition_variable job_available_;
+  std::deque<Callback> jobs_;
+  bool is_stopped_ = false;
+};
+
+class AsioEnvironment final : public SystemEnvironment {
+ public:
+  ~AsioEnvironment() override { stop(); }
+
+  EventLoop& create_event_loop(std::string_view name, Priority priority) override {
+    const std::scoped_lock lock(mutex_);
+    AsioEventLoop& loop = loops_.emplace_back(*this);
+    if (is_stopped_) return loop;
+    threads_.push_back(start_thread(loop, name, priority, [&loop] {
+      const auto work_guard = boost::asio::make_work_guard(loop.get_context());
+      loop.get_context().run();
+    }));
+    return loop;
+  }
+
+  Executor& create_thread_pool(std::string_view name, size_t thread_count, Priority priority) override {
+    const std::scoped_lock lock(mutex_);
+    ThreadPool& pool = pools_.emplace_back(*this);
+    for (size_t i = 0; i < thread_count && !is_stopped_; ++i) {
+      threads_.push_back(start_thread(pool, name, priority, [&pool] { pool.run_jobs(); }));
+    }
+    return pool;
+  }
+
+  void stop() override {
+    {
+      const std::scoped_lock lock(mutex_);
+      is_stopped_ = true;
+    }
+    for (AsioEventLoop& loop : loops_) loop.get_context().stop();
+    for (ThreadPool& pool : pools_) pool.stop();
+    threads_.clear();
+    Executor* const caller = Executor::current;
+    for (AsioEventLoop& loop : loops_) {
+      Executor::current = &loop;
+      loop.destroy_coroutines();
+    }
+    Executor::current = caller;
+  }
+
+  TimePoint get_monotonic_time() override { return std::chrono::steady_clock::now(); }
+  std::chrono::system_clock::time_point get_wall_time() override { return std::chrono::system_clock::now(); }
+
+  uint64_t draw_random() override {
+    thread_local absl::BitGen generator;
+    return generator();
+  }
+
+  FileSystem& get_file_system() override { return get_system_file_system(); }
+  Network& get_network() override { return get_asio_network(); }
+
+  void terminate_node(std::string_view reason) override {
+    spdlog::critical("terminating: {}", reason);
+    spdlog::default_logger()->flush();
+    _exit(EXIT_FAILURE);
+  }
+
+  void restart_node(std::string_view reason) override {
+    spdlog::warn("restarting: {}", reason);
+    spdlog::default_logger()->flush();
+    std::vector<std::string> arguments;
+    std::ifstream command_line("/proc/self/cmdline");
+    for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);
+    std::vector<char*> argument_pointers(arguments.size() + 1);
+    std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& argument) { return argument.data(); });
+    execv("/proc/self/exe", argument_pointers.data());
+    terminate_node(fmt::format("execv failed: {}", std::generic_category().message(errno)));
+  }
+
+ private:
+  std::mutex mutex_;
+  bool is_stopped_ = false;
+  std::deque<AsioEventLoop> loops_;
+  std::deque<ThreadPool> pools_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+std::unique_ptr<SystemEnvironment> SystemEnvironment::create() { return std::make_unique<AsioEnvironment>(); }
+
+}  // namespace sidedb

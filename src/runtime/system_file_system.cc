@@ -1,0 +1,137 @@
+// POSIX files.
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "runtime/file_system.h"
+#include "runtime/system_environment.h"
+
+namespace sidedb {
+namespace {
+
+Status check_file_operation(std::error_code error, std::string_view operation, const std::string& path) {
+  if (!error) return Ok{};
+  ErrorCode code = ErrorCode::kIoError;
+  if (error.value() == ENOENT) code = ErrorCode::kUndefinedFile;
+  if (error.value() == ENOSPC || error.value() == EDQUOT) code = ErrorCode::kDiskFull;
+  return make_error(code, "cannot {} {}: {}", operation, path, error.message());
+}
+
+Status check_system_call(int64_t result, std::string_view operation, const std::string& path) {
+  return check_file_operation({result < 0 ? errno : 0, std::generic_category()}, operation, path);
+}
+
+class SystemFile final : public File {
+ public:
+  SystemFile(int descriptor, std::string path, Caching caching)
+      : descriptor_(descriptor), path_(std::move(path)), caching_(caching) {}
+  SystemFile(const SystemFile&) = delete;
+  ~SystemFile() override { close(descriptor_); }
+
+  Result<size_t> read(uint64_t offset, std::span<char> buffer) override {
+    size_t total = 0;
+    while (total < buffer.size()) {
+      const ssize_t size =
+          TEMP_FAILURE_RETRY(pread(descriptor_, &buffer[total], buffer.size() - total, offset + total));
+      SIDEDB_TRY(check_system_call(size, "read", path_));
+      total += size;
+      // A direct read cannot continue at the unaligned end of a file.
+      if (size == 0 || (caching_ == Caching::kDirect && total % kBlockSize != 0)) break;
+    }
+    return total;
+  }
+
+  Status write(uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t size = TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(), offset));
+      SIDEDB_TRY(check_system_call(size, "write", path_));
+      bytes.remove_prefix(size);
+      offset += size;
+    }
+    return Ok{};
+  }
+
+  Status sync() override { return check_system_call(fdatasync(descriptor_), "sync", path_); }
+  Status sync_with_metadata() { return check_system_call(fsync(descriptor_), "sync", path_); }
+  Status truncate(uint64_t size) override { return check_system_call(ftruncate(descriptor_, size), "truncate", path_); }
+
+  Result<uint64_t> get_size() override {
+    struct stat attributes{};
+    SIDEDB_TRY(check_system_call(fstat(descriptor_, &attributes), "stat", path_));
+    return attributes.st_size;
+  }
+
+ private:
+  int descriptor_;
+  std::string path_;
+  Caching caching_;
+};
+
+class SystemFileSystem final : public FileSystem {
+ public:
+  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode, Caching caching) override {
+    int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR);
+    if (mode == OpenMode::kCreate) flags |= O_CREAT | O_TRUNC;
+    if (caching == Caching::kDirect) flags |= O_DIRECT;
+    const int descriptor = open(path.c_str(), flags, 0600);
+    SIDEDB_TRY(check_system_call(descriptor, "open", path));
+    return std::make_unique<SystemFile>(descriptor, path, caching);
+  }
+
+  Status create_directories(const std::string& path) override {
+    std::error_code error;
+    if (std::filesystem::is_directory(path, error)) return Ok{};
+    const std::string parent = std::filesystem::absolute(path).parent_path();
+    SIDEDB_TRY(create_directories(parent));
+    std::filesystem::create_directory(path, error);
+    SIDEDB_TRY(check_file_operation(error, "create directory", path));
+    return sync_directory(parent);
+  }
+
+  Result<std::vector<std::string>> list_directory(const std::string& path) override {
+    std::error_code error;
+    std::vector<std::string> names;
+    for (std::filesystem::directory_iterator entry(path, error); !error && entry != end(entry);
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    SIDEDB_TRY(check_file_operation(error, "list", path));
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Status rename_file(const std::string& source, const std::string& destination) override {
+    return check_system_call(rename(source.c_str(), destination.c_str()), "rename", source);
+  }
+
+  Status remove_path(const std::string& path) override {
+    std::error_code error;
+    std::filesystem::remove_all(path, error);
+    return check_file_operation(error, "remove", path);
+  }
+
+  Status sync_directory(const std::string& path) override {
+    const int descriptor = open(path.c_str(), O_CLOEXEC | O_RDONLY | O_DIRECTORY);
+    SIDEDB_TRY(check_system_call(descriptor, "open", path));
+    return SystemFile(descriptor, path, Caching::kBuffered).sync_with_metadata();
+  }
+
+  Result<uint64_t> get_free_bytes(const std::string& path) override {
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(path, error);
+    SIDEDB_TRY(check_file_operation(error, "measure the free space of", path));
+    return space.available;
+  }
+};
+
+}  // namespace
+
+FileSystem& get_system_file_system() {
+  static SystemFileSystem file_system;
+  return file_system;
+}
+
+}  // namespace sidedb
