@@ -17,6 +17,8 @@ struct Settings {
   uint64_t primary_lease_ms = 1000;
   uint64_t log_file_bytes = uint64_t{64} << 20;
   uint64_t log_retention_limit_bytes = uint64_t{4} << 30;  // beyond it, the primary evicts lagging replicas
+  uint64_t log_recovery_grace_ms =
+      3000;  // how long a restarted log node waits for all peers before a majority suffices
 
   // Primary.
   uint64_t statement_row_budget = 100'000;

@@ -1,0 +1,1 @@
+sidedb_add_library(log_client sidedb_catalog sidedb_runtime)

@@ -1,0 +1,44 @@
+#include "log_client/append_buffer.h"
+
+namespace sidedb {
+
+LogEntry& AppendBuffer::add_entry(Lsn start_lsn) {
+  return entries_.emplace_back(LogEntry{term_, std::exchange(previous_term_, term_), start_lsn});
+}
+
+AppendBuffer::Appended AppendBuffer::append_record(std::string_view record) {
+  // A large record is copied before the lock is taken.
+  std::vector<std::string> fragments;
+  if (record.size() > kMaximumLogEntryBytes) {
+    for (size_t offset = 0; offset < record.size(); offset += kMaximumLogEntryBytes) {
+      fragments.emplace_back(record.substr(offset, kMaximumLogEntryBytes));
+    }
+  }
+
+  const std::scoped_lock lock(mutex_);
+  const Lsn start_lsn = get_end_lsn();
+  const Appended appended{Lsn(start_lsn.value + record.size()), entries_.empty()};
+  if (fragments.empty()) {
+    if (!is_last_entry_open_ || entries_.back().bytes.size() + record.size() > kMaximumLogEntryBytes) {
+      add_entry(start_lsn);
+    }
+    entries_.back().bytes += record;
+  }
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    LogEntry& entry = add_entry(Lsn(start_lsn.value + index * kMaximumLogEntryBytes));
+    entry.boundary_lsn = start_lsn;
+    entry.bytes = std::move(fragments[index]);
+  }
+  entries_.back().boundary_lsn = appended.lsn;
+  is_last_entry_open_ = fragments.empty();
+  end_lsn_.store(appended.lsn, std::memory_order_release);
+  return appended;
+}
+
+std::vector<LogEntry> AppendBuffer::take_entries() {
+  const std::scoped_lock lock(mutex_);
+  is_last_entry_open_ = false;
+  return std::exchange(entries_, {});
+}
+
+}  // namespace sidedb

@@ -1,0 +1,74 @@
+#include "log_client/election.h"
+
+#include "runtime/node.h"
+
+namespace sidedb {
+namespace {
+
+// Fractions of the lease duration.
+constexpr int kPollIntervalDivisor = 20;
+constexpr int kPreVoteTimeoutDivisor = 4;
+constexpr int kPageServerTimeoutDivisor = 4;
+
+}  // namespace
+
+Candidate::Candidate(const ClusterConfig& cluster, const NodeConfig& config)
+    : cluster_(cluster),
+      lease_duration_(config.settings.primary_lease_ms * 1ms),
+      channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
+      defers_to_primary_(config.role == Role::kStandby) {}
+
+Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote request, Duration timeout) {
+  ConcurrentCalls<LogVote> calls(channels_, request, timeout);
+  LogNodeStates voters(channels_.size());
+  VoteCount count;
+  while (auto response = co_await calls.wait_for_response()) {
+    if (!response->result) continue;
+    LogVote& vote = *response->result;
+    if (vote.state.has_lease_holder) defers_to_primary_ = false;
+    count.highest_term = std::max(count.highest_term, vote.state.term);
+    if (!vote.is_granted) continue;
+    count.latest_position = std::max(count.latest_position, vote.position);
+    voters[response->node_index] = std::move(vote.state);
+    if (select_quorum_members(voters).size() >= get_majority(voters.size())) co_return count;
+  }
+  co_return std::nullopt;
+}
+
+Task<ElectionResult> Candidate::win_votes() {
+  for (;;) {
+    if (const auto pre_votes = co_await collect_votes({}, lease_duration_ / kPreVoteTimeoutDivisor)) {
+      if (std::exchange(defers_to_primary_, false)) {
+        co_await sleep_for(lease_duration_);
+        continue;
+      }
+      const Term term(pre_votes->highest_term.value + 1);
+      if (const auto votes = co_await collect_votes({term}, 2 * lease_duration_)) {
+        co_return ElectionResult{term, votes->latest_position};
+      }
+    }
+    // The random part separates candidates after a split vote.
+    const Duration interval = lease_duration_ / kPollIntervalDivisor;
+    co_await sleep_for(interval / 2 + Duration(get_environment().draw_random() % (interval.count() + 1)));
+  }
+}
+
+Task<Status> Candidate::check_page_servers(Lsn end_lsn) {
+  const std::vector<const NodeConfig*> page_servers = cluster_.list_nodes(Role::kPageServer);
+  ConcurrentCalls<NodeStatus> calls;
+  for (size_t index = 0; index < page_servers.size(); ++index) {
+    RpcChannel& channel = page_server_channels_.get_channel(page_servers[index]->get_rpc_address());
+    calls.add_call(index, channel.call(GetNodeStatus{}, lease_duration_ / kPageServerTimeoutDivisor));
+  }
+  while (auto response = co_await calls.wait_for_response()) {
+    if (!response->result) continue;
+    if (const Lsn applied_lsn(response->result->metrics["applied_lsn"]); applied_lsn > end_lsn) {
+      co_return make_error(ErrorCode::kDataCorrupted,
+                           "page server {} has applied LSN {}, but the log of the voting log nodes ends at LSN {}",
+                           page_servers[response->node_index]->name, applied_lsn, end_lsn);
+    }
+  }
+  co_return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,40 @@
+// Obtains the votes for a new term.
+#pragma once
+
+#include "log_client/quorum.h"
+
+namespace sidedb {
+
+struct ElectionResult {
+  Term term;
+  LogPosition start;  // the end of the most recent log among the voters, where the term's first record goes
+};
+
+// Belongs to one loop.
+class Candidate {
+ public:
+  Candidate(const ClusterConfig& cluster, const NodeConfig& config);
+
+  // Waits until a majority grants a pre-vote, which changes nothing on the log nodes, and then its votes.
+  Task<ElectionResult> win_votes();
+
+  // Fails if a reachable page server has applied more than end_lsn, which means that the log nodes have lost records.
+  Task<Status> check_page_servers(Lsn end_lsn);
+
+ private:
+  struct VoteCount {
+    Term highest_term;
+    LogPosition latest_position;
+  };
+
+  // Returns nullopt unless a majority grants request.
+  Task<std::optional<VoteCount>> collect_votes(RequestVote request, Duration timeout);
+
+  const ClusterConfig& cluster_;
+  const Duration lease_duration_;
+  LogNodeChannels channels_;
+  RpcChannelPool page_server_channels_;
+  bool defers_to_primary_;  // a standby that has seen no primary yet
+};
+
+}  // namespace sidedb

@@ -1,0 +1,188 @@
+#include "log_client/log_reader.h"
+
+#include "log_client/quorum.h"
+
+namespace sidedb {
+namespace {
+
+// A request that has no response after this time goes to the next node too. When the log is idle, a reader therefore
+// polls every node, and the first to learn of a commit delivers it.
+constexpr Duration kHedgeDelay = 20ms;
+constexpr Duration kAttemptTimeout = 1s;
+constexpr Duration kRetryInterval = 20ms;
+// Long enough to transfer the largest record.
+constexpr Duration kBatchTimeout = 30s;
+constexpr Duration kHomeProbeInterval = 1s;
+
+uint32_t convert_to_milliseconds(Duration duration) { return static_cast<uint32_t>(duration / 1ms); }
+
+// Calls make_attempt(attempt_timeout) until it succeeds or timeout has passed.
+template <typename Function>
+std::invoke_result_t<Function, Duration> retry_until_timeout(Duration timeout, Function make_attempt) {
+  const TimePoint deadline = get_monotonic_time() + timeout;
+  for (;;) {
+    auto result = co_await make_attempt(std::clamp(deadline - get_monotonic_time(), kRetryInterval, kAttemptTimeout));
+    if (result || get_monotonic_time() >= deadline) co_return result;
+    co_await sleep_for(kRetryInterval);
+  }
+}
+
+class ReplicatedLogReader : public LogReader {
+ public:
+  explicit ReplicatedLogReader(const ClusterConfig& cluster)
+      : state_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
+        read_channels_(create_log_node_channels(cluster, &NodeConfig::get_bulk_address)),
+        node_count_(read_channels_.size()),
+        reader_id_(get_environment().draw_random()),
+        home_index_(reader_id_ % node_count_),
+        current_index_(home_index_),
+        sent_filter_versions_(node_count_) {}
+
+  Task<Result<Lsn>> read_latest_lsn(Duration timeout) override {
+    return retry_until_timeout(timeout,
+                               [this](Duration attempt_timeout) { return try_read_latest_lsn(attempt_timeout); });
+  }
+
+  Task<Result<CatalogPointer>> read_catalog(Lsn minimum_lsn, Duration timeout) override {
+    return retry_until_timeout(timeout, [this, minimum_lsn](Duration attempt_timeout) {
+      return call_with_hedging(ReadCatalog{minimum_lsn, convert_to_milliseconds(attempt_timeout)}, attempt_timeout);
+    });
+  }
+
+  Task<Result<std::pair<Lsn, CatalogPointer>>> read_checkpoint(Duration timeout) override {
+    return retry_until_timeout(timeout,
+                               [this](Duration attempt_timeout) { return try_read_checkpoint(attempt_timeout); });
+  }
+
+  void set_filter(std::vector<MapRange> ranges) override {
+    if (ranges == filter_) return;
+    filter_ = std::move(ranges);
+    ++filter_version_;
+  }
+
+  Task<Result<LogBatch>> read_batch(Lsn from_lsn) override {
+    probe_home_node(from_lsn);
+    const size_t first_index = current_index_;
+    ConcurrentCalls<LogBatch> calls;
+    size_t started_count = 0;
+    size_t idle_count = 0;
+    std::vector<Error> truncation_errors;
+    for (;;) {
+      if (started_count < node_count_) request_batch(calls, (first_index + started_count++) % node_count_, from_lsn);
+      auto response = co_await calls.wait_for_response(started_count < node_count_ ? kHedgeDelay : kAttemptTimeout);
+      while (response && response->result.has_error(ErrorCode::kUndefinedObject)) {
+        sent_filter_versions_[response->node_index] = 0;
+        request_batch(calls, response->node_index, from_lsn);
+        response = co_await calls.wait_for_response(kHedgeDelay);
+      }
+      if (response && response->result && response->result->end_lsn > from_lsn) {
+        current_index_ = response->node_index;
+        co_return std::move(response->result);
+      }
+      if (response && response->result) ++idle_count;
+      if (response && response->result.has_error(ErrorCode::kLogTruncated)) {
+        truncation_errors.push_back(response->result.get_error());
+      }
+      // A minority may be paused, so its responses are awaited only briefly. A majority without a response may be
+      // transferring a large record.
+      const size_t pending_count = calls.get_pending_count();
+      if (started_count < node_count_ || pending_count >= get_majority(node_count_)) continue;
+      if (pending_count == 0 || !response || idle_count >= get_majority(node_count_)) break;
+    }
+    if (truncation_errors.size() >= get_majority(node_count_)) co_return truncation_errors.front();
+    if (idle_count == 0) co_await sleep_for(kRetryInterval);
+    co_return LogBatch{.end_lsn = from_lsn};
+  }
+
+ private:
+  // Every acknowledged record is on one node of any majority. Commit positions would not do: they trail the
+  // acknowledgments.
+  Task<Result<Lsn>> try_read_latest_lsn(Duration timeout) {
+    ConcurrentCalls<LogNodeState> calls(state_channels_, GetLogNodeState{}, timeout);
+    LogPosition flushed;
+    LogPosition committed;
+    for (size_t active_count = 0; active_count < get_majority(node_count_);) {
+      const auto response = co_await calls.wait_for_response();
+      if (!response) {
+        co_return make_error(ErrorCode::kUnavailable, "only {} of {} log nodes are available", active_count,
+                             node_count_);
+      }
+      if (!response->result || response->result->is_recovering) continue;
+      ++active_count;
+      flushed = std::max(flushed, response->result->flushed);
+      committed = std::max(committed, response->result->committed);
+    }
+    if (committed >= flushed) co_return committed.lsn;
+    co_return co_await call_with_hedging(WaitForCommit{flushed, convert_to_milliseconds(timeout)}, timeout);
+  }
+
+  Task<Result<std::pair<Lsn, CatalogPointer>>> try_read_checkpoint(Duration timeout) {
+    ConcurrentCalls<LogCheckpoint> calls(read_channels_, ReadCheckpoint{}, timeout);
+    Result<std::pair<Lsn, CatalogPointer>> earliest = make_error(ErrorCode::kUnavailable, "no log node is available");
+    while (const auto response = co_await calls.wait_for_response(earliest ? kHedgeDelay : timeout)) {
+      if (response->result && (!earliest || response->result->position.lsn < earliest->first)) {
+        earliest = std::pair(response->result->position.lsn, response->result->catalog);
+      }
+    }
+    co_return earliest;
+  }
+
+  // The first successful response, or the last error.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_with_hedging(Request request, Duration timeout) {
+    const size_t first_index = current_index_;
+    ConcurrentCalls<typename Request::Response> calls;
+    for (size_t started_count = 0;;) {
+      if (started_count < node_count_) {
+        const size_t index = (first_index + started_count++) % node_count_;
+        calls.add_call(index, read_channels_[index].call(request, timeout));
+      }
+      auto response = co_await calls.wait_for_response(started_count < node_count_ ? kHedgeDelay : timeout);
+      if (!response) continue;
+      if (response->result) current_index_ = response->node_index;
+      if (response->result || (started_count == node_count_ && calls.get_pending_count() == 0)) {
+        co_return std::move(response->result);
+      }
+    }
+  }
+
+  void request_batch(ConcurrentCalls<LogBatch>& calls, size_t node_index, Lsn from_lsn) {
+    ReadLogBatch request{.reader_id = reader_id_, .filter_version = filter_version_, .from_lsn = from_lsn};
+    if (std::exchange(sent_filter_versions_[node_index], filter_version_) != filter_version_) request.filter = filter_;
+    calls.add_call(node_index, read_channels_[node_index].call(request, kBatchTimeout));
+  }
+
+  // Returns to the home node once it has caught up, so that readers stay spread over the log nodes.
+  void probe_home_node(Lsn from_lsn) {
+    if (const auto response = home_probe_.take_response()) {
+      const Result<LogNodeState>& state = response->result;
+      if (state && !state->is_recovering && state->committed.lsn >= home_probe_lsn_) current_index_ = home_index_;
+    }
+    const TimePoint now = get_monotonic_time();
+    if (current_index_ == home_index_ || now < next_home_probe_time_) return;
+    next_home_probe_time_ = now + kHomeProbeInterval;
+    home_probe_lsn_ = from_lsn;
+    home_probe_.add_call(home_index_, state_channels_[home_index_].call(GetLogNodeState{}, kHedgeDelay));
+  }
+
+  LogNodeChannels state_channels_;
+  LogNodeChannels read_channels_;
+  const size_t node_count_;
+  const uint64_t reader_id_;
+  const size_t home_index_;
+  size_t current_index_;  // the node that is asked first
+  std::vector<MapRange> filter_;
+  uint64_t filter_version_ = 1;
+  std::vector<uint64_t> sent_filter_versions_;  // by node
+  ConcurrentCalls<LogNodeState> home_probe_;
+  Lsn home_probe_lsn_;
+  TimePoint next_home_probe_time_ = TimePoint::min();
+};
+
+}  // namespace
+
+std::unique_ptr<LogReader> LogReader::create(const ClusterConfig& cluster) {
+  return std::make_unique<ReplicatedLogReader>(cluster);
+}
+
+}  // namespace sidedb

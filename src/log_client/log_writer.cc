@@ -1,0 +1,92 @@
+#include "log_client/log_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/log_record.h"
+#include "log_client/log_reader.h"
+#include "log_client/proposer.h"
+
+namespace sidedb {
+namespace {
+
+// In lease durations. A term whose first record does not commit in this time is abandoned: the only voter that had the
+// end of the log may be gone.
+constexpr int kStartTimeoutLeases = 3;
+constexpr Duration kStartPollInterval = 5ms;
+
+class ElectedLogWriter : public LogWriter {
+ public:
+  ElectedLogWriter(const ClusterConfig& cluster, const NodeConfig& config)
+      : cluster_(cluster), config_(config), candidate_(cluster, config), reader_(LogReader::create(cluster)) {}
+
+  Task<> establish_term() {
+    for (;;) {
+      const ElectionResult election = co_await candidate_.win_votes();
+      proposer_ = std::make_shared<Proposer>(cluster_, config_.settings, election);
+      proposer_->start_heartbeats();
+      const Status status = co_await start_term(election);
+      if (status) break;
+      spdlog::warn("abandoning term {}: {}", election.term, status.get_error());
+      proposer_->stop_replication();
+    }
+    proposer_->enable_restart();
+    spdlog::info("{} is the primary of term {} from LSN {}", config_.name, catalog_->term, catalog_->lsn);
+  }
+
+  CatalogPointer get_initial_catalog() const override { return catalog_; }
+  Lsn append(std::string_view record) override { return proposer_->append_record(record); }
+  Lsn get_end_lsn() const override { return proposer_->get_end_lsn(); }
+  LsnWatermark& get_commit_watermark() override { return proposer_->get_commit_watermark(); }
+  bool has_lease() const override { return proposer_->has_lease(); }
+  void set_truncation_lsn(Lsn lsn) override { proposer_->set_truncation_lsn(lsn); }
+
+ private:
+  Task<Status> start_term(ElectionResult election) {
+    SIDEDB_CO_TRY(co_await candidate_.check_page_servers(election.start.lsn));
+    const CatalogChange change = StartTerm{election.term, config_.name};
+    std::string record;
+    begin_log_record(record, std::span(&change, 1));
+    finish_log_record(record);
+    const Lsn lsn = append(record);
+
+    const Duration timeout = kStartTimeoutLeases * config_.settings.primary_lease_ms * 1ms;
+    const TimePoint deadline = get_monotonic_time() + timeout;
+    while (!proposer_->is_stopped() && (get_commit_watermark().get_lsn() < lsn || !has_lease())) {
+      if (get_monotonic_time() >= deadline) {
+        co_return make_error(ErrorCode::kTimeout, "no majority of log nodes has stored LSN {}", lsn);
+      }
+      co_await sleep_for(kStartPollInterval);
+    }
+    // The log nodes may have to replay their whole retained log first, so this waits as long as the lease holds.
+    while (has_lease()) {
+      const auto catalog = co_await reader_->read_catalog(lsn, timeout);
+      if (catalog && has_lease() && (*catalog)->term == election.term) {
+        catalog_ = *catalog;
+        co_return Ok{};
+      }
+    }
+    co_return make_error(ErrorCode::kNotPrimary, "the lease has ended");
+  }
+
+  const ClusterConfig& cluster_;
+  const NodeConfig& config_;
+  Candidate candidate_;
+  std::unique_ptr<LogReader> reader_;
+  std::shared_ptr<Proposer> proposer_;
+  CatalogPointer catalog_;
+};
+
+Task<std::unique_ptr<LogWriter>> create_writer(const ClusterConfig& cluster, const NodeConfig& config) {
+  auto writer = std::make_unique<ElectedLogWriter>(cluster, config);
+  co_await writer->establish_term();
+  co_return std::move(writer);
+}
+
+}  // namespace
+
+Task<std::unique_ptr<LogWriter>> LogWriter::win_election(const ClusterConfig& cluster, const NodeConfig& config) {
+  EventLoop& loop = get_environment().create_event_loop("log-writer", Priority::kForeground);
+  co_return co_await run_on_loop(loop, [&] { return create_writer(cluster, config); });
+}
+
+}  // namespace sidedb

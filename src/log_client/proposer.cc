@@ -1,0 +1,164 @@
+#include "log_client/proposer.h"
+
+namespace sidedb {
+namespace {
+
+// Per follower. Records that arrive while every follower has this many requests pending form the next entry together.
+constexpr size_t kMaximumPendingRequests = 8;
+constexpr size_t kRequestBytes = size_t{1} << 20;
+// Fractions of the lease duration.
+constexpr int kHeartbeatIntervalDivisor = 10;
+constexpr int kResumeIntervalDivisor = 50;
+// The lease ends this much earlier for the primary than for the log nodes, whose clocks may run faster.
+constexpr int kDriftMarginDivisor = 8;
+
+}  // namespace
+
+Proposer::Proposer(const ClusterConfig& cluster, const Settings& settings, ElectionResult election)
+    : environment_(get_environment()),
+      loop_(get_current_loop()),
+      election_(election),
+      lease_duration_(settings.primary_lease_ms * 1ms),
+      retention_bytes_(settings.log_file_bytes / 2),
+      append_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
+      heartbeat_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
+      followers_(append_channels_.size(), {.next_lsn = election.start.lsn, .response_time = get_monotonic_time()}),
+      states_(followers_.size()),
+      flush_lsns_(followers_.size()),
+      append_buffer_(election.term, election.start),
+      retained_end_lsn_(election.start.lsn) {}
+
+void Proposer::start_heartbeats() {
+  for (size_t index = 0; index < followers_.size(); ++index) spawn(send_heartbeats(shared_from_this(), index));
+}
+
+void Proposer::stop_replication() {
+  is_stopped_ = true;
+  lease_expiration_time_ = TimePoint::min();
+}
+
+Lsn Proposer::append_record(std::string_view record) {
+  const AppendBuffer::Appended appended = append_buffer_.append_record(record);
+  // Otherwise a callback is posted already, or no follower can take a request and the next response sends them.
+  if (appended.was_empty) loop_.post([self = shared_from_this()] { self->send_to_all_followers(); });
+  return appended.lsn;
+}
+
+Lsn Proposer::get_first_retained_lsn() const {
+  return retained_entries_.get_entry_count() > 0 ? retained_entries_.get_first_entry().start_lsn : retained_end_lsn_;
+}
+
+void Proposer::send_to_all_followers() {
+  const bool can_send = std::ranges::any_of(followers_, [](const Follower& follower) {
+    return follower.is_streaming && follower.pending_request_count < kMaximumPendingRequests;
+  });
+  if (is_stopped_ || !can_send) return;
+  for (LogEntry& entry : append_buffer_.take_entries()) {
+    retained_end_lsn_ = entry.get_end().lsn;
+    retained_entries_.add_entry(std::make_shared<LogEntry>(std::move(entry)));
+  }
+  for (size_t index = 0; index < followers_.size(); ++index) send_entries(index);
+  while (retained_entries_.get_memory_bytes() > retention_bytes_ &&
+         retained_entries_.get_first_entry().get_end().lsn <= commit_watermark_.get_lsn()) {
+    retained_entries_.remove_first_entry();
+  }
+}
+
+void Proposer::send_entries(size_t node_index) {
+  Follower& follower = followers_[node_index];
+  if (follower.next_lsn < get_first_retained_lsn()) follower.is_streaming = false;
+  while (follower.is_streaming && follower.pending_request_count < kMaximumPendingRequests) {
+    AppendEntries request{election_.term, commit_watermark_.get_lsn(),
+                          retained_entries_.list_entries(follower.next_lsn, kRequestBytes)};
+    if (!request.entries.empty()) {
+      follower.next_lsn = request.entries.back()->get_end().lsn;
+    } else if (follower.pending_request_count > 0 || follower.sent_commit_lsn == request.commit_lsn) {
+      return;  // a request only for commit_lsn is sent when the stream is idle
+    }
+    follower.sent_commit_lsn = request.commit_lsn;
+    ++follower.pending_request_count;
+    spawn(send_request(shared_from_this(), node_index, std::move(request)));
+  }
+}
+
+Task<> Proposer::send_request([[maybe_unused]] std::shared_ptr<Proposer> self, size_t node_index,
+                              AppendEntries request) {
+  Follower& follower = followers_[node_index];
+  auto call = append_channels_[node_index].call(request, 2 * lease_duration_);
+  request = {};
+  auto result = co_await call;
+  --follower.pending_request_count;
+  if (!result || !result->is_accepted) follower.is_streaming = false;
+  if (result) record_state(node_index, std::move(result->state));
+  send_to_all_followers();
+}
+
+Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self, size_t node_index) {
+  Follower& follower = followers_[node_index];
+  while (!is_stopped_) {
+    const TimePoint send_time = get_monotonic_time();
+    // Holding a minority's leases without reaching a majority would only block a standby that can reach one.
+    const bool requests_lease = send_time - find_majority_time(&Follower::response_time) < lease_duration_;
+    const SendHeartbeat request{election_.term, requests_lease ? static_cast<uint64_t>(lease_duration_ / 1ms) : 0,
+                                commit_watermark_.get_lsn(), truncation_lsn_, flush_lsns_};
+    auto state = co_await heartbeat_channels_[node_index].call(request, lease_duration_);
+    if (is_stopped_) break;
+    if (state.has_error(ErrorCode::kInvalidParameterValue)) environment_.terminate_node(state.get_error().message);
+    if (state) {
+      if (state->term == election_.term && !state->is_recovering) {
+        follower.response_time = get_monotonic_time();
+        if (requests_lease) follower.lease_start_time = send_time;
+        lease_expiration_time_ =
+            find_majority_time(&Follower::lease_start_time) + (lease_duration_ - lease_duration_ / kDriftMarginDivisor);
+      }
+      resume_stream(node_index, state->end);
+      record_state(node_index, *std::move(state));
+      send_to_all_followers();
+    }
+    const bool awaits_catch_up = state && !follower.is_streaming;
+    co_await sleep_for(lease_duration_ / (awaits_catch_up ? kResumeIntervalDivisor : kHeartbeatIntervalDivisor));
+  }
+}
+
+void Proposer::resume_stream(size_t node_index, LogPosition follower_end) {
+  Follower& follower = followers_[node_index];
+  const Lsn resume_lsn = follower_end.term == election_.term ? follower_end.lsn : election_.start.lsn;
+  if (follower.pending_request_count > 0) return;
+  // An idle stream is resumed too, in case the follower has restarted without entries that it had accepted.
+  if (follower.is_streaming && (resume_lsn >= follower.next_lsn || follower.next_lsn <= commit_watermark_.get_lsn())) {
+    return;
+  }
+  follower.is_streaming = resume_lsn >= get_first_retained_lsn();
+  follower.next_lsn = resume_lsn;
+  follower.sent_commit_lsn = {};
+}
+
+void Proposer::record_state(size_t node_index, LogNodeState state) {
+  if (is_stopped_) return;
+  if (state.term > election_.term) {
+    stop_replication();
+    if (is_restart_enabled_) {
+      environment_.restart_node(fmt::format("term {} supersedes this primary's term {}", state.term, election_.term));
+    }
+    return;
+  }
+  std::optional<LogNodeState>& recorded = states_[node_index];
+  // The responses of the two channels may arrive in either order.
+  if (recorded && recorded->get_incarnation(node_index) == state.get_incarnation(node_index) && !state.is_recovering &&
+      state.flushed.term == election_.term && state.flushed < recorded->flushed) {
+    return;
+  }
+  if (!state.is_recovering && state.flushed.term == election_.term) flush_lsns_[node_index] = state.flushed.lsn;
+  recorded = std::move(state);
+  commit_watermark_.advance_to(compute_commit_lsn(states_, election_.term));
+}
+
+TimePoint Proposer::find_majority_time(TimePoint Follower::* member) const {
+  std::vector<TimePoint> times;
+  times.reserve(followers_.size());
+  for (const Follower& follower : followers_) times.push_back(follower.*member);
+  std::ranges::sort(times, std::greater());
+  return times[get_majority(times.size()) - 1];
+}
+
+}  // namespace sidedb

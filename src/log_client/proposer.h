@@ -1,0 +1,71 @@
+// Replicates the entries of one term to the log nodes, and renews the term's lease.
+#pragma once
+
+#include "log_client/append_buffer.h"
+#include "log_client/election.h"
+
+namespace sidedb {
+
+// Belongs to the loop that creates it, except where noted. Its coroutines share its ownership.
+class Proposer : public std::enable_shared_from_this<Proposer> {
+ public:
+  Proposer(const ClusterConfig& cluster, const Settings& settings, ElectionResult election);
+
+  void start_heartbeats();
+  // Ends the lease and all replication. It also happens when a log node reports a higher term.
+  void stop_replication();
+  bool is_stopped() const { return is_stopped_; }
+  // From now on, a higher term restarts the node.
+  void enable_restart() { is_restart_enabled_ = true; }
+
+  // These are thread-safe; see LogWriter.
+  Lsn append_record(std::string_view record);
+  Lsn get_end_lsn() const { return append_buffer_.get_end_lsn(); }
+  LsnWatermark& get_commit_watermark() { return commit_watermark_; }
+  bool has_lease() const { return environment_.get_monotonic_time() < lease_expiration_time_.load(); }
+  void set_truncation_lsn(Lsn lsn) { truncation_lsn_ = lsn; }
+
+ private:
+  struct Follower {
+    // A stream ends at the first failure. The next one starts when a heartbeat shows that retained_entries_ connects
+    // to the follower's log; until then the follower copies from its peers.
+    bool is_streaming = true;
+    Lsn next_lsn;
+    Lsn sent_commit_lsn;
+    size_t pending_request_count = 0;
+    TimePoint response_time;                        // of the last heartbeat
+    TimePoint lease_start_time = TimePoint::min();  // when the last granted heartbeat was sent
+  };
+
+  Lsn get_first_retained_lsn() const;
+  void send_to_all_followers();
+  void send_entries(size_t node_index);
+  Task<> send_request(std::shared_ptr<Proposer> self, size_t node_index, AppendEntries request);
+  Task<> send_heartbeats(std::shared_ptr<Proposer> self, size_t node_index);
+  void resume_stream(size_t node_index, LogPosition follower_end);
+  void record_state(size_t node_index, LogNodeState state);
+  // The latest time that a majority of followers has reached in member.
+  TimePoint find_majority_time(TimePoint Follower::* member) const;
+
+  Environment& environment_;
+  EventLoop& loop_;
+  const ElectionResult election_;
+  const Duration lease_duration_;
+  const size_t retention_bytes_;
+  LogNodeChannels append_channels_;
+  LogNodeChannels heartbeat_channels_;  // separate, so that a heartbeat never waits behind entries
+  std::vector<Follower> followers_;
+  LogNodeStates states_;
+  std::vector<Lsn> flush_lsns_;  // see LogAcknowledgments
+  AppendBuffer append_buffer_;
+  // All uncommitted entries, and committed ones up to retention_bytes_ in total.
+  LogEntryBuffer retained_entries_;
+  Lsn retained_end_lsn_;
+  LsnWatermark commit_watermark_;
+  std::atomic<TimePoint> lease_expiration_time_ = TimePoint::min();
+  std::atomic<Lsn> truncation_lsn_;
+  bool is_stopped_ = false;
+  bool is_restart_enabled_ = false;
+};
+
+}  // namespace sidedb

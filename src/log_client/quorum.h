@@ -1,0 +1,85 @@
+// Calls to several log nodes at once, and the rules by which their responses form a quorum.
+#pragma once
+
+#include <deque>
+
+#include "log_node/messages.h"
+#include "runtime/rpc.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+
+// Both are indexed by log node.
+using LogNodeChannels = std::deque<RpcChannel>;
+using LogNodeStates = std::vector<std::optional<LogNodeState>>;
+
+LogNodeChannels create_log_node_channels(const ClusterConfig& cluster, Address (NodeConfig::*get_address)() const);
+
+constexpr size_t get_majority(size_t node_count) { return node_count / 2 + 1; }
+
+// The indexes of the states that may be counted together. It omits recovering nodes, and nodes of which another state
+// knows a later incarnation: such a node may have lost its disk, and been rebuilt without what it reported here.
+std::vector<size_t> select_quorum_members(const LogNodeStates& states);
+
+// The greatest LSN that a majority has flushed in term, while term was their current one; zero if there is none.
+Lsn compute_commit_lsn(const LogNodeStates& states, Term term);
+
+// Yields the results of calls in the order of their completion. It belongs to one loop. Calls that are pending when it
+// is destroyed run to their end unobserved.
+template <typename Response>
+class ConcurrentCalls {
+ public:
+  struct NodeResponse {
+    size_t node_index = 0;
+    Result<Response> result;
+  };
+
+  ConcurrentCalls() = default;
+  // Sends request to every node.
+  template <typename Request>
+  ConcurrentCalls(LogNodeChannels& channels, const Request& request, Duration timeout) {
+    for (size_t index = 0; index < channels.size(); ++index) add_call(index, channels[index].call(request, timeout));
+  }
+
+  void add_call(size_t node_index, Task<Result<Response>> call) {
+    ++pending_count_;
+    spawn(await_call(queue_, node_index, std::move(call)));
+  }
+
+  size_t get_pending_count() const { return pending_count_; }
+
+  // Returns null if no response has arrived.
+  std::unique_ptr<NodeResponse> take_response() {
+    if (queue_->responses.empty()) return nullptr;
+    std::unique_ptr<NodeResponse> response = std::move(queue_->responses.front());
+    queue_->responses.pop_front();
+    --pending_count_;
+    return response;
+  }
+
+  // Returns null if no call is pending, or after timeout.
+  Task<std::unique_ptr<NodeResponse>> wait_for_response(Duration timeout = 1h) {
+    if (pending_count_ == 0) co_return nullptr;
+    while (queue_->responses.empty()) {
+      if (!co_await queue_->arrival.wait_for(timeout)) co_return nullptr;
+    }
+    co_return take_response();
+  }
+
+ private:
+  struct ResponseQueue {
+    std::deque<std::unique_ptr<NodeResponse>> responses;
+    Notifier arrival;
+  };
+
+  static Task<> await_call(std::shared_ptr<ResponseQueue> queue, size_t node_index, Task<Result<Response>> call) {
+    Result<Response> result = co_await call;
+    queue->responses.push_back(std::make_unique<NodeResponse>(node_index, std::move(result)));
+    queue->arrival.notify();
+  }
+
+  std::shared_ptr<ResponseQueue> queue_ = std::make_shared<ResponseQueue>();
+  size_t pending_count_ = 0;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,1 @@
+sidedb_add_library(log_node sidedb_log_client)

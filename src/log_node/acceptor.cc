@@ -1,0 +1,165 @@
+#include "log_node/acceptor.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+constexpr std::string_view kControlFileName = "control";
+constexpr Duration kFlushTimeout = 5s;
+constexpr Duration kStreamingTimeout = 50ms;
+constexpr Duration kAcknowledgmentWriteInterval = 1s;
+// After a vote, the candidate has this fraction of a lease to send its first heartbeat before another can depose it.
+constexpr int kVoteHoldDivisor = 10;
+
+Error make_flush_error() { return make_error(ErrorCode::kUnavailable, "the log's disk is full or stalled"); }
+
+}  // namespace
+
+Task<Status> Acceptor::recover_state() {
+  // The previous process may have granted a lease just before it ended.
+  next_vote_time_ = get_monotonic_time() + lease_duration_;
+  SIDEDB_CO_ASSIGN(const LogStore::RecoveryResult recovered, co_await store_.recover_log());
+  auto record = co_await directory_.read_metadata<AcceptorRecord>(kControlFileName);
+  if (record) {
+    record_ = *std::move(record);
+  } else if (record.has_error(ErrorCode::kDataCorrupted)) {
+    spdlog::error("the log's control file is damaged: {}", record.get_error());
+  } else if (!record.has_error(ErrorCode::kUndefinedFile)) {
+    co_return record.get_error();
+  }
+  record_.incarnations.resize(node_count_);
+  // Only votes are written to the control file at once: stored entries prove their own term.
+  record_.term = std::max(record_.term, recovered.highest_term);
+  if (recovered.lost_position <= record_.lost_position) co_return Ok{};
+  spdlog::error("the log is damaged after LSN {}; it will be repaired from peers", store_.get_positions().end.lsn);
+  record_.lost_position = recovered.lost_position;
+  co_return co_await write_record();
+}
+
+Task<Status> Acceptor::write_record() {
+  const Semaphore::Permit permit = co_await record_mutex_.acquire();
+  co_return co_await directory_.write_metadata(kControlFileName, record_);
+}
+
+Task<Status> Acceptor::mark_state_lost() {
+  record_.is_state_lost = true;
+  return write_record();
+}
+
+Task<Status> Acceptor::finish_recovery(Term term) {
+  if (!co_await store_.wait_for_flush(kFlushTimeout)) co_return make_flush_error();
+  record_.term = std::max(record_.term, term);
+  record_.is_state_lost = false;
+  record_.lost_position = {};
+  SIDEDB_CO_TRY(co_await write_record());
+  // No lease can exist before the first term.
+  if (!record_.term) next_vote_time_ = get_monotonic_time();
+  is_recovering_ = false;
+  co_return Ok{};
+}
+
+LogNodeState Acceptor::get_state() const {
+  const LogPositions positions = store_.get_positions();
+  return {.term = record_.term,
+          .is_recovering = is_recovering_,
+          .is_intact = !record_.is_state_lost && positions.flushed >= record_.lost_position,
+          .has_lease_holder = get_monotonic_time() < lease_expiration_time_,
+          .end = positions.end,
+          .flushed = positions.flushed,
+          .committed = positions.committed,
+          .incarnations = record_.incarnations,
+          .acknowledgments = record_.acknowledgments};
+}
+
+bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_expiration_time_; }
+
+Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
+  const TimePoint now = get_monotonic_time();
+  const bool may_vote = !is_recovering_ && now >= std::max(next_vote_time_, lease_expiration_time_);
+  if (!request.term) co_return LogVote{may_vote, {}, get_state()};
+  if (!may_vote || request.term <= record_.term) co_return LogVote{false, {}, get_state()};
+
+  record_.term = request.term;
+  next_vote_time_ = now + lease_duration_ / kVoteHoldDivisor;
+  const LogPosition position = store_.get_positions().boundary;
+  if (!co_await store_.wait_for_flush(kFlushTimeout)) co_return make_flush_error();
+  SIDEDB_CO_TRY(co_await write_record());
+  co_return LogVote{true, position, get_state()};
+}
+
+Task<Result<AppendResult>> Acceptor::handle_append(AppendEntries request) {
+  if (std::ranges::any_of(request.entries, [&](const auto& entry) { return entry->term != request.term; })) {
+    co_return make_error(ErrorCode::kProtocolViolation, "an append of term {} has an entry of another term",
+                         request.term);
+  }
+  if (request.term < record_.term) co_return AppendResult{false, get_state()};
+  record_.term = request.term;
+  const bool is_accepted = store_.append_entries(request.entries);
+  store_.advance_commit({request.term, request.commit_lsn});
+  if (!is_accepted) {
+    streaming_expiration_time_ = TimePoint::min();
+    notify_gap();
+  } else if (!request.entries.empty()) {
+    streaming_expiration_time_ = get_monotonic_time() + kStreamingTimeout;
+    if (!co_await store_.wait_for_flush(kFlushTimeout)) co_return make_flush_error();
+  }
+  co_return AppendResult{is_accepted, get_state()};
+}
+
+Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request) {
+  if (request.term < record_.term) co_return get_state();
+  if (request.lease_ms > static_cast<uint64_t>(lease_duration_ / 1ms)) {
+    co_return make_error(ErrorCode::kInvalidParameterValue,
+                         "the primary's primary_lease_ms is {}, which exceeds this log node's {}", request.lease_ms,
+                         lease_duration_ / 1ms);
+  }
+  const TimePoint now = get_monotonic_time();
+  record_.term = request.term;
+  if (request.lease_ms > 0) lease_expiration_time_ = now + lease_duration_;
+  store_.advance_commit({request.term, request.commit_lsn});
+  truncation_lsn_ = std::max(truncation_lsn_.load(), request.truncation_lsn);
+
+  // Acknowledgments are evidence of a peer's rollback. They need storing only if the local log does not cover them.
+  const LogPosition end = store_.get_positions().end;
+  const bool exceeds_local_log =
+      std::ranges::any_of(request.flush_lsns, [&](Lsn lsn) { return lsn && LogPosition{request.term, lsn} > end; });
+  record_.acknowledgments = {request.term, std::move(request.flush_lsns)};
+  if (exceeds_local_log && now >= next_acknowledgment_write_time_) spawn(write_acknowledgments());
+  co_return get_state();
+}
+
+Task<> Acceptor::write_acknowledgments() {
+  next_acknowledgment_write_time_ = TimePoint::max();
+  std::ignore = co_await write_record();  // after kDiskFull, a later heartbeat tries again
+  next_acknowledgment_write_time_ = get_monotonic_time() + kAcknowledgmentWriteInterval;
+}
+
+Task<Result<LogNodeState>> Acceptor::handle_announcement(AnnounceIncarnation request) {
+  if (request.node_index >= node_count_) {
+    co_return make_error(ErrorCode::kProtocolViolation, "node_index is {}, but the cluster has {} log nodes",
+                         request.node_index, node_count_);
+  }
+  uint64_t& incarnation = record_.incarnations[request.node_index];
+  incarnation = std::max(incarnation, request.incarnation);
+  SIDEDB_CO_TRY(co_await write_record());
+  co_return get_state();
+}
+
+Task<bool> Acceptor::apply_fetched_entries(FetchedEntries fetched) {
+  const LogPositions previous = store_.get_positions();
+  if (fetched.boundary <= previous.boundary) co_return false;
+  record_.term = std::max(record_.term, fetched.boundary.term);
+  if (fetched.checkpoint) {
+    record_.term = std::max(record_.term, fetched.checkpoint->position.term);
+    if (!co_await store_.install_checkpoint(*std::move(fetched.checkpoint))) co_return false;
+  } else if (!fetched.entries.empty()) {
+    const LogEntry& last_entry = *fetched.entries.back();
+    record_.term = std::max(record_.term, last_entry.term);
+    store_.append_entries(fetched.entries);
+    store_.advance_commit(std::min(fetched.committed, last_entry.get_boundary()));
+  }
+  co_return store_.get_positions().end != previous.end;
+}
+
+}  // namespace sidedb

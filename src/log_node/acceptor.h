@@ -1,0 +1,69 @@
+// A log node's side of the consensus protocol: its term, its votes and the primary's lease. It belongs to the loop
+// that serves the node's RPC address.
+#pragma once
+
+#include "log_node/log_store.h"
+
+namespace sidedb {
+
+// The contents of the control file: see common/serialization.h before changing it.
+struct AcceptorRecord {
+  Term term;
+  // The disk was empty or rolled back, so the node may have forgotten votes and acknowledged entries.
+  bool is_state_lost = true;
+  LogPosition lost_position;  // see LogStore::RecoveryResult
+  std::vector<uint64_t> incarnations;
+  LogAcknowledgments acknowledgments;
+};
+
+class Acceptor {
+ public:
+  Acceptor(LogDirectory& directory, LogStore& store, const Settings& settings, size_t node_count)
+      : directory_(directory),
+        store_(store),
+        lease_duration_(settings.primary_lease_ms * 1ms),
+        node_count_(node_count) {}
+
+  // Reads the control file and recovers the store. The node is then recovering until finish_recovery().
+  Task<Status> recover_state();
+  // Durably records that the node has lost state.
+  Task<Status> mark_state_lost();
+  // Makes term and the current log durable, after which the node votes and acknowledges.
+  Task<Status> finish_recovery(Term term);
+
+  LogNodeState get_state() const;
+  // These two are thread-safe.
+  bool is_recovering() const { return is_recovering_; }
+  Lsn get_truncation_lsn() const { return truncation_lsn_; }
+  // True if the primary's stream has recently extended the log.
+  bool is_streaming() const;
+
+  Task<Result<LogVote>> handle_vote(RequestVote request);
+  Task<Result<AppendResult>> handle_append(AppendEntries request);
+  Task<Result<LogNodeState>> handle_heartbeat(SendHeartbeat request);
+  Task<Result<LogNodeState>> handle_announcement(AnnounceIncarnation request);
+  // Applies what a peer returned, if the peer's log is more recent. Returns true if the local log has changed.
+  Task<bool> apply_fetched_entries(FetchedEntries fetched);
+
+  // Called when the primary sends entries that do not connect to the log.
+  std::function<void()> notify_gap;
+
+ private:
+  Task<Status> write_record();
+  Task<> write_acknowledgments();
+
+  LogDirectory& directory_;
+  LogStore& store_;
+  const Duration lease_duration_;
+  const size_t node_count_;
+  AcceptorRecord record_;
+  Semaphore record_mutex_{1};
+  std::atomic<bool> is_recovering_ = true;
+  std::atomic<Lsn> truncation_lsn_;
+  TimePoint lease_expiration_time_ = TimePoint::min();
+  TimePoint next_vote_time_;
+  TimePoint streaming_expiration_time_ = TimePoint::min();
+  TimePoint next_acknowledgment_write_time_ = TimePoint::min();
+};
+
+}  // namespace sidedb

@@ -1,0 +1,171 @@
+#include "log_node/log_directory.h"
+
+namespace sidedb {
+namespace {
+
+// File sizes double from here, so that a new node starts at once and an idle one stays small.
+constexpr uint64_t kFirstFileBytes = uint64_t{1} << 20;
+constexpr size_t kMaximumSpareFiles = 4;
+// Preallocation proceeds in small steps with pauses, to keep the device queue short for appends.
+constexpr uint64_t kPreallocationStepBytes = uint64_t{256} << 10;
+constexpr Duration kPreallocationPause = 1ms;
+// Free space, in units of the minimum file size, that log files leave for metadata files. Without a new checkpoint, no
+// log file could be released. Extending a file stops earlier, so that a spare file can still replace it.
+constexpr uint64_t kPreallocationReserve = 4;
+constexpr uint64_t kExtensionReserve = 8;
+
+}  // namespace
+
+Status terminate_on_io_error(Status status) {
+  if (!status && !status.has_error(ErrorCode::kDiskFull)) get_environment().terminate_node(status.get_error().message);
+  return status;
+}
+
+LogDirectory::LogDirectory(const NodeConfig& config)
+    : path_(config.data_directory),
+      maximum_file_bytes_(round_up_to_block(std::max<uint64_t>(config.settings.log_file_bytes, 1))),
+      minimum_file_bytes_(std::min(kFirstFileBytes, maximum_file_bytes_)),
+      file_system_(get_environment().get_file_system()),
+      maintenance_pool_(get_environment().create_thread_pool("log-files", 2, Priority::kForeground)),
+      next_file_bytes_(minimum_file_bytes_) {}
+
+Result<std::shared_ptr<const LogFile>> LogDirectory::open_file(LogFileName name, OpenMode mode) {
+  SIDEDB_ASSIGN(auto file, file_system_.open_file(get_path(name), mode, Caching::kDirect));
+  return std::make_shared<const LogFile>(LogFile{name, std::move(file)});
+}
+
+Status LogDirectory::open_files(absl::FunctionRef<void(const LogEntry&, const WriteLocation&)> visit_entry) {
+  SIDEDB_TRY(file_system_.create_directories(path_));
+  SIDEDB_TRY(file_system_.sync_directory(path_));
+  SIDEDB_ASSIGN(const auto file_names, file_system_.list_directory(path_));
+  for (const std::string& file_name : file_names) {
+    const std::optional<LogFileName> name = parse_log_file_name(file_name);
+    if (!name) continue;
+    next_sequence_ = name->sequence + 1;
+    SIDEDB_ASSIGN(const auto file, open_file(*name, OpenMode::kReadWrite));
+    SIDEDB_TRY(file->file->sync());
+    SIDEDB_ASSIGN(const uint64_t size, file->file->get_size());
+    bool has_entries = false;
+    SIDEDB_TRY(scan_log_file(*file, 0, size, [&](const LogEntry& entry, uint64_t offset) {
+      has_entries = true;
+      visit_entry(entry, {file, offset});
+    }));
+    (has_entries ? full_files_ : obsolete_files_).push_back({file, size});
+  }
+  return Ok{};
+}
+
+Status LogDirectory::check_free_space(uint64_t required_bytes) {
+  SIDEDB_ASSIGN(const uint64_t free_bytes, file_system_.get_free_bytes(path_));
+  if (free_bytes >= required_bytes) return Ok{};
+  return make_error(ErrorCode::kDiskFull, "{} has {} free bytes; {} are required", path_, free_bytes, required_bytes);
+}
+
+Result<LogDirectory::WriteLocation> LogDirectory::write_entries(const LogEntries& entries) {
+  uint64_t write_bytes = 0;
+  for (const LogEntryPointer& entry : entries) write_bytes += get_stored_size(*entry);
+  if (write_offset_ + write_bytes > current_file_.size) {
+    const std::scoped_lock lock(mutex_);
+    if (!spare_files_.empty()) {
+      if (current_file_.file) full_files_.push_back(current_file_);
+      current_file_ = std::move(spare_files_.front());
+      spare_files_.pop_front();
+      write_offset_ = 0;
+      file_switch_.notify();
+    }
+  }
+  if (!current_file_.file) return make_error(ErrorCode::kDiskFull, "{} has no preallocated log file", path_);
+  // Without a spare file the current one grows, which is slower than overwriting but faster than waiting.
+  if (write_offset_ + write_bytes > current_file_.size) {
+    SIDEDB_TRY(terminate_on_io_error(check_free_space(write_bytes + kExtensionReserve * minimum_file_bytes_)));
+  }
+
+  const WriteLocation location{current_file_.file, write_offset_};
+  const std::string_view bytes = encode_log_write(entries, location.file->name.salt, location.offset, write_buffer_);
+  SIDEDB_TRY(terminate_on_io_error(location.file->file->write(location.offset, bytes)));
+  if (const Status synced = location.file->file->sync(); !synced) {
+    get_environment().terminate_node(synced.get_error().message);
+    return synced.get_error();
+  }
+  write_offset_ += bytes.size();
+  const std::scoped_lock lock(mutex_);
+  current_file_.size = std::max(current_file_.size, write_offset_);
+  return location;
+}
+
+Task<Status> LogDirectory::maintain_files(uint64_t first_needed_sequence) {
+  bool has_spare_file = false;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (; !full_files_.empty() && full_files_.front().file->name.sequence < first_needed_sequence;
+         full_files_.pop_front()) {
+      obsolete_files_.push_back(full_files_.front());
+    }
+  }
+  for (; !obsolete_files_.empty(); obsolete_files_.pop_front()) {
+    SIDEDB_CO_TRY(co_await run_blocking(maintenance_pool_, [&] { return release_file(obsolete_files_.front()); }));
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    has_spare_file = !spare_files_.empty();
+  }
+  if (has_spare_file) co_return Ok{};
+
+  const LogFileName name = allocate_name();
+  const Status status = co_await preallocate_file(name, next_file_bytes_);
+  next_file_bytes_ = status ? std::min(2 * next_file_bytes_, maximum_file_bytes_) : minimum_file_bytes_;
+  if (!status) {
+    SIDEDB_CO_TRY(co_await run_blocking(maintenance_pool_, [&] { return file_system_.remove_path(get_path(name)); }));
+  }
+  co_return status;
+}
+
+Status LogDirectory::release_file(const AllocatedFile& obsolete) {
+  bool is_reusable = obsolete.size >= maximum_file_bytes_ && obsolete.size < 2 * maximum_file_bytes_;
+  {
+    const std::scoped_lock lock(mutex_);
+    is_reusable = is_reusable && spare_files_.size() < kMaximumSpareFiles;
+  }
+  const std::string path = get_path(obsolete.file->name);
+  if (!is_reusable) return file_system_.remove_path(path);
+  const LogFileName name = allocate_name();
+  if (!file_system_.rename_file(path, get_path(name))) return file_system_.remove_path(path);
+  SIDEDB_ASSIGN(auto file, open_file(name, OpenMode::kReadWrite));
+  return add_spare_file({std::move(file), round_down_to_block(obsolete.size)});
+}
+
+Task<Status> LogDirectory::preallocate_file(LogFileName name, uint64_t size) {
+  SIDEDB_CO_ASSIGN(const auto file,
+                   co_await run_blocking(maintenance_pool_, [&]() -> Result<std::shared_ptr<const LogFile>> {
+                     SIDEDB_TRY(check_free_space(size + kPreallocationReserve * minimum_file_bytes_));
+                     return open_file(name, OpenMode::kCreate);
+                   }));
+  const AlignedBuffer zeros(std::min(size, kPreallocationStepBytes));
+  std::ranges::fill(zeros.get_span(), '\0');
+  for (uint64_t offset = 0; offset < size; offset += kPreallocationStepBytes) {
+    if (offset > 0) co_await sleep_for(kPreallocationPause);
+    SIDEDB_CO_TRY(co_await run_blocking(
+        maintenance_pool_, [&] { return file->file->write(offset, zeros.get_view().substr(0, size - offset)); }));
+  }
+  co_return co_await run_blocking(maintenance_pool_, [&]() -> Status {
+    SIDEDB_TRY(file->file->sync());
+    return add_spare_file({file, size});
+  });
+}
+
+Status LogDirectory::add_spare_file(AllocatedFile spare) {
+  SIDEDB_TRY(file_system_.sync_directory(path_));
+  const std::scoped_lock lock(mutex_);
+  spare_files_.push_back(std::move(spare));
+  return Ok{};
+}
+
+uint64_t LogDirectory::get_disk_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  uint64_t bytes = current_file_.size;
+  for (const AllocatedFile& file : full_files_) bytes += file.size;
+  for (const AllocatedFile& file : spare_files_) bytes += file.size;
+  return bytes;
+}
+
+}  // namespace sidedb

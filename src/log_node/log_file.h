@@ -1,0 +1,42 @@
+// The format of log files. A file is a sequence of writes. Each write starts at a block boundary, holds one or more
+// entries and is padded with zeros, so no block with acknowledged bytes is ever written again.
+//
+// An entry's checksum is seeded with its offset and with a random salt that is part of the file's name. A file gets a
+// new name before it is reused, so its previous contents never parse as entries.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "log_node/log_entry.h"
+#include "runtime/file_system.h"
+
+namespace sidedb {
+
+struct LogFileName {
+  uint64_t sequence = 0;  // files are written in this order
+  uint64_t salt = 0;
+};
+
+std::string format_log_file_name(LogFileName name);
+std::optional<LogFileName> parse_log_file_name(std::string_view text);
+
+// A file that is open for direct I/O.
+struct LogFile {
+  LogFileName name;
+  std::unique_ptr<File> file;
+};
+
+// The bytes that entry occupies in a file.
+size_t get_stored_size(const LogEntry& entry);
+
+// Encodes entries as one write at offset, which is a block boundary. Returns a part of buffer, which grows if needed.
+std::string_view encode_log_write(const LogEntries& entries, uint64_t salt, uint64_t offset, AlignedBuffer& buffer);
+
+// Calls visit_entry(entry, offset) for the intact entries in [begin_offset, end_offset). begin_offset is zero or the
+// offset of an entry. After damaged bytes it continues at the next write. It blocks.
+Status scan_log_file(const LogFile& file, uint64_t begin_offset, uint64_t end_offset,
+                     absl::FunctionRef<void(LogEntry, uint64_t)> visit_entry);
+
+}  // namespace sidedb

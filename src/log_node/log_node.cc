@@ -1,0 +1,141 @@
+#include "log_node/log_node.h"
+
+#include "log_node/catalog_follower.h"
+#include "log_node/disk_validator.h"
+#include "log_node/peer_synchronizer.h"
+#include "log_node/subscription_table.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kFetchBytes = size_t{2} << 20;
+// A live primary announces a commit well within this time.
+constexpr Duration kCommitAnnouncementTimeout = 20ms;
+
+// The calling loop serves the primary. Readers and peers that catch up have their own address and loops.
+class LogNode : public Node {
+ public:
+  LogNode(const ClusterConfig& cluster, const NodeConfig& config, size_t node_index)
+      : cluster_(cluster),
+        config_(config),
+        node_index_(node_index),
+        directory_(config),
+        store_(directory_, config.settings),
+        acceptor_(directory_, store_, config.settings, cluster.list_nodes(Role::kLogNode).size()),
+        synchronizer_(cluster, node_index, acceptor_, store_),
+        catalog_follower_(store_, acceptor_),
+        subscriptions_(store_) {}
+
+  Task<Status> start_services() {
+    SIDEDB_CO_TRY(co_await acceptor_.recover_state());
+    acceptor_.notify_gap = [this] { synchronizer_.request_poll(); };
+    std::vector<EventLoop*> read_loops(std::max<uint64_t>(config_.settings.thread_count, 1));
+    for (EventLoop*& loop : read_loops) loop = &get_environment().create_event_loop("log-read", Priority::kForeground);
+    add_protocol_handlers();
+    add_read_handlers();
+    SIDEDB_CO_TRY(protocol_server_.listen(config_.get_rpc_address()));
+    SIDEDB_CO_TRY(read_server_.listen(config_.get_bulk_address(), read_loops));
+
+    spawn(validate_disk(cluster_, config_, node_index_, acceptor_));
+    // Until a damaged log is repaired, its files may hold the only copy of the entries after the damage.
+    spawn(store_.run_maintenance([this] { return acceptor_.get_state().is_intact; }));
+    synchronizer_.start_polling();
+    spawn_on(*read_loops.front(), [this] { return catalog_follower_.follow_log(); });
+    co_return Ok{};
+  }
+
+ private:
+  void add_protocol_handlers() {
+    RpcServer& server = protocol_server_;
+    server.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
+    server.add_handler<GetLogNodeState>([this](GetLogNodeState) { return get_state(); });
+    server.add_handler<AnnounceIncarnation>([this](auto request) { return acceptor_.handle_announcement(request); });
+    server.add_handler<RequestVote>([this](auto request) { return acceptor_.handle_vote(request); });
+    server.add_handler<AppendEntries>([this](auto request) { return acceptor_.handle_append(std::move(request)); });
+    server.add_handler<SendHeartbeat>([this](auto request) { return acceptor_.handle_heartbeat(std::move(request)); });
+  }
+
+  void add_read_handlers() {
+    RpcServer& server = read_server_;
+    server.add_handler<FetchEntries>([this](auto request) { return fetch_entries(std::move(request)); });
+    server.add_handler<WaitForCommit>([this](auto request) { return serve_reader(wait_for_commit(request)); });
+    server.add_handler<ReadCheckpoint>([this](ReadCheckpoint) { return serve_reader(read_checkpoint()); });
+    server.add_handler<ReadCatalog>([this](auto request) {
+      return serve_reader(catalog_follower_.wait_for_catalog(request.minimum_lsn, request.timeout_ms * 1ms));
+    });
+    server.add_handler<ReadLogBatch>(
+        [this](auto request) { return serve_reader(subscriptions_.read_batch(std::move(request))); });
+  }
+
+  template <typename Response>
+  Task<Result<Response>> serve_reader(Task<Result<Response>> handler) const {
+    if (acceptor_.is_recovering()) co_return make_error(ErrorCode::kUnavailable, "{} is recovering", config_.name);
+    co_return co_await handler;
+  }
+
+  Task<Result<LogNodeState>> get_state() const { co_return acceptor_.get_state(); }
+  Task<Result<LogCheckpoint>> read_checkpoint() const { co_return store_.get_checkpoint(); }
+
+  Task<Result<NodeStatus>> get_status() const {
+    const LogNodeState state = acceptor_.get_state();
+    NodeStatus status{.is_recovering = state.is_recovering};
+    status.metrics = {{"term", state.term.value},
+                      {"commit_lsn", state.committed.lsn.value},
+                      {"flush_lsn", state.flushed.lsn.value},
+                      {"start_lsn", store_.get_positions().start.lsn.value},
+                      {"disk_bytes", directory_.get_disk_bytes()}};
+    co_return status;
+  }
+
+  Task<Result<FetchedEntries>> fetch_entries(FetchEntries request) {
+    const LogPositions positions = store_.get_positions();
+    FetchedEntries fetched{positions.boundary, positions.committed};
+    if (const std::optional<Lsn> common_lsn = store_.get_history().find_common_lsn(request.term_ends)) {
+      SIDEDB_CO_ASSIGN(fetched.entries, co_await store_.read_entries(*common_lsn, kFetchBytes));
+    } else {
+      fetched.checkpoint = store_.get_checkpoint();
+    }
+    co_return fetched;
+  }
+
+  Task<Result<Lsn>> wait_for_commit(WaitForCommit request) {
+    const TimePoint deadline = get_monotonic_time() + request.timeout_ms * 1ms;
+    for (;;) {
+      const LogPosition committed = store_.get_positions().committed;
+      if (committed >= request.position) co_return committed.lsn;
+      if (get_monotonic_time() >= deadline) {
+        co_return make_error(ErrorCode::kTimeout, "LSN {} of term {} is not committed; {} has committed LSN {}",
+                             request.position.lsn, request.position.term, config_.name, committed.lsn);
+      }
+      if (!co_await store_.get_commit_watermark().wait_until(Lsn(committed.lsn.value + 1),
+                                                             kCommitAnnouncementTimeout)) {
+        synchronizer_.request_poll();
+      }
+    }
+  }
+
+  const ClusterConfig& cluster_;
+  const NodeConfig& config_;
+  const size_t node_index_;
+  LogDirectory directory_;
+  LogStore store_;
+  Acceptor acceptor_;
+  PeerSynchronizer synchronizer_;
+  CatalogFollower catalog_follower_;
+  SubscriptionTable subscriptions_;
+  RpcServer protocol_server_;
+  RpcServer read_server_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> start_log_node(const ClusterConfig& cluster, const NodeConfig& config) {
+  const std::vector<const NodeConfig*> log_nodes = cluster.list_nodes(Role::kLogNode);
+  const auto own_entry = std::ranges::find(log_nodes, config.name, &NodeConfig::name);
+  SIDEDB_CHECK(own_entry != log_nodes.end());
+  auto node = std::make_unique<LogNode>(cluster, config, own_entry - log_nodes.begin());
+  SIDEDB_CO_TRY(co_await node->start_services());
+  co_return std::unique_ptr<Node>(std::move(node));
+}
+
+}  // namespace sidedb

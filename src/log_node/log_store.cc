@@ -1,0 +1,225 @@
+#include "log_node/log_store.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+constexpr std::string_view kCheckpointFileName = "checkpoint";
+constexpr size_t kMaximumWriteBytes = size_t{2} << 20;
+constexpr uint64_t kMaximumUnwrittenBytes = uint64_t{64} << 20;
+constexpr Duration kMaintenanceInterval = 100ms;
+
+bool is_well_formed(const LogEntry& entry) {
+  return !entry.bytes.empty() && entry.bytes.size() <= kMaximumLogEntryBytes && entry.previous_term <= entry.term &&
+         (entry.ends_record() || entry.boundary_lsn <= entry.start_lsn);
+}
+
+}  // namespace
+
+LogStore::LogStore(LogDirectory& directory, const Settings& settings)
+    : directory_(directory),
+      cache_limit_bytes_(settings.log_file_bytes),
+      write_thread_(get_environment().create_thread_pool("log-write", 1, Priority::kForeground)),
+      read_pool_(get_environment().create_thread_pool("log-disk-read", 2, Priority::kForeground)) {}
+
+Task<Result<LogStore::RecoveryResult>> LogStore::recover_log() {
+  auto checkpoint = co_await directory_.read_metadata<LogCheckpoint>(kCheckpointFileName);
+  if (checkpoint) {
+    checkpoint_ = *std::move(checkpoint);
+  } else if (checkpoint.has_error(ErrorCode::kDataCorrupted)) {
+    spdlog::error("the log's checkpoint is damaged: {}", checkpoint.get_error());
+  } else if (!checkpoint.has_error(ErrorCode::kUndefinedFile)) {
+    co_return checkpoint.get_error();
+  }
+  const LogPosition start = checkpoint_.position;
+  history_ = TermHistory(start);
+  boundary_ = start;
+  RecoveryResult result{start.term};
+  const auto replay_entry = [&](const LogEntry& entry, const LogDirectory::WriteLocation& location) {
+    result.highest_term = std::max(result.highest_term, entry.term);
+    if (entry.start_lsn < start.lsn) {
+      history_ = TermHistory(start);
+      boundary_ = start;
+      extents_ = {};
+    } else if (history_.contains(entry.get_start())) {
+      history_.add_entry(entry);
+      boundary_ = entry.get_boundary();
+      extents_.add_entry(entry, location.file, location.offset);
+    } else {
+      result.lost_position = entry.get_boundary();
+      return;
+    }
+    result.lost_position = {};
+  };
+  SIDEDB_CO_TRY(co_await run_blocking(write_thread_, [&] { return directory_.open_files(replay_entry); }));
+  if (checkpoint.has_error(ErrorCode::kDataCorrupted) && !result.lost_position.lsn && !boundary_.lsn) {
+    // No entry shows how far the log reached.
+    result.lost_position = {Term::get_maximum(), Lsn::get_maximum()};
+  }
+  flushed_ = boundary_;
+  advance_commit(start);
+  co_return result;
+}
+
+Task<> LogStore::run_maintenance(std::function<bool()> may_release_files) {
+  for (bool was_disk_full = false;;) {
+    uint64_t first_needed_sequence = 0;
+    if (may_release_files()) {
+      const std::scoped_lock lock(mutex_);
+      extents_.remove_extents_before(checkpoint_.position.lsn);
+      first_needed_sequence = extents_.find_first_file_sequence().value_or(last_written_sequence_);
+    }
+    const Status status = terminate_on_io_error(co_await directory_.maintain_files(first_needed_sequence));
+    if (!status && !was_disk_full) spdlog::warn("cannot preallocate a log file: {}", status.get_error());
+    was_disk_full = !status;
+    {
+      const std::scoped_lock lock(mutex_);
+      schedule_write();
+    }
+    co_await directory_.wait_for_file_switch(kMaintenanceInterval);
+  }
+}
+
+LogPositions LogStore::get_positions() const {
+  const std::scoped_lock lock(mutex_);
+  return {checkpoint_.position, committed_, std::max(flushed_, checkpoint_.position), boundary_, history_.get_end()};
+}
+
+TermHistory LogStore::get_history() const {
+  const std::scoped_lock lock(mutex_);
+  return history_;
+}
+
+LogCheckpoint LogStore::get_checkpoint() const {
+  const std::scoped_lock lock(mutex_);
+  return checkpoint_;
+}
+
+bool LogStore::append_entries(const LogEntries& entries) {
+  const std::scoped_lock lock(mutex_);
+  const bool is_accepted = std::ranges::all_of(entries, [this](const auto& entry) { return append_entry(entry); });
+  schedule_write();
+  return is_accepted;
+}
+
+bool LogStore::append_entry(const LogEntryPointer& entry) {
+  if (!is_well_formed(*entry)) return false;
+  if (entry->get_end().lsn <= checkpoint_.position.lsn || history_.contains(entry->get_end())) return true;
+  if (!history_.contains(entry->get_start()) || entry->start_lsn < committed_.lsn ||
+      appended_bytes_ - written_bytes_.get_lsn().value > kMaximumUnwrittenBytes) {
+    return false;
+  }
+  history_.add_entry(*entry);
+  boundary_ = entry->get_boundary();
+  cache_.add_entry(entry);
+  unwritten_entries_.push_back(entry);
+  appended_bytes_ += entry->bytes.size();
+  return true;
+}
+
+void LogStore::schedule_write() {
+  if (unwritten_entries_.empty() || std::exchange(is_write_scheduled_, true)) return;
+  write_thread_.post([this] { write_batch(); });
+}
+
+void LogStore::write_batch() {
+  if (batch_.empty()) {
+    const std::scoped_lock lock(mutex_);
+    for (size_t bytes = 0; batch_.size() < unwritten_entries_.size() && bytes < kMaximumWriteBytes;) {
+      batch_.push_back(unwritten_entries_[batch_.size()]);
+      bytes += batch_.back()->bytes.size();
+    }
+  }
+  const auto location = directory_.write_entries(batch_);
+  const std::scoped_lock lock(mutex_);
+  is_write_scheduled_ = false;
+  if (!location) return;  // the disk is full; run_maintenance() schedules the batch again
+  finish_write(*location);
+  schedule_write();
+}
+
+void LogStore::finish_write(const LogDirectory::WriteLocation& location) {
+  uint64_t offset = location.offset;
+  uint64_t written_bytes = written_bytes_.get_lsn().value;
+  for (const LogEntryPointer& entry : batch_) {
+    extents_.add_entry(*entry, location.file, offset);
+    offset += get_stored_size(*entry);
+    written_bytes += entry->bytes.size();
+    unwritten_entries_.pop_front();
+  }
+  last_written_sequence_ = location.file->name.sequence;
+  flushed_ = batch_.back()->get_boundary();
+  batch_.clear();
+  written_bytes_.advance_to(Lsn(written_bytes));
+  while (cache_.get_memory_bytes() > cache_limit_bytes_ && cache_.get_entry_count() > unwritten_entries_.size()) {
+    cache_.remove_first_entry();
+  }
+}
+
+Task<bool> LogStore::wait_for_flush(Duration timeout) {
+  const std::scoped_lock lock(mutex_);
+  return written_bytes_.wait_until(Lsn(appended_bytes_), timeout);
+}
+
+void LogStore::advance_commit(LogPosition committed) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (committed.term == boundary_.term) committed = std::min(committed, boundary_);
+    if (committed.lsn <= committed_.lsn || !history_.contains(committed)) return;
+    committed_ = committed;
+  }
+  commit_watermark_.advance_to(committed.lsn);
+}
+
+Task<Result<LogEntries>> LogStore::read_entries(Lsn from_lsn, size_t maximum_bytes) {
+  const auto make_truncation_error = [from_lsn](Lsn start_lsn) {
+    return make_error(ErrorCode::kLogTruncated, "LSN {} is before the log's start at {}", from_lsn, start_lsn);
+  };
+  LogExtent extent;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (from_lsn < checkpoint_.position.lsn) co_return make_truncation_error(checkpoint_.position.lsn);
+    const Lsn cache_lsn = cache_.get_entry_count() > 0 ? cache_.get_first_entry().start_lsn : history_.get_end().lsn;
+    if (from_lsn >= cache_lsn) co_return cache_.list_entries(from_lsn, maximum_bytes);
+    const LogExtent* found_extent = extents_.find_extent(from_lsn);
+    SIDEDB_CHECK(found_extent != nullptr, "LSN {} is neither in memory nor on disk", from_lsn);
+    extent = *found_extent;
+    extent.end_lsn = std::min(extent.end_lsn, cache_lsn);
+  }
+  auto entries = co_await run_blocking(read_pool_, [&] { return read_extent(extent, from_lsn); });
+  if (entries) co_return entries;
+  // The file may have been recycled during the read.
+  if (const Lsn start_lsn = get_positions().start.lsn; from_lsn < start_lsn) co_return make_truncation_error(start_lsn);
+  if (!has_damaged_entry_.exchange(true)) spdlog::error("cannot read the log: {}", entries.get_error());
+  co_return entries;
+}
+
+std::optional<LogPosition> LogStore::find_checkpoint_position(Lsn limit_lsn) const {
+  const std::scoped_lock lock(mutex_);
+  // Extents describe the disk, which may not reflect the latest truncation yet.
+  const std::optional<LogPosition> position = extents_.find_checkpoint_position(limit_lsn);
+  return position && position->lsn > checkpoint_.position.lsn && history_.contains(*position) ? position : std::nullopt;
+}
+
+Task<Status> LogStore::install_checkpoint(LogCheckpoint checkpoint) {
+  const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
+  const LogPosition position = checkpoint.position;
+  if (position.lsn <= get_positions().start.lsn) co_return Ok{};
+  SIDEDB_CO_TRY(co_await directory_.write_metadata(kCheckpointFileName, checkpoint));
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!history_.contains(position)) {
+      cache_ = {};
+      extents_ = {};
+      boundary_ = position;
+      flushed_ = position;
+    }
+    history_.advance_start(position);
+    checkpoint_ = std::move(checkpoint);
+  }
+  advance_commit(position);
+  co_return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,94 @@
+// A log node's copy of the log: the checkpoint at its start, its entries on disk, and its recent tail in memory.
+// Appends take effect in memory at once; a dedicated thread writes and syncs all that have accumulated since its
+// previous write. Thread-safe.
+#pragma once
+
+#include "log_node/extent_index.h"
+#include "log_node/log_directory.h"
+#include "log_node/messages.h"
+#include "log_node/term_history.h"
+
+namespace sidedb {
+
+struct LogPositions {
+  LogPosition start;
+  LogPosition committed;
+  LogPosition flushed;   // the last durable record boundary
+  LogPosition boundary;  // the last record boundary
+  LogPosition end;
+};
+
+class LogStore {
+ public:
+  struct RecoveryResult {
+    Term highest_term;
+    // Entries up to here were found after a damaged part, so the node held them and now lacks them. Otherwise zero.
+    LogPosition lost_position;
+  };
+
+  LogStore(LogDirectory& directory, const Settings& settings);
+
+  // Reads the checkpoint and the log files. Call it once, first.
+  Task<Result<RecoveryResult>> recover_log();
+  // Releases obsolete files unless may_release_files returns false, preallocates files, and resumes writing after the
+  // disk was full. It runs forever.
+  Task<> run_maintenance(std::function<bool()> may_release_files);
+
+  LogPositions get_positions() const;
+  TermHistory get_history() const;
+  LogCheckpoint get_checkpoint() const;
+  LsnWatermark& get_commit_watermark() { return commit_watermark_; }
+  // True once a read has found a damaged entry.
+  bool has_damaged_entry() const { return has_damaged_entry_; }
+
+  // Appends the entries that the log lacks, truncating it first where it differs. Returns false at an entry that is
+  // malformed, does not connect to the log or would replace committed entries, or if too many bytes await the disk.
+  bool append_entries(const LogEntries& entries);
+  // Returns true once everything that was appended before the call is durable.
+  Task<bool> wait_for_flush(Duration timeout);
+  // Marks the log as committed as far as it provably matches the log of committed, a committed record boundary.
+  void advance_commit(LogPosition committed);
+
+  // At least one entry that ends after from_lsn, unless the log ends there. kLogTruncated before the log's start.
+  Task<Result<LogEntries>> read_entries(Lsn from_lsn, size_t maximum_bytes);
+
+  // A position at or before limit_lsn at which a checkpoint would make a file obsolete.
+  std::optional<LogPosition> find_checkpoint_position(Lsn limit_lsn) const;
+  // Durably makes checkpoint, which is committed, the start of the log, unless the log starts later. A log that does
+  // not contain its position is discarded.
+  Task<Status> install_checkpoint(LogCheckpoint checkpoint);
+
+ private:
+  // These three require mutex_.
+  bool append_entry(const LogEntryPointer& entry);
+  void schedule_write();
+  void finish_write(const LogDirectory::WriteLocation& location);
+
+  void write_batch();
+
+  LogDirectory& directory_;
+  const size_t cache_limit_bytes_;
+  Executor& write_thread_;
+  Executor& read_pool_;
+  Semaphore checkpoint_mutex_{1};
+  LsnWatermark commit_watermark_;
+  // Counts entry bytes like appended_bytes_. Unlike LSNs, these counts do not decrease at a truncation.
+  LsnWatermark written_bytes_;
+  std::atomic<bool> has_damaged_entry_ = false;
+  LogEntries batch_;  // being written; used by write_thread_
+
+  mutable std::mutex mutex_;
+  LogCheckpoint checkpoint_;
+  TermHistory history_;
+  LogPosition committed_;
+  LogPosition flushed_;
+  LogPosition boundary_;
+  ExtentIndex extents_;
+  LogEntryBuffer cache_;                           // the end of the log, including every entry that is not durable
+  std::deque<LogEntryPointer> unwritten_entries_;  // including those of batch_
+  uint64_t appended_bytes_ = 0;
+  uint64_t last_written_sequence_ = 0;  // of the file that received the last write
+  bool is_write_scheduled_ = false;
+};
+
+}  // namespace sidedb

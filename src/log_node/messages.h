@@ -1,0 +1,138 @@
+// The RPCs that log nodes serve. A node's index is its position among the log nodes of the cluster file.
+#pragma once
+
+#include <optional>
+
+#include "log_client/log_reader.h"
+#include "log_node/log_entry.h"
+
+namespace sidedb {
+
+// What the primary of term has seen each log node flush, by node index; zero if nothing of that term.
+struct LogAcknowledgments {
+  Term term;
+  std::vector<Lsn> flush_lsns;
+};
+
+struct LogNodeState {
+  Term term;
+  bool is_recovering = true;  // the node counts towards no quorum
+  bool is_intact = false;     // there is no evidence that the node has lost votes or records
+  bool has_lease_holder = false;
+  LogPosition end;        // of the last accepted entry
+  LogPosition flushed;    // the last durable record boundary
+  LogPosition committed;  // the last record boundary that the node holds and knows to be committed
+  // The latest known incarnation of each node, by index. A node takes a greater one every time it starts.
+  std::vector<uint64_t> incarnations;
+  LogAcknowledgments acknowledgments;
+
+  uint64_t get_incarnation(size_t node_index) const {
+    return node_index < incarnations.size() ? incarnations[node_index] : 0;
+  }
+};
+
+// The start of a node's retained log. Stored on disk: see common/serialization.h before changing it.
+struct LogCheckpoint {
+  LogPosition position;
+  CatalogPointer catalog = std::make_shared<Catalog>();
+};
+
+// Requests to the RPC address.
+
+struct GetLogNodeState {
+  static constexpr std::string_view kMethod = "log.get_state";
+  using Response = LogNodeState;
+};
+
+// The response follows the durable write of incarnation.
+struct AnnounceIncarnation {
+  static constexpr std::string_view kMethod = "log.announce_incarnation";
+  using Response = LogNodeState;
+  uint32_t node_index = 0;
+  uint64_t incarnation = 0;
+};
+
+struct LogVote {
+  bool is_granted = false;
+  LogPosition position;  // the voter's last record boundary, which is durable
+  LogNodeState state;
+};
+
+struct RequestVote {
+  static constexpr std::string_view kMethod = "log.request_vote";
+  using Response = LogVote;
+  Term term;  // zero is a pre-vote: it changes nothing and is granted if a vote for a new term would be
+};
+
+struct AppendResult {
+  bool is_accepted = false;
+  LogNodeState state;
+};
+
+// The response follows the flush of entries, which all belong to term.
+struct AppendEntries {
+  static constexpr std::string_view kMethod = "log.append_entries";
+  using Response = AppendResult;
+  Term term;
+  Lsn commit_lsn;
+  LogEntries entries;
+};
+
+// The node grants the lease if the response has the request's term and is not recovering.
+struct SendHeartbeat {
+  static constexpr std::string_view kMethod = "log.send_heartbeat";
+  using Response = LogNodeState;
+  Term term;
+  uint64_t lease_ms = 0;
+  Lsn commit_lsn;
+  Lsn truncation_lsn;
+  std::vector<Lsn> flush_lsns;  // see LogAcknowledgments
+};
+
+// Requests to the bulk address.
+
+struct FetchedEntries {
+  LogPosition boundary;  // the source's last record boundary
+  LogPosition committed;
+  std::optional<LogCheckpoint> checkpoint;  // instead of entries, if the source has dropped those that are needed
+  LogEntries entries;
+};
+
+// Returns the entries after the last position that the caller's log and the source's log have in common.
+struct FetchEntries {
+  static constexpr std::string_view kMethod = "log.fetch_entries";
+  using Response = FetchedEntries;
+  std::vector<LogPosition> term_ends;
+};
+
+// Returns the node's commit LSN once its committed position is at least position.
+struct WaitForCommit {
+  static constexpr std::string_view kMethod = "log.wait_for_commit";
+  using Response = Lsn;
+  LogPosition position;
+  uint32_t timeout_ms = 0;
+};
+
+struct ReadCatalog {
+  static constexpr std::string_view kMethod = "log.read_catalog";
+  using Response = CatalogPointer;
+  Lsn minimum_lsn;
+  uint32_t timeout_ms = 0;
+};
+
+struct ReadCheckpoint {
+  static constexpr std::string_view kMethod = "log.read_checkpoint";
+  using Response = LogCheckpoint;
+};
+
+// A long poll. The node remembers the filter of each reader; kUndefinedObject asks the reader to send it again.
+struct ReadLogBatch {
+  static constexpr std::string_view kMethod = "log.read_batch";
+  using Response = LogBatch;
+  uint64_t reader_id = 0;
+  uint64_t filter_version = 0;
+  std::optional<std::vector<MapRange>> filter;
+  Lsn from_lsn;
+};
+
+}  // namespace sidedb

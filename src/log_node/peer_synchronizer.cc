@@ -1,0 +1,75 @@
+#include "log_node/peer_synchronizer.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kStateTimeout = 1s;
+constexpr Duration kFetchTimeout = 2s;
+// Paces the copying to the disk. The store's own limit applies if the flush takes longer.
+constexpr Duration kFlushTimeout = 100ms;
+
+}  // namespace
+
+PeerSynchronizer::PeerSynchronizer(const ClusterConfig& cluster, size_t node_index, Acceptor& acceptor, LogStore& store)
+    : node_index_(node_index),
+      acceptor_(acceptor),
+      store_(store),
+      state_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
+      fetch_channels_(create_log_node_channels(cluster, &NodeConfig::get_bulk_address)),
+      poll_requests_(state_channels_.size()),
+      states_(state_channels_.size()) {}
+
+void PeerSynchronizer::start_polling() {
+  for (size_t index = 0; index < states_.size(); ++index) spawn(poll_peer(index));
+}
+
+void PeerSynchronizer::request_poll() {
+  for (Notifier& notifier : poll_requests_) notifier.notify();
+}
+
+// For the node's own index it only derives the commit position, which matters if there is no peer.
+Task<> PeerSynchronizer::poll_peer(size_t peer_index) {
+  for (;; co_await poll_requests_[peer_index].wait_for(kPollInterval)) {
+    if (peer_index != node_index_) {
+      auto state = co_await state_channels_[peer_index].call(GetLogNodeState{}, kStateTimeout);
+      states_[peer_index] = state ? std::optional(*std::move(state)) : std::nullopt;
+      while (co_await fetch_entries(peer_index)) co_await store_.wait_for_flush(kFlushTimeout);
+      restart_if_damaged();
+    }
+    derive_commit_position();
+  }
+}
+
+// Returns true if the local log has changed.
+Task<bool> PeerSynchronizer::fetch_entries(size_t peer_index) {
+  const auto is_peer_ahead = [&] {
+    return states_[peer_index] && states_[peer_index]->flushed > store_.get_positions().boundary &&
+           !acceptor_.is_streaming();
+  };
+  if (!is_peer_ahead()) co_return false;
+  const Semaphore::Permit permit = co_await fetch_mutex_.acquire();
+  if (!is_peer_ahead()) co_return false;
+  auto fetched =
+      co_await fetch_channels_[peer_index].call(FetchEntries{store_.get_history().get_term_ends()}, kFetchTimeout);
+  if (!fetched) co_return false;
+  co_return co_await acceptor_.apply_fetched_entries(*std::move(fetched));
+}
+
+void PeerSynchronizer::derive_commit_position() {
+  states_[node_index_] = acceptor_.get_state();
+  for (const std::optional<LogNodeState>& state : states_) {
+    if (state) store_.advance_commit(state->committed);
+  }
+  const Term term = states_[node_index_]->flushed.term;
+  store_.advance_commit({term, compute_commit_lsn(states_, term)});
+}
+
+// Recovery drops the log from the damaged entry on and copies it again, so the restart waits until no peer is missing.
+void PeerSynchronizer::restart_if_damaged() {
+  if (store_.has_damaged_entry() && select_quorum_members(states_).size() == states_.size()) {
+    get_environment().restart_node("the log has a damaged entry, which recovery repairs from peers");
+  }
+}
+
+}  // namespace sidedb

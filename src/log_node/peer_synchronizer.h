@@ -1,0 +1,36 @@
+// Keeps a log node up to date without the primary. It copies the log of any peer that has a more recent one, and it
+// derives the commit position from the peers' flush positions. So a lagging node costs the primary nothing, and
+// records that a stopped primary left on any reachable node still commit.
+#pragma once
+
+#include "log_client/quorum.h"
+#include "log_node/acceptor.h"
+
+namespace sidedb {
+
+// Belongs to the acceptor's loop.
+class PeerSynchronizer {
+ public:
+  PeerSynchronizer(const ClusterConfig& cluster, size_t node_index, Acceptor& acceptor, LogStore& store);
+
+  void start_polling();
+  // Polls all peers now. Thread-safe.
+  void request_poll();
+
+ private:
+  Task<> poll_peer(size_t peer_index);
+  Task<bool> fetch_entries(size_t peer_index);
+  void derive_commit_position();
+  void restart_if_damaged();
+
+  const size_t node_index_;
+  Acceptor& acceptor_;
+  LogStore& store_;
+  LogNodeChannels state_channels_;
+  LogNodeChannels fetch_channels_;
+  std::vector<Notifier> poll_requests_;
+  LogNodeStates states_;
+  Semaphore fetch_mutex_{1};
+};
+
+}  // namespace sidedb

@@ -1,0 +1,53 @@
+#include "log_node/record_visitor.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kReadBytes = size_t{1} << 20;
+
+// The bytes of the committed record that starts with the fragment first_entry.
+Task<Result<std::string>> assemble_record(LogStore& store, const LogEntry& first_entry) {
+  std::string record = first_entry.bytes;
+  if (record.size() >= kLogRecordHeaderBytes) {
+    record.reserve(std::min(peek_log_record_size(record), kMaximumLogRecordBytes));
+  }
+  for (;; co_await yield_to_loop()) {
+    const Lsn next_lsn(first_entry.start_lsn.value + record.size());
+    SIDEDB_CO_ASSIGN(const LogEntries entries, co_await store.read_entries(next_lsn, kReadBytes));
+    if (entries.empty())
+      co_return make_error(ErrorCode::kDataCorrupted, "the log ends inside a record at {}", next_lsn);
+    for (const LogEntryPointer& entry : entries) {
+      record += entry->bytes;
+      if (entry->ends_record()) co_return record;
+    }
+  }
+}
+
+}  // namespace
+
+Task<Result<Lsn>> visit_committed_records(LogStore& store, Lsn from_lsn,
+                                          absl::FunctionRef<bool(Lsn, const LogRecord&)> visit_record) {
+  const Lsn commit_lsn = store.get_commit_watermark().get_lsn();
+  if (from_lsn >= commit_lsn) co_return from_lsn;
+  SIDEDB_CO_ASSIGN(const LogEntries entries, co_await store.read_entries(from_lsn, kReadBytes));
+  Lsn lsn = from_lsn;
+  for (const LogEntryPointer& entry : entries) {
+    if (lsn >= commit_lsn) break;
+    std::string assembled_record;
+    std::string_view bytes = entry->bytes;
+    if (!entry->ends_record()) {
+      SIDEDB_CO_ASSIGN(assembled_record, co_await assemble_record(store, *entry));
+      bytes = assembled_record;
+    }
+    for (bytes.remove_prefix(lsn.value - entry->start_lsn.value); !bytes.empty();) {
+      SIDEDB_CO_ASSIGN(const LogRecord record, parse_log_record(bytes));
+      bytes.remove_prefix(record.size);
+      lsn.value += record.size;
+      if (!visit_record(lsn, record)) co_return lsn;
+    }
+    if (!entry->ends_record()) break;
+  }
+  co_return lsn;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,91 @@
+#include "log_node/subscription_table.h"
+
+#include "log_node/record_visitor.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kPollTimeout = 500ms;
+constexpr Duration kSubscriptionTimeout = 5s;
+constexpr size_t kMaximumSubscriptions = 4096;
+// A reader that has caught up gets at most one batch per interval. The interval grows with the number of readers,
+// which bounds the node's total rate of batches.
+constexpr Duration kMinimumBatchInterval = 1ms;
+constexpr Duration kMaximumBatchInterval = 5ms;
+constexpr Duration kBatchIntervalPerReader = 50us;
+
+bool passes_filter(const std::vector<MapRange>& filter, const Mutation& mutation) {
+  const auto next = std::ranges::upper_bound(filter, std::pair(mutation.map, mutation.key), {}, [](const auto& item) {
+    return std::pair(item.map, std::string_view(item.range.begin));
+  });
+  return next != filter.begin() && std::prev(next)->map == mutation.map &&
+         std::prev(next)->range.is_before_end(mutation.key);
+}
+
+std::string filter_mutations(const std::vector<MapRange>& filter, std::string_view mutations) {
+  std::string selected;
+  MutationReader reader(mutations);
+  for (Mutation mutation; reader.read_next(mutation);) {
+    if (passes_filter(filter, mutation)) append_mutation(selected, mutation);
+  }
+  // The reader must see malformed bytes, not a record without them.
+  return reader.has_failed() ? std::string(mutations) : selected;
+}
+
+}  // namespace
+
+Result<SubscriptionTable::Subscription> SubscriptionTable::update_subscription(ReadLogBatch& request) {
+  const TimePoint now = get_monotonic_time();
+  const std::scoped_lock lock(mutex_);
+  if (now >= next_expiration_time_) {
+    std::erase_if(subscriptions_,
+                  [now](const auto& item) { return now - item.second.request_time > kSubscriptionTimeout; });
+    next_expiration_time_ = now + kSubscriptionTimeout;
+  }
+  if (subscriptions_.size() >= kMaximumSubscriptions && !subscriptions_.contains(request.reader_id)) {
+    return make_error(ErrorCode::kTooManyConnections, "the log node already serves {} readers", kMaximumSubscriptions);
+  }
+  Subscription& subscription = subscriptions_[request.reader_id];
+  subscription.request_time = now;
+  if (request.filter) {
+    subscription.filter_version = request.filter_version;
+    subscription.filter = std::make_shared<Filter>(*std::move(request.filter));
+  }
+  if (!subscription.filter || subscription.filter_version != request.filter_version) {
+    return make_error(ErrorCode::kUndefinedObject, "filter_version {} is unknown", request.filter_version);
+  }
+  return subscription;
+}
+
+void SubscriptionTable::delay_next_batch(uint64_t reader_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto subscription = subscriptions_.find(reader_id);
+  if (subscription == subscriptions_.end()) return;
+  subscription->second.next_batch_time =
+      get_monotonic_time() + std::clamp<Duration>(kBatchIntervalPerReader * std::ssize(subscriptions_),
+                                                  kMinimumBatchInterval, kMaximumBatchInterval);
+}
+
+Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
+  SIDEDB_CO_ASSIGN(const Subscription subscription, update_subscription(request));
+  if (const TimePoint now = get_monotonic_time(); now < subscription.next_batch_time) {
+    co_await sleep_for(subscription.next_batch_time - now);
+  }
+  LsnWatermark& commit_watermark = store_.get_commit_watermark();
+  co_await commit_watermark.wait_until(Lsn(request.from_lsn.value + 1), kPollTimeout);
+
+  const Lsn commit_lsn = commit_watermark.get_lsn();
+  LogBatch batch;
+  const auto add_record = [&](Lsn lsn, const LogRecord& record) {
+    batch.catalog_changes = record.catalog_changes;
+    std::string mutations = record.catalog_changes.empty() ? filter_mutations(*subscription.filter, record.mutations)
+                                                           : std::string(record.mutations);
+    if (!mutations.empty()) batch.records.push_back({lsn, std::move(mutations)});
+    return record.catalog_changes.empty();
+  };
+  SIDEDB_CO_ASSIGN(batch.end_lsn, co_await visit_committed_records(store_, request.from_lsn, add_record));
+  if (batch.end_lsn >= commit_lsn && batch.end_lsn > request.from_lsn) delay_next_batch(request.reader_id);
+  co_return batch;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,33 @@
+// Serves the long polls of log readers: remembers each reader's filter, and paces its batches. Thread-safe.
+#pragma once
+
+#include "log_node/log_store.h"
+
+namespace sidedb {
+
+class SubscriptionTable {
+ public:
+  explicit SubscriptionTable(LogStore& store) : store_(store) {}
+
+  Task<Result<LogBatch>> read_batch(ReadLogBatch request);
+
+ private:
+  using Filter = std::vector<MapRange>;
+
+  struct Subscription {
+    uint64_t filter_version = 0;
+    std::shared_ptr<const Filter> filter;
+    TimePoint request_time;
+    TimePoint next_batch_time = TimePoint::min();
+  };
+
+  Result<Subscription> update_subscription(ReadLogBatch& request);
+  void delay_next_batch(uint64_t reader_id);
+
+  LogStore& store_;
+  std::mutex mutex_;
+  std::map<uint64_t, Subscription> subscriptions_;  // by reader id
+  TimePoint next_expiration_time_ = TimePoint::min();
+};
+
+}  // namespace sidedb
