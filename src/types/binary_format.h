@@ -5,7 +5,10 @@
 
 namespace sidedb {
 
-// Validates untrusted bytes. kFeatureNotSupported unless is_supported_type(type).
+// kFeatureNotSupported unless is_supported_type(type).
+Status check_binary_format_support(TypeId type);
+
+// Validates type and the untrusted bytes.
 Result<Value> parse_binary_value(TypeId type, std::string_view bytes);
 
 // value is not NULL, and type is supported.

@@ -14,6 +14,13 @@ bool is_cast_allowed(TypeId source, TypeId target, CastContext context);
 // Rounds, pads or truncates value to type.modifier. Only kExplicit truncates characters other than trailing spaces.
 Result<Value> apply_modifier(SqlType type, Value value, CastContext context);
 
+// The part of text that a varchar(n) or char(n) keeps, and the number of spaces to append to it.
+struct FittedString {
+  std::string_view text;
+  size_t padding_size = 0;
+};
+Result<FittedString> fit_string_to_length(SqlType type, std::string_view text, CastContext context);
+
 // Converts value and applies target.modifier. kCannotCoerce if not even an explicit cast exists.
 Result<Value> cast_value(TypeId source, SqlType target, Value value, CastContext context, TimeZone time_zone = {});
 

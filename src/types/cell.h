@@ -33,6 +33,8 @@ constexpr CellKind get_cell_kind(SqlType type) {
   return is_integer ? CellKind::kInteger : CellKind::kBytes;
 }
 
+constexpr bool is_null_cell(const Cell& cell) { return cell.kind == CellKind::kNull || cell.kind == CellKind::kAbsent; }
+
 // Owns the bytes of cells that have no other owner. They stay valid until clear(), which keeps the memory for reuse.
 class CellArena {
  public:

@@ -8,7 +8,7 @@
 #include <chrono>
 #include <limits>
 
-#include "common/result.h"
+#include "types/numeric.h"
 
 namespace sidedb {
 
@@ -33,7 +33,7 @@ constexpr bool is_finite_timestamp(int64_t timestamp) {
 }
 // Finite and in PostgreSQL's range: from 4714 BC to the year 5874897 for dates, to 294276 for timestamps.
 constexpr bool is_date_in_range(int64_t date) { return date >= -2'451'545 && date < 2'145'031'949; }
-constexpr bool is_timestamp_in_range(int64_t timestamp) {
+constexpr bool is_timestamp_in_range(Int128 timestamp) {
   return timestamp >= -2'451'545 * kMicrosecondsPerDay && timestamp < 106'751'983 * kMicrosecondsPerDay;
 }
 
@@ -47,8 +47,8 @@ struct Interval {
   bool operator==(const Interval&) const = default;
 };
 
-// An IANA name in any letter case ("Europe/Oslo", "utc"), or a POSIX offset ("UTC+2", "<+02>-02", "+02:00"), in which
-// positive is west of Greenwich. kInvalidParameterValue otherwise.
+// An IANA name ("Europe/Oslo", "utc"), or a POSIX offset ("UTC+2", "<+02>-02", "+02:00"), in which positive is west of
+// Greenwich. kInvalidParameterValue otherwise.
 Result<TimeZone> load_time_zone(std::string_view name);
 
 int64_t convert_wall_time_to_timestamp(std::chrono::system_clock::time_point time);
@@ -59,6 +59,9 @@ int64_t convert_civil_day_to_date(absl::CivilDay day);
 int64_t get_time_of_day(int64_t timestamp);
 // Seconds east of Greenwich.
 int32_t get_utc_offset(int64_t timestamptz, TimeZone time_zone);
+
+// kDatetimeFieldOverflow unless is_timestamp_in_range(timestamp).
+Result<int64_t> check_timestamp_range(Int128 timestamp);
 
 // The functions below propagate infinities. Errors are kDatetimeFieldOverflow.
 Result<int64_t> convert_date_to_timestamp(int64_t date);
@@ -75,6 +78,8 @@ Result<int64_t> subtract_dates(int64_t left, int64_t right);
 Result<int64_t> add_interval_to_timestamp(int64_t timestamp, const Interval& interval, TimeZone time_zone);
 Result<Interval> subtract_timestamps(int64_t left, int64_t right);
 
+// kDatetimeFieldOverflow if a field does not fit.
+Result<Interval> make_checked_interval(Int128 months, Int128 days, Int128 microseconds);
 Result<Interval> add_intervals(const Interval& left, const Interval& right);
 Result<Interval> negate_interval(const Interval& interval);
 Result<Interval> multiply_interval(const Interval& interval, double factor);

@@ -1,6 +1,7 @@
 // Numeric: an exact decimal number or NaN, with the result scales and the rounding of PostgreSQL's numeric type.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <memory>
 #include <optional>
@@ -12,6 +13,22 @@
 namespace sidedb {
 
 using Int128 = __int128;
+
+// exponent is between 0 and 38.
+inline Int128 get_power_of_ten(int32_t exponent) {
+  static constexpr auto kPowers = [] {
+    std::array<Int128, 39> powers{1};
+    for (size_t i = 1; i < powers.size(); ++i) powers[i] = powers[i - 1] * 10;
+    return powers;
+  }();
+  return kPowers[exponent];
+}
+
+// A finite number as 0.digits times 10^exponent. digits has no leading or trailing zero, so it is empty for zero.
+struct DecimalDigits {
+  std::string digits;
+  int32_t exponent = 0;
+};
 
 // The value is coefficient / 10^scale. Immutable; it allocates only if the coefficient has more than 38 digits.
 // Infinities are not supported.
@@ -32,6 +49,8 @@ class Numeric {
   int get_sign() const;
   // The value times 10^scale, rounded. nullopt for NaN or if it is outside int64_t.
   std::optional<int64_t> get_scaled_integer(int32_t scale = 0) const;
+  // Of the absolute value.
+  DecimalDigits get_significant_digits() const;
   void append_text(std::string& output) const;
 
   Numeric negate() const;

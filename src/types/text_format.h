@@ -14,6 +14,9 @@ struct TextOptions {
 // separately, by apply_modifier(). An unsupported type yields the text as a string.
 Result<Value> parse_text_value(TypeId type, std::string_view text, TimeZone time_zone = {});
 
+// parse_text_value() for a type whose values are strings. It replaces the content of bytes.
+Status parse_string_value(TypeId type, std::string_view text, std::string& bytes);
+
 // value is not NULL. For an unsupported type it is a string that holds the text form.
 void append_text_value(std::string& output, TypeId type, const Value& value, const TextOptions& options = {});
 // Prints NULL as "null".

@@ -58,6 +58,11 @@ class Value {
 // (the C collation), char without its trailing spaces.
 std::weak_ordering compare_values(TypeId type, const Value& left, const Value& right);
 
+constexpr bool is_in_integer_range(TypeId type, Int128 value) {
+  if (type == TypeId::kSmallint) return value == static_cast<int16_t>(value);
+  return type == TypeId::kInteger ? value == static_cast<int32_t>(value) : value == static_cast<int64_t>(value);
+}
+
 // kNumericValueOutOfRange ("smallint out of range") unless value fits the integer type.
 Status check_integer_range(TypeId type, Int128 value);
 

@@ -1,0 +1,154 @@
+#include "types/cast.h"
+
+#include <cmath>
+
+#include "types/text_format.h"
+#include "types/utf8.h"
+
+namespace sidedb {
+namespace {
+
+// Within each of the two families, a cast to a later type is implicit and a cast to an earlier one an assignment.
+constexpr std::array kPromotionOrder = {TypeId::kSmallint, TypeId::kInteger,   TypeId::kBigint,
+                                        TypeId::kNumeric,  TypeId::kReal,      TypeId::kDouble,
+                                        TypeId::kDate,     TypeId::kTimestamp, TypeId::kTimestampTz};
+
+std::optional<CastContext> find_minimum_context(TypeId source, TypeId target) {
+  if (source == target || source == TypeId::kUnknown || (is_string_type(source) && is_string_type(target)))
+    return CastContext::kImplicit;
+  if ((is_number_type(source) && is_number_type(target)) || (is_datetime_type(source) && is_datetime_type(target))) {
+    return std::ranges::find(kPromotionOrder, source) < std::ranges::find(kPromotionOrder, target)
+               ? CastContext::kImplicit
+               : CastContext::kAssignment;
+  }
+  if (is_string_type(target)) return CastContext::kAssignment;
+  if (is_string_type(source) || (source == TypeId::kBoolean && target == TypeId::kInteger) ||
+      (source == TypeId::kInteger && target == TypeId::kBoolean) ||
+      (source == TypeId::kJsonb && (target == TypeId::kBoolean || is_number_type(target)))) {
+    return CastContext::kExplicit;
+  }
+  return std::nullopt;
+}
+
+Result<Value> convert_to_integer(TypeId source, TypeId target, const Value& value) {
+  constexpr Int128 kOutOfRange = Int128{1} << 64;
+  Int128 integer = kOutOfRange;
+  if (source == TypeId::kNumeric) {
+    if (value.get_numeric().is_nan())
+      return make_error(ErrorCode::kFeatureNotSupported, "cannot convert NaN to {}", format_type_name(target));
+    if (const std::optional<int64_t> rounded = value.get_numeric().get_scaled_integer()) integer = *rounded;
+  } else if (is_float_type(source)) {
+    if (std::abs(value.get_float()) < static_cast<double>(kOutOfRange))
+      integer = static_cast<Int128>(std::rint(value.get_float()));
+  } else {
+    integer = value.get_integer();
+  }
+  SIDEDB_TRY(check_integer_range(target, integer));
+  return Value::make_integer(static_cast<int64_t>(integer));
+}
+
+Result<Value> convert_to_float(TypeId source, TypeId target, const Value& value) {
+  if (source == TypeId::kNumeric) return parse_text_value(target, format_value(source, value));
+  if (is_integer_type(source)) {
+    const int64_t integer = value.get_integer();
+    return Value::make_float(target == TypeId::kReal ? static_cast<float>(integer) : static_cast<double>(integer));
+  }
+  if (target == TypeId::kDouble) return value;
+  const auto narrowed = static_cast<float>(value.get_float());
+  if (std::isinf(narrowed) && !std::isinf(value.get_float()))
+    return make_error(ErrorCode::kNumericValueOutOfRange, "value out of range: overflow");
+  if (narrowed == 0 && value.get_float() != 0)
+    return make_error(ErrorCode::kNumericValueOutOfRange, "value out of range: underflow");
+  return Value::make_float(narrowed);
+}
+
+Result<Value> convert_number(TypeId source, TypeId target, const Value& value) {
+  if (is_integer_type(target)) return convert_to_integer(source, target, value);
+  if (is_float_type(target)) return convert_to_float(source, target, value);
+  if (is_integer_type(source)) return Value::make_numeric(Numeric(value.get_integer()));
+  return parse_text_value(target, format_value(source, value, {.extra_float_digits = 0}));
+}
+
+Result<Value> convert_datetime(TypeId source, TypeId target, int64_t value, TimeZone time_zone) {
+  if (source == TypeId::kDate) {
+    SIDEDB_ASSIGN(value, convert_date_to_timestamp(value));
+  } else if (source == TypeId::kTimestampTz) {
+    SIDEDB_ASSIGN(value, convert_utc_to_local(value, time_zone));
+  }
+  if (target == TypeId::kTimestampTz) {
+    SIDEDB_ASSIGN(value, convert_local_to_utc(value, time_zone));
+  }
+  return Value::make_integer(target == TypeId::kDate ? convert_timestamp_to_date(value) : value);
+}
+
+Result<Value> convert_jsonb_scalar(TypeId target, const std::string& text) {
+  if (target == TypeId::kBoolean && (text == "true" || text == "false")) return Value::make_boolean(text == "true");
+  const Result<Value> number = parse_text_value(TypeId::kNumeric, text);
+  if (target == TypeId::kBoolean || !number) {
+    return make_error(ErrorCode::kInvalidParameterValue, "cannot cast a jsonb value of another kind to type {}",
+                      format_type_name(target));
+  }
+  return target == TypeId::kNumeric ? number : convert_number(TypeId::kNumeric, target, *number);
+}
+
+Value convert_to_string(TypeId source, Value value, TimeZone time_zone) {
+  if (source == TypeId::kBoolean) return Value::make_string(value.get_boolean() ? "true" : "false");
+  if (source == TypeId::kChar) return Value::make_string(std::string(strip_trailing_spaces(value.get_string())));
+  if (is_string_type(source)) return value;
+  return Value::make_string(format_value(source, value, {time_zone}));
+}
+
+// The types differ, and a cast between them exists.
+Result<Value> convert_value(TypeId source, TypeId target, Value value, TimeZone time_zone) {
+  if (source == TypeId::kUnknown) return parse_text_value(target, value.get_string(), time_zone);
+  if (is_string_type(target)) return convert_to_string(source, std::move(value), time_zone);
+  if (is_string_type(source)) return parse_text_value(target, value.get_string(), time_zone);
+  if (source == TypeId::kJsonb) return convert_jsonb_scalar(target, value.get_string());
+  if (source == TypeId::kBoolean || target == TypeId::kBoolean) return Value::make_boolean(value.get_boolean());
+  if (is_datetime_type(source)) return convert_datetime(source, target, value.get_integer(), time_zone);
+  return convert_number(source, target, value);
+}
+
+}  // namespace
+
+bool is_cast_allowed(TypeId source, TypeId target, CastContext context) {
+  const std::optional<CastContext> minimum_context = find_minimum_context(source, target);
+  return minimum_context && *minimum_context <= context;
+}
+
+Result<FittedString> fit_string_to_length(SqlType type, std::string_view text, CastContext context) {
+  const size_t length = get_string_length(type);
+  const std::string_view prefix = get_character_prefix(text, length);
+  if (context != CastContext::kExplicit && text.find_first_not_of(' ', prefix.size()) != std::string_view::npos) {
+    return make_error(ErrorCode::kStringDataRightTruncation, "value too long for type {}", format_type_name(type));
+  }
+  return FittedString{prefix, type.id == TypeId::kChar ? length - count_characters(prefix) : 0};
+}
+
+Result<Value> apply_modifier(SqlType type, Value value, CastContext context) {
+  if (type.modifier < 0 || value.is_null()) return value;
+  if (is_timestamp_type(type.id)) return Value::make_integer(round_timestamp(value.get_integer(), type.modifier));
+  if (type.id == TypeId::kNumeric) {
+    SIDEDB_ASSIGN(Numeric number,
+                  value.get_numeric().fit_to_precision(get_numeric_precision(type), get_numeric_scale(type)));
+    return Value::make_numeric(std::move(number));
+  }
+  if (!is_string_type(type.id)) return value;
+  SIDEDB_ASSIGN(const FittedString fitted, fit_string_to_length(type, value.get_string(), context));
+  if (fitted.padding_size == 0 && fitted.text.size() == value.get_string().size()) return value;
+  return Value::make_string(std::string(fitted.text).append(fitted.padding_size, ' '));
+}
+
+Result<Value> cast_value(TypeId source, SqlType target, Value value, CastContext context, TimeZone time_zone) {
+  if (source != target.id) {
+    if (!find_minimum_context(source, target.id)) {
+      return make_error(ErrorCode::kCannotCoerce, "cannot cast type {} to {}", format_type_name(source),
+                        format_type_name(target.id));
+    }
+    if (value.is_null()) return value;
+    SIDEDB_ASSIGN(value, convert_value(source, target.id, std::move(value), time_zone));
+  }
+  return apply_modifier(target, std::move(value), context);
+}
+
+}  // namespace sidedb

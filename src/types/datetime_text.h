@@ -1,0 +1,24 @@
+// The text forms of dates, timestamps and intervals.
+#pragma once
+
+#include "types/datetime.h"
+#include "types/sql_type.h"
+#include "types/text_cursor.h"
+
+namespace sidedb {
+
+// type is date, timestamp or timestamptz. A date has its year first or its month as a name: other orders are refused,
+// because their meaning depends on the locale.
+Result<int64_t> parse_datetime(TypeId type, std::string_view text, TimeZone time_zone);
+void append_datetime(std::string& output, TypeId type, int64_t value, TimeZone time_zone);
+
+// PostgreSQL's own format ("1 day 02:00:00 ago") or ISO 8601 with designators ("P1DT2H").
+Result<Interval> parse_interval(std::string_view text);
+void append_interval(std::string& output, const Interval& interval);
+
+// Reads ".digits", if present, and returns that fraction of unit, rounded half to even.
+int64_t read_fraction(TextCursor& cursor, int64_t unit);
+// "HH:MM:SS", and the fraction without trailing zeros.
+void append_clock_time(std::string& output, uint64_t microseconds);
+
+}  // namespace sidedb

@@ -1,0 +1,109 @@
+#include "types/key_encoding.h"
+
+#include <cmath>
+
+#include "types/big_endian.h"
+#include "types/scalar_text.h"
+#include "types/utf8.h"
+
+namespace sidedb {
+namespace {
+
+constexpr char kValueMarker = 1;
+constexpr char kNullMarker = 2;
+constexpr char kEscapedNulSuffix = '\xff';
+constexpr char kTerminatorSuffix = 1;
+
+enum class NumericClass : char { kNegative = 1, kZero, kPositive, kNan };
+
+void invert_bytes(std::string& key, size_t offset) {
+  for (char& byte : std::span(key).subspan(offset)) byte = static_cast<char>(~byte);
+}
+
+int64_t convert_float_to_ordered_integer(double value) {
+  constexpr int64_t kMaximum = std::numeric_limits<int64_t>::max();
+  if (std::isnan(value)) return kMaximum;
+  const int64_t magnitude = std::bit_cast<int64_t>(value) & kMaximum;
+  return value < 0 ? -magnitude : magnitude;
+}
+
+void append_escaped_string(std::string& key, std::string_view bytes) {
+  for (size_t offset = bytes.find('\0'); offset != std::string_view::npos; offset = bytes.find('\0')) {
+    key.append(bytes.substr(0, offset + 1)).push_back(kEscapedNulSuffix);
+    bytes.remove_prefix(offset + 1);
+  }
+  key.append(bytes).append({'\0', kTerminatorSuffix});
+}
+
+// After the class, a negative number has the inverted bytes of its absolute value.
+void append_decimal(std::string& key, const Numeric& number) {
+  if (number.get_sign() == 0)
+    return key.push_back(static_cast<char>(number.is_nan() ? NumericClass::kNan : NumericClass::kZero));
+  key.push_back(static_cast<char>(number.get_sign() < 0 ? NumericClass::kNegative : NumericClass::kPositive));
+  const size_t magnitude_offset = key.size();
+  const DecimalDigits decimal = number.get_significant_digits();
+  append_big_endian(key, static_cast<uint32_t>(decimal.exponent) ^ uint32_t{1} << 31);
+  key.append(decimal.digits).push_back('\0');
+  if (number.get_sign() < 0) invert_bytes(key, magnitude_offset);
+}
+
+void append_ascending_value(std::string& key, SqlType type, const Cell& cell) {
+  SIDEDB_CHECK(cell.kind == get_cell_kind(type) && is_key_type(type.id));
+  if (cell.kind == CellKind::kInteger) {
+    const int64_t integer = is_float_type(type.id)
+                                ? convert_float_to_ordered_integer(convert_cell_to_value(type, cell).get_float())
+                                : cell.integer;
+    append_big_endian(key, static_cast<uint64_t>(integer) ^ uint64_t{1} << 63);
+  } else if (type.id == TypeId::kUuid) {
+    key += cell.bytes;
+  } else if (type.id == TypeId::kNumeric) {
+    append_decimal(key, convert_cell_to_value(type, cell).get_numeric());
+  } else {
+    append_escaped_string(key, type.id == TypeId::kChar ? strip_trailing_spaces(cell.bytes) : cell.bytes);
+  }
+}
+
+// In the functions below, mask is 0 for an ascending part and has every bit set for a descending one.
+char read_masked_byte(ByteReader& reader, char mask) { return static_cast<char>(reader.read_fixed<char>() ^ mask); }
+
+void skip_through_byte(ByteReader& reader, char byte) {
+  reader.read_bytes(reader.get_remaining().find(byte));
+  reader.read_bytes(1);
+}
+
+void skip_value(ByteReader& reader, SqlType type, char mask) {
+  if (get_cell_kind(type) == CellKind::kInteger) {
+    reader.read_bytes(sizeof(int64_t));
+  } else if (type.id == TypeId::kUuid) {
+    reader.read_bytes(kUuidBytes);
+  } else if (type.id == TypeId::kNumeric) {
+    const auto numeric_class = static_cast<NumericClass>(read_masked_byte(reader, mask));
+    if (numeric_class == NumericClass::kZero || numeric_class == NumericClass::kNan) return;
+    reader.read_bytes(sizeof(uint32_t));
+    skip_through_byte(reader, numeric_class == NumericClass::kNegative ? static_cast<char>(~mask) : mask);
+  } else {
+    do {
+      skip_through_byte(reader, mask);
+    } while (read_masked_byte(reader, mask) == kEscapedNulSuffix && !reader.has_failed());
+  }
+}
+
+}  // namespace
+
+void append_key_part(std::string& key, const KeyPartFormat& format, const Cell& cell) {
+  const size_t part_offset = key.size();
+  const bool is_null = format.is_nullable && is_null_cell(cell);
+  if (format.is_nullable) key.push_back(is_null ? kNullMarker : kValueMarker);
+  if (!is_null) append_ascending_value(key, format.type, cell);
+  if (format.is_descending) invert_bytes(key, part_offset);
+}
+
+std::optional<size_t> get_key_part_size(std::string_view key, const KeyPartFormat& format) {
+  const char mask = format.is_descending ? '\xff' : '\0';
+  ByteReader reader(key);
+  if (!format.is_nullable || read_masked_byte(reader, mask) != kNullMarker) skip_value(reader, format.type, mask);
+  if (reader.has_failed()) return std::nullopt;
+  return key.size() - reader.get_remaining().size();
+}
+
+}  // namespace sidedb

@@ -1,0 +1,42 @@
+#include "types/value.h"
+
+#include <cmath>
+
+#include "types/jsonb.h"
+#include "types/utf8.h"
+
+namespace sidedb {
+namespace {
+
+std::weak_ordering compare_floats(double left, double right) {
+  if (std::isnan(left) || std::isnan(right)) return std::isnan(left) <=> std::isnan(right);
+  return std::weak_order(left, right);
+}
+
+}  // namespace
+
+std::weak_ordering compare_values(TypeId type, const Value& left, const Value& right) {
+  if (left.is_null() || right.is_null()) return left.is_null() <=> right.is_null();
+  if (is_integer_type(type) || is_datetime_type(type) || type == TypeId::kBoolean)
+    return left.get_integer() <=> right.get_integer();
+  if (is_float_type(type)) return compare_floats(left.get_float(), right.get_float());
+  switch (type) {
+    case TypeId::kNumeric:
+      return left.get_numeric() <=> right.get_numeric();
+    case TypeId::kInterval:
+      return compare_intervals(left.get_interval(), right.get_interval());
+    case TypeId::kChar:
+      return strip_trailing_spaces(left.get_string()) <=> strip_trailing_spaces(right.get_string());
+    case TypeId::kJsonb:
+      return compare_jsonb(left.get_string(), right.get_string());
+    default:
+      return left.get_string() <=> right.get_string();
+  }
+}
+
+Status check_integer_range(TypeId type, Int128 value) {
+  if (is_in_integer_range(type, value)) return Ok{};
+  return make_error(ErrorCode::kNumericValueOutOfRange, "{} out of range", format_type_name(type));
+}
+
+}  // namespace sidedb
