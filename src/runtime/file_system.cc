@@ -6,6 +6,10 @@
 
 namespace sidedb {
 
+Result<std::string> FileSystem::resolve_path(const std::string& path) {
+  return std::filesystem::path(path).lexically_normal().string();
+}
+
 // File layout: u64 checksum of the rest, u32 format version, payload.
 
 Status write_metadata_file(FileSystem& file_system, const std::string& path, uint32_t format_version,

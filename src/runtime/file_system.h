@@ -74,6 +74,9 @@ class FileSystem {
   virtual Status remove_path(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;
   virtual Result<uint64_t> get_free_bytes(const std::string& path) = 0;
+  // The absolute path of an existing file or directory, without ".", ".." or symbolic links. The default suits a file
+  // system without links and does not check that the path exists.
+  virtual Result<std::string> resolve_path(const std::string& path);
 };
 
 // Replaces path atomically and durably with payload, format_version and a checksum.

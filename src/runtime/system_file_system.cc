@@ -15,7 +15,7 @@ namespace {
 Status check_file_operation(std::error_code error, std::string_view operation, const std::string& path) {
   if (!error) return Ok{};
   ErrorCode code = ErrorCode::kIoError;
-  if (error.value() == ENOENT) code = ErrorCode::kUndefinedFile;
+  if (error.value() == ENOENT || error.value() == ENOTDIR) code = ErrorCode::kUndefinedFile;
   if (error.value() == ENOSPC || error.value() == EDQUOT) code = ErrorCode::kDiskFull;
   return make_error(code, "cannot {} {}: {}", operation, path, error.message());
 }
@@ -124,6 +124,13 @@ class SystemFileSystem final : public FileSystem {
     const std::filesystem::space_info space = std::filesystem::space(path, error);
     SIDEDB_TRY(check_file_operation(error, "measure the free space of", path));
     return space.available;
+  }
+
+  Result<std::string> resolve_path(const std::string& path) override {
+    std::error_code error;
+    std::string resolved_path = std::filesystem::canonical(path, error);
+    SIDEDB_TRY(check_file_operation(error, "resolve", path));
+    return resolved_path;
   }
 };
 
