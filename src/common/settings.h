@@ -28,6 +28,9 @@ struct Settings {
   // Page servers.
   uint64_t read_lease_ms = 10'000;
   uint64_t minimum_history_ms = 5'000;
+  uint64_t flush_interval_ms = 10'000;               // memtables are flushed at least this often
+  uint64_t scrub_interval_ms = 60'000;               // the pause between two passes of the scrubber
+  uint64_t reserved_disk_bytes = uint64_t{1} << 30;  // uploads are refused while less disk space is free
 
   // Controller.
   uint64_t load_lease_ms = 10'000;
