@@ -1,0 +1,3 @@
+add_executable(log_benchmark log_benchmark.cc)
+sidedb_configure_target(log_benchmark)
+target_link_libraries(log_benchmark PRIVATE sidedb_log_node)
