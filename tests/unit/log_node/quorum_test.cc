@@ -1,0 +1,87 @@
+#include "log_client/quorum.h"
+
+#include <gtest/gtest.h>
+
+#include "entry_builder.h"
+#include "log_node/disk_validator.h"
+
+namespace sidedb {
+namespace {
+
+constexpr std::nullopt_t kSilent = std::nullopt;
+
+LogNodeState make_active(uint64_t term = 2, LogPosition flushed = {}, std::vector<uint64_t> incarnations = {}) {
+  return {.term = Term(term),
+          .is_recovering = false,
+          .is_intact = true,
+          .flushed = flushed,
+          .incarnations = std::move(incarnations)};
+}
+LogNodeState make_restarted() { return {.term = Term(2), .is_intact = true}; }
+LogNodeState make_empty() { return {}; }
+
+TEST(ComputeCommitLsn, TakesThePositionOfAMajority) {
+  const auto make_state = [](uint64_t lsn) { return make_active(2, make_position(2, lsn)); };
+  EXPECT_EQ(compute_commit_lsn({make_state(10)}, Term(2)), Lsn(10));
+  EXPECT_EQ(compute_commit_lsn({make_state(10), kSilent, kSilent}, Term(2)), Lsn());
+  EXPECT_EQ(compute_commit_lsn({make_state(10), make_state(30), make_state(20)}, Term(2)), Lsn(20));
+  EXPECT_EQ(compute_commit_lsn({make_state(50), make_state(40), kSilent, make_state(20), make_state(10)}, Term(2)),
+            Lsn(20));
+}
+
+TEST(ComputeCommitLsn, CountsOnlyEntriesOfTheNodesCurrentTerm) {
+  const LogNodeState old_entries = make_active(3, make_position(2, 10));
+  EXPECT_EQ(compute_commit_lsn({old_entries, old_entries, old_entries}, Term(3)), Lsn());
+  EXPECT_EQ(compute_commit_lsn({old_entries, old_entries, old_entries}, Term(2)), Lsn());
+}
+
+TEST(ComputeCommitLsn, IgnoresARecoveringNode) {
+  LogNodeState recovering = make_active(2, make_position(2, 10));
+  recovering.is_recovering = true;
+  EXPECT_EQ(compute_commit_lsn({recovering, make_active(2, make_position(2, 10)), kSilent}, Term(2)), Lsn());
+}
+
+// Node 0 acknowledges, loses its disk, and is rebuilt before node 1 receives the entry.
+TEST(ComputeCommitLsn, IgnoresAnAcknowledgmentOfAnEarlierIncarnation) {
+  const LogPosition flushed = make_position(2, 10);
+  const LogNodeState early = make_active(2, flushed, {1, 1, 1});
+  EXPECT_EQ(compute_commit_lsn({early, early, kSilent}, Term(2)), Lsn(10));
+  EXPECT_EQ(compute_commit_lsn({early, make_active(2, flushed, {2, 1, 1}), kSilent}, Term(2)), Lsn());
+}
+
+TEST(MayFinishRecovery, BootstrapsOnlyIfAllNodesRespondWithoutATerm) {
+  EXPECT_TRUE(may_finish_recovery({make_empty()}, 0, false));
+  EXPECT_TRUE(may_finish_recovery({make_empty(), make_empty(), make_active(0)}, 0, false));
+  EXPECT_FALSE(may_finish_recovery({make_empty(), make_empty(), kSilent}, 0, true));
+  EXPECT_FALSE(may_finish_recovery({make_empty(), make_empty(), make_active()}, 0, true));
+}
+
+TEST(MayFinishRecovery, RebuildsAnEmptyNodeFromEnoughPeers) {
+  EXPECT_TRUE(may_finish_recovery({make_empty(), make_active(), make_restarted()}, 0, false));
+  EXPECT_FALSE(may_finish_recovery({make_empty(), make_active(), kSilent}, 0, true));
+  EXPECT_TRUE(may_finish_recovery({make_empty(), make_active(), make_active(), make_active(), kSilent}, 0, false));
+  EXPECT_FALSE(may_finish_recovery({make_empty(), make_active(), make_active(), make_restarted(), kSilent}, 0, true));
+}
+
+TEST(MayFinishRecovery, TrustsAnIntactDiskWithoutAllPeersOnlyAfterTheGracePeriod) {
+  EXPECT_TRUE(may_finish_recovery({make_restarted(), make_restarted(), make_empty()}, 0, false));
+  EXPECT_FALSE(may_finish_recovery({make_restarted(), make_restarted(), kSilent}, 0, false));
+  EXPECT_TRUE(may_finish_recovery({make_restarted(), make_restarted(), kSilent}, 0, true));
+  EXPECT_FALSE(may_finish_recovery({make_restarted(), make_empty(), kSilent}, 0, true));
+  EXPECT_FALSE(may_finish_recovery({make_restarted(), kSilent, kSilent}, 0, true));
+}
+
+TEST(HasRollbackEvidence, ComparesIncarnationsAndAcknowledgments) {
+  const LogNodeState initial = make_active(2, make_position(2, 10), {5, 1, 1});
+  LogNodeState observer = make_active(2, {}, {5, 9, 9});
+  observer.acknowledgments = {Term(2), {Lsn(10), Lsn(99), Lsn(99)}};
+  EXPECT_FALSE(has_rollback_evidence(initial, 0, observer));
+  observer.acknowledgments.flush_lsns[0] = Lsn(11);
+  EXPECT_TRUE(has_rollback_evidence(initial, 0, observer));
+  observer.acknowledgments = {Term(3), {Lsn(5)}};
+  EXPECT_TRUE(has_rollback_evidence(initial, 0, observer));
+  EXPECT_TRUE(has_rollback_evidence(initial, 0, make_active(2, {}, {6, 1, 1})));
+}
+
+}  // namespace
+}  // namespace sidedb
