@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -42,6 +43,7 @@ class LruCache {
     const std::lock_guard lock(shard.mutex);
     const auto found = shard.entries.find(key);
     if (found == shard.entries.end()) return nullptr;
+    shard.hit_count.fetch_add(1, std::memory_order_relaxed);
     std::list<Entry>& entries = shard.get_queue(found->second->priority).entries;
     entries.splice(entries.begin(), entries, found->second);
     return found->second->value;
@@ -49,6 +51,7 @@ class LruCache {
 
   // Does nothing if key is cached already or the value exceeds the capacity of a shard.
   void insert_value(const CacheKey& key, Pointer value, uint64_t size_bytes, CachePriority priority) {
+    miss_count_.fetch_add(1, std::memory_order_relaxed);
     size_bytes += kEntryOverheadBytes;
     if (size_bytes > shard_capacity_bytes_) return;
     std::list<Entry> detached;  // allocated and freed outside the lock
@@ -76,6 +79,15 @@ class LruCache {
     return size_bytes;
   }
 
+  uint64_t get_hit_count() const {
+    uint64_t hit_count = 0;
+    for (const Shard& shard : shards_) hit_count += shard.hit_count.load(std::memory_order_relaxed);
+    return hit_count;
+  }
+
+  // Counts the calls of insert_value(), since one miss may take several lookups.
+  uint64_t get_miss_count() const { return miss_count_.load(std::memory_order_relaxed); }
+
  private:
   static constexpr uint64_t kMinimumShardBytes = uint64_t{4} << 20;
   static constexpr uint64_t kMaximumShardCount = 64;
@@ -98,6 +110,7 @@ class LruCache {
     absl::flat_hash_map<CacheKey, typename std::list<Entry>::iterator> entries;
     Queue low;
     Queue high;
+    std::atomic<uint64_t> hit_count = 0;
 
     Queue& get_queue(CachePriority priority) { return priority == CachePriority::kLow ? low : high; }
   };
@@ -108,6 +121,7 @@ class LruCache {
 
   std::vector<Shard> shards_;
   uint64_t shard_capacity_bytes_;
+  alignas(64) std::atomic<uint64_t> miss_count_ = 0;
 };
 
 }  // namespace sidedb
