@@ -54,6 +54,7 @@ enum class ErrorCode : uint32_t {
   kReadOnlySqlTransaction = pack_sqlstate("25006"),
   kNoActiveSqlTransaction = pack_sqlstate("25P01"),
   kInFailedSqlTransaction = pack_sqlstate("25P02"),
+  kIdleInTransactionSessionTimeout = pack_sqlstate("25P03"),
   kInvalidSqlStatementName = pack_sqlstate("26000"),
   kInvalidAuthorization = pack_sqlstate("28000"),
   kDependentObjectsStillExist = pack_sqlstate("2BP01"),

@@ -6,8 +6,6 @@
 namespace sidedb {
 namespace {
 
-constexpr int32_t kNullLength = -1;
-
 void append_field(std::string& output, const DataRowEncoder& encoder, size_t column_index, const Value& value) {
   const size_t length_offset = output.size();
   append_big_endian(output, kNullLength);
@@ -68,6 +66,13 @@ void append_row_description(std::string& output, std::span<const ResultColumn> c
     message.add_integer(static_cast<uint32_t>(type.id)).add_integer(get_type_size(type.id)).add_integer(type.modifier);
     message.add_integer(static_cast<uint16_t>(format));
   }
+}
+
+void append_command_complete(std::string& output, std::string_view command, std::optional<uint64_t> row_count) {
+  const MessageBuilder message(output, 'C');
+  output += command;
+  if (row_count) output.append(1, ' ').append(fmt::format_int(*row_count).c_str());
+  output.push_back('\0');
 }
 
 }  // namespace sidedb

@@ -32,7 +32,9 @@ struct DataRowEncoder {
   void append_row(std::string& output, std::span<const Cell> cells) const;
 };
 
+// Empty formats mean text.
 void append_row_description(std::string& output, std::span<const ResultColumn> columns,
                             std::span<const WireFormat> formats);
+void append_command_complete(std::string& output, std::string_view command, std::optional<uint64_t> row_count);
 
 }  // namespace sidedb

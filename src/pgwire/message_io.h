@@ -6,6 +6,11 @@
 namespace sidedb {
 
 constexpr size_t kMessageHeaderBytes = 5;
+// The length field of a NULL value.
+constexpr int32_t kNullLength = -1;
+
+// The size, with the header, that the header at the start of input declares.
+inline size_t get_message_size(std::string_view input) { return size_t{1} + load_big_endian<uint32_t>(&input[1]); }
 
 // Appends one message to output. The destructor fills in its length.
 class MessageBuilder {
@@ -32,6 +37,8 @@ class MessageBuilder {
   std::string& output_;
   size_t length_offset_;
 };
+
+inline void append_empty_message(std::string& output, char type) { const MessageBuilder message(output, type); }
 
 // Reads a NUL-terminated string, or sets reader.has_failed().
 inline std::string_view read_terminated_string(ByteReader& reader) {

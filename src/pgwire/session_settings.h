@@ -20,7 +20,8 @@ struct SettingDefinition {
   std::string_view description;
 };
 
-// For definitions of an endpoint's own parameters. The canonical forms are "on" and "off", and decimal digits.
+// For definitions of an endpoint's own parameters. A canonical boolean is "on" or "off".
+Result<std::string> validate_text_setting(std::string_view name, std::string_view value);
 Result<std::string> validate_boolean_setting(std::string_view name, std::string_view value);
 Result<std::string> validate_unsigned_setting(std::string_view name, std::string_view value);
 
@@ -74,6 +75,11 @@ class SessionSettings {
     std::string commit_value;    // differs from value after SET LOCAL
     std::string rollback_value;  // the value at the start of the transaction
     std::optional<std::string> reported_value;
+
+    void set_initial_value(const std::string& initial_value) {
+      value = reset_value = commit_value = rollback_value = initial_value;
+    }
+    Setting get_setting() const { return {name, value, definition.description}; }
   };
 
   const Entry* find_entry(std::string_view name) const;

@@ -7,7 +7,7 @@
 
 namespace sidedb {
 
-class CancelRegistry;
+class ConnectionRegistry;
 
 struct WireServerOptions {
   // Called on the connection's loop, after the startup parameters are applied. An error refuses the connection.
@@ -35,7 +35,7 @@ class WireServer {
 
  private:
   WireServerOptions options_;
-  std::unique_ptr<CancelRegistry> cancel_registry_;
+  std::unique_ptr<ConnectionRegistry> registry_;
 };
 
 }  // namespace sidedb

@@ -1,0 +1,98 @@
+#include "pgwire/connection.h"
+
+#include "pgwire/message_io.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kClientCheckInterval = 200ms;
+
+constexpr char kAuthentication = 'R';
+constexpr char kBackendKeyData = 'K';
+constexpr char kNegotiateProtocolVersion = 'v';
+constexpr uint32_t kAuthenticationOk = 0;
+constexpr uint32_t kProtocolVersion = 3 << 16;
+
+void append_protocol_negotiation(std::string& output, const StartupRequest& request) {
+  if (request.minor_version == 0 && request.protocol_options.empty()) return;
+  MessageBuilder message(output, kNegotiateProtocolVersion);
+  message.add_integer(kProtocolVersion).add_integer<uint32_t>(request.protocol_options.size());
+  for (const std::string& option : request.protocol_options) message.add_string(option);
+}
+
+}  // namespace
+
+Connection::Connection(std::unique_ptr<Stream> stream, StartupRequest request, const WireServerOptions& options)
+    : options_(options),
+      request_(std::move(request)),
+      channel_(std::move(stream), options.maximum_message_bytes),
+      settings_(options.setting_definitions) {}
+
+Task<> Connection::serve_client(Result<CancelKey> key) {
+  check_client();
+  if (const Status status = co_await start_session(std::move(key))) {
+    co_await processor_.emplace(channel_, *handler_, settings_, portals_).serve_messages();
+  } else {
+    channel_.close(status.get_error());
+  }
+  // The handler releases its locks now, however long the last write takes.
+  processor_.reset();
+  portals_.close_all_portals();
+  portals_.close_all_statements();
+  handler_.reset();
+  co_await channel_.wait_for_background_tasks();
+}
+
+Task<Status> Connection::start_session(Result<CancelKey> key) {
+  SIDEDB_CO_TRY(key);
+  process_id_ = key->process_id;
+  for (const auto& [name, value] : request_.settings) SIDEDB_CO_TRY(settings_.set_startup_value(name, value));
+  std::string& output = channel_.get_output();
+  append_protocol_negotiation(output, request_);
+  MessageBuilder(output, kAuthentication).add_integer(kAuthenticationOk);
+  MessageBuilder(output, kBackendKeyData).add_integer(key->process_id).add_integer(key->secret);
+  SIDEDB_CO_ASSIGN(handler_, co_await options_.create_handler(*this));
+  co_return Ok{};
+}
+
+void Connection::cancel_statement() {
+  if (processor_)
+    processor_->get_monitor().interrupt_statement(
+        {ErrorCode::kQueryCanceled, "canceling statement due to user request"});
+}
+
+void Connection::terminate(const Error& error) {
+  channel_.close(error);
+  if (processor_) processor_->get_monitor().interrupt_statement(error);
+}
+
+void Connection::send_notice(Severity severity, const Error& notice) {
+  const std::string minimum_level = settings_.get_setting("client_min_messages")->value;
+  if (minimum_level == "error" || (minimum_level == "warning" && severity == Severity::kNotice)) return;
+  append_error_message(channel_.get_output(), severity, notice);
+}
+
+Status Connection::close_statement(std::string_view name) {
+  SIDEDB_TRY(portals_.get_statement(name));
+  portals_.close_statement(name);
+  return Ok{};
+}
+
+void Connection::check_client() {
+  check_timer_.start_timer(kClientCheckInterval, [this] { check_client(); });
+  if (channel_.is_closed()) return terminate({ErrorCode::kConnectionFailure, "connection to client lost"});
+  if (!processor_) return;
+  const uint64_t progress_count = processor_->get_progress_count();
+  if (std::exchange(checked_progress_count_, progress_count) != progress_count || !processor_->is_waiting_for_input()) {
+    last_progress_time_ = get_monotonic_time();
+  }
+  if (processor_->get_monitor().is_running()) channel_.start_background_read();
+  const Duration idle_timeout = settings_.get_idle_in_transaction_timeout();
+  if (idle_timeout > Duration::zero() && get_monotonic_time() - last_progress_time_ >= idle_timeout &&
+      handler_->get_transaction_status() != TransactionStatus::kIdle) {
+    terminate(
+        {ErrorCode::kIdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout"});
+  }
+}
+
+}  // namespace sidedb

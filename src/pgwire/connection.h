@@ -1,0 +1,44 @@
+// One client connection after its startup packet. It belongs to one event loop.
+#pragma once
+
+#include "pgwire/query_processor.h"
+#include "pgwire/wire_server.h"
+
+namespace sidedb {
+
+class Connection final : public SessionContext {
+ public:
+  // options outlives the connection.
+  Connection(std::unique_ptr<Stream> stream, StartupRequest request, const WireServerOptions& options);
+
+  // Completes the startup and serves queries until the connection ends. An error in key refuses the connection.
+  Task<> serve_client(Result<CancelKey> key);
+  void cancel_statement();
+  void terminate(const Error& error);
+
+  const StartupRequest& get_startup_request() const override { return request_; }
+  uint32_t get_process_id() const override { return process_id_; }
+  SessionSettings& get_settings() override { return settings_; }
+  void send_notice(Severity severity, const Error& notice) override;
+  Status close_statement(std::string_view name) override;
+  void close_all_statements() override { portals_.close_all_statements(); }
+
+ private:
+  Task<Status> start_session(Result<CancelKey> key);
+  // Periodic, so that detecting a disconnected or idle client costs nothing per message.
+  void check_client();
+
+  const WireServerOptions& options_;
+  const StartupRequest request_;
+  uint32_t process_id_ = 0;
+  MessageChannel channel_;
+  SessionSettings settings_;
+  std::unique_ptr<SessionHandler> handler_;
+  PortalStore portals_;  // destroyed before handler_
+  std::optional<QueryProcessor> processor_;
+  ScopedTimer check_timer_;
+  uint64_t checked_progress_count_ = 0;
+  TimePoint last_progress_time_ = get_monotonic_time();  // as seen by check_client()
+};
+
+}  // namespace sidedb

@@ -1,0 +1,54 @@
+#include "pgwire/connection_registry.h"
+
+namespace sidedb {
+
+Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> connection) {
+  const auto secret = static_cast<uint32_t>(get_environment().draw_random());
+  const std::scoped_lock lock(mutex_);
+  if (entries_.size() >= process_id_count_) {
+    return make_error(ErrorCode::kTooManyConnections, "too many connections: the maximum is {}", process_id_count_);
+  }
+  uint32_t process_id = 0;
+  do {
+    process_id = first_process_id_ + allocation_count_++ % process_id_count_;
+  } while (entries_.contains(process_id));
+  entries_[process_id] = {secret, &get_current_loop(), std::move(connection)};
+  return CancelKey{process_id, secret};
+}
+
+void ConnectionRegistry::remove_connection(uint32_t process_id) {
+  const std::scoped_lock lock(mutex_);
+  entries_.erase(process_id);
+}
+
+size_t ConnectionRegistry::get_connection_count() const {
+  const std::scoped_lock lock(mutex_);
+  return entries_.size();
+}
+
+Task<> ConnectionRegistry::cancel_statement(CancelKey key) {
+  const std::optional<Entry> entry = find_entry(key);
+  if (!entry) co_return;
+  co_await run_on_loop(*entry->loop, [&entry]() -> Task<Ok> {
+    if (const std::shared_ptr<Connection> connection = entry->connection.lock()) connection->cancel_statement();
+    co_return Ok{};
+  });
+}
+
+void ConnectionRegistry::terminate_connections(const Error& error) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [process_id, entry] : entries_) {
+    entry.loop->post([weak_connection = entry.connection, error] {
+      if (const std::shared_ptr<Connection> connection = weak_connection.lock()) connection->terminate(error);
+    });
+  }
+}
+
+std::optional<ConnectionRegistry::Entry> ConnectionRegistry::find_entry(CancelKey key) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(key.process_id);
+  if (entry == entries_.end() || entry->second.secret != key.secret) return std::nullopt;
+  return entry->second;
+}
+
+}  // namespace sidedb

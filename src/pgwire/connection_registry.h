@@ -1,0 +1,41 @@
+// The open connections of a server, by process id. Thread-safe.
+#pragma once
+
+#include <mutex>
+
+#include "pgwire/connection.h"
+
+namespace sidedb {
+
+class ConnectionRegistry {
+ public:
+  ConnectionRegistry(uint32_t first_process_id, uint32_t process_id_count)
+      : first_process_id_(first_process_id), process_id_count_(process_id_count) {}
+
+  // Call it on connection's loop. kTooManyConnections if no process id is free.
+  Result<CancelKey> add_connection(std::weak_ptr<Connection> connection);
+  void remove_connection(uint32_t process_id);
+  size_t get_connection_count() const;
+
+  // Returns after the delivery, so the request cannot reach a statement that the client sends afterwards. An unknown
+  // key is ignored.
+  Task<> cancel_statement(CancelKey key);
+  void terminate_connections(const Error& error);
+
+ private:
+  struct Entry {
+    uint32_t secret = 0;
+    EventLoop* loop = nullptr;
+    std::weak_ptr<Connection> connection;  // locked only on loop
+  };
+
+  std::optional<Entry> find_entry(CancelKey key) const;
+
+  const uint32_t first_process_id_;
+  const uint32_t process_id_count_;
+  mutable std::mutex mutex_;
+  std::map<uint32_t, Entry> entries_;
+  uint64_t allocation_count_ = 0;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,54 @@
+// The buffers between a connection and its stream. It belongs to the stream's event loop.
+#pragma once
+
+#include "pgwire/frontend_messages.h"
+#include "runtime/future.h"
+
+namespace sidedb {
+
+class MessageChannel {
+ public:
+  MessageChannel(std::unique_ptr<Stream> stream, size_t maximum_message_bytes);
+
+  // The next buffered message. It is valid until read_input().
+  std::optional<FrontendMessage> take_message() { return split_message(unread_input_); }
+  std::string_view get_unread_input() const { return unread_input_; }
+  // Call it when take_message() returns nullopt. kProtocolViolation for an invalid message length.
+  Task<Status> read_input();
+
+  // Holds only whole messages whenever the connection is suspended.
+  std::string& get_output() { return output_; }
+  bool is_output_full() const { return output_.size() >= kOutputBufferBytes; }
+  Task<Status> write_output();
+
+  // Reads in the background while the connection is not reading, so that is_closed() notices a disconnected client.
+  void start_background_read();
+  // After it, reads and writes fail. fatal_error is sent instead of the buffered output, unless a write is pending.
+  // A second call gives up on sending it.
+  void close(std::optional<Error> fatal_error = std::nullopt);
+  bool is_closed() const { return is_closed_; }
+  // Await it after close() and before destruction.
+  Task<> wait_for_background_tasks();
+
+ private:
+  static constexpr size_t kInputBufferBytes = 16 << 10;
+  static constexpr size_t kOutputBufferBytes = 64 << 10;
+
+  // Moves the unread input to the start of the buffer, and returns the free space, which is at least minimum_size.
+  std::span<char> prepare_input_space(size_t minimum_size);
+  Task<Ok> read_in_background();
+  Task<Ok> send_error_and_close(Error fatal_error);
+
+  const std::unique_ptr<Stream> stream_;
+  const size_t maximum_message_bytes_;
+  std::vector<char> input_buffer_;
+  std::string_view unread_input_;  // within input_buffer_
+  std::string background_input_;   // follows unread_input_ in the stream
+  std::string output_;
+  std::optional<Future<>> background_read_;
+  std::optional<Future<>> fatal_error_write_;
+  bool is_writing_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace sidedb

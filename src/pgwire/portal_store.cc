@@ -1,0 +1,105 @@
+#include "pgwire/portal_store.h"
+
+#include "types/binary_format.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kMaximumStatementCount = 65'536;
+constexpr size_t kMaximumPortalCount = 1024;
+
+Status bind_parameters(const BindMessage& message, std::span<const TypeId> types, TimeZone time_zone,
+                       std::vector<Value>& values) {
+  if (message.parameters.size() != types.size()) {
+    return make_error(ErrorCode::kProtocolViolation,
+                      "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+                      message.parameters.size(), message.statement_name, types.size());
+  }
+  values.clear();
+  for (size_t i = 0; i < types.size(); ++i) {
+    SIDEDB_ASSIGN(values.emplace_back(), decode_parameter(types[i], message.parameters[i], time_zone));
+  }
+  return Ok{};
+}
+
+Status bind_result_formats(const FormatList& requested_formats, const WireStatement& statement,
+                           std::vector<WireFormat>& formats) {
+  if (statement.returns_rows && requested_formats.size() > 1 && requested_formats.size() != statement.columns.size()) {
+    return make_error(ErrorCode::kProtocolViolation, "bind message has {} result formats but query has {} columns",
+                      requested_formats.size(), statement.columns.size());
+  }
+  formats.clear();
+  if (!statement.returns_rows) return Ok{};
+  for (const ResultColumn& column : statement.columns) {
+    formats.push_back(get_format(requested_formats, formats.size()));
+    if (formats.back() == WireFormat::kBinary) SIDEDB_TRY(check_binary_format_support(column.type.id));
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+Status PortalStore::reserve_statement_name(std::string_view name) {
+  if (name.empty()) {
+    close_statement(name);
+  } else if (statements_.contains(name)) {
+    return make_error(ErrorCode::kDuplicatePreparedStatement, "prepared statement \"{}\" already exists", name);
+  } else if (statements_.size() >= kMaximumStatementCount) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "a session cannot have more than {} prepared statements",
+                      kMaximumStatementCount);
+  }
+  return Ok{};
+}
+
+Result<const WireStatementPointer*> PortalStore::get_statement(std::string_view name) const {
+  if (const auto entry = statements_.find(name); entry != statements_.end()) return &entry->second;
+  return make_error(ErrorCode::kInvalidSqlStatementName, "prepared statement \"{}\" does not exist", name);
+}
+
+Result<BoundPortal*> PortalStore::open_portal(const BindMessage& message, const WireStatementPointer& statement,
+                                              TimeZone time_zone) {
+  SIDEDB_ASSIGN(BoundPortal* const bound, allocate_portal(message.portal_name));
+  SIDEDB_TRY(bind_parameters(message, statement->parameter_types, time_zone, bound->portal.parameters));
+  SIDEDB_TRY(bind_result_formats(message.result_formats, *statement, bound->result_formats));
+  bound->portal.statement = statement;
+  bound->is_runnable = true;
+  bound->completed_command.reset();
+  return bound;
+}
+
+Result<BoundPortal*> PortalStore::allocate_portal(std::string_view name) {
+  if (name.empty()) {
+    close_portal(name);
+    return &unnamed_portal_;
+  }
+  if (get_portal(name)) return make_error(ErrorCode::kDuplicateCursor, "cursor \"{}\" already exists", name);
+  if (named_portals_.size() >= kMaximumPortalCount) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "a transaction cannot have more than {} portals",
+                      kMaximumPortalCount);
+  }
+  return &named_portals_[std::string(name)];
+}
+
+Result<BoundPortal*> PortalStore::get_portal(std::string_view name) {
+  if (name.empty() && unnamed_portal_.portal.statement) return &unnamed_portal_;
+  if (const auto entry = named_portals_.find(name); entry != named_portals_.end() && entry->second.portal.statement)
+    return &entry->second;
+  return make_error(ErrorCode::kInvalidCursorName, "portal \"{}\" does not exist", name);
+}
+
+void PortalStore::close_portal(std::string_view name) {
+  if (!name.empty()) {
+    named_portals_.erase(std::string(name));
+    return;
+  }
+  unnamed_portal_.portal.state.reset();
+  unnamed_portal_.portal.parameters.clear();
+  unnamed_portal_.portal.statement.reset();
+}
+
+void PortalStore::close_all_portals() {
+  close_portal("");
+  named_portals_.clear();
+}
+
+}  // namespace sidedb

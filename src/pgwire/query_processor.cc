@@ -1,0 +1,315 @@
+#include "pgwire/query_processor.h"
+
+#include "pgwire/message_io.h"
+
+namespace sidedb {
+namespace {
+
+constexpr char kParseComplete = '1';
+constexpr char kBindComplete = '2';
+constexpr char kCloseComplete = '3';
+constexpr char kEmptyQueryResponse = 'I';
+constexpr char kNoData = 'n';
+constexpr char kParameterDescription = 't';
+constexpr char kParameterStatus = 'S';
+constexpr char kPortalSuspended = 's';
+constexpr char kReadyForQuery = 'Z';
+
+constexpr size_t kMaximumPrefetchCount = 64;
+
+// The messages that ReadyForQuery answers.
+bool ends_request(FrontendType type) {
+  return type == FrontendType::kSync || type == FrontendType::kQuery || type == FrontendType::kFunctionCall;
+}
+
+// After an error in the extended protocol, these are ignored until Sync.
+bool is_skippable(FrontendType type) {
+  return std::string_view("BCDEFPQ").find(static_cast<char>(type)) != std::string_view::npos;
+}
+
+void append_result_description(std::string& output, const WireStatement& statement,
+                               std::span<const WireFormat> formats) {
+  if (statement.returns_rows) return append_row_description(output, statement.columns, formats);
+  append_empty_message(output, kNoData);
+}
+
+void append_parameter_description(std::string& output, std::span<const TypeId> types) {
+  MessageBuilder message(output, kParameterDescription);
+  message.add_integer<uint16_t>(types.size());
+  for (const TypeId type : types) message.add_integer(static_cast<uint32_t>(type));
+}
+
+}  // namespace
+
+class QueryProcessor::PortalWriter final : public ResultWriter {
+ public:
+  PortalWriter(QueryProcessor& processor, const BoundPortal& bound, uint64_t row_limit)
+      : processor_(processor),
+        encoder_{bound.portal.statement->columns, bound.result_formats, processor.settings_.get_text_options()},
+        remaining_row_count_(row_limit) {}
+
+  uint64_t get_remaining_row_count() const override { return remaining_row_count_; }
+  const DataRowEncoder& get_encoder() const override { return encoder_; }
+  bool should_flush() const override { return processor_.channel_.is_output_full(); }
+
+  void write_row(std::span<const Value> values) override {
+    count_rows(1);
+    encoder_.append_row(processor_.channel_.get_output(), values);
+  }
+
+  void write_encoded_rows(std::string_view messages, uint64_t row_count) override {
+    count_rows(row_count);
+    processor_.channel_.get_output() += messages;
+  }
+
+  Task<Status> flush() override {
+    SIDEDB_CO_TRY(co_await processor_.flush_output());
+    co_await yield_to_loop();  // writes to a fast client never suspend
+    co_return processor_.monitor_.check_interrupt();
+  }
+
+ private:
+  void count_rows(uint64_t row_count) {
+    SIDEDB_CHECK(row_count <= remaining_row_count_);
+    if (remaining_row_count_ != std::numeric_limits<uint64_t>::max()) remaining_row_count_ -= row_count;
+  }
+
+  QueryProcessor& processor_;
+  const DataRowEncoder encoder_;
+  uint64_t remaining_row_count_;
+};
+
+Task<> QueryProcessor::serve_messages() {
+  append_ready_for_query();
+  Status status = co_await flush_output();
+  while (status && !channel_.is_closed()) {
+    is_waiting_for_input_ = true;
+    status = co_await channel_.read_input();
+    is_waiting_for_input_ = false;
+    ++progress_count_;
+    if (status) status = co_await process_buffered_messages();
+  }
+  if (channel_.is_closed()) co_return;
+  channel_.close(status.has_error(ErrorCode::kProtocolViolation) ? std::optional(status.get_error()) : std::nullopt);
+}
+
+Task<Status> QueryProcessor::process_buffered_messages() {
+  prefetch_pipeline();
+  while (const std::optional<FrontendMessage> message = channel_.take_message()) {
+    if (channel_.is_closed()) break;
+    ++progress_count_;
+    const auto [type, body] = *message;
+    if (is_skipping_until_sync_ && is_skippable(type)) continue;
+    Status status = Ok{};
+    switch (type) {
+      case FrontendType::kBind:
+        status = process_bind(body);
+        break;
+      case FrontendType::kDescribe:
+        status = process_describe(body);
+        break;
+      case FrontendType::kExecute:
+        status = co_await process_execute(body);
+        break;
+      case FrontendType::kSync:
+        status = co_await handler_.end_implicit_transaction();
+        break;
+      case FrontendType::kParse:
+        status = co_await process_parse(body);
+        break;
+      case FrontendType::kQuery:
+        status = co_await process_query(body);
+        break;
+      case FrontendType::kClose:
+        status = process_close(body);
+        break;
+      case FrontendType::kFunctionCall:
+        status = make_error(ErrorCode::kFeatureNotSupported, "the function call protocol is not supported");
+        break;
+      case FrontendType::kTerminate:
+        channel_.close();
+        co_return Ok{};
+      case FrontendType::kFlush:
+      case FrontendType::kCopyData:  // a client may still send these after a COPY has failed
+      case FrontendType::kCopyDone:
+      case FrontendType::kCopyFail:
+        break;
+      default:
+        co_return make_error(ErrorCode::kProtocolViolation, "invalid frontend message type {}",
+                             static_cast<uint8_t>(type));
+    }
+    if (!status) report_error(status.get_error());
+    if (ends_request(type)) append_ready_for_query();
+    if (ends_request(type) || type == FrontendType::kFlush || channel_.is_output_full())
+      SIDEDB_CO_TRY(co_await flush_output());
+  }
+  co_return Ok{};
+}
+
+Task<Status> QueryProcessor::flush_output() {
+  if (channel_.get_output().empty()) co_return Ok{};
+  if (!channel_.is_closed()) {
+    if (const Status status = co_await handler_.wait_before_write(); !status) {
+      channel_.close();
+      co_return status;
+    }
+  }
+  co_return co_await channel_.write_output();
+}
+
+Task<Status> QueryProcessor::process_query(std::string_view body) {
+  SIDEDB_CO_ASSIGN(const std::string_view sql, decode_query(body));
+  portals_.close_statement("");
+  SIDEDB_CO_ASSIGN(const std::vector<std::string_view> statements, handler_.split_query(sql));
+  bool has_result = false;
+  bool has_ended_transaction = false;
+  for (size_t i = 0; i < statements.size() && !channel_.is_closed(); ++i) {
+    SIDEDB_CO_ASSIGN(const WireStatementPointer statement, co_await prepare_statement(statements[i], {}));
+    if (statement->is_empty) continue;
+    if (!statement->parameter_types.empty())
+      co_return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
+                           statement->parameter_types.size());
+    SIDEDB_CO_ASSIGN(BoundPortal* const bound, open_portal({}, statement));
+    if (statement->returns_rows) append_row_description(channel_.get_output(), statement->columns, {});
+    has_result = true;
+    has_ended_transaction = i + 1 == statements.size();
+    SIDEDB_CO_TRY(co_await execute_portal(*bound, std::numeric_limits<uint64_t>::max(), has_ended_transaction));
+    portals_.close_portal("");
+    if (channel_.is_output_full()) SIDEDB_CO_TRY(co_await flush_output());
+  }
+  if (!has_result) append_empty_message(channel_.get_output(), kEmptyQueryResponse);
+  if (has_ended_transaction || channel_.is_closed()) co_return Ok{};
+  co_return co_await handler_.end_implicit_transaction();
+}
+
+Task<Status> QueryProcessor::process_parse(std::string_view body) {
+  SIDEDB_CO_ASSIGN(const ParseMessage message, decode_parse(body));
+  SIDEDB_CO_TRY(portals_.reserve_statement_name(message.statement_name));
+  SIDEDB_CO_ASSIGN(WireStatementPointer statement, co_await prepare_statement(message.sql, message.parameter_types));
+  portals_.add_statement(message.statement_name, std::move(statement));
+  append_empty_message(channel_.get_output(), kParseComplete);
+  co_return Ok{};
+}
+
+Status QueryProcessor::process_bind(std::string_view body) {
+  SIDEDB_TRY(decode_bind(body, bind_message_));
+  SIDEDB_ASSIGN(const WireStatementPointer* statement, portals_.get_statement(bind_message_.statement_name));
+  SIDEDB_TRY(open_portal(bind_message_, *statement));
+  append_empty_message(channel_.get_output(), kBindComplete);
+  return Ok{};
+}
+
+Status QueryProcessor::process_describe(std::string_view body) {
+  SIDEDB_ASSIGN(const TargetMessage target, decode_target(body));
+  if (target.is_portal) {
+    SIDEDB_ASSIGN(const BoundPortal* bound, portals_.get_portal(target.name));
+    append_result_description(channel_.get_output(), *bound->portal.statement, bound->result_formats);
+  } else {
+    SIDEDB_ASSIGN(const WireStatementPointer* statement, portals_.get_statement(target.name));
+    append_parameter_description(channel_.get_output(), (*statement)->parameter_types);
+    append_result_description(channel_.get_output(), **statement, {});
+  }
+  return Ok{};
+}
+
+Task<Status> QueryProcessor::process_execute(std::string_view body) {
+  SIDEDB_CO_ASSIGN(const ExecuteMessage message, decode_execute(body));
+  SIDEDB_CO_ASSIGN(BoundPortal* const bound, portals_.get_portal(message.portal_name));
+  if (bound->portal.statement->is_empty) {
+    append_empty_message(channel_.get_output(), kEmptyQueryResponse);
+  } else if (bound->is_runnable) {
+    co_return co_await execute_portal(*bound, message.row_limit, false);
+  } else if (bound->completed_command) {
+    append_command_complete(channel_.get_output(), *bound->completed_command, 0);
+  } else {
+    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "portal \"{}\" cannot be run", message.portal_name);
+  }
+  co_return Ok{};
+}
+
+Status QueryProcessor::process_close(std::string_view body) {
+  SIDEDB_ASSIGN(const TargetMessage target, decode_target(body));
+  if (target.is_portal) {
+    portals_.close_portal(target.name);
+  } else {
+    portals_.close_statement(target.name);
+  }
+  append_empty_message(channel_.get_output(), kCloseComplete);
+  return Ok{};
+}
+
+Task<Result<WireStatementPointer>> QueryProcessor::prepare_statement(std::string_view sql,
+                                                                     std::span<const TypeId> parameter_types) {
+  monitor_.begin_statement(settings_.get_statement_timeout());
+  Result<WireStatementPointer> statement = co_await handler_.prepare_statement(sql, parameter_types);
+  monitor_.end_statement();
+  co_return statement;
+}
+
+Result<BoundPortal*> QueryProcessor::open_portal(const BindMessage& message, const WireStatementPointer& statement) {
+  SIDEDB_ASSIGN(BoundPortal* const bound, portals_.open_portal(message, statement, settings_.get_time_zone()));
+  if (const Status status = statement->is_empty ? Ok{} : handler_.bind_portal(bound->portal); !status) {
+    portals_.close_portal(message.portal_name);
+    return status.get_error();
+  }
+  return bound;
+}
+
+// An implicit transaction commits before its last CommandComplete, so that a client sees success or failure, not both.
+Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_limit, bool ends_implicit_transaction) {
+  const bool was_in_block = handler_.get_transaction_status() != TransactionStatus::kIdle;
+  PortalWriter writer(*this, bound, row_limit);
+  monitor_.begin_statement(settings_.get_statement_timeout());
+  const Result<ExecutionResult> result = co_await handler_.execute_portal(bound.portal, writer);
+  monitor_.end_statement();
+  bound.is_runnable = result && result->is_suspended;
+  SIDEDB_CO_TRY(result);
+  if (result->is_suspended) {
+    append_empty_message(channel_.get_output(), kPortalSuspended);
+    co_return Ok{};
+  }
+  if (bound.portal.statement->returns_rows) bound.completed_command = result->command;
+  if (ends_implicit_transaction && !channel_.is_closed()) SIDEDB_CO_TRY(co_await handler_.end_implicit_transaction());
+  append_command_complete(channel_.get_output(), result->command, result->row_count);
+  if (was_in_block && handler_.get_transaction_status() == TransactionStatus::kIdle) portals_.close_all_portals();
+  co_return Ok{};
+}
+
+// Input is read only when no complete message is left, so each message is visited once.
+void QueryProcessor::prefetch_pipeline() {
+  if (is_skipping_until_sync_) return;
+  absl::InlinedVector<std::string_view, kMaximumPrefetchCount> bind_bodies;
+  std::string_view input = channel_.get_unread_input();
+  while (const std::optional<FrontendMessage> message = split_message(input)) {
+    // A later Bind could name the statement that this Parse creates.
+    if (message->type == FrontendType::kParse || bind_bodies.size() == kMaximumPrefetchCount) break;
+    if (message->type == FrontendType::kBind) bind_bodies.push_back(message->body);
+  }
+  if (bind_bodies.size() < 2) return;
+  for (const std::string_view body : bind_bodies) {
+    if (!decode_bind(body, bind_message_)) return;
+    const Result<const WireStatementPointer*> pointer = portals_.get_statement(bind_message_.statement_name);
+    if (!pointer) return;
+    WireStatement& statement = ***pointer;
+    if (!statement.is_empty && statement.parameter_types.size() == bind_message_.parameters.size())
+      handler_.prefetch(statement, bind_message_.parameters);
+  }
+}
+
+void QueryProcessor::report_error(const Error& error) {
+  handler_.fail_transaction(error);
+  append_error_message(channel_.get_output(), Severity::kError, error);
+  is_skipping_until_sync_ = true;
+}
+
+void QueryProcessor::append_ready_for_query() {
+  is_skipping_until_sync_ = false;
+  const TransactionStatus status = handler_.get_transaction_status();
+  if (status == TransactionStatus::kIdle) portals_.close_all_portals();
+  for (const SessionSettings::Setting& setting : settings_.take_unreported_settings()) {
+    MessageBuilder(channel_.get_output(), kParameterStatus).add_string(setting.name).add_string(setting.value);
+  }
+  MessageBuilder(channel_.get_output(), kReadyForQuery).add_integer(static_cast<char>(status));
+}
+
+}  // namespace sidedb
