@@ -1,0 +1,1 @@
+sidedb_add_library(loader sidedb_catalog sidedb_log_client sidedb_storage sidedb_types lz4)

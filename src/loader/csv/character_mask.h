@@ -1,0 +1,48 @@
+// Searches 64 bytes of text at a time with SSE2.
+#pragma once
+
+#include <emmintrin.h>
+
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <string_view>
+
+namespace sidedb {
+
+constexpr size_t kCharacterMaskBytes = 64;
+
+// Bit i of the result is set if block[i] is one of Characters. block has kCharacterMaskBytes readable bytes.
+template <char... Characters>
+uint64_t match_block(const char* block) {
+  uint64_t mask = 0;
+#pragma GCC unroll 4
+  for (size_t offset = 0; offset < kCharacterMaskBytes; offset += sizeof(__m128i)) {
+    const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(block + offset));
+    __m128i matches = _mm_setzero_si128();
+    ((matches = _mm_or_si128(matches, _mm_cmpeq_epi8(bytes, _mm_set1_epi8(Characters)))), ...);
+    mask |= static_cast<uint64_t>(_mm_movemask_epi8(matches)) << offset;
+  }
+  return mask;
+}
+
+// Like match_block(), for the bytes of text from offset, which may be fewer than a block.
+template <char... Characters>
+uint64_t match_characters(std::string_view text, size_t offset) {
+  if (text.size() - offset >= kCharacterMaskBytes) [[likely]]
+    return match_block<Characters...>(text.data() + offset);
+  char padded_block[kCharacterMaskBytes] = {};
+  std::memcpy(padded_block, text.data() + offset, text.size() - offset);
+  return match_block<Characters...>(padded_block);
+}
+
+template <char Character>
+uint64_t count_occurrences(std::string_view text) {
+  uint64_t count = 0;
+  for (size_t offset = 0; offset < text.size(); offset += kCharacterMaskBytes) {
+    count += std::popcount(match_characters<Character>(text, offset));
+  }
+  return count;
+}
+
+}  // namespace sidedb

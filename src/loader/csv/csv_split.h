@@ -1,0 +1,43 @@
+// Reads the records of one byte range of a CSV file, so that the ranges of a file can be parsed in parallel.
+//
+// A split owns the records that follow an unquoted LF inside its range; hence no split owns the header. Whether a range
+// starts inside quotes depends only on the parity of the quotes before it. A reader that does not know it guesses, and
+// its summary lets the caller verify the guess once the preceding splits have been read.
+#pragma once
+
+#include <optional>
+
+#include "runtime/file_system.h"
+
+namespace sidedb {
+
+constexpr uint64_t kMaximumRecordBytes = uint64_t{64} << 20;
+
+struct SplitRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t data_end = 0;                 // the file's size without its trailing line terminators
+  std::optional<bool> starts_in_quotes;  // nullopt: guess
+};
+
+struct SplitSummary {
+  bool starts_in_quotes = false;  // what the reader assumed
+  // These two describe the range itself, so they are right even after a wrong guess.
+  bool has_odd_quote_count = false;
+  uint64_t line_count = 0;
+};
+
+struct SplitText {
+  SplitSummary summary;
+  std::string bytes;            // from the range's begin to the end of its last record
+  uint64_t records_offset = 0;  // of the first record in bytes
+  bool is_truncated = false;    // the last record exceeds maximum_record_bytes and is incomplete
+};
+
+// Blocks. kIoError if the file ends before range.data_end.
+Result<SplitText> read_split(File& file, const SplitRange& range, uint64_t maximum_record_bytes = kMaximumRecordBytes);
+
+// Appends exactly size bytes from offset, or returns kIoError. Blocks.
+Status append_file_bytes(std::string& output, File& file, uint64_t offset, uint64_t size);
+
+}  // namespace sidedb

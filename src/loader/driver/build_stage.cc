@@ -1,0 +1,152 @@
+#include "loader/driver/build_stage.h"
+
+#include <set>
+
+#include "loader/input/record_encoder.h"
+
+namespace sidedb {
+
+BuildStage::BuildStage(LoadContext& context)
+    : context_(context),
+      map_stage_(context, MapStage::Mode::kPartitionRecords),
+      partitions_(context.plan.partitions.size()) {}
+
+Task<Result<LoadManifest>> BuildStage::run() {
+  for (auto unbuilt = list_unbuilt_partitions(); !unbuilt.empty(); unbuilt = list_unbuilt_partitions()) {
+    SIDEDB_CO_TRY(co_await map_stage_.run(unbuilt));
+    context_.progress.estimated_row_count = context_.progress.mapped_row_count;
+    context_.enter_phase(LoadPhase::kBuilding);
+
+    // The largest go first, so that the last tasks to end are short.
+    std::ranges::stable_sort(unbuilt, std::greater(),
+                             [&](size_t index) { return map_stage_.get_partition_size(index).entry_bytes; });
+    std::vector<Task<Status>> attempts;
+    for (const size_t index : unbuilt) {
+      if (map_stage_.get_partition_size(index).entry_count == 0) {
+        partitions_[index].objects.emplace();
+      } else {
+        attempts.push_back(run_attempt(index));
+      }
+    }
+    SIDEDB_CO_TRY(co_await run_load_tasks(context_, std::move(attempts)));
+    SIDEDB_CO_TRY(co_await retry_limit_.end_round());
+  }
+  co_return make_manifest();
+}
+
+void BuildStage::discard_objects(uint32_t task) {
+  if (task >= partitions_.size() || !partitions_[task].objects) return;
+  std::set<NodeName> failed_holders;
+  for (const LoadObject& object : *partitions_[task].objects) {
+    failed_holders.insert(object.holders.begin(), object.holders.end());
+  }
+  const auto is_lost = [&](const LoadObject& object) {
+    return std::ranges::all_of(object.holders, [&](const NodeName& holder) { return failed_holders.contains(holder); });
+  };
+  for (PartitionState& partition : partitions_) {
+    if (partition.objects && std::ranges::any_of(*partition.objects, is_lost)) partition.objects.reset();
+  }
+  count_built_rows();
+}
+
+std::vector<size_t> BuildStage::list_unbuilt_partitions() const {
+  std::vector<size_t> indexes;
+  for (size_t i = 0; i < partitions_.size(); ++i) {
+    if (!partitions_[i].objects) indexes.push_back(i);
+  }
+  return indexes;
+}
+
+Task<Status> BuildStage::run_attempt(size_t partition_index) {
+  LoaderPool& loaders = *context_.loaders;
+  SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await loaders.acquire_slot({}));
+  const std::optional<std::vector<LocatedSource>> sources = map_stage_.locate_sources(partition_index);
+  if (!sources) co_return Ok{};
+  SIDEDB_CO_ASSIGN(BuildPartition request, make_request(partition_index, *sources));
+  Result<BuildResult> result = co_await loaders.call(LoaderPool::get_loader(slot), std::move(request));
+
+  if (!result) {
+    if (!LoaderPool::is_task_retryable(result.get_error().code)) co_return result.get_error();
+    retry_limit_.record_failure(result.get_error());
+  } else if (const std::optional<DuplicateKey>& duplicate = result->duplicate_key) {
+    const Table& table = *context_.plan.tables[context_.plan.partitions[partition_index].table_index].table;
+    co_return make_error(ErrorCode::kUniqueViolation,
+                         "{}: key {} of table \"{}\" occurs twice in the input, first at {}",
+                         map_stage_.format_origin(duplicate->second), format_primary_key(table, duplicate->row),
+                         table.name, map_stage_.format_origin(duplicate->first));
+  } else if (const std::optional<Error>& error = result->upload_error) {
+    if (error->code == ErrorCode::kLoadAborted || error->code == ErrorCode::kDiskFull) co_return *error;
+    context_.progress.delay_reason = error->message;
+    retry_limit_.record_failure(*error);
+  } else if (!result->failed_sources.empty()) {
+    for (const uint32_t source : result->failed_sources) {
+      if (source < sources->size()) loaders.report_failure((*sources)[source].loader);
+    }
+    retry_limit_.record_failure(make_error(ErrorCode::kUnavailable, "loaders cannot fetch from each other"));
+  } else {
+    partitions_[partition_index].objects = std::move(result->objects);
+    context_.progress.delay_reason.clear();
+    retry_limit_.record_success();
+    count_built_rows();
+  }
+  co_return Ok{};
+}
+
+Result<BuildPartition> BuildStage::make_request(size_t partition_index, std::span<const LocatedSource> sources) {
+  const PlannedPartition& partition = context_.plan.partitions[partition_index];
+  const PlannedTable& table = context_.plan.tables[partition.table_index];
+  const Catalog& catalog = *context_.resources.clients.get_cached_catalog();
+  SIDEDB_TRY(context_.check_is_open(catalog));
+  const std::span<const Shard> shards = catalog.find_map(partition.map)->find_overlapping_shards(partition.range);
+
+  BuildPartition request{.load = context_.load,
+                         .task = static_cast<uint32_t>(partition_index),
+                         .attempt = partitions_[partition_index].attempt_count++,
+                         .map = partition.map,
+                         .is_index = partition.map != table.table->id,
+                         .partition = static_cast<uint32_t>(partition_index - table.first_partition),
+                         .size = map_stage_.get_partition_size(partition_index),
+                         .shards = {shards.begin(), shards.end()}};
+  for (const LocatedSource& source : sources) {
+    request.sources.push_back({context_.loaders->get_name(source.loader), source.outputs});
+  }
+  return request;
+}
+
+void BuildStage::count_built_rows() {
+  context_.progress.built_row_count = 0;
+  for (size_t i = 0; i < partitions_.size(); ++i) {
+    const PlannedPartition& partition = context_.plan.partitions[i];
+    if (partitions_[i].objects && partition.map == context_.plan.tables[partition.table_index].table->id) {
+      context_.progress.built_row_count += map_stage_.get_partition_size(i).entry_count;
+    }
+  }
+}
+
+Result<LoadManifest> BuildStage::make_manifest() const {
+  const LoadPlan& plan = context_.plan;
+  LoadManifest manifest{context_.load};
+  std::map<MapId, uint64_t> built_counts;
+  for (const PartitionState& partition : partitions_) {
+    for (const LoadObject& object : *partition.objects) {
+      manifest.objects.push_back(object);
+      built_counts[object.map] += object.row_count;
+    }
+  }
+  std::ranges::stable_sort(manifest.objects, {}, &LoadObject::map);
+
+  std::vector<uint64_t> record_counts(plan.tables.size());
+  for (size_t i = 0; i < plan.splits.size(); ++i) {
+    record_counts[plan.files[plan.splits[i].file_index].table_index] += map_stage_.get_record_count(i);
+  }
+  for (size_t i = 0; i < plan.tables.size(); ++i) {
+    for (const MapId map : plan.tables[i].table->list_maps()) {
+      if (built_counts[map] == record_counts[i]) continue;
+      return make_error(ErrorCode::kInternalError, "map {} of table \"{}\" has {} entries for {} input records", map,
+                        plan.tables[i].table->name, built_counts[map], record_counts[i]);
+    }
+  }
+  return manifest;
+}
+
+}  // namespace sidedb

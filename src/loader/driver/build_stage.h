@@ -1,0 +1,36 @@
+// Runs a load's build tasks, and the map tasks whose outputs they need, and assembles the manifest.
+#pragma once
+
+#include "loader/driver/map_stage.h"
+
+namespace sidedb {
+
+class BuildStage {
+ public:
+  explicit BuildStage(LoadContext& context);
+
+  // Builds every partition that has no objects. Succeeds only if each map has exactly one entry per input record.
+  Task<Result<LoadManifest>> run();
+
+  // Makes the next run() build the task again, and every other task that has an object on no further page server.
+  void discard_objects(uint32_t task);
+
+ private:
+  struct PartitionState {
+    uint32_t attempt_count = 0;
+    std::optional<std::vector<LoadObject>> objects;
+  };
+
+  std::vector<size_t> list_unbuilt_partitions() const;
+  Task<Status> run_attempt(size_t partition_index);
+  Result<BuildPartition> make_request(size_t partition_index, std::span<const LocatedSource> sources);
+  void count_built_rows();
+  Result<LoadManifest> make_manifest() const;
+
+  LoadContext& context_;
+  MapStage map_stage_;
+  std::vector<PartitionState> partitions_;
+  RetryLimit retry_limit_;
+};
+
+}  // namespace sidedb

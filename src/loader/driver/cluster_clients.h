@@ -1,0 +1,39 @@
+// A driver's connections to the log, the primary, the controller and the page servers.
+#pragma once
+
+#include "log_client/log_reader.h"
+#include "page_client/page_client.h"
+#include "primary/messages.h"
+#include "runtime/failover_channel.h"
+
+namespace sidedb {
+
+// Belongs to the event loop that created it and lives as long as its node.
+class ClusterClients {
+ public:
+  explicit ClusterClients(const ClusterConfig& cluster);
+
+  const ClusterConfig& get_cluster() const { return cluster_; }
+  FailoverChannel& get_controller() { return controller_; }
+  PageClient& get_page_client();
+  RpcChannel& get_bulk_channel(const NodeConfig& node) { return bulk_channels_.get_channel(node.get_bulk_address()); }
+
+  // Includes every change acknowledged before this call.
+  Task<Result<CatalogPointer>> read_latest_catalog();
+  // The newest catalog read so far. Requires an earlier successful read.
+  const CatalogPointer& get_cached_catalog() const { return catalog_; }
+
+  // The change may commit more than once, and may have committed after any retryable error.
+  Task<Result<ProposalResult>> propose_change(CatalogChange change);
+
+ private:
+  const ClusterConfig& cluster_;
+  std::unique_ptr<LogReader> log_reader_;
+  std::unique_ptr<PageClient> page_client_;
+  FailoverChannel primary_;
+  FailoverChannel controller_;
+  RpcChannelPool bulk_channels_;
+  CatalogPointer catalog_;
+};
+
+}  // namespace sidedb

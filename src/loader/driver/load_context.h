@@ -1,0 +1,75 @@
+// The state that the stages of one load share.
+#pragma once
+
+#include "loader/driver/cluster_clients.h"
+#include "loader/driver/load_plan.h"
+#include "loader/driver/loader_pool.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+
+// What the loads of one driver share. It outlives them.
+struct DriverResources {
+  ClusterClients clients;
+  Executor& file_pool;
+  Semaphore streaming_memory;  // input bytes that have been read for a map task that has not ended
+};
+
+// Belongs to the driver's loop. The stages may still be running when the load's result has been returned; they end at
+// their next call of check_is_running(), or when the loader pool refuses them.
+struct LoadContext {
+  DriverResources& resources;
+  const LoadOptions options;
+  LoadProgress progress;
+  LoadId load;  // zero until the load is open
+  LoadPlan plan;
+  std::shared_ptr<LoaderPool> loaders;  // null until the load is open
+  bool has_proposed_publish = false;
+  bool has_ended = false;
+  Future<Result<LoadResult>> outcome;
+
+  // Only the first call has an effect.
+  void end_load(Result<LoadResult> result) {
+    has_ended = true;
+    outcome.set_value(std::move(result));
+  }
+
+  Status check_is_running() const {
+    if (has_ended) return make_error(ErrorCode::kQueryCanceled, "the load has ended");
+    return Ok{};
+  }
+
+  // Ends the load unless catalog, which was read after the load began, has it open.
+  Status check_is_open(const Catalog& catalog) {
+    if (auto logged_outcome = find_logged_outcome(catalog)) end_load(*std::move(logged_outcome));
+    return check_is_running();
+  }
+
+  void report_progress() const {
+    if (options.report_progress && !has_ended) options.report_progress(progress);
+  }
+
+  void enter_phase(LoadPhase phase) {
+    if (std::exchange(progress.phase, phase) == phase) return;
+    progress.delay_reason.clear();
+    report_progress();
+  }
+
+  // The load's result if catalog shows it as published, kLoadAborted if as aborted, and nullopt if as open. catalog was
+  // read after the load began.
+  std::optional<Result<LoadResult>> find_logged_outcome(const Catalog& catalog) const {
+    if (catalog.find_open_load(load) != nullptr) return std::nullopt;
+    const PublishedLoad* published = catalog.find_published_load(options.label);
+    if (published != nullptr && published->id == load) {
+      return LoadResult{LoadState::kPublished, published->row_count, published->publish_lsn};
+    }
+    return make_error(ErrorCode::kLoadAborted,
+                      "load \"{}\" was aborted: by a command, by a change of its tables, or because its lease expired",
+                      options.label);
+  }
+};
+
+// Runs the tasks concurrently. The first error ends the load at once, which makes the remaining tasks end too.
+Task<Status> run_load_tasks(LoadContext& context, std::vector<Task<Status>> tasks);
+
+}  // namespace sidedb

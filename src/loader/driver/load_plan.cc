@@ -1,0 +1,145 @@
+#include "loader/driver/load_plan.h"
+
+#include <cmath>
+
+#include "loader/memory_budget.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kMinimumSplitBytes = uint64_t{1} << 20;
+// It yields a segment of about 2 MiB.
+constexpr uint64_t kMinimumPartitionBytes = uint64_t{8} << 20;
+// Every loader of a load fetches from every other, so their number is limited to give each pair this much input.
+constexpr double kInputBytesPerLoaderPair = 1 << 20;
+
+uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) { return (dividend + divisor - 1) / divisor; }
+
+Result<size_t> add_table(LoadPlan& plan, const Catalog& catalog, const std::string& name) {
+  const std::shared_ptr<const Table> table = catalog.find_table(name);
+  if (!table) return make_error(ErrorCode::kUndefinedTable, "table \"{}\" does not exist", name);
+  const size_t index = std::ranges::find(plan.tables, table, &PlannedTable::table) - plan.tables.begin();
+  if (index < plan.tables.size()) return index;
+  if (index == kMaximumTablesPerLoad) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "a load has at most {} tables", kMaximumTablesPerLoad);
+  }
+  SIDEDB_TRY(check_table_is_loadable(*table));
+  plan.tables.push_back({table});
+  return index;
+}
+
+// Sets plan's loader_count and partition_bytes, and returns the size of a split.
+uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> loaders, const LoadOptions& options) {
+  uint64_t input_bytes = 0;
+  for (const PlannedTable& table : plan.tables) input_bytes += table.input_bytes;
+  const auto useful_count = static_cast<size_t>(std::sqrt(static_cast<double>(input_bytes) / kInputBytesPerLoaderPair));
+  plan.loader_count = std::min(useful_count + 1, loaders.size());
+
+  const Settings& settings = (*std::ranges::min_element(loaders, {}, [](const NodeConfig* loader) {
+                               return MemoryBudget(loader->settings).task_bytes;
+                             }))->settings;
+  const MemoryBudget budget(settings);
+  const uint64_t bytes_per_thread = input_bytes / (plan.loader_count * std::max<uint64_t>(settings.thread_count, 1));
+  const auto choose_size = [](uint64_t requested, uint64_t preferred, uint64_t maximum) {
+    return requested != 0 ? requested : std::max<uint64_t>(std::min(preferred, maximum), 1);
+  };
+  plan.partition_bytes = choose_size(options.partition_bytes, std::max(bytes_per_thread / 2, kMinimumPartitionBytes),
+                                     budget.get_partition_bytes());
+  return choose_size(options.split_bytes, std::max(bytes_per_thread / 2, kMinimumSplitBytes), budget.get_split_bytes());
+}
+
+std::vector<std::string> choose_boundaries(const ShardMap& map, std::span<const SampledKey> sorted_keys,
+                                           uint64_t partition_bytes) {
+  std::vector<std::string> boundaries;
+  if (sorted_keys.empty()) return boundaries;
+  for (const Shard& shard : map.shards) {
+    if (!shard.range.begin.empty()) boundaries.push_back(shard.range.begin);
+    const auto shard_end = std::ranges::partition_point(
+        sorted_keys, [&](const SampledKey& sample) { return shard.range.is_before_end(sample.key); });
+    const std::span shard_keys(sorted_keys.begin(), shard_end);
+    sorted_keys = sorted_keys.subspan(shard_keys.size());
+    const uint64_t part_count = divide_rounding_up(sum_represented_bytes(shard_keys), partition_bytes);
+    std::ranges::move(choose_quantile_keys(shard_keys, part_count), std::back_inserter(boundaries));
+  }
+  boundaries.erase(std::ranges::unique(boundaries).begin(), boundaries.end());
+  return boundaries;
+}
+
+}  // namespace
+
+std::vector<MapId> LoadPlan::list_tables() const {
+  std::vector<MapId> ids;
+  ids.reserve(tables.size());
+  for (const PlannedTable& planned : tables) ids.push_back(planned.table->id);
+  return ids;
+}
+
+InputSplit LoadPlan::make_input_split(size_t split_index) const {
+  const PlannedSplit& split = splits[split_index];
+  const PlannedFile& file = files[split.file_index];
+  return {file.listing.file, split.range, split.layout.value_or(file.layout)};
+}
+
+Result<LoadPlan> plan_splits(const ClusterConfig& cluster, const Catalog& catalog, const LoadOptions& options,
+                             std::span<const ListedFile> files, const std::string& timestamp_text) {
+  const std::vector<const NodeConfig*> loaders = cluster.list_nodes(Role::kLoader);
+  if (loaders.empty()) return make_error(ErrorCode::kConfigFileError, "the cluster file has no loader");
+
+  LoadPlan plan{.input_fingerprint = compute_input_fingerprint(files)};
+  for (const ListedFile& listed : files) {
+    SIDEDB_ASSIGN(const size_t table_index, add_table(plan, catalog, listed.table));
+    PlannedTable& table = plan.tables[table_index];
+    SIDEDB_ASSIGN(RowLayout layout, bind_header(*listed.file, table.table, options.policy, timestamp_text));
+    plan.files.push_back({listed, table_index, std::move(layout)});
+    table.input_bytes += listed.file->data_end;
+  }
+
+  const uint64_t split_bytes = choose_task_sizes(plan, loaders, options);
+  for (size_t file_index = 0; file_index < files.size(); ++file_index) {
+    const uint64_t data_end = files[file_index].file->data_end;
+    const uint64_t even_split_bytes = divide_rounding_up(data_end, divide_rounding_up(data_end, split_bytes));
+    for (uint64_t begin = 0; begin < data_end; begin += even_split_bytes) {
+      plan.splits.push_back({file_index, {begin, std::min(begin + even_split_bytes, data_end), data_end}});
+    }
+  }
+  return plan;
+}
+
+void plan_partitions(LoadPlan& plan, const Catalog& catalog, std::span<const TableSample> samples) {
+  for (size_t table_index = 0; table_index < plan.tables.size(); ++table_index) {
+    PlannedTable& table = plan.tables[table_index];
+    table.first_partition = plan.partitions.size();
+    PartitionBoundaries boundaries;
+    for (const MapId map : table.table->list_maps()) {
+      const std::vector<SampledKey>& keys = samples[table_index][boundaries.size()];
+      boundaries.push_back(choose_boundaries(*catalog.find_map(map), keys, plan.partition_bytes));
+      plan.partitions.push_back({table_index, map});
+      for (const std::string& boundary : boundaries.back()) {
+        plan.partitions.back().range.end = boundary;
+        plan.partitions.push_back({table_index, map, {boundary}});
+      }
+    }
+    table.boundaries = std::make_shared<PartitionBoundaries>(std::move(boundaries));
+  }
+}
+
+std::vector<std::string> choose_quantile_keys(std::span<const SampledKey> sorted_keys, uint64_t part_count) {
+  std::vector<std::string> keys;
+  if (part_count == 0) return keys;
+  const uint64_t part_bytes = std::max<uint64_t>(sum_represented_bytes(sorted_keys) / part_count, 1);
+  uint64_t preceding_bytes = 0;
+  for (const SampledKey& sample : sorted_keys) {
+    while (keys.size() + 1 < part_count && preceding_bytes >= (keys.size() + 1) * part_bytes)
+      keys.push_back(sample.key);
+    preceding_bytes += sample.represented_bytes;
+  }
+  return keys;
+}
+
+uint64_t sum_represented_bytes(std::span<const SampledKey> keys) {
+  uint64_t total_bytes = 0;
+  for (const SampledKey& sample : keys) total_bytes += sample.represented_bytes;
+  return total_bytes;
+}
+
+}  // namespace sidedb

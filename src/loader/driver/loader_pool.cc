@@ -1,0 +1,116 @@
+#include "loader/driver/loader_pool.h"
+
+#include <algorithm>
+
+#include "runtime/node.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kHealthCheckInterval = 500ms;
+constexpr Duration kHealthCheckTimeout = 4s;
+constexpr Duration kUnavailabilityTimeout = 20s;
+
+}  // namespace
+
+LoaderPool::LoaderPool(std::vector<const NodeConfig*> loaders, size_t preferred_count)
+    : preferred_count_(preferred_count) {
+  for (const NodeConfig* config : loaders) {
+    loaders_.push_back({config, std::make_unique<RpcChannel>(config->get_bulk_address())});
+  }
+}
+
+Task<Result<LoaderPool::Slot>> LoaderPool::acquire_slot(std::vector<NodeName> candidates) {
+  std::ranges::sort(candidates);
+  const Waiter waiter;
+  std::deque<Waiter>& queue = waiters_[std::move(candidates)];
+  queue.push_back(waiter);
+  if (queue.size() == 1) assign_slots();
+  SIDEDB_CO_ASSIGN(const LoaderHandle loader, co_await waiter);
+  co_return Slot(this, SlotReleaser{shared_from_this(), loader});
+}
+
+void LoaderPool::report_failure(LoaderHandle loader) {
+  if (!is_current(loader)) return;
+  LoaderState& state = loaders_[loader.index];
+  ++state.failure_count;
+  if (!state.failure_time) state.failure_time = get_monotonic_time();
+  state.task_channel = std::make_unique<RpcChannel>(state.config->get_bulk_address());
+  assign_slots();
+}
+
+std::vector<const NodeConfig*> LoaderPool::close() {
+  is_closed_ = true;
+  std::vector<const NodeConfig*> used_loaders;
+  for (LoaderState& state : loaders_) {
+    if (state.is_used) used_loaders.push_back(state.config);
+    ++state.failure_count;
+    state.task_channel.reset();
+  }
+  assign_slots();
+  return used_loaders;
+}
+
+void LoaderPool::release_slot(size_t index) {
+  --loaders_[index].running_task_count;
+  // Posted, because slots are also released while a stopped node's coroutines are being destroyed.
+  loop_.post([pool = weak_from_this()] {
+    if (const auto live_pool = pool.lock()) live_pool->assign_slots();
+  });
+}
+
+void LoaderPool::assign_slots() {
+  for (auto& [candidates, queue] : waiters_) {
+    for (; !queue.empty(); queue.pop_front()) {
+      std::optional<Result<LoaderHandle>> loader = take_slot(candidates);
+      if (!loader) break;
+      queue.front().set_value(*std::move(loader));
+    }
+  }
+}
+
+std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const std::vector<NodeName>& sorted_candidates) {
+  if (is_closed_) return make_error(ErrorCode::kQueryCanceled, "the load has ended");
+  LoaderState* least_busy = nullptr;
+  size_t responsive_count = 0;
+  TimePoint last_failure_time = TimePoint::min();
+  for (LoaderState& state : loaders_) {
+    if (!sorted_candidates.empty() && !std::ranges::binary_search(sorted_candidates, state.config->name)) continue;
+    if (state.failure_time) {
+      last_failure_time = std::max(last_failure_time, *state.failure_time);
+      continue;
+    }
+    // One task more than threads keeps them busy while another task waits for the network.
+    if (state.running_task_count <= state.config->settings.thread_count &&
+        (least_busy == nullptr || state.running_task_count < least_busy->running_task_count)) {
+      least_busy = &state;
+    }
+    if (++responsive_count == preferred_count_) break;
+  }
+  if (responsive_count == 0 && last_failure_time + kUnavailabilityTimeout < get_monotonic_time()) {
+    return make_error(ErrorCode::kUnavailable, "no loader that can run the task has responded for {} s",
+                      kUnavailabilityTimeout / 1s);
+  }
+  if (least_busy == nullptr) return std::nullopt;
+
+  const size_t index = least_busy - loaders_.data();
+  ++least_busy->running_task_count;
+  if (!std::exchange(least_busy->is_used, true)) spawn(check_health(shared_from_this(), index));
+  return LoaderHandle{index, least_busy->failure_count};
+}
+
+Task<> LoaderPool::check_health(std::shared_ptr<LoaderPool> pool, size_t index) {
+  LoaderState& state = pool->loaders_[index];
+  RpcChannel channel(state.config->get_rpc_address());
+  for (co_await sleep_for(kHealthCheckInterval); !pool->is_closed_; co_await sleep_for(kHealthCheckInterval)) {
+    const LoaderHandle loader{index, state.failure_count};
+    if (!co_await channel.call(GetNodeStatus{}, kHealthCheckTimeout)) {
+      pool->report_failure(loader);
+    } else if (state.failure_time) {
+      state.failure_time.reset();
+      pool->assign_slots();
+    }
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,89 @@
+// The loaders as one load sees them: which of them respond, and which can take another task.
+#pragma once
+
+#include <deque>
+
+#include "runtime/rpc.h"
+
+namespace sidedb {
+
+// A loader during one period without a failure. The map outputs of earlier periods count as lost.
+struct LoaderHandle {
+  size_t index = 0;
+  uint64_t failure_count = 0;
+};
+
+// Belongs to one event loop and is owned by shared pointers, because its health checks run until close().
+class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
+ public:
+  // The right to run one task on a loader, which ends with the slot.
+  struct SlotReleaser {
+    std::shared_ptr<LoaderPool> owner;
+    LoaderHandle loader;
+    void operator()(LoaderPool* pool) const { pool->release_slot(loader.index); }
+  };
+  using Slot = std::unique_ptr<LoaderPool, SlotReleaser>;
+  static LoaderHandle get_loader(const Slot& slot) { return slot.get_deleter().loader; }
+
+  // Tasks go to the first preferred_count of loaders that respond; the others are spares.
+  LoaderPool(std::vector<const NodeConfig*> loaders, size_t preferred_count);
+
+  // Waits for a slot on one of candidates, or on any loader if it is empty. kUnavailable if none of them has responded
+  // for a while; kQueryCanceled after close().
+  Task<Result<Slot>> acquire_slot(std::vector<NodeName> candidates);
+
+  // Waits as long as the loader passes its health checks. An error for which is_task_retryable() holds is recorded.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(LoaderHandle loader, Request request) {
+    if (!is_current(loader)) co_return make_error(ErrorCode::kUnavailable, "{} has failed", get_name(loader));
+    // The request can be large, so it is freed as soon as it has been serialized.
+    auto response = loaders_[loader.index].task_channel->call(std::exchange(request, {}), kTaskTimeout);
+    auto result = co_await response;
+    if (!result && is_loader_failure(result.get_error().code)) report_failure(loader);
+    co_return result;
+  }
+
+  // True if the task may succeed on another loader, or later.
+  static bool is_task_retryable(ErrorCode code) {
+    return is_loader_failure(code) || code == ErrorCode::kInsufficientResources;
+  }
+
+  bool is_current(LoaderHandle loader) const { return loaders_[loader.index].failure_count == loader.failure_count; }
+  const NodeName& get_name(LoaderHandle loader) const { return loaders_[loader.index].config->name; }
+  // Abandons the loader's running tasks and map outputs. It gets tasks again after its next health check.
+  void report_failure(LoaderHandle loader);
+
+  // Fails all pending and later calls. Returns the loaders that were given tasks.
+  std::vector<const NodeConfig*> close();
+
+ private:
+  static constexpr Duration kTaskTimeout = 30min;
+
+  struct LoaderState {
+    const NodeConfig* config = nullptr;
+    std::unique_ptr<RpcChannel> task_channel;
+    uint64_t failure_count = 0;
+    std::optional<TimePoint> failure_time;  // set while it does not respond
+    size_t running_task_count = 0;
+    bool is_used = false;
+  };
+  using Waiter = Future<Result<LoaderHandle>>;
+
+  static bool is_loader_failure(ErrorCode code) {
+    return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout || code == ErrorCode::kIoError;
+  }
+
+  void release_slot(size_t index);
+  void assign_slots();
+  // nullopt if the task must wait.
+  std::optional<Result<LoaderHandle>> take_slot(const std::vector<NodeName>& sorted_candidates);
+  static Task<> check_health(std::shared_ptr<LoaderPool> pool, size_t index);
+
+  EventLoop& loop_ = get_current_loop();
+  std::vector<LoaderState> loaders_;
+  const size_t preferred_count_;
+  std::map<std::vector<NodeName>, std::deque<Waiter>> waiters_;  // by sorted candidates
+  bool is_closed_ = false;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,151 @@
+#include "loader/driver/planning_stage.h"
+
+#include "controller/messages.h"
+#include "loader/driver/map_stage.h"
+#include "loader/input/key_sampler.h"
+
+namespace sidedb {
+namespace {
+
+// A smaller input is not sampled: each map gets one segment, whatever the number of its shards.
+constexpr uint64_t kMinimumSampledInputBytes = uint64_t{1} << 20;
+constexpr uint64_t kProbesPerPartition = 32;
+constexpr uint64_t kMaximumControllerSampleSize = 4096;
+constexpr uint64_t kSortBytesPerStoredByte = 4;
+constexpr Duration kPrepareShardsTimeout = 30s;
+constexpr Duration kControllerSearchTimeout = 2s;
+
+bool has_sequence_values(const PlannedFile& file) {
+  return std::ranges::any_of(file.layout.sources, [](const ColumnSource& source) { return !!source.sequence_values; });
+}
+
+// Calls visit(SequenceValues&, record count) for each column of each split that takes sequence values.
+void visit_sequence_columns(LoadPlan& plan, const auto& visit) {
+  for (PlannedSplit& split : plan.splits) {
+    if (!split.layout) continue;
+    for (ColumnSource& source : split.layout->sources) {
+      if (source.sequence_values) visit(*source.sequence_values, *split.record_count);
+    }
+  }
+}
+
+Task<Result<SequenceValues>> reserve_values(LoadContext& context, SequenceId id, uint64_t count) {
+  ClusterClients& clients = context.resources.clients;
+  const CatalogPointer catalog = clients.get_cached_catalog();
+  const auto sequence = catalog->sequences.find(id);
+  if (sequence == catalog->sequences.end()) {
+    co_return make_error(ErrorCode::kUndefinedObject, "sequence {} of a column's default does not exist", id);
+  }
+  if (count == 0) co_return SequenceValues{id};
+  SIDEDB_CO_ASSIGN(const ProposalResult result, co_await clients.propose_change(ReserveSequenceValues{id, count}));
+  co_return SequenceValues{id, result.first_sequence_value, sequence->second.increment};
+}
+
+Task<Result<SplitSample>> read_split_sample(LoadContext& context, const PlannedFile& file, SampleSplit request) {
+  if (context.options.is_on_workers) {
+    SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context.loaders->acquire_slot(file.listing.readers));
+    co_return co_await context.loaders->call(LoaderPool::get_loader(slot), std::move(request));
+  }
+  co_return co_await run_blocking(context.resources.file_pool, [&]() -> Result<SplitSample> {
+    SIDEDB_ASSIGN(const auto opened_file, open_local_file(get_environment().get_file_system(), *request.split.file));
+    return sample_split(*opened_file, request);
+  });
+}
+
+// A split whose loader fails is left out: the sample affects only the balance of the partitions.
+Task<Status> add_split_sample(LoadContext& context, size_t split_index, TableSample& table_sample) {
+  const PlannedSplit& split = context.plan.splits[split_index];
+  const uint64_t probe_count =
+      1 + kProbesPerPartition * (split.range.end - split.range.begin) / context.plan.partition_bytes;
+  SampleSplit request{context.plan.make_input_split(split_index), static_cast<uint32_t>(probe_count)};
+  Result<SplitSample> sample =
+      co_await read_split_sample(context, context.plan.files[split.file_index], std::move(request));
+  if (!sample) co_return LoaderPool::is_task_retryable(sample.get_error().code) ? Status(Ok{}) : sample.get_error();
+
+  context.progress.estimated_row_count += sample->estimated_row_count;
+  for (size_t i = 0; i < std::min(table_sample.size(), sample->keys.size()); ++i) {
+    std::ranges::move(sample->keys[i], std::back_inserter(table_sample[i]));
+  }
+  co_return Ok{};
+}
+
+Task<Result<std::vector<TableSample>>> sample_tables(LoadContext& context) {
+  const LoadPlan& plan = context.plan;
+  std::vector<TableSample> samples;
+  samples.reserve(plan.tables.size());
+  for (const PlannedTable& table : plan.tables) samples.emplace_back(1 + table.table->indexes.size());
+
+  std::vector<Task<Status>> tasks;
+  for (size_t i = 0; i < plan.splits.size(); ++i) {
+    const size_t table_index = plan.files[plan.splits[i].file_index].table_index;
+    if (plan.tables[table_index].input_bytes < std::min(kMinimumSampledInputBytes, plan.partition_bytes)) continue;
+    tasks.push_back(add_split_sample(context, i, samples[table_index]));
+  }
+  SIDEDB_CO_TRY(co_await run_load_tasks(context, std::move(tasks)));
+  for (TableSample& sample : samples) {
+    for (std::vector<SampledKey>& keys : sample) std::ranges::stable_sort(keys, {}, &SampledKey::key);
+  }
+  co_return samples;
+}
+
+// A load is correct on any shard map, so a failure is ignored.
+Task<Status> prepare_shards(LoadContext& context, MapId map, std::span<const SampledKey> sorted_keys) {
+  ClusterClients& clients = context.resources.clients;
+  const uint64_t added_bytes = sum_represented_bytes(sorted_keys) / kSortBytesPerStoredByte;
+  const std::vector<const NodeConfig*> controllers = clients.get_cluster().list_nodes(Role::kController);
+  if (controllers.empty() || added_bytes < controllers.front()->settings.minimum_shard_bytes) co_return Ok{};
+
+  const uint64_t sample_size = std::min<uint64_t>(sorted_keys.size(), kMaximumControllerSampleSize);
+  PrepareShards request{map, choose_quantile_keys(sorted_keys, sample_size + 1), added_bytes};
+  if (co_await clients.get_controller().call(std::move(request), kPrepareShardsTimeout, kControllerSearchTimeout)) {
+    SIDEDB_CO_TRY(co_await clients.read_latest_catalog());
+  }
+  co_return Ok{};
+}
+
+}  // namespace
+
+Task<Status> assign_sequence_values(LoadContext& context) {
+  LoadPlan& plan = context.plan;
+  if (std::ranges::none_of(plan.files, has_sequence_values)) co_return Ok{};
+  MapStage counting_stage(context, MapStage::Mode::kCountRecords);
+  SIDEDB_CO_TRY(co_await counting_stage.run({}));
+  for (size_t i = 0; i < plan.splits.size(); ++i) {
+    const PlannedFile& file = plan.files[plan.splits[i].file_index];
+    if (!has_sequence_values(file)) continue;
+    plan.splits[i].layout = file.layout;
+    plan.splits[i].record_count = counting_stage.get_record_count(i);
+  }
+
+  std::map<SequenceId, uint64_t> value_counts;
+  visit_sequence_columns(plan, [&](SequenceValues& values, uint64_t count) { value_counts[values.sequence] += count; });
+  std::map<SequenceId, SequenceValues> unassigned_values;
+  for (const auto& [sequence, count] : value_counts) {
+    SIDEDB_CO_ASSIGN(unassigned_values[sequence], co_await reserve_values(context, sequence, count));
+  }
+  visit_sequence_columns(plan, [&](SequenceValues& values, uint64_t count) {
+    SequenceValues& unassigned = unassigned_values[values.sequence];
+    values = unassigned;
+    unassigned.first_value = unassigned.get_value(count);
+  });
+  co_return Ok{};
+}
+
+Task<Status> choose_partitions(LoadContext& context) {
+  SIDEDB_CO_ASSIGN(const std::vector<TableSample> samples, co_await sample_tables(context));
+  std::vector<Task<Status>> preparations;
+  for (size_t table_index = 0; table_index < samples.size(); ++table_index) {
+    const std::vector<MapId> maps = context.plan.tables[table_index].table->list_maps();
+    for (size_t i = 0; i < maps.size(); ++i) {
+      preparations.push_back(prepare_shards(context, maps[i], samples[table_index][i]));
+    }
+  }
+  SIDEDB_CO_TRY(co_await run_load_tasks(context, std::move(preparations)));
+
+  const Catalog& catalog = *context.resources.clients.get_cached_catalog();
+  SIDEDB_CO_TRY(context.check_is_open(catalog));
+  plan_partitions(context.plan, catalog, samples);
+  co_return Ok{};
+}
+
+}  // namespace sidedb

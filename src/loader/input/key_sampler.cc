@@ -1,0 +1,43 @@
+#include "loader/input/key_sampler.h"
+
+#include "loader/input/record_encoder.h"
+#include "loader/memory_budget.h"
+
+namespace sidedb {
+namespace {
+
+// Few records per probe and many probes also represent input that is in key order.
+constexpr uint64_t kRecordsPerProbe = 4;
+// Bounds the bytes that a probe reads after a wrong guess of its quote state.
+constexpr uint64_t kMaximumLookaheadRecords = 64;
+
+}  // namespace
+
+Result<SplitSample> sample_split(File& file, const SampleSplit& request) {
+  const SplitRange& range = request.split.range;
+  const uint64_t record_bytes = std::max<uint64_t>(request.split.file->estimated_record_bytes, 1);
+  const uint64_t stride_bytes = (range.end - range.begin) / std::max<uint32_t>(request.probe_count, 1);
+  const uint64_t probe_bytes = std::min(kRecordsPerProbe * record_bytes, stride_bytes);
+  SplitSample sample;
+  sample.keys.resize(1 + request.split.layout.table->indexes.size());
+  if (probe_bytes == 0) return sample;
+
+  const auto scale_to_split = [&](uint64_t amount) { return amount * stride_bytes / probe_bytes; };
+  for (uint64_t probe = 0; probe < request.probe_count; ++probe) {
+    const uint64_t offset = probe * stride_bytes + (stride_bytes - probe_bytes) / 2;
+    const SplitRange probe_range{range.begin + offset, range.begin + offset + probe_bytes, range.data_end};
+    SIDEDB_ASSIGN(SplitText text, read_split(file, probe_range, kMaximumLookaheadRecords * record_bytes));
+    RecordEncoder encoder(request.split.layout, text, offset / record_bytes);
+    while (!encoder.is_at_end() && encoder.encode_next_record()) {
+      for (size_t i = 0; i < sample.keys.size(); ++i) {
+        const std::string& key = encoder.get_keys()[i];
+        const uint64_t row_bytes = i == 0 ? encoder.get_row().size() : 0;
+        sample.keys[i].push_back({key, scale_to_split(key.size() + row_bytes + kSortBytesPerEntry)});
+      }
+    }
+  }
+  sample.estimated_row_count = scale_to_split(sample.keys[0].size());
+  return sample;
+}
+
+}  // namespace sidedb

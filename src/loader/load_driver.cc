@@ -1,0 +1,133 @@
+#include "loader/load_driver.h"
+
+#include <absl/time/time.h>
+
+#include "loader/driver/load_opening.h"
+#include "loader/driver/planning_stage.h"
+#include "loader/driver/publish_stage.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kFileThreadCount = 4;
+constexpr uint64_t kStreamingMemoryBytes = uint64_t{256} << 20;
+constexpr Duration kProgressInterval = 100ms;
+constexpr Duration kReleaseTimeout = 100ms;
+
+Status check_options(const LoadOptions& options) {
+  if (options.label.empty() || options.label.size() > kMaximumLabelBytes) {
+    return make_error(ErrorCode::kInvalidParameterValue, "the label has {} bytes; it must have 1 to {}",
+                      options.label.size(), kMaximumLabelBytes);
+  }
+  if (options.since_lsn && options.policy != ConflictPolicy::kKeepNewer) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--since requires --on-conflict keep-newer");
+  }
+  return Ok{};
+}
+
+Task<Result<LoadResult>> run_stages(std::shared_ptr<LoadContext> context) {
+  SIDEDB_CO_ASSIGN(const std::optional<LoadResult> earlier_result, co_await open_load(*context));
+  if (earlier_result) co_return *earlier_result;
+  spawn(renew_load_lease(context));
+  spawn(watch_catalog(context));
+  SIDEDB_CO_TRY(co_await assign_sequence_values(*context));
+  SIDEDB_CO_TRY(co_await choose_partitions(*context));
+  context->enter_phase(LoadPhase::kMapping);
+  BuildStage build_stage(*context);
+  co_return co_await build_and_publish(*context, build_stage);
+}
+
+Task<> run_stages_to_end(std::shared_ptr<LoadContext> context) { context->end_load(co_await run_stages(context)); }
+
+Task<Result<LoadResult>> wait_for_outcome(LoadContext& context) {
+  while (true) {
+    if (auto outcome = co_await context.outcome.wait_for(kProgressInterval)) co_return *std::move(outcome);
+    if (context.options.is_canceled != nullptr && *context.options.is_canceled) {
+      context.end_load(make_error(ErrorCode::kQueryCanceled, "load \"{}\" was canceled", context.options.label));
+    }
+    context.report_progress();
+  }
+}
+
+// A loader that does not get the request frees the load's data by itself.
+Task<Ok> release_loaders(LoadContext& context) {
+  RpcChannelPool channels;
+  std::vector<Task<Status>> releases;
+  for (const NodeConfig* loader : context.loaders->close()) {
+    releases.push_back(
+        channels.get_channel(loader->get_bulk_address()).call(ReleaseLoad{context.load}, kReleaseTimeout));
+  }
+  co_await wait_for_all(std::move(releases));
+  co_return Ok{};
+}
+
+// Closes a load that is not known to be published. An abort excludes a publish that is still under way.
+Task<Result<LoadResult>> abort_unless_published(LoadContext& context, Result<LoadResult> result) {
+  ClusterClients& clients = context.resources.clients;
+  if (co_await clients.propose_change(AbortLoad{context.load}) || !context.has_proposed_publish) co_return result;
+  const Result<CatalogPointer> catalog = co_await clients.read_latest_catalog();
+  const auto outcome = catalog ? context.find_logged_outcome(**catalog) : std::nullopt;
+  if (outcome) co_return outcome->is_ok() ? *outcome : result;
+  Error error = make_error(ErrorCode::kOutcomeUnknown, "load \"{}\" may or may not be published: {}",
+                           context.options.label, result.get_error().message);
+  error.hint = "Run it again with the same label: it applies at most once.";
+  co_return error;
+}
+
+class ClusterLoadDriver : public LoadDriver {
+ public:
+  explicit ClusterLoadDriver(const ClusterConfig& cluster)
+      : resources_{ClusterClients(cluster),
+                   get_environment().create_thread_pool("load-file", kFileThreadCount, Priority::kBulk),
+                   Semaphore(kStreamingMemoryBytes)} {}
+
+  Task<Result<LoadResult>> run_load(LoadOptions options) override {
+    SIDEDB_CO_TRY(check_options(options));
+    const auto context = std::make_shared<LoadContext>(resources_, std::move(options));
+    spawn(run_stages_to_end(context));
+    Result<LoadResult> result = co_await wait_for_outcome(*context);
+    if (context->loaders) co_await release_loaders(*context);
+    if (!context->load || (result && result->state == LoadState::kPublished)) co_return result;
+    co_return co_await abort_unless_published(*context, std::move(result));
+  }
+
+  Task<Result<CatalogPointer>> read_latest_catalog() override { return resources_.clients.read_latest_catalog(); }
+
+  Task<Status> abort_load(std::string label) override {
+    SIDEDB_CO_ASSIGN(CatalogPointer catalog, co_await read_latest_catalog());
+    const OpenLoad* open = catalog->find_open_load(label);
+    const bool was_open = open != nullptr;
+    if (was_open) {
+      const Result<ProposalResult> result = co_await resources_.clients.propose_change(AbortLoad{open->id});
+      if (result) co_return Ok{};
+      if (!result.has_error(ErrorCode::kLoadAborted)) co_return result.get_error();
+      SIDEDB_CO_ASSIGN(catalog, co_await read_latest_catalog());
+    }
+    if (const PublishedLoad* published = catalog->find_published_load(label)) {
+      co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "load \"{}\" was already published at LSN {}",
+                           label, published->publish_lsn);
+    }
+    if (was_open) co_return Ok{};
+    co_return make_error(ErrorCode::kUndefinedObject, "no open load has label \"{}\"", label);
+  }
+
+ private:
+  DriverResources resources_;
+};
+
+}  // namespace
+
+std::unique_ptr<LoadDriver> LoadDriver::create(const ClusterConfig& cluster) {
+  return std::make_unique<ClusterLoadDriver>(cluster);
+}
+
+std::string generate_load_label() {
+  Environment& environment = get_environment();
+  const absl::Time now = absl::FromChrono(environment.get_wall_time());
+  return fmt::format("load-{}-{:016x}", absl::FormatTime("%Y%m%dT%H%M%SZ", now, absl::UTCTimeZone()),
+                     environment.draw_random());
+}
+
+bool is_load_retryable(ErrorCode code) { return is_retryable(code) || code == ErrorCode::kQueryCanceled; }
+
+}  // namespace sidedb

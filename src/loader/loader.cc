@@ -1,0 +1,174 @@
+#include "loader/loader.h"
+
+#include "loader/input/key_sampler.h"
+#include "loader/worker/build_task.h"
+#include "loader/worker/shuffle_store.h"
+#include "log_client/log_reader.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kIoThreadCount = 2;
+constexpr size_t kMaximumQueuedTaskCount = 64;
+constexpr Duration kCollectionInterval = 3s;
+
+// Rejects a request that the task code could not index safely.
+Status check_split(const InputSplit& split) {
+  const RowLayout& layout = split.layout;
+  if (layout.sources.size() == layout.table->columns.size() &&
+      std::ranges::all_of(layout.sources, [&](const ColumnSource& source) {
+        return !source.field_index || *source.field_index < layout.field_count;
+      })) {
+    return Ok{};
+  }
+  return make_error(ErrorCode::kProtocolViolation, "the row layout does not fit table \"{}\"", layout.table->name);
+}
+
+Status check_map_request(const MapSplit& request) {
+  if ((request.boundaries && (*request.boundaries)->size() != 1 + request.split.layout.table->indexes.size()) ||
+      (request.text && request.text->records_offset > request.text->bytes.size())) {
+    return make_error(ErrorCode::kProtocolViolation, "the request for split {} is inconsistent", request.output.split);
+  }
+  return check_split(request.split);
+}
+
+// Except for the status handler, everything runs on bulk_loop_ and the two pools.
+class Loader : public Node {
+ public:
+  Loader(const ClusterConfig& cluster, const NodeConfig& config, Environment& environment)
+      : config_(config),
+        file_system_(environment.get_file_system()),
+        bulk_loop_(environment.create_event_loop("loader", Priority::kBulk)),
+        io_pool_(environment.create_thread_pool("loader-io", kIoThreadCount, Priority::kBulk)),
+        resources_{cluster,
+                   MemoryBudget(config.settings),
+                   environment.create_thread_pool("loader-task", config.settings.thread_count, Priority::kBulk),
+                   {file_system_, config.data_directory + "/spill"}},
+        shuffle_store_(resources_.spill_directory, io_pool_, resources_.budget.shuffle_bytes) {}
+
+  Status listen() {
+    status_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
+    bulk_server_.add_handler<ListImportFiles>([this](auto request) { return list_files(std::move(request)); });
+    bulk_server_.add_handler<SampleSplit>([this](auto request) { return sample_keys(std::move(request)); });
+    bulk_server_.add_handler<MapSplit>([this](auto request) { return map_split(std::move(request)); });
+    bulk_server_.add_handler<FetchShuffleBlocks>(
+        [this](auto request) { return shuffle_store_.read_blocks(std::move(request)); });
+    bulk_server_.add_handler<BuildPartition>([this](auto request) { return build_partition(std::move(request)); });
+    bulk_server_.add_handler<ReleaseLoad>([this](ReleaseLoad request) -> Task<Status> {
+      release_load(request.load);
+      co_return Ok{};
+    });
+    SIDEDB_TRY(bulk_server_.listen(config_.get_bulk_address(), {&bulk_loop_}));
+    return status_server_.listen(config_.get_rpc_address());
+  }
+
+ private:
+  Task<Result<NodeStatus>> get_status() const {
+    co_return NodeStatus{.metrics = {{"mapped_rows", mapped_row_count_},
+                                     {"built_segments", built_segment_count_},
+                                     {"shuffle_memory_bytes", shuffle_store_.get_resident_bytes()},
+                                     {"spill_file_bytes", resources_.spill_directory.used_bytes},
+                                     {"spilled_bytes", resources_.spill_directory.written_bytes}}};
+  }
+
+  Task<Result<std::vector<InputFile>>> list_files(ListImportFiles request) {
+    co_return co_await run_blocking(resources_.compute_pool, [&] {
+      return list_import_files(file_system_, request.pattern, config_.import_directories);
+    });
+  }
+
+  Task<Result<SplitSample>> sample_keys(SampleSplit request) {
+    SIDEDB_CO_TRY(check_split(request.split));
+    co_return co_await run_blocking(resources_.compute_pool, [&]() -> Result<SplitSample> {
+      SIDEDB_ASSIGN(const auto file, open_import_file(file_system_, *request.split.file, config_.import_directories));
+      return sample_split(*file, request);
+    });
+  }
+
+  Task<Result<MapResult>> map_split(MapSplit request) {
+    SIDEDB_CO_TRY(check_map_request(request));
+    SIDEDB_CO_TRY(check_queue_length());
+    const uint64_t input_bytes = request.split.range.end - request.split.range.begin;
+    const Semaphore::Permit memory = co_await resources_.working_memory.acquire(input_bytes * kMapBytesPerInputByte);
+    SIDEDB_CO_ASSIGN(MapOutput output, co_await run_blocking(resources_.compute_pool, [&]() -> Result<MapOutput> {
+                       if (request.text) return run_map_task(request, *std::move(request.text));
+                       SIDEDB_ASSIGN(const auto file,
+                                     open_import_file(file_system_, *request.split.file, config_.import_directories));
+                       SIDEDB_ASSIGN(SplitText text, read_split(*file, request.split.range));
+                       return run_map_task(request, std::move(text));
+                     }));
+    if (!output.blocks.empty()) {
+      mapped_row_count_ += output.result.record_count;
+      track_load(request.load);
+      SIDEDB_CO_TRY(co_await shuffle_store_.add_output(request.load, request.output, std::move(output.blocks)));
+    }
+    co_return std::move(output.result);
+  }
+
+  Task<Result<BuildResult>> build_partition(BuildPartition request) {
+    SIDEDB_CO_TRY(check_queue_length());
+    const std::shared_ptr<RpcChannelPool> channels = track_load(request.load);
+    SIDEDB_CO_ASSIGN(BuildResult result, co_await run_build_task(resources_, *channels, std::move(request)));
+    built_segment_count_ += result.objects.size();
+    co_return result;
+  }
+
+  Status check_queue_length() const {
+    if (resources_.working_memory.get_waiter_count() < kMaximumQueuedTaskCount) return Ok{};
+    return make_error(ErrorCode::kInsufficientResources, "{} has {} queued tasks", config_.name,
+                      kMaximumQueuedTaskCount);
+  }
+
+  // Returns the load's connections to other loaders and to page servers.
+  std::shared_ptr<RpcChannelPool> track_load(LoadId load) {
+    std::shared_ptr<RpcChannelPool>& channels = tracked_loads_[load];
+    if (!channels) channels = std::make_shared<RpcChannelPool>();
+    if (!std::exchange(is_collecting_, true)) spawn(collect_closed_loads());
+    return channels;
+  }
+
+  void release_load(LoadId load) {
+    tracked_loads_.erase(load);
+    shuffle_store_.remove_load(load);
+  }
+
+  // Frees the data of loads whose driver did not release them.
+  Task<> collect_closed_loads() {
+    for (co_await sleep_for(kCollectionInterval); !tracked_loads_.empty(); co_await sleep_for(kCollectionInterval)) {
+      if (!log_reader_) log_reader_ = LogReader::create(resources_.cluster);
+      const Result<Lsn> lsn = co_await log_reader_->read_latest_lsn(kCollectionInterval);
+      if (!lsn) continue;
+      const Result<CatalogPointer> catalog = co_await log_reader_->read_catalog(*lsn, kCollectionInterval);
+      if (!catalog) continue;
+      for (auto next = tracked_loads_.begin(); next != tracked_loads_.end();) {
+        const LoadId load = (next++)->first;
+        if (load.value <= lsn->value && (*catalog)->find_open_load(load) == nullptr) release_load(load);
+      }
+    }
+    is_collecting_ = false;
+  }
+
+  const NodeConfig& config_;
+  FileSystem& file_system_;
+  EventLoop& bulk_loop_;
+  Executor& io_pool_;
+  TaskResources resources_;
+  ShuffleStore shuffle_store_;
+  std::map<LoadId, std::shared_ptr<RpcChannelPool>> tracked_loads_;
+  bool is_collecting_ = false;
+  std::unique_ptr<LogReader> log_reader_;
+  std::atomic<uint64_t> mapped_row_count_ = 0;
+  std::atomic<uint64_t> built_segment_count_ = 0;
+  RpcServer bulk_server_;
+  RpcServer status_server_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> start_loader(const ClusterConfig& cluster, const NodeConfig& config) {
+  auto loader = std::make_unique<Loader>(cluster, config, get_environment());
+  SIDEDB_CO_TRY(loader->listen());
+  co_return std::unique_ptr<Node>(std::move(loader));
+}
+
+}  // namespace sidedb

@@ -1,0 +1,13 @@
+// The loader role: runs the map and build tasks of bulk loads (loader/messages.h). It has no durable state, and no
+// timer or outgoing connection while it takes part in no load.
+#pragma once
+
+#include "common/cluster_config.h"
+#include "runtime/node.h"
+#include "runtime/task.h"
+
+namespace sidedb {
+
+Task<Result<std::unique_ptr<Node>>> start_loader(const ClusterConfig& cluster, const NodeConfig& config);
+
+}  // namespace sidedb

@@ -1,0 +1,35 @@
+// How a loader divides Settings::memory_bytes. Drivers size tasks by the same numbers.
+#pragma once
+
+#include <algorithm>
+
+#include "common/settings.h"
+
+namespace sidedb {
+
+// The memory that sorting takes per entry, beside the entry's own bytes.
+constexpr uint64_t kSortBytesPerEntry = 24;
+// A map task holds its text, its entries and their compressed blocks.
+constexpr uint64_t kMapBytesPerInputByte = 3;
+
+struct MemoryBudget {
+  // The remaining eighth is for messages and for segments that are being uploaded.
+  explicit MemoryBudget(const Settings& settings)
+      : shuffle_bytes(settings.memory_bytes / 8 * 3),
+        working_bytes(settings.memory_bytes / 2),
+        task_bytes(working_bytes / std::max<uint64_t>(settings.thread_count, 1)) {}
+
+  // A build task holds its entries, and the segment that it builds from them.
+  static uint64_t get_build_bytes(uint64_t sort_bytes) { return sort_bytes / 3 * 4; }
+  uint64_t get_maximum_sort_bytes() const { return working_bytes / 4 * 3; }
+
+  // These leave each thread a task. The partition size has a margin for sampling error.
+  uint64_t get_split_bytes() const { return task_bytes / (kMapBytesPerInputByte + 1); }
+  uint64_t get_partition_bytes() const { return task_bytes / 5 * 3; }
+
+  uint64_t shuffle_bytes;  // map outputs beyond it are spilled
+  uint64_t working_bytes;  // shared by the running tasks
+  uint64_t task_bytes;     // one thread's share of working_bytes
+};
+
+}  // namespace sidedb

@@ -1,0 +1,144 @@
+// The RPCs that loaders offer, on their bulk address, to load drivers and to each other.
+//
+// A request carries everything that its task needs, so any loader can run any task, any number of times. The only state
+// of a loader is the output of its map tasks, which it may lose.
+#pragma once
+
+#include "catalog/shard_map.h"
+#include "loader/csv/csv_split.h"
+#include "loader/input/row_layout.h"
+#include "page_server/load_manifest.h"
+
+namespace sidedb {
+
+// The matching files inside the loader's import directories.
+struct ListImportFiles {
+  static constexpr std::string_view kMethod = "loader.list_import_files";
+  using Response = std::vector<InputFile>;
+  std::string pattern;
+};
+
+struct InputSplit {
+  std::shared_ptr<const InputFile> file;
+  SplitRange range;
+  RowLayout layout;
+};
+
+struct SampledKey {
+  std::string key;
+  uint64_t represented_bytes = 0;  // the sort memory of the entries that it stands for
+};
+
+struct SplitSample {
+  uint64_t estimated_row_count = 0;
+  std::vector<std::vector<SampledKey>> keys;  // per map, in the order of Table::list_maps()
+};
+
+// Reads a few records at each of probe_count evenly spaced positions of an imported file, and skips invalid ones.
+struct SampleSplit {
+  static constexpr std::string_view kMethod = "loader.sample_split";
+  using Response = SplitSample;
+  InputSplit split;
+  uint32_t probe_count = 0;
+};
+
+// Per map of a table, the ascending keys at which its second and later partitions begin. A table's partitions are
+// numbered consecutively through its maps.
+using PartitionBoundaries = std::vector<std::vector<std::string>>;
+
+struct MapOutputId {
+  uint32_t split = 0;
+  uint32_t attempt = 0;
+
+  auto operator<=>(const MapOutputId&) const = default;
+};
+
+struct PartitionSize {
+  uint64_t entry_count = 0;
+  uint64_t entry_bytes = 0;  // uncompressed
+};
+
+struct RecordError {
+  uint64_t line_offset = 0;  // from the line in which the split's range begins
+  Error error;
+};
+
+struct MapResult {
+  SplitSummary summary;
+  uint64_t text_checksum = 0;
+  uint64_t record_count = 0;
+  std::optional<RecordError> record_error;  // it may be the effect of a wrong guess; there is no output
+  std::vector<PartitionSize> partition_sizes;
+};
+
+// Encodes a split's records and keeps them, by partition, until the load is no longer open.
+struct MapSplit {
+  static constexpr std::string_view kMethod = "loader.map_split";
+  using Response = MapResult;
+  LoadId load;
+  MapOutputId output;
+  InputSplit split;
+  std::optional<SplitText> text;                                         // nullopt: read the imported file
+  std::optional<std::shared_ptr<const PartitionBoundaries>> boundaries;  // nullopt: only count the records
+};
+
+// In any order, the partition's block (worker/shuffle_block.h) of each of a non-empty prefix of outputs.
+// kUndefinedObject if the loader does not have one of them.
+struct FetchShuffleBlocks {
+  static constexpr std::string_view kMethod = "loader.fetch_shuffle_blocks";
+  using Response = std::vector<std::string>;
+  LoadId load;
+  uint32_t partition = 0;
+  std::vector<MapOutputId> outputs;
+};
+
+struct ShuffleSource {
+  NodeName loader;
+  std::vector<MapOutputId> outputs;
+};
+
+struct RecordOrigin {
+  uint32_t split = 0;
+  uint64_t line_offset = 0;
+
+  auto operator<=>(const RecordOrigin&) const = default;
+};
+
+struct DuplicateKey {
+  std::string row;
+  RecordOrigin first;
+  RecordOrigin second;
+};
+
+// The task succeeded if only objects is set.
+struct BuildResult {
+  std::vector<LoadObject> objects;  // in key order; each has at least one holder
+  std::optional<DuplicateKey> duplicate_key;
+  std::vector<uint32_t> failed_sources;  // indexes into BuildPartition::sources
+  std::optional<Error> upload_error;     // no replica accepted an object
+};
+
+// Fetches and sorts one partition, builds its segments and uploads them.
+struct BuildPartition {
+  static constexpr std::string_view kMethod = "loader.build_partition";
+  using Response = BuildResult;
+  LoadId load;
+  uint32_t task = 0;
+  uint32_t attempt = 0;
+  MapId map;
+  bool is_index = false;
+  uint32_t partition = 0;
+  PartitionSize size;
+  std::vector<ShuffleSource> sources;
+  std::vector<Shard> shards;  // those that overlap the partition
+};
+
+// Frees the load's map outputs. Without it, a loader does so a few seconds after the load has been published or
+// aborted.
+struct ReleaseLoad {
+  static constexpr std::string_view kMethod = "loader.release_load";
+  using Response = Ok;
+  LoadId load;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,173 @@
+#include "loader/worker/build_task.h"
+
+#include "loader/worker/partition_sorter.h"
+#include "loader/worker/segment_uploader.h"
+#include "storage/segment_builder.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kConcurrentFetchCount = 8;
+constexpr Duration kFetchTimeout = 15s;
+
+static_assert(kSegmentPartBytes == kUploadPartBytes);
+
+// Keeps segments in memory until they are uploaded.
+class SegmentCollector : public SegmentSink {
+ public:
+  Status write_part(uint64_t /*offset*/, std::string_view part) override {
+    open_segment_.parts.emplace_back(part);
+    open_segment_.object.checksum = extend_object_checksum(open_segment_.object.checksum, part);
+    return Ok{};
+  }
+
+  Status finish_segment(const SegmentSummary& summary) override {
+    open_segment_.object.range = summary.range;
+    open_segment_.object.row_count = summary.row_count;
+    open_segment_.object.size_bytes = summary.size_bytes;
+    finished_segments_.push_back(std::exchange(open_segment_, {}));
+    return Ok{};
+  }
+
+  bool has_segments() const { return !finished_segments_.empty(); }
+  std::vector<BuiltSegment> take_segments() { return std::exchange(finished_segments_, {}); }
+
+ private:
+  BuiltSegment open_segment_;
+  std::vector<BuiltSegment> finished_segments_;
+};
+
+class BuildTask {
+ public:
+  BuildTask(TaskResources& resources, RpcChannelPool& channels, BuildPartition request)
+      : resources_(resources),
+        channels_(channels),
+        request_(std::move(request)),
+        builder_(collector_, {.target_segment_bytes = resources.budget.task_bytes / 4}) {}
+
+  Task<Result<BuildResult>> run() {
+    const uint64_t sort_bytes = std::min(request_.size.entry_bytes + request_.size.entry_count * kSortBytesPerEntry,
+                                         resources_.budget.get_maximum_sort_bytes());
+    Semaphore::Permit memory = co_await resources_.working_memory.acquire(MemoryBudget::get_build_bytes(sort_bytes));
+    sorter_.emplace(resources_.spill_directory, sort_bytes);
+    SIDEDB_CO_TRY(co_await fetch_entries());
+    if (!result_.failed_sources.empty()) co_return std::move(result_);
+
+    SIDEDB_CO_TRY(co_await run_blocking(resources_.compute_pool, [&] { return sorter_->finish(); }));
+    while (sorter_) {
+      SIDEDB_CO_TRY(co_await run_blocking(resources_.compute_pool, [&] { return build_next_segment(); }));
+      if (result_.duplicate_key) break;
+      if (!sorter_) memory.reset();
+      if (const Status status = co_await upload_segments(); !status) {
+        result_.upload_error = status.get_error();
+        break;
+      }
+    }
+    co_return std::move(result_);
+  }
+
+ private:
+  using FetchResult = Result<FetchShuffleBlocks::Response>;
+
+  // Stops at the first round of fetches in which a source fails.
+  Task<Status> fetch_entries() {
+    // Tasks start at different sources, so that they do not all queue at the same loader.
+    std::deque<uint32_t> pending_sources;
+    for (size_t i = 0; i < request_.sources.size(); ++i) {
+      pending_sources.push_back((request_.task * kConcurrentFetchCount + i) % request_.sources.size());
+    }
+    while (!pending_sources.empty() && result_.failed_sources.empty()) {
+      std::vector<uint32_t> sources;
+      std::vector<Task<FetchResult>> fetches;
+      for (; !pending_sources.empty() && sources.size() < kConcurrentFetchCount; pending_sources.pop_front()) {
+        sources.push_back(pending_sources.front());
+        fetches.push_back(fetch_blocks(request_.sources[sources.back()]));
+      }
+      const std::vector<FetchResult> results = co_await wait_for_all(std::move(fetches));
+      SIDEDB_CO_TRY(co_await run_blocking(resources_.compute_pool, [&]() -> Status {
+        for (size_t i = 0; i < sources.size(); ++i) SIDEDB_TRY(add_blocks(sources[i], results[i]));
+        return Ok{};
+      }));
+      std::ranges::copy_if(sources, std::back_inserter(pending_sources),
+                           [&](uint32_t source) { return !request_.sources[source].outputs.empty(); });
+    }
+    co_return Ok{};
+  }
+
+  Task<FetchResult> fetch_blocks(const ShuffleSource& source) {
+    const NodeConfig* node = resources_.cluster.find_node(source.loader);
+    if (node == nullptr) co_return make_error(ErrorCode::kUnavailable, "{} is not in the cluster file", source.loader);
+    const FetchShuffleBlocks request{request_.load, request_.partition, source.outputs};
+    co_return co_await channels_.get_channel(node->get_bulk_address()).call(request, kFetchTimeout);
+  }
+
+  // Blocks. Removes the fetched outputs from the source's list, or records the source as failed.
+  Status add_blocks(uint32_t source, const FetchResult& blocks) {
+    std::vector<MapOutputId>& outputs = request_.sources[source].outputs;
+    if (!blocks || blocks->empty() || blocks->size() > outputs.size()) {
+      result_.failed_sources.push_back(source);
+      return Ok{};
+    }
+    outputs.erase(outputs.begin(), outputs.begin() + std::ssize(*blocks));
+    for (const std::string& block : *blocks) {
+      Result<std::string> entries = decode_shuffle_block(block);
+      if (!entries) {
+        result_.failed_sources.push_back(source);
+        break;
+      }
+      SIDEDB_TRY(sorter_->add_entries(*std::move(entries)));
+    }
+    return Ok{};
+  }
+
+  // Blocks. Destroys the sorter after its last entry.
+  Status build_next_segment() {
+    while (!collector_.has_segments()) {
+      SIDEDB_ASSIGN(const ShuffleEntry* entry, sorter_->read_next());
+      if (entry == nullptr) {
+        sorter_.reset();
+        return builder_.finish();
+      }
+      if (entry->key == previous_key_) [[unlikely]] {
+        // An index entry ends with its primary key, so the task that has the two rows reports them.
+        if (request_.is_index) continue;
+        result_.duplicate_key = {std::string(entry->row), std::min(previous_origin_, entry->origin),
+                                 std::max(previous_origin_, entry->origin)};
+        return Ok{};
+      }
+      previous_key_ = entry->key;
+      previous_origin_ = entry->origin;
+      SIDEDB_TRY(builder_.append_row(entry->key, VersionKind::kRow, VersionStamp{}, entry->row));
+    }
+    return Ok{};
+  }
+
+  Task<Status> upload_segments() {
+    for (BuiltSegment& segment : collector_.take_segments()) {
+      segment.object.name = {request_.task, request_.attempt, static_cast<uint32_t>(result_.objects.size())};
+      segment.object.map = request_.map;
+      SIDEDB_CO_TRY(co_await upload_segment(resources_.cluster, channels_, request_.load, request_.shards, segment));
+      result_.objects.push_back(std::move(segment.object));
+    }
+    co_return Ok{};
+  }
+
+  TaskResources& resources_;
+  RpcChannelPool& channels_;
+  BuildPartition request_;
+  BuildResult result_;
+  std::optional<PartitionSorter> sorter_;
+  SegmentCollector collector_;
+  SegmentBuilder builder_;
+  std::string previous_key_;
+  RecordOrigin previous_origin_;
+};
+
+}  // namespace
+
+Task<Result<BuildResult>> run_build_task(TaskResources& resources, RpcChannelPool& channels, BuildPartition request) {
+  BuildTask task(resources, channels, std::move(request));
+  co_return co_await task.run();
+}
+
+}  // namespace sidedb

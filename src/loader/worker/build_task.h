@@ -1,0 +1,23 @@
+// A build task: fetches one partition from the loaders that mapped it, sorts it, and uploads its segments.
+#pragma once
+
+#include "loader/memory_budget.h"
+#include "loader/messages.h"
+#include "loader/worker/spill_file.h"
+#include "runtime/rpc.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+
+// What the tasks of one loader share. It outlives them.
+struct TaskResources {
+  const ClusterConfig& cluster;
+  const MemoryBudget budget;
+  Executor& compute_pool;
+  SpillDirectory spill_directory;
+  Semaphore working_memory{budget.working_bytes};
+};
+
+Task<Result<BuildResult>> run_build_task(TaskResources& resources, RpcChannelPool& channels, BuildPartition request);
+
+}  // namespace sidedb

@@ -1,0 +1,57 @@
+// Sorts the entries of a partition by key: in memory up to a budget, and by merging spilled runs beyond it.
+#pragma once
+
+#include <deque>
+
+#include "loader/worker/key_prefix.h"
+#include "loader/worker/shuffle_block.h"
+#include "loader/worker/spill_file.h"
+
+namespace sidedb {
+
+// All methods block. Call add_entries() any number of times, then finish(), then read_next() until it returns null.
+class PartitionSorter {
+ public:
+  PartitionSorter(SpillDirectory& directory, uint64_t budget_bytes);
+
+  // entries is a decoded shuffle block.
+  Status add_entries(std::string entries);
+  Status finish();
+  // The entry stays valid until the next call.
+  Result<const ShuffleEntry*> read_next();
+
+ private:
+  struct SortItem {
+    KeyPrefix prefix;
+    const char* entry;
+  };
+  struct Run {
+    std::deque<FileExtent> unread_blocks;
+    std::string entries;  // of the current block
+    ByteReader reader{{}};
+    ShuffleEntry entry;
+  };
+
+  void sort_items();
+  const ShuffleEntry* read_next_item();
+  Status spill_run();
+  // Moves run to its next entry and, unless it has none, adds it to merge_heap_.
+  Status advance_run(Run& run);
+  static bool has_greater_key(const Run* left, const Run* right) { return left->entry.key > right->entry.key; }
+
+  SpillDirectory& directory_;
+  const uint64_t budget_bytes_;
+
+  std::deque<std::string> buffers_;
+  std::vector<SortItem> items_;
+  uint64_t memory_bytes_ = 0;
+  size_t next_item_index_ = 0;
+  ShuffleEntry current_entry_;
+
+  std::unique_ptr<SpillFile> spill_file_;
+  std::deque<Run> runs_;
+  std::vector<Run*> merge_heap_;
+  Run* current_run_ = nullptr;
+};
+
+}  // namespace sidedb

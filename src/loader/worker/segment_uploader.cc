@@ -1,0 +1,63 @@
+#include "loader/worker/segment_uploader.h"
+
+#include <deque>
+#include <set>
+
+#include "page_server/messages.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kPartsInFlight = 2;
+// Page servers pace uploads, so a part may wait behind those of every other loader.
+constexpr Duration kUploadTimeout = 15s;
+
+Task<Status> upload_to_server(const ClusterConfig& cluster, RpcChannelPool& channels, LoadId load,
+                              const BuiltSegment& segment, NodeName server) {
+  const NodeConfig* node = cluster.find_node(server);
+  if (node == nullptr) co_return make_error(ErrorCode::kUnavailable, "{} is not in the cluster file", server);
+  RpcChannel& channel = channels.get_channel(node->get_bulk_address());
+
+  std::deque<Future<Status>> responses;
+  for (uint32_t part_index = 0; part_index < segment.parts.size() || !responses.empty();) {
+    if (part_index < segment.parts.size() && responses.size() < kPartsInFlight) {
+      const UploadPart request{load, segment.object.name, part_index, segment.parts[part_index]};
+      responses.push_back(start_task(channel.call(request, kUploadTimeout)));
+      ++part_index;
+    } else {
+      SIDEDB_CO_TRY(co_await responses.front());
+      responses.pop_front();
+    }
+  }
+  co_return co_await channel.call(FinishUpload{load, segment.object}, kUploadTimeout);
+}
+
+}  // namespace
+
+Task<Status> upload_segment(const ClusterConfig& cluster, RpcChannelPool& channels, LoadId load,
+                            std::span<const Shard> shards, BuiltSegment& segment) {
+  std::set<NodeName> servers;
+  for (const Shard& shard : shards) {
+    if (shard.range.overlaps(segment.object.range)) servers.insert(shard.replicas.begin(), shard.replicas.end());
+  }
+  std::vector<Task<Status>> uploads;
+  uploads.reserve(servers.size());
+  for (const NodeName& server : servers) uploads.push_back(upload_to_server(cluster, channels, load, segment, server));
+  const std::vector<Status> statuses = co_await wait_for_all(std::move(uploads));
+
+  Error last_error = make_error(ErrorCode::kInternalError, "no shard overlaps a segment of load {}", load);
+  auto server = servers.begin();
+  for (const Status& status : statuses) {
+    if (status.has_error(ErrorCode::kLoadAborted) || status.has_error(ErrorCode::kDiskFull)) co_return status;
+    if (status) {
+      segment.object.holders.push_back(*server);
+    } else {
+      last_error = make_error(status.get_error().code, "upload to {}: {}", *server, status.get_error().message);
+    }
+    ++server;
+  }
+  if (segment.object.holders.empty()) co_return last_error;
+  co_return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,35 @@
+// The format in which entries travel from map to build tasks and rest in spill files.
+//
+//   block   u64 checksum of the rest | varint uncompressed size | the entries, compressed with LZ4
+//   entry   length-prefixed key | length-prefixed row | varint split | varint line offset
+#pragma once
+
+#include "loader/messages.h"
+
+namespace sidedb {
+
+// A view. An index entry has only a key.
+struct ShuffleEntry {
+  std::string_view key;
+  std::string_view row;
+  RecordOrigin origin;
+};
+
+inline void append_shuffle_entry(std::string& output, const ShuffleEntry& entry) {
+  append_length_prefixed(output, entry.key);
+  append_length_prefixed(output, entry.row);
+  append_varint(output, entry.origin.split);
+  append_varint(output, entry.origin.line_offset);
+}
+
+inline ShuffleEntry read_shuffle_entry(ByteReader& reader) {
+  return {reader.read_length_prefixed(),
+          reader.read_length_prefixed(),
+          {static_cast<uint32_t>(reader.read_varint()), reader.read_varint()}};
+}
+
+void append_shuffle_block(std::string& output, std::string_view entries);
+// Returns the entries, or kDataCorrupted.
+Result<std::string> decode_shuffle_block(std::string_view block);
+
+}  // namespace sidedb

@@ -1,0 +1,46 @@
+// Keeps a loader's map outputs: in memory up to a budget, and in spill files beyond it.
+#pragma once
+
+#include <map>
+
+#include "loader/worker/map_task.h"
+#include "loader/worker/spill_file.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+
+// Belongs to one event loop, except for get_resident_bytes().
+class ShuffleStore {
+ public:
+  ShuffleStore(SpillDirectory& directory, Executor& io_pool, uint64_t budget_bytes);
+
+  // Returns once the store is within its budget again.
+  Task<Status> add_output(LoadId load, MapOutputId id, MapBlocks blocks);
+  Task<Result<std::vector<std::string>>> read_blocks(FetchShuffleBlocks request);
+  void remove_load(LoadId load);
+
+  uint64_t get_resident_bytes() const { return resident_bytes_; }
+
+ private:
+  // Exactly one member is not empty.
+  struct Output {
+    std::shared_ptr<const MapBlocks> resident_blocks;
+    std::vector<FileExtent> spilled_blocks;
+  };
+  struct LoadOutputs {
+    std::map<MapOutputId, Output> outputs;
+    std::unique_ptr<SpillFile> spill_file;
+    uint64_t resident_bytes = 0;
+  };
+
+  Task<Status> spill_largest_load();
+
+  SpillDirectory& directory_;
+  Executor& io_pool_;
+  const uint64_t budget_bytes_;
+  std::map<LoadId, std::shared_ptr<LoadOutputs>> loads_;
+  std::atomic<uint64_t> resident_bytes_ = 0;
+  Semaphore spill_mutex_{1};
+};
+
+}  // namespace sidedb

@@ -1,0 +1,47 @@
+// An append-only temporary file with direct I/O. It has no name, so it disappears with its object or its process.
+#pragma once
+
+#include <atomic>
+
+#include "runtime/file_system.h"
+
+namespace sidedb {
+
+struct FileExtent {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+// Where a loader's spill files are created. Thread-safe; it outlives them.
+struct SpillDirectory {
+  FileSystem& file_system;
+  const std::string path;
+  std::atomic<uint64_t> file_count = 0;     // created so far
+  std::atomic<uint64_t> written_bytes = 0;  // so far
+  std::atomic<uint64_t> used_bytes = 0;     // by the open files
+};
+
+// All methods block. One thread at a time may append and flush, while any number read flushed extents.
+class SpillFile {
+ public:
+  static Result<std::unique_ptr<SpillFile>> create(SpillDirectory& directory);
+  SpillFile(SpillDirectory& directory, std::unique_ptr<File> file);
+  SpillFile(const SpillFile&) = delete;
+  ~SpillFile();
+
+  // kDiskFull if too little space would remain for other roles on the same disk.
+  Result<FileExtent> append(std::string_view bytes);
+  Status flush();
+
+  // The bytes of each extent. Neighbouring extents share one read.
+  Result<std::vector<std::string>> read_extents(std::span<const FileExtent> extents) const;
+
+ private:
+  SpillDirectory& directory_;
+  std::unique_ptr<File> file_;
+  AlignedBuffer buffer_;
+  size_t buffered_bytes_ = 0;
+  uint64_t flushed_bytes_ = 0;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,118 @@
+#include "loader/input/file_description.h"
+#include "loader/input/row_layout.h"
+#include "loader_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+using InputFileTest = LoaderFixture;
+
+TEST_F(InputFileTest, IgnoresByteOrderMarkAndTrailingBlankLines) {
+  const std::string data = "\xef\xbb\xbf\"id\",name\r\n1,a";
+  const InputFile file = *describe_input_file(file_system, write_file("input.csv", data + std::string(5000, '\n')));
+  EXPECT_THAT(file.header, ElementsAre("id", "name"));
+  EXPECT_EQ(file.data_end, data.size());
+}
+
+TEST_F(InputFileTest, RejectsFilesWithoutATextHeader) {
+  using namespace std::string_view_literals;
+  EXPECT_THAT(describe_input_file(file_system, write_file("empty.csv", "\n")),
+              FailsWith(ErrorCode::kBadCopyFileFormat, "empty.csv, line 1: no header"));
+  EXPECT_THAT(describe_input_file(file_system, write_file("utf16.csv", "\xff\xfei\0d\0"sv)),
+              FailsWith(ErrorCode::kBadCopyFileFormat, "not UTF-8"));
+}
+
+TEST_F(InputFileTest, HashDependsOnContentsOnly) {
+  const auto hash_file = [&](const std::string& name, std::string_view contents) {
+    return describe_input_file(file_system, write_file(name, contents))->content_hash;
+  };
+  EXPECT_EQ(hash_file("a.csv", "id\n1\n"), hash_file("b.csv", "id\n1\n"));
+  EXPECT_NE(hash_file("a.csv", "id\n1\n"), hash_file("b.csv", "id\n2\n"));
+}
+
+TEST_F(InputFileTest, ExpandsWildcardsInEveryComponent) {
+  const std::string first = write_file("day1/a.csv", "id\n");
+  const std::string second = write_file("day2/[b].csv", "id\n");
+  write_file("day2/.hidden.csv", "id\n");
+  write_file("day3", "a regular file");
+  EXPECT_THAT(*list_local_files(file_system, directory / "day*/*.csv"),
+              ElementsAre(Field(&InputFile::path, first), Field(&InputFile::path, second)));
+  EXPECT_THAT(*list_local_files(file_system, second), ElementsAre(Field(&InputFile::path, second)));
+  EXPECT_THAT(*list_local_files(file_system, directory / "missing.csv"), IsEmpty());
+}
+
+TEST_F(InputFileTest, DetectsAChangedSize) {
+  const InputFile file = *describe_input_file(file_system, write_file("a.csv", "id\n1\n"));
+  write_file("a.csv", "id\n1\n2\n");
+  EXPECT_THAT(open_local_file(file_system, file), FailsWith(ErrorCode::kObjectNotInPrerequisiteState, "changed"));
+}
+
+TEST_F(InputFileTest, ImportsStayInsideTheImportDirectories) {
+  const std::string inside = write_file("import/a.csv", "id\n");
+  const std::string outside = write_file("import-other/b.csv", "id\n");
+  const std::vector<std::string> roots = {directory / "import/", directory / "missing"};
+  const auto list_files = [&](const std::string& pattern) { return list_import_files(file_system, pattern, roots); };
+
+  EXPECT_THAT(*list_files("*.csv"), ElementsAre(Field(&InputFile::relative_path, "a.csv")));
+  EXPECT_THAT(*list_files(inside), ElementsAre(Field(&InputFile::path, inside)));
+  EXPECT_THAT(*list_files(outside), IsEmpty());
+  EXPECT_THAT(*list_files("../import-other/b.csv"), IsEmpty());
+  EXPECT_THAT(*list_files("../*/*.csv"), IsEmpty());
+
+  std::filesystem::create_symlink(outside, directory / "import/link.csv");
+  std::filesystem::create_symlink(directory / "import-other", directory / "import/linked");
+  EXPECT_THAT(list_files("*.csv"), FailsWith(ErrorCode::kInsufficientPrivilege, "link.csv"));
+  EXPECT_THAT(list_files("linked/*"), FailsWith(ErrorCode::kInsufficientPrivilege, "linked"));
+  EXPECT_THAT(open_import_file(file_system, *describe_input_file(file_system, outside), roots),
+              FailsWith(ErrorCode::kInsufficientPrivilege, "b.csv"));
+}
+
+class RowLayoutTest : public LoaderFixture {
+ protected:
+  Result<RowLayout> bind_names(std::vector<std::string> header, ConflictPolicy policy = ConflictPolicy::kFail) {
+    return bind_header({.path = "a.csv", .header = std::move(header)}, table, policy, "2027-01-01 00:00:00+00");
+  }
+
+  std::shared_ptr<Table> table = make_table();
+};
+
+TEST_F(RowLayoutTest, MatchesNamesInAnyOrderAndCase) {
+  const RowLayout layout = *bind_names({"NOTE", "id", "Name"});
+  EXPECT_THAT(layout.sources, ElementsAre(Field(&ColumnSource::field_index, 1), Field(&ColumnSource::field_index, 2),
+                                          Field(&ColumnSource::field_index, 0)));
+}
+
+TEST_F(RowLayoutTest, PrefersAnExactMatch) {
+  table->columns[2].name = "Name";
+  EXPECT_EQ(bind_names({"id", "Name", "name"})->sources[2].field_index, 1);
+  EXPECT_THAT(bind_names({"id", "NAME"}), FailsWith(ErrorCode::kAmbiguousColumn, "NAME"));
+}
+
+TEST_F(RowLayoutTest, NamesTheCauseOfABadHeader) {
+  EXPECT_THAT(bind_names({"id;name;note"}), FailsWith(ErrorCode::kBadCopyFileFormat, "';' as its delimiter"));
+  EXPECT_THAT(bind_names({"id", "name", "price"}), FailsWith(ErrorCode::kUndefinedColumn, "\"price\""));
+  EXPECT_THAT(bind_names({"id", "name", "ID"}), FailsWith(ErrorCode::kDuplicateColumn, "\"id\" twice"));
+}
+
+TEST_F(RowLayoutTest, OnlyTheFailPolicyFillsMissingColumns) {
+  EXPECT_TRUE(bind_names({"id", "name"}));
+  EXPECT_THAT(bind_names({"id", "name"}, ConflictPolicy::kReplace), FailsWith(ErrorCode::kBadCopyFileFormat, "note"));
+  EXPECT_THAT(bind_names({"id"}), FailsWith(ErrorCode::kNotNullViolation, "name"));
+  table->columns[1].default_value = {DefaultKind::kExpression, "upper('x')"};
+  EXPECT_THAT(bind_names({"id"}), FailsWith(ErrorCode::kFeatureNotSupported, "upper('x')"));
+}
+
+TEST_F(RowLayoutTest, RefusesTablesThatALoadCannotCheck) {
+  EXPECT_TRUE(check_table_is_loadable(*table));
+  table->indexes[0].is_unique = true;
+  EXPECT_THAT(check_table_is_loadable(*table), FailsWith(ErrorCode::kFeatureNotSupported, "items_by_name"));
+  table->primary_key.clear();
+  EXPECT_THAT(check_table_is_loadable(*table), FailsWith(ErrorCode::kFeatureNotSupported, "primary key"));
+}
+
+}  // namespace
+}  // namespace sidedb

@@ -1,0 +1,73 @@
+#include "loader/driver/load_plan.h"
+
+#include "loader_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class LoadPlanTest : public LoaderFixture {
+ protected:
+  LoadPlanTest() {
+    for (int i = 0; i < 160; ++i) cluster.nodes.push_back({.name = fmt::format("loader-{}", i), .role = Role::kLoader});
+    catalog.tables[MapId(1)] = make_table();
+    catalog.maps[MapId(1)] = std::make_shared<ShardMap>(
+        ShardMap{.shards = {{.range = {"", "e"}}, {.range = {"e", "x"}}, {.range = {"x", ""}}}});
+    catalog.maps[MapId(2)] =
+        std::make_shared<ShardMap>(ShardMap{.shards = {{.range = {"", "m"}}, {.range = {"m", ""}}}});
+  }
+
+  LoadPlan plan_file(uint64_t size_bytes) const {
+    const ListedFile file{"items",
+                          std::make_shared<InputFile>(InputFile{.data_end = size_bytes, .header = {"id", "name"}})};
+    return *plan_splits(cluster, catalog, options, {&file, 1}, "");
+  }
+
+  ClusterConfig cluster;
+  Catalog catalog;
+  LoadOptions options;
+};
+
+TEST_F(LoadPlanTest, SplitsCoverTheFile) {
+  for (const uint64_t size_bytes : {uint64_t{1}, uint64_t{3'000'001}, uint64_t{60'000'000'007}}) {
+    uint64_t offset = 0;
+    for (const PlannedSplit& split : plan_file(size_bytes).splits) {
+      ASSERT_EQ(split.range.begin, std::exchange(offset, split.range.end));
+      ASSERT_LE(split.range.end - split.range.begin, Settings().memory_bytes / 16);
+    }
+    EXPECT_EQ(offset, size_bytes);
+  }
+}
+
+TEST_F(LoadPlanTest, LoaderCountGrowsWithTheInput) {
+  EXPECT_EQ(plan_file(500'000).loader_count, 1);
+  EXPECT_EQ(plan_file(uint64_t{100} << 20).loader_count, 11);
+  EXPECT_EQ(plan_file(60'000'000'000).loader_count, 160);
+}
+
+TEST_F(LoadPlanTest, RefinesShardsBySampledKeys) {
+  options.partition_bytes = 20;
+  LoadPlan plan = plan_file(1000);
+  const TableSample sample = {{{"a", 10}, {"f", 10}, {"g", 10}, {"h", 10}, {"i", 10}, {"j", 10}, {"k", 10}}, {}};
+  plan_partitions(plan, catalog, {&sample, 1});
+
+  EXPECT_THAT(*plan.tables[0].boundaries, ElementsAre(ElementsAre("e", "h", "j", "x"), IsEmpty()));
+  ASSERT_EQ(plan.partitions.size(), 6);
+  EXPECT_EQ(plan.partitions[1].range, (KeyRange{"e", "h"}));
+  EXPECT_EQ(plan.partitions[4].range, (KeyRange{"x", ""}));
+  EXPECT_EQ(plan.partitions[5].map, MapId(2));
+  EXPECT_EQ(plan.partitions[5].range, KeyRange{});
+}
+
+TEST_F(LoadPlanTest, RepeatedSampleKeysYieldDistinctBoundaries) {
+  options.partition_bytes = 1;
+  LoadPlan plan = plan_file(1000);
+  const TableSample sample = {{{"e", 10}, {"e", 10}, {"e", 10}}, {}};
+  plan_partitions(plan, catalog, {&sample, 1});
+  EXPECT_THAT(plan.tables[0].boundaries->front(), ElementsAre("e", "x"));
+}
+
+}  // namespace
+}  // namespace sidedb

@@ -1,0 +1,58 @@
+// A temporary directory and a small table for the loader's tests.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "catalog/schema.h"
+#include "runtime/file_system.h"
+#include "runtime/system_environment.h"
+
+namespace sidedb {
+
+class LoaderFixture : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string path = testing::TempDir() + "sidedb-loader-XXXXXX";
+    ASSERT_NE(mkdtemp(path.data()), nullptr);
+    directory = std::filesystem::canonical(path);
+  }
+  void TearDown() override { std::filesystem::remove_all(directory); }
+
+  std::string write_file(const std::string& name, std::string_view contents) const {
+    const std::filesystem::path path = directory / name;
+    std::filesystem::create_directories(path.parent_path());
+    std::ofstream(path, std::ios::binary) << contents;
+    return path;
+  }
+
+  std::unique_ptr<File> open_file(const std::string& path) {
+    return *file_system.open_file(path, OpenMode::kRead, Caching::kBuffered);
+  }
+
+  // items (id bigint PRIMARY KEY, name text NOT NULL, note text), with an index on name.
+  static std::shared_ptr<Table> make_table() {
+    return std::make_shared<Table>(Table{.id = MapId(1),
+                                         .name = "items",
+                                         .columns = {{ColumnId(1), "id", {TypeId::kBigint}, true},
+                                                     {ColumnId(2), "name", {TypeId::kText}, true},
+                                                     {ColumnId(3), "note", {TypeId::kText}}},
+                                         .primary_key = {{ColumnId(1)}},
+                                         .primary_key_name = "items_pkey",
+                                         .indexes = {{MapId(2), "items_by_name", {{ColumnId(2)}}}}});
+  }
+
+  FileSystem& file_system = get_system_file_system();
+  std::filesystem::path directory;
+};
+
+MATCHER_P2(FailsWith, code, message_part, "") {
+  if (arg.is_ok()) return false;
+  *result_listener << fmt::format("{}", arg.get_error());
+  return arg.has_error(code) && arg.get_error().message.find(message_part) != std::string::npos;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,97 @@
+#include "loader/worker/map_task.h"
+
+#include "loader/input/file_description.h"
+#include "loader/input/key_sampler.h"
+#include "loader/input/record_encoder.h"
+#include "loader/worker/shuffle_block.h"
+#include "loader_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class MapTaskTest : public LoaderFixture {
+ protected:
+  InputSplit make_split(std::string_view text) {
+    auto file = std::make_shared<InputFile>(*describe_input_file(file_system, write_file("input.csv", text)));
+    return {file, {0, file->data_end, file->data_end}, *bind_header(*file, table, ConflictPolicy::kFail, "")};
+  }
+
+  MapOutput map_split(const InputSplit& split, PartitionBoundaries boundaries = {{}, {}}) {
+    const MapSplit request{.split = split, .boundaries = std::make_shared<PartitionBoundaries>(std::move(boundaries))};
+    return run_map_task(request, *read_split(*open_file(split.file->path), split.range));
+  }
+
+  // "line offset: message" of the first invalid record.
+  std::string get_record_error(std::string_view text) {
+    const std::optional<RecordError> error = map_split(make_split(text)).result.record_error;
+    return error ? fmt::format("{}: {}", error->line_offset, error->error.message) : "";
+  }
+
+  // "key at line offset" of each row.
+  std::vector<std::string> list_rows(std::string_view block) const {
+    const std::string entries = *decode_shuffle_block(block);
+    std::vector<std::string> rows;
+    for (ByteReader reader(entries); !reader.is_at_end();) {
+      const ShuffleEntry entry = read_shuffle_entry(reader);
+      rows.push_back(fmt::format("{} at {}", format_primary_key(*table, entry.row), entry.origin.line_offset));
+    }
+    return rows;
+  }
+
+  std::shared_ptr<Table> table = make_table();
+};
+
+TEST_F(MapTaskTest, ABoundaryKeyStartsThePartitionAfterIt) {
+  std::string boundary;
+  append_key_part(boundary, {{TypeId::kBigint}}, Cell::make_integer(5));
+  const MapOutput output = map_split(make_split("id,name\n7,\"a\nb\"\n-1,c\n5,d\n4,e\n"), {{boundary}, {}});
+  ASSERT_EQ(output.blocks.size(), 3);
+  EXPECT_THAT(list_rows(output.blocks[0]), ElementsAre("(id)=(-1) at 3", "(id)=(4) at 5"));
+  EXPECT_THAT(list_rows(output.blocks[1]), ElementsAre("(id)=(7) at 1", "(id)=(5) at 4"));
+  EXPECT_EQ(output.result.record_count, 4);
+  EXPECT_EQ(output.result.partition_sizes[2].entry_count, 4);
+}
+
+TEST_F(MapTaskTest, PartitionsKeysWithALongCommonPrefix) {
+  const std::string prefix(40, 'p');
+  const MapOutput output = map_split(make_split(fmt::format("id,name\n1,{0}a\n2,{0}c\n3,{0}d\n", prefix)),
+                                     {{}, {prefix + "b", prefix + "e"}});
+  EXPECT_EQ(output.result.partition_sizes[1].entry_count, 1);
+  EXPECT_EQ(output.result.partition_sizes[2].entry_count, 2);
+  EXPECT_EQ(output.blocks[3], "");
+}
+
+TEST_F(MapTaskTest, NumbersRecordsFromTheSequenceRange) {
+  table->columns[0].default_value.kind = DefaultKind::kSequence;
+  InputSplit split = make_split("name\na\nb\n");
+  split.layout.sources[0].sequence_values = {.first_value = 10, .increment = -3};
+  EXPECT_THAT(list_rows(map_split(split).blocks[0]), ElementsAre("(id)=(10) at 1", "(id)=(7) at 2"));
+}
+
+TEST_F(MapTaskTest, NamesTheLineColumnAndValueOfAnError) {
+  EXPECT_THAT(get_record_error("id,name\n1,\"a\nb\"\nx7,c\n"), HasSubstr("3: column \"id\", value \"x7\""));
+  EXPECT_THAT(get_record_error("id,name\n1,\n"), HasSubstr("1: column \"name\", value NULL"));
+  EXPECT_THAT(get_record_error("id,name\n1,caf\xe9\n"), AllOf(HasSubstr("\"caf\\xe9\""), HasSubstr("UTF8")));
+  EXPECT_THAT(get_record_error("id,name\n1\n"), HasSubstr("missing data for column \"name\""));
+  EXPECT_THAT(get_record_error("id,name\n1,a,b\n"), HasSubstr("extra data"));
+  EXPECT_THAT(get_record_error("id,name\n1,a\n\n2,b\n"), HasSubstr("2: the line is empty"));
+  EXPECT_THAT(get_record_error("id,name\n1,\"a\n2,b\n"), HasSubstr("1: unterminated"));
+  EXPECT_EQ(get_record_error("id,name\n1,\"\"\n\n\n"), "");
+}
+
+TEST_F(MapTaskTest, SampleEstimatesTheRowCount) {
+  std::string text = "id,name\n";
+  for (int id = 100'000; id < 120'000; ++id) text += fmt::format("{},\"line\nbreak\"\n", id);
+  const InputSplit split = make_split(text);
+  const SplitSample sample = *sample_split(*open_file(split.file->path), {split, 200});
+  EXPECT_NEAR(sample.estimated_row_count, 20'000, 2'000);
+  EXPECT_TRUE(std::ranges::is_sorted(sample.keys[0], {}, &SampledKey::key));
+  EXPECT_EQ(sample.keys[1].size(), sample.keys[0].size());
+}
+
+}  // namespace
+}  // namespace sidedb

@@ -1,0 +1,111 @@
+#include <random>
+
+#include "loader/worker/partition_sorter.h"
+#include "loader/worker/shuffle_store.h"
+#include "loader_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using testing::UnorderedElementsAreArray;
+
+TEST(ShuffleBlockTest, DetectsEveryFlippedByteAndTruncation) {
+  std::string block;
+  append_shuffle_block(block, std::string(300, 'x') + "entries");
+  ASSERT_EQ(*decode_shuffle_block(block), std::string(300, 'x') + "entries");
+  for (size_t i = 0; i < block.size(); ++i) {
+    std::string damaged_block = block;
+    damaged_block[i] ^= 1;
+    EXPECT_TRUE(decode_shuffle_block(damaged_block).has_error(ErrorCode::kDataCorrupted));
+    EXPECT_TRUE(decode_shuffle_block(block.substr(0, i)).has_error(ErrorCode::kDataCorrupted));
+  }
+}
+
+class PartitionSorterTest : public LoaderFixture, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(PartitionSorterTest, ReturnsEveryEntryInKeyOrder) {
+  const uint64_t budget_bytes = GetParam();
+  SpillDirectory spill_directory{file_system, directory / "spill"};
+  PartitionSorter sorter(spill_directory, budget_bytes);
+  std::mt19937_64 random(budget_bytes);
+  std::vector<std::pair<std::string, std::string>> expected_entries;
+  for (int block = 0; block < 100; ++block) {
+    std::string entries;
+    for (int i = 0; i < 200; ++i) {
+      // Keys of zero bytes differ only in their length, and long ones only after their prefix.
+      const std::string key = std::string(1 + random() % 24, '\0') + std::string(random() % 3, 'a' + random() % 26);
+      expected_entries.emplace_back(key, std::string(random() % 200, 'r') + std::to_string(random()));
+      append_shuffle_entry(entries, {key, expected_entries.back().second});
+    }
+    ASSERT_TRUE(sorter.add_entries(std::move(entries)));
+  }
+  ASSERT_TRUE(sorter.finish());
+
+  std::vector<std::pair<std::string, std::string>> entries;
+  while (const ShuffleEntry* entry = *sorter.read_next()) entries.emplace_back(entry->key, entry->row);
+  EXPECT_TRUE(std::ranges::is_sorted(entries, {}, [](const auto& entry) { return std::string_view(entry.first); }));
+  std::ranges::sort(entries);
+  std::ranges::sort(expected_entries);
+  EXPECT_EQ(entries, expected_entries);
+  EXPECT_EQ(spill_directory.written_bytes > 0, budget_bytes < 2'000'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Budgets, PartitionSorterTest, testing::Values(1, 700'000, 100'000'000));
+
+class ShuffleStoreTest : public LoaderFixture {
+ protected:
+  static constexpr uint32_t kOutputCount = 12;
+  static constexpr uint32_t kPartitionCount = 5;
+  static constexpr uint64_t kBudgetBytes = 2'000'000;
+
+  static std::string make_block(uint32_t split, uint32_t partition) {
+    return std::string(partition * 50'001, static_cast<char>('a' + split));
+  }
+
+  static Task<std::vector<std::string>> read_partition(ShuffleStore& store, LoadId load, uint32_t partition) {
+    FetchShuffleBlocks request{load, partition};
+    for (uint32_t split = 0; split < kOutputCount; ++split) request.outputs.push_back({split, 0});
+    std::vector<std::string> blocks;
+    while (!request.outputs.empty()) {
+      const std::vector<std::string> response = *co_await store.read_blocks(request);
+      blocks.insert(blocks.end(), response.begin(), response.end());
+      request.outputs.erase(request.outputs.begin(), request.outputs.begin() + std::ssize(response));
+    }
+    co_return blocks;
+  }
+};
+
+TEST_F(ShuffleStoreTest, ServesResidentAndSpilledBlocksUntilTheLoadIsRemoved) {
+  const auto environment = SystemEnvironment::create();
+  SpillDirectory spill_directory{file_system, directory / "spill"};
+  ShuffleStore store(spill_directory, environment->create_thread_pool("io", 1, Priority::kForeground), kBudgetBytes);
+  const LoadId load(7);
+
+  run_synchronously(environment->create_event_loop("test", Priority::kForeground), [&]() -> Task<> {
+    std::vector<std::vector<std::string>> expected_blocks(kPartitionCount);
+    for (uint32_t split = 0; split < kOutputCount; ++split) {
+      MapBlocks blocks;
+      for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
+        blocks.push_back(expected_blocks[partition].emplace_back(make_block(split, partition)));
+      }
+      EXPECT_TRUE(co_await store.add_output(load, {split, 0}, std::move(blocks)));
+      EXPECT_LE(store.get_resident_bytes(), kBudgetBytes);
+    }
+    EXPECT_GT(spill_directory.used_bytes, 0);
+    EXPECT_TRUE(std::filesystem::is_empty(spill_directory.path));
+    for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
+      const std::vector<std::string> blocks = co_await read_partition(store, load, partition);
+      EXPECT_THAT(blocks, UnorderedElementsAreArray(expected_blocks[partition]));
+    }
+    const FetchShuffleBlocks other_attempt{load, 0, {{0, 1}}};
+    EXPECT_TRUE((co_await store.read_blocks(other_attempt)).has_error(ErrorCode::kUndefinedObject));
+
+    store.remove_load(load);
+    EXPECT_EQ(store.get_resident_bytes(), 0);
+    while (spill_directory.used_bytes > 0) co_await sleep_for(1ms);
+  });
+  environment->stop();
+}
+
+}  // namespace
+}  // namespace sidedb
