@@ -1,0 +1,1 @@
+sidedb_add_library(page_server sidedb_storage sidedb_log_client sidedb_catalog sidedb_runtime)

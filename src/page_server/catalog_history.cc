@@ -1,0 +1,45 @@
+#include "page_server/catalog_history.h"
+
+#include "catalog/log_record.h"
+
+namespace sidedb {
+
+CatalogHistory::CatalogHistory(Lsn begin_lsn, CatalogPointer catalog) {
+  versions_[begin_lsn].catalog = std::move(catalog);
+}
+
+Result<CatalogHistory> CatalogHistory::restore(const StoredCatalogHistory& stored) {
+  CatalogHistory history(stored.begin_lsn, stored.first_catalog);
+  for (const auto& [record_lsn, changes] : stored.changes) SIDEDB_TRY(history.append_changes(record_lsn, changes));
+  return history;
+}
+
+StoredCatalogHistory CatalogHistory::make_stored_history() const {
+  StoredCatalogHistory stored{versions_.begin()->first, versions_.begin()->second.catalog};
+  for (auto version = std::next(versions_.begin()); version != versions_.end(); ++version) {
+    stored.changes.emplace_back(version->first, version->second.changes);
+  }
+  return stored;
+}
+
+Status CatalogHistory::append_changes(Lsn record_lsn, std::string changes) {
+  SIDEDB_ASSIGN(const std::vector<CatalogChange> parsed_changes, parse_catalog_changes(changes));
+  SIDEDB_ASSIGN(CatalogPointer catalog, get_latest_catalog()->apply(parsed_changes, record_lsn));
+  versions_[record_lsn] = {std::move(catalog), std::move(changes)};
+  return Ok{};
+}
+
+void CatalogHistory::discard_before(Lsn lsn) {
+  while (versions_.size() > 1 && std::next(versions_.begin())->first <= lsn) versions_.erase(versions_.begin());
+}
+
+Result<CatalogPointer> CatalogHistory::get_catalog_at(Lsn lsn) const {
+  const auto next_version = versions_.upper_bound(lsn);
+  if (next_version == versions_.begin()) {
+    return make_error(ErrorCode::kSnapshotTooOld, "the catalog at LSN {} was collected; history begins at LSN {}", lsn,
+                      next_version->first);
+  }
+  return std::prev(next_version)->second.catalog;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,44 @@
+// The catalog at every log position from the history horizon on.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+
+namespace sidedb {
+
+// The stored form: successive catalogs share most of their contents, so only the first is stored whole.
+struct StoredCatalogHistory {
+  Lsn begin_lsn;
+  CatalogPointer first_catalog = std::make_shared<Catalog>();
+  std::vector<std::pair<Lsn, std::string>> changes;  // serialized, by record
+};
+
+// Not thread-safe.
+class CatalogHistory {
+ public:
+  // catalog is the one in effect at begin_lsn.
+  CatalogHistory(Lsn begin_lsn, CatalogPointer catalog);
+  static Result<CatalogHistory> restore(const StoredCatalogHistory& stored);
+  StoredCatalogHistory make_stored_history() const;
+
+  // Applies the serialized changes of the record at record_lsn, which follows all earlier ones.
+  Status append_changes(Lsn record_lsn, std::string changes);
+  // Drops the catalogs that only positions before lsn need.
+  void discard_before(Lsn lsn);
+
+  const CatalogPointer& get_latest_catalog() const { return versions_.rbegin()->second.catalog; }
+  // kSnapshotTooOld if lsn was discarded.
+  Result<CatalogPointer> get_catalog_at(Lsn lsn) const;
+
+ private:
+  struct Version {
+    CatalogPointer catalog;
+    std::string changes;
+  };
+
+  std::map<Lsn, Version> versions_;  // by the first position at which each is in effect; never empty
+};
+
+}  // namespace sidedb

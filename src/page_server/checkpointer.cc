@@ -1,0 +1,92 @@
+#include "page_server/checkpointer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kCheckpointInterval = 1s;
+
+}  // namespace
+
+Checkpointer::Checkpointer(ReplicaStore& store, DataDirectory& directory, Executor& pool, FileNameSet orphan_files)
+    : store_(store),
+      directory_(directory),
+      pool_(pool),
+      flushed_lsn_(store.compute_flushed_lsn()),
+      tracked_files_(list_file_names(store.get_view()->replicas)),
+      orphan_files_(std::move(orphan_files)) {}
+
+Task<> Checkpointer::write_checkpoints() {
+  for (;;) {
+    co_await request_notifier_.wait_for(kCheckpointInterval);
+    std::erase_if(pins_, [](const auto& pin) { return pin.second.expiration_time <= get_monotonic_time(); });
+    if (!is_recovering()) tracked_files_.merge(std::exchange(orphan_files_, {}));
+    store_.advance_idle_replicas();
+    if (is_durable(requested_number_) && durable_view_.lock() == store_.get_view() &&
+        durable_position_ == store_.get_catalog_position() && list_unused_files().empty()) {
+      continue;
+    }
+    if (const Status status = co_await write_next_checkpoint(); !status) {
+      spdlog::warn("checkpoint failed: {}", status.get_error());
+      co_await sleep_for(kCheckpointInterval);
+    }
+  }
+}
+
+Task<Status> Checkpointer::write_next_checkpoint() {
+  const uint64_t number = ++started_number_;
+  const ServerCheckpoint checkpoint = make_checkpoint(store_);
+  const std::weak_ptr<const ServerView> view = store_.get_view();
+  const Lsn flushed_lsn = store_.compute_flushed_lsn();
+  const std::vector<std::string> unused_files = list_unused_files();
+  SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] { return write_checkpoint(directory_, checkpoint); }));
+  durable_number_ = number;
+  durable_view_ = view;
+  durable_position_ = checkpoint.catalog_position;
+  flushed_lsn_ = flushed_lsn;
+
+  SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] { return directory_.remove_files(unused_files); }));
+  for (const std::string& file_name : unused_files) tracked_files_.erase(file_name);
+  collected_number_.advance_to(Lsn(number));
+  co_return Ok{};
+}
+
+std::vector<std::string> Checkpointer::list_unused_files() const {
+  FileNameSet used_files = list_file_names(store_.get_view()->replicas);
+  for (const auto& [pin_id, pin] : pins_) used_files.insert(pin.file_names.begin(), pin.file_names.end());
+  std::vector<std::string> unused_files;
+  std::ranges::set_difference(tracked_files_, used_files, std::back_inserter(unused_files));
+  return unused_files;
+}
+
+uint64_t Checkpointer::request_checkpoint() {
+  request_notifier_.notify();
+  return requested_number_ = started_number_ + 1;
+}
+
+void Checkpointer::track_file(std::string file_name) { tracked_files_.insert(std::move(file_name)); }
+
+void Checkpointer::track_run(const SortedRun& run) {
+  for (const SegmentPointer& segment : run.segments) track_file(get_file_name(*segment));
+}
+
+Task<Ok> Checkpointer::collect_files(std::vector<std::string> file_names) {
+  for (std::string& file_name : file_names) track_file(std::move(file_name));
+  const Lsn number(request_checkpoint());
+  while (!co_await collected_number_.wait_until(number, kCheckpointInterval)) request_checkpoint();
+  co_return Ok{};
+}
+
+void Checkpointer::add_pin(uint64_t pin_id, const ReplicaPointer& replica, Duration duration) {
+  pins_[pin_id] = {list_file_names({replica}), get_monotonic_time() + duration};
+}
+
+void Checkpointer::release_pin(uint64_t pin_id) { pins_.erase(pin_id); }
+
+void Checkpointer::orphan_all_files() {
+  orphan_files_.merge(list_file_names(store_.get_view()->replicas));
+  orphan_files_.merge(std::exchange(tracked_files_, {}));
+}
+
+}  // namespace sidedb

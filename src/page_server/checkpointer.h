@@ -1,0 +1,65 @@
+// Writes checkpoints, and removes a file once a durable checkpoint no longer refers to it.
+#pragma once
+
+#include "page_server/server_checkpoint.h"
+
+namespace sidedb {
+
+// Belongs to the apply loop.
+class Checkpointer {
+ public:
+  // orphan_files are in the segment directory, but belong to neither a replica nor a staged load.
+  Checkpointer(ReplicaStore& store, DataDirectory& directory, Executor& pool, FileNameSet orphan_files);
+
+  // Writes a checkpoint after each request, and periodically while the state changes. Never returns.
+  Task<> write_checkpoints();
+
+  // Returns the number of the first checkpoint that will include the current state.
+  uint64_t request_checkpoint();
+  bool is_durable(uint64_t checkpoint_number) const { return checkpoint_number <= durable_number_; }
+  // After a restart the server needs only the log after it.
+  Lsn get_flushed_lsn() const { return flushed_lsn_; }
+
+  // Takes ownership of a file: the first checkpoint at which no replica uses it removes it.
+  void track_file(std::string file_name);
+  void track_run(const SortedRun& run);
+  // Takes ownership of files, and returns once those that no replica uses are removed.
+  Task<Ok> collect_files(std::vector<std::string> file_names);
+
+  // Postpones the removal of replica's current files until release_pin() or the end of duration.
+  void add_pin(uint64_t pin_id, const ReplicaPointer& replica, Duration duration);
+  void release_pin(uint64_t pin_id);
+
+  // Orphans may hold the last copy of lost data, so they are kept until the server has caught up with the log and all
+  // its replicas are complete. This turns all tracked files into orphans.
+  void orphan_all_files();
+  void set_caught_up(bool is_caught_up) { is_caught_up_ = is_caught_up; }
+  bool is_recovering() const { return !is_caught_up_ || store_.get_view()->count_incomplete_replicas() > 0; }
+
+ private:
+  struct Pin {
+    FileNameSet file_names;
+    TimePoint expiration_time;
+  };
+
+  Task<Status> write_next_checkpoint();
+  std::vector<std::string> list_unused_files() const;
+
+  ReplicaStore& store_;
+  DataDirectory& directory_;
+  Executor& pool_;
+  Notifier request_notifier_;
+  uint64_t started_number_ = 0;
+  uint64_t requested_number_ = 0;
+  uint64_t durable_number_ = 0;
+  LsnWatermark collected_number_;  // of the last checkpoint whose unused files were removed
+  std::weak_ptr<const ServerView> durable_view_;
+  Lsn durable_position_;
+  Lsn flushed_lsn_;
+  FileNameSet tracked_files_;
+  FileNameSet orphan_files_;
+  std::map<uint64_t, Pin> pins_;
+  bool is_caught_up_ = false;
+};
+
+}  // namespace sidedb

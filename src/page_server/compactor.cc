@@ -1,0 +1,145 @@
+#include "page_server/compactor.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRetryDelay = 1s;
+constexpr CompactionPolicy kUrgentPolicy{.maximum_run_count = 2 * CompactionPolicy{}.maximum_run_count,
+                                         .maximum_obsolete_percent = UINT32_MAX};
+// Merges the overlay of a refresh, which replaces about a fifth of the rows.
+constexpr CompactionPolicy kLoadPolicy{.maximum_obsolete_percent = 15};
+
+bool is_loaded_run(const RunPointer& run) { return run->load_stamp.has_value(); }
+
+bool contains_run(const std::vector<RunPointer>& runs, const RunPointer& run) {
+  return std::ranges::find(runs, run) != runs.end();
+}
+
+// A replica that is being copied keeps its runs as they are: the copy replaces exactly those that it started with.
+bool can_compact(const Replica& replica) { return replica.state == ReplicaState::kComplete && !replica.drop_lsn; }
+
+std::vector<RunPointer> pick_runs(const ShardView& view, const RetentionHorizons& horizons,
+                                  const CompactionPolicy& policy) {
+  std::vector<RunPointer> runs;
+  for (const size_t index : pick_compaction(view, horizons, policy)) runs.push_back(view.runs[index]);
+  return runs;
+}
+
+}  // namespace
+
+Task<> Compactor::run_worker(CompactionClass compaction_class, Executor& pool) {
+  for (ShardId previous_shard;;) {
+    std::optional<Compaction> compaction = pick_next_compaction(compaction_class, previous_shard);
+    if (!compaction) {
+      co_await sleep_for(kPollInterval);
+      continue;
+    }
+    previous_shard = compaction->shard;
+    running_compactions_.push_back(&*compaction);
+    const Status status = co_await run_compaction(*compaction, pool);
+    std::erase(running_compactions_, &*compaction);
+    compaction.reset();
+    if (!status) {
+      spdlog::warn("compaction of shard {} failed: {}", previous_shard, store_.report_read_error(status.get_error()));
+      co_await sleep_for(kRetryDelay);
+    }
+  }
+}
+
+RetentionHorizons Compactor::compute_horizons(const Replica& replica, Lsn history_horizon) const {
+  const Lsn load_horizon = store_.get_view()->catalog->tombstone_horizon;
+  return {history_horizon, replica.is_index ? history_horizon : std::min(history_horizon, load_horizon)};
+}
+
+std::vector<RunPointer> Compactor::list_busy_runs(ShardId shard) const {
+  std::vector<RunPointer> runs;
+  for (const Compaction* compaction : running_compactions_) {
+    if (compaction->shard == shard) std::ranges::copy(compaction->inputs.runs, std::back_inserter(runs));
+  }
+  return runs;
+}
+
+std::vector<RunPointer> Compactor::pick_bulk_runs(const Replica& replica, Lsn history_horizon) const {
+  ShardView candidates = replica.contents;
+  // Until the horizon passes a publish, a merge would keep every replaced row, and a second one would have to follow.
+  std::erase_if(candidates.runs, [&](const RunPointer& run) {
+    return is_loaded_run(run) && run->load_stamp->visibility > history_horizon;
+  });
+  return pick_runs(candidates, compute_horizons(replica, history_horizon),
+                   std::ranges::any_of(candidates.runs, is_loaded_run) ? kLoadPolicy : CompactionPolicy());
+}
+
+std::vector<RunPointer> Compactor::pick_urgent_runs(const Replica& replica) const {
+  const std::vector<RunPointer> busy_runs = list_busy_runs(replica.shard);
+  ShardView candidates = replica.contents;
+  std::erase_if(candidates.runs, [&](const RunPointer& run) { return contains_run(busy_runs, run); });
+  return pick_runs(candidates, {}, kUrgentPolicy);
+}
+
+std::optional<Compactor::Compaction> Compactor::pick_next_compaction(CompactionClass compaction_class,
+                                                                     ShardId previous_shard) const {
+  const Lsn history_horizon = store_.get_retention().get_collection_horizon();
+  std::vector<ReplicaPointer> replicas = store_.get_view()->replicas;
+  std::ranges::sort(replicas, {}, [&](const ReplicaPointer& replica) {
+    return std::pair(replica->shard <= previous_shard, replica->shard);
+  });
+  for (const ReplicaPointer& replica : replicas) {
+    const bool is_urgent = compaction_class == CompactionClass::kUrgent;
+    if (!can_compact(*replica) || (!is_urgent && !list_busy_runs(replica->shard).empty())) continue;
+    std::vector<RunPointer> runs = is_urgent ? pick_urgent_runs(*replica) : pick_bulk_runs(*replica, history_horizon);
+    if (runs.empty()) continue;
+    ShardView others = replica->contents;
+    std::erase_if(others.runs, [&](const RunPointer& run) { return contains_run(runs, run); });
+    return Compaction{replica->shard,
+                      {replica->contents.range, {}, std::move(runs)},
+                      std::move(others),
+                      compute_horizons(*replica, history_horizon)};
+  }
+  return std::nullopt;
+}
+
+Task<Status> Compactor::run_compaction(const Compaction& compaction, Executor& pool) {
+  const auto merge_runs = [&]() -> Result<SortedRun> {
+    // Leaves the space that flushes need.
+    SIDEDB_TRY(directory_.check_free_space(estimate_view_size(compaction.inputs).size_bytes +
+                                           store_.get_config().settings.memory_bytes));
+    return directory_.write_run(compaction.inputs, compaction.others, compaction.horizons);
+  };
+  SIDEDB_CO_ASSIGN(SortedRun output, co_await run_blocking(pool, merge_runs));
+  checkpointer_.track_run(output);
+
+  const ServerViewPointer view = store_.get_view();
+  const Replica* current = view->find_replica(compaction.shard);
+  const auto is_input = [&](const RunPointer& run) { return contains_run(compaction.inputs.runs, run); };
+  if (!current || !can_compact(*current) ||
+      std::ranges::count_if(current->contents.runs, is_input) != std::ssize(compaction.inputs.runs)) {
+    co_return Ok{};  // a split, a removal or a copy made the output obsolete
+  }
+  Replica compacted = *current;
+  std::vector<RunPointer>& runs = compacted.contents.runs;
+  if (!output.segments.empty()) {
+    runs.insert(std::ranges::find_if(runs, is_input), std::make_shared<SortedRun>(std::move(output)));
+  }
+  std::erase_if(runs, is_input);
+  compacted.history_horizon = std::max(compacted.history_horizon, compaction.horizons.history);
+  store_.replace_replica(std::move(compacted));
+  co_return Ok{};
+}
+
+PendingCompactions Compactor::count_pending_compactions() const {
+  const Lsn history_horizon = store_.get_retention().forecast_collection_horizon(store_.get_applied_lsn());
+  PendingCompactions pending;
+  const ServerViewPointer view = store_.get_view();
+  for (const ReplicaPointer& replica : view->replicas) {
+    std::vector<RunPointer> runs = list_busy_runs(replica->shard);
+    if (can_compact(*replica)) std::ranges::copy(pick_bulk_runs(*replica, history_horizon), std::back_inserter(runs));
+    pending.total_count += !runs.empty();
+    pending.load_count += std::ranges::any_of(runs, is_loaded_run);
+  }
+  return pending;
+}
+
+}  // namespace sidedb

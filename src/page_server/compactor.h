@@ -1,0 +1,53 @@
+// Merges the runs of replicas in the background, and collects the history that no read can see.
+#pragma once
+
+#include "page_server/checkpointer.h"
+
+namespace sidedb {
+
+enum class CompactionClass : uint8_t {
+  kBulk,    // everything that the default policy picks; runs at idle priority
+  kUrgent,  // only bounds the run count, at normal priority, so that busy CPUs cannot slow reads without limit
+};
+
+struct PendingCompactions {
+  uint64_t total_count = 0;
+  uint64_t load_count = 0;  // the part that merges a loaded run
+};
+
+// Belongs to the apply loop.
+class Compactor {
+ public:
+  Compactor(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer)
+      : store_(store), directory_(directory), checkpointer_(checkpointer) {}
+
+  // Runs one compaction at a time on pool. Never returns. Several calls may be active.
+  Task<> run_worker(CompactionClass compaction_class, Executor& pool);
+
+  // Counts the replicas with a compaction that runs, is due, or waits only for the minimum history window.
+  PendingCompactions count_pending_compactions() const;
+
+ private:
+  struct Compaction {
+    ShardId shard;
+    ShardView inputs;
+    ShardView others;
+    RetentionHorizons horizons;
+  };
+
+  RetentionHorizons compute_horizons(const Replica& replica, Lsn history_horizon) const;
+  // The inputs of the running compactions of shard.
+  std::vector<RunPointer> list_busy_runs(ShardId shard) const;
+  std::vector<RunPointer> pick_bulk_runs(const Replica& replica, Lsn history_horizon) const;
+  std::vector<RunPointer> pick_urgent_runs(const Replica& replica) const;
+  // Takes the replicas in turn, starting after previous_shard.
+  std::optional<Compaction> pick_next_compaction(CompactionClass compaction_class, ShardId previous_shard) const;
+  Task<Status> run_compaction(const Compaction& compaction, Executor& pool);
+
+  ReplicaStore& store_;
+  DataDirectory& directory_;
+  Checkpointer& checkpointer_;
+  std::vector<const Compaction*> running_compactions_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,107 @@
+#include "page_server/data_directory.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+
+#include "storage/segment_file_sink.h"
+
+namespace sidedb {
+
+std::string make_object_file_name(LoadId load, const ObjectName& name) {
+  return fmt::format("load-{}-{}-{}-{}.segment", load, name.task, name.attempt, name.sequence);
+}
+
+std::string make_manifest_file_name(LoadId load, uint64_t manifest_hash) {
+  return fmt::format("load-{}-{:016x}.manifest", load, manifest_hash);
+}
+
+LoadId parse_load_id(std::string_view file_name) {
+  uint64_t value = 0;
+  const bool is_load_file =
+      absl::ConsumePrefix(&file_name, "load-") && absl::SimpleAtoi(file_name.substr(0, file_name.find('-')), &value);
+  return is_load_file ? LoadId(value) : LoadId();
+}
+
+bool is_segment_file_name(std::string_view file_name) {
+  return absl::ConsumeSuffix(&file_name, ".segment") && std::ranges::all_of(file_name, [](char character) {
+           return absl::ascii_isalnum(character) || character == '-';
+         });
+}
+
+DataDirectory::DataDirectory(Environment& environment, const NodeConfig& config)
+    : environment_(environment),
+      config_(config),
+      segment_directory_(config.data_directory + "/segments"),
+      file_system_(environment),
+      page_cache_(config.settings.cache_bytes) {}
+
+Result<std::vector<std::string>> DataDirectory::open_directory() {
+  SIDEDB_TRY(file_system_.create_directories(config_.data_directory));
+  SIDEDB_TRY(check_identity());
+  SIDEDB_TRY(file_system_.create_directories(segment_directory_));
+  // A killed process may have left names that are not durable yet, and this one acknowledges what it finds.
+  SIDEDB_TRY(sync_segment_directory());
+  SIDEDB_TRY(file_system_.sync_directory(config_.data_directory));
+  SIDEDB_ASSIGN(std::vector<std::string> file_names, file_system_.list_directory(segment_directory_));
+  const auto temporary_names =
+      std::ranges::stable_partition(file_names, [](const std::string& name) { return !name.ends_with(".tmp"); });
+  SIDEDB_TRY(remove_files({temporary_names.begin(), temporary_names.end()}));
+  file_names.erase(temporary_names.begin(), temporary_names.end());
+  return file_names;
+}
+
+Status DataDirectory::check_identity() {
+  const std::string path = config_.data_directory + "/identity";
+  const std::string expected_identity = fmt::format("page server {}", config_.name);
+  const Result<std::string> identity = read_metadata_file(file_system_, path, kPageServerFormatVersion);
+  if (identity.has_error(ErrorCode::kUndefinedFile)) {
+    return write_metadata_file(file_system_, path, kPageServerFormatVersion, expected_identity);
+  }
+  SIDEDB_TRY(identity);
+  if (*identity != expected_identity) {
+    return make_error(ErrorCode::kConfigFileError, "data_directory {} belongs to {}, not to {}", config_.data_directory,
+                      *identity, expected_identity);
+  }
+  return Ok{};
+}
+
+Result<SegmentPointer> DataDirectory::open_segment(std::string_view file_name) {
+  return Segment::open_file(file_system_, get_path(file_name), page_cache_);
+}
+
+Result<SortedRun> DataDirectory::write_run(const ShardView& inputs, const ShardView& others,
+                                           const RetentionHorizons& horizons) {
+  std::vector<std::string> file_names;
+  Result<SortedRun> result = [&]() -> Result<SortedRun> {
+    SegmentFileSink sink(file_system_, [&] { return get_path(file_names.emplace_back(make_run_file_name())); });
+    SegmentBuilder builder(sink);
+    SIDEDB_TRY(merge_versions(inputs, others, horizons, builder));
+    SortedRun run;
+    for (const std::string& file_name : file_names) {
+      SIDEDB_ASSIGN(run.segments.emplace_back(), open_segment(file_name));
+    }
+    return run;
+  }();
+  if (!result) SIDEDB_TRY(remove_files(file_names));
+  return result;
+}
+
+Status DataDirectory::remove_files(const std::vector<std::string>& file_names) {
+  Status last_error = Ok{};
+  for (const std::string& file_name : file_names) {
+    if (Status status = file_system_.remove_path(get_path(file_name)); !status) last_error = std::move(status);
+  }
+  return last_error;
+}
+
+Status DataDirectory::check_free_space(uint64_t required_bytes) {
+  SIDEDB_ASSIGN(const uint64_t free_bytes, file_system_.get_free_bytes(segment_directory_));
+  if (free_bytes < required_bytes) {
+    return make_error(ErrorCode::kDiskFull, "page server {} has {} free bytes in {} and requires {}", config_.name,
+                      free_bytes, config_.data_directory, required_bytes);
+  }
+  return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,64 @@
+// The files of a page server:
+//
+//   identity                                   the node's name and the directory's format version
+//   checkpoint                                 see server_checkpoint.h
+//   segments/run-RANDOM.segment                written by a flush, a compaction or a shard copy
+//   segments/load-LOAD-TASK-ATTEMPT-SEQUENCE.segment
+//   segments/load-LOAD-HASH.manifest
+//   segments/*.tmp                             unfinished; removed at startup
+//
+// A name is never reused for other contents, on any server.
+#pragma once
+
+#include "common/cluster_config.h"
+#include "page_server/load_manifest.h"
+#include "page_server/monitored_file_system.h"
+#include "storage/compaction.h"
+
+namespace sidedb {
+
+constexpr uint32_t kPageServerFormatVersion = 1;
+
+std::string make_object_file_name(LoadId load, const ObjectName& name);
+std::string make_manifest_file_name(LoadId load, uint64_t manifest_hash);
+// Zero if the file does not belong to a load.
+LoadId parse_load_id(std::string_view file_name);
+// True if file_name has the form of a segment's name, and so cannot leave the segment directory.
+bool is_segment_file_name(std::string_view file_name);
+
+// Thread-safe. It must outlive its segments. Functions that return a Result block.
+class DataDirectory {
+ public:
+  DataDirectory(Environment& environment, const NodeConfig& config);
+
+  // Creates the directory, or checks that it belongs to this node and release. Removes unfinished files and returns
+  // the names of the others in the segment directory.
+  Result<std::vector<std::string>> open_directory();
+
+  MonitoredFileSystem& get_file_system() { return file_system_; }
+  PageCache& get_page_cache() { return page_cache_; }
+  std::string get_checkpoint_path() const { return config_.data_directory + "/checkpoint"; }
+  std::string get_path(std::string_view file_name) const { return fmt::format("{}/{}", segment_directory_, file_name); }
+  std::string make_run_file_name() { return fmt::format("run-{:016x}.segment", environment_.draw_random()); }
+  std::string make_temporary_file_name() { return fmt::format("{:016x}.tmp", environment_.draw_random()); }
+
+  Result<SegmentPointer> open_segment(std::string_view file_name);
+  // Writes the output of merge_versions(). The files are synced, but their directory is not. A failure leaves no file.
+  Result<SortedRun> write_run(const ShardView& inputs, const ShardView& others, const RetentionHorizons& horizons);
+  // Tries every file, and returns the last error.
+  Status remove_files(const std::vector<std::string>& file_names);
+  Status sync_segment_directory() { return file_system_.sync_directory(segment_directory_); }
+  // kDiskFull if fewer than required_bytes are free.
+  Status check_free_space(uint64_t required_bytes);
+
+ private:
+  Status check_identity();
+
+  Environment& environment_;
+  const NodeConfig& config_;
+  std::string segment_directory_;
+  MonitoredFileSystem file_system_;
+  PageCache page_cache_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,113 @@
+#include "page_server/flusher.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kRetryDelay = 1s;
+// The memtables are measured after this fraction of memory_bytes has been applied.
+constexpr uint64_t kMemoryCheckDivisor = 128;
+
+}  // namespace
+
+Flusher::Flusher(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool)
+    : store_(store),
+      directory_(directory),
+      checkpointer_(checkpointer),
+      pool_(pool),
+      settings_(store.get_config().settings) {
+  store.add_listener(memory_notifier_);
+}
+
+Task<> Flusher::flush_due_replicas() {
+  const Duration flush_interval = std::chrono::milliseconds(settings_.flush_interval_ms);
+  TimePoint age_check_time = get_monotonic_time() + flush_interval;
+  for (;;) {
+    if (get_monotonic_time() >= age_check_time) {
+      age_limit_lsn_ = store_.get_applied_lsn();
+      age_check_time = get_monotonic_time() + flush_interval;
+    }
+    const ShardId shard = pick_replica();
+    if (!shard) {
+      co_await work_notifier_.wait_for(kPollInterval);
+    } else if (const Status status = co_await flush_replica(shard);
+               !status && !status.has_error(ErrorCode::kPreconditionFailed)) {
+      spdlog::warn("flush of shard {} failed: {}", shard, status.get_error());
+      co_await sleep_for(kRetryDelay);
+    }
+  }
+}
+
+ShardId Flusher::pick_replica() const {
+  const uint64_t log_limit_bytes = std::min(4 * settings_.log_file_bytes, settings_.log_retention_limit_bytes / 4);
+  const ServerViewPointer view = store_.get_view();
+  const Replica* largest = nullptr;
+  const Replica* due = nullptr;
+  for (const ReplicaPointer& replica : view->replicas) {
+    if (!replica->has_unflushed_mutations()) continue;
+    if (replica->contents.memtables.size() > 1) return replica->shard;  // after a split or a failed flush
+    const Memtable& memtable = *replica->active_memtable;
+    if (!largest || memtable.get_memory_bytes() > largest->active_memtable->get_memory_bytes()) largest = replica.get();
+    const bool is_due = memtable.get_first_lsn() <= age_limit_lsn_ ||
+                        store_.get_applied_lsn().value - memtable.get_first_lsn().value > log_limit_bytes;
+    if (is_due && (!due || replica->flushed_lsn < due->flushed_lsn)) due = replica.get();
+  }
+  if (largest && compute_memtable_bytes() > settings_.memory_bytes / 2) return largest->shard;
+  return due ? due->shard : ShardId();
+}
+
+Task<Status> Flusher::flush_replica(ShardId shard) {
+  Replica replica = *store_.get_view()->find_replica(shard);
+  replica.freeze_memtable();
+  const ShardView inputs{replica.contents.range,
+                         {replica.contents.memtables.begin() + 1, replica.contents.memtables.end()}};
+  store_.replace_replica(std::move(replica));
+  const Lsn flushed_lsn = store_.get_applied_lsn();
+  // All tombstones are kept: an incomplete replica does not know which versions they hide.
+  const RetentionHorizons horizons{store_.get_retention().get_collection_horizon(), Lsn()};
+  SIDEDB_CO_ASSIGN(const SortedRun run,
+                   co_await run_blocking(pool_, [&] { return directory_.write_run(inputs, {}, horizons); }));
+  checkpointer_.track_run(run);
+
+  const ServerViewPointer view = store_.get_view();
+  const Replica* current = view->find_replica(shard);
+  const auto is_input = [&](const MemtablePointer& memtable) {
+    return std::ranges::find(inputs.memtables, memtable) != inputs.memtables.end();
+  };
+  if (!current || std::ranges::count_if(current->contents.memtables, is_input) != std::ssize(inputs.memtables)) {
+    co_return make_error(ErrorCode::kPreconditionFailed, "the memtables of shard {} changed during a flush", shard);
+  }
+  Replica flushed = *current;
+  std::erase_if(flushed.contents.memtables, is_input);
+  flushed.add_run(run);
+  flushed.flushed_lsn = std::max(flushed.flushed_lsn, flushed_lsn);
+  flushed.history_horizon = std::max(flushed.history_horizon, horizons.history);
+  store_.replace_replica(std::move(flushed));
+  co_return Ok{};
+}
+
+Task<> Flusher::wait_for_memory(uint64_t added_bytes) {
+  unchecked_bytes_ += added_bytes;
+  if (unchecked_bytes_ <= settings_.memory_bytes / kMemoryCheckDivisor) co_return;
+  unchecked_bytes_ = 0;
+  work_notifier_.notify();
+  while (compute_memtable_bytes() > settings_.memory_bytes) co_await memory_notifier_.wait_for(kPollInterval);
+}
+
+uint64_t Flusher::compute_memtable_bytes() const {
+  uint64_t memory_bytes = 0;
+  absl::flat_hash_set<const Memtable*> counted_memtables;
+  const ServerViewPointer view = store_.get_view();
+  for (const ReplicaPointer& replica : view->replicas) {
+    for (const MemtablePointer& memtable : replica->contents.memtables) {
+      if (memtable->is_empty() || !counted_memtables.insert(memtable.get()).second) continue;
+      memory_bytes += memtable->get_memory_bytes();
+    }
+  }
+  return memory_bytes;
+}
+
+}  // namespace sidedb

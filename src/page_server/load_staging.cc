@@ -1,0 +1,252 @@
+#include "page_server/load_staging.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kApplyTimeout = 5s;
+constexpr Duration kCollectionInterval = 200ms;
+// How long RowRead::staged_load keeps working after the publish.
+constexpr Duration kPublishedRetention = 5s;
+constexpr uint64_t kMaximumQueuedParts = 2048;
+
+Status validate_manifest(const LoadManifest& manifest) {
+  const auto misplaced = std::ranges::adjacent_find(manifest.objects, [](const auto& left, const auto& right) {
+    return left.map != right.map ? left.map > right.map : left.range.is_before_end(right.range.begin);
+  });
+  if (misplaced == manifest.objects.end()) return Ok{};
+  return make_error(ErrorCode::kInvalidParameterValue,
+                    "the manifest of load {} is not sorted, or has overlapping objects, at task {}", manifest.load,
+                    misplaced->name.task);
+}
+
+}  // namespace
+
+bool is_load_closed(const Catalog& catalog, Lsn applied_lsn, LoadId load) {
+  return Lsn(load.value) <= applied_lsn && !catalog.find_open_load(load);
+}
+
+LoadStaging::LoadStaging(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory,
+                         Checkpointer& checkpointer, PreparedLoads& prepared_loads, FileTransfer& transfer,
+                         EventLoop& apply_loop, Executor& pool)
+    : cluster_(cluster),
+      store_(store),
+      directory_(directory),
+      checkpointer_(checkpointer),
+      prepared_loads_(prepared_loads),
+      transfer_(transfer),
+      apply_loop_(apply_loop),
+      pool_(pool),
+      pool_slots_(store.get_config().settings.thread_count) {}
+
+Status LoadStaging::recover_files(const std::vector<std::string>& file_names) {
+  std::vector<LoadManifest> manifests;
+  for (const std::string& file_name : file_names) {
+    const Status status = recover_file(file_name, manifests);
+    if (!status.has_error(ErrorCode::kDataCorrupted)) {
+      SIDEDB_TRY(status);
+      continue;
+    }
+    spdlog::warn("ignoring a staged file: {}", status.get_error());
+  }
+  for (const LoadManifest& manifest : manifests) {
+    const bool is_only_manifest = std::ranges::count(manifests, manifest.load, &LoadManifest::load) == 1;
+    add_prepared_load(*loads_.at(manifest.load), manifest, is_only_manifest);
+  }
+  return Ok{};
+}
+
+Status LoadStaging::recover_file(const std::string& file_name, std::vector<LoadManifest>& manifests) {
+  StagedLoad& staged = *get_or_create_load(parse_load_id(file_name));
+  staged.file_names.insert(file_name);
+  if (is_segment_file_name(file_name)) {
+    SIDEDB_ASSIGN(SegmentPointer segment, directory_.open_segment(file_name));
+    add_segment(staged, std::move(segment));
+    return Ok{};
+  }
+  SIDEDB_ASSIGN(
+      const std::string payload,
+      read_metadata_file(directory_.get_file_system(), directory_.get_path(file_name), kPageServerFormatVersion));
+  SIDEDB_ASSIGN(manifests.emplace_back(), deserialize<LoadManifest>(payload));
+  return Ok{};
+}
+
+Task<Status> LoadStaging::upload_part(UploadPart request) {
+  if (queued_part_count_ >= kMaximumQueuedParts) {
+    co_return make_error(ErrorCode::kInsufficientResources, "page server {} has {} upload parts queued",
+                         store_.get_config().name, queued_part_count_);
+  }
+  ++queued_part_count_;
+  const absl::Cleanup dequeue_part = [this] { --queued_part_count_; };
+  SIDEDB_CO_ASSIGN(const StagedLoadPointer staged, co_await get_open_load(request.load, Lsn()));
+  Upload& upload = get_or_create_upload(*staged, request.name);
+  const Semaphore::Permit upload_permit = co_await upload.mutex.acquire();
+  if (staged->segments.contains(make_object_file_name(request.load, request.name))) co_return Ok{};
+  const Semaphore::Permit pool_permit = co_await pool_slots_.acquire();
+  const Status status =
+      co_await run_blocking(pool_, [&] { return upload.receiver.write_part(request.part_index, request.bytes); });
+  update_upload_bytes(*staged, upload);
+  co_return status;
+}
+
+Task<Status> LoadStaging::finish_upload(FinishUpload request) {
+  SIDEDB_CO_ASSIGN(const StagedLoadPointer staged, co_await get_open_load(request.load, Lsn()));
+  const LoadObject& object = request.object;
+  Upload& upload = get_or_create_upload(*staged, object.name);
+  const Semaphore::Permit upload_permit = co_await upload.mutex.acquire();
+  const std::string file_name = make_object_file_name(request.load, object.name);
+  if (staged->segments.contains(file_name)) co_return check_object_summary(*staged->segments.at(file_name), object);
+  staged->file_names.insert(file_name);
+  const Semaphore::Permit pool_permit = co_await pool_slots_.acquire();
+  const Result<SegmentPointer> segment = co_await run_blocking(
+      pool_, [&] { return upload.receiver.finish_segment(file_name, object.size_bytes, &object); });
+  if (segment) add_segment(*staged, *segment);
+  update_upload_bytes(*staged, upload);
+  SIDEDB_CO_TRY(segment);
+  co_return Ok{};
+}
+
+Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
+  const LoadId load = request.manifest.load;
+  SIDEDB_CO_TRY(validate_manifest(request.manifest));
+  SIDEDB_CO_ASSIGN(const StagedLoadPointer staged, co_await get_open_load(load, request.catalog_lsn));
+  const Semaphore::Permit permit = co_await staged->prepare_mutex.acquire();
+  SIDEDB_CO_ASSIGN(const std::vector<const LoadObject*> objects, list_required_objects(request.manifest));
+  for (const LoadObject* object : objects) {
+    const std::string file_name = make_object_file_name(load, object->name);
+    if (!staged->segments.contains(file_name)) SIDEDB_CO_TRY(co_await fetch_object(*staged, load, *object));
+    SIDEDB_CO_TRY(check_object_summary(*staged->segments.at(file_name), *object));
+  }
+  const std::string file_name = make_manifest_file_name(load, compute_manifest_hash(request.manifest));
+  staged->file_names.insert({file_name, file_name + ".tmp"});
+  SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] {
+    return write_metadata_file(directory_.get_file_system(), directory_.get_path(file_name), kPageServerFormatVersion,
+                               serialize(request.manifest));
+  }));
+  add_prepared_load(*staged, std::move(request.manifest), true);
+  co_return Ok{};
+}
+
+Result<std::vector<const LoadObject*>> LoadStaging::list_required_objects(const LoadManifest& manifest) const {
+  const ServerViewPointer view = store_.get_view();
+  const NodeName& server = store_.get_config().name;
+  std::vector<const LoadObject*> objects;
+  for (const LoadObject& object : manifest.objects) {
+    const ShardMap* shard_map = view->catalog->find_map(object.map);
+    if (!shard_map) {
+      return make_error(ErrorCode::kLoadAborted, "map {} of load {} does not exist", object.map, manifest.load);
+    }
+    bool is_required = false;
+    for (const Shard& shard : shard_map->find_overlapping_shards(object.range)) {
+      const Replica* replica = view->find_replica_of_key(object.map, shard.range.begin);
+      is_required |= replica != nullptr;
+      if (shard.has_replica(server) && replica->state == ReplicaState::kIncomplete) {
+        return make_error(ErrorCode::kReplicaBehind, "page server {} is still copying shard {}", server, shard.id);
+      }
+    }
+    if (is_required) objects.push_back(&object);
+  }
+  return objects;
+}
+
+Task<Status> LoadStaging::fetch_object(StagedLoad& staged, LoadId load, const LoadObject& object) {
+  const NodeConfig& config = store_.get_config();
+  std::vector<const NodeConfig*> peers = cluster_.list_nodes(Role::kPageServer);
+  std::erase_if(peers, [&](const NodeConfig* peer) { return peer->name == config.name; });
+  std::ranges::stable_partition(
+      peers, [&](const NodeConfig* peer) { return std::ranges::count(object.holders, peer->name) > 0; });
+  const std::string file_name = make_object_file_name(load, object.name);
+  const FileTransfer::Fetch fetch{
+      {file_name, object.size_bytes}, file_name, config.settings.reserved_disk_bytes, &object};
+  staged.file_names.insert(file_name);
+  for (const NodeConfig* peer : peers) {
+    const Result<SegmentPointer> segment = co_await transfer_.fetch_segment(*peer, fetch);
+    if (segment.has_error(ErrorCode::kDiskFull)) co_return segment.get_error();
+    if (!segment) continue;
+    add_segment(staged, *segment);
+    co_return Ok{};
+  }
+  co_return Error{ErrorCode::kUndefinedFile, fmt::format("no reachable page server has {}", file_name),
+                  std::to_string(object.name.task)};
+}
+
+Task<> LoadStaging::collect_closed_loads() {
+  for (;;) {
+    const Lsn applied_lsn = store_.get_applied_lsn();
+    const CatalogPointer catalog = store_.get_view()->catalog;
+    std::erase_if(loads_, [&](const auto& entry) {
+      if (entry.second.use_count() > 1 || !is_load_closed(*catalog, applied_lsn, entry.first)) return false;
+      spawn(collect_load(entry.first, entry.second));
+      return true;
+    });
+    co_await sleep_for(kCollectionInterval);
+  }
+}
+
+Task<> LoadStaging::collect_load(LoadId load, StagedLoadPointer staged) {
+  const std::vector<std::string> file_names(staged->file_names.begin(), staged->file_names.end());
+  const bool is_published = prepared_loads_.is_published(load);
+  const Status status = co_await run_blocking(pool_, [&]() -> Status {
+    if (!is_published) prepared_loads_.remove_load(load);
+    staged->segments.clear();
+    for (const auto& [name, upload] : staged->uploads) SIDEDB_TRY(upload->receiver.discard_parts());
+    // No replica uses the files of an aborted load, so they can go even while a full disk prevents checkpoints.
+    return is_published ? Ok{} : directory_.remove_files(file_names);
+  });
+  if (!status) spdlog::warn("cannot remove the files of load {}: {}", load, status.get_error());
+  // Until a checkpoint includes the publish, a restart replays it and needs the manifest and the objects.
+  if (is_published) co_await run_on_loop(apply_loop_, [&] { return checkpointer_.collect_files(file_names); });
+  staged_bytes_ -= staged->counted_bytes;
+  if (!is_published) co_return;
+  co_await sleep_for(kPublishedRetention);
+  prepared_loads_.remove_load(load);
+}
+
+Task<Result<LoadStaging::StagedLoadPointer>> LoadStaging::get_open_load(LoadId load, Lsn minimum_lsn) {
+  SIDEDB_CO_TRY(co_await store_.wait_until_applied(std::max(minimum_lsn, Lsn(load.value)), kApplyTimeout));
+  if (!store_.get_view()->catalog->find_open_load(load)) {
+    co_return make_error(ErrorCode::kLoadAborted, "load {} is not open", load);
+  }
+  co_return get_or_create_load(load);
+}
+
+LoadStaging::StagedLoadPointer LoadStaging::get_or_create_load(LoadId load) {
+  StagedLoadPointer& staged = loads_[load];
+  if (!staged) staged = std::make_shared<StagedLoad>();
+  return staged;
+}
+
+LoadStaging::Upload& LoadStaging::get_or_create_upload(StagedLoad& staged, const ObjectName& name) {
+  std::unique_ptr<Upload>& upload = staged.uploads[name];
+  if (!upload) {
+    upload = std::make_unique<Upload>(SegmentReceiver(directory_, store_.get_config().settings.reserved_disk_bytes));
+  }
+  return *upload;
+}
+
+void LoadStaging::update_upload_bytes(StagedLoad& staged, Upload& upload) {
+  const uint64_t previous_bytes = std::exchange(upload.counted_bytes, upload.receiver.get_received_bytes());
+  staged.counted_bytes += upload.counted_bytes - previous_bytes;
+  staged_bytes_ += upload.counted_bytes - previous_bytes;
+}
+
+void LoadStaging::add_segment(StagedLoad& staged, SegmentPointer segment) {
+  if (!staged.segments.emplace(get_file_name(*segment), segment).second) return;
+  staged.counted_bytes += segment->get_summary().size_bytes;
+  staged_bytes_ += segment->get_summary().size_bytes;
+}
+
+void LoadStaging::add_prepared_load(const StagedLoad& staged, LoadManifest manifest, bool is_latest) {
+  const uint64_t manifest_hash = compute_manifest_hash(manifest);
+  auto prepared = std::make_shared<PreparedLoad>(PreparedLoad{std::move(manifest)});
+  for (const LoadObject& object : prepared->manifest.objects) {
+    const auto found = staged.segments.find(make_object_file_name(prepared->manifest.load, object.name));
+    const bool is_usable = found != staged.segments.end() && check_object_summary(*found->second, object);
+    prepared->segments.push_back(is_usable ? found->second : nullptr);
+  }
+  prepared_loads_.add_load(std::move(prepared), manifest_hash, is_latest);
+}
+
+}  // namespace sidedb

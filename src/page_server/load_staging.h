@@ -1,0 +1,79 @@
+// Holds the objects and manifests of open loads, and collects them once the log closes the load. Objects are keyed by
+// load and name, not by shard, so splits do not affect them.
+#pragma once
+
+#include "page_server/checkpointer.h"
+#include "page_server/file_transfer.h"
+#include "page_server/messages.h"
+#include "page_server/prepared_loads.h"
+
+namespace sidedb {
+
+// Belongs to the bulk loop.
+class LoadStaging {
+ public:
+  // checkpointer belongs to apply_loop.
+  LoadStaging(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer,
+              PreparedLoads& prepared_loads, FileTransfer& transfer, EventLoop& apply_loop, Executor& pool);
+
+  // Reopens the files of loads that the recovered state has not closed. Blocks; call it before anything else.
+  Status recover_files(const std::vector<std::string>& file_names);
+  // Never returns.
+  Task<> collect_closed_loads();
+
+  Task<Status> upload_part(UploadPart request);
+  Task<Status> finish_upload(FinishUpload request);
+  Task<Status> prepare_load(PrepareLoad request);
+
+  // Thread-safe.
+  uint64_t get_staged_bytes() const { return staged_bytes_; }
+
+ private:
+  struct Upload {
+    SegmentReceiver receiver;
+    Semaphore mutex{1};  // keeps the parts in their order of arrival
+    uint64_t counted_bytes = 0;
+  };
+
+  // Requests share its ownership, and its files are collected only after the last of them has ended.
+  struct StagedLoad {
+    std::map<ObjectName, std::unique_ptr<Upload>> uploads;
+    std::map<std::string, SegmentPointer> segments;  // by file name
+    FileNameSet file_names;                          // every finished file that may exist
+    Semaphore prepare_mutex{1};
+    uint64_t counted_bytes = 0;
+  };
+  using StagedLoadPointer = std::shared_ptr<StagedLoad>;
+
+  // kLoadAborted if the load is closed.
+  Task<Result<StagedLoadPointer>> get_open_load(LoadId load, Lsn minimum_lsn);
+  StagedLoadPointer get_or_create_load(LoadId load);
+  Upload& get_or_create_upload(StagedLoad& staged, const ObjectName& name);
+  void update_upload_bytes(StagedLoad& staged, Upload& upload);
+  void add_segment(StagedLoad& staged, SegmentPointer segment);
+  void add_prepared_load(const StagedLoad& staged, LoadManifest manifest, bool is_latest);
+  Status recover_file(const std::string& file_name, std::vector<LoadManifest>& manifests);
+
+  // The objects that overlap this server's shards. kReplicaBehind if one of its replicas is incomplete.
+  Result<std::vector<const LoadObject*>> list_required_objects(const LoadManifest& manifest) const;
+  Task<Status> fetch_object(StagedLoad& staged, LoadId load, const LoadObject& object);
+  Task<> collect_load(LoadId load, StagedLoadPointer staged);
+
+  const ClusterConfig& cluster_;
+  ReplicaStore& store_;
+  DataDirectory& directory_;
+  Checkpointer& checkpointer_;
+  PreparedLoads& prepared_loads_;
+  FileTransfer& transfer_;
+  EventLoop& apply_loop_;
+  Executor& pool_;
+  Semaphore pool_slots_;  // keeps the pool's queue short, so that scans get their share
+  uint64_t queued_part_count_ = 0;
+  std::map<LoadId, StagedLoadPointer> loads_;
+  std::atomic<uint64_t> staged_bytes_ = 0;
+};
+
+// True if the log up to applied_lsn, which catalog reflects, has published or aborted load.
+bool is_load_closed(const Catalog& catalog, Lsn applied_lsn, LoadId load);
+
+}  // namespace sidedb

@@ -1,0 +1,132 @@
+#include "page_server/log_applier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/log_record.h"
+#include "page_server/replica_placement.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kLogRequestTimeout = 2s;
+constexpr Duration kRetryDelay = 50ms;
+
+}  // namespace
+
+Task<> LogApplier::follow_log() {
+  spawn(detect_catch_up());
+  update_filter();
+  for (;;) {
+    Result<LogBatch> batch = co_await log_reader_->read_batch(store_.get_applied_lsn());
+    if (batch) {
+      co_await flusher_.wait_for_memory(apply_batch(*batch));
+      co_await yield_to_loop();
+      continue;
+    }
+    Status status = batch.get_error();
+    if (batch.has_error(ErrorCode::kLogTruncated)) status = co_await skip_truncated_log();
+    if (!status) {
+      spdlog::debug("cannot read the log after LSN {}: {}", store_.get_applied_lsn(), status.get_error());
+      co_await sleep_for(kRetryDelay);
+    }
+  }
+}
+
+Task<> LogApplier::detect_catch_up() {
+  const uint64_t catch_up_number = ++catch_up_count_;
+  checkpointer_.set_caught_up(false);
+  Result<Lsn> latest_lsn = co_await log_reader_->read_latest_lsn(kLogRequestTimeout);
+  while (!latest_lsn) {
+    co_await sleep_for(kRetryDelay);
+    latest_lsn = co_await log_reader_->read_latest_lsn(kLogRequestTimeout);
+  }
+  while (!co_await store_.wait_until_applied(*latest_lsn, 10s)) {
+    spdlog::info("applied LSN {} of {}", store_.get_applied_lsn(), *latest_lsn);
+  }
+  if (catch_up_number == catch_up_count_) checkpointer_.set_caught_up(true);
+}
+
+uint64_t LogApplier::apply_batch(LogBatch& batch) {
+  // A checkpoint already reflects the catalog changes up to its position.
+  bool has_catalog_changes = !batch.catalog_changes.empty() && batch.end_lsn > store_.get_catalog_position();
+  const auto apply_pending_changes = [&] {
+    if (std::exchange(has_catalog_changes, false)) apply_catalog_changes(batch.end_lsn, batch.catalog_changes);
+    return store_.get_view();
+  };
+  uint64_t mutation_bytes = 0;
+  ServerViewPointer view = store_.get_view();
+  for (const FilteredRecord& record : batch.records) {
+    if (record.lsn == batch.end_lsn) view = apply_pending_changes();
+    apply_mutations(*view, record);
+    mutation_bytes += record.mutations.size();
+  }
+  apply_pending_changes();
+  store_.advance_applied_lsn(batch.end_lsn);
+  return mutation_bytes;
+}
+
+void LogApplier::apply_mutations(const ServerView& view, const FilteredRecord& record) {
+  MutationReader reader(record.mutations);
+  for (Mutation mutation; reader.read_next(mutation);) {
+    const Replica* replica = view.find_replica_of_key(mutation.map, mutation.key);
+    if (replica && record.lsn > replica->flushed_lsn) {
+      replica->active_memtable->insert_version(mutation.key, mutation.kind, record.lsn, mutation.row);
+    }
+  }
+  SIDEDB_CHECK(!reader.has_failed(), "the committed record at LSN {} is malformed", record.lsn);
+}
+
+void LogApplier::apply_catalog_changes(Lsn record_lsn, std::string serialized_changes) {
+  const ServerViewPointer view = store_.get_view();
+  CatalogHistory& history = store_.get_catalog_history();
+  const Status status = history.append_changes(record_lsn, serialized_changes);
+  SIDEDB_CHECK(status, "the committed record at LSN {} does not apply: {}", record_lsn, status.get_error());
+
+  const CatalogTransition transition{*view->catalog, *history.get_latest_catalog(), store_.get_applied_lsn(),
+                                     record_lsn};
+  std::vector<ReplicaPointer> replicas = reconcile_replicas(store_.get_config().name, *view, transition);
+  const std::vector<CatalogChange> changes = *parse_catalog_changes(serialized_changes);
+  for (const CatalogChange& change : changes) {
+    if (const auto* publish = std::get_if<PublishLoad>(&change)) {
+      adopt_load(replicas, prepared_loads_.publish_load(publish->load, publish->manifest_hash),
+                 *view->catalog->find_open_load(publish->load), transition);
+    }
+  }
+  store_.replace_replicas(std::move(replicas));
+  update_filter();
+}
+
+Task<Status> LogApplier::skip_truncated_log() {
+  SIDEDB_CO_ASSIGN(const auto checkpoint, co_await log_reader_->read_checkpoint(kLogRequestTimeout));
+  const auto& [lsn, catalog] = checkpoint;
+  if (lsn <= store_.get_applied_lsn()) {
+    co_return make_error(ErrorCode::kUnavailable, "the log's checkpoint at LSN {} is not ahead of this server", lsn);
+  }
+  spdlog::warn("the log between LSN {} and LSN {} was truncated; copying all replicas from peers",
+               store_.get_applied_lsn(), lsn);
+  checkpointer_.orphan_all_files();
+  store_.reset_catalog(lsn, catalog);
+  store_.replace_replicas(make_incomplete_replicas(store_.get_config().name, *catalog, lsn));
+  store_.advance_applied_lsn(lsn);
+  update_filter();
+  spawn(detect_catch_up());
+  co_return Ok{};
+}
+
+void LogApplier::update_filter() {
+  std::vector<MapRange> ranges;
+  const ServerViewPointer view = store_.get_view();
+  for (const ReplicaPointer& replica : view->replicas) {
+    const KeyRange& range = replica->contents.range;
+    if (!ranges.empty() && ranges.back().map == replica->map && ranges.back().range.end == range.begin) {
+      ranges.back().range.end = range.end;
+    } else {
+      ranges.push_back({replica->map, range});
+    }
+  }
+  if (filter_ == ranges) return;
+  filter_ = ranges;
+  log_reader_->set_filter(std::move(ranges));
+}
+
+}  // namespace sidedb

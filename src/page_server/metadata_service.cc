@@ -1,0 +1,38 @@
+#include "page_server/metadata_service.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kApplyTimeout = 500ms;
+
+}  // namespace
+
+Task<Result<ServerProgress>> MetadataService::renew_read_lease(RenewReadLease request) {
+  SIDEDB_CO_TRY(store_.get_retention().renew_lease(request.holder, request.lsn, get_monotonic_time()));
+  co_return get_progress();
+}
+
+Task<Result<std::optional<CatalogPointer>>> MetadataService::get_catalog_at(GetCatalogAt request) {
+  SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.lsn, kApplyTimeout));
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, store_.get_catalog_history().get_catalog_at(request.lsn));
+  if (request.known_lsn && catalog->lsn == request.known_lsn) co_return std::nullopt;
+  co_return catalog;
+}
+
+Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport request) {
+  // After a timeout, the report's applied_lsn shows how far behind the server is.
+  std::ignore = co_await store_.wait_until_applied(request.minimum_lsn, kApplyTimeout);
+  ServerReport report{get_progress()};
+  const ServerViewPointer view = store_.get_view();
+  for (const ReplicaPointer& replica : view->replicas) {
+    if (replica->drop_lsn) continue;
+    const SizeEstimate size = estimate_view_size(replica->contents);
+    const bool is_complete =
+        replica->state == ReplicaState::kComplete && checkpointer_.is_durable(replica->required_checkpoint);
+    report.replicas.push_back({replica->map, replica->shard, is_complete, size.size_bytes, size.row_count,
+                               estimate_middle_key(replica->contents)});
+  }
+  co_return report;
+}
+
+}  // namespace sidedb

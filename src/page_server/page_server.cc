@@ -1,0 +1,241 @@
+// Wires the parts of a page server to its threads:
+//
+//   foreground loop, read pool    reads of transactions
+//   apply loop                    the log, and every change of the replicas
+//   flush, checkpoint and urgent compaction pools
+//   bulk loop, bulk pool          scans, uploads and copies, at idle priority
+//   compaction pool               compaction and scrubbing, at idle priority
+#include "page_server/page_server.h"
+
+#include "page_server/compactor.h"
+#include "page_server/load_staging.h"
+#include "page_server/log_applier.h"
+#include "page_server/metadata_service.h"
+#include "page_server/replica_copier.h"
+#include "page_server/replica_exporter.h"
+#include "page_server/row_service.h"
+#include "page_server/scan_service.h"
+#include "page_server/scrubber.h"
+
+namespace sidedb {
+namespace {
+
+// The number of concurrent disk reads for transactions.
+constexpr size_t kReadThreadCount = 16;
+// The second thread lets an export's flush overtake a large one.
+constexpr size_t kFlushThreadCount = 2;
+
+struct Executors {
+  Executors(Environment& environment, const Settings& settings)
+      : compaction_thread_count(std::max<size_t>(1, settings.thread_count / 2)),
+        apply_loop(environment.create_event_loop("apply", Priority::kForeground)),
+        bulk_loop(environment.create_event_loop("bulk", Priority::kBulk)),
+        read_pool(environment.create_thread_pool("read", kReadThreadCount, Priority::kForeground)),
+        flush_pool(environment.create_thread_pool("flush", kFlushThreadCount, Priority::kForeground)),
+        checkpoint_pool(environment.create_thread_pool("checkpoint", 1, Priority::kForeground)),
+        urgent_compaction_pool(environment.create_thread_pool("urgent-compact", 1, Priority::kForeground)),
+        bulk_pool(environment.create_thread_pool("bulk-work", settings.thread_count, Priority::kBulk)),
+        compaction_pool(environment.create_thread_pool("compact", compaction_thread_count, Priority::kBulk)) {}
+
+  size_t compaction_thread_count;
+  EventLoop& apply_loop;
+  EventLoop& bulk_loop;
+  Executor& read_pool;
+  Executor& flush_pool;
+  Executor& checkpoint_pool;
+  Executor& urgent_compaction_pool;
+  Executor& bulk_pool;
+  Executor& compaction_pool;
+};
+
+// The files that no replica uses.
+struct UnusedFiles {
+  std::vector<std::string> staged_files;  // of loads that the recovered state has not closed
+  FileNameSet orphan_files;
+};
+
+UnusedFiles classify_unused_files(const std::vector<std::string>& file_names, const RecoveredState& state) {
+  const FileNameSet used_files = list_file_names(state.replicas);
+  UnusedFiles unused;
+  for (const std::string& file_name : file_names) {
+    if (used_files.contains(file_name)) continue;
+    if (is_load_closed(*state.catalog_history.get_latest_catalog(), state.catalog_position, parse_load_id(file_name))) {
+      unused.orphan_files.insert(file_name);
+    } else {
+      unused.staged_files.push_back(file_name);
+    }
+  }
+  return unused;
+}
+
+uint64_t compute_stored_bytes(const ServerView& view) {
+  std::map<std::string_view, uint64_t> file_sizes;
+  for (const ReplicaPointer& replica : view.replicas) {
+    for (const RunPointer& run : replica->contents.runs) {
+      for (const SegmentPointer& segment : run->segments) {
+        file_sizes.emplace(segment->get_path(), segment->get_summary().size_bytes);
+      }
+    }
+  }
+  uint64_t stored_bytes = 0;
+  for (const auto& [path, size_bytes] : file_sizes) stored_bytes += size_bytes;
+  return stored_bytes;
+}
+
+// Registers a handler that runs on the loop of the request's connection.
+template <typename Service, typename Request, typename Response>
+void add_method(RpcServer& server, Service& service, Task<Response> (Service::*method)(Request)) {
+  server.add_handler<Request>([&service, method](Request request) { return (service.*method)(std::move(request)); });
+}
+
+// Registers a handler that runs on loop.
+template <typename Service, typename Request, typename Response>
+void add_method(RpcServer& server, EventLoop& loop, Service& service, Task<Response> (Service::*method)(Request)) {
+  server.add_handler<Request>([&loop, &service, method](Request request) {
+    return run_on_loop(loop, [&service, method, request = std::move(request)] { return (service.*method)(request); });
+  });
+}
+
+class PageServer : public Node {
+ public:
+  PageServer(const ClusterConfig& cluster, const NodeConfig& config, const Executors& executors,
+             std::unique_ptr<DataDirectory> directory, RecoveredState state, FileNameSet orphan_files)
+      : config_(config),
+        executors_(executors),
+        directory_(std::move(directory)),
+        store_(config, executors.apply_loop, std::move(state)),
+        checkpointer_(store_, *directory_, executors.checkpoint_pool, std::move(orphan_files)),
+        flusher_(store_, *directory_, checkpointer_, executors.flush_pool),
+        compactor_(store_, *directory_, checkpointer_),
+        transfer_(*directory_, executors.bulk_pool),
+        exporter_(store_, checkpointer_, flusher_),
+        copier_(cluster, store_, *directory_, checkpointer_, transfer_, executors.bulk_loop, executors.bulk_pool),
+        staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
+                 executors.bulk_pool),
+        row_service_(store_, prepared_loads_, executors.read_pool),
+        scan_service_(store_, prepared_loads_, executors.bulk_pool),
+        metadata_service_(store_, checkpointer_) {}
+
+  Status recover_staged_files(const std::vector<std::string>& file_names) { return staging_.recover_files(file_names); }
+
+  Status start_serving(LogReaderFactory create_log_reader) {
+    add_handlers();
+    SIDEDB_TRY(foreground_server_.listen(config_.get_rpc_address()));
+    SIDEDB_TRY(bulk_server_.listen(config_.get_bulk_address(), {&executors_.bulk_loop}));
+    executors_.apply_loop.post(
+        [this, create_log_reader = std::move(create_log_reader)] { start_apply_tasks(create_log_reader()); });
+    spawn_on(executors_.bulk_loop, [this] { return staging_.collect_closed_loads(); });
+    return Ok{};
+  }
+
+ private:
+  void add_handlers() {
+    EventLoop& apply_loop = executors_.apply_loop;
+    add_method(foreground_server_, row_service_, &RowService::read_rows);
+    add_method(foreground_server_, row_service_, &RowService::read_range);
+    add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::renew_read_lease);
+    add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_catalog_at);
+    add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_server_report);
+    add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::export_replica);
+    add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::release_export);
+    add_method(foreground_server_, apply_loop, *this, &PageServer::get_node_status);
+    add_method(bulk_server_, scan_service_, &ScanService::scan_range);
+    add_method(bulk_server_, scan_service_, &ScanService::find_load_conflict);
+    add_method(bulk_server_, staging_, &LoadStaging::upload_part);
+    add_method(bulk_server_, staging_, &LoadStaging::finish_upload);
+    add_method(bulk_server_, staging_, &LoadStaging::prepare_load);
+    add_method(bulk_server_, transfer_, &FileTransfer::serve_file_part);
+  }
+
+  void start_apply_tasks(std::unique_ptr<LogReader> log_reader) {
+    applier_.emplace(store_, checkpointer_, flusher_, prepared_loads_, std::move(log_reader));
+    spawn(applier_->follow_log());
+    spawn(store_.collect_history());
+    spawn(checkpointer_.write_checkpoints());
+    spawn(flusher_.flush_due_replicas());
+    spawn(copier_.restore_replicas());
+    spawn(compactor_.run_worker(CompactionClass::kUrgent, executors_.urgent_compaction_pool));
+    for (size_t i = 0; i < executors_.compaction_thread_count; ++i) {
+      spawn(compactor_.run_worker(CompactionClass::kBulk, executors_.compaction_pool));
+    }
+    spawn(scrub_segments(store_, executors_.compaction_pool));
+  }
+
+  Task<Result<NodeStatus>> get_node_status(GetNodeStatus /*request*/) {
+    const ServerViewPointer view = store_.get_view();
+    const PendingCompactions pending = compactor_.count_pending_compactions();
+    const PageCache& cache = directory_->get_page_cache();
+    const MonitoredFileSystem& file_system = directory_->get_file_system();
+    NodeStatus status{.is_recovering = checkpointer_.is_recovering()};
+    status.metrics = {
+        {"applied_lsn", store_.get_applied_lsn().value},
+        {"flushed_lsn", checkpointer_.get_flushed_lsn().value},
+        {"history_horizon_lsn", store_.get_retention().get_horizon().value},
+        {"memtable_bytes", flusher_.compute_memtable_bytes()},
+        {"staged_bytes", staging_.get_staged_bytes()},
+        {"stored_bytes", compute_stored_bytes(*view)},
+        {"replica_count", view->replicas.size()},
+        {"incomplete_replicas", view->count_incomplete_replicas()},
+        {"pending_compactions", pending.total_count},
+        {"pending_load_compactions", pending.load_count},
+        {"cache_capacity_bytes", config_.settings.cache_bytes},
+        {"cache_hits", cache.pages.get_hit_count() + cache.stripe_columns.get_hit_count()},
+        {"cache_misses", cache.pages.get_miss_count() + cache.stripe_columns.get_miss_count()},
+        {"disk_read_bytes", file_system.get_read_bytes()},
+        {"disk_written_bytes", file_system.get_written_bytes()},
+        {"row_reads", row_service_.get_row_read_count()},
+        {"scan_sent_bytes", scan_service_.get_sent_bytes()},
+    };
+    co_return status;
+  }
+
+  const NodeConfig& config_;
+  Executors executors_;
+  std::unique_ptr<DataDirectory> directory_;
+  PreparedLoads prepared_loads_;
+  ReplicaStore store_;
+  Checkpointer checkpointer_;
+  Flusher flusher_;
+  Compactor compactor_;
+  FileTransfer transfer_;
+  ReplicaExporter exporter_;
+  ReplicaCopier copier_;
+  LoadStaging staging_;
+  RowService row_service_;
+  ScanService scan_service_;
+  MetadataService metadata_service_;
+  std::optional<LogApplier> applier_;
+  RpcServer foreground_server_;
+  RpcServer bulk_server_;
+};
+
+// Blocks.
+Result<std::unique_ptr<PageServer>> recover_page_server(const ClusterConfig& cluster, const NodeConfig& config,
+                                                        const Executors& executors) {
+  auto directory = std::make_unique<DataDirectory>(get_environment(), config);
+  SIDEDB_ASSIGN(const std::vector<std::string> file_names, directory->open_directory());
+  SIDEDB_ASSIGN(RecoveredState state, recover_state(*directory));
+  UnusedFiles unused = classify_unused_files(file_names, state);
+  auto server = std::make_unique<PageServer>(cluster, config, executors, std::move(directory), std::move(state),
+                                             std::move(unused.orphan_files));
+  SIDEDB_TRY(server->recover_staged_files(unused.staged_files));
+  return server;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> start_page_server(const ClusterConfig& cluster, const NodeConfig& config) {
+  return start_page_server_with_log(cluster, config, [&cluster] { return LogReader::create(cluster); });
+}
+
+Task<Result<std::unique_ptr<Node>>> start_page_server_with_log(const ClusterConfig& cluster, const NodeConfig& config,
+                                                               LogReaderFactory create_log_reader) {
+  const Executors executors(get_environment(), config.settings);
+  SIDEDB_CO_ASSIGN(std::unique_ptr<PageServer> server, co_await run_blocking(executors.checkpoint_pool, [&] {
+                     return recover_page_server(cluster, config, executors);
+                   }));
+  SIDEDB_CO_TRY(server->start_serving(std::move(create_log_reader)));
+  co_return server;
+}
+
+}  // namespace sidedb

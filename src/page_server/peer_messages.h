@@ -1,0 +1,46 @@
+// The RPCs between page servers, with which one copies a shard or a load's objects from another.
+#pragma once
+
+#include "page_server/server_checkpoint.h"
+
+namespace sidedb {
+
+// ---- On the RPC address ----
+
+// The runs of a complete replica. They hold every load published up to lsn, every mutation up to the requested
+// flushed_lsn, and nothing after lsn.
+struct ReplicaExport {
+  uint64_t export_id = 0;
+  Lsn lsn;
+  Lsn history_horizon;
+  std::vector<StoredRun> runs;  // newest first
+};
+
+// Flushes the replica if necessary, and keeps its files until ReleaseExport or a timeout. kWrongServer unless the
+// replica is complete.
+struct ExportReplica {
+  static constexpr std::string_view kMethod = "page_server.export_replica";
+  using Response = ReplicaExport;
+  ShardId shard;
+  Lsn minimum_lsn;
+  Lsn flushed_lsn;  // at most minimum_lsn
+};
+
+struct ReleaseExport {
+  static constexpr std::string_view kMethod = "page_server.release_export";
+  using Response = Ok;
+  uint64_t export_id = 0;
+  std::string corrupt_file_name;  // a file whose copy failed verification, if any
+};
+
+// ---- On the bulk address ----
+
+// Returns up to kUploadPartBytes of a segment file. kUndefinedFile if the server does not have it.
+struct ReadFilePart {
+  static constexpr std::string_view kMethod = "page_server.read_file_part";
+  using Response = std::string;
+  std::string file_name;
+  uint32_t part_index = 0;
+};
+
+}  // namespace sidedb

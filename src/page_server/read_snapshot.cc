@@ -1,0 +1,29 @@
+#include "page_server/read_snapshot.h"
+
+namespace sidedb {
+
+Result<const ShardView*> ReadSnapshot::check_replica(const Replica* replica, MapId map, Lsn lsn,
+                                                     Lsn required_lsn) const {
+  if (applied_lsn_ < required_lsn) return store_.make_behind_error(required_lsn);
+  if (!replica && applied_lsn_ < lsn) return store_.make_behind_error(lsn);
+  const NodeName& server = store_.get_config().name;
+  if (!replica || replica->state == ReplicaState::kIncomplete) {
+    if (!replica && !view_->catalog->find_map(map) && map.value <= view_->catalog->last_object_id) {
+      return make_error(ErrorCode::kSnapshotTooOld, "map {} was dropped, and page server {} has collected its history",
+                        map, server);
+    }
+    return make_error(ErrorCode::kWrongServer, "page server {} has no complete replica of the key in map {}", server,
+                      map);
+  }
+  if (replica->drop_lsn && lsn >= replica->drop_lsn) {
+    return make_error(ErrorCode::kUndefinedTable, "map {} was dropped at LSN {}", map, replica->drop_lsn);
+  }
+  if (lsn < replica->history_horizon) {
+    return make_error(ErrorCode::kSnapshotTooOld,
+                      "the history of map {} at LSN {} was collected; on page server {} it begins at LSN {}", map, lsn,
+                      server, replica->history_horizon);
+  }
+  return &replica->contents;
+}
+
+}  // namespace sidedb

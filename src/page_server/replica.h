@@ -1,0 +1,69 @@
+// The state of a page server's shard replicas. Values are immutable once shared: a change replaces the Replica and the
+// ServerView, so a read that holds them is unaffected by flushes, compactions and garbage collection.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "storage/shard_view.h"
+
+namespace sidedb {
+
+// Stored: append enumerators only.
+enum class ReplicaState : uint8_t {
+  kComplete,
+  kIncomplete,  // lacks data: refuses reads, and copies the shard from a peer
+  kDamaged,     // has a corrupt file: answers the reads that pass their checksums, and copies the shard from a peer
+};
+
+// Stored: see common/serialization.h before changing it.
+struct ReplicaMetadata {
+  MapId map;
+  ShardId shard;
+  ReplicaState state = ReplicaState::kComplete;
+  bool is_index = false;
+  Lsn start_lsn;            // when the server got the shard; distinguishes a replica from a removed one of that shard
+  Lsn flushed_lsn;          // the memtables hold all mutations after it, and none up to it
+  Lsn history_horizon;      // reads before it may lack collected versions
+  Lsn missing_publish_lsn;  // the last load that the replica could not adopt
+  Lsn drop_lsn;             // the record that dropped the map, if any
+  std::string damaged_file_name;
+};
+
+struct Replica : ReplicaMetadata {
+  // contents.memtables is active_memtable, then the frozen ones, newest first.
+  ShardView contents;
+  std::shared_ptr<Memtable> active_memtable;
+  uint64_t required_checkpoint = 0;  // the state is durable once the checkpoint with this number is
+
+  // Starts a new active memtable, unless the current one is empty.
+  void freeze_memtable();
+  bool has_unflushed_mutations() const { return contents.memtables.size() > 1 || !active_memtable->is_empty(); }
+  bool has_run(const RunPointer& run) const;
+  // Null if no run has a segment in that file.
+  SegmentPointer find_segment(std::string_view file_name) const;
+  // Adds the segments of run that overlap the replica's range, if any, as the newest run.
+  void add_run(const SortedRun& run);
+};
+using ReplicaPointer = std::shared_ptr<const Replica>;
+
+// A replica without data.
+Replica make_replica(ReplicaMetadata metadata, KeyRange range);
+// The replica of child, a shard inside parent's range. It shares parent's segments and memtables.
+Replica make_child_replica(const Replica& parent, const Shard& child);
+
+struct ServerView {
+  CatalogPointer catalog;
+  std::vector<ReplicaPointer> replicas;  // sorted by map and key
+
+  // The find_ functions return null if the server has no such replica.
+  const Replica* find_replica(ShardId shard) const;
+  const Replica* find_replica_of_key(MapId map, std::string_view key) const;
+  // The replica of the keys just before end. An empty end means unbounded.
+  const Replica* find_replica_before(MapId map, std::string_view end) const;
+  size_t count_incomplete_replicas() const;
+};
+using ServerViewPointer = std::shared_ptr<const ServerView>;
+
+// The name of segment's file in the segment directory.
+std::string get_file_name(const Segment& segment);
+
+}  // namespace sidedb

@@ -1,0 +1,83 @@
+#include "page_server/replica_placement.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+// Calls visit(metadata, shard) for each shard of server, in map and key order, with the metadata of an incomplete
+// replica that follows the log after lsn.
+template <typename Visitor>
+void visit_shards(const NodeName& server, const Catalog& catalog, Lsn lsn, Visitor visit) {
+  for (const auto& [map, shard_map] : catalog.maps) {
+    for (const Shard& shard : shard_map->shards) {
+      if (!shard.has_replica(server) && !shard.has_joining_replica(server)) continue;
+      visit(ReplicaMetadata{.map = map,
+                            .shard = shard.id,
+                            .state = ReplicaState::kIncomplete,
+                            .is_index = shard_map->table != map,
+                            .start_lsn = lsn,
+                            .flushed_lsn = lsn},
+            shard);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const ServerView& view,
+                                               const CatalogTransition& transition) {
+  if (transition.old_catalog.maps == transition.new_catalog.maps) return view.replicas;
+  std::vector<ReplicaPointer> replicas;
+  const auto add_replica = [&](Replica replica) { replicas.push_back(std::make_shared<Replica>(std::move(replica))); };
+  visit_shards(server, transition.new_catalog, transition.record_lsn,
+               [&](ReplicaMetadata metadata, const Shard& shard) {
+                 if (const Replica* existing = view.find_replica_of_key(metadata.map, shard.range.begin)) {
+                   add_replica(existing->shard == shard.id ? *existing : make_child_replica(*existing, shard));
+                   return;
+                 }
+                 if (!transition.old_catalog.find_map(metadata.map)) {
+                   metadata.state = ReplicaState::kComplete;
+                   metadata.flushed_lsn = transition.from_lsn;  // the record that creates a map may also write to it
+                 }
+                 add_replica(make_replica(std::move(metadata), shard.range));
+               });
+  for (const ReplicaPointer& replica : view.replicas) {
+    if (transition.new_catalog.find_map(replica->map)) continue;
+    Replica dropped = *replica;
+    if (!dropped.drop_lsn) dropped.drop_lsn = transition.record_lsn;
+    add_replica(std::move(dropped));
+  }
+  std::ranges::stable_sort(replicas, {}, [](const ReplicaPointer& replica) { return replica->map; });
+  return replicas;
+}
+
+std::vector<ReplicaPointer> make_incomplete_replicas(const NodeName& server, const Catalog& catalog, Lsn lsn) {
+  std::vector<ReplicaPointer> replicas;
+  visit_shards(server, catalog, lsn, [&](ReplicaMetadata metadata, const Shard& shard) {
+    replicas.push_back(std::make_shared<Replica>(make_replica(std::move(metadata), shard.range)));
+  });
+  return replicas;
+}
+
+void adopt_load(std::vector<ReplicaPointer>& replicas, const Result<PreparedLoadPointer>& prepared,
+                const OpenLoad& load, const CatalogTransition& transition) {
+  for (ReplicaPointer& replica : replicas) {
+    const ShardMap* shard_map = transition.new_catalog.find_map(replica->map);
+    if (!shard_map || std::ranges::count(load.begin.tables, shard_map->table) == 0) continue;
+    const VersionStamp stamp = load.get_stamp(replica->map, transition.record_lsn);
+    const Result<SortedRun> run =
+        prepared ? (*prepared)->make_run(replica->map, replica->contents.range, stamp) : prepared.get_error();
+    auto updated = std::make_shared<Replica>(*replica);
+    if (run) {
+      updated->add_run(*run);
+    } else {
+      spdlog::info("the replica of shard {} is incomplete: {}", replica->shard, run.get_error());
+      updated->state = ReplicaState::kIncomplete;
+      updated->missing_publish_lsn = transition.record_lsn;
+    }
+    replica = std::move(updated);
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,29 @@
+// Derives a page server's replicas from catalog changes. Pure functions, without I/O.
+#pragma once
+
+#include "page_server/prepared_loads.h"
+#include "page_server/replica.h"
+
+namespace sidedb {
+
+struct CatalogTransition {
+  const Catalog& old_catalog;
+  const Catalog& new_catalog;
+  Lsn from_lsn;    // a record boundary before the record, and not before old_catalog's last change
+  Lsn record_lsn;  // of the record that made the change
+};
+
+// The replicas of server after the transition. The shards of a new map start complete, the children of a split inherit
+// their parent's data, any other new shard starts incomplete, and the replicas of a dropped map get their drop_lsn.
+std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const ServerView& view,
+                                               const CatalogTransition& transition);
+
+// An incomplete replica for each shard of server in catalog, which is the catalog at lsn.
+std::vector<ReplicaPointer> make_incomplete_replicas(const NodeName& server, const Catalog& catalog, Lsn lsn);
+
+// Adds a published load to each replica of its tables, as one run. A replica that lacks the manifest or an object
+// becomes incomplete.
+void adopt_load(std::vector<ReplicaPointer>& replicas, const Result<PreparedLoadPointer>& prepared,
+                const OpenLoad& load, const CatalogTransition& transition);
+
+}  // namespace sidedb

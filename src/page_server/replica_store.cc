@@ -1,0 +1,116 @@
+#include "page_server/replica_store.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kHistoryUpdateInterval = 100ms;
+
+}  // namespace
+
+ReplicaStore::ReplicaStore(const NodeConfig& config, EventLoop& apply_loop, RecoveredState state)
+    : config_(config),
+      apply_loop_(apply_loop),
+      recovered_position_(state.catalog_position),
+      catalog_history_(std::move(state.catalog_history)),
+      retention_(config.settings, state.history_horizon, get_monotonic_time()) {
+  replace_replicas(std::move(state.replicas));
+  applied_.advance_to(compute_flushed_lsn());
+}
+
+ServerViewPointer ReplicaStore::get_view() const {
+  const std::scoped_lock lock(view_mutex_);
+  return view_;
+}
+
+Task<Status> ReplicaStore::wait_until_applied(Lsn lsn, Duration timeout) {
+  if (co_await applied_.wait_until(lsn, timeout)) co_return Ok{};
+  co_return make_behind_error(lsn);
+}
+
+Error ReplicaStore::make_behind_error(Lsn lsn) const {
+  return make_error(ErrorCode::kReplicaBehind, "page server {} has applied LSN {}, not yet LSN {}", config_.name,
+                    get_applied_lsn(), lsn);
+}
+
+void ReplicaStore::report_damaged_file(std::string file_name, std::string reason) {
+  apply_loop_.post([this, file_name = std::move(file_name), reason = std::move(reason)] {
+    const ServerViewPointer view = view_;
+    for (const ReplicaPointer& replica : view->replicas) {
+      if (replica->state != ReplicaState::kComplete || !replica->find_segment(file_name)) continue;
+      spdlog::warn("the replica of shard {} is damaged: {}", replica->shard, reason);
+      Replica damaged = *replica;
+      damaged.state = ReplicaState::kDamaged;
+      damaged.damaged_file_name = file_name;
+      replace_replica(std::move(damaged));
+    }
+  });
+}
+
+Error ReplicaStore::report_read_error(const Error& error) {
+  if (error.code != ErrorCode::kDataCorrupted && error.code != ErrorCode::kIoError) return error;
+  report_damaged_file(error.detail.substr(error.detail.rfind('/') + 1), error.message);
+  return make_error(ErrorCode::kWrongServer, "page server {} cannot read its replica: {}", config_.name, error);
+}
+
+Lsn ReplicaStore::compute_flushed_lsn() const {
+  Lsn flushed_lsn = get_catalog_position();
+  for (const ReplicaPointer& replica : view_->replicas) flushed_lsn = std::min(flushed_lsn, replica->flushed_lsn);
+  return flushed_lsn;
+}
+
+void ReplicaStore::replace_replicas(std::vector<ReplicaPointer> replicas) {
+  ServerViewPointer view =
+      std::make_shared<ServerView>(ServerView{catalog_history_.get_latest_catalog(), std::move(replicas)});
+  {
+    const std::scoped_lock lock(view_mutex_);
+    view_.swap(view);  // the previous view is destroyed outside the lock
+  }
+  for (Notifier* listener : listeners_) listener->notify();
+}
+
+void ReplicaStore::replace_replica(Replica replica) {
+  std::vector<ReplicaPointer> replicas = view_->replicas;
+  const auto found =
+      std::ranges::find(replicas, replica.shard, [](const ReplicaPointer& other) { return other->shard; });
+  SIDEDB_CHECK(found != replicas.end(), "shard {} has no replica", replica.shard);
+  *found = std::make_shared<Replica>(std::move(replica));
+  replace_replicas(std::move(replicas));
+}
+
+void ReplicaStore::advance_idle_replicas() {
+  std::vector<ReplicaPointer> replicas = view_->replicas;
+  for (ReplicaPointer& replica : replicas) {
+    if (replica->has_unflushed_mutations() || replica->flushed_lsn >= get_applied_lsn()) continue;
+    auto advanced = std::make_shared<Replica>(*replica);
+    advanced->flushed_lsn = get_applied_lsn();
+    replica = std::move(advanced);
+  }
+  if (replicas != view_->replicas) replace_replicas(std::move(replicas));
+}
+
+void ReplicaStore::reset_catalog(Lsn lsn, CatalogPointer catalog) {
+  recovered_position_ = lsn;
+  catalog_history_ = CatalogHistory(lsn, std::move(catalog));
+  retention_.skip_to(lsn);
+}
+
+Task<> ReplicaStore::collect_history() {
+  for (;;) {
+    retention_.update_horizon(get_applied_lsn(), get_monotonic_time());
+    const Lsn horizon = retention_.get_collection_horizon();
+    catalog_history_.discard_before(horizon);
+    const auto is_expired = [&](const ReplicaPointer& replica) {
+      return replica->drop_lsn && replica->drop_lsn <= horizon;
+    };
+    if (std::ranges::any_of(view_->replicas, is_expired)) {
+      std::vector<ReplicaPointer> replicas = view_->replicas;
+      std::erase_if(replicas, is_expired);
+      replace_replicas(std::move(replicas));
+    }
+    co_await sleep_for(kHistoryUpdateInterval);
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,73 @@
+// The in-memory state of a page server. Only the apply loop changes it; other threads read immutable views.
+#pragma once
+
+#include "common/cluster_config.h"
+#include "page_server/catalog_history.h"
+#include "page_server/history_retention.h"
+#include "page_server/replica.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+
+struct RecoveredState {
+  Lsn catalog_position;
+  Lsn history_horizon;
+  CatalogHistory catalog_history{Lsn(), std::make_shared<Catalog>()};
+  std::vector<ReplicaPointer> replicas;
+};
+
+class ReplicaStore {
+ public:
+  ReplicaStore(const NodeConfig& config, EventLoop& apply_loop, RecoveredState state);
+
+  // ---- Any thread ----
+
+  const NodeConfig& get_config() const { return config_; }
+  // The view holds every mutation up to a get_applied_lsn() that was read before it.
+  ServerViewPointer get_view() const;
+  Lsn get_applied_lsn() const { return applied_.get_lsn(); }
+  // kReplicaBehind if lsn is not applied within timeout.
+  Task<Status> wait_until_applied(Lsn lsn, Duration timeout);
+  Error make_behind_error(Lsn lsn) const;
+  // Marks the complete replicas that use the file as damaged.
+  void report_damaged_file(std::string file_name, std::string reason);
+  // Reports the damage that error describes, if any, and returns the error for a client, which can try another replica.
+  Error report_read_error(const Error& error);
+
+  // ---- Apply loop only ----
+
+  // The replicas reflect the catalog changes up to this position, which exceeds get_applied_lsn() only while the
+  // mutations that were not flushed before a restart are replayed.
+  Lsn get_catalog_position() const { return std::max(recovered_position_, get_applied_lsn()); }
+  CatalogHistory& get_catalog_history() { return catalog_history_; }
+  HistoryRetention& get_retention() { return retention_; }
+  // The position after which a restart must replay the log, if the current state were durable.
+  Lsn compute_flushed_lsn() const;
+
+  // notifier is notified after every change of the view. It must live as long as the node.
+  void add_listener(Notifier& notifier) { listeners_.push_back(&notifier); }
+  // Publishes replicas together with the latest catalog of the history.
+  void replace_replicas(std::vector<ReplicaPointer> replicas);
+  // Replaces the existing replica of the same shard.
+  void replace_replica(Replica replica);
+  void advance_applied_lsn(Lsn lsn) { applied_.advance_to(lsn); }
+  // Moves the flushed position of each replica with empty memtables up to the applied position.
+  void advance_idle_replicas();
+  // Forgets all history before lsn. The caller then replaces the replicas and advances the applied position.
+  void reset_catalog(Lsn lsn, CatalogPointer catalog);
+  // Advances the history horizon forever, and discards the catalogs and dropped maps that it passes.
+  Task<> collect_history();
+
+ private:
+  const NodeConfig& config_;
+  EventLoop& apply_loop_;
+  Lsn recovered_position_;
+  CatalogHistory catalog_history_;
+  HistoryRetention retention_;
+  LsnWatermark applied_;
+  std::vector<Notifier*> listeners_;
+  mutable std::mutex view_mutex_;  // for changing view_, and for reading it outside the apply loop
+  ServerViewPointer view_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,110 @@
+#include "page_server/row_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kApplyTimeout = 200ms;
+constexpr uint64_t kMaximumQueuedReads = 65'536;
+
+Lsn get_required_lsn(const ReadPosition& position) { return std::min(position.not_modified_since, position.lsn); }
+
+Result<const ShardView*> get_contents(const ReadSnapshot& snapshot, const RowRead& read) {
+  return snapshot.get_contents(read.map, read.key, read.position.lsn, get_required_lsn(read.position));
+}
+
+}  // namespace
+
+Task<Result<std::vector<RowReadResult>>> RowService::read_rows(ReadRows request) {
+  SIDEDB_CO_TRY(check_queue_length());
+  const size_t read_count = request.reads.size();
+  queued_read_count_ += read_count;
+  const absl::Cleanup dequeue_reads = [&] { queued_read_count_ -= read_count; };
+  row_read_count_.fetch_add(read_count, std::memory_order_relaxed);
+
+  Lsn required_lsn;
+  for (const RowRead& read : request.reads) required_lsn = std::max(required_lsn, get_required_lsn(read.position));
+  // After a timeout, the reads whose own position is applied still succeed.
+  if (store_.get_applied_lsn() < required_lsn)
+    std::ignore = co_await store_.wait_until_applied(required_lsn, kApplyTimeout);
+
+  const ReadSnapshot snapshot(store_);
+  std::vector<RowReadResult> results(read_count);
+  std::vector<size_t> miss_indexes;
+  for (size_t i = 0; i < read_count; ++i) {
+    const Result<bool> is_answered = read_from_memory(snapshot, request.reads[i], results[i]);
+    if (!is_answered) {
+      results[i].error = store_.report_read_error(is_answered.get_error());
+    } else if (!*is_answered) {
+      miss_indexes.push_back(i);
+    }
+  }
+  if (miss_indexes.empty()) co_return results;
+
+  std::atomic<size_t> remaining_count = miss_indexes.size();
+  const Future<> all_finished;
+  for (const size_t index : miss_indexes) {
+    pool_.post([&, index] {
+      Result<RowReadResult> result = read_from_disk(snapshot, request.reads[index]);
+      results[index] = result ? *std::move(result) : RowReadResult{store_.report_read_error(result.get_error())};
+      if (--remaining_count == 0) all_finished.set_value({});
+    });
+  }
+  co_await all_finished;
+  co_return results;
+}
+
+Result<bool> RowService::read_from_memory(const ReadSnapshot& snapshot, const RowRead& read,
+                                          RowReadResult& result) const {
+  SIDEDB_ASSIGN(const ShardView* contents, get_contents(snapshot, read));
+  if (read.staged_load) return false;
+  SIDEDB_ASSIGN(std::optional<RowVersion> version, read_cached_row(*contents, read.key, read.position.lsn));
+  if (version) result.version = *std::move(version);
+  return version.has_value();
+}
+
+Result<RowReadResult> RowService::read_from_disk(const ReadSnapshot& snapshot, const RowRead& read) const {
+  RowReadResult result;
+  if (read.staged_load) {
+    const KeyRange key_range{read.key, make_next_key(read.key)};
+    SIDEDB_ASSIGN(RunPointer run,
+                  prepared_loads_.make_staged_run(snapshot.get_catalog(), read.staged_load, read.map, key_range));
+    SIDEDB_ASSIGN(RowVersion version, read_row({key_range, {}, {std::move(run)}}, read.key, Lsn::get_maximum()));
+    if (std::exchange(version.stamp, {}).visibility) result.staged_version = std::move(version);
+  }
+  SIDEDB_ASSIGN(const ShardView* contents, get_contents(snapshot, read));
+  SIDEDB_ASSIGN(result.version, read_row(*contents, read.key, read.position.lsn));
+  return result;
+}
+
+Task<Result<RangeReadResult>> RowService::read_range(ReadRange request) {
+  if (request.range.is_empty()) co_return RangeReadResult{};
+  SIDEDB_CO_TRY(check_queue_length());
+  ++queued_read_count_;
+  const absl::Cleanup dequeue_read = [this] { --queued_read_count_; };
+  const Lsn lsn = request.position.lsn;
+  const Lsn required_lsn = get_required_lsn(request.position);
+  SIDEDB_CO_TRY(co_await store_.wait_until_applied(required_lsn, kApplyTimeout));
+
+  const ReadSnapshot snapshot(store_);
+  SIDEDB_CO_ASSIGN(const ShardView* contents,
+                   request.direction == Direction::kForward
+                       ? snapshot.get_contents(request.map, request.range.begin, lsn, required_lsn)
+                       : snapshot.get_contents_before(request.map, request.range.end, lsn, required_lsn));
+  RangeLimits limits;
+  if (request.row_limit > 0) limits.row_count = request.row_limit;
+  const Direction direction = request.direction == Direction::kForward ? Direction::kForward : Direction::kBackward;
+  Result<RangeRows> rows = co_await run_blocking(
+      pool_, [&] { return sidedb::read_range(*contents, request.range, lsn, direction, limits); });
+  if (!rows) co_return store_.report_read_error(rows.get_error());
+  co_return RangeReadResult{std::move(rows->rows), std::move(rows->remaining)};
+}
+
+Status RowService::check_queue_length() const {
+  if (queued_read_count_ < kMaximumQueuedReads) return Ok{};
+  return make_error(ErrorCode::kUnavailable, "page server {} has {} reads queued", store_.get_config().name,
+                    queued_read_count_);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,57 @@
+#include "page_server/scan_service.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kApplyTimeout = 1s;
+constexpr size_t kMaximumQueuedRequests = 4096;
+constexpr uint32_t kMaximumTargetBytes = 8 << 20;
+
+}  // namespace
+
+Task<Result<Semaphore::Permit>> ScanService::admit_request(Lsn lsn) {
+  SIDEDB_CO_TRY(co_await store_.wait_until_applied(lsn, kApplyTimeout));
+  if (pool_slots_.get_waiter_count() >= kMaximumQueuedRequests) {
+    co_return make_error(ErrorCode::kInsufficientResources, "page server {} has {} scans queued",
+                         store_.get_config().name, kMaximumQueuedRequests);
+  }
+  co_return co_await pool_slots_.acquire();
+}
+
+Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
+  ScanRequest& request = scan.request;
+  request.target_bytes = std::min(request.target_bytes, kMaximumTargetBytes);
+  SIDEDB_CO_ASSIGN(const Semaphore::Permit permit, co_await admit_request(request.lsn));
+  const ReadSnapshot snapshot(store_);
+  SIDEDB_CO_ASSIGN(const ShardView* contents,
+                   snapshot.get_contents(scan.map, request.range.begin, request.lsn, request.lsn));
+  Result<ScanResponse> response = co_await run_blocking(pool_, [&] { return sidedb::scan_range(*contents, request); });
+  if (!response) co_return store_.report_read_error(response.get_error());
+  sent_bytes_ += response->batch.size();
+  co_return response;
+}
+
+Task<Result<std::optional<KeyedVersion>>> ScanService::find_load_conflict(FindLoadConflict request) {
+  SIDEDB_CO_ASSIGN(const Semaphore::Permit permit, co_await admit_request(request.lsn));
+  const ReadSnapshot snapshot(store_);
+  // The shard may have been split since the caller read the shard map.
+  for (KeyRange remaining = request.range; !remaining.is_empty();) {
+    SIDEDB_CO_ASSIGN(const ShardView* contents,
+                     snapshot.get_contents(request.map, remaining.begin, request.lsn, request.lsn));
+    const KeyRange range = intersect_ranges(remaining, contents->range);
+    SIDEDB_CO_ASSIGN(const RunPointer run,
+                     prepared_loads_.make_staged_run(snapshot.get_catalog(), request.load, request.map, range));
+    Result<std::optional<KeyedVersion>> conflict =
+        co_await run_blocking(pool_, [&] { return find_first_common_key(*contents, run, range, request.lsn); });
+    if (!conflict) co_return store_.report_read_error(conflict.get_error());
+    if (*conflict) {
+      (*conflict)->version.stamp = {};
+      co_return conflict;
+    }
+    if (range.end.empty()) break;
+    remaining.begin = range.end;
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace sidedb

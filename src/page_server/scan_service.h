@@ -1,0 +1,36 @@
+// Serves the bulk reads: scans, and the conflict checks of loads.
+#pragma once
+
+#include "page_server/messages.h"
+#include "page_server/prepared_loads.h"
+#include "page_server/read_snapshot.h"
+
+namespace sidedb {
+
+// Belongs to the bulk loop.
+class ScanService {
+ public:
+  ScanService(ReplicaStore& store, const PreparedLoads& prepared_loads, Executor& pool)
+      : store_(store),
+        prepared_loads_(prepared_loads),
+        pool_(pool),
+        pool_slots_(store.get_config().settings.thread_count + 1) {}
+
+  Task<Result<ScanResponse>> scan_range(ScanRange scan);
+  Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict request);
+
+  // Thread-safe.
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
+
+ private:
+  // Waits until lsn is applied and it is the request's turn on the pool.
+  Task<Result<Semaphore::Permit>> admit_request(Lsn lsn);
+
+  ReplicaStore& store_;
+  const PreparedLoads& prepared_loads_;
+  Executor& pool_;
+  Semaphore pool_slots_;  // keeps the pool's queue short, so that uploads and copies get their share
+  std::atomic<uint64_t> sent_bytes_ = 0;
+};
+
+}  // namespace sidedb

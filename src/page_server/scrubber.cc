@@ -1,0 +1,37 @@
+#include "page_server/scrubber.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kScrubBytesPerMillisecond = 8 << 10;
+
+// It does not keep a segment's disk space in use after a compaction has replaced the segment.
+std::map<std::string, std::weak_ptr<const Segment>> list_segments(const ServerView& view) {
+  std::map<std::string, std::weak_ptr<const Segment>> segments;
+  for (const ReplicaPointer& replica : view.replicas) {
+    for (const RunPointer& run : replica->contents.runs) {
+      for (const SegmentPointer& segment : run->segments) segments.emplace(get_file_name(*segment), segment);
+    }
+  }
+  return segments;
+}
+
+}  // namespace
+
+Task<> scrub_segments(ReplicaStore& store, Executor& pool) {
+  for (;;) {
+    co_await sleep_for(std::chrono::milliseconds(store.get_config().settings.scrub_interval_ms));
+    const auto segments = list_segments(*store.get_view());
+    for (const auto& [file_name, weak_segment] : segments) {
+      SegmentPointer segment = weak_segment.lock();
+      if (!segment) continue;
+      const Status status = co_await run_blocking(pool, [&] { return segment->verify_contents(); });
+      if (!status) store.report_damaged_file(file_name, status.get_error().message);
+      const std::chrono::milliseconds pause(segment->get_summary().size_bytes / kScrubBytesPerMillisecond);
+      segment.reset();
+      co_await sleep_for(pause);
+    }
+  }
+}
+
+}  // namespace sidedb

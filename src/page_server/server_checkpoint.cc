@@ -1,0 +1,88 @@
+#include "page_server/server_checkpoint.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+// open_segments holds the segments of earlier replicas, which the children of a split share.
+Result<ReplicaPointer> recover_replica(DataDirectory& directory, const StoredReplica& stored,
+                                       std::map<std::string, Result<SegmentPointer>>& open_segments) {
+  Replica replica = make_replica(stored.metadata, stored.range);
+  for (auto stored_run = stored.runs.rbegin(); stored_run != stored.runs.rend(); ++stored_run) {
+    SortedRun run{.load_stamp = stored_run->load_stamp};
+    for (const auto& [file_name, size_bytes] : stored_run->segments) {
+      if (!open_segments.contains(file_name)) open_segments.emplace(file_name, directory.open_segment(file_name));
+      const Result<SegmentPointer>& segment = open_segments.at(file_name);
+      if (segment.has_error(ErrorCode::kDataCorrupted) || segment.has_error(ErrorCode::kUndefinedFile)) {
+        spdlog::warn("the replica of shard {} is incomplete: {}", replica.shard, segment.get_error());
+        replica.state = ReplicaState::kIncomplete;
+        continue;
+      }
+      SIDEDB_TRY(segment);
+      run.segments.push_back(*segment);
+    }
+    replica.add_run(run);
+  }
+  return std::make_shared<Replica>(std::move(replica));
+}
+
+}  // namespace
+
+std::vector<StoredRun> make_stored_runs(const Replica& replica) {
+  std::vector<StoredRun> stored_runs;
+  for (const RunPointer& run : replica.contents.runs) {
+    StoredRun& stored_run = stored_runs.emplace_back(StoredRun{.load_stamp = run->load_stamp});
+    for (const SegmentPointer& segment : run->segments) {
+      stored_run.segments.push_back({get_file_name(*segment), segment->get_summary().size_bytes});
+    }
+  }
+  return stored_runs;
+}
+
+FileNameSet list_file_names(const std::vector<ReplicaPointer>& replicas) {
+  FileNameSet file_names;
+  for (const ReplicaPointer& replica : replicas) {
+    for (const RunPointer& run : replica->contents.runs) {
+      for (const SegmentPointer& segment : run->segments) file_names.insert(get_file_name(*segment));
+    }
+  }
+  return file_names;
+}
+
+ServerCheckpoint make_checkpoint(ReplicaStore& store) {
+  ServerCheckpoint checkpoint{store.get_catalog_position(), store.get_retention().get_horizon(),
+                              store.get_catalog_history().make_stored_history()};
+  const ServerViewPointer view = store.get_view();
+  for (const ReplicaPointer& replica : view->replicas) {
+    checkpoint.replicas.push_back({*replica, replica->contents.range, make_stored_runs(*replica)});
+  }
+  return checkpoint;
+}
+
+Status write_checkpoint(DataDirectory& directory, const ServerCheckpoint& checkpoint) {
+  SIDEDB_TRY(directory.sync_segment_directory());
+  return write_metadata_file(directory.get_file_system(), directory.get_checkpoint_path(), kPageServerFormatVersion,
+                             serialize(checkpoint));
+}
+
+Result<RecoveredState> recover_state(DataDirectory& directory) {
+  const Result<std::string> payload =
+      read_metadata_file(directory.get_file_system(), directory.get_checkpoint_path(), kPageServerFormatVersion);
+  if (payload.has_error(ErrorCode::kUndefinedFile)) return RecoveredState{};
+  if (payload.has_error(ErrorCode::kDataCorrupted)) {
+    spdlog::warn("restoring all replicas from the log and from peers: {}", payload.get_error());
+    return RecoveredState{};
+  }
+  SIDEDB_TRY(payload);
+  SIDEDB_ASSIGN(const ServerCheckpoint checkpoint, deserialize<ServerCheckpoint>(*payload));
+  RecoveredState state{checkpoint.catalog_position, checkpoint.history_horizon};
+  SIDEDB_ASSIGN(state.catalog_history, CatalogHistory::restore(checkpoint.catalog_history));
+  std::map<std::string, Result<SegmentPointer>> open_segments;
+  for (const StoredReplica& stored : checkpoint.replicas) {
+    SIDEDB_ASSIGN(state.replicas.emplace_back(), recover_replica(directory, stored, open_segments));
+  }
+  return state;
+}
+
+}  // namespace sidedb

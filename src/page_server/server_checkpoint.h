@@ -1,0 +1,50 @@
+// The durable metadata of a page server, in one atomically replaced file. It describes the replicas at
+// catalog_position without their memtables, which a restart refills from the log after each replica's flushed_lsn.
+// These types are stored: see common/serialization.h before changing them.
+#pragma once
+
+#include <set>
+
+#include "page_server/data_directory.h"
+#include "page_server/replica_store.h"
+
+namespace sidedb {
+
+struct StoredSegment {
+  std::string file_name;
+  uint64_t size_bytes = 0;
+};
+
+struct StoredRun {
+  std::vector<StoredSegment> segments;
+  std::optional<VersionStamp> load_stamp;
+};
+
+struct StoredReplica {
+  ReplicaMetadata metadata;
+  KeyRange range;
+  std::vector<StoredRun> runs;
+};
+
+struct ServerCheckpoint {
+  Lsn catalog_position;
+  Lsn history_horizon;
+  StoredCatalogHistory catalog_history;
+  std::vector<StoredReplica> replicas;
+};
+
+using FileNameSet = std::set<std::string, std::less<>>;
+
+std::vector<StoredRun> make_stored_runs(const Replica& replica);
+// The files of the runs of replicas.
+FileNameSet list_file_names(const std::vector<ReplicaPointer>& replicas);
+
+// On the apply loop.
+ServerCheckpoint make_checkpoint(ReplicaStore& store);
+// Blocks. Makes the names of the segment files durable first.
+Status write_checkpoint(DataDirectory& directory, const ServerCheckpoint& checkpoint);
+// Blocks. A missing or corrupt checkpoint yields the state of an empty server, and a missing or corrupt segment file
+// an incomplete replica.
+Result<RecoveredState> recover_state(DataDirectory& directory);
+
+}  // namespace sidedb
