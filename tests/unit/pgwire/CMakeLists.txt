@@ -1,0 +1,1 @@
+sidedb_add_test(pgwire sidedb_pgwire pq)
