@@ -130,6 +130,11 @@ const NodeConfig* ClusterConfig::find_node(std::string_view name) const {
   return node == nodes.end() ? nullptr : &*node;
 }
 
+Result<const NodeConfig*> ClusterConfig::get_node(std::string_view name) const {
+  if (const NodeConfig* node = find_node(name)) return node;
+  return make_error(ErrorCode::kUndefinedObject, "the cluster file has no node \"{}\"", name);
+}
+
 std::vector<const NodeConfig*> ClusterConfig::list_nodes(Role role) const {
   std::vector<const NodeConfig*> matches;
   for (const NodeConfig& node : nodes) {
@@ -146,6 +151,11 @@ std::vector<const NodeConfig*> ClusterConfig::list_primary_candidates() const {
 
 std::string ClusterConfig::format_primary_url() const {
   return format_url(list_primary_candidates(), "?target_session_attrs=read-write");
+}
+
+std::string ClusterConfig::format_stable_primary_url() const {
+  const std::vector<const NodeConfig*> gateways = list_nodes(Role::kGateway);
+  return gateways.empty() ? "" : fmt::format("postgresql://sidedb@{}/sidedb", gateways.front()->get_bulk_address());
 }
 
 std::string ClusterConfig::format_scan_url() const {

@@ -45,11 +45,15 @@ struct ClusterConfig {
   std::vector<NodeConfig> nodes;
 
   const NodeConfig* find_node(std::string_view name) const;
+  // Like find_node(), for names that a user typed.
+  Result<const NodeConfig*> get_node(std::string_view name) const;
   // In file order.
   std::vector<const NodeConfig*> list_nodes(Role role) const;
   // The nodes that can be the primary: kPrimary, then kStandby.
   std::vector<const NodeConfig*> list_primary_candidates() const;
   std::string format_primary_url() const;
+  // The gateway's single address that follows the primary; empty without a gateway.
+  std::string format_stable_primary_url() const;
   std::string format_scan_url() const;
 };
 

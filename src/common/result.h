@@ -32,6 +32,7 @@ struct Ok {};
 template <typename T>
 class [[nodiscard]] Result {
  public:
+  static_assert(!std::is_same_v<T, Error>);
   using ValueType = T;
 
   template <typename U = T>

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "common/cluster_config.h"
 #include "page_server/messages.h"
 #include "runtime/task.h"
 

@@ -10,7 +10,16 @@ Result<std::string> FileSystem::resolve_path(const std::string& path) {
   return std::filesystem::path(path).lexically_normal().string();
 }
 
-// File layout: u64 checksum of the rest, u32 format version, payload.
+Status replace_file(FileSystem& file_system, const std::string& path, std::string_view contents) {
+  const std::string temporary_path = path + ".tmp";
+  SIDEDB_ASSIGN(const auto file, file_system.open_file(temporary_path, OpenMode::kCreate, Caching::kBuffered));
+  SIDEDB_TRY(file->write(0, contents));
+  SIDEDB_TRY(file->sync());
+  SIDEDB_TRY(file_system.rename_file(temporary_path, path));
+  return file_system.sync_directory(std::filesystem::path(path).parent_path());
+}
+
+// Metadata file layout: u64 checksum of the rest, u32 format version, payload.
 
 Status write_metadata_file(FileSystem& file_system, const std::string& path, uint32_t format_version,
                            std::string_view payload) {
@@ -18,13 +27,7 @@ Status write_metadata_file(FileSystem& file_system, const std::string& path, uin
   append_fixed(contents, format_version);
   contents += payload;
   store_fixed(contents.data(), compute_checksum(std::string_view(contents).substr(sizeof(uint64_t))));
-
-  const std::string temporary_path = path + ".tmp";
-  SIDEDB_ASSIGN(const auto file, file_system.open_file(temporary_path, OpenMode::kCreate, Caching::kBuffered));
-  SIDEDB_TRY(file->write(0, contents));
-  SIDEDB_TRY(file->sync());
-  SIDEDB_TRY(file_system.rename_file(temporary_path, path));
-  return file_system.sync_directory(std::filesystem::path(path).parent_path());
+  return replace_file(file_system, path, contents);
 }
 
 Result<std::string> read_metadata_file(FileSystem& file_system, const std::string& path, uint32_t format_version) {

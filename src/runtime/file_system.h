@@ -79,7 +79,10 @@ class FileSystem {
   virtual Result<std::string> resolve_path(const std::string& path);
 };
 
-// Replaces path atomically and durably with payload, format_version and a checksum.
+// Replaces the contents of path atomically and durably.
+Status replace_file(FileSystem& file_system, const std::string& path, std::string_view contents);
+
+// Like replace_file(), with payload, format_version and a checksum.
 Status write_metadata_file(FileSystem& file_system, const std::string& path, uint32_t format_version,
                            std::string_view payload);
 // Returns the payload. A bad checksum is kDataCorrupted; another version is kFeatureNotSupported.

@@ -10,7 +10,7 @@ namespace sidedb {
 struct Frame {
   uint64_t call_id = 0;
   uint32_t method_id = 0;  // requests only
-  bool is_error = false;   // responses only: payload is a serialized Error
+  bool is_error = false;   // responses only: payload describes an error
   std::string payload;
 };
 

@@ -4,6 +4,7 @@
 // arguments outlive the node.
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <string>
 
@@ -19,6 +20,9 @@ struct NodeStatus {
   bool is_recovering = false;
   bool is_active = false;                   // primaries and controllers: this node currently holds the role
   std::map<std::string, uint64_t> metrics;  // counters and gauges, named with their unit
+
+  // Zero if the node has no such metric.
+  uint64_t get_metric(const std::string& name) const { return metrics.contains(name) ? metrics.at(name) : 0; }
 };
 
 // Every node answers this on its RPC address, at once and in any state.

@@ -11,6 +11,10 @@ constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kSilenceLimit = 1s;
 constexpr size_t kMaximumCallsPerConnection = 65'536;
 
+struct ErrorResponse {
+  Error error;
+};
+
 Status check_message_size(size_t size) {
   if (size <= kMaximumRpcMessageBytes) return Ok{};
   return make_error(ErrorCode::kProgramLimitExceeded, "an RPC message of {} bytes exceeds the limit of {}", size,
@@ -28,7 +32,8 @@ Task<> send_response(std::shared_ptr<FrameConnection> connection, uint64_t call_
     if (const Status status = check_message_size(response->size()); !status) response = status.get_error();
   }
   const bool is_error = !response;
-  connection->queue_frame({call_id, 0, is_error, is_error ? serialize(response.get_error()) : *std::move(response)});
+  connection->queue_frame(
+      {call_id, 0, is_error, is_error ? serialize(ErrorResponse{response.get_error()}) : *std::move(response)});
 }
 
 }  // namespace
@@ -61,8 +66,8 @@ struct RpcChannel::Session {
       const auto call = pending_calls.find(frame.call_id);
       if (call == pending_calls.end()) continue;
       if (frame.is_error) {
-        SIDEDB_CO_ASSIGN(Error error, deserialize<Error>(frame.payload));
-        call->second.set_value(std::move(error));
+        SIDEDB_CO_ASSIGN(ErrorResponse response, deserialize<ErrorResponse>(frame.payload));
+        call->second.set_value(std::move(response.error));
       } else {
         call->second.set_value(std::move(frame.payload));
       }

@@ -1,0 +1,19 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(sidedb ${sources})
+sidedb_configure_target(sidedb)
+target_compile_definitions(sidedb PRIVATE SIDEDB_VERSION="${PROJECT_VERSION}")
+if(NOT SIDEDB_SANITIZER)
+  target_link_libraries(sidedb PRIVATE mimalloc)
+endif()
+target_link_libraries(sidedb PRIVATE
+  sidedb_runtime
+  sidedb_catalog
+)
+
+# The installed directory is relocatable: it holds every library except glibc, and only relative search paths.
+install(TARGETS sidedb
+        RUNTIME_DEPENDENCIES DIRECTORIES "${SIDEDB_ENVIRONMENT}/lib"
+        PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|dl|rt|pthread|resolv|util)\\.so"
+        LIBRARY DESTINATION lib)
+install(CODE "execute_process(COMMAND \"${SIDEDB_ENVIRONMENT}/bin/patchelf\" --force-rpath --set-rpath [[$ORIGIN/../lib]]
+                                      \"\${CMAKE_INSTALL_PREFIX}/bin/sidedb\" COMMAND_ERROR_IS_FATAL ANY)")

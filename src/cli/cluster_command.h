@@ -1,0 +1,10 @@
+// The `sidedb cluster` command.
+#pragma once
+
+#include "cli/command.h"
+
+namespace sidedb {
+
+void add_cluster_command(CLI::App& application);
+
+}  // namespace sidedb

@@ -1,0 +1,43 @@
+#include "cli/command.h"
+
+#include <sysexits.h>
+
+namespace sidedb {
+namespace {
+
+int report_status(const Status& status) {
+  if (status) return EXIT_SUCCESS;
+  const Error& error = status.get_error();
+  fmt::print(stderr, "error: {}\n", error.message);
+  if (!error.detail.empty()) fmt::print(stderr, "detail: {}\n", error.detail);
+  if (!error.hint.empty()) fmt::print(stderr, "hint: {}\n", error.hint);
+  return is_retryable(error.code) ? EX_TEMPFAIL : EXIT_FAILURE;
+}
+
+}  // namespace
+
+void set_command_action(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    const int exit_code = report_status(action());
+    std::fflush(nullptr);
+    std::_Exit(exit_code);
+  });
+}
+
+void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action) {
+  const CLI::Option* path = command.add_option("--cluster", "The cluster file")->type_name("FILE")->required();
+  set_command_action(command, [path, action = std::move(action)]() -> Status {
+    // Static because coroutines on the main loop may refer to it until the process exits.
+    static const Result<ClusterConfig> cluster = read_cluster_config(path->as<std::string>());
+    SIDEDB_TRY(cluster);
+    return action(*cluster);
+  });
+}
+
+EventLoop& get_main_loop() {
+  static const std::unique_ptr<SystemEnvironment> environment = SystemEnvironment::create();
+  static EventLoop& loop = environment->create_event_loop("main", Priority::kForeground);
+  return loop;
+}
+
+}  // namespace sidedb

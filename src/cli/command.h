@@ -1,0 +1,22 @@
+// What the subcommands share. Each declares void add_NAME_command(CLI::App&) in its own header, for main.cc.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "common/cluster_config.h"
+#include "runtime/system_environment.h"
+
+namespace sidedb {
+
+// Makes action the subcommand's callback. The process then exits without running destructors: with 0 on success, and
+// otherwise, after printing the error, with 75 if a retry may succeed or 1 if it cannot.
+void set_command_action(CLI::App& command, std::function<Status()> action);
+
+// Adds the required option --cluster, and an action that receives the parsed file.
+void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action);
+
+// A foreground event loop that lives until the process exits, for run_synchronously().
+EventLoop& get_main_loop();
+
+}  // namespace sidedb

@@ -1,0 +1,121 @@
+#include "cli/local_cluster_layout.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include "cli/command.h"
+#include "runtime/network.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kMebibyte = 1 << 20;
+// Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped node.
+constexpr size_t kFirstAutomaticPort = 10'000;
+constexpr size_t kLastAutomaticPort = 32'767;
+
+Settings choose_settings(Role role, size_t node_count) {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  const uint64_t core_count = CPU_COUNT(&cores);
+  const uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  // One node's share of memory_bytes / divisor.
+  const auto share_memory = [&](uint64_t divisor, uint64_t minimum_mebibytes, uint64_t maximum_mebibytes) {
+    return std::clamp(memory_bytes / divisor / node_count / kMebibyte, minimum_mebibytes, maximum_mebibytes) * kMebibyte;
+  };
+
+  Settings settings;
+  if (role == Role::kPrimary || role == Role::kStandby) {
+    settings.thread_count = std::clamp<uint64_t>(core_count / 4, 1, 8);
+    settings.cache_bytes = share_memory(32, 64, 4096);
+  } else if (role == Role::kPageServer) {
+    settings.thread_count = std::clamp<uint64_t>(core_count / node_count, 2, 8);
+    settings.cache_bytes = share_memory(32, 32, 1024);
+    settings.memory_bytes = share_memory(32, 64, 256);
+  } else if (role == Role::kLoader || role == Role::kScanWorker) {
+    settings.thread_count = std::clamp<uint64_t>(core_count / node_count, 1, 16);
+    settings.memory_bytes = share_memory(5, 64, 4096);
+  }
+  return settings;
+}
+
+Status apply_override(ClusterConfig& cluster, const std::string& setting_override) {
+  const std::pair<std::string_view, std::string_view> assignment = absl::StrSplit(setting_override, '=');
+  const std::vector<std::string_view> path = absl::StrSplit(assignment.first, '.');
+  int64_t value = 0;
+  bool has_match = false;
+  if (path.size() <= 2 && absl::SimpleAtoi(assignment.second, &value)) {
+    for (NodeConfig& node : cluster.nodes) {
+      // A standby needs the primary's settings when it takes over.
+      const Role role = node.role == Role::kStandby ? Role::kPrimary : node.role;
+      if (path.size() == 2 && path.front() != format_role(role)) continue;
+      SIDEDB_TRY(assign_setting(node.settings, path.back(), value));
+      has_match = true;
+    }
+  }
+  if (has_match) return Ok{};
+  return make_error(ErrorCode::kInvalidParameterValue, "--set {}: expected [ROLE.]NAME=INTEGER with a role of the cluster",
+                    setting_override);
+}
+
+Status check_ports_free(Environment& environment, size_t base_port, size_t port_count) {
+  if (base_port + port_count > 65'536) {
+    return make_error(ErrorCode::kInvalidParameterValue, "{} ports do not fit after port {}", port_count, base_port);
+  }
+  for (size_t port = base_port; port < base_port + port_count; ++port) {
+    SIDEDB_TRY(environment.get_network().listen({NodeConfig().host, static_cast<uint16_t>(port)}));
+  }
+  return Ok{};
+}
+
+Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count) {
+  Environment& environment = get_environment();
+  if (requested_port != 0) {
+    SIDEDB_CO_TRY(check_ports_free(environment, requested_port, port_count));
+    co_return requested_port;
+  }
+  const size_t range_count = (kLastAutomaticPort - kFirstAutomaticPort) / port_count;
+  const size_t first_range = environment.draw_random();
+  for (size_t i = 0; i < range_count; ++i) {
+    const size_t base_port = kFirstAutomaticPort + (first_range % range_count + i) % range_count * port_count;
+    if (check_ports_free(environment, base_port, port_count)) co_return base_port;
+  }
+  co_return make_error(ErrorCode::kInsufficientResources, "found no {} consecutive free ports; pass --base-port",
+                       port_count);
+}
+
+}  // namespace
+
+Result<ClusterConfig> plan_local_cluster(const LocalClusterOptions& options) {
+  ClusterConfig cluster;
+  const auto add_nodes = [&](Role role, std::string_view prefix, size_t count) {
+    for (size_t number = 1; number <= count; ++number) {
+      NodeConfig node{.name = fmt::format("{}-{}", prefix, number), .role = role};
+      node.data_directory = "data/" + node.name;
+      node.settings = choose_settings(role, role == Role::kStandby ? 1 : count);
+      if (role == Role::kLoader) node.import_directories = {"import"};
+      cluster.nodes.push_back(std::move(node));
+    }
+  };
+  add_nodes(Role::kLogNode, "log", options.log_node_count);
+  add_nodes(Role::kPageServer, "page", options.page_server_count);
+  add_nodes(Role::kPrimary, "primary", 1);
+  add_nodes(Role::kStandby, "standby", options.standby_count);
+  add_nodes(Role::kController, "controller", 1);
+  add_nodes(Role::kGateway, "gateway", 1);
+  add_nodes(Role::kLoader, "loader", options.loader_count);
+  add_nodes(Role::kScanWorker, "scan", options.scan_worker_count);
+  for (const std::string& setting_override : options.setting_overrides) {
+    SIDEDB_TRY(apply_override(cluster, setting_override));
+  }
+
+  SIDEDB_ASSIGN(size_t port, run_synchronously(get_main_loop(), [&] {
+                  return choose_base_port(options.base_port, cluster.nodes.size() * NodeConfig::kPortsPerNode);
+                }));
+  for (NodeConfig& node : cluster.nodes) node.port = std::exchange(port, port + NodeConfig::kPortsPerNode);
+  return cluster;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,37 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "cli/cluster_command.h"
+#include "cli/serve_command.h"
+#include "cli/status_command.h"
+
+namespace {
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  raise_open_file_limit();
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(""));
+  spdlog::cfg::load_env_levels("SIDEDB_LOG_LEVEL");
+
+  CLI::App application("SideDB: a transactional database with out-of-band loads and scans", "sidedb");
+  application.set_version_flag("--version", "sidedb " SIDEDB_VERSION);
+  application.require_subcommand(1);
+  sidedb::add_cluster_command(application);
+  sidedb::add_serve_command(application);
+  sidedb::add_status_command(application);
+  try {
+    application.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return application.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+  }
+}

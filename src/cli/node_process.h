@@ -1,0 +1,25 @@
+// Node processes on this machine. A running node holds a lock on node.lock in its data directory, so its process id is
+// known even while it is stopped by a signal, and is never stale.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "common/cluster_config.h"
+
+namespace sidedb {
+
+// Creates the node's data directory and locks it until this process ends.
+Status lock_data_directory(const NodeConfig& node);
+
+std::optional<pid_t> find_node_process(const NodeConfig& node);
+
+// Starts `sidedb serve` as a child process whose output is appended to log_path.
+Result<pid_t> start_node_process(const std::string& cluster_path, const NodeConfig& node, const std::string& log_path);
+
+// Kills the processes of nodes and waits until they have released their files and ports. Nodes are crash-only, so this
+// loses nothing that was acknowledged.
+Status kill_node_processes(const std::vector<NodeConfig>& nodes);
+
+}  // namespace sidedb

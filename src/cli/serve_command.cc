@@ -1,0 +1,41 @@
+#include "cli/serve_command.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/node_process.h"
+#include "runtime/node.h"
+
+namespace sidedb {
+namespace {
+
+Task<Result<std::unique_ptr<Node>>> start_node([[maybe_unused]] const ClusterConfig& cluster, const NodeConfig& config) {
+  switch (config.role) {
+    default:
+      break;
+  }
+  co_return make_error(ErrorCode::kFeatureNotSupported, "role {} is not supported", format_role(config.role));
+}
+
+Status serve_node(const ClusterConfig& cluster, const std::string& name) {
+  SIDEDB_ASSIGN(const NodeConfig* config, cluster.get_node(name));
+  SIDEDB_TRY(lock_data_directory(*config));
+  std::signal(SIGHUP, SIG_IGN);
+  std::signal(SIGPIPE, SIG_IGN);
+  SIDEDB_ASSIGN(const auto node, run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config); }));
+  spdlog::info("{} {} listens on {}", format_role(config->role), name, config->get_rpc_address());
+  for (;;) pause();
+}
+
+}  // namespace
+
+void add_serve_command(CLI::App& application) {
+  CLI::App* command = application.add_subcommand("serve", "Run one node in the foreground");
+  const CLI::Option* name = command->add_option("--node", "The node's name")->type_name("NAME")->required();
+  set_cluster_action(*command,
+                     [name](const ClusterConfig& cluster) { return serve_node(cluster, name->as<std::string>()); });
+}
+
+}  // namespace sidedb

@@ -1,0 +1,84 @@
+#include "cli/status_command.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cli/node_process.h"
+#include "controller/cluster_observer.h"
+
+namespace sidedb {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// The roles that are really held, which differ from the cluster file's after a failover.
+Role get_current_role(const NodeConfig& node, const Result<NodeStatus>& status, const ClusterSummary& summary) {
+  if (node.role != Role::kPrimary && node.role != Role::kStandby) return node.role;
+  if (summary.primary.empty()) return status && status->is_active ? Role::kPrimary : node.role;
+  return node.name == summary.primary ? Role::kPrimary : Role::kStandby;
+}
+
+Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summary) {
+  Json nodes = Json::array();
+  for (const NodeConfig& node : cluster.nodes) {
+    const Result<NodeStatus>& status = summary.statuses.at(node.name);
+    const std::optional<pid_t> process_id = find_node_process(node);
+    const char* state = "down";
+    if (status) state = status->is_recovering ? "recovering" : "up";
+    nodes.push_back({{"name", node.name},
+                     {"role", format_role(get_current_role(node, status, summary))},
+                     {"state", state},
+                     {"pid", process_id ? Json(*process_id) : Json()},
+                     {"address", format_as(node.get_rpc_address())},
+                     {"data_directory", node.data_directory},
+                     {"metrics", status ? Json(status->metrics) : Json::object()}});
+  }
+  return {{"primary_url", cluster.format_primary_url()},
+          {"scan_url", cluster.format_scan_url()},
+          {"stable_primary_url", cluster.format_stable_primary_url()},
+          {"commit_lsn", summary.commit_lsn.value},
+          {"log_bytes_appended", summary.end_lsn.value},
+          {"stored_bytes", summary.stored_bytes},
+          {"staged_bytes", summary.staged_bytes},
+          {"shards", summary.shard_count ? Json(*summary.shard_count) : Json()},
+          {"under_replicated_shards", summary.shard_count ? Json(summary.under_replicated_shard_count) : Json()},
+          {"nodes", std::move(nodes)}};
+}
+
+std::string format_value(const Json& value) {
+  if (value.is_null()) return "-";
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+void print_table(const Json& description) {
+  for (const auto& [name, value] : description.items()) {
+    if (name != "nodes") fmt::print("{:<25}{}\n", name, format_value(value));
+  }
+  constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<11} {:>8}  {}\n";
+  fmt::print("\n");
+  fmt::print(kRowFormat, "NAME", "ROLE", "STATE", "PID", "ADDRESS");
+  for (const Json& node : description["nodes"]) {
+    fmt::print(kRowFormat, format_value(node["name"]), format_value(node["role"]), format_value(node["state"]),
+               format_value(node["pid"]), format_value(node["address"]));
+  }
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& application) {
+  CLI::App* command = application.add_subcommand("status", "Show the state of every node");
+  const CLI::Option* json = command->add_flag("--json", "Print one JSON object, with each node's metrics");
+  set_cluster_action(*command, [json](const ClusterConfig& cluster) -> Status {
+    const ClusterSummary summary = run_synchronously(get_main_loop(), [&] {
+ static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
+ return summarize_cluster(cluster, *log_reader); });
+    const Json description = describe_cluster(cluster, summary);
+    if (*json) {
+      fmt::print("{}\n", description.dump(2, ' ', false, Json::error_handler_t::replace));
+    } else {
+      print_table(description);
+    }
+    return Ok{};
+  });
+}
+
+}  // namespace sidedb

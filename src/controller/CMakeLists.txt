@@ -1,0 +1,1 @@
+sidedb_add_library(controller sidedb_runtime sidedb_catalog)

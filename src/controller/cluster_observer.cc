@@ -1,0 +1,79 @@
+#include "controller/cluster_observer.h"
+
+#include "page_server/messages.h"
+#include "runtime/rpc.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kResponseTimeout = 1s;
+
+template <typename Request>
+Task<Result<typename Request::Response>> call_node(const NodeConfig& node, Request request) {
+  RpcChannel channel(node.get_rpc_address());
+  co_return co_await channel.call(request, kResponseTimeout);
+}
+
+// The number of complete copies of each shard that catalog counts as replicas.
+Task<std::map<ShardId, size_t>> count_complete_replicas(const ClusterConfig& cluster, const NodeStatuses& statuses,
+                                                        const Catalog& catalog) {
+  std::vector<NodeName> servers;
+  std::vector<Task<Result<ServerReport>>> calls;
+  for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) {
+    if (!statuses.at(node->name)) continue;
+    servers.push_back(node->name);
+    calls.push_back(call_node(*node, GetServerReport{catalog.lsn}));
+  }
+  const std::vector<Result<ServerReport>> reports = co_await wait_for_all(std::move(calls));
+  std::map<ShardId, size_t> replica_counts;
+  for (size_t i = 0; i < servers.size(); ++i) {
+    if (!reports[i]) continue;
+    for (const ReplicaReport& replica : reports[i]->replicas) {
+      const ShardMap* map = catalog.find_map(replica.map);
+      const Shard* shard = map ? map->find_shard(replica.shard) : nullptr;
+      replica_counts[replica.shard] += replica.is_complete && shard && shard->has_replica(servers[i]);
+    }
+  }
+  co_return replica_counts;
+}
+
+}  // namespace
+
+Task<NodeStatuses> poll_node_statuses(const std::vector<NodeConfig>& nodes) {
+  std::vector<Task<Result<NodeStatus>>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeConfig& node : nodes) calls.push_back(call_node(node, GetNodeStatus{}));
+  std::vector<Result<NodeStatus>> responses = co_await wait_for_all(std::move(calls));
+  NodeStatuses statuses;
+  for (size_t i = 0; i < nodes.size(); ++i) statuses.emplace(nodes[i].name, std::move(responses[i]));
+  co_return statuses;
+}
+
+Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& log_reader) {
+  ClusterSummary summary{co_await poll_node_statuses(cluster.nodes)};
+  for (const NodeConfig& node : cluster.nodes) {
+    Result<NodeStatus>& status = summary.statuses.at(node.name);
+    if (!status) continue;
+    summary.commit_lsn = std::max(summary.commit_lsn, Lsn(status->get_metric("commit_lsn")));
+    if (node.role == Role::kLogNode) summary.end_lsn = std::max(summary.end_lsn, Lsn(status->get_metric("flush_lsn")));
+    if (node.role == Role::kPageServer) {
+      summary.stored_bytes += status->get_metric("stored_bytes");
+      summary.staged_bytes += status->get_metric("staged_bytes");
+    }
+  }
+
+  const Result<CatalogPointer> catalog = co_await log_reader.read_catalog(summary.commit_lsn, 2 * kResponseTimeout);
+  if (!catalog) co_return summary;
+  summary.primary = (*catalog)->primary;
+  summary.shard_count = 0;
+  std::map<ShardId, size_t> replica_counts = co_await count_complete_replicas(cluster, summary.statuses, **catalog);
+  for (const auto& [id, map] : (*catalog)->maps) {
+    *summary.shard_count += map->shards.size();
+    for (const Shard& shard : map->shards) {
+      summary.under_replicated_shard_count += replica_counts[shard.id] < map->replica_count;
+    }
+  }
+  co_return summary;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,212 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "controller/page_server_monitor.h"
+#include "log_client/log_reader.h"
+#include "primary/messages.h"
+#include "runtime/failover_channel.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kIdleInterval = 250ms;
+constexpr Duration kBusyInterval = 5ms;  // while a load waits for its shards
+constexpr Duration kRequestTimeout = 1s;
+// After a longer gap between rounds this node was paused or cut off, and missed renewals and reports.
+constexpr Duration kMaximumRoundGap = 3s;
+constexpr Duration kTakeoverTimeout = 3s;
+constexpr Duration kPrepareShardsTimeout = 10s;
+constexpr std::chrono::microseconds kTimeRecordInterval = 10min;
+
+class Controller final : public Node {
+ public:
+  Controller(const ClusterConfig& cluster, const NodeConfig& config)
+      : cluster_(cluster),
+        config_(config),
+        log_reader_(LogReader::create(cluster)),
+        primary_(cluster.list_primary_candidates()),
+        monitor_(cluster, config.settings.page_server_timeout_ms * 1ms) {}
+
+  Status start() {
+    server_.add_handler<GetNodeStatus>([this](GetNodeStatus) -> Task<Result<NodeStatus>> {
+      co_return NodeStatus{.is_active = is_active(), .metrics = {{"epoch", epoch_.value}, {"changes", change_count_}}};
+    });
+    server_.add_handler<RenewLoadLease>([this](RenewLoadLease request) { return renew_load_lease(request.load); });
+    server_.add_handler<PrepareShards>([this](PrepareShards request) { return prepare_shards(std::move(request)); });
+    SIDEDB_TRY(server_.listen(config_.get_rpc_address()));
+    spawn(run_rounds());
+    return Ok{};
+  }
+
+ private:
+  // A PrepareShards call in progress.
+  struct Preparation {
+    PrepareShards request;
+    TimePoint deadline;
+    bool is_split = false;
+    Future<Lsn> result;
+  };
+
+  bool is_active() const { return epoch_ && catalog_->controller_epoch <= epoch_; }
+
+  Status check_active() const {
+    if (is_active()) return Ok{};
+    return make_error(ErrorCode::kUnavailable, "{} is not the active controller", config_.name);
+  }
+
+  Task<Status> renew_load_lease(LoadId load) {
+    SIDEDB_CO_TRY(check_active());
+    if (load.value <= catalog_->lsn.value && !catalog_->find_open_load(load)) {
+      co_return make_error(ErrorCode::kLoadAborted, "load {} is not open", load);
+    }
+    load_renewals_[load] = get_monotonic_time();
+    co_return Ok{};
+  }
+
+  Task<Result<Lsn>> prepare_shards(PrepareShards request) {
+    SIDEDB_CO_TRY(check_active());
+    if (!std::ranges::is_sorted(request.sample_keys)) {
+      co_return make_error(ErrorCode::kInvalidParameterValue, "sample_keys are not sorted");
+    }
+    const Future<Lsn> result;
+    new_preparations_.push_back({std::move(request), get_monotonic_time() + kPrepareShardsTimeout, false, result});
+    work_available_.notify();
+    if (const std::optional<Lsn> lsn = co_await result.wait_for(2 * kPrepareShardsTimeout)) co_return *lsn;
+    co_return make_error(ErrorCode::kTimeout, "the controller cannot reach the log or the primary");
+  }
+
+  Task<> run_rounds() {
+    TimePoint last_round = get_monotonic_time();
+    for (;; co_await work_available_.wait_for(preparations_.empty() ? kIdleInterval : kBusyInterval)) {
+      // Taken before the catalog is read, so that the catalog has their tables and loads.
+      std::ranges::move(std::exchange(new_preparations_, {}), std::back_inserter(preparations_));
+      std::erase_if(preparations_, [](const Preparation& preparation) {
+        return get_monotonic_time() > preparation.deadline + kPrepareShardsTimeout;
+      });
+      if (!co_await refresh_catalog()) continue;
+      if (!is_active()) {
+        co_await claim_role_if_vacant();
+        if (!is_active() || !co_await refresh_catalog()) continue;
+        last_round = {};
+      }
+      if (get_monotonic_time() - std::exchange(last_round, get_monotonic_time()) > kMaximumRoundGap) {
+        load_renewals_.clear();
+        monitor_.reset_timeouts();
+      }
+      std::vector<CatalogChange> changes = plan_load_aborts();
+      plan_time_record(changes);
+      plan_shard_changes(co_await monitor_.poll_servers(catalog_->lsn), changes);
+      co_await propose_changes(std::move(changes));
+    }
+  }
+
+  Task<Status> refresh_catalog() {
+    SIDEDB_CO_ASSIGN(const Lsn latest_lsn, co_await log_reader_->read_latest_lsn(kRequestTimeout));
+    SIDEDB_CO_ASSIGN(catalog_, co_await log_reader_->read_catalog(std::max(latest_lsn, catalog_->lsn), kRequestTimeout));
+    co_return Ok{};
+  }
+
+  Task<> claim_role_if_vacant() {
+    const NodeConfig* holder = cluster_.find_node(catalog_->controller);
+    if (holder && holder != &config_) {
+      RpcChannel channel(holder->get_rpc_address());
+      if (co_await channel.call(GetNodeStatus{}, kRequestTimeout)) holder_last_seen_ = get_monotonic_time();
+      if (get_monotonic_time() - holder_last_seen_ < kTakeoverTimeout) co_return;
+    }
+    const auto claim = co_await primary_.call(ProposeChange{ClaimController{config_.name}}, kRequestTimeout, kRequestTimeout);
+    if (!claim) co_return;
+    epoch_ = claim->lsn;
+    spdlog::info("active controller at epoch {}", epoch_);
+  }
+
+  std::vector<CatalogChange> plan_load_aborts() {
+    const TimePoint now = get_monotonic_time();
+    std::erase_if(load_renewals_, [&](const auto& entry) {
+      return entry.first.value <= catalog_->lsn.value && !catalog_->find_open_load(entry.first);
+    });
+    std::vector<CatalogChange> changes;
+    for (const auto& [id, load] : catalog_->open_loads) {
+      if (now - load_renewals_.try_emplace(id, now).first->second <= config_.settings.load_lease_ms * 1ms) continue;
+      spdlog::warn("aborting load \"{}\": its lease expired", load.begin.label);
+      changes.emplace_back(AbortLoad{id});
+    }
+    return changes;
+  }
+
+  void plan_time_record(std::vector<CatalogChange>& changes) const {
+    const int64_t now = get_environment().get_wall_time().time_since_epoch() / 1us;
+    const auto& times = catalog_->recorded_times;
+    if (times.empty() || std::abs(now - times.rbegin()->second) > kTimeRecordInterval.count()) {
+      changes.emplace_back(RecordTime{now});
+    }
+  }
+
+  // Also answers the preparations whose map needs no further change.
+  void plan_shard_changes(const PageServerViews& servers, std::vector<CatalogChange>& changes) {
+    PlacementInput input{*catalog_, servers, config_.settings};
+    for (Preparation& preparation : preparations_) {
+      input.preparing_maps.insert(preparation.request.map);
+      if (std::exchange(preparation.is_split, true)) continue;
+      std::vector<CatalogChange> splits = plan_load_splits(input, preparation.request);
+      std::ranges::move(splits, std::back_inserter(changes));
+    }
+    std::ranges::move(plan_placement_changes(input), std::back_inserter(changes));
+
+    std::set<MapId> changing_maps;
+    for (const CatalogChange& change : changes) {
+      if (const auto* split = std::get_if<SplitShard>(&change)) changing_maps.insert(split->map);
+      if (const auto* move = std::get_if<ChangeReplicas>(&change)) changing_maps.insert(move->map);
+    }
+    std::erase_if(preparations_, [&](const Preparation& preparation) {
+      const ShardMap* map = catalog_->find_map(preparation.request.map);
+      const bool is_changing = changing_maps.contains(preparation.request.map) ||
+                               (map && std::ranges::any_of(map->shards, [](const Shard& shard) { return !shard.joining.empty(); }));
+      if (is_changing && get_monotonic_time() < preparation.deadline) return false;
+      preparation.result.set_value(catalog_->lsn);
+      return true;
+    });
+  }
+
+  // A change that fails is out of date or met a failover; the next round plans again.
+  Task<> propose_changes(std::vector<CatalogChange> changes) {
+    std::vector<Task<Result<ProposalResult>>> proposals;
+    proposals.reserve(changes.size());
+    for (CatalogChange& change : changes) {
+      proposals.push_back(primary_.call(ProposeChange{std::move(change), epoch_}, kRequestTimeout, kRequestTimeout));
+    }
+    for (const Result<ProposalResult>& result : co_await wait_for_all(std::move(proposals))) {
+      if (result) {
+        ++change_count_;
+      } else {
+        spdlog::debug("catalog change refused: {}", result.get_error());
+      }
+    }
+  }
+
+  const ClusterConfig& cluster_;
+  const NodeConfig& config_;
+  std::unique_ptr<LogReader> log_reader_;
+  FailoverChannel primary_;
+  PageServerMonitor monitor_;
+  RpcServer server_;
+  Notifier work_available_;
+  CatalogPointer catalog_ = std::make_shared<Catalog>();
+  Lsn epoch_;
+  TimePoint holder_last_seen_ = get_monotonic_time();
+  std::map<LoadId, TimePoint> load_renewals_;
+  std::vector<Preparation> new_preparations_;
+  std::vector<Preparation> preparations_;
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> start_controller(const ClusterConfig& cluster, const NodeConfig& config) {
+  auto controller = std::make_unique<Controller>(cluster, config);
+  SIDEDB_CO_TRY(controller->start());
+  co_return controller;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,1 @@
+sidedb_add_library(page_client sidedb_runtime sidedb_catalog)

@@ -1,0 +1,208 @@
+#include "page_client/page_client.h"
+
+#include "page_client/replica_selector.h"
+#include "page_client/row_read_batcher.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kRetryTimeout = 30s;
+constexpr Duration kMaximumRetryDelay = 100ms;
+
+// One class of requests, with connections and latency statistics of its own.
+struct RequestClass {
+  Address (NodeConfig::*get_address)() const;
+  Duration attempt_timeout;
+  ReplicaSelector selector;
+  RpcChannelPool channels;
+};
+
+// True if the server is likely to fail other requests too.
+bool is_server_failure(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout ||
+         error.code == ErrorCode::kReplicaBehind;
+}
+
+// True if a later attempt on the same servers, or under a newer shard map, may succeed.
+bool is_transient(const Error& error) {
+  return is_server_failure(error) || error.code == ErrorCode::kWrongServer || error.code == ErrorCode::kDataCorrupted ||
+         error.code == ErrorCode::kIoError || error.code == ErrorCode::kInsufficientResources;
+}
+
+class RoutingPageClient final : public PageClient {
+ public:
+  RoutingPageClient(const ClusterConfig& cluster, RoutingCatalogSource catalog_source)
+      : catalog_source_(std::move(catalog_source)) {
+    for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) page_servers_.emplace(node->name, node);
+  }
+
+  Task<Result<RowReadResult>> read_row(RowRead read) override {
+    return call_shard(foreground_, std::move(read),
+                      [](const ShardMap& map, const RowRead& request) { return &map.find_shard_for_key(request.key); });
+  }
+
+  Task<Result<RangeReadResult>> read_range(ReadRange read) override {
+    if (read.range.is_empty()) co_return RangeReadResult{};
+    co_return co_await call_shard(foreground_, std::move(read), [](const ShardMap& map, const ReadRange& request) {
+      const std::span<const Shard> shards = map.find_overlapping_shards(request.range);
+      return request.direction == Direction::kForward ? &shards.front() : &shards.back();
+    });
+  }
+
+  Task<Result<ScanResponse>> scan_range(ScanRange scan) override {
+    return call_shard(bulk_, std::move(scan), [](const ShardMap& map, const ScanRange& request) {
+      return &map.find_shard_for_key(request.request.range.begin);
+    });
+  }
+
+  Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict request) override {
+    // The range was inside one shard when the caller chose it, but that shard may have been split since.
+    for (;;) {
+      KeyRange checked_range;
+      SIDEDB_CO_ASSIGN(auto conflict,
+                       co_await call_shard(bulk_, request, [&](const ShardMap& map, FindLoadConflict& attempt) {
+                         const Shard& shard = map.find_shard_for_key(request.range.begin);
+                         attempt.range = checked_range = intersect_ranges(request.range, shard.range);
+                         return &shard;
+                       }));
+      if (conflict || checked_range.end == request.range.end) co_return conflict;
+      request.range.begin = checked_range.end;
+    }
+  }
+
+  Task<Result<CatalogPointer>> read_catalog_at(Lsn lsn) override {
+    const CatalogPointer known_catalog = last_catalog_;
+    const auto request = std::make_shared<const GetCatalogAt>(lsn, known_catalog ? known_catalog->lsn : Lsn());
+    std::vector<NodeName> servers;
+    servers.reserve(page_servers_.size());
+    for (const auto& [name, node] : page_servers_) servers.push_back(name);
+    SIDEDB_CO_ASSIGN(const std::optional<CatalogPointer> catalog, co_await retry_transient_errors([&](const Error*) {
+                       return call_hedged(foreground_, servers, catalog_affinity_, request);
+                     }));
+    last_catalog_ = catalog.value_or(known_catalog ? known_catalog : std::make_shared<Catalog>());
+    co_return last_catalog_;
+  }
+
+  Task<std::map<NodeName, Result<ServerProgress>>> renew_read_lease(RenewReadLease lease, Duration timeout) override {
+    std::vector<Task<Result<ServerProgress>>> calls;
+    calls.reserve(page_servers_.size());
+    for (const auto& [name, node] : page_servers_) {
+      calls.push_back(foreground_.channels.get_channel(node->get_rpc_address()).call(lease, timeout));
+    }
+    std::vector<Result<ServerProgress>> responses = co_await wait_for_all(std::move(calls));
+    std::map<NodeName, Result<ServerProgress>> progress;
+    for (const auto& [name, node] : page_servers_) progress.emplace(name, std::move(responses[progress.size()]));
+    co_return progress;
+  }
+
+ private:
+  Task<Result<RowReadResult>> send_request(RpcChannel& channel, const RowRead& read, Duration timeout) {
+    return row_batcher_.read_row(channel, read, timeout);
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> send_request(RpcChannel& channel, const Request& request, Duration timeout) {
+    return channel.call(request, timeout);
+  }
+
+  template <typename Request>
+  struct ResponseOf : std::type_identity<typename Request::Response> {};
+  template <std::same_as<RowRead> Request>
+  struct ResponseOf<Request> : std::type_identity<RowReadResult> {};
+  template <typename Request>
+  using ResultOf = Result<typename ResponseOf<Request>::type>;
+
+  // The attempts of one request on several servers. They may outlive the caller.
+  template <typename Request>
+  struct Attempts {
+    Notifier attempt_ended;
+    size_t pending_count = 0;
+    std::optional<ResultOf<Request>> best_result;
+
+    // A load that one replica has discarded is closed, so no other needs to be asked.
+    bool is_decided() const {
+      return best_result && (best_result->is_ok() || best_result->has_error(ErrorCode::kLoadNotSealed));
+    }
+  };
+
+  template <typename Request>
+  Task<> run_attempt(RequestClass& request_class, NodeName server, std::shared_ptr<const Request> request,
+                     std::shared_ptr<Attempts<Request>> attempts) {
+    const TimePoint start = get_monotonic_time();
+    ++attempts->pending_count;
+    request_class.selector.record_start(server, start);
+    std::optional<ResultOf<Request>> result;
+    if (const auto node = page_servers_.find(server); node != page_servers_.end()) {
+      RpcChannel& channel = request_class.channels.get_channel((node->second->*request_class.get_address)());
+      result = co_await send_request(channel, *request, request_class.attempt_timeout);
+    } else {
+      result = make_error(ErrorCode::kUnavailable, "page server {} is not in the cluster file", server);
+    }
+    request_class.selector.record_end(server, start, get_monotonic_time(),
+                                      !*result && is_server_failure(result->get_error()));
+    --attempts->pending_count;
+    if (!attempts->is_decided() && (!attempts->best_result || *result || !is_transient(result->get_error()))) {
+      attempts->best_result = std::move(result);
+    }
+    attempts->attempt_ended.notify();
+  }
+
+  // Asks each server at most once, moving on after a failure or the hedge delay. Returns the first success; otherwise
+  // a permanent error in preference to a transient one.
+  template <typename Request>
+  Task<ResultOf<Request>> call_hedged(RequestClass& request_class, std::vector<NodeName> servers, uint64_t affinity,
+                                      std::shared_ptr<const Request> request) {
+    const auto attempts = std::make_shared<Attempts<Request>>();
+    servers = request_class.selector.order_servers(std::move(servers), affinity, get_monotonic_time());
+    for (size_t i = 0; !attempts->is_decided() && (i < servers.size() || attempts->pending_count > 0); ++i) {
+      if (i < servers.size()) spawn(run_attempt(request_class, servers[i], request, attempts));
+      co_await attempts->attempt_ended.wait_for(i + 1 < servers.size() ? request_class.selector.get_hedge_delay()
+                                                                       : request_class.attempt_timeout);
+    }
+    co_return *std::move(attempts->best_result);
+  }
+
+  // attempt takes the previous attempt's error, or null.
+  template <typename Attempt, typename AttemptTask = std::invoke_result_t<Attempt, const Error*>>
+  static AttemptTask retry_transient_errors(Attempt attempt) {
+    auto result = co_await attempt(nullptr);
+    const TimePoint deadline = get_monotonic_time() + kRetryTimeout;
+    for (Duration delay = 1ms; !result && is_transient(result.get_error()) && get_monotonic_time() < deadline;
+         delay = std::min(2 * delay, kMaximumRetryDelay)) {
+      co_await sleep_for(delay);
+      const Error error = result.get_error();
+      result = co_await attempt(&error);
+    }
+    co_return result;
+  }
+
+  // find_shard(map, request) chooses the shard for an attempt, and may narrow that attempt's request.
+  template <typename Request, typename FindShard>
+  Task<ResultOf<Request>> call_shard(RequestClass& request_class, Request request, FindShard find_shard) {
+    co_return co_await retry_transient_errors([&](const Error* previous_error) -> Task<ResultOf<Request>> {
+      const CatalogPointer catalog = co_await catalog_source_(request.map, previous_error != nullptr);
+      const ShardMap* map = catalog->find_map(request.map);
+      if (!map) co_return make_error(ErrorCode::kUndefinedTable, "table or index with id {} was dropped", request.map);
+      const auto attempt = std::make_shared<Request>(request);
+      const Shard* shard = find_shard(*map, *attempt);
+      co_return co_await call_hedged<Request>(request_class, shard->replicas, shard->id.value, attempt);
+    });
+  }
+
+  RoutingCatalogSource catalog_source_;
+  std::map<NodeName, const NodeConfig*> page_servers_;
+  RequestClass foreground_{&NodeConfig::get_rpc_address, 10s, ReplicaSelector(2ms, 50ms)};
+  RequestClass bulk_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(1s, 20s)};
+  RowReadBatcher row_batcher_;
+  uint64_t catalog_affinity_ = get_environment().draw_random();
+  CatalogPointer last_catalog_;
+};
+
+}  // namespace
+
+std::unique_ptr<PageClient> PageClient::create(const ClusterConfig& cluster, RoutingCatalogSource catalog_source) {
+  return std::make_unique<RoutingPageClient>(cluster, std::move(catalog_source));
+}
+
+}  // namespace sidedb

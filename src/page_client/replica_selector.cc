@@ -1,0 +1,43 @@
+#include "page_client/replica_selector.h"
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kAvoidanceAfterFailure = 500ms;
+constexpr int kHedgeLatencyMultiple = 6;
+constexpr int kLatencySmoothingSamples = 64;
+
+}  // namespace
+
+std::vector<NodeName> ReplicaSelector::order_servers(std::vector<NodeName> servers, uint64_t affinity, TimePoint now) {
+  std::ranges::rotate(servers, servers.begin() + affinity % servers.size());
+  std::ranges::stable_partition(servers, [&](const NodeName& server) {
+    const ServerState& state = servers_[server];
+    return now >= state.avoided_until && (state.pending_count == 0 || now - state.waiting_since < get_hedge_delay());
+  });
+  return servers;
+}
+
+Duration ReplicaSelector::get_hedge_delay() const {
+  return std::clamp(kHedgeLatencyMultiple * mean_latency_, minimum_hedge_delay_, maximum_hedge_delay_);
+}
+
+void ReplicaSelector::record_start(const NodeName& server, TimePoint now) {
+  ServerState& state = servers_[server];
+  if (state.pending_count++ == 0) state.waiting_since = now;
+}
+
+void ReplicaSelector::record_end(const NodeName& server, TimePoint start, TimePoint now, bool has_failed) {
+  ServerState& state = servers_[server];
+  --state.pending_count;
+  if (has_failed) {
+    state.avoided_until = now + kAvoidanceAfterFailure;
+  } else {
+    state.waiting_since = now;
+    mean_latency_ += (std::min(now - start, maximum_hedge_delay_) - mean_latency_) / kLatencySmoothingSamples;
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,41 @@
+// Tracks how page servers respond to one class of requests, to order a shard's replicas and to time hedged requests.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "common/ids.h"
+#include "runtime/environment.h"
+
+namespace sidedb {
+
+// Not thread-safe.
+class ReplicaSelector {
+ public:
+  ReplicaSelector(Duration minimum_hedge_delay, Duration maximum_hedge_delay)
+      : minimum_hedge_delay_(minimum_hedge_delay), maximum_hedge_delay_(maximum_hedge_delay) {}
+
+  // servers rotated by affinity, with those that recently failed or stopped responding moved to the end.
+  std::vector<NodeName> order_servers(std::vector<NodeName> servers, uint64_t affinity, TimePoint now);
+
+  // A multiple of the mean latency, so that overload, which slows every request, does not double the load.
+  Duration get_hedge_delay() const;
+
+  void record_start(const NodeName& server, TimePoint now);
+  // has_failed: the server was unreachable or behind, so other requests would probably fail too.
+  void record_end(const NodeName& server, TimePoint start, TimePoint now, bool has_failed);
+
+ private:
+  struct ServerState {
+    size_t pending_count = 0;
+    TimePoint waiting_since;  // the last response, or the start of the first request after an idle period
+    TimePoint avoided_until;
+  };
+
+  Duration minimum_hedge_delay_;
+  Duration maximum_hedge_delay_;
+  Duration mean_latency_{};
+  std::map<NodeName, ServerState> servers_;
+};
+
+}  // namespace sidedb
