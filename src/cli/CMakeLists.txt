@@ -7,7 +7,7 @@ if(NOT SIDEDB_SANITIZER)
 endif()
 target_link_libraries(sidedb PRIVATE
   sidedb_runtime
-  sidedb_catalog
+  sidedb_controller
 )
 
 # The installed directory is relocatable: it holds every library except glibc, and only relative search paths.

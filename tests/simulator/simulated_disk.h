@@ -1,0 +1,63 @@
+// One machine's files, in memory, with what would survive a power loss tracked apart from what reads see.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "runtime/file_system.h"
+#include "simulator/event_queue.h"
+
+namespace sidedb {
+
+class SimulatedDisk {
+ public:
+  // The durable contents of every file, by path.
+  using Image = std::map<std::string, std::string>;
+
+  explicit SimulatedDisk(EventQueue& events) : events_(events) {}
+
+  // A view for one process. Its modifying calls first ask may_modify, and fail without effect if that returns false.
+  std::unique_ptr<FileSystem> create_file_system(std::function<bool()> may_modify);
+
+  // Keeps a random subset of the unsynced blocks, and a random prefix of the unsynced name changes.
+  void lose_unsynced_writes();
+
+  Image copy_image() const;
+  // Replaces all contents, while no process runs. An empty image is a new disk.
+  void restore_image(const Image& image);
+  // Inverts the byte at offset, in memory and on the medium.
+  void corrupt_byte(const std::string& path, uint64_t offset);
+
+  uint64_t get_used_bytes() const;
+  // Writes that would grow the files beyond capacity_bytes fail with kDiskFull.
+  void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  // The next File::sync() fails and, as on Linux, a retry would succeed without having written anything.
+  void fail_next_sync() { fails_next_sync_ = true; }
+
+ private:
+  class SimulatedFile;
+  class SimulatedFileSystem;
+
+  struct Inode {
+    std::string contents;
+    std::string durable_contents;
+    std::set<uint64_t> dirty_blocks;
+
+    void persist_block(uint64_t block);
+  };
+  using Names = std::map<std::string, std::shared_ptr<Inode>>;
+
+  // Applies an atomic set of name changes, in which a null inode removes the name.
+  static void apply_name_changes(const Names& changes, Names& names);
+  void change_names(Names changes);
+
+  EventQueue& events_;
+  Names names_;
+  Names durable_names_;
+  std::vector<Names> unsynced_name_changes_;
+  std::set<std::string> directories_;
+  uint64_t capacity_bytes_ = uint64_t{1} << 40;
+  bool fails_next_sync_ = false;
+};
+
+}  // namespace sidedb

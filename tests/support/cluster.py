@@ -1,0 +1,100 @@
+"""A SideDB cluster of real processes, driven through the installed command line."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import psycopg
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+SIDEDB = Path(os.environ.get("SIDEDB_EXECUTABLE", REPOSITORY / "build/install/bin/sidedb"))
+WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
+# Several test clusters share one machine.
+SMALL_SETTINGS = ["thread_count=2", "cache_bytes=67108864", "memory_bytes=268435456", "log_file_bytes=8388608"]
+
+
+def wait_until(predicate, description, timeout=120):
+    """Returns the first true result of predicate."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"timed out after {timeout} s waiting until {description}"
+        time.sleep(0.05)
+    return result
+
+
+def run_program(*arguments, check=True, timeout=600, **options):
+    """Runs a program with captured text output. With check, a non-zero exit code fails with that output."""
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
+    assert not check or result.returncode == 0, f"{command} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
+    return result
+
+
+def run_psql(url, *arguments, **options):
+    return run_program("psql", "--no-psqlrc", "--set", "ON_ERROR_STOP=1", "--dbname", url, *arguments, **options).stdout
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self.cluster_file = self.directory / "cluster.toml"
+        self.import_directory = self.directory / "import"
+
+    def start(self, *options, settings=()):
+        """Creates the cluster with `cluster up` options and [ROLE.]NAME=VALUE settings, or restarts it."""
+        if not self.cluster_file.exists():
+            options = [*options, *(f"--set={setting}" for setting in [*SMALL_SETTINGS, *settings])]
+        run_program(SIDEDB, "cluster", "up", "--dir", self.directory, *options)
+        status = self.get_status()
+        self.primary_url = status["primary_url"]
+        self.scan_url = status["scan_url"]
+
+    def stop(self):
+        """Kills every process with SIGKILL."""
+        if self.cluster_file.exists():
+            run_program(SIDEDB, "cluster", "down", "--dir", self.directory)
+
+    def build_command(self, subcommand, *arguments):
+        return [str(SIDEDB), *subcommand.split(), "--cluster", str(self.cluster_file), *map(str, arguments)]
+
+    def run_command(self, subcommand, *arguments, **options):
+        """Runs `sidedb SUBCOMMAND --cluster FILE ARGUMENTS`; options are those of run_program."""
+        return run_program(*self.build_command(subcommand, *arguments), **options)
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json").stdout)
+
+    def list_nodes(self, role):
+        return [node for node in self.get_status()["nodes"] if node["role"] == role]
+
+    def get_node(self, name):
+        return next(node for node in self.get_status()["nodes"] if node["name"] == name)
+
+    def signal_node(self, name, signal_number):
+        os.kill(self.get_node(name)["pid"], signal_number)
+
+    def kill_node(self, name):
+        self.signal_node(name, signal.SIGKILL)
+        wait_until(lambda: self.get_node(name)["pid"] is None, f"{name} has exited")
+
+    def start_node(self, name):
+        run_program(SIDEDB, "cluster", "start", "--dir", self.directory, name)
+
+    def connect_primary(self, **options):
+        return psycopg.connect(self.primary_url, **{"autocommit": True, **options})
+
+    def connect_scan(self, **options):
+        return psycopg.connect(self.scan_url, **{"autocommit": True, **options})
+
+    def list_failed_checks(self):
+        """The log lines of broken invariants and sanitizer reports."""
+        markers = ("check failed", "Sanitizer", "runtime error:", "terminate called")
+        return [
+            f"{path.name}: {line}"
+            for path in sorted(self.directory.glob("logs/*.log"))
+            for line in path.read_text(errors="replace").splitlines()
+            if any(marker in line for marker in markers)
+        ]

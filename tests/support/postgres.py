@@ -1,0 +1,38 @@
+"""A private PostgreSQL server: the reference for SQL results."""
+
+import contextlib
+import os
+import shutil
+import tempfile
+
+import psycopg
+
+from support.cluster import run_program
+
+
+class Postgres:
+    def __init__(self, url):
+        self.url = url
+
+    def connect(self, **options):
+        return psycopg.connect(self.url, **{"autocommit": True, **options})
+
+
+@contextlib.contextmanager
+def run_postgres():
+    """Yields a Postgres with the C collation and time zone UTC, on a Unix socket."""
+    with tempfile.TemporaryDirectory(prefix="sidedb-postgres-") as directory:
+        prefix = []
+        if os.geteuid() == 0:
+            # PostgreSQL refuses to run as root. The capability lets it execute binaries under a private directory.
+            shutil.chown(directory, "nobody")
+            prefix = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
+            prefix += ["--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+        data = f"--pgdata={directory}/data"
+        run_program(*prefix, "initdb", data, "--no-sync", "--auth=trust", "-U", "sidedb", "-E", "UTF8", "--locale=C")
+        options = f"-c listen_addresses= -c unix_socket_directories={directory} -c fsync=off -c timezone=UTC"
+        run_program(*prefix, "pg_ctl", "start", data, "--wait", f"--log={directory}/log", "-o", options)
+        try:
+            yield Postgres(f"postgresql://sidedb@/postgres?host={directory}")
+        finally:
+            run_program(*prefix, "pg_ctl", "stop", data, "--mode=immediate")
