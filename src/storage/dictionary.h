@@ -1,7 +1,6 @@
 // The byte strings that the pages of one segment share for one column.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <span>
 #include <string>
@@ -10,6 +9,7 @@
 namespace sidedb {
 
 class Dictionary;
+class SymbolTable;
 using DictionaryPointer = std::shared_ptr<const Dictionary>;
 
 // Immutable. It holds whole values, for dictionary-encoded chunks, and symbols, for compressed chunks.
@@ -27,7 +27,7 @@ class Dictionary {
   std::span<const std::string_view> get_values() const { return values_; }
 
   std::string_view get_bytes() const { return bytes_; }
-  const class SymbolTable* get_symbol_table() const { return symbol_table_.get(); }
+  const SymbolTable* get_symbol_table() const { return symbol_table_.get(); }
 
  private:
   std::string bytes_;

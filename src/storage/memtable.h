@@ -31,6 +31,12 @@ class Memtable {
     std::atomic<Node*>& get_link(int level) const {
       return reinterpret_cast<std::atomic<Node*>*>(const_cast<Node*>(this) + 1)[level];
     }
+    // The newest version that is visible at lsn, or null.
+    const Version* find_version(Lsn lsn) const {
+      const Version* version = newest.load(std::memory_order_acquire);
+      while (version != nullptr && !version->get_stamp().is_visible_at(lsn)) version = version->older;
+      return version;
+    }
     const Node* get_next() const { return get_link(0).load(std::memory_order_acquire); }
   };
 

@@ -64,31 +64,36 @@ class Segment {
   // Uses PageCache::pages. A page must not be used after its segment is destroyed.
   Result<PagePointer> read_page(size_t page) const;
   PagePointer find_cached_page(size_t page) const;
-  // Bypasses the cache.
+  // These two bypass the cache.
+  Result<PagePointer> read_uncached_page(size_t page) const;
   Result<std::vector<std::shared_ptr<Page>>> read_stripe_pages(size_t stripe) const;
   // Uses PageCache::stripe_columns, and reads the disk at most once. The result is parallel to columns.
   Result<std::vector<StripeColumnPointer>> read_stripe_columns(size_t stripe, std::span<const ColumnId> columns) const;
 
   Error make_corruption_error(std::string_view description) const;
+  Error make_chunk_error(size_t page, ColumnId column) const {
+    return make_corruption_error(fmt::format("column {} of page {} is invalid", column, page));
+  }
 
  private:
   struct FileBytes;
 
   Segment(std::string path, std::unique_ptr<File> file, PageCache& cache);
   Status read_metadata();
-  Status validate_metadata(uint64_t metadata_offset) const;
   Result<FileBytes> read_bytes(uint64_t begin, uint64_t end) const;
   Result<FileBytes> read_stripe_bytes(size_t stripe) const;
   std::string_view get_page_bytes(const FileBytes& bytes, size_t page) const;
   Result<std::shared_ptr<Page>> parse_page(const FileBytes& bytes, size_t page) const;
+  Status extract_columns(size_t stripe, std::span<const ColumnId> columns, std::span<StripeColumnPointer> output) const;
 
   std::string path_;
   std::unique_ptr<File> file_;
   PageCache& cache_;
   uint64_t id_;
+  uint64_t footer_hash_ = 0;
   SegmentSummary summary_;
   SegmentMetadata metadata_;
-  std::vector<DictionaryPointer> dictionaries_;  // parallel to metadata_.dictionaries
+  std::vector<DictionaryPointer> dictionaries_;  // parallel to metadata_.dictionaries, whose bytes they take
 };
 
 }  // namespace sidedb

@@ -11,6 +11,8 @@
 
 namespace sidedb {
 
+struct VersionHeader;
+
 constexpr size_t kSegmentPartBytes = size_t{256} << 10;
 
 struct SegmentSummary {
@@ -61,7 +63,7 @@ class SegmentBuilder {
  private:
   class SegmentWriter;
 
-  Status begin_version(std::string_view key, VersionKind kind, VersionStamp stamp);
+  Status begin_version(std::string_view key, VersionHeader header, bool has_cells);
 
   SegmentSink& sink_;
   SegmentOptions options_;

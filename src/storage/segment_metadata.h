@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/key_range.h"
 #include "common/row.h"
 #include "common/version.h"
 #include "storage/key_filter.h"
@@ -20,10 +21,17 @@ constexpr ColumnId kKeyColumn{0};
 struct SegmentTrailer {
   uint64_t metadata_offset;
   uint64_t metadata_bytes;
-  uint64_t checksum;  // of the bytes from metadata_offset up to this field
+  uint64_t checksum;
   uint32_t format_version;
   uint32_t magic;
 };
+
+// footer is the bytes from metadata_offset to the end of the file. The checksum covers all but the checksum field.
+inline uint64_t compute_footer_checksum(std::string_view footer) {
+  const size_t checksum_offset = footer.size() - sizeof(SegmentTrailer) + offsetof(SegmentTrailer, checksum);
+  return compute_checksum(footer.substr(0, checksum_offset),
+                          load_fixed<uint64_t>(&footer[checksum_offset + sizeof(uint64_t)]));
+}
 
 constexpr uint8_t get_kind_bit(CellKind kind) { return 1 << static_cast<int>(kind); }
 
@@ -79,5 +87,16 @@ struct SegmentMetadata {
   Lsn minimum_visibility;
   Lsn maximum_visibility;
 };
+
+inline KeyRange get_key_range(const SegmentMetadata& metadata) {
+  return {metadata.stripes.front().first_key, make_next_key(metadata.pages.back().last_key)};
+}
+
+// Null if no element of the ascending `entries` has the column.
+template <typename Entry>
+const Entry* find_column_entry(const std::vector<Entry>& entries, ColumnId column) {
+  const auto found = std::ranges::lower_bound(entries, column, {}, &Entry::column);
+  return found != entries.end() && found->column == column ? &*found : nullptr;
+}
 
 }  // namespace sidedb

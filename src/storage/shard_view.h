@@ -24,6 +24,17 @@ struct SortedRun {
   std::span<const SegmentPointer> find_segments(const KeyRange& range) const;
   // Null if key is outside the key ranges of all segments.
   const Segment* find_segment(std::string_view key) const;
+
+  // Bounds on the stamps of one of the segments.
+  VersionStamp get_minimum_stamp(const Segment& segment) const {
+    return load_stamp.value_or(segment.get_metadata().minimum_stamp);
+  }
+  VersionStamp get_maximum_stamp(const Segment& segment) const {
+    return load_stamp.value_or(segment.get_metadata().maximum_stamp);
+  }
+  bool has_visible_version(const Segment& segment, Lsn lsn) const {
+    return (load_stamp ? load_stamp->visibility : segment.get_metadata().minimum_visibility) <= lsn;
+  }
 };
 using RunPointer = std::shared_ptr<const SortedRun>;
 

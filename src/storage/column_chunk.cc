@@ -1,0 +1,164 @@
+#include "storage/column_chunk.h"
+
+#include <algorithm>
+
+#include "storage/chunk_checksum.h"
+#include "storage/segment_metadata.h"
+#include "storage/symbol_table.h"
+
+namespace sidedb {
+namespace {
+
+template <typename T>
+void grow_array(std::vector<T>& array, size_t size) {
+  if (array.size() < size) array.resize(size);
+}
+
+}  // namespace
+
+std::optional<ColumnChunk> ColumnChunk::parse_bytes(std::string_view chunk, size_t row_count,
+                                                    const Dictionary* dictionary) {
+  ColumnChunk result;
+  if (chunk.empty()) return result;
+  ByteReader reader(get_chunk_payload(chunk));
+  const auto header = reader.read_fixed<uint8_t>();
+  result.kind_mask_ = header & 0xf;
+  result.encoding_ = static_cast<BytesEncoding>(header >> 4);
+  result.dictionary_ = dictionary;
+  if (!std::has_single_bit(result.kind_mask_)) result.kinds_ = PackedIntegers(reader, row_count);
+  if (result.has_kind(CellKind::kInteger)) result.integers_ = PackedIntegers(reader, row_count);
+  if (result.has_kind(CellKind::kBytes)) result.codes_or_sizes_ = PackedIntegers(reader, row_count);
+  result.data_ = reader.get_remaining();
+  if (reader.has_failed() || result.kind_mask_ == 0) return std::nullopt;
+  switch (result.encoding_) {
+    case BytesEncoding::kPlain:
+      return result;
+    case BytesEncoding::kDictionary:
+      if (dictionary != nullptr && !dictionary->get_values().empty()) return result;
+      break;
+    case BytesEncoding::kSymbols:
+      if (dictionary != nullptr && dictionary->get_symbol_table() != nullptr) return result;
+      break;
+  }
+  return std::nullopt;
+}
+
+bool ColumnChunk::has_kind(CellKind kind) const { return (kind_mask_ & get_kind_bit(kind)) != 0; }
+
+void ColumnChunk::decode_kinds(RowSelection rows, CellKind* output) const {
+  if (std::has_single_bit(kind_mask_)) {
+    std::memset(output, std::countr_zero(kind_mask_), rows.count);
+    return;
+  }
+  uint32_t kinds[kMaximumPageRows];
+  kinds_.decode_values(rows, kinds);
+  // A kind outside kind_mask_ has no data, so it decodes as absent.
+  for (size_t i = 0; i < rows.count; ++i) {
+    const uint32_t kind = kinds[i] & 3;
+    output[i] = static_cast<CellKind>(kind * (kind_mask_ >> kind & 1));
+  }
+}
+
+bool ColumnChunk::decode_codes(RowSelection rows, uint32_t* output) const {
+  codes_or_sizes_.decode_values(rows, output);
+  uint32_t maximum_code = 0;
+  for (size_t i = 0; i < rows.count; ++i) maximum_code = std::max(maximum_code, output[i]);
+  return maximum_code < dictionary_->get_values().size();
+}
+
+bool ColumnChunk::decode_offsets(size_t end_row, uint32_t* offsets) const {
+  codes_or_sizes_.decode_values({nullptr, end_row}, offsets + 1);
+  uint64_t offset = offsets[0] = 0;
+  for (size_t row = 1; row <= end_row; ++row) offsets[row] = offset += offsets[row];
+  return offset <= data_.size();
+}
+
+bool ColumnChunk::decode_strings(RowSelection rows, std::string_view* output, char*& buffer) const {
+  uint32_t scratch[kMaximumPageRows + 1];
+  if (encoding_ == BytesEncoding::kDictionary) {
+    if (!decode_codes(rows, scratch)) return false;
+    for (size_t i = 0; i < rows.count; ++i) output[i] = dictionary_->get_values()[scratch[i]];
+    return true;
+  }
+  if (!decode_offsets(rows.get_row(rows.count - 1) + 1, scratch)) return false;
+  for (size_t i = 0; i < rows.count; ++i) {
+    const size_t row = rows.get_row(i);
+    output[i] = {data_.data() + scratch[row], scratch[row + 1] - scratch[row]};
+  }
+  if (encoding_ == BytesEncoding::kSymbols) {
+    for (size_t i = 0; i < rows.count; ++i) {
+      char* const begin = buffer;
+      buffer = dictionary_->get_symbol_table()->decompress_codes(output[i], begin);
+      output[i] = {begin, buffer};
+    }
+  }
+  return true;
+}
+
+std::optional<Cell> ColumnChunk::read_cell(size_t row, std::string& scratch) const {
+  const auto index = static_cast<uint16_t>(row);
+  Cell cell;
+  decode_kinds({&index, 1}, &cell.kind);
+  if (cell.kind == CellKind::kInteger) cell.integer = integers_.get_value(row);
+  if (cell.kind != CellKind::kBytes) return cell;
+  if (encoding_ == BytesEncoding::kSymbols) {
+    const size_t code_count = std::min<size_t>(static_cast<uint32_t>(codes_or_sizes_.get_value(row)), data_.size());
+    scratch.resize(std::max(scratch.size(), code_count * SymbolTable::kMaximumSymbolBytes));
+  }
+  char* buffer = scratch.data();
+  if (!decode_strings({&index, 1}, &cell.bytes, buffer)) return std::nullopt;
+  return cell;
+}
+
+void ColumnChunk::prepare_output(std::span<const Slice> slices, DecodedColumn& output) {
+  size_t row_count = 0;
+  size_t buffer_bytes = 0;
+  bool has_strings = false;
+  output.kind_mask = 0;
+  output.dictionary = nullptr;
+  for (const auto& [chunk, rows] : slices) {
+    row_count += rows.count;
+    output.kind_mask |= chunk->kind_mask_;
+    if (!chunk->has_kind(CellKind::kBytes)) continue;
+    if (chunk->encoding_ == BytesEncoding::kDictionary) {
+      output.dictionary = chunk->dictionary_;
+    } else {
+      has_strings = true;
+    }
+    if (chunk->encoding_ == BytesEncoding::kSymbols) {
+      buffer_bytes += chunk->data_.size() * SymbolTable::kMaximumSymbolBytes;
+    }
+  }
+  if (has_strings) output.dictionary = nullptr;
+  grow_array(output.kinds, row_count);
+  if (output.has_kind(CellKind::kInteger)) grow_array(output.integers, row_count);
+  if (output.dictionary != nullptr) grow_array(output.codes, row_count);
+  if (has_strings) grow_array(output.strings, row_count);
+  if (buffer_bytes > output.buffer_capacity) {
+    output.buffer_capacity = buffer_bytes + buffer_bytes / 4;
+    output.buffer = std::make_unique_for_overwrite<char[]>(output.buffer_capacity);
+  }
+}
+
+bool ColumnChunk::decode_slices(std::span<const Slice> slices, DecodedColumn& output) {
+  prepare_output(slices, output);
+  char* buffer = output.buffer.get();
+  size_t position = 0;
+  for (const auto& [chunk, rows] : slices) {
+    if (rows.count == 0) continue;
+    chunk->decode_kinds(rows, &output.kinds[position]);
+    if (chunk->has_kind(CellKind::kInteger)) chunk->integers_.decode_values(rows, &output.integers[position]);
+    if (chunk->has_kind(CellKind::kBytes)) {
+      if (output.dictionary != nullptr ? !chunk->decode_codes(rows, &output.codes[position])
+                                       : !chunk->decode_strings(rows, &output.strings[position], buffer)) {
+        return false;
+      }
+    } else if (output.dictionary != nullptr) {
+      std::fill_n(&output.codes[position], rows.count, 0);
+    }
+    position += rows.count;
+  }
+  return true;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,50 @@
+// Decodes the cells of one column in one page. Format: docs/storage-format.md.
+#pragma once
+
+#include <optional>
+
+#include "storage/decoded_column.h"
+#include "storage/packed_integers.h"
+
+namespace sidedb {
+
+// Stored.
+enum class BytesEncoding : uint8_t { kPlain, kDictionary, kSymbols };
+
+// A view of a chunk and its dictionary, which must outlive it. It does not verify the checksum, but no input makes it
+// read out of bounds. A default-constructed chunk has only absent cells.
+class ColumnChunk {
+ public:
+  // chunk includes its checksum; an empty one has only absent cells. Returns nullopt if it is malformed.
+  static std::optional<ColumnChunk> parse_bytes(std::string_view chunk, size_t row_count, const Dictionary* dictionary);
+
+  // The cell may point into scratch. Returns nullopt if the chunk is malformed.
+  std::optional<Cell> read_cell(size_t row, std::string& scratch) const;
+
+  // The rows to decode of one chunk.
+  struct Slice {
+    const ColumnChunk* chunk;
+    RowSelection rows;
+  };
+  // Decodes slices, which must share their dictionary, one after the other. Returns false if a chunk is malformed.
+  static bool decode_slices(std::span<const Slice> slices, DecodedColumn& output);
+
+ private:
+  bool has_kind(CellKind kind) const;
+  static void prepare_output(std::span<const Slice> slices, DecodedColumn& output);
+  void decode_kinds(RowSelection rows, CellKind* output) const;
+  bool decode_codes(RowSelection rows, uint32_t* output) const;
+  bool decode_strings(RowSelection rows, std::string_view* output, char*& buffer) const;
+  // Writes end_row + 1 offsets into data_.
+  bool decode_offsets(size_t end_row, uint32_t* offsets) const;
+
+  uint8_t kind_mask_ = 1;
+  BytesEncoding encoding_ = BytesEncoding::kPlain;
+  PackedIntegers kinds_;
+  PackedIntegers integers_;
+  PackedIntegers codes_or_sizes_;
+  std::string_view data_;
+  const Dictionary* dictionary_ = nullptr;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,141 @@
+#include "storage/column_encoder.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kMaximumDictionaryBytes = 256 << 10;
+
+void extend_bounds(ColumnStatistics& statistics, uint64_t sort_prefix) {
+  statistics.minimum = std::min(statistics.minimum, sort_prefix);
+  statistics.maximum = std::max(statistics.maximum, sort_prefix);
+}
+
+size_t find_first_cell(std::span<const Cell> cells, CellKind kind) {
+  return std::ranges::find(cells, kind, &Cell::kind) - cells.begin();
+}
+
+// A cell of another kind repeats the previous integer, which widens neither the range nor the divisor.
+void append_integers(std::span<const Cell> cells, std::span<int64_t> integers, std::string& output,
+                     ColumnStatistics& statistics) {
+  int64_t value = cells[find_first_cell(cells, CellKind::kInteger)].integer;
+  int64_t minimum = value;
+  int64_t maximum = value;
+  for (size_t row = 0; row < cells.size(); ++row) {
+    integers[row] = value = cells[row].kind == CellKind::kInteger ? cells[row].integer : value;
+    minimum = std::min(minimum, value);
+    maximum = std::max(maximum, value);
+  }
+  extend_bounds(statistics, get_sort_prefix(minimum));
+  extend_bounds(statistics, get_sort_prefix(maximum));
+  append_packed_integers(output, integers);
+}
+
+}  // namespace
+
+void ColumnEncoder::choose_encoding(std::span<const Cell> sample) {
+  if (has_chosen_encoding_) return;
+  std::vector<std::string_view> values;
+  for (const Cell& cell : sample) {
+    if (cell.kind == CellKind::kBytes) values.push_back(cell.bytes);
+  }
+  if (values.empty()) return;
+  has_chosen_encoding_ = true;
+  const absl::flat_hash_set<std::string_view> distinct_values(values.begin(), values.end());
+  size_t distinct_bytes = 0;
+  for (const std::string_view value : distinct_values) distinct_bytes += value.size();
+  uses_dictionary_ = distinct_values.size() * 3 <= values.size() && distinct_bytes <= kMaximumDictionaryBytes / 2 &&
+                     distinct_values.size() <= Dictionary::kMaximumValueCount / 2;
+  if (!uses_dictionary_) symbol_encoder_ = SymbolEncoder::train_symbols(values);
+}
+
+// Returns false if a value does not fit into the dictionary.
+bool ColumnEncoder::assign_codes(std::span<const Cell> cells, std::span<int64_t> codes) {
+  int64_t code = 0;
+  for (size_t row = 0; row < cells.size(); ++row) {
+    if (cells[row].kind == CellKind::kBytes) {
+      const std::string_view value = cells[row].bytes;
+      if (const auto found = codes_.find(value); found != codes_.end()) [[likely]] {
+        code = found->second;
+      } else if (values_.size() < Dictionary::kMaximumValueCount &&
+                 dictionary_bytes_ + value.size() <= kMaximumDictionaryBytes) {
+        code = static_cast<int64_t>(values_.size());
+        values_.push_back(value_storage_.emplace_back(value));
+        codes_.emplace(values_.back(), code);
+        dictionary_bytes_ += value.size();
+      } else {
+        if (!std::exchange(is_dictionary_full_, true)) symbol_encoder_ = SymbolEncoder::train_symbols(values_);
+        return false;
+      }
+    }
+    codes[row] = code;
+  }
+  return true;
+}
+
+BytesEncoding ColumnEncoder::append_byte_strings(std::span<const Cell> cells, EncoderScratch& scratch,
+                                                 std::string& output, ColumnStatistics& statistics) {
+  if (uses_dictionary_ && assign_codes(cells, scratch.integers)) {
+    std::array<bool, Dictionary::kMaximumValueCount> is_used;
+    std::fill_n(is_used.begin(), values_.size(), false);
+    for (const int64_t code : scratch.integers) is_used[code] = true;
+    for (size_t code = 0; code < values_.size(); ++code) {
+      if (is_used[code]) extend_bounds(statistics, get_sort_prefix(values_[code]));
+    }
+    append_packed_integers(output, scratch.integers);
+    return BytesEncoding::kDictionary;
+  }
+
+  size_t plain_bytes = 0;
+  scratch.strings.assign(cells.size(), {});
+  for (size_t row = 0; row < cells.size(); ++row) {
+    if (cells[row].kind != CellKind::kBytes) continue;
+    scratch.strings[row] = cells[row].bytes;
+    plain_bytes += cells[row].bytes.size();
+    extend_bounds(statistics, get_sort_prefix(cells[row].bytes));
+  }
+  if (symbol_encoder_ != nullptr) {
+    symbol_encoder_->compress_values(scratch.strings, scratch.codes, scratch.integers);
+    if (scratch.codes.size() < plain_bytes) {
+      append_packed_integers(output, scratch.integers);
+      output += scratch.codes;
+      return BytesEncoding::kSymbols;
+    }
+  }
+  std::ranges::transform(scratch.strings, scratch.integers.begin(), &std::string_view::size);
+  append_packed_integers(output, scratch.integers);
+  for (const std::string_view value : scratch.strings) output += value;
+  return BytesEncoding::kPlain;
+}
+
+void ColumnEncoder::append_chunk(std::span<const Cell> cells, EncoderScratch& scratch, std::string& output,
+                                 ColumnStatistics& statistics) {
+  uint8_t kind_mask = 0;
+  for (const Cell& cell : cells) kind_mask |= get_kind_bit(cell.kind);
+  statistics.kind_mask |= kind_mask;
+  if (kind_mask == get_kind_bit(CellKind::kAbsent)) return;
+
+  const size_t header_offset = output.size();
+  output.push_back(static_cast<char>(kind_mask));
+  scratch.integers.resize(cells.size());
+  if (!std::has_single_bit(kind_mask)) {
+    for (size_t row = 0; row < cells.size(); ++row) scratch.integers[row] = static_cast<int64_t>(cells[row].kind);
+    append_packed_integers(output, scratch.integers);
+  }
+  if ((kind_mask & get_kind_bit(CellKind::kInteger)) != 0) append_integers(cells, scratch.integers, output, statistics);
+  if ((kind_mask & get_kind_bit(CellKind::kBytes)) != 0) {
+    const BytesEncoding encoding = append_byte_strings(cells, scratch, output, statistics);
+    output[header_offset] = static_cast<char>(kind_mask | static_cast<uint8_t>(encoding) << 4);
+  }
+}
+
+std::string ColumnEncoder::serialize_dictionary() const {
+  if (values_.empty() && symbol_encoder_ == nullptr) return {};
+  return Dictionary::serialize_entries(
+      values_, symbol_encoder_ == nullptr ? std::vector<std::string>() : symbol_encoder_->get_symbols());
+}
+
+}  // namespace sidedb

@@ -1,0 +1,49 @@
+// Encodes the chunks of one column of one segment, and collects the dictionary that they share.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "storage/column_chunk.h"
+#include "storage/segment_metadata.h"
+#include "storage/symbol_table.h"
+
+namespace sidedb {
+
+// Working memory that the encoders of one thread share.
+struct EncoderScratch {
+  std::vector<int64_t> integers;
+  std::vector<std::string_view> strings;
+  std::string codes;
+};
+
+class ColumnEncoder {
+ public:
+  // Chooses the encoding of byte strings from the first sample that has one. Until then they are stored plain.
+  void choose_encoding(std::span<const Cell> sample);
+
+  // Appends a chunk without its checksum, or nothing if all cells are absent. Extends the kinds and bounds in
+  // statistics.
+  void append_chunk(std::span<const Cell> cells, EncoderScratch& scratch, std::string& output,
+                    ColumnStatistics& statistics);
+
+  // Empty if no chunk needs a dictionary.
+  std::string serialize_dictionary() const;
+
+ private:
+  BytesEncoding append_byte_strings(std::span<const Cell> cells, EncoderScratch& scratch, std::string& output,
+                                    ColumnStatistics& statistics);
+  bool assign_codes(std::span<const Cell> cells, std::span<int64_t> codes);
+
+  bool has_chosen_encoding_ = false;
+  bool uses_dictionary_ = false;
+  bool is_dictionary_full_ = false;
+  std::deque<std::string> value_storage_;
+  std::vector<std::string_view> values_;  // indexed by code
+  absl::flat_hash_map<std::string_view, uint32_t> codes_;
+  size_t dictionary_bytes_ = 0;
+  std::unique_ptr<SymbolEncoder> symbol_encoder_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,114 @@
+// pick_compaction(). The reasons for its rules are in journal/compaction-policy.md.
+#include <algorithm>
+
+#include "storage/compaction.h"
+
+namespace sidedb {
+namespace {
+
+struct RunProfile {
+  size_t index = 0;  // in ShardView::runs
+  const SortedRun* run = nullptr;
+  std::span<const SegmentPointer> segments;  // those that overlap the view
+  KeyRange range;
+  SizeEstimate size;
+  bool overlaps_other_run = false;
+  uint64_t overlapping_row_count = 0;  // an upper estimate of its versions whose keys are also in a larger run
+};
+
+// Smallest run first.
+std::vector<RunProfile> profile_runs(const ShardView& view) {
+  std::vector<RunProfile> runs;
+  for (const RunPointer& run : view.runs) {
+    RunProfile& profile = runs.emplace_back(runs.size(), run.get(), run->find_segments(view.range));
+    if (profile.segments.empty()) continue;
+    profile.range = intersect_ranges(view.range, {profile.segments.front()->get_summary().range.begin,
+                                                  profile.segments.back()->get_summary().range.end});
+    profile.size = estimate_run_size(*run, view.range);
+  }
+  std::ranges::stable_sort(runs, {}, [](const RunProfile& run) { return run.size.size_bytes; });
+  for (size_t i = 0; i < runs.size(); ++i) {
+    RunProfile& smaller = runs[i];
+    for (RunProfile& larger : std::span(runs).subspan(i + 1)) {
+      if (smaller.segments.empty() || !smaller.range.overlaps(larger.range)) continue;
+      smaller.overlaps_other_run = larger.overlaps_other_run = true;
+      const KeyRange common = intersect_ranges(smaller.range, larger.range);
+      smaller.overlapping_row_count +=
+          std::min(estimate_run_size(*smaller.run, common).row_count, estimate_run_size(*larger.run, common).row_count);
+    }
+    smaller.overlapping_row_count = std::min(smaller.overlapping_row_count, smaller.size.row_count);
+  }
+  return runs;
+}
+
+bool exceeds_obsolete_limit(uint64_t obsolete_count, uint64_t total_count, const CompactionPolicy& policy) {
+  return obsolete_count > 0 && obsolete_count * 100 >= (total_count - obsolete_count) * policy.maximum_obsolete_percent;
+}
+
+// All overlapping runs, once they may have superseded too many of each other's versions.
+std::vector<size_t> pick_overlapping_runs(std::span<const RunProfile> runs, const CompactionPolicy& policy) {
+  uint64_t total_count = 0;
+  uint64_t overlapping_count = 0;
+  std::vector<size_t> picked;
+  for (const RunProfile& run : runs) {
+    total_count += run.size.row_count;
+    overlapping_count += run.overlapping_row_count;
+    if (run.overlaps_other_run) picked.push_back(run.index);
+  }
+  return exceeds_obsolete_limit(overlapping_count, total_count, policy) ? picked : std::vector<size_t>();
+}
+
+// The smallest runs, once there are too many, and every further run that is at most twice as large as they are.
+std::vector<size_t> pick_smallest_runs(std::vector<RunProfile> runs, const CompactionPolicy& policy) {
+  std::erase_if(runs, [&](const RunProfile& run) {
+    return !run.overlaps_other_run && run.size.size_bytes >= policy.small_run_bytes;
+  });
+  const size_t maximum_run_count = std::max<size_t>(policy.maximum_run_count, 1);
+  std::vector<size_t> picked;
+  if (runs.size() <= maximum_run_count) return picked;
+  uint64_t picked_bytes = 0;
+  for (const RunProfile& run : runs) {
+    if (picked.size() > runs.size() - maximum_run_count && run.size.size_bytes > 2 * picked_bytes) break;
+    picked.push_back(run.index);
+    picked_bytes += run.size.size_bytes;
+  }
+  return picked;
+}
+
+// Whether rewriting the run by itself is certain to drop many versions, now that the horizons have passed them.
+bool has_expired_versions(const ShardView& view, const RunProfile& run, const RetentionHorizons& horizons,
+                          const CompactionPolicy& policy) {
+  if (run.run->load_stamp) return false;
+  Lsn tombstone_limit = horizons.tombstone;
+  for (const MemtablePointer& memtable : view.memtables) {
+    if (!memtable->is_empty()) tombstone_limit = std::min(tombstone_limit, Lsn(memtable->get_first_lsn().value - 1));
+  }
+  uint64_t total_count = 0;
+  uint64_t expired_count = 0;
+  for (const SegmentPointer& segment : run.segments) {
+    const SegmentMetadata& metadata = segment->get_metadata();
+    const uint64_t row_count = segment->get_summary().row_count;
+    total_count += row_count;
+    if (metadata.maximum_visibility > horizons.history) continue;
+    const bool can_drop_tombstones = !run.overlaps_other_run && metadata.maximum_visibility <= tombstone_limit;
+    expired_count +=
+        std::min(row_count, row_count - metadata.key_count + (can_drop_tombstones ? metadata.tombstone_count : 0));
+  }
+  return exceeds_obsolete_limit(expired_count, total_count, policy);
+}
+
+}  // namespace
+
+std::vector<size_t> pick_compaction(const ShardView& view, const RetentionHorizons& horizons,
+                                    const CompactionPolicy& policy) {
+  const std::vector<RunProfile> runs = profile_runs(view);
+  std::vector<size_t> picked = pick_overlapping_runs(runs, policy);
+  if (picked.empty()) picked = pick_smallest_runs(runs, policy);
+  for (const RunProfile& run : runs) {
+    if (picked.empty() && has_expired_versions(view, run, horizons, policy)) picked = {run.index};
+  }
+  std::ranges::sort(picked);
+  return picked;
+}
+
+}  // namespace sidedb

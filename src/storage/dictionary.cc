@@ -1,0 +1,43 @@
+#include "storage/dictionary.h"
+
+#include "common/serialization.h"
+#include "storage/symbol_table.h"
+
+namespace sidedb {
+namespace {
+
+std::vector<std::string_view> read_entries(ByteReader& reader) {
+  std::vector<std::string_view> entries;
+  for (uint64_t count = reader.read_varint(); count > 0 && !reader.has_failed(); --count) {
+    entries.push_back(reader.read_length_prefixed());
+  }
+  return entries;
+}
+
+}  // namespace
+
+std::string Dictionary::serialize_entries(std::span<const std::string_view> values,
+                                          std::span<const std::string> symbols) {
+  std::string bytes;
+  append_varint(bytes, values.size());
+  for (const std::string_view value : values) append_length_prefixed(bytes, value);
+  append_serialized(bytes, symbols);
+  return bytes;
+}
+
+DictionaryPointer Dictionary::parse_bytes(std::string bytes) {
+  auto dictionary = std::make_shared<Dictionary>();
+  dictionary->bytes_ = std::move(bytes);
+  dictionary->id_ = std::max<uint64_t>(compute_checksum(dictionary->bytes_), 1);
+  ByteReader reader(dictionary->bytes_);
+  dictionary->values_ = read_entries(reader);
+  const std::vector<std::string_view> symbols = read_entries(reader);
+  if (reader.has_failed() || !reader.is_at_end() || dictionary->values_.size() > kMaximumValueCount) return nullptr;
+  if (!symbols.empty()) {
+    dictionary->symbol_table_ = SymbolTable::create_table(symbols);
+    if (dictionary->symbol_table_ == nullptr) return nullptr;
+  }
+  return dictionary;
+}
+
+}  // namespace sidedb

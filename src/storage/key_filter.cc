@@ -1,0 +1,68 @@
+#include "storage/key_filter.h"
+
+#include <array>
+
+#include "storage/segment_metadata.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kBloomBitsPerKey = 10;
+constexpr size_t kBloomBlockBits = 512;
+constexpr int kBloomProbeCount = 6;
+
+uint64_t compute_fingerprint(std::string_view key) {
+  return key.size() == sizeof(uint64_t) ? get_sort_prefix(key) : compute_checksum(key);
+}
+
+std::array<uint64_t, kBloomProbeCount> find_bloom_bits(uint64_t fingerprint, size_t filter_bytes) {
+  uint64_t hash = compute_checksum({reinterpret_cast<const char*>(&fingerprint), sizeof fingerprint});
+  const uint64_t block = (hash >> 32) * (filter_bytes * 8 / kBloomBlockBits) >> 32;
+  std::array<uint64_t, kBloomProbeCount> bits;
+  for (uint64_t& bit : bits) {
+    hash *= 0x9e3779b97f4a7c15;
+    bit = block * kBloomBlockBits + (hash >> 55);
+  }
+  return bits;
+}
+
+bool get_bit(const std::string& bits, uint64_t index) { return (bits[index / 8] >> index % 8 & 1) != 0; }
+void set_bit(std::string& bits, uint64_t index) { bits[index / 8] |= static_cast<char>(1 << index % 8); }
+
+}  // namespace
+
+bool KeyFilter::may_contain(std::string_view key) const {
+  if (type == Type::kBitmap) {
+    const uint64_t index = get_sort_prefix(key) - first_word;
+    return key.size() == sizeof(uint64_t) && index < bits.size() * 8 && get_bit(bits, index);
+  }
+  if (type != Type::kBloom || bits.size() * 8 < kBloomBlockBits) return true;
+  for (const uint64_t bit : find_bloom_bits(compute_fingerprint(key), bits.size())) {
+    if (!get_bit(bits, bit)) return false;
+  }
+  return true;
+}
+
+void KeyFilterBuilder::add_key(std::string_view key) {
+  fingerprints_.push_back(compute_fingerprint(key));
+  has_only_word_keys_ &= key.size() == sizeof(uint64_t);
+}
+
+KeyFilter KeyFilterBuilder::build_filter() const {
+  if (fingerprints_.empty()) return {};
+  const uint64_t bloom_bits = (fingerprints_.size() * kBloomBitsPerKey / kBloomBlockBits + 1) * kBloomBlockBits;
+  const uint64_t word_extent = fingerprints_.back() - fingerprints_.front();
+  if (has_only_word_keys_ && word_extent < bloom_bits) {
+    if (word_extent + 1 == fingerprints_.size()) return {};  // consecutive keys: the segment's key range is exact
+    KeyFilter filter{KeyFilter::Type::kBitmap, fingerprints_.front(), std::string(word_extent / 8 + 1, '\0')};
+    for (const uint64_t word : fingerprints_) set_bit(filter.bits, word - filter.first_word);
+    return filter;
+  }
+  KeyFilter filter{KeyFilter::Type::kBloom, 0, std::string(bloom_bits / 8, '\0')};
+  for (const uint64_t fingerprint : fingerprints_) {
+    for (const uint64_t bit : find_bloom_bits(fingerprint, filter.bits.size())) set_bit(filter.bits, bit);
+  }
+  return filter;
+}
+
+}  // namespace sidedb

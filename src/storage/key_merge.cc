@@ -1,0 +1,143 @@
+#include "storage/key_merge.h"
+
+#include <algorithm>
+#include <memory_resource>
+#include <numeric>
+
+namespace sidedb {
+namespace {
+
+// The best visible version of each key in one source. Key is int64_t if all keys of the merge have 8 bytes, and
+// std::string_view otherwise.
+template <typename Key>
+class Candidates {
+ public:
+  // arena stores the bytes of keys.
+  Candidates(MergeSource& source, Lsn lsn, std::pmr::memory_resource& arena)
+      : source_(&source),
+        keys_(std::make_unique_for_overwrite<Key[]>(source.selection.size())),
+        positions_(std::make_unique_for_overwrite<uint32_t[]>(source.selection.size())) {
+    for (const MergePage& page : source.pages) add_page(page, lsn, arena);
+    for (const auto& [key, version] : source.entries) {
+      if constexpr (std::is_same_v<Key, int64_t>) {
+        add_candidate(load_key_word(key.data()), count_, version->kind);
+      } else {
+        add_candidate(key, count_, version->kind);
+      }
+    }
+  }
+
+  size_t get_count() const { return count_; }
+
+  // For each key in both, deselects the version with the lesser stamp. It is fastest if `other` has more keys.
+  void deselect_losers(Candidates& other) {
+    const bool always_wins = source_->minimum_stamp >= other.source_->maximum_stamp;
+    const bool always_loses = source_->maximum_stamp < other.source_->minimum_stamp;
+    size_t other_index = 0;
+    for (size_t index = 0; index < count_; ++index) {
+      other_index = other.find_key(keys_[index], other_index);
+      if (other_index == other.count_) return;
+      if (other.keys_[other_index] != keys_[index]) continue;
+      if (always_wins || (!always_loses && get_stamp(index) >= other.get_stamp(other_index))) {
+        other.source_->selection[other.positions_[other_index]] = 0;
+      } else {
+        source_->selection[positions_[index]] = 0;
+      }
+    }
+  }
+
+ private:
+  void add_candidate(Key key, size_t position, VersionKind kind) {
+    keys_[count_] = key;
+    positions_[count_++] = position;
+    source_->selection[position] = kind == VersionKind::kRow;
+  }
+
+  void add_page(const MergePage& page, Lsn lsn, std::pmr::memory_resource& arena) {
+    // The page's keys are decoded in place, then compacted.
+    Key* const page_keys = &keys_[count_];
+    if constexpr (std::is_same_v<Key, int64_t>) {
+      page.keys.get_word_keys()->decode_values({nullptr, page.end_row}, page_keys);
+    } else {
+      KeyBuffer buffer;
+      for (size_t row = page.begin_row; row < page.end_row; ++row) {
+        page_keys[row] = page.keys.get_key(row, buffer);
+        if (page_keys[row].data() != buffer.data()) continue;
+        char* const copy = static_cast<char*>(arena.allocate(page_keys[row].size(), 1));
+        page_keys[row] = {copy, page_keys[row].copy(copy, buffer.size())};
+      }
+    }
+    if (page.has_only_visible_rows && page.begin_row == 0) {
+      std::iota(&positions_[count_], &positions_[count_] + page.end_row, static_cast<uint32_t>(page.first_position));
+      std::fill_n(&source_->selection[page.first_position], page.end_row, 1);
+      count_ += page.end_row;
+      return;
+    }
+    // The stamps of a key descend, so its first visible version is its best.
+    for (size_t row = page.begin_row; row < page.end_row; ++row) {
+      if (count_ > 0 && keys_[count_ - 1] == page_keys[row]) continue;
+      const VersionHeader header = page.keys.get_header(row, source_->load_stamp);
+      if (header.stamp.is_visible_at(lsn)) add_candidate(page_keys[row], page.first_position + row, header.kind);
+    }
+  }
+
+  // The first index from begin on whose key is at least key.
+  size_t find_key(Key key, size_t begin) const {
+    constexpr size_t kWindow = 8;
+    if constexpr (std::is_same_v<Key, int64_t>) {
+      if (begin + kWindow <= count_ && keys_[begin + kWindow - 1] >= key) {
+        size_t less_count = 0;  // counted without branches, which would be mispredicted
+#pragma GCC unroll 8
+        for (size_t i = 0; i < kWindow; ++i) less_count += keys_[begin + i] < key;
+        return begin + less_count;
+      }
+    }
+    size_t step = kWindow;
+    for (; begin + step < count_ && keys_[begin + step] < key; step *= 2) begin += step;
+    return std::lower_bound(keys_.get() + begin, keys_.get() + std::min(count_, begin + step), key) - keys_.get();
+  }
+
+  VersionStamp get_stamp(size_t index) const {
+    const size_t position = positions_[index];
+    if (source_->pages.empty()) return source_->entries[position].version->get_stamp();
+    const MergePage& page = *--std::ranges::upper_bound(source_->pages, position, {}, &MergePage::first_position);
+    return page.keys.get_header(position - page.first_position, source_->load_stamp).stamp;
+  }
+
+  MergeSource* source_;
+  std::unique_ptr<Key[]> keys_;            // strictly ascending
+  std::unique_ptr<uint32_t[]> positions_;  // in source_->selection
+  size_t count_ = 0;
+};
+
+// Comparing all pairs of sources costs about one search per key of the smaller one, so the largest run, which holds
+// most keys, is never iterated. A tie always goes to the earlier source, so exactly one of equal versions survives.
+template <typename Key>
+void merge_sources(std::span<MergeSource> sources, Lsn lsn) {
+  std::pmr::monotonic_buffer_resource arena;
+  std::vector<Candidates<Key>> candidates;
+  for (MergeSource& source : sources) {
+    if (!source.selection.empty()) candidates.emplace_back(source, lsn, arena);
+  }
+  std::ranges::stable_sort(candidates, {}, &Candidates<Key>::get_count);
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    for (size_t j = i + 1; j < candidates.size(); ++j) candidates[i].deselect_losers(candidates[j]);
+  }
+}
+
+bool has_only_word_keys(const MergeSource& source) {
+  return std::ranges::all_of(source.pages, [](const auto& page) { return page.keys.get_word_keys() != nullptr; }) &&
+         std::ranges::all_of(source.entries, [](const auto& entry) { return entry.key.size() == sizeof(int64_t); });
+}
+
+}  // namespace
+
+void select_winning_rows(std::span<MergeSource> sources, Lsn lsn) {
+  if (std::ranges::all_of(sources, has_only_word_keys)) {
+    merge_sources<int64_t>(sources, lsn);
+  } else {
+    merge_sources<std::string_view>(sources, lsn);
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,145 @@
+#include "storage/packed_integers.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+#include <utility>
+
+namespace sidedb {
+namespace {
+
+// The first byte holds the width and two flags. One unaligned 8-byte load must cover a value, so widths above
+// kMaximumPackedWidth become 64, which is stored as kFullWidthCode.
+constexpr uint32_t kMaximumPackedWidth = 56;
+constexpr uint8_t kFullWidthCode = 0x3f;
+constexpr uint8_t kHasDivisor = 0x40;
+constexpr uint8_t kHasSlope = 0x80;
+constexpr size_t kGroupSize = 8;  // values that end at a byte boundary, whatever their width is
+
+struct ValueRange {
+  int64_t minimum = INT64_MAX;
+  int64_t maximum = INT64_MIN;
+
+  uint64_t get_extent() const { return static_cast<uint64_t>(maximum) - static_cast<uint64_t>(minimum); }
+};
+
+ValueRange find_residual_range(std::span<const int64_t> values, int64_t slope) {
+  ValueRange range;
+  for (size_t i = 0; i < values.size(); ++i) {
+    const int64_t residual = values[i] - slope * static_cast<int64_t>(i);
+    range.minimum = std::min(range.minimum, residual);
+    range.maximum = std::max(range.maximum, residual);
+  }
+  return range;
+}
+
+// Subtracts minimum from values and divides them by their greatest common divisor, which it returns.
+uint64_t reduce_values(std::span<int64_t> values, int64_t minimum) {
+  for (int64_t& value : values) value = static_cast<int64_t>(static_cast<uint64_t>(value) - minimum);
+  uint64_t divisor = 0;
+  for (const uint64_t value : values) {
+    if (divisor == 0 || value % divisor != 0) divisor = std::gcd(divisor, value);
+    if (divisor == 1) return 1;
+  }
+  for (int64_t& value : values) value = static_cast<int64_t>(static_cast<uint64_t>(value) / divisor);
+  return divisor;
+}
+
+// Packs values[i] - base - slope * i.
+void append_bits(std::string& output, std::span<const int64_t> values, uint64_t base, uint64_t slope, uint32_t width) {
+  const size_t begin = output.size();
+  const size_t size = (values.size() * width + 7) / 8;
+  output.resize(begin + size + sizeof(uint64_t));
+  char* position = output.data() + begin;
+  uint64_t pending = 0;
+  uint32_t pending_bits = 0;
+  for (const uint64_t value : values) {
+    pending |= (value - base) << pending_bits;
+    base += slope;
+    store_fixed(position, pending);
+    pending_bits += width;
+    position += pending_bits / 8;
+    pending = width == 64 ? 0 : pending >> (pending_bits & 56);
+    pending_bits %= 8;
+  }
+  output.resize(begin + size);
+}
+
+template <uint32_t Width, typename Output>
+void unpack_groups(const char* data, size_t group_count, uint64_t base, uint64_t divisor, Output* output) {
+  for (; group_count > 0; --group_count, data += Width, output += kGroupSize) {
+#pragma GCC unroll 8
+    for (uint32_t i = 0; i < kGroupSize; ++i) {
+      const uint64_t packed = load_fixed<uint64_t>(data + i * Width / 8) >> i * Width % 8;
+      output[i] = static_cast<Output>(base + divisor * (packed & ((uint64_t{1} << Width) - 1)));
+    }
+  }
+}
+
+template <typename Output>
+constexpr auto kUnpackFunctions = []<uint32_t... Widths>(std::integer_sequence<uint32_t, Widths...>) {
+  return std::array{&unpack_groups<Widths, Output>...};
+}(std::make_integer_sequence<uint32_t, 33>());
+
+}  // namespace
+
+void append_packed_integers(std::string& output, std::span<int64_t> values) {
+  const ValueRange range = find_residual_range(values, 0);
+  const uint64_t divisor = range.get_extent() == 0 ? 1 : reduce_values(values, range.minimum);
+  uint32_t width = std::bit_width(range.get_extent() / divisor);
+
+  // A line through the first and the last value is tried if they span at least half of the range.
+  int64_t slope = 0;
+  int64_t intercept = 0;
+  if (width > kMaximumPackedWidth) {
+    width = 64;
+  } else if (width > 1 && std::abs(values.back() - values.front()) > range.get_extent() / divisor / 2.0) {
+    const int64_t candidate = (values.back() - values.front()) / static_cast<int64_t>(values.size() - 1);
+    const ValueRange residuals = find_residual_range(values, candidate);
+    if (const uint32_t residual_width = std::bit_width(residuals.get_extent()); residual_width < width) {
+      width = residual_width;
+      slope = candidate;
+      intercept = residuals.minimum;
+    }
+  }
+
+  output.push_back(static_cast<char>((width == 64 ? kFullWidthCode : width) | (divisor != 1 ? kHasDivisor : 0) |
+                                     (slope != 0 ? kHasSlope : 0)));
+  append_varint(output, encode_zigzag(static_cast<int64_t>(range.minimum + divisor * intercept)));
+  if (divisor != 1) append_varint(output, divisor);
+  if (slope != 0) append_varint(output, encode_zigzag(slope));
+  if (width != 0) append_bits(output, values, intercept, slope, width);
+}
+
+PackedIntegers::PackedIntegers(ByteReader& reader, size_t count) {
+  const auto header = reader.read_fixed<uint8_t>();
+  width_ = header & kFullWidthCode;
+  if (width_ > kMaximumPackedWidth) width_ = 64;
+  mask_ = width_ == 64 ? UINT64_MAX : (uint64_t{1} << width_) - 1;
+  base_ = decode_zigzag(reader.read_varint());
+  if ((header & kHasDivisor) != 0) divisor_ = reader.read_varint();
+  if ((header & kHasSlope) != 0) slope_ = divisor_ * decode_zigzag(reader.read_varint());
+  data_ = reader.read_bytes((count * width_ + 7) / 8).data();
+}
+
+template <typename Output>
+void PackedIntegers::decode_into(RowSelection rows, Output* output) const {
+  const PackedIntegers array = *this;  // a local copy cannot alias output, so it stays in registers
+  if (is_constant()) {
+    std::fill_n(output, rows.count, static_cast<Output>(base_));
+  } else if (rows.indexes != nullptr) {
+    for (size_t i = 0; i < rows.count; ++i) output[i] = static_cast<Output>(array.get_value(rows.indexes[i]));
+  } else {
+    size_t index = 0;
+    if (slope_ == 0 && width_ < kUnpackFunctions<Output>.size()) {
+      kUnpackFunctions<Output>[width_](data_, rows.count / kGroupSize, base_, divisor_, output);
+      index = rows.count - rows.count % kGroupSize;
+    }
+    for (; index < rows.count; ++index) output[index] = static_cast<Output>(array.get_value(index));
+  }
+}
+
+void PackedIntegers::decode_values(RowSelection rows, int64_t* output) const { decode_into(rows, output); }
+void PackedIntegers::decode_values(RowSelection rows, uint32_t* output) const { decode_into(rows, output); }
+
+}  // namespace sidedb

@@ -1,0 +1,52 @@
+// Bit-packed integer arrays with random access: value[i] = base + slope * i + divisor * packed[i], modulo 2^64.
+#pragma once
+
+#include <span>
+
+#include "common/bytes.h"
+
+namespace sidedb {
+
+// Rows of a page in ascending order. Null indexes mean the first `count` rows.
+struct RowSelection {
+  const uint16_t* indexes = nullptr;
+  size_t count = 0;
+
+  size_t get_row(size_t position) const { return indexes == nullptr ? position : indexes[position]; }
+};
+
+// values must not be empty; it is overwritten. The count is not stored.
+void append_packed_integers(std::string& output, std::span<int64_t> values);
+
+// A view of encoded bytes, which must be followed by 8 readable bytes; the checksum of a chunk provides them.
+class PackedIntegers {
+ public:
+  PackedIntegers() = default;
+  // Malformed input sets reader.has_failed(); the object must then not be used.
+  PackedIntegers(ByteReader& reader, size_t count);
+
+  bool is_constant() const { return width_ == 0 && slope_ == 0; }
+
+  int64_t get_value(size_t index) const {
+    const size_t bit = index * width_;
+    const uint64_t packed = load_fixed<uint64_t>(data_ + bit / 8) >> bit % 8 & mask_;
+    return static_cast<int64_t>(base_ + slope_ * index + divisor_ * packed);
+  }
+
+  // Writes rows.count values, truncated to the output type.
+  void decode_values(RowSelection rows, int64_t* output) const;
+  void decode_values(RowSelection rows, uint32_t* output) const;
+
+ private:
+  template <typename Output>
+  void decode_into(RowSelection rows, Output* output) const;
+
+  const char* data_ = nullptr;
+  uint64_t base_ = 0;
+  uint64_t slope_ = 0;
+  uint64_t divisor_ = 1;
+  uint64_t mask_ = 0;
+  uint32_t width_ = 0;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,107 @@
+#include "storage/page.h"
+
+#include "storage/chunk_checksum.h"
+
+namespace sidedb {
+namespace {
+
+// Seeds the checksum of the directory.
+constexpr ColumnId kDirectoryColumn = ColumnId::get_maximum();
+
+}  // namespace
+
+void append_page_directory(std::span<const ChunkLocation> chunks, uint64_t page, std::string& output) {
+  const size_t begin = output.size();
+  append_varint(output, chunks.size());
+  ColumnId previous_column;
+  for (const ChunkLocation& chunk : chunks) {
+    append_varint(output, chunk.column.value - std::exchange(previous_column, chunk.column).value);
+    append_varint(output, chunk.size);
+  }
+  append_chunk_checksum(output, begin, page, kDirectoryColumn);
+}
+
+Result<std::vector<ChunkLocation>> parse_page_directory(const Segment& segment, size_t page,
+                                                        std::string_view page_bytes) {
+  const auto make_directory_error = [&] {
+    return segment.make_corruption_error(fmt::format("the directory of page {} is invalid", page));
+  };
+  ByteReader reader(page_bytes);
+  const uint64_t chunk_count = reader.read_varint();
+  if (chunk_count == 0 || chunk_count > page_bytes.size() / kChunkChecksumBytes) return make_directory_error();
+  std::vector<ChunkLocation> chunks(chunk_count);
+  ColumnId column;
+  for (ChunkLocation& chunk : chunks) {
+    column.value += reader.read_varint();
+    chunk = {column, 0, reader.read_varint()};
+  }
+  reader.read_bytes(kChunkChecksumBytes);
+  const auto get_offset = [&] { return page_bytes.size() - reader.get_remaining().size(); };
+  if (!is_chunk_intact(page_bytes.substr(0, get_offset()), page, kDirectoryColumn)) return make_directory_error();
+  for (size_t i = 0; i < chunks.size(); ++i) {
+    if (i == 0 ? chunks[i].column != kKeyColumn : chunks[i].column <= chunks[i - 1].column)
+      return make_directory_error();
+    chunks[i].offset = get_offset();
+    reader.read_bytes(chunks[i].size);
+  }
+  if (reader.has_failed() || !reader.is_at_end()) return make_directory_error();
+  return chunks;
+}
+
+Result<std::shared_ptr<Page>> Page::parse_bytes(const Segment& segment, size_t page, std::string_view bytes,
+                                                std::shared_ptr<const AlignedBuffer> buffer) {
+  auto result = std::make_shared<Page>();
+  result->segment_ = &segment;
+  result->index_ = page;
+  result->buffer_ = std::move(buffer);
+  SIDEDB_ASSIGN(const std::vector<ChunkLocation> chunks, parse_page_directory(segment, page, bytes));
+  const size_t row_count = segment.get_page_row_count(page);
+  result->columns_.reserve(chunks.size() - 1);
+  for (const auto& [column, offset, size] : chunks) {
+    const std::string_view chunk = bytes.substr(offset, size);
+    if (!is_chunk_intact(chunk, page, column)) return segment.make_chunk_error(page, column);
+    if (column == kKeyColumn) {
+      std::optional<KeyChunk> keys = KeyChunk::parse_bytes(chunk, row_count);
+      if (!keys) return segment.make_chunk_error(page, column);
+      result->keys_ = *std::move(keys);
+    } else {
+      const auto cells = ColumnChunk::parse_bytes(chunk, row_count, segment.find_dictionary(column));
+      if (!cells) return segment.make_chunk_error(page, column);
+      result->columns_.push_back({column, *cells});
+    }
+  }
+  return result;
+}
+
+size_t Page::get_memory_bytes() const {
+  return sizeof(Page) + buffer_->get_view().size() + keys_.get_memory_bytes() + columns_.capacity() * sizeof(Column);
+}
+
+Result<std::string> Page::read_row(size_t row) const {
+  std::string output;
+  std::string scratch;
+  RowWriter writer(output);
+  for (const Column& column : columns_) {
+    const std::optional<Cell> cell = column.chunk.read_cell(row, scratch);
+    if (!cell) return segment_->make_chunk_error(index_, column.id);
+    writer.append_cell(column.id, *cell);
+  }
+  return output;
+}
+
+Status Page::decode_columns() {
+  decoded_columns_.resize(columns_.size());
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    const ColumnChunk::Slice slice{&columns_[i].chunk, {nullptr, keys_.get_row_count()}};
+    if (!ColumnChunk::decode_slices({&slice, 1}, decoded_columns_[i]))
+      return segment_->make_chunk_error(index_, columns_[i].id);
+  }
+  return Ok{};
+}
+
+void Page::get_cells(size_t row, std::vector<ColumnCell>& cells) const {
+  cells.resize(columns_.size());
+  for (size_t i = 0; i < columns_.size(); ++i) cells[i] = {columns_[i].id, decoded_columns_[i].get_cell(row)};
+}
+
+}  // namespace sidedb

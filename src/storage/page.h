@@ -1,0 +1,55 @@
+// One page of a segment: a directory followed by one chunk per column. Format: docs/storage-format.md.
+#pragma once
+
+#include "runtime/file_system.h"
+#include "storage/column_chunk.h"
+#include "storage/key_chunk.h"
+#include "storage/segment.h"
+
+namespace sidedb {
+
+struct ChunkLocation {
+  ColumnId column;
+  size_t offset = 0;
+  size_t size = 0;  // includes the checksum
+};
+
+// chunks ascend by column, starting with kKeyColumn, and are adjacent.
+void append_page_directory(std::span<const ChunkLocation> chunks, uint64_t page, std::string& output);
+// The offsets are relative to page_bytes.
+Result<std::vector<ChunkLocation>> parse_page_directory(const Segment& segment, size_t page,
+                                                        std::string_view page_bytes);
+
+// A page whose checksums are all verified. The const methods are thread-safe.
+class Page {
+ public:
+  // bytes lies inside buffer.
+  static Result<std::shared_ptr<Page>> parse_bytes(const Segment& segment, size_t page, std::string_view bytes,
+                                                   std::shared_ptr<const AlignedBuffer> buffer);
+
+  const KeyChunk& get_keys() const { return keys_; }
+  size_t get_memory_bytes() const;
+
+  // Decodes one row by random access, into the format of common/row.h.
+  Result<std::string> read_row(size_t row) const;
+
+  // Decodes all rows at once, for get_cells().
+  Status decode_columns();
+  // Replaces cells with those of a row. They are valid as long as the page.
+  void get_cells(size_t row, std::vector<ColumnCell>& cells) const;
+
+ private:
+  struct Column {
+    ColumnId id;
+    ColumnChunk chunk;
+  };
+
+  const Segment* segment_ = nullptr;
+  size_t index_ = 0;
+  std::shared_ptr<const AlignedBuffer> buffer_;
+  KeyChunk keys_;
+  std::vector<Column> columns_;
+  std::vector<DecodedColumn> decoded_columns_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,138 @@
+#include "storage/page_encoder.h"
+
+#include "storage/chunk_checksum.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kArenaBlockBytes = 256 << 10;
+// What add_cells() counts for a cell besides its byte string: about its size in the format of common/row.h.
+constexpr size_t kRawCellBytes = 3;
+
+}  // namespace
+
+PageEncoder::PageEncoder()
+    : arena_block_(std::make_unique_for_overwrite<char[]>(kArenaBlockBytes)),
+      arena_(arena_block_.get(), kArenaBlockBytes) {}
+
+std::string_view PageEncoder::copy_bytes(std::string_view bytes) {
+  raw_bytes_ += bytes.size();
+  char* const copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
+  return {copy, bytes.copy(copy, bytes.size())};
+}
+
+void PageEncoder::add_version(std::string_view key, VersionHeader header) {
+  raw_offsets_.push_back(raw_bytes_);
+  keys_.push_back(copy_bytes(key));
+  headers_.push_back(header);
+}
+
+bool PageEncoder::seek_column(ColumnId column, size_t& next_index) {
+  if (column <= (next_index == 0 ? kKeyColumn : columns_[next_index - 1]->id)) return false;
+  while (next_index < columns_.size() && columns_[next_index]->id < column) ++next_index;
+  if (next_index == columns_.size() || columns_[next_index]->id != column) {
+    Column& added = **columns_.insert(columns_.begin() + next_index, std::make_unique<Column>(column));
+    if (has_encoded_page_) added.statistics.kind_mask = get_kind_bit(CellKind::kAbsent);
+  }
+  return true;
+}
+
+// Returns null if column is out of order.
+inline Cell* PageEncoder::add_cell(ColumnId column, size_t& next_index) {
+  if (next_index == columns_.size() || columns_[next_index]->id != column) [[unlikely]] {
+    if (!seek_column(column, next_index)) return nullptr;
+  }
+  std::vector<Cell>& cells = columns_[next_index++]->cells;
+  if (cells.size() + 1 != keys_.size()) [[unlikely]]
+    cells.resize(keys_.size() - 1);
+  return &cells.emplace_back();
+}
+
+bool PageEncoder::add_row(std::string_view row) {
+  RowReader reader(copy_bytes(row));
+  size_t next_index = 0;
+  while (reader.read_next()) {
+    Cell* const cell = add_cell(reader.get_column(), next_index);
+    if (cell == nullptr) return false;
+    *cell = reader.get_cell();
+  }
+  return !reader.has_failed();
+}
+
+bool PageEncoder::add_cells(std::span<const ColumnCell> cells) {
+  size_t next_index = 0;
+  for (const auto& [column, source] : cells) {
+    if (source.kind == CellKind::kAbsent) continue;
+    Cell* const cell = add_cell(column, next_index);
+    if (cell == nullptr) return false;
+    *cell = source;
+    if (source.kind == CellKind::kBytes) cell->bytes = copy_bytes(source.bytes);
+    raw_bytes_ += kRawCellBytes;
+  }
+  return true;
+}
+
+void PageEncoder::prepare_columns() {
+  for (const auto& column : columns_) {
+    column->cells.resize(keys_.size());
+    column->encoder.choose_encoding(column->cells);
+  }
+  // The cells of a tombstone are never read. As absent cells, which stand for a default value, they would keep scans
+  // from skipping the stripe.
+  for (size_t row = 0; row < keys_.size(); ++row) {
+    if (headers_[row].kind != VersionKind::kTombstone) continue;
+    for (const auto& column : columns_) column->cells[row] = Cell::make_null();
+  }
+}
+
+void PageEncoder::encode_page(size_t begin, size_t end, uint64_t page, std::string& output) {
+  chunk_bytes_.clear();
+  chunks_.clear();
+  const auto end_chunk = [&](ColumnId column, size_t offset) {
+    append_chunk_checksum(chunk_bytes_, offset, page, column);
+    return chunks_.emplace_back(column, offset, chunk_bytes_.size() - offset).size;
+  };
+  append_key_chunk(get_keys().subspan(begin, end - begin), get_headers().subspan(begin, end - begin), chunk_bytes_);
+  end_chunk(kKeyColumn, 0);
+  for (const auto& column : columns_) {
+    const size_t offset = chunk_bytes_.size();
+    column->encoder.append_chunk(std::span(column->cells).subspan(begin, end - begin), scratch_, chunk_bytes_,
+                                 column->statistics);
+    if (chunk_bytes_.size() > offset) column->statistics.size_bytes += end_chunk(column->id, offset);
+  }
+  output.clear();
+  append_page_directory(chunks_, page, output);
+  output += chunk_bytes_;
+  has_encoded_page_ = true;
+}
+
+void PageEncoder::clear_rows() {
+  keys_.clear();
+  headers_.clear();
+  raw_offsets_.clear();
+  raw_bytes_ = 0;
+  for (const auto& column : columns_) column->cells.clear();
+  arena_.release();
+}
+
+std::vector<ColumnStatistics> PageEncoder::take_statistics() {
+  std::vector<ColumnStatistics> result;
+  for (const auto& column : columns_) {
+    ColumnStatistics statistics = std::exchange(column->statistics, {});
+    statistics.column = column->id;
+    if (statistics.size_bytes > 0) result.push_back(statistics);
+  }
+  has_encoded_page_ = false;
+  return result;
+}
+
+std::vector<StoredDictionary> PageEncoder::serialize_dictionaries() const {
+  std::vector<StoredDictionary> dictionaries;
+  for (const auto& column : columns_) {
+    std::string bytes = column->encoder.serialize_dictionary();
+    if (!bytes.empty()) dictionaries.push_back({column->id, std::move(bytes)});
+  }
+  return dictionaries;
+}
+
+}  // namespace sidedb

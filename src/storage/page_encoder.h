@@ -1,0 +1,66 @@
+// Buffers versions column by column and encodes them as the pages of one segment.
+#pragma once
+
+#include <memory_resource>
+
+#include "storage/column_encoder.h"
+#include "storage/key_chunk.h"
+#include "storage/page.h"
+
+namespace sidedb {
+
+// Not thread-safe. It copies all keys and cells.
+class PageEncoder {
+ public:
+  PageEncoder();
+
+  // Starts a row, to which add_row() or add_cells() may then add cells.
+  void add_version(std::string_view key, VersionHeader header);
+  // These return false if the columns are malformed or do not strictly ascend from 1.
+  bool add_row(std::string_view row);
+  bool add_cells(std::span<const ColumnCell> cells);
+
+  std::span<const std::string_view> get_keys() const { return keys_; }
+  std::span<const VersionHeader> get_headers() const { return headers_; }
+  // The unencoded size of the first row_count buffered rows.
+  size_t get_raw_bytes(size_t row_count) const {
+    return row_count < keys_.size() ? raw_offsets_[row_count] : raw_bytes_;
+  }
+
+  // Call it once before encoding the buffered rows, which are the sample for columns that have no encoding yet.
+  void prepare_columns();
+  // Replaces output with the page of the buffered rows [begin, end).
+  void encode_page(size_t begin, size_t end, uint64_t page, std::string& output);
+  void clear_rows();
+
+  // The statistics of the pages encoded since the previous call.
+  std::vector<ColumnStatistics> take_statistics();
+  std::vector<StoredDictionary> serialize_dictionaries() const;
+
+ private:
+  struct Column {
+    ColumnId id;
+    std::vector<Cell> cells;
+    ColumnEncoder encoder;
+    ColumnStatistics statistics;
+  };
+
+  std::string_view copy_bytes(std::string_view bytes);
+  // next_index is the index in columns_ after that of the row's previous cell.
+  Cell* add_cell(ColumnId column, size_t& next_index);
+  bool seek_column(ColumnId column, size_t& next_index);
+
+  std::unique_ptr<char[]> arena_block_;
+  std::pmr::monotonic_buffer_resource arena_;
+  std::vector<std::string_view> keys_;
+  std::vector<VersionHeader> headers_;
+  std::vector<size_t> raw_offsets_;
+  size_t raw_bytes_ = 0;
+  std::vector<std::unique_ptr<Column>> columns_;  // ascending
+  bool has_encoded_page_ = false;                 // since take_statistics()
+  EncoderScratch scratch_;
+  std::string chunk_bytes_;
+  std::vector<ChunkLocation> chunks_;
+};
+
+}  // namespace sidedb

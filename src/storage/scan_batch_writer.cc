@@ -1,0 +1,111 @@
+#include "storage/scan_batch_writer.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/serialization.h"
+#include "storage/chunk_checksum.h"
+#include "storage/column_encoder.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kDirectoryReserveBytes = 64 << 10;
+
+// Packs one bit per byte of selection into words, and returns the number of set bits.
+size_t pack_selection(std::span<const uint8_t> selection, std::span<uint64_t> words) {
+  size_t row = 0;
+  for (; row + 8 <= selection.size(); row += 8) {
+    // The multiplication gathers the lowest bits of the 8 bytes in the highest byte.
+    words[row / 64] |= load_fixed<uint64_t>(&selection[row]) * 0x0102040810204080 >> 56 << row % 64;
+  }
+  for (; row < selection.size(); ++row) words[row / 64] |= uint64_t{selection[row]} << row % 64;
+  size_t selected_count = 0;
+  for (const uint64_t word : words) selected_count += std::popcount(word);
+  return selected_count;
+}
+
+}  // namespace
+
+ScanBatchWriter::ScanBatchWriter(const ScanRequest& request, size_t expected_bytes)
+    : request_(request), directory_{request.columns}, known_dictionaries_(request.known_dictionaries) {
+  bytes_.reserve(expected_bytes + kDirectoryReserveBytes);
+}
+
+void ScanBatchWriter::begin_section(const Segment* segment) {
+  section_segment_ = segment;
+  BatchSection& section = directory_.sections.emplace_back();
+  for (const ColumnId column : request_.columns) {
+    const Dictionary* dictionary = segment == nullptr ? nullptr : segment->find_dictionary(column);
+    section.dictionary_ids.push_back(dictionary == nullptr ? 0 : dictionary->get_id());
+    if (dictionary != nullptr && std::ranges::count(known_dictionaries_, dictionary->get_id()) == 0) {
+      known_dictionaries_.push_back(dictionary->get_id());
+      directory_.dictionaries.emplace_back(dictionary->get_bytes());
+    }
+  }
+}
+
+void ScanBatchWriter::append_page(const Segment& segment, size_t page, size_t page_in_stripe,
+                                  std::span<const StripeColumnPointer> columns, std::span<const uint8_t> selection) {
+  const uint32_t row_count = segment.get_page_row_count(page);
+  uint64_t storage[get_selection_word_count(kMaximumPageRows)] = {};
+  const std::span words(storage, get_selection_word_count(row_count));
+  const size_t selected_count = selection.empty() ? row_count : pack_selection(selection, words);
+  if (selected_count == 0) return;
+
+  if (section_segment_ != &segment) begin_section(&segment);
+  BatchSection& section = directory_.sections.back();
+  section.pages.push_back({static_cast<uint32_t>(page), row_count, selected_count < row_count});
+  if (selected_count < row_count) section.selections.append(reinterpret_cast<const char*>(storage), words.size_bytes());
+  for (const StripeColumnPointer& column : columns.first(request_.columns.size())) {
+    const std::string_view chunk = column->get_chunk(page_in_stripe);
+    section.chunk_sizes.push_back(chunk.size());
+    bytes_ += chunk;
+  }
+}
+
+Status ScanBatchWriter::append_rows(std::span<const std::string_view> rows) {
+  if (rows.empty()) return Ok{};
+  begin_section(nullptr);
+  BatchSection& section = directory_.sections.back();
+  const std::vector<ColumnId>& columns = request_.columns;
+  std::vector<size_t> column_order(columns.size());
+  std::iota(column_order.begin(), column_order.end(), 0);
+  std::ranges::sort(column_order, {}, [&](size_t index) { return columns[index]; });
+
+  EncoderScratch scratch;
+  std::vector<Cell> cells;  // column by column
+  for (size_t row_count = 0; !rows.empty(); rows = rows.subspan(row_count)) {
+    row_count = std::min<size_t>(rows.size(), kMaximumPageRows);
+    cells.assign(columns.size() * row_count, {});
+    for (size_t row = 0; row < row_count; ++row) {
+      RowReader reader(rows[row]);
+      for (auto next = column_order.begin(); next != column_order.end() && reader.read_next();) {
+        for (; next != column_order.end() && columns[*next] <= reader.get_column(); ++next) {
+          if (columns[*next] == reader.get_column()) cells[*next * row_count + row] = reader.get_cell();
+        }
+      }
+      if (reader.has_failed()) return make_error(ErrorCode::kDataCorrupted, "a row in a memtable is malformed");
+    }
+    section.pages.push_back({0, static_cast<uint32_t>(row_count)});
+    for (size_t i = 0; i < columns.size(); ++i) {
+      const size_t offset = bytes_.size();
+      ColumnStatistics statistics;
+      ColumnEncoder().append_chunk(std::span(cells).subspan(i * row_count, row_count), scratch, bytes_, statistics);
+      if (bytes_.size() > offset) append_chunk_checksum(bytes_, offset, 0, columns[i]);
+      section.chunk_sizes.push_back(bytes_.size() - offset);
+    }
+  }
+  return Ok{};
+}
+
+std::string ScanBatchWriter::finish_batch() {
+  const size_t offset = bytes_.size();
+  append_serialized(bytes_, directory_);
+  const std::string_view directory = std::string_view(bytes_).substr(offset);
+  append_fixed(bytes_, BatchTrailer{compute_checksum(directory), static_cast<uint32_t>(directory.size()),
+                                    kScanBatchFormatVersion});
+  return std::move(bytes_);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,233 @@
+#include "storage/segment.h"
+
+#include "common/serialization.h"
+#include "storage/chunk_checksum.h"
+#include "storage/page.h"
+
+namespace sidedb {
+namespace {
+
+// Rereading a column costs a whole stripe however narrow the column is, so narrow columns save the most disk reads
+// per cached byte.
+constexpr uint64_t kNarrowColumnBytesPerRow = 5;
+
+// Checks what the readers rely on to stay within bounds.
+bool is_metadata_valid(const SegmentMetadata& metadata, uint64_t metadata_offset) {
+  const PageMetadata origin;
+  const PageMetadata* previous = &origin;
+  for (const PageMetadata& page : metadata.pages) {
+    if (page.end_offset <= previous->end_offset || page.end_row <= previous->end_row ||
+        page.end_row - previous->end_row > kMaximumPageRows || page.last_key < previous->last_key) {
+      return false;
+    }
+    previous = &page;
+  }
+  size_t end_page = 0;
+  for (const StripeMetadata& stripe : metadata.stripes) {
+    if (stripe.end_page <= std::exchange(end_page, stripe.end_page) || stripe.first_key.empty()) return false;
+  }
+  return end_page > 0 && end_page == metadata.pages.size() && previous->end_offset == metadata_offset;
+}
+
+}  // namespace
+
+// The blocks that cover a range of the file.
+struct Segment::FileBytes {
+  std::shared_ptr<AlignedBuffer> buffer;
+  uint64_t offset = 0;
+
+  std::string_view get_range(uint64_t begin, uint64_t end) const {
+    return buffer->get_view().substr(begin - offset, end - begin);
+  }
+};
+
+Segment::Segment(std::string path, std::unique_ptr<File> file, PageCache& cache)
+    : path_(std::move(path)), file_(std::move(file)), cache_(cache), id_(cache.next_segment_id++) {}
+
+Result<SegmentPointer> Segment::open_file(FileSystem& file_system, const std::string& path, PageCache& cache) {
+  SIDEDB_ASSIGN(std::unique_ptr<File> file, file_system.open_file(path, OpenMode::kRead, Caching::kDirect));
+  std::shared_ptr<Segment> segment(new Segment(path, std::move(file), cache));
+  SIDEDB_TRY(segment->read_metadata());
+  return segment;
+}
+
+Error Segment::make_corruption_error(std::string_view description) const {
+  return {ErrorCode::kDataCorrupted, fmt::format("segment {} is corrupt: {}", path_, description), path_};
+}
+
+Result<Segment::FileBytes> Segment::read_bytes(uint64_t begin, uint64_t end) const {
+  const uint64_t offset = round_down_to_block(begin);
+  FileBytes bytes{std::make_shared<AlignedBuffer>(end - offset), offset};
+  SIDEDB_ASSIGN(const size_t size, file_->read(offset, bytes.buffer->get_span()));
+  if (size < end - offset) return make_corruption_error(fmt::format("the file ends before offset {}", end));
+  return bytes;
+}
+
+Status Segment::read_metadata() {
+  SIDEDB_ASSIGN(const uint64_t size, file_->get_size());
+  if (size == 0 || size % kBlockSize != 0) {
+    return make_corruption_error(fmt::format("size {} is not a positive multiple of {}", size, kBlockSize));
+  }
+  const uint64_t trailer_offset = size - sizeof(SegmentTrailer);
+  SIDEDB_ASSIGN(FileBytes bytes, read_bytes(trailer_offset, size));
+  const auto trailer = load_fixed<SegmentTrailer>(bytes.get_range(trailer_offset, size).data());
+  if (trailer.magic != kSegmentMagic || trailer.metadata_bytes > trailer_offset ||
+      trailer_offset - trailer.metadata_bytes - trailer.metadata_offset >= kBlockSize ||
+      trailer.metadata_offset > trailer_offset) {
+    return make_corruption_error("the trailer is invalid");
+  }
+  if (trailer.metadata_offset < bytes.offset) {
+    SIDEDB_ASSIGN(bytes, read_bytes(trailer.metadata_offset, size));
+  }
+  const std::string_view footer = bytes.get_range(trailer.metadata_offset, size);
+  if (compute_footer_checksum(footer) != trailer.checksum) return make_corruption_error("the footer checksum differs");
+  if (trailer.format_version != kSegmentFormatVersion) {
+    return make_error(ErrorCode::kFeatureNotSupported, "segment {} has format version {}, expected {}", path_,
+                      trailer.format_version, kSegmentFormatVersion);
+  }
+  auto metadata = deserialize<SegmentMetadata>(footer.substr(0, trailer.metadata_bytes));
+  if (!metadata || !is_metadata_valid(*metadata, trailer.metadata_offset)) {
+    return make_corruption_error("the page index is invalid");
+  }
+  metadata_ = *std::move(metadata);
+  footer_hash_ = compute_checksum(footer);
+  for (StoredDictionary& stored : metadata_.dictionaries) {
+    dictionaries_.push_back(Dictionary::parse_bytes(std::exchange(stored.bytes, {})));
+    if (dictionaries_.back() == nullptr) {
+      return make_corruption_error(fmt::format("the dictionary of column {} is invalid", stored.column));
+    }
+  }
+  summary_ = {get_key_range(metadata_), metadata_.pages.back().end_row, size};
+  return Ok{};
+}
+
+const Dictionary* Segment::find_dictionary(ColumnId column) const {
+  const StoredDictionary* stored = find_column_entry(metadata_.dictionaries, column);
+  return stored == nullptr ? nullptr : dictionaries_[stored - metadata_.dictionaries.data()].get();
+}
+
+size_t Segment::find_page(std::string_view key) const {
+  return std::ranges::lower_bound(metadata_.pages, key, {}, &PageMetadata::last_key) - metadata_.pages.begin();
+}
+
+size_t Segment::find_stripe_of_page(size_t page) const {
+  return std::ranges::upper_bound(metadata_.stripes, page, {}, &StripeMetadata::end_page) - metadata_.stripes.begin();
+}
+
+std::string_view Segment::get_page_bytes(const FileBytes& bytes, size_t page) const {
+  return bytes.get_range(get_page_offset(page), get_page_offset(page + 1));
+}
+
+Result<std::shared_ptr<Page>> Segment::parse_page(const FileBytes& bytes, size_t page) const {
+  return Page::parse_bytes(*this, page, get_page_bytes(bytes, page), bytes.buffer);
+}
+
+PagePointer Segment::find_cached_page(size_t page) const {
+  return cache_.pages.find_value({id_, static_cast<uint32_t>(page)});
+}
+
+Result<PagePointer> Segment::read_uncached_page(size_t page) const {
+  SIDEDB_ASSIGN(const FileBytes bytes, read_bytes(get_page_offset(page), get_page_offset(page + 1)));
+  cache_.page_read_count.fetch_add(1, std::memory_order_relaxed);
+  cache_.page_read_bytes.fetch_add(bytes.buffer->get_view().size(), std::memory_order_relaxed);
+  SIDEDB_ASSIGN(PagePointer result, parse_page(bytes, page));
+  return result;
+}
+
+Result<PagePointer> Segment::read_page(size_t page) const {
+  if (PagePointer cached = find_cached_page(page)) return cached;
+  SIDEDB_ASSIGN(PagePointer result, read_uncached_page(page));
+  cache_.pages.insert_value({id_, static_cast<uint32_t>(page)}, result, result->get_memory_bytes(),
+                            CachePriority::kHigh);
+  return result;
+}
+
+Result<Segment::FileBytes> Segment::read_stripe_bytes(size_t stripe) const {
+  return read_bytes(get_page_offset(get_first_page(stripe)), get_page_offset(get_first_page(stripe + 1)));
+}
+
+Result<std::vector<std::shared_ptr<Page>>> Segment::read_stripe_pages(size_t stripe) const {
+  SIDEDB_ASSIGN(const FileBytes bytes, read_stripe_bytes(stripe));
+  std::vector<std::shared_ptr<Page>> pages;
+  for (size_t page = get_first_page(stripe); page < get_first_page(stripe + 1); ++page) {
+    SIDEDB_ASSIGN(pages.emplace_back(), parse_page(bytes, page));
+  }
+  return pages;
+}
+
+// Fills the null entries of output from the disk.
+Status Segment::extract_columns(size_t stripe, std::span<const ColumnId> columns,
+                                std::span<StripeColumnPointer> output) const {
+  SIDEDB_ASSIGN(const FileBytes bytes, read_stripe_bytes(stripe));
+  cache_.scan_read_bytes.fetch_add(bytes.buffer->get_view().size(), std::memory_order_relaxed);
+  const size_t first_page = get_first_page(stripe);
+  const size_t end_page = get_first_page(stripe + 1);
+  std::vector<std::vector<ChunkLocation>> directories;
+  for (size_t page = first_page; page < end_page; ++page) {
+    SIDEDB_ASSIGN(directories.emplace_back(), parse_page_directory(*this, page, get_page_bytes(bytes, page)));
+  }
+  const uint64_t narrow_bytes = (get_first_row(end_page) - get_first_row(first_page)) * kNarrowColumnBytesPerRow;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (output[i] != nullptr) continue;
+    size_t size_bytes = 0;
+    for (const auto& directory : directories) {
+      if (const ChunkLocation* location = find_column_entry(directory, columns[i])) size_bytes += location->size;
+    }
+    auto column = std::make_shared<StripeColumn>();
+    column->bytes.reserve(size_bytes);
+    column->end_offsets.reserve(directories.size());
+    for (size_t page = first_page; page < end_page; ++page) {
+      if (const ChunkLocation* location = find_column_entry(directories[page - first_page], columns[i])) {
+        const std::string_view chunk = get_page_bytes(bytes, page).substr(location->offset, location->size);
+        if (!is_chunk_intact(chunk, page, columns[i])) return make_chunk_error(page, columns[i]);
+        column->bytes += chunk;
+      }
+      column->end_offsets.push_back(column->bytes.size());
+    }
+    cache_.stripe_columns.insert_value({id_, static_cast<uint32_t>(stripe), columns[i].value}, column,
+                                       sizeof(StripeColumn) + size_bytes + directories.size() * sizeof(uint32_t),
+                                       size_bytes <= narrow_bytes ? CachePriority::kHigh : CachePriority::kLow);
+    output[i] = std::move(column);
+  }
+  return Ok{};
+}
+
+Result<std::vector<StripeColumnPointer>> Segment::read_stripe_columns(size_t stripe,
+                                                                      std::span<const ColumnId> columns) const {
+  std::vector<StripeColumnPointer> result;
+  result.reserve(columns.size());
+  for (const ColumnId column : columns) {
+    result.push_back(cache_.stripe_columns.find_value({id_, static_cast<uint32_t>(stripe), column.value}));
+  }
+  if (std::ranges::count(result, nullptr) > 0) SIDEDB_TRY(extract_columns(stripe, columns, result));
+  return result;
+}
+
+Status Segment::verify_contents(const ProgressCallback& on_progress) const {
+  SIDEDB_ASSIGN(const FileBytes footer, read_bytes(metadata_.pages.back().end_offset, summary_.size_bytes));
+  if (compute_checksum(footer.get_range(metadata_.pages.back().end_offset, summary_.size_bytes)) != footer_hash_) {
+    return make_corruption_error("the footer changed after the file was opened");
+  }
+  std::string previous_key;
+  KeyBuffer buffer;
+  size_t page = 0;
+  for (size_t stripe = 0; stripe < metadata_.stripes.size(); ++stripe) {
+    if (on_progress) SIDEDB_TRY(on_progress());
+    SIDEDB_ASSIGN(const auto pages, read_stripe_pages(stripe));
+    bool is_valid = pages[0]->get_keys().get_key(0, buffer) == metadata_.stripes[stripe].first_key;
+    for (const auto& contents : pages) {
+      for (size_t row = 0; row < contents->get_keys().get_row_count(); ++row) {
+        const std::string_view key = contents->get_keys().get_key(row, buffer);
+        is_valid &= previous_key <= key;
+        previous_key = key;
+      }
+      if (!is_valid || previous_key != metadata_.pages[page].last_key) {
+        return make_corruption_error(fmt::format("the keys of page {} do not match the page index", page));
+      }
+      ++page;
+    }
+  }
+  return Ok{};
+}
+
+}  // namespace sidedb

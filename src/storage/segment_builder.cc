@@ -1,0 +1,193 @@
+#include "storage/segment_builder.h"
+
+#include "common/serialization.h"
+#include "storage/page_encoder.h"
+
+namespace sidedb {
+namespace {
+
+// The first rows of a segment are buffered up to these limits, as the sample from which encodings are chosen.
+constexpr size_t kSampleRawBytes = 2 << 20;
+constexpr size_t kSampleRows = 8192;
+// With pages of the default size, a stripe is one read of about 256 KiB.
+constexpr uint64_t kStripeBytes = 232 << 10;
+constexpr uint64_t kMaximumStripeRows = 16'384;
+// Bounds the memory of the key filter's builder.
+constexpr uint64_t kMaximumSegmentRows = 4 << 20;
+// Bounds the decoded size of a page.
+constexpr uint64_t kMaximumCompressionRatio = 16;
+
+}  // namespace
+
+// Writes one segment file.
+class SegmentBuilder::SegmentWriter {
+ public:
+  SegmentWriter(SegmentSink& sink, const SegmentOptions& options)
+      : sink_(sink), options_(options), page_raw_bytes_(options.target_page_bytes * 2) {
+    metadata_.minimum_stamp = {Lsn::get_maximum(), Lsn::get_maximum()};
+    metadata_.minimum_visibility = Lsn::get_maximum();
+  }
+
+  PageEncoder& get_encoder() { return encoder_; }
+  bool is_full() const { return size_bytes_ >= options_.target_segment_bytes || row_count_ >= kMaximumSegmentRows; }
+
+  Status add_version(std::string_view key, VersionHeader header, bool is_new_key, bool is_index_entry) {
+    const size_t buffered_rows = encoder_.get_keys().size();
+    const size_t raw_bytes = encoder_.get_raw_bytes(buffered_rows);
+    if (metadata_.pages.empty()
+            ? buffered_rows >= kSampleRows || raw_bytes >= std::min(kSampleRawBytes, options_.target_segment_bytes)
+            : buffered_rows >= kMaximumPageRows || raw_bytes >= page_raw_bytes_) {
+      SIDEDB_TRY(write_buffered_rows());
+    }
+    encoder_.add_version(key, header);
+    ++row_count_;
+    metadata_.key_count += is_new_key;
+    metadata_.tombstone_count += header.kind == VersionKind::kTombstone;
+    metadata_.minimum_stamp = std::min(metadata_.minimum_stamp, header.stamp);
+    metadata_.maximum_stamp = std::max(metadata_.maximum_stamp, header.stamp);
+    metadata_.minimum_visibility = std::min(metadata_.minimum_visibility, header.stamp.visibility);
+    metadata_.maximum_visibility = std::max(metadata_.maximum_visibility, header.stamp.visibility);
+    // Indexes are read by key range, which a key filter cannot help with.
+    if (is_index_entry) key_filter_.reset();
+    if (is_new_key && key_filter_) key_filter_->add_key(key);
+    return Ok{};
+  }
+
+  Status finish_file() {
+    SIDEDB_TRY(write_buffered_rows());
+    if (is_stripe_open_) end_stripe();
+    metadata_.dictionaries = encoder_.serialize_dictionaries();
+    if (key_filter_) metadata_.key_filter = key_filter_->build_filter();
+
+    std::string footer = serialize(metadata_);
+    SegmentTrailer trailer{size_bytes_, footer.size(), 0, kSegmentFormatVersion, kSegmentMagic};
+    footer.resize(round_up_to_block(size_bytes_ + footer.size() + sizeof trailer) - size_bytes_ - sizeof trailer);
+    const size_t trailer_offset = footer.size();
+    append_fixed(footer, trailer);
+    trailer.checksum = compute_footer_checksum(footer);
+    store_fixed(&footer[trailer_offset], trailer);
+    SIDEDB_TRY(write_bytes(footer));
+    if (const size_t part_bytes = size_bytes_ % kSegmentPartBytes; part_bytes > 0) {
+      SIDEDB_TRY(sink_.write_part(size_bytes_ - part_bytes, part_.get_view().substr(0, part_bytes)));
+    }
+    return sink_.finish_segment({get_key_range(metadata_), row_count_, size_bytes_});
+  }
+
+ private:
+  Status write_buffered_rows() {
+    encoder_.prepare_columns();
+    const size_t row_count = encoder_.get_keys().size();
+    for (size_t begin = 0, end = 0; begin < row_count; begin = end) {
+      const auto get_raw_bytes = [&] { return encoder_.get_raw_bytes(end) - encoder_.get_raw_bytes(begin); };
+      while (end < row_count && end - begin < kMaximumPageRows && get_raw_bytes() < page_raw_bytes_) ++end;
+      SIDEDB_TRY(write_page(begin, end));
+      // The next page is sized by this page's compression ratio.
+      page_raw_bytes_ =
+          std::clamp<uint64_t>(get_raw_bytes() * options_.target_page_bytes / page_bytes_.size(),
+                               options_.target_page_bytes, options_.target_page_bytes * kMaximumCompressionRatio);
+    }
+    encoder_.clear_rows();
+    return Ok{};
+  }
+
+  Status write_page(size_t begin, size_t end) {
+    const auto keys = encoder_.get_keys().subspan(begin, end - begin);
+    const bool continues_key = !metadata_.pages.empty() && metadata_.pages.back().last_key == keys.front();
+    if (continues_key) metadata_.stripes.back().has_only_live_rows = false;
+    const uint64_t first_row = metadata_.pages.empty() ? 0 : metadata_.pages.back().end_row;
+    if (!std::exchange(is_stripe_open_, true)) {
+      metadata_.stripes.push_back({.first_key = std::string(keys.front())});
+      stripe_offset_ = size_bytes_;
+      stripe_first_row_ = first_row;
+    }
+    StripeMetadata& stripe = metadata_.stripes.back();
+    if (continues_key || (metadata_.key_count != row_count_ && std::ranges::adjacent_find(keys) != keys.end())) {
+      stripe.has_only_live_rows = false;
+    }
+    for (const VersionHeader& header : encoder_.get_headers().subspan(begin, end - begin)) {
+      stripe.has_only_live_rows &= header.kind == VersionKind::kRow;
+      stripe.maximum_visibility = std::max(stripe.maximum_visibility, header.stamp.visibility);
+    }
+
+    encoder_.encode_page(begin, end, metadata_.pages.size(), page_bytes_);
+    SIDEDB_TRY(write_bytes(page_bytes_));
+    const uint64_t end_row = first_row + keys.size();
+    metadata_.pages.push_back({size_bytes_, end_row, std::string(keys.back())});
+    if (size_bytes_ - stripe_offset_ >= std::min<uint64_t>(kStripeBytes, options_.target_page_bytes * 64) ||
+        end_row - stripe_first_row_ >= kMaximumStripeRows) {
+      end_stripe();
+    }
+    return Ok{};
+  }
+
+  void end_stripe() {
+    metadata_.stripes.back().end_page = metadata_.pages.size();
+    metadata_.stripes.back().columns = encoder_.take_statistics();
+    is_stripe_open_ = false;
+  }
+
+  Status write_bytes(std::string_view bytes) {
+    while (!bytes.empty()) {
+      const size_t offset = size_bytes_ % kSegmentPartBytes;
+      const size_t size = bytes.copy(part_.get_span().data() + offset, kSegmentPartBytes - offset);
+      bytes.remove_prefix(size);
+      size_bytes_ += size;
+      if (offset + size == kSegmentPartBytes) {
+        SIDEDB_TRY(sink_.write_part(size_bytes_ - kSegmentPartBytes, part_.get_view()));
+      }
+    }
+    return Ok{};
+  }
+
+  SegmentSink& sink_;
+  SegmentOptions options_;
+  PageEncoder encoder_;
+  std::optional<KeyFilterBuilder> key_filter_{std::in_place};
+  SegmentMetadata metadata_;
+  AlignedBuffer part_{kSegmentPartBytes};
+  std::string page_bytes_;
+  uint64_t page_raw_bytes_;  // a page ends at this unencoded size
+  uint64_t size_bytes_ = 0;
+  uint64_t row_count_ = 0;
+  bool is_stripe_open_ = false;
+  uint64_t stripe_offset_ = 0;
+  uint64_t stripe_first_row_ = 0;
+};
+
+SegmentBuilder::SegmentBuilder(SegmentSink& sink, const SegmentOptions& options) : sink_(sink), options_(options) {
+  SIDEDB_CHECK(options.target_page_bytes > 0 && options.target_segment_bytes > 0);
+}
+
+SegmentBuilder::~SegmentBuilder() = default;
+
+Status SegmentBuilder::begin_version(std::string_view key, VersionHeader header, bool has_cells) {
+  const int order = key.compare(last_key_);
+  if (order < 0 || (order == 0 && (writer_ == nullptr || header.stamp >= last_stamp_))) {
+    return make_error(ErrorCode::kInternalError, "version of key {:?} is out of order after key {:?}", key, last_key_);
+  }
+  if (order > 0 && writer_ != nullptr && writer_->is_full()) SIDEDB_TRY(finish());
+  if (writer_ == nullptr) writer_ = std::make_unique<SegmentWriter>(sink_, options_);
+  last_key_ = key;
+  last_stamp_ = header.stamp;
+  return writer_->add_version(key, header, order > 0, header.kind == VersionKind::kRow && !has_cells);
+}
+
+Status SegmentBuilder::append_row(std::string_view key, VersionKind kind, VersionStamp stamp, std::string_view row) {
+  SIDEDB_TRY(begin_version(key, {kind, stamp}, !row.empty()));
+  if (writer_->get_encoder().add_row(row)) return Ok{};
+  return make_error(ErrorCode::kInternalError, "row of key {:?} is malformed", key);
+}
+
+Status SegmentBuilder::append_cells(std::string_view key, VersionKind kind, VersionStamp stamp,
+                                    std::span<const ColumnCell> cells) {
+  SIDEDB_TRY(begin_version(key, {kind, stamp}, !cells.empty()));
+  if (writer_->get_encoder().add_cells(cells)) return Ok{};
+  return make_error(ErrorCode::kInternalError, "columns of key {:?} do not ascend", key);
+}
+
+Status SegmentBuilder::finish() {
+  if (writer_ == nullptr) return Ok{};
+  return std::exchange(writer_, nullptr)->finish_file();
+}
+
+}  // namespace sidedb

@@ -1,0 +1,169 @@
+#include "storage/shard_view.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "storage/version_cursor.h"
+
+namespace sidedb {
+namespace {
+
+// Returns null if the page is not available, which ends the lookup.
+using PageLoader = absl::FunctionRef<Result<PagePointer>(const Segment&, size_t)>;
+
+// Finds the winning version of one key.
+class KeyLookup {
+ public:
+  KeyLookup(std::string_view key, Lsn lsn, PageLoader load_page) : key_(key), lsn_(lsn), load_page_(load_page) {}
+
+  // Returns false if load_page returned null.
+  Result<bool> search_view(const ShardView& view) {
+    if (!view.range.contains(key_)) return true;
+    for (const MemtablePointer& memtable : view.memtables) {
+      const Memtable::Node* node = memtable->find_at_or_after(key_);
+      if (node == nullptr || node->key != key_) continue;
+      if (const auto* version = node->find_version(lsn_); version != nullptr && is_better(version->get_stamp())) {
+        winner_ = {{version->kind, version->get_stamp()}, version->row};
+      }
+    }
+    for (const RunPointer& run : view.runs) {
+      const Segment* segment = run->find_segment(key_);
+      if (segment == nullptr || !run->has_visible_version(*segment, lsn_) ||
+          !is_better(run->get_maximum_stamp(*segment)) || !segment->get_metadata().key_filter.may_contain(key_)) {
+        continue;
+      }
+      SIDEDB_ASSIGN(const bool is_complete, search_segment(*run, *segment));
+      if (!is_complete) return false;
+    }
+    return true;
+  }
+
+  VersionReference get_winner() const { return winner_.value_or(VersionReference{{VersionKind::kTombstone}}); }
+
+ private:
+  bool is_better(VersionStamp stamp) const { return !winner_ || stamp > winner_->header.stamp; }
+
+  // The stamps of a key descend, so its first visible version is the segment's best. They may span several pages.
+  Result<bool> search_segment(const SortedRun& run, const Segment& segment) {
+    KeyBuffer buffer;
+    for (size_t index = segment.find_page(key_); index < segment.get_metadata().pages.size(); ++index) {
+      SIDEDB_ASSIGN(PagePointer page, load_page_(segment, index));
+      if (page == nullptr) return false;
+      const KeyChunk& keys = page->get_keys();
+      for (size_t row = keys.find_row(key_); row < keys.get_row_count(); ++row) {
+        const VersionHeader header = keys.get_header(row, run.load_stamp);
+        if (keys.get_key(row, buffer) != key_ || !is_better(header.stamp)) return true;
+        if (header.stamp.is_visible_at(lsn_)) {
+          winner_ = {header, {}, page.get(), row};
+          winner_page_ = std::move(page);
+          return true;
+        }
+      }
+    }
+    return true;
+  }
+
+  std::string_view key_;
+  Lsn lsn_;
+  PageLoader load_page_;
+  std::optional<VersionReference> winner_;
+  PagePointer winner_page_;
+};
+
+Result<std::optional<RowVersion>> look_up_row(const ShardView& view, std::string_view key, Lsn lsn,
+                                              PageLoader load_page) {
+  KeyLookup lookup(key, lsn, load_page);
+  SIDEDB_ASSIGN(const bool is_complete, lookup.search_view(view));
+  if (!is_complete) return std::nullopt;
+  SIDEDB_ASSIGN(RowVersion version, lookup.get_winner().read_version());
+  return version;
+}
+
+}  // namespace
+
+std::span<const SegmentPointer> SortedRun::find_segments(const KeyRange& range) const {
+  if (range.is_empty()) return {};
+  const auto begin = std::ranges::partition_point(
+      segments, [&](const SegmentPointer& segment) { return segment->get_summary().range.end <= range.begin; });
+  return {begin, std::partition_point(begin, segments.end(), [&](const SegmentPointer& segment) {
+            return range.is_before_end(segment->get_summary().range.begin);
+          })};
+}
+
+const Segment* SortedRun::find_segment(std::string_view key) const {
+  const auto found = std::ranges::partition_point(
+      segments, [&](const SegmentPointer& segment) { return segment->get_summary().range.end <= key; });
+  return found != segments.end() && (*found)->get_summary().range.begin <= key ? found->get() : nullptr;
+}
+
+Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn) {
+  SIDEDB_ASSIGN(std::optional<RowVersion> version, look_up_row(view, key, lsn, [](const Segment& segment, size_t page) {
+                  return segment.read_page(page);
+                }));
+  return *std::move(version);
+}
+
+Result<std::optional<RowVersion>> read_cached_row(const ShardView& view, std::string_view key, Lsn lsn) {
+  return look_up_row(view, key, lsn, [](const Segment& segment, size_t page) -> Result<PagePointer> {
+    return segment.find_cached_page(page);
+  });
+}
+
+Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn lsn, Direction direction,
+                             const RangeLimits& limits) {
+  SIDEDB_ASSIGN(const auto cursor, VersionCursor::open_cursor(view, {range, direction, PageAccess::kCached, lsn, lsn}));
+  const bool is_forward = direction == Direction::kForward;
+  RangeRows result;
+  uint64_t size_bytes = 0;
+  uint64_t examined_key_count = 0;
+  while (cursor->has_next_key() && result.rows.size() < limits.row_count && size_bytes < limits.size_bytes &&
+         examined_key_count < limits.examined_key_count) {
+    SIDEDB_TRY(cursor->read_next_key());
+    ++examined_key_count;
+    if (const VersionReference* winner = cursor->find_existing_row(lsn)) {
+      SIDEDB_ASSIGN(RowVersion version, winner->read_version());
+      size_bytes += cursor->get_key().size() + version.row.size();
+      result.rows.push_back({cursor->get_key(), std::move(version)});
+    }
+  }
+
+  KeyRange remaining = range;
+  if (!cursor->has_next_key()) {
+    const std::string& view_bound = is_forward ? view.range.end : view.range.begin;
+    if (view_bound.empty()) return result;
+    remaining = intersect_ranges(range, is_forward ? KeyRange{view_bound, {}} : KeyRange{{}, view_bound});
+  } else if (examined_key_count > 0) {
+    (is_forward ? remaining.begin : remaining.end) = is_forward ? make_next_key(cursor->get_key()) : cursor->get_key();
+  }
+  if (!remaining.is_empty()) result.remaining = std::move(remaining);
+  return result;
+}
+
+Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
+                                                          const KeyRange& range, Lsn lsn) {
+  // The keys ascend, so keeping the last page of each segment reads every page about once at most.
+  absl::flat_hash_map<const Segment*, std::pair<size_t, PagePointer>> last_pages;
+  const auto load_page = [&](const Segment& segment, size_t page) -> Result<PagePointer> {
+    auto& [last_index, last_page] = last_pages[&segment];
+    if (last_page == nullptr || last_index != page) {
+      SIDEDB_ASSIGN(last_page, segment.read_uncached_page(page));
+      last_index = page;
+    }
+    return last_page;
+  };
+  const ShardView load_view{view.range, {}, {load}};
+  SIDEDB_ASSIGN(const auto cursor,
+                VersionCursor::open_cursor(load_view, {range, Direction::kForward, PageAccess::kStreamed}));
+  while (cursor->has_next_key()) {
+    SIDEDB_TRY(cursor->read_next_key());
+    KeyLookup lookup(cursor->get_key(), lsn, load_page);
+    SIDEDB_TRY(lookup.search_view(view));
+    if (lookup.get_winner().header.kind == VersionKind::kRow) {
+      SIDEDB_ASSIGN(RowVersion version, cursor->get_versions().front().read_version());
+      return KeyedVersion{cursor->get_key(), std::move(version)};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace sidedb

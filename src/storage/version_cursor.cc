@@ -1,0 +1,214 @@
+#include "storage/version_cursor.h"
+
+#include <algorithm>
+
+namespace sidedb {
+
+class VersionCursor::Source {
+ public:
+  virtual ~Source() = default;
+
+  // The next key in the cursor's range and direction; empty after the last.
+  std::string_view get_key() const { return key_; }
+  // Appends the versions of `key`, which is a copy of get_key(), and moves to the next key.
+  virtual Status pop_versions(std::string_view key, std::vector<VersionReference>& versions) = 0;
+
+ protected:
+  explicit Source(const CursorOptions& options) : options_(options) {}
+
+  const CursorOptions& get_options() const { return options_; }
+  bool is_forward() const { return options_.direction == Direction::kForward; }
+  void set_key(std::string_view key) {
+    key_ = (is_forward() ? options_.range.is_before_end(key) : key >= options_.range.begin) ? key : std::string_view();
+  }
+
+ private:
+  const CursorOptions& options_;
+  std::string_view key_;
+};
+
+namespace {
+
+class MemtableSource : public VersionCursor::Source {
+ public:
+  MemtableSource(const Memtable& memtable, const CursorOptions& options) : Source(options), memtable_(memtable) {
+    set_node(is_forward() ? memtable.find_at_or_after(options.range.begin) : memtable.find_before(options.range.end));
+  }
+
+  Status pop_versions(std::string_view key, std::vector<VersionReference>& versions) override {
+    for (const auto* version = node_->find_version(get_options().maximum_lsn); version != nullptr;
+         version = version->older) {
+      versions.push_back({{version->kind, version->get_stamp()}, version->row});
+      if (version->lsn <= get_options().minimum_lsn) break;
+    }
+    set_node(is_forward() ? node_->get_next() : memtable_.find_before(key));
+    return Ok{};
+  }
+
+ private:
+  void set_node(const Memtable::Node* node) {
+    node_ = node;
+    set_key(node == nullptr ? std::string_view() : node->key);
+  }
+
+  const Memtable& memtable_;
+  const Memtable::Node* node_ = nullptr;
+};
+
+class RunSource : public VersionCursor::Source {
+ public:
+  RunSource(const SortedRun& run, const CursorOptions& options, std::vector<PagePointer>& passed_pages)
+      : Source(options), run_(run), segments_(run.find_segments(options.range)), passed_pages_(passed_pages) {}
+
+  // Moves to the next segment. If the range includes the segment's first key in the cursor's direction, no page is read
+  // before that key is popped, so a read with a limit does not touch the runs that it does not reach.
+  Status enter_next_segment() {
+    set_key({});
+    stripe_pages_.clear();
+    do {
+      if (segments_.empty()) return Ok{};
+      segment_ = (is_forward() ? segments_.front() : segments_.back()).get();
+      segments_ = segments_.subspan(is_forward() ? 1 : 0, segments_.size() - 1);
+    } while (!run_.has_visible_version(*segment_, get_options().maximum_lsn));
+
+    const KeyRange& range = get_options().range;
+    const SegmentMetadata& metadata = segment_->get_metadata();
+    const std::string& first_key = is_forward() ? metadata.stripes.front().first_key : metadata.pages.back().last_key;
+    if (range.contains(first_key)) {
+      page_index_ = is_forward() ? 0 : metadata.pages.size() - 1;
+      set_key(first_key);
+      return Ok{};
+    }
+    const std::string& bound = is_forward() ? range.begin : range.end;
+    page_index_ = segment_->find_page(bound);
+    SIDEDB_TRY(load_page());
+    row_ = page_->get_keys().find_row(bound);
+    if (!is_forward()) return move_to_next_row();
+    if (row_ == page_->get_keys().get_row_count()) return segment_->make_chunk_error(page_index_, kKeyColumn);
+    set_key(page_->get_keys().get_key(row_, key_buffer_));
+    return Ok{};
+  }
+
+  Status pop_versions(std::string_view key, std::vector<VersionReference>& versions) override {
+    do {
+      if (page_ == nullptr) SIDEDB_TRY(load_page());
+      versions.push_back({page_->get_keys().get_header(row_, run_.load_stamp), {}, page_.get(), row_});
+      SIDEDB_TRY(move_to_next_row());
+    } while (get_key() == key);
+    return Ok{};
+  }
+
+ private:
+  Status move_to_next_row() {
+    if (row_ != (is_forward() ? page_->get_keys().get_row_count() - 1 : 0)) {
+      row_ += is_forward() ? 1 : -1;
+    } else {
+      passed_pages_.push_back(std::exchange(page_, nullptr));
+      const std::vector<PageMetadata>& pages = segment_->get_metadata().pages;
+      if (page_index_ == (is_forward() ? pages.size() - 1 : 0)) return enter_next_segment();
+      if (!is_forward()) {
+        set_key(pages[--page_index_].last_key);
+        return Ok{};
+      }
+      ++page_index_;
+      SIDEDB_TRY(load_page());
+    }
+    set_key(page_->get_keys().get_key(row_, key_buffer_));
+    return Ok{};
+  }
+
+  // Loads page page_index_ and moves to its first row in the cursor's direction.
+  Status load_page() {
+    row_ = is_forward() ? 0 : segment_->get_page_row_count(page_index_) - 1;
+    if (get_options().access == PageAccess::kCached) {
+      SIDEDB_ASSIGN(page_, segment_->read_page(page_index_));
+      return Ok{};
+    }
+    if (page_index_ - stripe_first_page_ >= stripe_pages_.size()) {
+      if (get_options().on_stripe_read) SIDEDB_TRY(get_options().on_stripe_read());
+      const size_t stripe = segment_->find_stripe_of_page(page_index_);
+      stripe_first_page_ = segment_->get_first_page(stripe);
+      SIDEDB_ASSIGN(stripe_pages_, segment_->read_stripe_pages(stripe));
+    }
+    std::shared_ptr<Page> page = std::move(stripe_pages_[page_index_ - stripe_first_page_]);
+    if (get_options().access == PageAccess::kDecoded) SIDEDB_TRY(page->decode_columns());
+    page_ = std::move(page);
+    return Ok{};
+  }
+
+  const SortedRun& run_;
+  std::span<const SegmentPointer> segments_;  // not entered yet
+  std::vector<PagePointer>& passed_pages_;
+  const Segment* segment_ = nullptr;
+  size_t page_index_ = 0;
+  PagePointer page_;  // null if the current row is the page's first in the cursor's direction and is not loaded yet
+  size_t row_ = 0;
+  KeyBuffer key_buffer_;
+  size_t stripe_first_page_ = 0;
+  std::vector<std::shared_ptr<Page>> stripe_pages_;
+};
+
+}  // namespace
+
+Result<RowVersion> VersionReference::read_version() const {
+  RowVersion version{header.kind, header.stamp};
+  if (header.kind == VersionKind::kTombstone) return version;
+  if (page == nullptr) {
+    version.row = memtable_row;
+  } else {
+    SIDEDB_ASSIGN(version.row, page->read_row(page_row));
+  }
+  return version;
+}
+
+VersionCursor::VersionCursor(CursorOptions options) : options_(std::move(options)) {}
+VersionCursor::~VersionCursor() = default;
+
+Result<std::unique_ptr<VersionCursor>> VersionCursor::open_cursor(const ShardView& view, CursorOptions options) {
+  options.range = intersect_ranges(options.range, view.range);
+  std::unique_ptr<VersionCursor> cursor(new VersionCursor(std::move(options)));
+  if (cursor->options_.range.is_empty()) return cursor;
+  for (const MemtablePointer& memtable : view.memtables) {
+    cursor->sources_.push_back(std::make_unique<MemtableSource>(*memtable, cursor->options_));
+  }
+  for (const RunPointer& run : view.runs) {
+    auto source = std::make_unique<RunSource>(*run, cursor->options_, cursor->passed_pages_);
+    SIDEDB_TRY(source->enter_next_segment());
+    if (!source->get_key().empty()) cursor->sources_.push_back(std::move(source));
+  }
+  return cursor;
+}
+
+bool VersionCursor::has_next_key() const {
+  return std::ranges::any_of(sources_, [](const auto& source) { return !source->get_key().empty(); });
+}
+
+Status VersionCursor::read_next_key() {
+  std::string_view next_key;
+  for (const auto& source : sources_) {
+    const std::string_view key = source->get_key();
+    if (key.empty()) continue;
+    if (next_key.empty() || (options_.direction == Direction::kForward ? key < next_key : key > next_key)) {
+      next_key = key;
+    }
+  }
+  key_ = next_key;
+  versions_.clear();
+  passed_pages_.clear();
+  for (const auto& source : sources_) {
+    if (source->get_key() == key_) SIDEDB_TRY(source->pop_versions(key_, versions_));
+  }
+  if (versions_.size() > 1) {
+    std::ranges::sort(versions_, std::greater(), [](const VersionReference& version) { return version.header.stamp; });
+  }
+  return Ok{};
+}
+
+const VersionReference* VersionCursor::find_existing_row(Lsn lsn) const {
+  for (const VersionReference& version : versions_) {
+    if (version.header.stamp.is_visible_at(lsn)) return version.header.kind == VersionKind::kRow ? &version : nullptr;
+  }
+  return nullptr;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,65 @@
+// Iterates over the keys of a view in order, with the versions of each key from all memtables and runs.
+#pragma once
+
+#include "storage/page.h"
+#include "storage/shard_view.h"
+
+namespace sidedb {
+
+// A version whose row is not decoded yet.
+struct VersionReference {
+  VersionHeader header;
+  std::string_view memtable_row;
+  const Page* page = nullptr;  // null for a version in a memtable
+  size_t page_row = 0;
+
+  Result<RowVersion> read_version() const;
+};
+
+enum class PageAccess : uint8_t {
+  kCached,    // single pages through the cache
+  kStreamed,  // whole stripes, bypassing the cache; forward only
+  kDecoded,   // as kStreamed, and Page::get_cells() is available
+};
+
+struct CursorOptions {
+  KeyRange range;
+  Direction direction = Direction::kForward;
+  PageAccess access = PageAccess::kCached;
+  // The cursor may omit the versions that cannot win a read at any LSN from minimum_lsn to maximum_lsn.
+  Lsn minimum_lsn;
+  Lsn maximum_lsn = Lsn::get_maximum();
+  ProgressCallback on_stripe_read;
+};
+
+// Not thread-safe. The view must outlive it.
+class VersionCursor {
+ public:
+  static Result<std::unique_ptr<VersionCursor>> open_cursor(const ShardView& view, CursorOptions options);
+  ~VersionCursor();
+
+  bool has_next_key() const;
+  // Moves to the next key. has_next_key() must be true.
+  Status read_next_key();
+
+  // These describe the current key, and are valid until the next move.
+  const std::string& get_key() const { return key_; }
+  // Greatest stamp first. A version that several sources hold is repeated.
+  std::span<const VersionReference> get_versions() const { return versions_; }
+  // Null if no row exists at lsn.
+  const VersionReference* find_existing_row(Lsn lsn) const;
+
+  // A memtable or a run.
+  class Source;
+
+ private:
+  explicit VersionCursor(CursorOptions options);
+
+  CursorOptions options_;
+  std::vector<std::unique_ptr<Source>> sources_;
+  std::string key_;
+  std::vector<VersionReference> versions_;
+  std::vector<PagePointer> passed_pages_;  // keeps the pages of versions_ alive
+};
+
+}  // namespace sidedb
