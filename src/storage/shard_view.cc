@@ -70,15 +70,6 @@ class KeyLookup {
   PagePointer winner_page_;
 };
 
-Result<std::optional<RowVersion>> look_up_row(const ShardView& view, std::string_view key, Lsn lsn,
-                                              PageLoader load_page) {
-  KeyLookup lookup(key, lsn, load_page);
-  SIDEDB_ASSIGN(const bool is_complete, lookup.search_view(view));
-  if (!is_complete) return std::nullopt;
-  SIDEDB_ASSIGN(RowVersion version, lookup.get_winner().read_version());
-  return version;
-}
-
 }  // namespace
 
 std::span<const SegmentPointer> SortedRun::find_segments(const KeyRange& range) const {
@@ -97,16 +88,21 @@ const Segment* SortedRun::find_segment(std::string_view key) const {
 }
 
 Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn) {
-  SIDEDB_ASSIGN(std::optional<RowVersion> version, look_up_row(view, key, lsn, [](const Segment& segment, size_t page) {
-                  return segment.read_page(page);
-                }));
-  return *std::move(version);
+  const auto load_page = [](const Segment& segment, size_t page) { return segment.read_page(page); };
+  KeyLookup lookup(key, lsn, load_page);
+  SIDEDB_TRY(lookup.search_view(view));
+  return lookup.get_winner().read_version();
 }
 
 Result<std::optional<RowVersion>> read_cached_row(const ShardView& view, std::string_view key, Lsn lsn) {
-  return look_up_row(view, key, lsn, [](const Segment& segment, size_t page) -> Result<PagePointer> {
+  const auto load_page = [](const Segment& segment, size_t page) -> Result<PagePointer> {
     return segment.find_cached_page(page);
-  });
+  };
+  KeyLookup lookup(key, lsn, load_page);
+  SIDEDB_ASSIGN(const bool is_complete, lookup.search_view(view));
+  if (!is_complete) return std::nullopt;
+  SIDEDB_ASSIGN(RowVersion version, lookup.get_winner().read_version());
+  return version;
 }
 
 Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn lsn, Direction direction,

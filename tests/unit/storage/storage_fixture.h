@@ -1,0 +1,55 @@
+// Shared by the storage tests: segment files in a temporary directory, keys, rows and scans.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "storage/compaction.h"
+
+namespace sidedb {
+
+// 8 bytes, big-endian.
+std::string make_integer_key(uint64_t value);
+// cells[i] belongs to column i + 1.
+std::string make_row(const std::vector<Cell>& cells);
+VersionStamp make_stamp(uint64_t lsn);
+
+// Scans the request's range up to the end of the view. Each result is a row whose column i + 1 is request.columns[i].
+// Also checks decode_rows() against decode_column().
+Result<std::vector<std::string>> scan_all_rows(const ShardView& view, ScanRequest request);
+
+// Keeps the segments of a builder in memory, and checks the contract of SegmentSink.
+class MemorySink : public SegmentSink {
+ public:
+  Status write_part(uint64_t offset, std::string_view part) override;
+  Status finish_segment(const SegmentSummary& summary) override;
+
+  std::vector<std::string> files;
+  std::vector<SegmentSummary> summaries;
+};
+
+class StorageTest : public testing::Test {
+ public:
+  StorageTest();
+  ~StorageTest() override;
+
+  std::string make_path();
+  Result<SegmentPointer> open_segment(std::string_view file_bytes);
+  RunPointer open_run(const MemorySink& sink, std::optional<VersionStamp> load_stamp = {});
+  // versions is sorted.
+  MemorySink build_segments(const std::vector<KeyedVersion>& versions) const;
+  RunPointer build_run(const std::vector<KeyedVersion>& versions, std::optional<VersionStamp> load_stamp = {});
+  // A load at lsn of the keys begin, begin + step, ... below end. Column 1 is the key's value and column 2 is lsn.
+  RunPointer build_load(uint64_t begin, uint64_t end, uint64_t step, uint64_t lsn);
+  RunPointer merge_view(const ShardView& inputs, const ShardView& others, const RetentionHorizons& horizons);
+
+  SegmentOptions options;
+  std::unique_ptr<PageCache> cache = std::make_unique<PageCache>(16 << 20);
+
+ private:
+  std::string directory_;
+  uint64_t file_count_ = 0;
+};
+
+}  // namespace sidedb
