@@ -1,3 +1,4 @@
-add_executable(log_benchmark log_benchmark.cc)
-sidedb_configure_target(log_benchmark)
-target_link_libraries(log_benchmark PRIVATE sidedb_log_node)
+file(GLOB storage_benchmark_sources CONFIGURE_DEPENDS storage_benchmark/*.cc)
+add_executable(storage_benchmark ${storage_benchmark_sources})
+sidedb_configure_target(storage_benchmark)
+target_link_libraries(storage_benchmark PRIVATE sidedb_storage sidedb_types)

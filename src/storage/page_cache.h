@@ -14,8 +14,8 @@ struct StripeColumn;
 // Thread-safe. Point and range reads use only `pages`, scans only `stripe_columns`, and compaction and verification
 // neither. The two have separate budgets and locks, so bulk threads cannot evict or delay foreground reads.
 struct PageCache {
-  explicit PageCache(uint64_t capacity_bytes)
-      : pages(capacity_bytes / 4), stripe_columns(capacity_bytes - capacity_bytes / 4) {}
+  PageCache(uint64_t page_bytes, uint64_t scan_bytes) : pages(page_bytes), stripe_columns(scan_bytes) {}
+  explicit PageCache(uint64_t capacity_bytes) : PageCache(capacity_bytes / 4, capacity_bytes - capacity_bytes / 4) {}
 
   LruCache<Page> pages;
   LruCache<StripeColumn> stripe_columns;

@@ -1,0 +1,252 @@
+// Measures storage on one thread, with the rows of the booking workload.
+//
+//   storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts]
+//
+// With `layouts` it compares page sizes and column groups. OUTPUT_DIRECTORY must exist; it is left empty.
+#include <ctime>
+#include <map>
+#include <random>
+
+#include "runtime/system_environment.h"
+#include "shipment_rows.h"
+#include "storage/compaction.h"
+#include "storage/scan_batch.h"
+#include "storage/segment_file_sink.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Lsn kReadLsn{1'000'000'000};
+constexpr int kLookupCount = 5'000;
+constexpr int kRepeatCount = 5;
+
+// The columns that the six analyst queries read from shipments.
+const std::vector<std::vector<std::string_view>> kQueryColumns{
+    {"origin_port", "destination_port", "price", "status", "gross_weight_kg"},
+    {"carrier_code", "departure_date", "gross_weight_kg", "estimated_arrival"},
+    {"customer_id", "price", "currency"},
+    {"voyage_id", "container_count", "container_type"},
+    {"incoterm", "commodity", "notes", "consignee_address"},
+    {"refresh_id", "revision"}};
+
+class Stopwatch {
+ public:
+  double get_cpu_nanoseconds() const { return read_clock(CLOCK_THREAD_CPUTIME_ID) - cpu_start_; }
+  double get_wall_nanoseconds() const { return read_clock(CLOCK_MONOTONIC) - wall_start_; }
+
+ private:
+  static double read_clock(clockid_t clock) {
+    timespec time{};
+    clock_gettime(clock, &time);
+    return time.tv_sec * 1e9 + time.tv_nsec;
+  }
+
+  double cpu_start_ = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  double wall_start_ = read_clock(CLOCK_MONOTONIC);
+};
+
+struct ScanCost {
+  double server_nanoseconds = 0;
+  double worker_nanoseconds = 0;
+  double batch_bytes = 0;
+  size_t row_count = 0;
+};
+
+// The worker decodes every column of every row.
+ScanCost measure_scan(const ShardView& view, const std::vector<ColumnId>& columns) {
+  ScanCost cost;
+  ScanRequest request{{}, kReadLsn, columns};
+  std::shared_ptr<const ScanBatch> batch;
+  std::vector<DecodedColumn> decoded(columns.size());
+  do {
+    const Stopwatch server;
+    ScanResponse response = *scan_range(view, request);
+    cost.server_nanoseconds += server.get_cpu_nanoseconds();
+    cost.batch_bytes += response.batch.size();
+    const Stopwatch worker;
+    batch = *ScanBatch::parse_bytes(std::move(response.batch), batch.get());
+    for (size_t block = 0; block < batch->get_block_count(); ++block) {
+      cost.row_count += batch->get_row_count(block);
+      for (size_t i = 0; i < columns.size(); ++i) *batch->decode_column(block, i, decoded[i]);
+    }
+    cost.worker_nanoseconds += worker.get_cpu_nanoseconds();
+    request.range.begin = response.resume_key;
+    request.known_dictionaries = batch->get_dictionary_ids();
+  } while (!request.range.begin.empty());
+  return cost;
+}
+
+class StorageBenchmark {
+ public:
+  StorageBenchmark(const std::string& csv_path, std::string directory)
+      : rows_(read_shipment_rows(csv_path)), directory_(std::move(directory)) {}
+
+  void measure_operations() {
+    const RunPointer base = build_load("table", rows_, {}, Lsn(100));
+    print_column_sizes(*base);
+    const std::vector<ShipmentRow> entries = make_index_entries(rows_);
+    const RunPointer index = build_load("index", entries, {}, Lsn(100));
+    std::vector<ShipmentRow> refreshed_rows;
+    std::ranges::sample(rows_, std::back_inserter(refreshed_rows), rows_.size() / 5, random_);
+    const RunPointer refresh = build_load("refresh", refreshed_rows, {}, Lsn(200));
+
+    measure_point_reads("page cache miss", {{}, {}, {base}}, rows_.size());
+    measure_point_reads("page cache hit", {{}, {}, {base}}, 2'000);
+    measure_index_reads({{}, {}, {index}}, entries);
+    measure_queries("one run", {{}, {}, {base}});
+    measure_queries("refreshed", {{}, {}, {refresh, base}});
+    const ShardView live_view{{}, {build_memtable(rows_.size() / 200)}, {refresh, base}};
+    measure_queries("refreshed, with a memtable", live_view);
+    const RunPointer compacted = write_run("compaction", rows_.size(), {}, {}, [&](SegmentBuilder& builder) {
+      *merge_versions(live_view, {}, {kReadLsn}, builder);
+    });
+    measure_queries("compacted", {{}, {}, {compacted}});
+    write_run("index compaction", rows_.size(), {}, {},
+              [&](SegmentBuilder& builder) { *merge_versions({{}, {}, {index}}, {}, {kReadLsn}, builder); });
+  }
+
+  // A column group is measured as a table of its own; a lookup in a layout with groups costs the sum of its groups.
+  void compare_layouts() {
+    const std::pair<std::string_view, std::vector<ShipmentRow>> layouts[] = {
+        {"PAX", rows_},
+        {"narrow group", make_column_group(rows_, false)},
+        {"wide group", make_column_group(rows_, true)}};
+    for (const auto& [layout, rows] : layouts) {
+      for (const uint32_t page_kibibytes : {8, 16, 24, 32, 64}) {
+        const std::string name = fmt::format("{}, {} KiB", layout, page_kibibytes);
+        const ShardView view{{}, {}, {build_load(name, rows, {.target_page_bytes = page_kibibytes << 10}, Lsn(100))}};
+        measure_point_reads("  miss", view, rows.size());
+        if (layout != "wide group") measure_query("  query 1", view, kQueryColumns[0]);
+        if (layout != "narrow group") measure_query("  query 5", view, kQueryColumns[4]);
+      }
+    }
+  }
+
+ private:
+  RunPointer write_run(std::string_view name, size_t row_count, const SegmentOptions& options,
+                       std::optional<VersionStamp> load_stamp,
+                       const std::function<void(SegmentBuilder&)>& append_rows) {
+    FileSystem& file_system = get_system_file_system();
+    SegmentFileSink sink(file_system, [&] { return fmt::format("{}/{}.segment", directory_, ++file_count_); });
+    SegmentBuilder builder(sink, options);
+    const Stopwatch building;
+    append_rows(builder);
+    *builder.finish();
+    const double build_nanoseconds = building.get_cpu_nanoseconds();
+    const Stopwatch verifying;
+    SortedRun run{{}, load_stamp};
+    for (const std::string& path : sink.get_paths()) {
+      *run.segments.emplace_back(*Segment::open_file(file_system, path, cache_))->verify_contents();
+      *file_system.remove_path(path);
+    }
+    fmt::print("{}: {:.2f} bytes/row, built in {:.0f} ns/row, verified in {:.0f} ns/row\n", name,
+               1.0 * estimate_run_size(run, {}).size_bytes / row_count, build_nanoseconds / row_count,
+               verifying.get_cpu_nanoseconds() / row_count);
+    return std::make_shared<SortedRun>(std::move(run));
+  }
+
+  RunPointer build_load(std::string_view name, const std::vector<ShipmentRow>& rows, const SegmentOptions& options,
+                        Lsn lsn) {
+    return write_run(name, rows.size(), options, VersionStamp{lsn, lsn}, [&](SegmentBuilder& builder) {
+      for (const auto& [key, row] : rows) *builder.append_row(key, VersionKind::kRow, {}, row);
+    });
+  }
+
+  MemtablePointer build_memtable(size_t version_count) {
+    auto memtable = std::make_shared<Memtable>();
+    const Stopwatch stopwatch;
+    for (size_t i = 0; i < version_count; ++i) {
+      const ShipmentRow& row = rows_[random_() % rows_.size()];
+      memtable->insert_version(row.key, VersionKind::kRow, Lsn(1'000 + 500 * i), row.row);
+    }
+    fmt::print("memtable: {:.0f} ns/insert\n", stopwatch.get_cpu_nanoseconds() / version_count);
+    return memtable;
+  }
+
+  void print_column_sizes(const SortedRun& run) const {
+    std::map<ColumnId, double> column_bytes;
+    for (const SegmentPointer& segment : run.segments) {
+      for (const StripeMetadata& stripe : segment->get_metadata().stripes) {
+        for (const ColumnStatistics& column : stripe.columns) column_bytes[column.column] += column.size_bytes;
+      }
+    }
+    for (const auto& [column, bytes] : column_bytes) {
+      fmt::print(" {} {:.2f}", get_shipment_column_name(column), bytes / rows_.size());
+    }
+    fmt::print("\n");
+  }
+
+  // Reads random keys among the first key_count.
+  void measure_point_reads(std::string_view name, const ShardView& view, size_t key_count) {
+    const uint64_t initial_bytes = cache_.page_read_bytes;
+    const Stopwatch stopwatch;
+    for (int i = 0; i < kLookupCount; ++i) {
+      const RowVersion version = *read_row(view, rows_[random_() % key_count].key, kReadLsn);
+      SIDEDB_CHECK(!version.row.empty());
+    }
+    fmt::print("{}: {:.1f} us, {:.1f} us of CPU, {} disk bytes per read\n", name,
+               stopwatch.get_wall_nanoseconds() / kLookupCount / 1e3,
+               stopwatch.get_cpu_nanoseconds() / kLookupCount / 1e3,
+               (cache_.page_read_bytes - initial_bytes) / kLookupCount);
+  }
+
+  void measure_index_reads(const ShardView& view, const std::vector<ShipmentRow>& entries) {
+    const Stopwatch stopwatch;
+    for (int i = 0; i < kLookupCount; ++i) {
+      const KeyRange range =
+          make_prefix_range(entries[random_() % std::min<size_t>(entries.size(), 20'000)].key.substr(0, 8));
+      SIDEDB_CHECK(!read_range(view, range, kReadLsn, Direction::kBackward, {10})->rows.empty());
+    }
+    fmt::print("last 10 index entries, cached: {:.1f} us of CPU\n",
+               stopwatch.get_cpu_nanoseconds() / kLookupCount / 1e3);
+  }
+
+  // Reports the first scan, which reads what is not cached, and the fastest of the repetitions.
+  void measure_query(std::string_view name, const ShardView& view, const std::vector<std::string_view>& column_names) {
+    const std::vector<ColumnId> columns = find_shipment_columns(column_names);
+    const uint64_t initial_bytes = cache_.scan_read_bytes;
+    const ScanCost first = measure_scan(view, columns);
+    const double disk_bytes = cache_.scan_read_bytes - initial_bytes;
+    ScanCost best = first;
+    for (int i = 0; i < kRepeatCount; ++i) {
+      const ScanCost cost = measure_scan(view, columns);
+      SIDEDB_CHECK(cost.row_count == rows_.size());
+      best.server_nanoseconds = std::min(best.server_nanoseconds, cost.server_nanoseconds);
+      best.worker_nanoseconds = std::min(best.worker_nanoseconds, cost.worker_nanoseconds);
+    }
+    const double row_count = rows_.size();
+    fmt::print(
+        "{}: per row: first {:.1f} ns and {:.1f} disk bytes; server {:.1f} ns, worker {:.1f} ns, {:.2f} batch bytes\n",
+        name, first.server_nanoseconds / row_count, disk_bytes / row_count, best.server_nanoseconds / row_count,
+        best.worker_nanoseconds / row_count, best.batch_bytes / row_count);
+  }
+
+  void measure_queries(std::string_view name, const ShardView& view) {
+    for (size_t i = 0; i < kQueryColumns.size(); ++i) {
+      measure_query(fmt::format("{}, query {}", name, i + 1), view, kQueryColumns[i]);
+    }
+  }
+
+  std::vector<ShipmentRow> rows_;
+  std::string directory_;
+  uint64_t file_count_ = 0;
+  std::mt19937_64 random_;
+  // Point reads miss, and scans hit once they have read a column.
+  PageCache cache_{2 << 20, uint64_t{1} << 30};
+};
+
+}  // namespace
+}  // namespace sidedb
+
+int main(int argc, char** argv) {
+  if (argc != 3 && (argc != 4 || argv[3] != std::string_view("layouts"))) {
+    fmt::print(stderr, "usage: storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts]\n");
+    return 2;
+  }
+  sidedb::StorageBenchmark benchmark(argv[1], argv[2]);
+  if (argc == 4) {
+    benchmark.compare_layouts();
+  } else {
+    benchmark.measure_operations();
+  }
+}
