@@ -1,0 +1,54 @@
+// The components of the transaction engine for one term: those that all event loops share, and those of each loop.
+#pragma once
+
+#include "common/settings.h"
+#include "primary/durability_queue.h"
+#include "primary/locks/table_locks.h"
+#include "primary/page_server_health.h"
+#include "primary/rows/range_reader.h"
+#include "primary/rows/row_access.h"
+#include "primary/sequence_allocator.h"
+
+namespace sidedb {
+
+// Every member is thread-safe.
+struct SharedState {
+  SharedState(const Settings& node_settings, LogWriter& log_writer, const std::vector<NodeName>& page_server_names)
+      : settings(node_settings),
+        log(log_writer),
+        sequencer(log_writer),
+        cache(settings.cache_bytes),
+        page_servers(page_server_names, settings.replica_count) {}
+
+  const Settings settings;
+  LogWriter& log;
+  const Term term = log.get_initial_catalog()->term;
+  LockOwnerRegistry owners;  // declared before the members that refer to owners
+  WaitGraph wait_graph;
+  TableLocks table_locks{owners, wait_graph};
+  Sequencer sequencer;
+  RowCache cache;
+  SequenceAllocator sequences{sequencer};
+  PageServerHealth page_servers;
+  std::atomic<uint64_t> hidden_key_count = 0;
+};
+
+// Belongs to one event loop, except that any thread may read metrics.
+struct LoopState {
+  LoopState(SharedState& shared, std::unique_ptr<PageClient> client)
+      : page_client(std::move(client)),
+        durability(shared.log),
+        fetcher(shared.sequencer, shared.cache, *page_client),
+        rows(shared.sequencer, shared.cache, shared.wait_graph, fetcher, metrics),
+        ranges(*page_client, metrics) {}
+
+  const std::unique_ptr<PageClient> page_client;
+  LoopMetrics metrics;
+  DurabilityQueue durability;
+  RowFetcher fetcher;
+  RowAccess rows;
+  RangeReader ranges;
+  std::string record_buffer;  // for building a commit record; never in use across a suspension
+};
+
+}  // namespace sidedb

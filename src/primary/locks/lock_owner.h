@@ -1,0 +1,97 @@
+// The part of a session that other threads see: its transaction's identity, snapshot and shared table locks, and the
+// means to wake or interrupt it.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+
+// The session number in the high half, and the session's transaction count in the low half.
+using TransactionId = StrongInteger<struct TransactionIdTag, uint64_t>;
+
+// Thread-safe, except where a method is marked as being for the session's own loop.
+class LockOwner {
+ public:
+  using TableList = absl::InlinedVector<MapId, 8>;
+
+  explicit LockOwner(uint32_t session_number) : session_number_(session_number) {}
+
+  uint32_t get_session_number() const { return session_number_; }
+  TransactionId get_transaction() const {
+    return TransactionId(uint64_t{session_number_} << 32 | transaction_count_.load(std::memory_order_relaxed));
+  }
+  // Own loop, after all locks are released: gives the next transaction a new id.
+  void end_transaction();
+
+  // Zero if there is none.
+  Lsn get_snapshot() const { return snapshot_.load(); }
+  void set_snapshot(Lsn snapshot) { snapshot_.store(snapshot); }
+  // Nonzero from the append of the commit record until end_transaction().
+  Lsn get_commit_lsn() const { return commit_lsn_.load(std::memory_order_acquire); }
+  void set_commit_lsn(Lsn lsn) { commit_lsn_.store(lsn, std::memory_order_release); }
+
+  // Own loop. Records a shared lock on table if is_allowed() holds, atomically for find_shared_lock_holder().
+  bool add_shared_lock_if(MapId table, absl::FunctionRef<bool()> is_allowed);
+  // Own loop.
+  const TableList& get_shared_locks() const { return shared_tables_; }
+  TableList take_shared_locks();
+  // The id of the current transaction if it has a shared lock on table, else zero.
+  TransactionId find_shared_lock_holder(MapId table) const;
+
+  void interrupt(Error error);
+  void clear_interrupt();
+  Status check_interrupt() const;
+
+  // Makes the pending or next wait evaluate its condition again.
+  void notify() { notifier_.notify(); }
+  // Own loop. Returns false after timeout.
+  Task<bool> wait_for_notification(Duration timeout) { return notifier_.wait_for(timeout); }
+  // Own loop. Whoever makes is_ready() true must call notify().
+  Task<Status> wait_until(absl::FunctionRef<bool()> is_ready);
+
+ private:
+  const uint32_t session_number_;
+  std::atomic<uint32_t> transaction_count_ = 1;
+  std::atomic<Lsn> snapshot_;
+  std::atomic<Lsn> commit_lsn_;
+  std::atomic<bool> is_interrupted_ = false;
+  Notifier notifier_;
+
+  mutable std::mutex mutex_;
+  Error interrupt_error_;
+  TableList shared_tables_;
+};
+
+using LockOwnerPointer = std::shared_ptr<LockOwner>;
+
+// Awaits task unless owner is interrupted first. The task then runs on, so it must own its arguments.
+template <typename T>
+Task<Result<T>> await_interruptibly(LockOwnerPointer owner, Task<Result<T>> task) {
+  using ResultSlot = std::shared_ptr<std::optional<Result<T>>>;
+  const auto slot = std::make_shared<std::optional<Result<T>>>();
+  spawn([](Task<Result<T>> inner, ResultSlot output, LockOwnerPointer waiter) -> Task<> {
+    output->emplace(co_await inner);
+    waiter->notify();
+  }(std::move(task), slot, owner));
+  SIDEDB_CO_TRY(co_await owner->wait_until([&] { return slot->has_value(); }));
+  co_return std::move(**slot);
+}
+
+// All live owners. Thread-safe.
+class LockOwnerRegistry {
+ public:
+  // The owner stays registered until its last reference is dropped, which must precede the registry's destruction.
+  LockOwnerPointer create_owner();
+  // visitor must not create or destroy an owner.
+  void visit_owners(absl::FunctionRef<void(const LockOwner&)> visitor) const;
+
+ private:
+  mutable std::mutex mutex_;
+  uint32_t last_session_number_ = 0;
+  std::map<uint32_t, const LockOwner*> owners_;
+};
+
+}  // namespace sidedb

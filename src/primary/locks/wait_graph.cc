@@ -1,0 +1,75 @@
+#include "primary/locks/wait_graph.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kFirstCheckDelay = 4ms;
+constexpr Duration kMaximumCheckInterval = 200ms;
+
+}  // namespace
+
+Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blockers()> try_acquire, TimePoint deadline) {
+  const TransactionId waiter = owner.get_transaction();
+  bool has_edges = false;
+  const absl::Cleanup leave_graph = [&] {
+    if (has_edges) remove_edges(waiter);
+  };
+  Duration interval = kFirstCheckDelay;
+  TimePoint next_check = get_monotonic_time() + interval;
+  for (Blockers blockers = try_acquire(); !blockers.empty(); blockers = try_acquire()) {
+    SIDEDB_CO_TRY(owner.check_interrupt());
+    const TimePoint now = get_monotonic_time();
+    if (now >= deadline) {
+      co_return make_error(ErrorCode::kLockNotAvailable, "timeout while waiting for a lock of transaction {}",
+                           fmt::join(blockers, ", "));
+    }
+    if (now >= next_check) {
+      has_edges = set_edges(waiter, blockers);
+      if (!has_edges) {
+        co_return Error{ErrorCode::kDeadlockDetected, "deadlock detected",
+                        fmt::format("Transaction {} waits for transaction {}, which waits for it in turn.", waiter,
+                                    fmt::join(blockers, " or "))};
+      }
+      interval = std::min(2 * interval, kMaximumCheckInterval);
+      next_check = now + interval;
+    }
+    co_await owner.wait_for_notification(next_check - now);
+  }
+  co_return Ok{};
+}
+
+std::set<TransactionId> WaitGraph::list_transitive_blockers(std::vector<TransactionId> waiters) const {
+  const std::scoped_lock lock(mutex_);
+  return find_reachable(std::move(waiters));
+}
+
+bool WaitGraph::set_edges(TransactionId waiter, const Blockers& blockers) {
+  const std::scoped_lock lock(mutex_);
+  edges_[waiter] = blockers;
+  if (!find_reachable({waiter}).contains(waiter)) return true;
+  edges_.erase(waiter);
+  return false;
+}
+
+void WaitGraph::remove_edges(TransactionId waiter) {
+  const std::scoped_lock lock(mutex_);
+  edges_.erase(waiter);
+}
+
+std::set<TransactionId> WaitGraph::find_reachable(std::vector<TransactionId> pending) const {
+  std::set<TransactionId> reachable;
+  while (!pending.empty()) {
+    const auto edges = edges_.find(pending.back());
+    pending.pop_back();
+    if (edges == edges_.end()) continue;
+    for (const TransactionId blocker : edges->second) {
+      if (reachable.insert(blocker).second) pending.push_back(blocker);
+    }
+  }
+  return reachable;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,38 @@
+#include "primary/metrics.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+
+namespace sidedb {
+
+void LatencyHistogram::record_latency(Duration latency) {
+  const uint64_t microseconds = std::chrono::duration_cast<std::chrono::microseconds>(latency).count();
+  const int shift = std::max(0, static_cast<int>(std::bit_width(microseconds)) - kMantissaBits - 1);
+  buckets_[(shift << kMantissaBits) + (microseconds >> shift)].add();
+}
+
+void LatencyHistogram::add_to_metrics(std::string_view prefix, MetricValues& metrics) const {
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    const uint64_t count = buckets_[index].get_value();
+    if (count == 0) continue;
+    const size_t shift = std::max<size_t>(index >> kMantissaBits, 1) - 1;
+    const uint64_t upper_bound = ((index - (shift << kMantissaBits) + 1) << shift) - 1;
+    metrics[fmt::format("{}{}", prefix, upper_bound)] += count;
+  }
+}
+
+void LoopMetrics::add_to_metrics(MetricValues& metrics) const {
+  metrics["transactions"] += transactions.get_value();
+  metrics["committed_transactions"] += committed_transactions.get_value();
+  metrics["transactions_with_page_reads"] += transactions_with_page_reads.get_value();
+  metrics["cache_hits"] += cache_hits.get_value();
+  metrics["cache_misses"] += cache_misses.get_value();
+  metrics["range_page_reads"] += range_page_reads.get_value();
+  metrics["lock_waits"] += lock_waits.get_value();
+  metrics["publish_probes"] += publish_probes.get_value();
+  metrics["publish_delayed_transactions"] += publish_delayed_transactions.get_value();
+  commit_latency.add_to_metrics("commit_latency_us_le_", metrics);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,52 @@
+// The counters of one event loop.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <string>
+
+#include "runtime/environment.h"
+
+namespace sidedb {
+
+using MetricValues = std::map<std::string, uint64_t>;
+
+// One thread adds to it; any thread reads it.
+class Counter {
+ public:
+  void add(uint64_t amount = 1) { value_.store(get_value() + amount, std::memory_order_relaxed); }
+  uint64_t get_value() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<uint64_t> value_ = 0;
+};
+
+// Counts of latencies in microseconds, in buckets that are 1.6% to 3.1% wide. Threads as for Counter.
+class LatencyHistogram {
+ public:
+  void record_latency(Duration latency);
+  // Adds the count of each bucket that is not empty to the metric named prefix plus the bucket's greatest value.
+  void add_to_metrics(std::string_view prefix, MetricValues& metrics) const;
+
+ private:
+  static constexpr int kMantissaBits = 5;
+  std::array<Counter, (64 - kMantissaBits) << kMantissaBits> buckets_;
+};
+
+struct LoopMetrics {
+  Counter transactions;            // all that ended
+  Counter committed_transactions;  // those that appended a record
+  Counter transactions_with_page_reads;
+  Counter cache_hits;
+  Counter cache_misses;  // row reads that transactions sent to page servers
+  Counter range_page_reads;
+  Counter lock_waits;
+  Counter publish_probes;
+  Counter publish_delayed_transactions;
+  LatencyHistogram commit_latency;
+
+  void add_to_metrics(MetricValues& metrics) const;
+};
+
+}  // namespace sidedb

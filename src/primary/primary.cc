@@ -1,0 +1,92 @@
+#include "primary/primary.h"
+
+#include <spdlog/spdlog.h>
+
+#include "pgwire/wire_server.h"
+#include "primary/transaction_engine.h"
+#include "runtime/rpc.h"
+#include "sql/sql_session.h"
+
+namespace sidedb {
+namespace {
+
+// The loop that starts it serves the RPCs and is the engine's maintenance loop. SQL runs on loops of its own.
+class Primary final : public PrimaryNode {
+ public:
+  Primary(const ClusterConfig& cluster, const NodeConfig& config)
+      : cluster_(cluster),
+        config_(config),
+        wire_server_({.create_handler = [this](SessionContext& connection) { return create_handler(connection); }}) {}
+
+  Status start() {
+    rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
+    rpc_server_.add_handler<ProposeChange>(
+        [this](ProposeChange request) { return propose_change(std::move(request)); });
+    SIDEDB_TRY(rpc_server_.listen(config_.get_rpc_address()));
+    spawn(become_primary());
+    return Ok{};
+  }
+
+  std::unique_ptr<EngineSession> create_engine_session() override {
+    return is_active_ ? engine_->create_session() : nullptr;
+  }
+
+ private:
+  Task<> become_primary() {
+    std::vector<EventLoop*> sql_loops;
+    for (uint64_t i = 0; i < std::max<uint64_t>(config_.settings.thread_count, 1); ++i) {
+      sql_loops.push_back(&get_environment().create_event_loop(fmt::format("sql-{}", i), Priority::kForeground));
+      statement_caches_.try_emplace(sql_loops.back());
+    }
+    std::vector<NodeName> page_servers;
+    for (const NodeConfig* server : cluster_.list_nodes(Role::kPageServer)) page_servers.push_back(server->name);
+
+    log_ = co_await LogWriter::win_election(cluster_, config_);
+    engine_.emplace(config_.settings, *log_, page_servers,
+                    [this](RoutingCatalogSource source) { return PageClient::create(cluster_, std::move(source)); });
+    Result<std::unique_ptr<Listener>> listener = get_environment().get_network().listen(config_.get_sql_address());
+    if (!listener) co_return get_environment().terminate_node(listener.get_error().message);
+    is_active_ = true;
+    spdlog::info("serving SQL on {} as the primary of term {}", config_.get_sql_address(),
+                 log_->get_initial_catalog()->term);
+    co_await accept_connections(*std::move(listener), std::move(sql_loops), [this](std::unique_ptr<Stream> stream) {
+      return wire_server_.serve_connection(std::move(stream));
+    });
+  }
+
+  Task<Result<std::unique_ptr<SessionHandler>>> create_handler(SessionContext& connection) {
+    co_return create_sql_session(engine_->create_session(), config_.settings, statement_caches_.at(&get_current_loop()),
+                                 connection);
+  }
+
+  Task<Result<NodeStatus>> get_status() const {
+    if (!is_active_) co_return NodeStatus{};
+    NodeStatus status{.is_active = log_->has_lease(), .metrics = engine_->get_metrics()};
+    status.metrics["connections"] = wire_server_.get_connection_count();
+    co_return status;
+  }
+
+  Task<Result<ProposalResult>> propose_change(ProposeChange request) {
+    if (!is_active_) co_return make_error(ErrorCode::kNotPrimary, "{} is a standby", config_.name);
+    co_return co_await engine_->propose_change(std::move(request));
+  }
+
+  const ClusterConfig& cluster_;
+  const NodeConfig& config_;
+  std::unique_ptr<LogWriter> log_;
+  std::optional<TransactionEngine> engine_;
+  std::atomic<bool> is_active_ = false;  // log_ and engine_ are set
+  std::map<const EventLoop*, StatementCache> statement_caches_;
+  WireServer wire_server_;
+  RpcServer rpc_server_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> start_primary(const ClusterConfig& cluster, const NodeConfig& config) {
+  auto primary = std::make_unique<Primary>(cluster, config);
+  SIDEDB_CO_TRY(primary->start());
+  co_return std::move(primary);
+}
+
+}  // namespace sidedb

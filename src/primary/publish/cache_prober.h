@@ -1,0 +1,39 @@
+// Asks page servers what a staged load holds for the keys in the row cache.
+#pragma once
+
+#include "primary/engine_state.h"
+
+namespace sidedb {
+
+// Belongs to the maintenance loop, for one publish. Its work depends on the cache's size, not on the load's.
+class CacheProber {
+ public:
+  // tables are those of the load, and publish is staged in them.
+  CacheProber(SharedState& shared, LoopState& loop, StagedPublish& publish, std::vector<MapStatePointer> tables,
+              LockOwnerPointer owner)
+      : shared_(shared), loop_(loop), publish_(publish), tables_(std::move(tables)), owner_(std::move(owner)) {}
+
+  // Checks cached keys, the most frequently used first, until all are checked or deadline has passed. The rest become
+  // misses at the publish.
+  Task<Status> probe_cached_keys(TimePoint deadline);
+  // In kTracking: registers the transactions that locked a key of the load before that phase.
+  Task<Status> register_earlier_holders();
+
+ private:
+  using CachedKey = std::pair<MapId, std::string>;
+
+  MapState* find_table(MapId map) const;
+  // Appends the keys of one shard for which needs_probe() is true, in a deterministic order.
+  void collect_keys(size_t shard_index, absl::FunctionRef<bool(MapState&, CacheEntry&)> needs_probe,
+                    std::vector<CachedKey>& keys);
+  // Removes one batch from the end of keys and probes it.
+  Task<Status> probe_batch(std::vector<CachedKey>& keys);
+
+  SharedState& shared_;
+  LoopState& loop_;
+  StagedPublish& publish_;
+  const std::vector<MapStatePointer> tables_;
+  const LockOwnerPointer owner_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,144 @@
+#include "primary/retention.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kProgressInterval = 50ms;
+constexpr Duration kProgressTimeout = 500ms;
+constexpr Duration kDropInterval = 10ms;
+constexpr size_t kCommitsPerDrop = 64;
+
+std::set<NodeName> list_servers_with_shards(const Catalog& catalog) {
+  std::set<NodeName> servers;
+  for (const auto& [id, map] : catalog.maps) {
+    for (const Shard& shard : map->shards) {
+      servers.insert(shard.replicas.begin(), shard.replicas.end());
+      servers.insert(shard.joining.begin(), shard.joining.end());
+    }
+  }
+  return servers;
+}
+
+std::optional<ServerProgress> find_progress(const PageServerStates& servers, const NodeName& server) {
+  const auto found = servers.find(server);
+  return found == servers.end() ? std::nullopt : found->second.progress;
+}
+
+// Zero if no server with a shard is responsive.
+Lsn compute_applied_lsn(const Catalog& catalog, const PageServerStates& servers) {
+  std::optional<Lsn> applied_lsn;
+  const std::set<NodeName> holders = list_servers_with_shards(catalog);
+  for (const auto& [server, state] : servers) {
+    if (!state.is_responsive || !state.progress || !holders.contains(server)) continue;
+    applied_lsn = std::min(applied_lsn.value_or(Lsn::get_maximum()), state.progress->applied_lsn);
+  }
+  return applied_lsn.value_or(Lsn());
+}
+
+}  // namespace
+
+Lsn compute_truncation_lsn(const Catalog& catalog, const PageServerStates& servers) {
+  Lsn truncation_lsn = Lsn::get_maximum();
+  for (const NodeName& server : list_servers_with_shards(catalog)) {
+    truncation_lsn = std::min(truncation_lsn, find_progress(servers, server).value_or(ServerProgress{}).flushed_lsn);
+  }
+  return truncation_lsn;
+}
+
+std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set<NodeName>& lagging_servers) {
+  const auto is_lagging = [&](const NodeName& server) { return lagging_servers.contains(server); };
+  std::vector<CatalogChange> changes;
+  for (const auto& [id, map] : catalog.maps) {
+    for (const Shard& shard : map->shards) {
+      ChangeReplicas change{id, shard.id, shard.version, shard.replicas, shard.joining};
+      size_t evicted_count = std::erase_if(change.joining, is_lagging);
+      if (!std::ranges::all_of(change.replicas, is_lagging))
+        evicted_count += std::erase_if(change.replicas, is_lagging);
+      if (evicted_count > 0) changes.emplace_back(std::move(change));
+    }
+  }
+  return changes;
+}
+
+Retention::Retention(SharedState& shared, LoopState& loop, ConflictCheckers& checkers)
+    : shared_(shared),
+      loop_(loop),
+      checkers_(checkers),
+      lease_holder_(get_environment().draw_random()),
+      term_start_lsn_(shared.log.get_initial_catalog()->lsn) {
+  spawn(watch_page_servers());
+  spawn(drop_recent_versions());
+}
+
+Task<> Retention::watch_page_servers() {
+  for (;; co_await sleep_for(kProgressInterval)) {
+    co_await renew_read_lease();
+    // Read first, so that a shard that the catalog does not have yet needs only the log after it.
+    const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
+    const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
+    const PageServerStates servers = shared_.page_servers.get_states();
+    applied_lsn_ = std::max(applied_lsn_, compute_applied_lsn(*catalog, servers));
+    // The removal of a replica frees its log only once it is durable.
+    if (!co_await shared_.log.get_commit_watermark().wait_until(catalog->lsn, kProgressTimeout)) continue;
+    const Lsn truncation_lsn = std::min(commit_lsn, compute_truncation_lsn(*catalog, servers));
+    shared_.log.set_truncation_lsn(truncation_lsn);
+    if (commit_lsn.value - truncation_lsn.value > shared_.settings.log_retention_limit_bytes) {
+      evict_lagging_servers(*catalog, servers);
+    }
+  }
+}
+
+Task<> Retention::renew_read_lease() {
+  const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
+  const Lsn oldest_lsn = std::min(commit_lsn, compute_oldest_snapshot());
+  auto responses = co_await loop_.page_client->renew_read_lease({lease_holder_, oldest_lsn}, kProgressTimeout);
+  // A server that has lost the oldest snapshot must still report its progress and keep the history of new ones.
+  if (std::ranges::any_of(responses,
+                          [](const auto& entry) { return entry.second.has_error(ErrorCode::kSnapshotTooOld); })) {
+    const Lsn newest_lsn = shared_.log.get_commit_watermark().get_lsn();
+    responses = co_await loop_.page_client->renew_read_lease({lease_holder_ + 1, newest_lsn}, kProgressTimeout);
+  }
+  shared_.page_servers.record_responses(responses);
+}
+
+Lsn Retention::compute_oldest_snapshot() const {
+  Lsn oldest_lsn = shared_.sequencer.get_visible_lsn();
+  shared_.owners.visit_owners([&](const LockOwner& owner) {
+    if (const Lsn snapshot = owner.get_snapshot()) oldest_lsn = std::min(oldest_lsn, snapshot);
+  });
+  return oldest_lsn;
+}
+
+void Retention::evict_lagging_servers(const Catalog& catalog, const PageServerStates& servers) {
+  const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
+  std::set<NodeName> lagging_servers;
+  for (const NodeName& server : list_servers_with_shards(catalog)) {
+    const std::optional<ServerProgress> progress = find_progress(servers, server);
+    const Lsn flushed_lsn = progress ? progress->flushed_lsn : term_start_lsn_;
+    if (commit_lsn.value > flushed_lsn.value + shared_.settings.log_retention_limit_bytes)
+      lagging_servers.insert(server);
+  }
+  const std::vector<CatalogChange> changes = plan_evictions(catalog, lagging_servers);
+  // If a shard has changed meanwhile, the next round plans again.
+  if (changes.empty() || !shared_.sequencer.append_changes(changes)) return;
+  spdlog::warn("evicted {} from {} shards: they lag by more than log_retention_limit_bytes",
+               fmt::join(lagging_servers, ", "), changes.size());
+}
+
+Task<> Retention::drop_recent_versions() {
+  Sequencer& sequencer = shared_.sequencer;
+  for (;; co_await sleep_for(kDropInterval)) {
+    const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
+    const Lsn unneeded_lsn = std::min({commit_lsn, applied_lsn_, checkers_.advance_checkers()});
+    // Beyond the memory limit, reads wait for the page servers' replay instead.
+    const auto get_limit = [&] {
+      return sequencer.get_recent_version_bytes() > shared_.settings.memory_bytes ? commit_lsn : unneeded_lsn;
+    };
+    while (sequencer.drop_commits_until(get_limit(), kCommitsPerDrop) > 0) co_await yield_to_loop();
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,35 @@
+// Decides what the cluster must keep: history on page servers, recent versions in the primary, and the log.
+#pragma once
+
+#include "primary/publish/conflict_checker.h"
+
+namespace sidedb {
+
+// The lowest flushed position of the servers that hold or join a shard; zero if one of them has not reported any.
+Lsn compute_truncation_lsn(const Catalog& catalog, const PageServerStates& servers);
+
+// Changes that remove lagging_servers from every shard that has another replica.
+std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set<NodeName>& lagging_servers);
+
+// Belongs to the maintenance loop and lives as long as its node.
+class Retention {
+ public:
+  // Starts the background tasks.
+  Retention(SharedState& shared, LoopState& loop, ConflictCheckers& checkers);
+
+ private:
+  Task<> watch_page_servers();
+  Task<> drop_recent_versions();
+  Task<> renew_read_lease();
+  Lsn compute_oldest_snapshot() const;
+  void evict_lagging_servers(const Catalog& catalog, const PageServerStates& servers);
+
+  SharedState& shared_;
+  LoopState& loop_;
+  ConflictCheckers& checkers_;
+  const uint64_t lease_holder_;
+  const Lsn term_start_lsn_;
+  Lsn applied_lsn_;  // by every responsive server with a replica
+};
+
+}  // namespace sidedb

@@ -1,0 +1,63 @@
+// One key in the row cache: its newest version, its lock, its pending miss, and what a staged load holds for it.
+// Keeping them together lets one short critical section decide each access.
+#pragma once
+
+#include <boost/intrusive/list_hook.hpp>
+
+#include "primary/rows/map_state.h"
+
+namespace sidedb {
+
+// A page-server read that fills an entry. All misses of the key share it.
+struct RowFetch {
+  std::vector<LockOwnerPointer> waiters;  // guarded by the entry's mutex
+  // Written once, before is_done. nullopt means that the waiters must look the key up again.
+  Result<std::optional<VisibleVersion>> result = std::nullopt;
+  std::atomic<bool> is_done = false;
+};
+
+// Guarded by the mutex of its cache shard; map, key and hash are constant.
+struct CacheEntry : boost::intrusive::list_base_hook<> {
+  static constexpr uint8_t kMaximumFrequency = 15;
+
+  MapId map;
+  std::string key;
+  uint64_t hash = 0;
+
+  // version is the winner at valid_lsn, and no transaction has written the key since, apart from lock_holder.
+  VisibleVersion version;
+  Lsn valid_lsn;  // zero if version is not set
+  std::shared_ptr<RowFetch> fetch;
+
+  // The load with this seal was searched for the key; staged_row is its row, if is_in_load.
+  Lsn checked_seal_lsn;
+  RowPointer staged_row;
+  bool is_in_load = false;
+
+  bool has_holder_read = false;  // lock_holder has been given version
+  LockOwnerPointer lock_holder;
+  std::vector<LockOwnerPointer> lock_waiters;  // first come, first served
+
+  // For eviction.
+  uint8_t frequency = 0;
+  bool is_protected = false;
+  uint32_t charged_bytes = 0;
+  TransactionId last_reader;
+
+  bool is_pinned() const { return lock_holder || fetch; }
+  bool is_checked_against(const OpenLoad& load) const { return checked_seal_lsn == load.seal_lsn; }
+  // Counts one access per transaction.
+  void record_access(TransactionId transaction);
+
+  // Returns whether version is the newest. If the entry was checked against the map's last published load, this first
+  // applies that load to it.
+  bool revalidate(const MapState& map_state);
+  // Ignored if the entry already reflects a later position than lsn.
+  void set_version(VisibleVersion new_version, Lsn lsn);
+  // loaded_row is nullopt if the load does not have the key. A zero seal_lsn clears the result.
+  void set_load_check(Lsn seal_lsn, std::optional<RowPointer> loaded_row);
+  // Ends owner's hold on the lock or its wait for it. The lock passes to the first waiter.
+  void release_lock(const LockOwner& owner);
+};
+
+}  // namespace sidedb

@@ -1,0 +1,65 @@
+// What the primary keeps in memory for one map, apart from its cached rows.
+#pragma once
+
+#include "primary/publish/staged_publish.h"
+#include "primary/rows/recent_versions.h"
+
+namespace sidedb {
+
+// The last load that was published into a map in this term.
+struct AppliedPublish {
+  Lsn seal_lsn;
+  VersionStamp stamp;        // of the load's versions; its visibility is the publish LSN
+  Lsn previous_publish_lsn;  // zero if there was none
+};
+
+// Thread-safe.
+class MapState : public std::enable_shared_from_this<MapState> {
+ public:
+  // A map that exists at term_start_lsn; or, if that is zero, a private one that an open transaction creates.
+  MapState(MapId id, MapId table, Lsn term_start_lsn)
+      : id_(id),
+        table_(table),
+        created_lsn_(term_start_lsn ? Lsn(1) : Lsn::get_maximum()),
+        recent_versions_(term_start_lsn) {}
+
+  MapId get_id() const { return id_; }
+  MapId get_table() const { return table_; }
+  bool is_index() const { return id_ != table_; }
+  bool is_private() const { return get_created_lsn() == Lsn::get_maximum(); }
+  // Page servers have nothing of the map before this position.
+  Lsn get_created_lsn() const { return created_lsn_.load(std::memory_order_acquire); }
+  void set_created_lsn(Lsn lsn) { created_lsn_.store(lsn, std::memory_order_release); }
+
+  RecentVersions& get_recent_versions() { return recent_versions_; }
+  // Returns true for one caller at a time, which then calls end_greatest_key_read().
+  bool try_begin_greatest_key_read() { return !is_reading_greatest_key_.exchange(true); }
+  void end_greatest_key_read() { is_reading_greatest_key_ = false; }
+
+  // The cache epoch: whatever was learned about the map before this position is suspect.
+  Lsn get_publish_lsn() const { return publish_lsn_.load(std::memory_order_acquire); }
+  AppliedPublish get_last_publish() const;
+  // Called before any snapshot can include publish_lsn.
+  void apply_publish(const OpenLoad& load, Lsn publish_lsn);
+
+  // The unfinished publish into this table, or null.
+  std::shared_ptr<StagedPublish> get_staged_publish() const;
+  void set_staged_publish(std::shared_ptr<StagedPublish> publish);
+
+ private:
+  const MapId id_;
+  const MapId table_;
+  std::atomic<Lsn> created_lsn_;
+  std::atomic<Lsn> publish_lsn_;
+  std::atomic<bool> has_staged_publish_ = false;
+  std::atomic<bool> is_reading_greatest_key_ = false;
+  RecentVersions recent_versions_;
+
+  mutable std::mutex mutex_;
+  AppliedPublish last_publish_;
+  std::shared_ptr<StagedPublish> staged_publish_;
+};
+
+using MapStatePointer = std::shared_ptr<MapState>;
+
+}  // namespace sidedb

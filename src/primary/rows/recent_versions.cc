@@ -1,0 +1,111 @@
+#include "primary/rows/recent_versions.h"
+
+#include "common/bytes.h"
+#include "primary/rows/range_traversal.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Lsn kUnknownGreatestKey = Lsn::get_maximum();
+
+std::optional<VisibleVersion> find_visible_version(const RecentVersion* newest, Lsn snapshot) {
+  for (const RecentVersion* version = newest; version != nullptr; version = version->older) {
+    const Lsn commit_lsn = version->commit_lsn->load(std::memory_order_acquire);
+    if (commit_lsn && commit_lsn <= snapshot) return VisibleVersion{version->row, {commit_lsn, commit_lsn}};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+RecentVersions::RecentVersions(Lsn base_lsn) {
+  for (Partition& partition : partitions_) {
+    partition.base_lsn = base_lsn;
+    partition.greatest_key_lsn = base_lsn ? kUnknownGreatestKey : Lsn();
+  }
+}
+
+size_t RecentVersions::get_partition_index(std::string_view key) { return compute_checksum(key) % kPartitionCount; }
+
+void RecentVersions::insert_version(std::string_view key, RecentVersion& version) {
+  Partition& partition = partitions_[get_partition_index(key)];
+  const std::scoped_lock lock(partition.mutex);
+  version.older = std::exchange(partition.newest_versions[key], &version);
+  if (version.older != nullptr) version.older->newer = &version;
+}
+
+void RecentVersions::remove_version(std::string_view key, RecentVersion& version) {
+  Partition& partition = partitions_[get_partition_index(key)];
+  const std::scoped_lock lock(partition.mutex);
+  partition.base_lsn = std::max(partition.base_lsn, version.commit_lsn->load());
+  partition.raise_greatest_key(key);
+  if (version.older != nullptr) version.older->newer = version.newer;
+  if (version.newer != nullptr) {
+    version.newer->older = version.older;
+  } else if (version.older != nullptr) {
+    partition.newest_versions[key] = version.older;
+  } else {
+    partition.newest_versions.erase(key);
+  }
+}
+
+RecentLookup RecentVersions::find_version(std::string_view key, Lsn snapshot) const {
+  const Partition& partition = partitions_[get_partition_index(key)];
+  const std::scoped_lock lock(partition.mutex);
+  RecentLookup lookup{.is_greatest_key_unknown = partition.greatest_key_lsn == kUnknownGreatestKey,
+                      .base_lsn = std::min(partition.base_lsn, snapshot)};
+  const auto newest = partition.newest_versions.find(key);
+  if (newest != partition.newest_versions.end()) lookup.version = find_visible_version(newest->second, snapshot);
+  if (lookup.version) {
+    if (lookup.version->stamp.visibility <= partition.publish_lsn) lookup.version.reset();
+  } else if (snapshot >= partition.greatest_key_lsn && key > partition.greatest_key) {
+    lookup.version = VisibleVersion{nullptr, {Lsn(), partition.greatest_key_lsn}};
+    lookup.is_inferred = true;
+  }
+  return lookup;
+}
+
+Lsn RecentVersions::collect_versions(KeyRange& range, Direction direction, size_t limit, Lsn snapshot,
+                                     VersionsByKey& output) const {
+  Lsn base_lsn;
+  for (const Partition& partition : partitions_) {
+    const std::scoped_lock lock(partition.mutex);
+    base_lsn = std::max(base_lsn, partition.base_lsn);
+    visit_range(partition.newest_versions, range, direction, limit,
+                [&](const std::string& key, const RecentVersion* newest) {
+                  std::optional<VisibleVersion> version = find_visible_version(newest, snapshot);
+                  if (version && version->stamp.visibility > partition.publish_lsn) output[key] = *std::move(version);
+                });
+  }
+  return std::min(base_lsn, snapshot);
+}
+
+Lsn RecentVersions::get_base_lsn(Lsn snapshot) const {
+  KeyRange all_keys;
+  VersionsByKey no_versions;
+  return collect_versions(all_keys, Direction::kForward, 0, snapshot, no_versions);
+}
+
+void RecentVersions::set_greatest_key(std::string_view key, Lsn lsn) {
+  for (Partition& partition : partitions_) {
+    const std::scoped_lock lock(partition.mutex);
+    if (lsn < partition.publish_lsn || partition.greatest_key_lsn != kUnknownGreatestKey) continue;
+    partition.raise_greatest_key(key);
+    partition.greatest_key_lsn = lsn;
+  }
+}
+
+void RecentVersions::apply_publish(Lsn publish_lsn, const std::string* key_upper_bound) {
+  for (Partition& partition : partitions_) {
+    const std::scoped_lock lock(partition.mutex);
+    partition.base_lsn = publish_lsn;
+    partition.publish_lsn = publish_lsn;
+    if (key_upper_bound != nullptr) {
+      partition.raise_greatest_key(*key_upper_bound);
+    } else {
+      partition.greatest_key_lsn = kUnknownGreatestKey;
+    }
+  }
+}
+
+}  // namespace sidedb

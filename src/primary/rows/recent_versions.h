@@ -1,0 +1,90 @@
+// The versions of one map that page servers may not have applied yet. The map's state at any LSN is these versions
+// over the page servers' state at a base LSN, so a read never waits for log replay, and a version may be dropped as
+// soon as it is durable: a snapshot that needs it then gets it from a page server.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "sql/engine.h"
+
+namespace sidedb {
+
+// A key's winning version. row is null for a tombstone.
+struct VisibleVersion {
+  RowPointer row;
+  VersionStamp stamp;
+};
+
+// One write of a transaction, which owns it. It is inserted before the commit record is appended and is invisible while
+// *commit_lsn is zero, so a single store makes all writes of a transaction visible.
+struct RecentVersion {
+  RowPointer row;
+  const std::atomic<Lsn>* commit_lsn = nullptr;
+  RecentVersion* older = nullptr;
+  RecentVersion* newer = nullptr;
+};
+
+struct RecentLookup {
+  // Unset if only a page server knows the version.
+  std::optional<VisibleVersion> version;
+  // version is an absence that follows from the greatest key. Its visibility is an upper bound and its precedence is
+  // unknown.
+  bool is_inferred = false;
+  bool is_greatest_key_unknown = false;
+  // Unless version is a recent one, the key has no version after this position and up to the snapshot.
+  Lsn base_lsn;
+};
+
+using VersionsByKey = absl::btree_map<std::string, VisibleVersion>;
+
+// Thread-safe. Keys are hashed to partitions, so that ascending inserts do not contend for one mutex.
+class RecentVersions {
+ public:
+  // All versions after base_lsn will be inserted. Zero means that the map is new and empty.
+  explicit RecentVersions(Lsn base_lsn);
+
+  // The caller has the lock that covers key. version must stay at its address until remove_version().
+  void insert_version(std::string_view key, RecentVersion& version);
+  // For a durable version, in commit order; or for a version whose commit failed.
+  void remove_version(std::string_view key, RecentVersion& version);
+
+  RecentLookup find_version(std::string_view key, Lsn snapshot) const;
+  // Adds the versions that are visible at snapshot to output, and returns the base LSN for the other keys of range. To
+  // bound its work by limit it may truncate range; output may then hold keys beyond it.
+  Lsn collect_versions(KeyRange& range, Direction direction, size_t limit, Lsn snapshot, VersionsByKey& output) const;
+  // The base LSN of the whole map.
+  Lsn get_base_lsn(Lsn snapshot) const;
+
+  // Records that page servers have no row above key at lsn. Ignored if a load was published after lsn.
+  void set_greatest_key(std::string_view key, Lsn lsn);
+  // Makes page servers the only source for everything up to publish_lsn. No loaded key is above key_upper_bound, which
+  // is null if it is unknown.
+  void apply_publish(Lsn publish_lsn, const std::string* key_upper_bound);
+
+ private:
+  struct alignas(64) Partition {
+    mutable std::mutex mutex;
+    absl::btree_map<std::string, RecentVersion*> newest_versions;
+    Lsn base_lsn;     // every version after it is here
+    Lsn publish_lsn;  // versions up to it may have been superseded by a load
+    // At snapshots from greatest_key_lsn on, a greater key has a row only if its version is here. The key grows when
+    // versions are dropped, not when they commit, so inserts that arrive out of order are still above it.
+    std::string greatest_key;
+    Lsn greatest_key_lsn;
+
+    void raise_greatest_key(std::string_view key) {
+      if (key > greatest_key) greatest_key = key;
+    }
+  };
+
+  static constexpr size_t kPartitionCount = 8;
+  static size_t get_partition_index(std::string_view key);
+
+  std::array<Partition, kPartitionCount> partitions_;
+};
+
+}  // namespace sidedb

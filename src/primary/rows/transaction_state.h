@@ -1,0 +1,29 @@
+// The state of a session that row access reads and updates. It belongs to the session's event loop.
+#pragma once
+
+#include "primary/rows/cache_entry.h"
+#include "primary/rows/write_set.h"
+
+namespace sidedb {
+
+struct TransactionState {
+  // A row lock that owner holds or waits for. The session keeps map alive; the lock pins entry.
+  struct RowLock {
+    MapState* map = nullptr;
+    CacheEntry* entry = nullptr;
+  };
+
+  LockOwnerPointer owner;
+  std::vector<RowLock> row_locks;
+  WriteSetPointer writes;  // null before the first write
+  bool has_read_pages = false;
+  // What the session has read or committed, in any transaction, depends on the log only up to here.
+  Lsn observed_lsn;
+
+  void observe_lsn(Lsn lsn) { observed_lsn = std::max(observed_lsn, lsn); }
+  RecentVersion* find_write(MapId map, std::string_view key) const {
+    return writes ? writes->find_write(map, key) : nullptr;
+  }
+};
+
+}  // namespace sidedb

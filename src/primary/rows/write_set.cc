@@ -1,0 +1,82 @@
+#include "primary/rows/write_set.h"
+
+#include "catalog/log_record.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kMaximumMutationHeaderBytes = 15;
+// Leaves room for the record's catalog changes.
+constexpr uint64_t kMaximumMutationBytes = kMaximumLogRecordBytes / 8 * 7;
+constexpr uint64_t kVersionOverheadBytes = 224;
+
+size_t get_row_size(const RowPointer& row) { return row ? row->size() : 0; }
+
+}  // namespace
+
+Status WriteSet::add_write(MapState& map, std::string_view key, RowPointer row) {
+  const uint64_t mutation_bytes =
+      payload_bytes_ + key.size() + get_row_size(row) + (write_count_ + 1) * kMaximumMutationHeaderBytes;
+  if (mutation_bytes > kMaximumMutationBytes) {
+    Error error = make_error(ErrorCode::kProgramLimitExceeded, "transaction writes more than the limit of {} bytes",
+                             kMaximumMutationBytes);
+    error.hint = "Use several transactions, or \"sidedb load\".";
+    return error;
+  }
+  VersionMap* versions = find_map_writes(map.get_id());
+  if (versions == nullptr) versions = &maps_.emplace_back(MapWrites{map.shared_from_this()}).versions;
+  const auto [write, is_new] = versions->try_emplace(std::string(key));
+  if (is_new) {
+    ++write_count_;
+    payload_bytes_ += key.size();
+  }
+  payload_bytes_ = payload_bytes_ - get_row_size(write->second.row) + get_row_size(row);
+  write->second = {std::move(row), &commit_lsn_};
+  return Ok{};
+}
+
+void WriteSet::remove_dropped_maps(const Catalog& catalog) {
+  const auto is_dropped = [&](const MapWrites& writes) { return catalog.find_map(writes.map->get_id()) == nullptr; };
+  maps_.erase(std::remove_if(maps_.begin(), maps_.end(), is_dropped), maps_.end());
+}
+
+WriteSet::VersionMap* WriteSet::find_map_writes(MapId map) {
+  for (MapWrites& writes : maps_) {
+    if (writes.map->get_id() == map) return &writes.versions;
+  }
+  return nullptr;
+}
+
+RecentVersion* WriteSet::find_write(MapId map, std::string_view key) {
+  VersionMap* versions = find_map_writes(map);
+  if (versions == nullptr) return nullptr;
+  const auto write = versions->find(key);
+  return write == versions->end() ? nullptr : &write->second;
+}
+
+uint64_t WriteSet::estimate_memory_bytes() const {
+  return sizeof(WriteSet) + payload_bytes_ + write_count_ * kVersionOverheadBytes;
+}
+
+void WriteSet::append_mutations(std::string& record) const {
+  for (const auto& [map, versions] : maps_) {
+    for (const auto& [key, version] : versions) {
+      append_mutation(record, version.row ? Mutation{map->get_id(), VersionKind::kRow, key, *version.row}
+                                          : Mutation{map->get_id(), VersionKind::kTombstone, key});
+    }
+  }
+}
+
+void WriteSet::insert_recent_versions() {
+  for (auto& [map, versions] : maps_) {
+    for (auto& [key, version] : versions) map->get_recent_versions().insert_version(key, version);
+  }
+}
+
+void WriteSet::remove_recent_versions() {
+  for (auto& [map, versions] : maps_) {
+    for (auto& [key, version] : versions) map->get_recent_versions().remove_version(key, version);
+  }
+}
+
+}  // namespace sidedb

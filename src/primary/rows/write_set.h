@@ -1,0 +1,48 @@
+// The writes of one transaction. Until its commit they belong to its session. From then on they are the transaction's
+// recent versions, immutable and shared, until they are dropped.
+#pragma once
+
+#include <map>
+
+#include "primary/rows/map_state.h"
+
+namespace sidedb {
+
+class WriteSet {
+ public:
+  using VersionMap = std::map<std::string, RecentVersion, std::less<>>;
+  struct MapWrites {
+    MapStatePointer map;
+    VersionMap versions;
+  };
+
+  // kProgramLimitExceeded if the mutations would not fit in one log record.
+  Status add_write(MapState& map, std::string_view key, RowPointer row);
+  // Discards the writes to maps that catalog does not have.
+  void remove_dropped_maps(const Catalog& catalog);
+
+  // Null if there is no such write.
+  VersionMap* find_map_writes(MapId map);
+  RecentVersion* find_write(MapId map, std::string_view key);
+  std::span<const MapWrites> get_maps() const { return maps_; }
+  uint64_t estimate_memory_bytes() const;
+
+  void append_mutations(std::string& record) const;
+  // Add the writes to their maps' RecentVersions, and take them out again.
+  void insert_recent_versions();
+  void remove_recent_versions();
+
+  // Zero until the commit record is appended.
+  Lsn get_commit_lsn() const { return commit_lsn_.load(std::memory_order_acquire); }
+  void set_commit_lsn(Lsn lsn) { commit_lsn_.store(lsn, std::memory_order_release); }
+
+ private:
+  std::atomic<Lsn> commit_lsn_;
+  absl::InlinedVector<MapWrites, 4> maps_;
+  uint64_t write_count_ = 0;
+  uint64_t payload_bytes_ = 0;
+};
+
+using WriteSetPointer = std::shared_ptr<WriteSet>;
+
+}  // namespace sidedb

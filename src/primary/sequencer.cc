@@ -1,0 +1,119 @@
+#include "primary/sequencer.h"
+
+#include "catalog/log_record.h"
+
+namespace sidedb {
+
+Sequencer::Sequencer(LogWriter& log) : log_(log), catalog_{log.get_initial_catalog()} {
+  const Lsn term_start_lsn = catalog_.catalog->lsn;
+  catalog_lsn_ = term_start_lsn;
+  visible_lsn_ = term_start_lsn;
+  for (const auto& [id, shard_map] : catalog_.catalog->maps) {
+    maps_.emplace(id, std::make_shared<MapState>(id, shard_map->table, term_start_lsn));
+  }
+}
+
+CatalogSnapshot Sequencer::get_catalog() const {
+  const std::scoped_lock lock(catalog_mutex_);
+  return catalog_;
+}
+
+MapStatePointer Sequencer::find_map(MapId map) const {
+  const std::scoped_lock lock(catalog_mutex_);
+  const auto found = maps_.find(map);
+  return found == maps_.end() ? nullptr : found->second;
+}
+
+Result<Lsn> Sequencer::append_record(AppendRequest request) {
+  const std::scoped_lock lock(append_mutex_);
+  const Lsn lsn(visible_lsn_.load(std::memory_order_relaxed).value + request.record.size());
+  CatalogPointer catalog;
+  if (!request.changes.empty()) {
+    SIDEDB_ASSIGN(catalog, apply_changes(request, lsn));
+  }
+  const Lsn appended_lsn = log_.append(request.record);
+  SIDEDB_CHECK(appended_lsn == lsn, "record has LSN {} instead of {}", appended_lsn, lsn);
+  if (request.writes) {
+    request.writes->set_commit_lsn(lsn);
+    request.owner->set_commit_lsn(lsn);
+    recent_version_bytes_.fetch_add(request.writes->estimate_memory_bytes(), std::memory_order_relaxed);
+    commits_.push_back(std::move(request.writes));
+  }
+  if (catalog) {
+    install_catalog(std::move(catalog), request);
+  } else {
+    visible_lsn_ = lsn;
+  }
+  return lsn;
+}
+
+Result<Lsn> Sequencer::append_changes(const std::vector<CatalogChange>& changes, Lsn controller_epoch) {
+  std::string record;
+  begin_log_record(record, changes);
+  finish_log_record(record);
+  return append_record({.record = record, .changes = changes, .controller_epoch = controller_epoch});
+}
+
+Result<CatalogPointer> Sequencer::apply_changes(const AppendRequest& request, Lsn lsn) const {
+  const Catalog& catalog = *catalog_.catalog;
+  if (request.controller_epoch && request.controller_epoch != catalog.controller_epoch) {
+    return make_error(ErrorCode::kPreconditionFailed, "controller epoch {} was replaced by epoch {}",
+                      request.controller_epoch, catalog.controller_epoch);
+  }
+  return catalog.apply(request.changes, lsn);
+}
+
+void Sequencer::install_catalog(CatalogPointer catalog, const AppendRequest& request) {
+  const Lsn lsn = catalog->lsn;
+  const CatalogPointer previous_catalog = catalog_.catalog;
+  for (const CatalogChange& change : request.changes) {
+    const auto* publish = std::get_if<PublishLoad>(&change);
+    if (publish == nullptr) continue;
+    const OpenLoad& load = *previous_catalog->find_open_load(publish->load);
+    for (const MapId table : load.begin.tables) {
+      for (const MapId map : catalog->find_table(table)->list_maps()) maps_.at(map)->apply_publish(load, lsn);
+    }
+    last_publish_record_bytes_ = request.record.size();
+  }
+  const std::scoped_lock lock(catalog_mutex_);
+  if (catalog->schema_version != previous_catalog->schema_version) {
+    catalog_.schema_lsn = lsn;
+    for (const MapStatePointer& map : request.new_maps) {
+      map->set_created_lsn(lsn);
+      maps_.emplace(map->get_id(), map);
+    }
+    std::erase_if(maps_, [&](const auto& map) { return catalog->find_map(map.first) == nullptr; });
+  }
+  catalog_.catalog = std::move(catalog);
+  // In this order and under the mutex, whoever sees one of the catalog and the snapshot also sees the other.
+  catalog_lsn_ = lsn;
+  visible_lsn_ = lsn;
+}
+
+std::vector<WriteSetPointer> Sequencer::list_commits_after(Lsn lsn, size_t limit) const {
+  const std::scoped_lock lock(append_mutex_);
+  const auto first = std::ranges::upper_bound(commits_, lsn, {}, &WriteSet::get_commit_lsn);
+  return {first, first + std::min<ptrdiff_t>(limit, commits_.end() - first)};
+}
+
+size_t Sequencer::drop_commits_until(Lsn lsn, size_t limit) {
+  std::vector<WriteSetPointer> dropped;
+  dropped.reserve(limit);
+  {
+    const std::scoped_lock lock(append_mutex_);
+    while (dropped.size() < limit && !commits_.empty() && commits_.front()->get_commit_lsn() <= lsn) {
+      dropped.push_back(std::move(commits_.front()));
+      commits_.pop_front();
+    }
+  }
+  uint64_t dropped_bytes = 0;
+  for (const WriteSetPointer& commit : dropped) {
+    commit->remove_recent_versions();
+    dropped_bytes += commit->estimate_memory_bytes();
+  }
+  recent_version_bytes_ -= dropped_bytes;
+  if (!dropped.empty()) dropped_lsn_ = dropped.back()->get_commit_lsn();
+  return dropped.size();
+}
+
+}  // namespace sidedb

@@ -1,0 +1,75 @@
+// The only caller of LogWriter::append(). It gives each record its LSN and makes the record's effects visible in that
+// order: recent versions, publishes and the catalog. Visible does not mean durable: see DurabilityQueue.
+#pragma once
+
+#include <deque>
+
+#include "log_client/log_writer.h"
+#include "primary/rows/write_set.h"
+
+namespace sidedb {
+
+// A transaction's record, or one that has only catalog changes.
+struct AppendRequest {
+  std::string_view record;
+  std::span<const CatalogChange> changes;     // those in record
+  std::span<const MapStatePointer> new_maps;  // the private maps that changes create
+  WriteSetPointer writes;                     // if set, its recent versions are inserted
+  LockOwner* owner = nullptr;                 // holds the locks that cover writes
+  Lsn controller_epoch;                       // if set, it must be the catalog's
+};
+
+struct CatalogSnapshot {
+  CatalogPointer catalog;
+  Lsn schema_lsn;  // the last record that changed a definition, or zero
+};
+
+// Thread-safe.
+class Sequencer {
+ public:
+  explicit Sequencer(LogWriter& log);
+
+  // The newest snapshot.
+  Lsn get_visible_lsn() const { return visible_lsn_.load(); }
+  // Equal to get_catalog().catalog->lsn, without a lock.
+  Lsn get_catalog_lsn() const { return catalog_lsn_.load(std::memory_order_acquire); }
+  CatalogSnapshot get_catalog() const;
+  // Null if the catalog has no such map.
+  MapStatePointer find_map(MapId map) const;
+
+  // Fails, without any effect, only if request.changes do not apply.
+  Result<Lsn> append_record(AppendRequest request);
+  Result<Lsn> append_changes(const std::vector<CatalogChange>& changes, Lsn controller_epoch = {});
+
+  // Up to limit of the commits after lsn whose versions have not been dropped, oldest first.
+  std::vector<WriteSetPointer> list_commits_after(Lsn lsn, size_t limit) const;
+  // Drops the versions of up to limit commits at or before lsn, which is durable, and returns the number of commits.
+  // For one thread only.
+  size_t drop_commits_until(Lsn lsn, size_t limit);
+  // The last commit that was dropped.
+  Lsn get_dropped_lsn() const { return dropped_lsn_.load(); }
+  uint64_t get_recent_version_bytes() const { return recent_version_bytes_.load(std::memory_order_relaxed); }
+  uint64_t get_last_publish_record_bytes() const { return last_publish_record_bytes_.load(); }
+
+ private:
+  // These need append_mutex_.
+  Result<CatalogPointer> apply_changes(const AppendRequest& request, Lsn lsn) const;
+  void install_catalog(CatalogPointer catalog, const AppendRequest& request);
+
+  LogWriter& log_;
+  alignas(64) std::atomic<Lsn> catalog_lsn_;
+  std::atomic<Lsn> dropped_lsn_;
+  std::atomic<uint64_t> last_publish_record_bytes_ = 0;
+  alignas(64) std::atomic<Lsn> visible_lsn_;
+
+  alignas(64) mutable std::mutex append_mutex_;
+  std::deque<WriteSetPointer> commits_;
+  std::atomic<uint64_t> recent_version_bytes_ = 0;
+
+  // Written under both mutexes, and read under either.
+  alignas(64) mutable std::mutex catalog_mutex_;
+  CatalogSnapshot catalog_;
+  std::map<MapId, MapStatePointer> maps_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,63 @@
+// The implementation of EngineSession.
+#pragma once
+
+#include "primary/engine_state.h"
+#include "primary/session_catalog.h"
+
+namespace sidedb {
+
+// A snapshot includes commits that are not yet durable, because their locks are already released. The session records
+// the versions that it actually sees, and its replies wait only for those.
+class Session final : public EngineSession {
+ public:
+  // loop is the state of the calling event loop.
+  Session(SharedState& shared, LoopState& loop);
+  ~Session() override;
+
+  void begin_transaction() override;
+  void set_isolation_level(IsolationLevel level) override { isolation_level_ = level; }
+  void begin_statement() override;
+  Task<Status> commit() override;
+  void rollback() override;
+  Task<Status> wait_until_durable() override;
+  void interrupt(Error error) override { owner_.interrupt(std::move(error)); }
+  void clear_interrupt() override { owner_.clear_interrupt(); }
+
+  const CatalogPointer& get_catalog() override { return catalog_.get_catalog(); }
+  Task<Status> lock_table(MapId table, TableLockMode mode) override;
+  Task<Status> lock_schema() override { return lock_table(kSchemaLockTable, TableLockMode::kExclusive); }
+  Status change_catalog(CatalogChange change) override;
+
+  Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override;
+  Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
+  void prefetch_row(MapId map, std::string_view key) override;
+  Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
+                                    bool ignore_snapshot) override;
+  Status write_row(MapId map, std::string_view key, RowPointer row) override;
+
+  Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) override;
+  Task<Status> set_sequence_value(SequenceId sequence, int64_t value, bool is_called) override;
+  std::string generate_hidden_key() override;
+  Lsn get_current_lsn() override;
+
+ private:
+  // Fails if the session is interrupted or the map cannot be read at the snapshot.
+  Result<MapState*> find_map_for_read(MapId id);
+  bool is_log_backlogged() const;
+  Task<Status> wait_for_log_backlog();
+  Status append_commit_record();
+  void end_transaction();
+
+  SharedState& shared_;
+  LoopState& loop_;
+  TransactionState transaction_;
+  LockOwner& owner_;
+  SessionCatalog catalog_;
+  IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
+  Lsn snapshot_;
+  bool is_in_transaction_ = false;
+  bool has_exclusive_locks_ = false;
+  std::vector<TimePoint> unconfirmed_commit_times_;
+};
+
+}  // namespace sidedb

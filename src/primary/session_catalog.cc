@@ -1,0 +1,73 @@
+#include "primary/session_catalog.h"
+
+namespace sidedb {
+
+const CatalogPointer& SessionCatalog::get_catalog() {
+  if (catalog_ && committed_.catalog->lsn == sequencer_.get_catalog_lsn()) return catalog_;
+  const Lsn previous_schema_lsn = committed_.schema_lsn;
+  committed_ = sequencer_.get_catalog();
+  may_have_dropped_maps_ = may_have_dropped_maps_ || committed_.schema_lsn != previous_schema_lsn;
+  if (changes_.empty()) {
+    catalog_ = committed_.catalog;
+  } else if (Result<CatalogPointer> rebased = apply_privately(*committed_.catalog, changes_)) {
+    catalog_ = *std::move(rebased);  // if the changes no longer apply, the commit reports it
+  }
+  return catalog_;
+}
+
+Result<MapState*> SessionCatalog::find_map(MapId map) {
+  if (const auto found = maps_.find(map); found != maps_.end()) return found->second.get();
+  MapStatePointer state = sequencer_.find_map(map);
+  const ShardMap* shard_map = get_catalog()->find_map(map);
+  if (shard_map == nullptr || (!state && committed_.catalog->find_map(map) != nullptr)) {
+    return make_error(ErrorCode::kUndefinedTable, "table or index {} does not exist", map);
+  }
+  if (!state) state = std::make_shared<MapState>(map, shard_map->table, Lsn());
+  return maps_.emplace(map, std::move(state)).first->second.get();
+}
+
+Status SessionCatalog::add_change(CatalogChange change) {
+  SIDEDB_ASSIGN(catalog_, apply_privately(*get_catalog(), std::span(&change, 1)));
+  if (const auto* put = std::get_if<PutSequence>(&change)) private_sequences_[put->sequence.id] = put->sequence;
+  std::erase_if(private_sequences_,
+                [&](const auto& sequence) { return !catalog_->sequences.contains(sequence.first); });
+  changes_.push_back(std::move(change));
+  for (const auto& [map, shard_map] : catalog_->maps) {
+    if (map.value > committed_.catalog->last_object_id) SIDEDB_TRY(find_map(map));
+  }
+  return Ok{};
+}
+
+Sequence* SessionCatalog::find_private_sequence(SequenceId sequence) {
+  const auto found = private_sequences_.find(sequence);
+  return found == private_sequences_.end() ? nullptr : &found->second;
+}
+
+std::vector<CatalogChange> SessionCatalog::list_changes() const {
+  std::vector<CatalogChange> changes = changes_;
+  for (const auto& [id, sequence] : private_sequences_) changes.emplace_back(PutSequence{sequence});
+  return changes;
+}
+
+std::vector<MapStatePointer> SessionCatalog::list_new_maps() const {
+  std::vector<MapStatePointer> new_maps;
+  for (const auto& [id, map] : maps_) {
+    if (map->is_private()) new_maps.push_back(map);
+  }
+  return new_maps;
+}
+
+void SessionCatalog::end_transaction() {
+  if (std::exchange(may_have_dropped_maps_, false) || has_changes()) maps_.clear();
+  if (!has_changes()) return;
+  changes_.clear();
+  private_sequences_.clear();
+  catalog_ = committed_.catalog;
+}
+
+Result<CatalogPointer> SessionCatalog::apply_privately(const Catalog& catalog,
+                                                       std::span<const CatalogChange> changes) const {
+  return catalog.apply(changes, Lsn(std::max(catalog.lsn, sequencer_.get_visible_lsn()).value + 1));
+}
+
+}  // namespace sidedb

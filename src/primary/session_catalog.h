@@ -1,0 +1,44 @@
+// A session's view of the catalog: the newest one, plus the changes of its open transaction.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "primary/sequencer.h"
+
+namespace sidedb {
+
+// Belongs to the session's event loop. While it has changes, the session holds the schema lock, so the changes of
+// others are not DDL and its own still apply after them.
+class SessionCatalog {
+ public:
+  explicit SessionCatalog(const Sequencer& sequencer) : sequencer_(sequencer) {}
+
+  const CatalogPointer& get_catalog();
+  // The last DDL record that the results of this object so far reflect.
+  Lsn get_schema_lsn() const { return committed_.schema_lsn; }
+  // The pointer is valid until end_transaction(). An unknown map is kUndefinedTable.
+  Result<MapState*> find_map(MapId map);
+
+  Status add_change(CatalogChange change);
+  // The state of a sequence that the transaction has created or replaced, for the caller to advance; else null.
+  Sequence* find_private_sequence(SequenceId sequence);
+
+  bool has_changes() const { return !changes_.empty(); }
+  // The changes to log, with the final state of the private sequences.
+  std::vector<CatalogChange> list_changes() const;
+  std::vector<MapStatePointer> list_new_maps() const;
+  void end_transaction();
+
+ private:
+  Result<CatalogPointer> apply_privately(const Catalog& catalog, std::span<const CatalogChange> changes) const;
+
+  const Sequencer& sequencer_;
+  CatalogSnapshot committed_;
+  CatalogPointer catalog_;
+  std::vector<CatalogChange> changes_;
+  std::map<SequenceId, Sequence> private_sequences_;
+  absl::flat_hash_map<MapId, MapStatePointer> maps_;  // those that the session has used
+  bool may_have_dropped_maps_ = false;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,95 @@
+#include "primary/transaction_engine.h"
+
+#include "primary/publish/publisher.h"
+#include "primary/retention.h"
+#include "primary/session.h"
+
+namespace sidedb {
+namespace {
+
+// Changes that need a transaction's locks or an election.
+template <typename Change>
+constexpr bool kIsReservedChange =
+    std::is_same_v<Change, StartTerm> || std::is_same_v<Change, PutTable> || std::is_same_v<Change, DropTable> ||
+    std::is_same_v<Change, PutSequence> || std::is_same_v<Change, DropSequence>;
+
+}  // namespace
+
+struct TransactionEngine::Components {
+  Components(const Settings& settings, LogWriter& log, const std::vector<NodeName>& page_servers,
+             PageClientFactory page_client_factory)
+      : shared(settings, log, page_servers), create_page_client(std::move(page_client_factory)) {}
+
+  // The state of the calling loop, which is created at its first use.
+  LoopState& get_loop_state() {
+    const std::scoped_lock lock(loops_mutex);
+    std::unique_ptr<LoopState>& state = loops[&get_current_loop()];
+    if (!state) {
+      state = std::make_unique<LoopState>(shared, create_page_client([this](MapId, bool) -> Task<CatalogPointer> {
+                                            co_return shared.sequencer.get_catalog().catalog;
+                                          }));
+    }
+    return *state;
+  }
+
+  Task<Result<ProposalResult>> append_proposal(const ProposeChange& request) {
+    if (std::visit([]<typename Change>(const Change&) { return kIsReservedChange<Change>; }, request.change)) {
+      co_return make_error(ErrorCode::kFeatureNotSupported, "{} does not accept DDL or StartTerm changes",
+                           ProposeChange::kMethod);
+    }
+    if (const auto* reservation = std::get_if<ReserveSequenceValues>(&request.change)) {
+      co_return shared.sequences.reserve_values(*reservation);
+    }
+    if (const auto* publish = std::get_if<PublishLoad>(&request.change)) {
+      SIDEDB_CO_ASSIGN(const Lsn lsn, co_await publisher.publish_load(*publish));
+      co_return ProposalResult{lsn};
+    }
+    SIDEDB_CO_ASSIGN(const Lsn lsn, shared.sequencer.append_changes({request.change}, request.controller_epoch));
+    co_return ProposalResult{lsn};
+  }
+
+  SharedState shared;
+  const PageClientFactory create_page_client;
+  std::mutex loops_mutex;
+  std::map<const EventLoop*, std::unique_ptr<LoopState>> loops;
+  LoopState& maintenance_loop = get_loop_state();
+  ConflictCheckers checkers{shared, maintenance_loop};
+  Publisher publisher{shared, maintenance_loop, checkers};
+  Retention retention{shared, maintenance_loop, checkers};
+};
+
+TransactionEngine::TransactionEngine(const Settings& settings, LogWriter& log,
+                                     const std::vector<NodeName>& page_servers, PageClientFactory create_page_client)
+    : components_(std::make_unique<Components>(settings, log, page_servers, std::move(create_page_client))) {}
+
+TransactionEngine::~TransactionEngine() = default;
+
+std::unique_ptr<EngineSession> TransactionEngine::create_session() {
+  return std::make_unique<Session>(components_->shared, components_->get_loop_state());
+}
+
+Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposeChange request) {
+  Result<ProposalResult> result = co_await components_->append_proposal(request);
+  // An error, too, reflects the newest catalog, and a kUniqueViolation reflects a commit.
+  const Lsn observed_lsn = result ? result->lsn : components_->shared.sequencer.get_visible_lsn();
+  const Status status = co_await components_->maintenance_loop.durability.wait_until_durable(observed_lsn);
+  if (!status) co_return Error{ErrorCode::kUnavailable, status.get_error().message};
+  co_return result;
+}
+
+MetricValues TransactionEngine::get_metrics() const {
+  const SharedState& shared = components_->shared;
+  MetricValues metrics = {
+      {"term", shared.term.value},
+      {"commit_lsn", shared.log.get_commit_watermark().get_lsn().value},
+      {"end_lsn", shared.sequencer.get_visible_lsn().value},
+      {"cache_bytes", shared.cache.get_size_bytes()},
+      {"recent_version_bytes", shared.sequencer.get_recent_version_bytes()},
+      {"last_publish_record_bytes", shared.sequencer.get_last_publish_record_bytes()},
+  };
+  const std::scoped_lock lock(components_->loops_mutex);
+  for (const auto& [loop, state] : components_->loops) state->metrics.add_to_metrics(metrics);
+  return metrics;
+}
+
+}  // namespace sidedb

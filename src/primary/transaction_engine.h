@@ -1,0 +1,38 @@
+// The transaction engine of one term. It has no durable state, and lives as long as its node.
+#pragma once
+
+#include <functional>
+
+#include "common/settings.h"
+#include "log_client/log_writer.h"
+#include "page_client/page_client.h"
+#include "primary/messages.h"
+#include "primary/metrics.h"
+#include "sql/engine.h"
+
+namespace sidedb {
+
+using PageClientFactory = std::function<std::unique_ptr<PageClient>(RoutingCatalogSource)>;
+
+// The loop that constructs it is its maintenance loop, which runs publishes and garbage collection.
+class TransactionEngine {
+ public:
+  // log has won its election and outlives the engine. create_page_client is called once on each loop that uses the
+  // engine.
+  TransactionEngine(const Settings& settings, LogWriter& log, const std::vector<NodeName>& page_servers,
+                    PageClientFactory create_page_client);
+  ~TransactionEngine();
+
+  // For any event loop. The session belongs to that loop and must not outlive the engine.
+  std::unique_ptr<EngineSession> create_session();
+  // For the maintenance loop.
+  Task<Result<ProposalResult>> propose_change(ProposeChange request);
+  // Thread-safe.
+  MetricValues get_metrics() const;
+
+ private:
+  struct Components;
+  const std::unique_ptr<Components> components_;
+};
+
+}  // namespace sidedb
