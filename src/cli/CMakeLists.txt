@@ -8,6 +8,7 @@ endif()
 target_link_libraries(sidedb PRIVATE
   sidedb_runtime
   sidedb_controller
+  sidedb_log_node
 )
 
 # The installed directory is relocatable: it holds every library except glibc, and only relative search paths.

@@ -6,13 +6,19 @@
 #include <csignal>
 
 #include "cli/node_process.h"
+#include "controller/controller.h"
+#include "log_node/log_node.h"
 #include "runtime/node.h"
 
 namespace sidedb {
 namespace {
 
-Task<Result<std::unique_ptr<Node>>> start_node([[maybe_unused]] const ClusterConfig& cluster, const NodeConfig& config) {
+Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, const NodeConfig& config) {
   switch (config.role) {
+    case Role::kLogNode:
+      co_return co_await start_log_node(cluster, config);
+    case Role::kController:
+      co_return co_await start_controller(cluster, config);
     default:
       break;
   }

@@ -1,1 +1,1 @@
-sidedb_add_library(controller sidedb_runtime sidedb_catalog)
+sidedb_add_library(controller sidedb_log_client)
