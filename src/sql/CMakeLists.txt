@@ -1,1 +1,1 @@
-sidedb_add_library(sql sidedb_catalog sidedb_runtime external_pg_query)
+sidedb_add_library(sql sidedb_catalog sidedb_pgwire external_pg_query)

@@ -37,6 +37,12 @@ class Value {
   const Interval& get_interval() const { return get_alternative<Interval>(); }
   const std::string& get_string() const { return get_alternative<std::string>(); }
 
+  // The size of the object and of the string that it owns.
+  size_t get_memory_bytes() const {
+    const auto* string = std::get_if<std::string>(&state_);
+    return sizeof(Value) + (string == nullptr ? 0 : string->size());
+  }
+
   // By representation, so NULL equals NULL. SQL's comparison is compare_values().
   bool operator==(const Value&) const = default;
 

@@ -1,12 +1,9 @@
 #include "sql/parser/nesting_limit.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <pg_query.h>
-
 #include <algorithm>
 #include <vector>
 
-#include "sql/parser/parse_tree.h"
+#include "sql/parser/tokens.h"
 
 namespace sidedb {
 namespace {
@@ -97,22 +94,9 @@ class DepthEstimator {
 
 Status check_nesting_limit(const std::string& query) {
   if (query.size() <= kMaximumNestingDepth) return Ok{};
-  const PgQueryScanResult result = pg_query_scan(query.c_str());
-  const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
-  if (result.error != nullptr) return Error{ErrorCode::kSyntaxError, result.error->message};
-  PgQuery__ScanResult* scan =
-      pg_query__scan_result__unpack(nullptr, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
-  SIDEDB_CHECK(scan != nullptr);
-  const absl::Cleanup free_scan = [&] { pg_query__scan_result__free_unpacked(scan, nullptr); };
-  if (scan->n_tokens > kMaximumQueryTokens) {
-    return make_error(ErrorCode::kStatementTooComplex, "query of {} tokens exceeds the limit of {} tokens",
-                      scan->n_tokens, kMaximumQueryTokens);
-  }
+  SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(query));
   DepthEstimator estimator;
-  for (const PgQuery__ScanToken* token : std::span(scan->tokens, scan->n_tokens)) {
-    const bool is_comment = token->token == PG_QUERY__TOKEN__SQL_COMMENT || token->token == PG_QUERY__TOKEN__C_COMMENT;
-    if (!is_comment) estimator.add_token(token->token);
-  }
+  for (const Token& token : tokens) estimator.add_token(token.kind);
   if (estimator.finish_estimate() > kMaximumNestingDepth) {
     return make_error(ErrorCode::kStatementTooComplex, "statement exceeds the nesting limit of {} levels",
                       kMaximumNestingDepth);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "common/bytes.h"
 
@@ -146,6 +147,21 @@ Result<std::string_view> get_relation_name(ParseNodeList name_parts) {
   if (name_parts.size() > 2) return make_unsupported_error("a database-qualified name");
   if (name_parts.size() == 2) SIDEDB_TRY(check_schema_name(get_string(*name_parts[0])));
   return get_string(*name_parts.back());
+}
+
+Result<SqlType> resolve_type(const PgQuery__TypeName& type_name) {
+  SIDEDB_TRY(check_supported_fields(type_name.base, {"names", "typmods", "typemod"}));
+  SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(type_name, names)));
+  if (name == "unknown") return make_unsupported_error("type unknown");
+  std::vector<int32_t> arguments;
+  for (const ParseNode* argument : SIDEDB_NODE_LIST(type_name, typmods)) {
+    if (argument->node_case != PG_QUERY__NODE__NODE_A_CONST ||
+        argument->a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
+      return make_unsupported_error("a type modifier other than an integer constant");
+    }
+    arguments.push_back(argument->a_const->ival->ival);
+  }
+  return resolve_type_name(name, arguments);
 }
 
 Result<std::string> get_constant_text(const ParseNode& node) {

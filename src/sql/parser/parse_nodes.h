@@ -4,6 +4,7 @@
 #include <initializer_list>
 
 #include "sql/parser/parse_tree.h"
+#include "types/sql_type.h"
 
 // The repeated field of a protobuf-c message, as a ParseNodeList.
 #define SIDEDB_NODE_LIST(message, field) ::sidedb::ParseNodeList((message).field, (message).n_##field)
@@ -30,6 +31,8 @@ Status check_schema_name(std::string_view schema_name);
 // The unqualified name of a table, index or sequence.
 Result<std::string_view> get_relation_name(const PgQuery__RangeVar& relation);
 Result<std::string_view> get_relation_name(ParseNodeList name_parts);
+
+Result<SqlType> resolve_type(const PgQuery__TypeName& type_name);
 
 // The text of a constant: an A_Const, Integer, Float, Boolean or String node.
 Result<std::string> get_constant_text(const ParseNode& node);

@@ -35,6 +35,7 @@ class ParseTree {
   // Empty statements are not counted.
   size_t get_statement_count() const { return root_->n_stmts; }
   const ParseNode& get_statement(size_t index) const { return *root_->stmts[index]->stmt; }
+  size_t get_statement_offset(size_t index) const { return root_->stmts[index]->stmt_location; }
   // Without the terminating semicolon.
   std::string_view get_statement_text(size_t index) const;
 

@@ -1,0 +1,80 @@
+#include "sql/binder/assignment_binder.h"
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+// The node that a SET item assigns: for "(a, b) = (1, 2)", its element of the row.
+Result<const ParseNode*> get_assigned_node(const PgQuery__ResTarget& target) {
+  if (target.val->node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return target.val;
+  const PgQuery__MultiAssignRef& assignment = *target.val->multi_assign_ref;
+  if (assignment.source->node_case != PG_QUERY__NODE__NODE_ROW_EXPR) {
+    return make_unsupported_error("a multiple-column assignment from anything but a row constructor");
+  }
+  const ParseNodeList values = SIDEDB_NODE_LIST(*assignment.source->row_expr, args);
+  if (std::ssize(values) != assignment.ncolumns) {
+    return Error{ErrorCode::kSyntaxError, "number of columns does not match number of values"};
+  }
+  return values[assignment.colno - 1];
+}
+
+bool is_key_column(const Table& table, ColumnId column) {
+  const auto contains_column = [&](const std::vector<KeyColumn>& key) {
+    return std::ranges::count(key, column, &KeyColumn::column) > 0;
+  };
+  return contains_column(table.primary_key) || std::ranges::any_of(table.indexes, contains_column, &Index::columns);
+}
+
+}  // namespace
+
+Result<ExpressionPointer> coerce_to_column(BindContext& context, ExpressionPointer value, const Column& column) {
+  return context.coerce_for_assignment(std::move(value), column.type, fmt::format("column \"{}\"", column.name));
+}
+
+Result<ExpressionPointer> bind_default_expression(BindContext& context, const ParseNode& node, const Column& column) {
+  SIDEDB_ASSIGN(ExpressionPointer value, ExpressionBinder(context, {"DEFAULT"}).bind_expression(node));
+  return coerce_to_column(context, std::move(value), column);
+}
+
+Result<ExpressionPointer> bind_column_default(BindContext& context, const Column& column) {
+  const ColumnDefault& definition = column.default_value;
+  switch (definition.kind) {
+    case DefaultKind::kNone:
+      return make_constant(column.type, Value());
+    case DefaultKind::kConstant:
+      return coerce_to_column(context, make_constant({TypeId::kUnknown}, Value::make_string(definition.constant_text)),
+                              column);
+    case DefaultKind::kSequence: {
+      const ExpressionPointer id = make_constant({TypeId::kBigint}, Value::make_integer(definition.sequence.value));
+      return coerce_to_column(context, make_builtin_call("nextval", {id}), column);
+    }
+    default: {
+      SIDEDB_ASSIGN(const auto tree, ParseTree::parse("SELECT " + definition.expression));
+      return bind_default_expression(context, *tree->get_statement(0).select_stmt->target_list[0]->res_target->val,
+                                     column);
+    }
+  }
+}
+
+Result<RowAssignments> bind_assignments(BindContext& context, const Scope& scope, const Table& table,
+                                        ParseNodeList nodes) {
+  ExpressionBinder binder(context, scope);
+  RowAssignments assignments{ExpressionList(table.columns.size()), false};
+  for (const ParseNode* node : nodes) {
+    const PgQuery__ResTarget& target = *node->res_target;
+    SIDEDB_TRY(check_supported_fields(target.base, {"name", "val"}));
+    SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table, target.name));
+    const Column& column = table.columns[column_index];
+    ExpressionPointer& value = assignments.column_values[column_index];
+    if (value) return make_error(ErrorCode::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
+    SIDEDB_ASSIGN(const ParseNode* value_node, get_assigned_node(target));
+    const bool is_default = value_node->node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT;
+    SIDEDB_ASSIGN(value, is_default ? bind_column_default(context, column) : binder.bind_expression(*value_node));
+    SIDEDB_ASSIGN(value, coerce_to_column(context, value, column));
+    assignments.changes_keys |= is_key_column(table, column.id);
+  }
+  return assignments;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,21 @@
+// Binds the values that statements assign to columns.
+#pragma once
+
+#include "sql/binder/expression_binder.h"
+#include "sql/executor/table_writer.h"
+
+namespace sidedb {
+
+Result<ExpressionPointer> coerce_to_column(BindContext& context, ExpressionPointer value, const Column& column);
+
+// The expression of a DEFAULT clause, coerced to the column's type.
+Result<ExpressionPointer> bind_default_expression(BindContext& context, const ParseNode& node, const Column& column);
+
+// The column's stored default, or NULL.
+Result<ExpressionPointer> bind_column_default(BindContext& context, const Column& column);
+
+// The SET list of an UPDATE or of ON CONFLICT DO UPDATE.
+Result<RowAssignments> bind_assignments(BindContext& context, const Scope& scope, const Table& table,
+                                        ParseNodeList nodes);
+
+}  // namespace sidedb

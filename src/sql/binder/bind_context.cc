@@ -1,0 +1,159 @@
+#include "sql/binder/bind_context.h"
+
+#include <algorithm>
+
+#include "sql/functions/overload_resolution.h"
+#include "types/text_format.h"
+
+namespace sidedb {
+namespace {
+
+// The protocol counts parameters in 16 bits.
+constexpr int32_t kMaximumParameterCount = 65'535;
+
+// True if every value of source is already a value of target.
+bool is_relabeling_cast(TypeId source, SqlType target) {
+  if (target.modifier != -1) return false;
+  if (is_integer_type(source) && is_integer_type(target.id)) return get_type_size(source) <= get_type_size(target.id);
+  return source == target.id || (source == TypeId::kVarchar && target.id == TypeId::kText) ||
+         (source == TypeId::kText && target.id == TypeId::kVarchar);
+}
+
+}  // namespace
+
+BindContext::BindContext(const Catalog& catalog, const BindOptions& options, Plan& plan)
+    : catalog_(catalog), options_(options), plan_(plan) {
+  if (!options.parameter_types) return;
+  for (const TypeId type : *options.parameter_types) {
+    plan.parameter_types.push_back(type == TypeId::kUnspecified ? TypeId::kUnknown : type);
+  }
+}
+
+size_t BindContext::allocate_slots(size_t slot_count) {
+  return std::exchange(plan_.slot_count, plan_.slot_count + slot_count);
+}
+
+Result<TableReference*> BindContext::add_table_reference(const PgQuery__RangeVar& relation) {
+  SIDEDB_ASSIGN(const std::string_view name, get_relation_name(relation));
+  if (name.starts_with("pg_") && !catalog_.has_relation(name)) {
+    return make_unsupported_error(fmt::format("system catalog \"{}\"", name));
+  }
+  SIDEDB_ASSIGN(auto table, resolve_table_name(catalog_, name));
+  if (relation.alias == nullptr) return &add_table_reference(std::move(table), std::string(name));
+  SIDEDB_TRY(check_supported_fields(relation.alias->base, {"aliasname"}));
+  return &add_table_reference(std::move(table), relation.alias->aliasname);
+}
+
+TableReference& BindContext::add_table_reference(std::shared_ptr<const Table> table, std::string name) {
+  TableCodec codec(*table);
+  return plan_.table_references.emplace_back(
+      TableReference{std::move(table), std::move(name), plan_.table_references.size(), std::move(codec)});
+}
+
+ExpressionPointer BindContext::bind_column(TableReference& reference, size_t column_index) {
+  auto position = std::ranges::lower_bound(reference.column_slots, column_index, {}, &ColumnSlot::column_index);
+  if (position == reference.column_slots.end() || position->column_index != column_index) {
+    position = reference.column_slots.insert(position, {column_index, allocate_slots()});
+  }
+  return make_slot_reference(reference.table->columns[column_index].type, position->slot);
+}
+
+Result<ExpressionPointer> BindContext::bind_parameter(int32_t number) {
+  if (!options_.parameter_types || number < 1 || number > kMaximumParameterCount) {
+    return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}", number);
+  }
+  const size_t index = number - 1;
+  if (index >= plan_.parameter_types.size()) plan_.parameter_types.resize(index + 1, TypeId::kUnknown);
+  const TypeId type = plan_.parameter_types[index];
+  if (!is_supported_type(type)) return make_unsupported_error(fmt::format("parameter type {}", format_type_name(type)));
+  return make_expression({.kind = ExpressionKind::kParameter, .type = {type}, .index = index});
+}
+
+ExpressionPointer BindContext::bind_sequence(const Sequence& sequence) {
+  const std::pair dependency(sequence.id, sequence.name);
+  if (std::ranges::count(plan_.sequences, dependency) == 0) plan_.sequences.push_back(dependency);
+  return make_constant({TypeId::kBigint}, Value::make_integer(sequence.id.value));
+}
+
+Result<ExpressionPointer> BindContext::assign_type(const Expression& untyped, TypeId type) {
+  if (untyped.kind == ExpressionKind::kConstant) {
+    if (untyped.constant.is_null()) return make_constant({type}, Value());
+    SIDEDB_ASSIGN(Value value, parse_text_value(type, untyped.constant.get_string(), options_.time_zone));
+    return make_constant({type}, std::move(value));
+  }
+  TypeId& parameter_type = plan_.parameter_types[untyped.index];
+  if (parameter_type != TypeId::kUnknown && parameter_type != type) {
+    return make_error(ErrorCode::kAmbiguousParameter, "inconsistent types deduced for parameter ${}: {} versus {}",
+                      untyped.index + 1, format_type_name(parameter_type), format_type_name(type));
+  }
+  parameter_type = type;
+  return bind_parameter(static_cast<int32_t>(untyped.index + 1));
+}
+
+Result<ExpressionPointer> BindContext::coerce_expression(ExpressionPointer expression, SqlType target,
+                                                         CastContext cast_context) {
+  if (expression->type.id == TypeId::kUnknown) {
+    SIDEDB_ASSIGN(expression, assign_type(*expression, target.id));
+  }
+  const TypeId source = expression->type.id;
+  const bool keeps_modifier = target.modifier == -1 && cast_context != CastContext::kExplicit;
+  if (expression->type == target || (source == target.id && keeps_modifier)) return expression;
+  if (!is_cast_allowed(source, target.id, cast_context)) {
+    return make_error(ErrorCode::kCannotCoerce, "cannot cast type {} to {}", format_type_name(source),
+                      format_type_name(target.id));
+  }
+  // A relabeled column is still recognized as a key column.
+  const bool is_variable = expression->kind == ExpressionKind::kSlot || expression->kind == ExpressionKind::kParameter;
+  if (is_variable && is_relabeling_cast(source, target)) {
+    return make_expression({.kind = expression->kind, .type = target, .index = expression->index});
+  }
+  return make_expression({.kind = ExpressionKind::kCast,
+                          .type = target,
+                          .arguments = {std::move(expression)},
+                          .cast_context = cast_context});
+}
+
+Result<ExpressionPointer> BindContext::coerce_for_assignment(ExpressionPointer expression, SqlType target,
+                                                             std::string_view description) {
+  if (!is_cast_allowed(expression->type.id, target.id, CastContext::kAssignment)) {
+    return make_error(ErrorCode::kDatatypeMismatch, "{} must be of type {}, but the expression is of type {}",
+                      description, format_type_name(target.id), format_type_name(expression->type.id));
+  }
+  return coerce_expression(std::move(expression), target, CastContext::kAssignment);
+}
+
+Result<ExpressionPointer> BindContext::resolve_unknown_type(ExpressionPointer expression) {
+  if (expression->type.id != TypeId::kUnknown) return expression;
+  return assign_type(*expression, TypeId::kText);
+}
+
+Result<SqlType> BindContext::coerce_to_common_type(std::span<ExpressionPointer> expressions,
+                                                   std::string_view construct) {
+  SIDEDB_ASSIGN(const TypeId type, select_common_type(list_expression_types(expressions), construct));
+  for (ExpressionPointer& expression : expressions) {
+    SIDEDB_ASSIGN(expression, coerce_expression(expression, {type}));
+  }
+  const SqlType first_type = expressions.front()->type;
+  const bool have_same_modifier = std::ranges::all_of(
+      expressions, [&](const ExpressionPointer& expression) { return expression->type == first_type; });
+  return have_same_modifier ? first_type : SqlType{type};
+}
+
+Result<std::shared_ptr<const Table>> resolve_table_name(const Catalog& catalog, std::string_view name) {
+  if (std::shared_ptr<const Table> table = catalog.find_table(name)) return table;
+  if (catalog.has_relation(name)) return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name);
+  return make_error(ErrorCode::kUndefinedTable, "relation \"{}\" does not exist", name);
+}
+
+Result<size_t> resolve_column_name(const Table& table, std::string_view name) {
+  if (const Column* column = table.find_column(name)) return table.get_column_index(column->id);
+  return make_error(ErrorCode::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", name, table.name);
+}
+
+std::vector<TypeId> list_expression_types(std::span<const ExpressionPointer> expressions) {
+  std::vector<TypeId> types;
+  for (const ExpressionPointer& expression : expressions) types.push_back(expression->type.id);
+  return types;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,60 @@
+// The state shared by the binders of one statement: name lookup in the catalog, slots, parameters and coercion.
+#pragma once
+
+#include "sql/executor/plan.h"
+#include "sql/parser/parse_nodes.h"
+
+namespace sidedb {
+
+struct BindOptions {
+  TimeZone time_zone;  // of timestamptz literals
+  // Those that the client declared; kUnspecified ones are inferred. nullopt: parameters are not allowed.
+  std::optional<std::span<const TypeId>> parameter_types;
+  MapId newest_usable_index = MapId::get_maximum();
+};
+
+// Fills a plan, which must outlive it, as must the catalog.
+class BindContext {
+ public:
+  BindContext(const Catalog& catalog, const BindOptions& options, Plan& plan);
+
+  const Catalog& get_catalog() const { return catalog_; }
+  const BindOptions& get_options() const { return options_; }
+  Plan& get_plan() const { return plan_; }
+
+  // Returns the first of slot_count new, consecutive slots.
+  size_t allocate_slots(size_t slot_count = 1);
+  Result<TableReference*> add_table_reference(const PgQuery__RangeVar& relation);
+  TableReference& add_table_reference(std::shared_ptr<const Table> table, std::string name);
+  ExpressionPointer bind_column(TableReference& reference, size_t column_index);
+  // A parameter whose type is not known yet has type kUnknown until it is coerced.
+  Result<ExpressionPointer> bind_parameter(int32_t number);
+  // The sequence's id as a bigint constant.
+  ExpressionPointer bind_sequence(const Sequence& sequence);
+
+  // kCannotCoerce if cast_context has no such cast. Only an explicit cast removes a modifier.
+  Result<ExpressionPointer> coerce_expression(ExpressionPointer expression, SqlType target,
+                                              CastContext cast_context = CastContext::kImplicit);
+  // As an assignment; kDatatypeMismatch names the target with description, such as "argument of WHERE".
+  Result<ExpressionPointer> coerce_for_assignment(ExpressionPointer expression, SqlType target,
+                                                  std::string_view description);
+  // Makes an untyped literal or parameter text.
+  Result<ExpressionPointer> resolve_unknown_type(ExpressionPointer expression);
+  // Coerces expressions to their common type and returns it.
+  Result<SqlType> coerce_to_common_type(std::span<ExpressionPointer> expressions, std::string_view construct);
+
+ private:
+  Result<ExpressionPointer> assign_type(const Expression& untyped, TypeId type);
+
+  const Catalog& catalog_;
+  BindOptions options_;
+  Plan& plan_;
+};
+
+// kUndefinedTable, or kWrongObjectType for an index or sequence.
+Result<std::shared_ptr<const Table>> resolve_table_name(const Catalog& catalog, std::string_view name);
+// The index in Table::columns, or kUndefinedColumn.
+Result<size_t> resolve_column_name(const Table& table, std::string_view name);
+std::vector<TypeId> list_expression_types(std::span<const ExpressionPointer> expressions);
+
+}  // namespace sidedb

@@ -1,0 +1,65 @@
+// Turns parse nodes into typed expressions. operator_binding.cc has the methods for operators and function calls.
+#pragma once
+
+#include "sql/binder/bind_context.h"
+#include "sql/functions/overload_resolution.h"
+
+namespace sidedb {
+
+// What the expressions of one clause can refer to.
+struct Scope {
+  std::string_view clause_name;  // for error messages
+  std::vector<TableReference*> tables;
+  std::vector<AggregateCall>* aggregate_calls = nullptr;  // null: aggregates are not allowed
+};
+
+class ExpressionBinder {
+ public:
+  ExpressionBinder(BindContext& context, Scope scope) : context_(context), scope_(std::move(scope)) {}
+
+  // The result has type kUnknown for an untyped literal or parameter.
+  Result<ExpressionPointer> bind_expression(const ParseNode& node);
+  // A boolean expression, or null if node is null.
+  Result<ExpressionPointer> bind_predicate(const ParseNode* node);
+  // The tables of the scope that the qualifier of a column name or of * selects.
+  Result<std::vector<TableReference*>> resolve_qualifier(const PgQuery__ColumnRef& column) const;
+
+ private:
+  Result<ExpressionPointer> bind_node(const ParseNode& node);
+  Result<ExpressionList> bind_expressions(ParseNodeList nodes);
+  Result<ExpressionPointer> bind_condition(const ParseNode& node, std::string_view construct);
+  Result<ExpressionPointer> bind_column_reference(const PgQuery__ColumnRef& column);
+  Result<ExpressionPointer> bind_cast(const PgQuery__TypeCast& cast);
+  Result<ExpressionPointer> bind_logical_operator(const PgQuery__BoolExpr& expression);
+  Result<ExpressionPointer> bind_null_test(const PgQuery__NullTest& test);
+  Result<ExpressionPointer> bind_boolean_test(const PgQuery__BooleanTest& test);
+  Result<ExpressionPointer> bind_case(const PgQuery__CaseExpr& expression);
+  Result<ExpressionPointer> bind_case_branches(const PgQuery__CaseExpr& expression, const ExpressionPointer& operand);
+  Result<ExpressionPointer> bind_coalesce(const PgQuery__CoalesceExpr& expression);
+  Result<ExpressionPointer> bind_greatest_or_least(const PgQuery__MinMaxExpr& expression);
+  Result<ExpressionPointer> bind_value_function(const PgQuery__SQLValueFunction& function);
+  // Returns bind_body's expression, which may use its argument several times while operand is evaluated once.
+  Result<ExpressionPointer> bind_with_operand(
+      ExpressionPointer operand, absl::FunctionRef<Result<ExpressionPointer>(const ExpressionPointer&)> bind_body);
+
+  Result<ExpressionPointer> bind_operator(const PgQuery__AExpr& expression);
+  Result<ExpressionPointer> bind_in_list(std::string_view operator_name, ExpressionList operands);
+  Result<ExpressionPointer> bind_between(PgQuery__AExprKind kind, const ExpressionList& operands);
+  Result<ExpressionPointer> bind_distinctness(ExpressionList operands);
+  Result<ExpressionPointer> bind_nullif(ExpressionList operands);
+  Result<ExpressionPointer> bind_function_call(const PgQuery__FuncCall& call);
+  Result<ExpressionPointer> bind_aggregate_call(const PgQuery__FuncCall& call, std::string_view name);
+  Result<ExpressionPointer> bind_sequence_argument(const ParseNode& node);
+  // Chooses the overload and coerces arguments to its parameter types.
+  Result<const Function*> resolve_call(std::string_view name, ExpressionList& arguments, CallSyntax syntax);
+  Result<ExpressionPointer> make_resolved_call(std::string_view name, ExpressionList arguments,
+                                               CallSyntax syntax = CallSyntax::kOperator);
+
+  BindContext& context_;
+  Scope scope_;
+};
+
+// Calls a function that has one overload, with arguments of its types.
+ExpressionPointer make_builtin_call(std::string_view name, ExpressionList arguments);
+
+}  // namespace sidedb

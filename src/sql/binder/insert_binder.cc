@@ -1,0 +1,157 @@
+#include "sql/binder/insert_binder.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sql/binder/assignment_binder.h"
+#include "sql/binder/query_binder.h"
+#include "sql/executor/modification_nodes.h"
+
+namespace sidedb {
+namespace {
+
+class InsertBinder {
+ public:
+  InsertBinder(BindContext& context, const PgQuery__InsertStmt& statement, TableReference& target)
+      : context_(context),
+        statement_(statement),
+        target_(target),
+        table_(*target.table),
+        defaults_(table_.columns.size()) {}
+
+  Result<PlanNodePointer> bind_statement() {
+    SIDEDB_TRY(bind_column_list());
+    PlanNodePointer input = make_single_row_node();
+    if (statement_.select_stmt == nullptr) {
+      SIDEDB_TRY(add_row({}));
+    } else if (const PgQuery__SelectStmt& source = *statement_.select_stmt->select_stmt; source.n_values_lists > 0) {
+      SIDEDB_TRY(bind_values(source));
+    } else {
+      SIDEDB_ASSIGN(BoundQuery query, bind_select(context_, source, true));
+      ExpressionList values;
+      for (const Target& target : query.targets) values.push_back(target.expression);
+      SIDEDB_TRY(add_row(values));
+      input = make_sort_node(std::move(query.root), {});
+    }
+    SIDEDB_ASSIGN(ConflictClause conflict_clause, bind_conflict_clause());
+    return make_insert_node(std::move(input), target_, std::move(rows_), std::move(conflict_clause));
+  }
+
+ private:
+  Status bind_column_list() {
+    for (const ParseNode* node : SIDEDB_NODE_LIST(statement_, cols)) {
+      SIDEDB_TRY(check_supported_fields(node->res_target->base, {"name"}));
+      SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table_, node->res_target->name));
+      if (std::ranges::count(column_indexes_, column_index) > 0) {
+        return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once",
+                          node->res_target->name);
+      }
+      column_indexes_.push_back(column_index);
+    }
+    for (size_t i = 0; statement_.n_cols == 0 && i < table_.columns.size(); ++i) column_indexes_.push_back(i);
+    return Ok{};
+  }
+
+  Status bind_values(const PgQuery__SelectStmt& source) {
+    SIDEDB_TRY(check_supported_fields(source.base, {"values_lists"}));
+    ExpressionBinder binder(context_, {"VALUES"});
+    for (const ParseNode* row : SIDEDB_NODE_LIST(source, values_lists)) {
+      if (row->list->n_items != source.values_lists[0]->list->n_items) {
+        return Error{ErrorCode::kSyntaxError, "VALUES lists must all be the same length"};
+      }
+      ExpressionList values(row->list->n_items);
+      for (size_t i = 0; i < values.size(); ++i) {
+        if (row->list->items[i]->node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) continue;
+        SIDEDB_ASSIGN(values[i], binder.bind_expression(*row->list->items[i]));
+      }
+      SIDEDB_TRY(add_row(values));
+    }
+    return Ok{};
+  }
+
+  // values follow the column list; a null one stands for DEFAULT.
+  Status add_row(const ExpressionList& values) {
+    if (values.size() > column_indexes_.size()) {
+      return Error{ErrorCode::kSyntaxError, "INSERT has more expressions than target columns"};
+    }
+    if (values.size() < statement_.n_cols) {
+      return Error{ErrorCode::kSyntaxError, "INSERT has more target columns than expressions"};
+    }
+    ExpressionList& row = rows_.emplace_back(table_.columns.size());
+    for (size_t i = 0; i < values.size(); ++i) {
+      if (!values[i]) continue;
+      SIDEDB_ASSIGN(row[column_indexes_[i]], coerce_to_column(context_, values[i], table_.columns[column_indexes_[i]]));
+    }
+    for (size_t i = 0; i < row.size(); ++i) {
+      if (row[i]) continue;
+      if (!defaults_[i]) {
+        SIDEDB_ASSIGN(defaults_[i], bind_column_default(context_, table_.columns[i]));
+      }
+      row[i] = defaults_[i];
+    }
+    std::vector<KeyEquality> key;
+    for (const KeyCodec::Part& part : target_.codec.get_primary_key_codec().get_parts()) {
+      key.push_back({part.format, {row[part.column_index]}});
+    }
+    if (!key.empty()) context_.get_plan().add_key_prefetch(table_.id, std::move(key));
+    return Ok{};
+  }
+
+  // The primary key is the only constraint that a row can conflict with.
+  Status check_conflict_target(const PgQuery__InferClause& target) const {
+    SIDEDB_TRY(check_supported_fields(target.base, {"index_elems", "conname"}));
+    if (*target.conname != '\0') {
+      if (table_.primary_key_name == target.conname) return Ok{};
+      return make_error(ErrorCode::kUndefinedObject, R"(constraint "{}" for table "{}" does not exist)", target.conname,
+                        table_.name);
+    }
+    std::set<ColumnId> columns;
+    for (const ParseNode* node : SIDEDB_NODE_LIST(target, index_elems)) {
+      SIDEDB_TRY(check_supported_fields(node->index_elem->base, {"name"}));
+      SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table_, node->index_elem->name));
+      columns.insert(table_.columns[column_index].id);
+    }
+    std::set<ColumnId> key_columns;
+    for (const KeyColumn& key_column : table_.primary_key) key_columns.insert(key_column.column);
+    if (columns == key_columns) return Ok{};
+    return Error{ErrorCode::kInvalidColumnReference,
+                 "there is no unique or exclusion constraint matching the ON CONFLICT specification"};
+  }
+
+  Result<ConflictClause> bind_conflict_clause() {
+    const PgQuery__OnConflictClause* clause = statement_.on_conflict_clause;
+    if (clause == nullptr) return ConflictClause{};
+    if (clause->infer != nullptr) SIDEDB_TRY(check_conflict_target(*clause->infer));
+    if (clause->action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING) {
+      return ConflictClause{ConflictAction::kDoNothing};
+    }
+    if (clause->infer == nullptr) {
+      return Error{ErrorCode::kSyntaxError,
+                   "ON CONFLICT DO UPDATE requires inference specification or constraint name"};
+    }
+    TableReference& excluded = context_.add_table_reference(target_.table, "excluded");
+    const Scope scope{"ON CONFLICT DO UPDATE", {&target_, &excluded}};
+    ConflictClause result{ConflictAction::kUpdate, &excluded};
+    SIDEDB_ASSIGN(result.assignments,
+                  bind_assignments(context_, scope, table_, SIDEDB_NODE_LIST(*clause, target_list)));
+    SIDEDB_ASSIGN(result.predicate, ExpressionBinder(context_, scope).bind_predicate(clause->where_clause));
+    return result;
+  }
+
+  BindContext& context_;
+  const PgQuery__InsertStmt& statement_;
+  TableReference& target_;
+  const Table& table_;
+  std::vector<size_t> column_indexes_;
+  ExpressionList defaults_;  // by column; bound on first use
+  std::vector<ExpressionList> rows_;
+};
+
+}  // namespace
+
+Result<PlanNodePointer> bind_insert(BindContext& context, const PgQuery__InsertStmt& statement,
+                                    TableReference& target) {
+  return InsertBinder(context, statement, target).bind_statement();
+}
+
+}  // namespace sidedb

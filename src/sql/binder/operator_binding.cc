@@ -1,0 +1,193 @@
+// The methods of ExpressionBinder for operators, function calls and aggregates.
+#include <algorithm>
+
+#include "sql/binder/expression_binder.h"
+
+namespace sidedb {
+namespace {
+
+bool is_aggregate_name(std::string_view name) {
+  const std::deque<Function>* overloads = FunctionRegistry::get_instance().find_overloads(name);
+  return overloads != nullptr && overloads->front().aggregate.has_value();
+}
+
+bool is_null_literal(const ExpressionPointer& expression) {
+  return expression->kind == ExpressionKind::kConstant && expression->type.id == TypeId::kUnknown &&
+         expression->constant.is_null();
+}
+
+}  // namespace
+
+Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, ExpressionList& arguments,
+                                                       CallSyntax syntax) {
+  SIDEDB_ASSIGN(const Function* function, resolve_overload(name, list_expression_types(arguments), syntax));
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    ExpressionPointer& argument = arguments[i];
+    const TypeId type = function->get_parameter_type(i);
+    if (type == kAnyType && argument->kind == ExpressionKind::kParameter && argument->type.id == TypeId::kUnknown) {
+      return make_error(ErrorCode::kIndeterminateDatatype, "could not determine data type of parameter ${}",
+                        argument->index + 1);
+    }
+    SIDEDB_ASSIGN(argument, type == kAnyType ? context_.resolve_unknown_type(argument)
+                                             : context_.coerce_expression(argument, {type}));
+  }
+  return function;
+}
+
+Result<ExpressionPointer> ExpressionBinder::make_resolved_call(std::string_view name, ExpressionList arguments,
+                                                               CallSyntax syntax) {
+  SIDEDB_ASSIGN(const Function* function, resolve_call(name, arguments, syntax));
+  return make_call(*function, std::move(arguments));
+}
+
+Result<ExpressionPointer> ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
+  if (expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY) return make_unsupported_error("ANY with an array");
+  if (expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL) return make_unsupported_error("ALL with an array");
+  if (expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR) return make_unsupported_error("SIMILAR TO");
+  SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(expression, name)));
+  std::vector<ParseNode*> operand_nodes;
+  if (expression.lexpr != nullptr) operand_nodes.push_back(expression.lexpr);
+  const bool has_list = expression.rexpr->node_case == PG_QUERY__NODE__NODE_LIST;
+  std::ranges::copy(has_list ? SIDEDB_NODE_LIST(*expression.rexpr->list, items) : ParseNodeList(&expression.rexpr, 1),
+                    std::back_inserter(operand_nodes));
+  SIDEDB_ASSIGN(ExpressionList operands, bind_expressions(operand_nodes));
+
+  switch (expression.kind) {
+    case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
+    case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
+    case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
+      return make_resolved_call(name, std::move(operands));
+    case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
+      return bind_in_list(name, std::move(operands));
+    case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:
+      return bind_nullif(std::move(operands));
+    case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
+      return bind_distinctness(std::move(operands));
+    case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT: {
+      SIDEDB_ASSIGN(ExpressionPointer is_distinct, bind_distinctness(std::move(operands)));
+      return make_builtin_call(kNotFunction, {std::move(is_distinct)});
+    }
+    default:
+      return bind_between(expression.kind, operands);
+  }
+}
+
+// As in PostgreSQL, a list of several values without columns shares one type with the operand. Any other list is a
+// chain of comparisons.
+Result<ExpressionPointer> ExpressionBinder::bind_in_list(std::string_view operator_name, ExpressionList operands) {
+  const std::span items = std::span(operands).subspan(1);
+  const bool is_negated = operator_name != "=";
+  if (items.size() > 1 && std::ranges::none_of(items, &Expression::reads_slots) &&
+      select_common_type(list_expression_types(operands), "IN")) {
+    SIDEDB_TRY(context_.coerce_to_common_type(operands, "IN"));
+    ExpressionPointer is_member =
+        make_expression({.kind = ExpressionKind::kIn, .type = {TypeId::kBoolean}, .arguments = std::move(operands)});
+    return is_negated ? make_builtin_call(kNotFunction, {is_member}) : is_member;
+  }
+  ExpressionList comparisons;
+  for (const ExpressionPointer& item : items) {
+    SIDEDB_ASSIGN(comparisons.emplace_back(), make_resolved_call(operator_name, {operands[0], item}));
+  }
+  return make_logical_expression(is_negated ? ExpressionKind::kAnd : ExpressionKind::kOr, std::move(comparisons));
+}
+
+Result<ExpressionPointer> ExpressionBinder::bind_between(PgQuery__AExprKind kind, const ExpressionList& operands) {
+  const bool is_symmetric =
+      kind == PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN_SYM || kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN_SYM;
+  const bool is_negated =
+      kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN || kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN_SYM;
+  ExpressionList alternatives;
+  for (size_t lower = 1; lower <= (is_symmetric ? 2 : 1); ++lower) {
+    SIDEDB_ASSIGN(ExpressionPointer lower_test, make_resolved_call(">=", {operands[0], operands[lower]}));
+    SIDEDB_ASSIGN(ExpressionPointer upper_test, make_resolved_call("<=", {operands[0], operands[3 - lower]}));
+    alternatives.push_back(make_logical_expression(ExpressionKind::kAnd, {lower_test, upper_test}));
+  }
+  ExpressionPointer is_between = make_logical_expression(ExpressionKind::kOr, std::move(alternatives));
+  return is_negated ? make_builtin_call(kNotFunction, {is_between}) : is_between;
+}
+
+Result<ExpressionPointer> ExpressionBinder::bind_distinctness(ExpressionList operands) {
+  if (is_null_literal(operands[1])) return make_resolved_call(kIsNotNullFunction, {operands[0]});
+  SIDEDB_TRY(resolve_call("=", operands, CallSyntax::kOperator));
+  return make_builtin_call(kIsDistinctFunction, std::move(operands));
+}
+
+Result<ExpressionPointer> ExpressionBinder::bind_nullif(ExpressionList operands) {
+  const ExpressionPointer original = operands[0];
+  SIDEDB_TRY(resolve_call("=", operands, CallSyntax::kOperator));
+  // PostgreSQL compares integers, or dates and timestamps, of different types without converting the first.
+  const auto have_category = [&](bool (*has_category)(TypeId)) {
+    return has_category(original->type.id) && has_category(operands[1]->type.id);
+  };
+  const bool keeps_type = have_category(is_integer_type) || have_category(is_datetime_type);
+  return bind_with_operand(
+      keeps_type ? original : operands[0], [&](const ExpressionPointer& value) -> Result<ExpressionPointer> {
+        SIDEDB_ASSIGN(ExpressionPointer is_equal, make_resolved_call("=", {value, operands[1]}));
+        return make_expression({.kind = ExpressionKind::kCase,
+                                .type = value->type,
+                                .arguments = {std::move(is_equal), make_constant(value->type, Value()), value}});
+      });
+}
+
+Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__FuncCall& call) {
+  SIDEDB_TRY(check_supported_fields(call.base, {"funcname", "args", "agg_star", "agg_distinct", "funcformat"}));
+  SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(call, funcname)));
+  if (is_aggregate_name(name)) return bind_aggregate_call(call, name);
+  const bool takes_sequence = name == "nextval" || name == "currval" || name == "setval";
+  ExpressionList arguments;
+  for (const ParseNode* node : SIDEDB_NODE_LIST(call, args)) {
+    const bool is_sequence = takes_sequence && arguments.empty();
+    SIDEDB_ASSIGN(arguments.emplace_back(), is_sequence ? bind_sequence_argument(*node) : bind_expression(*node));
+  }
+  // The functions behind SQL syntax rely on the binder for their argument types.
+  if (std::ranges::any_of(name, [](char character) { return character >= 'A' && character <= 'Z'; })) {
+    return make_error(ErrorCode::kUndefinedFunction, "function \"{}\" does not exist", name);
+  }
+  SIDEDB_ASSIGN(ExpressionPointer expression, make_resolved_call(name, std::move(arguments), CallSyntax::kFunction));
+  if (call.agg_star != 0 || call.agg_distinct != 0) {
+    return make_error(ErrorCode::kWrongObjectType, "* or DISTINCT specified, but {} is not an aggregate function",
+                      name);
+  }
+  return expression;
+}
+
+Result<ExpressionPointer> ExpressionBinder::bind_aggregate_call(const PgQuery__FuncCall& call, std::string_view name) {
+  if (scope_.aggregate_calls == nullptr) {
+    return make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}", scope_.clause_name);
+  }
+  ExpressionBinder argument_binder(context_, {"the arguments of an aggregate", scope_.tables});
+  SIDEDB_ASSIGN(ExpressionList arguments, argument_binder.bind_expressions(SIDEDB_NODE_LIST(call, args)));
+  SIDEDB_ASSIGN(const Function* function, resolve_call(name, arguments, CallSyntax::kFunction));
+  if (arguments.empty() && call.agg_star == 0) {
+    return make_error(ErrorCode::kWrongObjectType, "{}(*) must be used to call a parameterless aggregate", name);
+  }
+  AggregateCall aggregate{function, arguments.empty() ? nullptr : arguments[0], call.agg_distinct != 0};
+  if (const TypeId state_type = function->aggregate->state_type; state_type != kAnyType) {
+    SIDEDB_ASSIGN(aggregate.argument, context_.coerce_expression(aggregate.argument, {state_type}));
+  }
+  std::vector<AggregateCall>& calls = *scope_.aggregate_calls;
+  auto existing = std::ranges::find_if(calls, [&](const AggregateCall& other) {
+    return other.function == function && other.is_distinct == aggregate.is_distinct &&
+           (!other.argument || are_expressions_equal(*other.argument, *aggregate.argument));
+  });
+  if (existing == calls.end()) {
+    aggregate.slot = context_.allocate_slots();
+    existing = calls.insert(calls.end(), std::move(aggregate));
+  }
+  return make_slot_reference({function->result_type}, existing->slot);
+}
+
+// A constant name is resolved now, and any other at execution.
+Result<ExpressionPointer> ExpressionBinder::bind_sequence_argument(const ParseNode& node) {
+  const bool is_regclass_cast = node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST &&
+                                get_string(*SIDEDB_NODE_LIST(*node.type_cast->type_name, names).back()) == "regclass";
+  SIDEDB_ASSIGN(ExpressionPointer name, bind_expression(is_regclass_cast ? *node.type_cast->arg : node));
+  if (is_integer_type(name->type.id)) return make_unsupported_error("a sequence OID");
+  SIDEDB_ASSIGN(ExpressionPointer lookup, make_resolved_call(kSequenceIdFunction, {name}, CallSyntax::kFunction));
+  name = lookup->arguments[0];
+  if (name->kind != ExpressionKind::kConstant || name->constant.is_null()) return lookup;
+  SIDEDB_ASSIGN(const Sequence* sequence, resolve_sequence_name(context_.get_catalog(), name->constant.get_string()));
+  return context_.bind_sequence(*sequence);
+}
+
+}  // namespace sidedb

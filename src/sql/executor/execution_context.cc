@@ -1,0 +1,75 @@
+#include "sql/executor/execution_context.h"
+
+#include "sql/session/setting_statements.h"
+
+namespace sidedb {
+
+void SessionState::begin_statement() {
+  if (!transaction.snapshot_object_id) {
+    transaction.snapshot_object_id = engine.get_catalog()->last_object_id;
+    engine.set_isolation_level(transaction.isolation_level);
+  }
+  engine.begin_statement();
+}
+
+Status SessionState::check_writable(std::string_view command) const {
+  if (!transaction.is_read_only) return Ok{};
+  return make_error(ErrorCode::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction", command);
+}
+
+Result<SessionSettings::Setting> SessionState::get_setting(std::string_view name) const {
+  return get_session_setting(connection.get_settings(), {transaction.isolation_level, transaction.is_read_only}, name);
+}
+
+LockTimeoutScope::LockTimeoutScope(SessionState& session) : session_(session) {
+  const Duration timeout = session.connection.get_settings().get_lock_timeout();
+  if (timeout == Duration::zero()) return;
+  timer_.start_timer(timeout, [this] {
+    has_expired_ = true;
+    session_.engine.interrupt({ErrorCode::kLockNotAvailable, "canceling statement due to lock timeout"});
+  });
+}
+
+LockTimeoutScope::~LockTimeoutScope() {
+  if (has_expired_ && !session_.interruption) session_.engine.clear_interrupt();
+}
+
+TimeZone ExecutionContext::get_time_zone() const {
+  return session == nullptr ? TimeZone() : session->connection.get_settings().get_time_zone();
+}
+
+Status ExecutionContext::count_examined_rows(uint64_t row_count) {
+  examined_row_count += row_count;
+  if (examined_row_count <= session->settings.statement_row_budget) return Ok{};
+  Error error = make_error(ErrorCode::kProgramLimitExceeded,
+                           "statement exceeds the primary's row budget of {} rows; run it on the scan endpoint",
+                           session->settings.statement_row_budget);
+  error.hint = "\"sidedb status\" prints the scan endpoint's URL. Use \"sidedb load\" for bulk changes.";
+  return error;
+}
+
+Status ExecutionContext::count_buffered_bytes(uint64_t byte_count) {
+  buffered_bytes += byte_count;
+  if (buffered_bytes <= session->settings.memory_bytes) return Ok{};
+  return make_error(ErrorCode::kOutOfMemory,
+                    "statement buffers more than memory_bytes ({}) on the primary; run it on the scan endpoint",
+                    session->settings.memory_bytes);
+}
+
+Result<Frame> ExecutionContext::save_frame() {
+  uint64_t byte_count = sizeof(Frame);
+  for (const Value& value : frame.slots) byte_count += value.get_memory_bytes();
+  for (const KeyedRow& row : frame.rows) byte_count += row.key.size() + (row.row ? row.row->size() : 0);
+  SIDEDB_TRY(count_buffered_bytes(byte_count));
+  return frame;
+}
+
+Task<Status> ExecutionContext::yield_and_check_interruption() const {
+  co_await yield_to_loop();
+  if (session->interruption) co_return *session->interruption;
+  co_return Ok{};
+}
+
+int64_t get_current_timestamp() { return convert_wall_time_to_timestamp(get_environment().get_wall_time()); }
+
+}  // namespace sidedb

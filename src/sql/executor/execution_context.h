@@ -1,0 +1,86 @@
+// The state that expressions and plan nodes read and write. It belongs to the connection's event loop.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "common/settings.h"
+#include "pgwire/scoped_timer.h"
+#include "pgwire/session_handler.h"
+#include "sql/engine.h"
+
+namespace sidedb {
+
+// The properties of the open transaction.
+struct TransactionProperties {
+  IsolationLevel isolation_level = IsolationLevel::kReadCommitted;
+  bool is_read_only = false;
+  int64_t start_timestamp = 0;
+  // Catalog::last_object_id when the first snapshot was taken; nullopt before that.
+  std::optional<uint32_t> snapshot_object_id;
+  std::vector<MapId> created_tables;
+};
+
+// The part of a session that outlives statements.
+struct SessionState {
+  EngineSession& engine;
+  SessionContext& connection;
+  const Settings& settings;
+  TransactionProperties transaction;
+  absl::flat_hash_map<SequenceId, int64_t> current_sequence_values;
+  SequenceId last_used_sequence;
+  std::optional<Error> interruption;
+  std::string row_buffer;  // in which new rows are encoded
+
+  // Takes the statement's snapshot. Call it after locking the statement's tables.
+  void begin_statement();
+  // kReadOnlySqlTransaction, naming command, in a read-only transaction.
+  Status check_writable(std::string_view command) const;
+  // The value of a run-time parameter, those of the open transaction included.
+  Result<SessionSettings::Setting> get_setting(std::string_view name) const;
+};
+
+// While it exists, the engine's lock waits are bounded by the session's lock_timeout.
+class LockTimeoutScope {
+ public:
+  explicit LockTimeoutScope(SessionState& session);
+  LockTimeoutScope(const LockTimeoutScope&) = delete;
+  LockTimeoutScope& operator=(const LockTimeoutScope&) = delete;
+  ~LockTimeoutScope();
+
+ private:
+  SessionState& session_;
+  ScopedTimer timer_;
+  bool has_expired_ = false;
+};
+
+// The current row of a plan. Nodes that buffer rows save and restore it as a whole.
+struct Frame {
+  absl::InlinedVector<Value, 8> slots;
+  absl::InlinedVector<KeyedRow, 2> rows;  // the stored row of each table reference
+};
+
+// The state of one execution of a statement.
+struct ExecutionContext {
+  SessionState* session = nullptr;  // null only for immutable expressions
+  std::span<const Value> parameters;
+  std::optional<int64_t> statement_timestamp;  // read from the clock on first use
+  Frame frame;
+  uint64_t examined_row_count = 0;
+  uint64_t buffered_bytes = 0;
+
+  EngineSession& get_engine() const { return session->engine; }
+  TimeZone get_time_zone() const;
+  // Counts rows against Settings::statement_row_budget.
+  Status count_examined_rows(uint64_t row_count);
+  // Counts memory that is held until the statement ends against Settings::memory_bytes.
+  Status count_buffered_bytes(uint64_t byte_count);
+  // A copy of frame, counted as buffered.
+  Result<Frame> save_frame();
+  // Lets the loop serve other connections, then fails if the statement was interrupted. For long loops.
+  Task<Status> yield_and_check_interruption() const;
+};
+
+int64_t get_current_timestamp();
+
+}  // namespace sidedb

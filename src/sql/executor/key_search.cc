@@ -1,0 +1,98 @@
+#include "sql/executor/key_search.h"
+
+#include <algorithm>
+
+#include "sql/expression/evaluator.h"
+
+namespace sidedb {
+namespace {
+
+struct KeyPart {
+  std::string bytes;
+  bool is_exact = true;  // false: the nearest value that the column can hold
+};
+
+// nullopt if value is beyond the range of a scaled numeric column.
+std::optional<KeyPart> encode_key_part(const KeyPartFormat& format, Value value) {
+  KeyPart part;
+  if (is_scaled_numeric(format.type) && !value.is_null()) {
+    Result<Value> rounded = apply_modifier(format.type, value, CastContext::kAssignment);
+    if (!rounded) return std::nullopt;
+    part.is_exact = *rounded == value;
+    value = *std::move(rounded);
+  }
+  CellArena arena;
+  append_key_part(part.bytes, format, convert_value_to_cell(format.type, value, arena));
+  return part;
+}
+
+Result<KeyList> encode_equality_values(const KeyEquality& equality, ExecutionContext& context) {
+  KeyList parts;
+  if (equality.values.empty() && equality.format.is_nullable) {
+    parts.push_back(encode_key_part(equality.format, Value())->bytes);
+  }
+  for (const ExpressionPointer& expression : equality.values) {
+    SIDEDB_ASSIGN(Value value, evaluate_synchronously(*expression, context));
+    if (value.is_null()) continue;
+    std::optional<KeyPart> part = encode_key_part(equality.format, std::move(value));
+    if (part && part->is_exact) parts.push_back(std::move(part->bytes));
+  }
+  std::ranges::sort(parts);
+  parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
+  return parts;
+}
+
+// Keeps the keys after or before those that start with key. Returns false if none remain.
+bool restrict_range(KeyRange& range, const std::string& key, bool keeps_later_keys, bool is_inclusive) {
+  const std::string boundary = keeps_later_keys == is_inclusive ? key : make_prefix_range(key).end;
+  if (keeps_later_keys && boundary.empty()) return false;
+  range = intersect_ranges(range, keeps_later_keys ? KeyRange{boundary, ""} : KeyRange{"", boundary});
+  return !range.is_empty();
+}
+
+}  // namespace
+
+bool KeySearch::is_single_key() const {
+  return is_point_lookup &&
+         std::ranges::all_of(equalities, [](const KeyEquality& equality) { return equality.values.size() <= 1; });
+}
+
+Result<KeyList> compute_key_prefixes(std::span<const KeyEquality> equalities, ExecutionContext& context) {
+  if (equalities.empty()) return KeyList(1);
+  SIDEDB_ASSIGN(KeyList prefixes, encode_equality_values(equalities.front(), context));
+  for (const KeyEquality& equality : equalities.subspan(1)) {
+    SIDEDB_ASSIGN(const KeyList parts, encode_equality_values(equality, context));
+    KeyList combinations;
+    for (const std::string& prefix : prefixes) {
+      for (const std::string& part : parts) {
+        combinations.push_back(prefix + part);
+        if (combinations.size() > 1) SIDEDB_TRY(context.count_buffered_bytes(sizeof part + combinations.back().size()));
+      }
+    }
+    prefixes = std::move(combinations);
+  }
+  return prefixes;
+}
+
+Result<std::optional<KeyRange>> compute_key_range(const KeySearch& search, const std::string& prefix,
+                                                  ExecutionContext& context) {
+  const KeyPartFormat& format = search.bound_format;
+  KeyRange range = make_prefix_range(prefix);
+  if (!search.bounds.empty() && format.is_nullable &&
+      !restrict_range(range, prefix + encode_key_part(format, Value())->bytes, format.is_descending, false)) {
+    return std::nullopt;
+  }
+  for (const KeyBound& bound : search.bounds) {
+    if (!bound.value) continue;
+    SIDEDB_ASSIGN(Value value, evaluate_synchronously(*bound.value, context));
+    if (value.is_null()) return std::nullopt;
+    const std::optional<KeyPart> part = encode_key_part(format, std::move(value));
+    if (part && !restrict_range(range, prefix + part->bytes, bound.is_lower != format.is_descending,
+                                bound.is_inclusive || !part->is_exact)) {
+      return std::nullopt;
+    }
+  }
+  return range;
+}
+
+}  // namespace sidedb

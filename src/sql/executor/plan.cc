@@ -1,0 +1,51 @@
+#include "sql/executor/plan.h"
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kMaximumKeyPrefetches = 1024;
+
+void collect_parameters(const Expression& expression, std::vector<size_t>& parameters) {
+  if (expression.kind == ExpressionKind::kParameter && std::ranges::count(parameters, expression.index) == 0) {
+    parameters.push_back(expression.index);
+  }
+  for (const ExpressionPointer& argument : expression.arguments) {
+    if (argument->reads_parameters) collect_parameters(*argument, parameters);
+  }
+}
+
+}  // namespace
+
+bool Plan::is_valid_for(const Catalog& catalog) const {
+  const auto is_table_current = [&](const TableReference& reference) {
+    const auto found = catalog.tables.find(reference.table->id);
+    return found != catalog.tables.end() && found->second == reference.table;
+  };
+  const auto is_sequence_current = [&](const auto& sequence) {
+    const auto found = catalog.sequences.find(sequence.first);
+    return found != catalog.sequences.end() && found->second.name == sequence.second;
+  };
+  return std::ranges::all_of(table_references, is_table_current) && std::ranges::all_of(sequences, is_sequence_current);
+}
+
+void Plan::add_key_prefetch(MapId table, std::vector<KeyEquality> equalities) {
+  const auto is_known_in_advance = [](const KeyEquality& equality) {
+    return equality.values.size() == 1 && equality.values[0]->volatility == Volatility::kImmutable &&
+           !equality.values[0]->reads_slots;
+  };
+  if (key_prefetches.size() == kMaximumKeyPrefetches || !std::ranges::all_of(equalities, is_known_in_advance)) return;
+  for (const KeyEquality& equality : equalities) collect_parameters(*equality.values[0], prefetch_parameters);
+  key_prefetches.push_back({table, std::move(equalities)});
+}
+
+void Plan::prefetch_keys(EngineSession& engine, std::span<const Value> parameters) const {
+  ExecutionContext context{.parameters = parameters};
+  for (const KeyPrefetch& prefetch : key_prefetches) {
+    const Result<KeyList> keys = compute_key_prefixes(prefetch.equalities, context);
+    if (keys && !keys->empty()) engine.prefetch_row(prefetch.table, keys->front());
+  }
+}
+
+}  // namespace sidedb

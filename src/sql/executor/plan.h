@@ -1,0 +1,40 @@
+// The bound and planned form of a SELECT, INSERT, UPDATE or DELETE. Immutable once built.
+#pragma once
+
+#include "sql/executor/plan_node.h"
+
+namespace sidedb {
+
+// Primary keys that the statement will read, known from its constants and parameters alone.
+struct KeyPrefetch {
+  MapId table;
+  std::vector<KeyEquality> equalities;
+};
+
+struct Plan {
+  std::deque<TableReference> table_references;
+  std::vector<std::pair<SequenceId, std::string>> sequences;  // those resolved by name
+  MapId newest_scanned_index;
+
+  PlanNodePointer root;
+  size_t slot_count = 0;
+  std::vector<TypeId> parameter_types;
+  std::vector<KeyPrefetch> key_prefetches;
+  std::vector<size_t> prefetch_parameters;  // the indexes of the parameters that key_prefetches read
+
+  std::string_view command_tag;      // without the row count
+  std::string_view writing_command;  // what a read-only transaction refuses; empty if the plan only reads
+  bool returns_rows = false;
+  std::vector<ResultColumn> columns;
+  size_t first_output_slot = 0;  // the result columns are consecutive
+
+  // True if every table and sequence has the definition that the plan was built for. Tables are compared by identity,
+  // which also tells a transaction's uncommitted definition from any later one.
+  bool is_valid_for(const Catalog& catalog) const;
+  // Adds a prefetch if the equalities need no session, row or volatile function, and the plan's limit is not reached.
+  void add_key_prefetch(MapId table, std::vector<KeyEquality> equalities);
+  // A hint: a key that fails to evaluate is skipped.
+  void prefetch_keys(EngineSession& engine, std::span<const Value> parameters) const;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,69 @@
+// Plan operators. A node is immutable and pushes its rows to a consumer through the statement's frame, so the state of
+// an execution lives in coroutine frames, and a plan can be shared by connections.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/executor/key_search.h"
+#include "sql/executor/table_reference.h"
+
+namespace sidedb {
+
+enum class Flow : uint8_t { kContinue, kStop };
+using RowConsumer = absl::FunctionRef<Task<Result<Flow>>()>;
+
+constexpr uint64_t kAllRows = std::numeric_limits<uint64_t>::max();
+
+class PlanNode {
+ public:
+  virtual ~PlanNode() = default;
+
+  // Awaits consume_row with each row in context.frame, until it returns kStop. expected_row_count estimates after how
+  // many rows that happens; it only sizes reads.
+  virtual Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                                    RowConsumer consume_row) const = 0;
+};
+using PlanNodePointer = std::unique_ptr<const PlanNode>;
+
+struct Projection {
+  ExpressionPointer expression;
+  size_t slot = 0;
+};
+
+struct SortKey {
+  size_t slot = 0;
+  TypeId type = TypeId::kUnspecified;
+  bool is_descending = false;
+  bool are_nulls_first = false;
+};
+
+struct AggregateCall {
+  const Function* function = nullptr;
+  ExpressionPointer argument;  // cast to the aggregate's state type; null for count(*)
+  bool is_distinct = false;
+  size_t slot = 0;  // receives the result
+};
+
+enum class LockConflictAction : uint8_t { kWait, kFail, kSkip };
+
+// Table references must outlive the nodes. A function that has nothing to add, such as for a null predicate, returns
+// input.
+
+// One row without columns: the input of a statement without FROM.
+PlanNodePointer make_single_row_node();
+PlanNodePointer make_scan_node(const TableReference& reference, KeySearch search);
+PlanNodePointer make_filter_node(PlanNodePointer input, ExpressionPointer predicate);
+PlanNodePointer make_projection_node(PlanNodePointer input, std::vector<Projection> projections);
+// Reads all of input before its first row. The sort is stable, so without keys it only materializes.
+PlanNodePointer make_sort_node(PlanNodePointer input, std::vector<SortKey> keys);
+PlanNodePointer make_distinct_node(PlanNodePointer input, std::vector<SortKey> keys);
+// Produces the first row of each group, with the aggregates' slots set. Without keys there is exactly one group.
+PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<SortKey> group_keys,
+                                    std::vector<AggregateCall> calls);
+// limit and offset are bigint expressions, or null.
+PlanNodePointer make_limit_node(PlanNodePointer input, ExpressionPointer limit, ExpressionPointer offset);
+// Locks each row and continues with its newest version, if that exists and still satisfies predicate (may be null).
+PlanNodePointer make_lock_node(PlanNodePointer input, const TableReference& reference, ExpressionPointer predicate,
+                               LockConflictAction conflict_action);
+
+}  // namespace sidedb

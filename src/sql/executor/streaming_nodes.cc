@@ -1,0 +1,163 @@
+// The plan nodes that handle one row at a time.
+#include "sql/executor/plan_node.h"
+#include "sql/expression/evaluator.h"
+
+namespace sidedb {
+namespace {
+
+class SingleRowNode : public PlanNode {
+ public:
+  Task<Status> produce_rows(ExecutionContext& /*context*/, uint64_t /*expected_row_count*/,
+                            RowConsumer consume_row) const override {
+    SIDEDB_CO_TRY(co_await consume_row());
+    co_return Ok{};
+  }
+};
+
+class FilterNode : public PlanNode {
+ public:
+  FilterNode(PlanNodePointer input, ExpressionPointer predicate)
+      : input_(std::move(input)), predicate_(std::move(predicate)) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    const auto filter_row = [&]() -> Task<Result<Flow>> {
+      SIDEDB_CO_ASSIGN(const Value condition, co_await evaluate_expression(*predicate_, context));
+      if (!is_true(condition)) co_return Flow::kContinue;
+      co_return co_await consume_row();
+    };
+    co_return co_await input_->produce_rows(context, expected_row_count, filter_row);
+  }
+
+ private:
+  PlanNodePointer input_;
+  ExpressionPointer predicate_;
+};
+
+class ProjectionNode : public PlanNode {
+ public:
+  ProjectionNode(PlanNodePointer input, std::vector<Projection> projections)
+      : input_(std::move(input)), projections_(std::move(projections)) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    const auto project_row = [&]() -> Task<Result<Flow>> {
+      for (const Projection& projection : projections_) {
+        SIDEDB_CO_ASSIGN(context.frame.slots[projection.slot],
+                         co_await evaluate_expression(*projection.expression, context));
+      }
+      co_return co_await consume_row();
+    };
+    co_return co_await input_->produce_rows(context, expected_row_count, project_row);
+  }
+
+ private:
+  PlanNodePointer input_;
+  std::vector<Projection> projections_;
+};
+
+class LimitNode : public PlanNode {
+ public:
+  LimitNode(PlanNodePointer input, ExpressionPointer limit, ExpressionPointer offset)
+      : input_(std::move(input)), limit_(std::move(limit)), offset_(std::move(offset)) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    SIDEDB_CO_ASSIGN(int64_t offset, co_await evaluate_count(offset_, 0, context));
+    if (offset < 0) co_return Error{ErrorCode::kInvalidRowCountInOffset, "OFFSET must not be negative"};
+    SIDEDB_CO_ASSIGN(int64_t limit, co_await evaluate_count(limit_, std::numeric_limits<int64_t>::max(), context));
+    if (limit < 0) co_return Error{ErrorCode::kInvalidRowCountInLimit, "LIMIT must not be negative"};
+    if (limit == 0) co_return Ok{};
+    const auto limit_row = [&]() -> Task<Result<Flow>> {
+      if (offset-- > 0) co_return Flow::kContinue;
+      SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
+      co_return --limit == 0 ? Flow::kStop : flow;
+    };
+    co_return co_await input_->produce_rows(context, std::min<uint64_t>(limit, expected_row_count) + offset, limit_row);
+  }
+
+ private:
+  static Task<Result<int64_t>> evaluate_count(const ExpressionPointer& count, int64_t default_count,
+                                              ExecutionContext& context) {
+    if (!count) co_return default_count;
+    SIDEDB_CO_ASSIGN(const Value value, co_await evaluate_expression(*count, context));
+    co_return value.is_null() ? default_count : value.get_integer();
+  }
+
+  PlanNodePointer input_;
+  ExpressionPointer limit_;
+  ExpressionPointer offset_;
+};
+
+class LockNode : public PlanNode {
+ public:
+  LockNode(PlanNodePointer input, const TableReference& reference, ExpressionPointer predicate,
+           LockConflictAction conflict_action)
+      : input_(std::move(input)),
+        reference_(reference),
+        predicate_(std::move(predicate)),
+        conflict_action_(conflict_action) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    const auto lock_input_row = [&] { return lock_and_consume_row(context, consume_row); };
+    co_return co_await input_->produce_rows(context, expected_row_count, lock_input_row);
+  }
+
+ private:
+  Task<Result<Flow>> lock_and_consume_row(ExecutionContext& context, RowConsumer consume_row) const {
+    const KeyedRow& current = context.frame.rows[reference_.row_index];
+    const MapId map = reference_.table->id;
+    Result<RowPointer> newest = RowPointer();
+    if (conflict_action_ == LockConflictAction::kWait) {
+      const LockTimeoutScope timeout(*context.session);
+      newest = co_await context.get_engine().lock_row(map, current.key, LockWaitPolicy::kWait, false);
+    } else {
+      newest = co_await context.get_engine().lock_row(map, current.key, LockWaitPolicy::kFail, false);
+    }
+    if (conflict_action_ == LockConflictAction::kSkip && newest.has_error(ErrorCode::kLockNotAvailable)) {
+      co_return Flow::kContinue;
+    }
+    SIDEDB_CO_TRY(newest);
+    if (!*newest) co_return Flow::kContinue;
+    if (*newest != current.row && **newest != *current.row) {
+      SIDEDB_CO_TRY(reference_.load_row(context.frame, {current.key, *std::move(newest)}));
+      if (predicate_) {
+        SIDEDB_CO_ASSIGN(const Value condition, co_await evaluate_expression(*predicate_, context));
+        if (!is_true(condition)) co_return Flow::kContinue;
+      }
+    }
+    co_return co_await consume_row();
+  }
+
+  PlanNodePointer input_;
+  const TableReference& reference_;
+  ExpressionPointer predicate_;
+  LockConflictAction conflict_action_;
+};
+
+}  // namespace
+
+PlanNodePointer make_single_row_node() { return std::make_unique<SingleRowNode>(); }
+
+PlanNodePointer make_filter_node(PlanNodePointer input, ExpressionPointer predicate) {
+  if (!predicate) return input;
+  return std::make_unique<FilterNode>(std::move(input), std::move(predicate));
+}
+
+PlanNodePointer make_projection_node(PlanNodePointer input, std::vector<Projection> projections) {
+  if (projections.empty()) return input;
+  return std::make_unique<ProjectionNode>(std::move(input), std::move(projections));
+}
+
+PlanNodePointer make_limit_node(PlanNodePointer input, ExpressionPointer limit, ExpressionPointer offset) {
+  if (!limit && !offset) return input;
+  return std::make_unique<LimitNode>(std::move(input), std::move(limit), std::move(offset));
+}
+
+PlanNodePointer make_lock_node(PlanNodePointer input, const TableReference& reference, ExpressionPointer predicate,
+                               LockConflictAction conflict_action) {
+  return std::make_unique<LockNode>(std::move(input), reference, std::move(predicate), conflict_action);
+}
+
+}  // namespace sidedb

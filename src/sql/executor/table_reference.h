@@ -1,0 +1,32 @@
+// One use of a table in a statement, and the frame slots of the columns that the statement reads from it.
+#pragma once
+
+#include "sql/executor/execution_context.h"
+#include "types/table_codec.h"
+
+namespace sidedb {
+
+using CellList = absl::InlinedVector<Cell, 32>;
+
+struct ColumnSlot {
+  size_t column_index = 0;  // in Table::columns
+  size_t slot = 0;
+};
+
+// The binder adds column slots; it is immutable afterwards.
+struct TableReference {
+  std::shared_ptr<const Table> table;
+  std::string name;      // the alias, if it has one
+  size_t row_index = 0;  // in Frame::rows
+  TableCodec codec;
+  std::vector<ColumnSlot> column_slots;  // in column order
+
+  // Makes row the current one in frame, decoding only the referenced columns.
+  Status load_row(Frame& frame, KeyedRow row) const;
+  // The cells view row.
+  Status decode_row(std::string_view row, CellList& cells) const;
+  // The index of the column that slot holds, if it is one of this reference.
+  std::optional<size_t> find_column_index(size_t slot) const;
+};
+
+}  // namespace sidedb

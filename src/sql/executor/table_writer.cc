@@ -1,0 +1,113 @@
+#include "sql/executor/table_writer.h"
+
+#include "sql/expression/evaluator.h"
+
+namespace sidedb {
+namespace {
+
+// A larger row takes the session's buffer with it.
+constexpr size_t kMaximumRetainedBufferBytes = size_t{16} << 10;
+
+}  // namespace
+
+RowPointer get_index_entry_row() {
+  static const std::string empty_row;
+  return {RowPointer(), &empty_row};
+}
+
+Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_values, std::string_view old_row) {
+  if (!old_row.empty()) SIDEDB_CO_TRY(reference_.decode_row(old_row, cells_));
+  std::string& buffer = context_.session->row_buffer;
+  buffer.clear();
+  RowWriter writer(buffer);
+  const Column* violated_column = nullptr;
+  Value computed_value;
+  for (size_t i = 0; i < column_values.size(); ++i) {
+    const Column& column = table_.columns[i];
+    if (!column_values[i]) {
+      writer.append_cell(column.id, cells_[i]);
+      continue;
+    }
+    const Value* value = find_leaf_value(*column_values[i], context_);
+    if (value == nullptr) {
+      SIDEDB_CO_ASSIGN(computed_value, co_await evaluate_expression(*column_values[i], context_));
+      value = &computed_value;
+    }
+    if (value->is_null() && column.is_not_null && violated_column == nullptr) violated_column = &column;
+    arena_.clear();
+    writer.append_cell(column.id, convert_value_to_cell(column.type, *value, arena_));
+  }
+  if (violated_column != nullptr) {
+    co_return make_error(ErrorCode::kNotNullViolation,
+                         R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                         violated_column->name, table_.name);
+  }
+  if (buffer.size() > kMaximumRetainedBufferBytes) co_return std::make_shared<const std::string>(std::move(buffer));
+  co_return std::make_shared<const std::string>(buffer);
+}
+
+Result<std::string> TableWriter::compute_primary_key(std::string_view row) {
+  if (table_.primary_key.empty()) return context_.get_engine().generate_hidden_key();
+  SIDEDB_TRY(reference_.decode_row(row, cells_));
+  std::string key;
+  SIDEDB_TRY(reference_.codec.append_primary_key(key, cells_));
+  return key;
+}
+
+Task<Result<RowPointer>> TableWriter::lock_key(std::string_view key, bool ignore_snapshot) {
+  const LockTimeoutScope timeout(*context_.session);
+  co_return co_await context_.get_engine().lock_row(table_.id, key, LockWaitPolicy::kWait, ignore_snapshot);
+}
+
+Error TableWriter::make_duplicate_key_error(std::string_view row) {
+  if (const Status status = reference_.decode_row(row, cells_); !status) return status.get_error();
+  Error error = make_error(ErrorCode::kUniqueViolation, R"(duplicate key value violates unique constraint "{}")",
+                           table_.primary_key_name);
+  error.detail = fmt::format("Key {} already exists.", reference_.codec.get_primary_key_codec().format_key(cells_));
+  return error;
+}
+
+Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const RowAssignments& assignments) {
+  KeyedRow new_row{old_row.key};
+  SIDEDB_CO_ASSIGN(new_row.row, co_await build_row(assignments.column_values, *old_row.row));
+  if (!assignments.changes_keys) {
+    SIDEDB_CO_TRY(context_.get_engine().write_row(table_.id, new_row.key, new_row.row));
+    co_return new_row;
+  }
+  if (!table_.primary_key.empty()) {
+    SIDEDB_CO_ASSIGN(new_row.key, compute_primary_key(*new_row.row));
+  }
+  if (new_row.key != old_row.key) {
+    SIDEDB_CO_ASSIGN(const RowPointer existing_row, co_await lock_key(new_row.key, true));
+    if (existing_row) co_return make_duplicate_key_error(*new_row.row);
+  }
+  SIDEDB_CO_TRY(replace_row(old_row, new_row));
+  co_return new_row;
+}
+
+Status TableWriter::replace_row(const KeyedRow& old_row, const KeyedRow& new_row) {
+  EngineSession& engine = context_.get_engine();
+  if (old_row.row && old_row.key != new_row.key) SIDEDB_TRY(engine.write_row(table_.id, old_row.key, nullptr));
+  if (new_row.row) SIDEDB_TRY(engine.write_row(table_.id, new_row.key, new_row.row));
+  if (table_.indexes.empty()) return Ok{};
+  CellList old_cells;
+  if (old_row.row) SIDEDB_TRY(reference_.decode_row(*old_row.row, old_cells));
+  if (new_row.row) SIDEDB_TRY(reference_.decode_row(*new_row.row, cells_));
+  for (size_t i = 0; i < table_.indexes.size(); ++i) {
+    SIDEDB_ASSIGN(const std::string old_key, compute_index_key(i, old_row, old_cells));
+    SIDEDB_ASSIGN(const std::string new_key, compute_index_key(i, new_row, cells_));
+    if (old_key == new_key) continue;
+    if (old_row.row) SIDEDB_TRY(engine.write_row(table_.indexes[i].id, old_key, nullptr));
+    if (new_row.row) SIDEDB_TRY(engine.write_row(table_.indexes[i].id, new_key, get_index_entry_row()));
+  }
+  return Ok{};
+}
+
+Result<std::string> TableWriter::compute_index_key(size_t index_position, const KeyedRow& row,
+                                                   const CellList& cells) const {
+  std::string key;
+  if (row.row) SIDEDB_TRY(reference_.codec.append_index_key(key, index_position, cells, row.key));
+  return key;
+}
+
+}  // namespace sidedb

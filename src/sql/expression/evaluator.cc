@@ -1,0 +1,131 @@
+#include "sql/expression/evaluator.h"
+
+#include <algorithm>
+
+#include "sql/functions/function.h"
+
+namespace sidedb {
+namespace {
+
+// The progress of one inner node. It decides which argument is evaluated next, so that the synchronous and the
+// asynchronous evaluator share the short-circuit rules.
+class NodeState {
+ public:
+  NodeState(const Expression& node, ExecutionContext& context) : node_(node), context_(context) {
+    if (node.kind == ExpressionKind::kAnd || node.kind == ExpressionKind::kOr || node.kind == ExpressionKind::kIn) {
+      result_ = Value::make_boolean(node.kind == ExpressionKind::kAnd);
+    }
+  }
+
+  // Consumes leaves, and returns the next argument that needs evaluation, or null if there is none.
+  const Expression* find_next_argument() {
+    while (position_ < node_.arguments.size()) {
+      const Expression& argument = *node_.arguments[position_];
+      const Value* leaf_value = find_leaf_value(argument, context_);
+      if (leaf_value == nullptr) return &argument;
+      add_argument_value(*leaf_value);
+    }
+    return nullptr;
+  }
+
+  template <typename ValueReference>
+  void add_argument_value(ValueReference&& value) {
+    const size_t position = position_++;
+    if (is_retained_argument(position)) {
+      operands_.push_back(std::forward<ValueReference>(value));
+    } else if (is_result_argument(position, value)) {
+      set_final_result(std::forward<ValueReference>(value));
+    } else {
+      inspect_argument_value(value);
+    }
+  }
+
+  FunctionCall get_call() const { return {operands_, node_, context_}; }
+
+  bool is_strict_call_with_null() const {
+    return node_.function->is_strict() && std::ranges::any_of(operands_, &Value::is_null);
+  }
+
+  Result<Value> compute_result() {
+    if (node_.kind == ExpressionKind::kCast) {
+      return cast_value(node_.arguments[0]->type.id, node_.type, std::move(operands_[0]), node_.cast_context,
+                        context_.get_time_zone());
+    }
+    if (node_.kind != ExpressionKind::kCall) return std::move(result_);
+    if (is_strict_call_with_null()) return Value();
+    return node_.function->compute(get_call());
+  }
+
+ private:
+  bool is_retained_argument(size_t position) const {
+    return node_.kind == ExpressionKind::kCall || node_.kind == ExpressionKind::kCast ||
+           (node_.kind == ExpressionKind::kIn && position == 0);
+  }
+
+  bool is_result_argument(size_t position, const Value& value) const {
+    switch (node_.kind) {
+      case ExpressionKind::kAnd:
+      case ExpressionKind::kOr:
+        return !value.is_null() && value.get_boolean() == (node_.kind == ExpressionKind::kOr);
+      case ExpressionKind::kCoalesce:
+        return !value.is_null();
+      case ExpressionKind::kCase:
+      case ExpressionKind::kLet:
+        return position % 2 == 1 || position + 1 == node_.arguments.size();
+      default:
+        return false;
+    }
+  }
+
+  void inspect_argument_value(const Value& value) {
+    if (node_.kind == ExpressionKind::kCase) {
+      if (!is_true(value)) ++position_;
+    } else if (node_.kind == ExpressionKind::kLet) {
+      context_.frame.slots[node_.index] = value;
+    } else if (value.is_null() || (node_.kind == ExpressionKind::kIn && operands_[0].is_null())) {
+      result_ = Value();
+    } else if (node_.kind == ExpressionKind::kIn &&
+               compare_values(node_.arguments[0]->type.id, operands_[0], value) == 0) {
+      set_final_result(Value::make_boolean(true));
+    }
+  }
+
+  void set_final_result(Value value) {
+    result_ = std::move(value);
+    position_ = node_.arguments.size();
+  }
+
+  const Expression& node_;
+  ExecutionContext& context_;
+  size_t position_ = 0;
+  absl::InlinedVector<Value, 2> operands_;
+  Value result_;
+};
+
+}  // namespace
+
+Result<Value> evaluate_synchronously(const Expression& expression, ExecutionContext& context) {
+  if (const Value* leaf_value = find_leaf_value(expression, context)) return *leaf_value;
+  NodeState state(expression, context);
+  while (const Expression* argument = state.find_next_argument()) {
+    Result<Value> value = evaluate_synchronously(*argument, context);
+    if (!value) return value;
+    state.add_argument_value(*std::move(value));
+  }
+  return state.compute_result();
+}
+
+Task<Result<Value>> Evaluation::evaluate_asynchronously() {
+  NodeState state(expression_, context_);
+  while (const Expression* argument = state.find_next_argument()) {
+    SIDEDB_CO_ASSIGN(Value value, co_await evaluate_expression(*argument, context_));
+    state.add_argument_value(std::move(value));
+  }
+  const Function* function = expression_.function;
+  if (function == nullptr || function->compute_asynchronously == nullptr || state.is_strict_call_with_null()) {
+    co_return state.compute_result();
+  }
+  co_return co_await function->compute_asynchronously(state.get_call());
+}
+
+}  // namespace sidedb

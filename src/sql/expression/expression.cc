@@ -1,0 +1,90 @@
+#include "sql/expression/expression.h"
+
+#include <algorithm>
+
+#include "sql/expression/evaluator.h"
+#include "sql/functions/function.h"
+
+namespace sidedb {
+namespace {
+
+Volatility get_own_volatility(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kCall) return expression.function->get_volatility();
+  const bool depends_on_time_zone =
+      expression.kind == ExpressionKind::kCast &&
+      (expression.type.id == TypeId::kTimestampTz) != (expression.arguments[0]->type.id == TypeId::kTimestampTz);
+  return depends_on_time_zone ? Volatility::kStable : Volatility::kImmutable;
+}
+
+bool is_foldable(const Expression& expression) {
+  return !expression.arguments.empty() && expression.volatility == Volatility::kImmutable &&
+         std::ranges::all_of(expression.arguments,
+                             [](const auto& argument) { return argument->kind == ExpressionKind::kConstant; });
+}
+
+}  // namespace
+
+ExpressionPointer make_expression(Expression expression) {
+  expression.volatility = get_own_volatility(expression);
+  expression.reads_slots = expression.kind == ExpressionKind::kSlot;
+  expression.reads_parameters = expression.kind == ExpressionKind::kParameter;
+  expression.is_asynchronous = expression.function != nullptr && expression.function->compute_asynchronously != nullptr;
+  for (const ExpressionPointer& argument : expression.arguments) {
+    expression.volatility = std::max(expression.volatility, argument->volatility);
+    expression.reads_slots |= argument->reads_slots;
+    expression.reads_parameters |= argument->reads_parameters;
+    expression.is_asynchronous |= argument->is_asynchronous;
+    expression.node_count = std::min(expression.node_count + argument->node_count, kMaximumExpressionNodes + 1);
+  }
+  if (is_foldable(expression)) {
+    // An error is left to execution, which may never reach this node.
+    ExecutionContext context;
+    Result<Value> value = evaluate_synchronously(expression, context);
+    if (value) return make_constant(expression.type, *std::move(value));
+  }
+  return std::make_shared<const Expression>(std::move(expression));
+}
+
+ExpressionPointer make_constant(SqlType type, Value value) {
+  return make_expression({.kind = ExpressionKind::kConstant, .type = type, .constant = std::move(value)});
+}
+
+ExpressionPointer make_slot_reference(SqlType type, size_t slot) {
+  return make_expression({.kind = ExpressionKind::kSlot, .type = type, .index = slot});
+}
+
+ExpressionPointer make_call(const Function& function, ExpressionList arguments) {
+  const SqlType type{function.result_type == kAnyType ? arguments[0]->type.id : function.result_type};
+  return make_expression(
+      {.kind = ExpressionKind::kCall, .type = type, .arguments = std::move(arguments), .function = &function});
+}
+
+ExpressionPointer make_logical_expression(ExpressionKind kind, ExpressionList operands) {
+  if (operands.size() <= 1) return operands.empty() ? nullptr : operands[0];
+  return make_expression({.kind = kind, .type = {TypeId::kBoolean}, .arguments = std::move(operands)});
+}
+
+bool are_expressions_equal(const Expression& left, const Expression& right) {
+  if (left.kind != right.kind || left.index != right.index || left.function != right.function) return false;
+  if (left.kind == ExpressionKind::kSlot) return true;  // the types differ at most by a cast that changes no value
+  if (left.type != right.type || left.node_count != right.node_count || left.constant != right.constant) return false;
+  if (left.type.id == TypeId::kNumeric && !left.constant.is_null() &&
+      left.constant.get_numeric().get_scale() != right.constant.get_numeric().get_scale()) {
+    return false;
+  }
+  return std::ranges::equal(left.arguments, right.arguments, [](const auto& first, const auto& second) {
+    return are_expressions_equal(*first, *second);
+  });
+}
+
+ExpressionList split_conjuncts(const ExpressionPointer& predicate) {
+  if (!predicate) return {};
+  if (predicate->kind != ExpressionKind::kAnd) return {predicate};
+  ExpressionList conjuncts;
+  for (const ExpressionPointer& operand : predicate->arguments) {
+    std::ranges::move(split_conjuncts(operand), std::back_inserter(conjuncts));
+  }
+  return conjuncts;
+}
+
+}  // namespace sidedb

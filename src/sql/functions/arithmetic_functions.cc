@@ -1,0 +1,203 @@
+// Operators and functions of the number types.
+#include <cmath>
+#include <functional>
+
+#include "sql/functions/function.h"
+
+namespace sidedb {
+namespace {
+
+using enum TypeId;
+using Rounding = Numeric::Rounding;
+
+constexpr int64_t kMaximumRoundingScale = 16'383;
+
+Error make_division_by_zero_error() { return {ErrorCode::kDivisionByZero, "division by zero"}; }
+
+Result<Value> make_checked_integer(TypeId type, Int128 value) {
+  SIDEDB_TRY(check_integer_range(type, value));
+  return Value::make_integer(static_cast<int64_t>(value));
+}
+
+// Rounds value to type. An infinite or zero result is an error unless the operands explain it.
+Result<Value> make_checked_float(TypeId type, double value, bool is_infinity_valid, bool is_zero_valid) {
+  const double result = type == kReal ? static_cast<float>(value) : value;
+  if (std::isinf(result) && !is_infinity_valid) {
+    return Error{ErrorCode::kNumericValueOutOfRange, "value out of range: overflow"};
+  }
+  if (result == 0 && !is_zero_valid) return Error{ErrorCode::kNumericValueOutOfRange, "value out of range: underflow"};
+  return Value::make_float(result);
+}
+
+bool has_infinite_operand(const Value& left, const Value& right) {
+  return std::isinf(left.get_float()) || std::isinf(right.get_float());
+}
+
+Result<Value> subtract_values(TypeId type, const Value& left, const Value& right) {
+  if (type == kNumeric) return wrap_result(subtract_numerics(left.get_numeric(), right.get_numeric()));
+  if (is_integer_type(type)) return make_checked_integer(type, Int128{left.get_integer()} - right.get_integer());
+  return make_checked_float(type, left.get_float() - right.get_float(), has_infinite_operand(left, right), true);
+}
+
+Result<Value> multiply_values(TypeId type, const Value& left, const Value& right) {
+  if (type == kNumeric) return wrap_result(multiply_numerics(left.get_numeric(), right.get_numeric()));
+  if (is_integer_type(type)) return make_checked_integer(type, Int128{left.get_integer()} * right.get_integer());
+  return make_checked_float(type, left.get_float() * right.get_float(), has_infinite_operand(left, right),
+                            left.get_float() == 0 || right.get_float() == 0);
+}
+
+Result<Value> divide_values(TypeId type, const Value& left, const Value& right) {
+  if (type == kNumeric) return wrap_result(divide_numerics(left.get_numeric(), right.get_numeric()));
+  if (is_integer_type(type)) {
+    if (right.get_integer() == 0) return make_division_by_zero_error();
+    return make_checked_integer(type, Int128{left.get_integer()} / right.get_integer());
+  }
+  if (right.get_float() == 0 && !std::isnan(left.get_float())) return make_division_by_zero_error();
+  return make_checked_float(type, left.get_float() / right.get_float(), std::isinf(left.get_float()),
+                            left.get_float() == 0 || std::isinf(right.get_float()));
+}
+
+Result<Value> compute_remainder(TypeId type, const Value& left, const Value& right) {
+  if (type == kNumeric) return wrap_result(compute_numeric_remainder(left.get_numeric(), right.get_numeric()));
+  if (right.get_integer() == 0) return make_division_by_zero_error();
+  return make_checked_integer(type, Int128{left.get_integer()} % right.get_integer());
+}
+
+template <Result<Value> (*kOperation)(TypeId, const Value&, const Value&)>
+Result<Value> compute_binary_operation(const FunctionCall& call) {
+  return kOperation(call.get_result_type(), call.arguments[0], call.arguments[1]);
+}
+
+template <typename Operation>
+Result<Value> compute_bitwise_operation(const FunctionCall& call) {
+  return Value::make_integer(Operation()(call.get_integer(0), call.get_integer(1)));
+}
+
+Result<Value> return_argument(const FunctionCall& call) { return call.arguments[0]; }
+
+Result<Value> negate_number(const FunctionCall& call) {
+  const TypeId type = call.get_result_type();
+  if (type == kNumeric) return Value::make_numeric(call.get_numeric(0).negate());
+  if (is_float_type(type)) return Value::make_float(-call.get_float(0));
+  return make_checked_integer(type, -Int128{call.get_integer(0)});
+}
+
+Result<Value> compute_absolute_value(const FunctionCall& call) {
+  const TypeId type = call.get_result_type();
+  if (is_float_type(type)) return Value::make_float(std::fabs(call.get_float(0)));
+  const bool is_negative = type == kNumeric ? call.get_numeric(0).get_sign() < 0 : call.get_integer(0) < 0;
+  return is_negative ? negate_number(call) : return_argument(call);
+}
+
+Result<Value> compute_sign(const FunctionCall& call) {
+  if (call.get_result_type() == kDouble) {
+    return Value::make_float((call.get_float(0) > 0 ? 1 : 0) - (call.get_float(0) < 0 ? 1 : 0));
+  }
+  if (call.get_numeric(0).is_nan()) return return_argument(call);
+  return Value::make_numeric(Numeric(call.get_numeric(0).get_sign()));
+}
+
+template <Rounding kRounding>
+Result<Value> round_number(const FunctionCall& call) {
+  if (call.get_result_type() == kNumeric) {
+    const int64_t scale = call.arguments.size() == 2 ? call.get_integer(1) : 0;
+    const auto bounded_scale = static_cast<int32_t>(std::clamp(scale, -kMaximumRoundingScale, kMaximumRoundingScale));
+    return Value::make_numeric(call.get_numeric(0).round_to_scale(bounded_scale, kRounding));
+  }
+  const double value = call.get_float(0);
+  if (kRounding == Rounding::kFloor) return Value::make_float(std::floor(value));
+  if (kRounding == Rounding::kCeiling) return Value::make_float(std::ceil(value));
+  // PostgreSQL rounds a floating-point tie to the even neighbour.
+  return Value::make_float(kRounding == Rounding::kTowardZero ? std::trunc(value) : std::rint(value));
+}
+
+Result<Value> compute_square_root(const FunctionCall& call) {
+  if (call.get_float(0) < 0) {
+    return Error{ErrorCode::kInvalidArgumentForPower, "cannot take square root of a negative number"};
+  }
+  return Value::make_float(std::sqrt(call.get_float(0)));
+}
+
+Result<Value> compute_power(const FunctionCall& call) {
+  const double base = call.get_float(0);
+  const double exponent = call.get_float(1);
+  if (base == 0 && exponent < 0) {
+    return Error{ErrorCode::kInvalidArgumentForPower, "zero raised to a negative power is undefined"};
+  }
+  if (base < 0 && !std::isnan(exponent) && std::floor(exponent) != exponent) {
+    return Error{ErrorCode::kInvalidArgumentForPower,
+                 "a negative number raised to a non-integer power yields a complex result"};
+  }
+  const bool has_infinity = has_infinite_operand(call.arguments[0], call.arguments[1]);
+  return make_checked_float(kDouble, std::pow(base, exponent), has_infinity, has_infinity || base == 0);
+}
+
+Result<Value> compute_exponential(const FunctionCall& call) {
+  const bool is_infinite = std::isinf(call.get_float(0));
+  return make_checked_float(kDouble, std::exp(call.get_float(0)), is_infinite, is_infinite);
+}
+
+Result<Value> compute_logarithm(const FunctionCall& call) {
+  if (call.get_float(0) <= 0) {
+    return make_error(ErrorCode::kInvalidArgumentForLogarithm, "cannot take logarithm of {}",
+                      call.get_float(0) == 0 ? "zero" : "a negative number");
+  }
+  return Value::make_float(std::log(call.get_float(0)));
+}
+
+void register_basic_operators(FunctionRegistry& registry, TypeId left, TypeId right, TypeId result) {
+  registry.add_function({"+", {left, right}, result, compute_binary_operation<add_values>});
+  registry.add_function({"-", {left, right}, result, compute_binary_operation<subtract_values>});
+  registry.add_function({"*", {left, right}, result, compute_binary_operation<multiply_values>});
+  registry.add_function({"/", {left, right}, result, compute_binary_operation<divide_values>});
+}
+
+}  // namespace
+
+Result<Value> add_values(TypeId type, const Value& left, const Value& right) {
+  if (is_integer_type(type)) return make_checked_integer(type, Int128{left.get_integer()} + right.get_integer());
+  if (type == kNumeric) return wrap_result(add_numerics(left.get_numeric(), right.get_numeric()));
+  if (type == kInterval) return wrap_result(add_intervals(left.get_interval(), right.get_interval()));
+  return make_checked_float(type, left.get_float() + right.get_float(), has_infinite_operand(left, right), true);
+}
+
+void register_arithmetic_functions(FunctionRegistry& registry) {
+  for (const TypeId type : {kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble}) {
+    register_basic_operators(registry, type, type, type);
+    registry.add_function({"+", {type}, type, return_argument});
+    registry.add_function({"-", {type}, type, negate_number});
+    registry.add_function({"abs", {type}, type, compute_absolute_value});
+    if (is_float_type(type)) continue;
+    registry.add_function({"%", {type, type}, type, compute_binary_operation<compute_remainder>});
+    registry.add_function({"mod", {type, type}, type, compute_binary_operation<compute_remainder>});
+    if (type == kNumeric) continue;
+    registry.add_function({"&", {type, type}, type, compute_bitwise_operation<std::bit_and<>>});
+    registry.add_function({"|", {type, type}, type, compute_bitwise_operation<std::bit_or<>>});
+    registry.add_function({"#", {type, type}, type, compute_bitwise_operation<std::bit_xor<>>});
+  }
+  register_basic_operators(registry, kReal, kDouble, kDouble);
+  register_basic_operators(registry, kDouble, kReal, kDouble);
+  registry.add_function({"+", {kInterval, kInterval}, kInterval, compute_binary_operation<add_values>});
+  registry.add_function({"-", {kJsonb, kText}, kJsonb});
+  registry.add_function({"-", {kJsonb, kInteger}, kJsonb});
+
+  for (const TypeId type : {kNumeric, kDouble}) {
+    registry.add_function({"sign", {type}, type, compute_sign});
+    registry.add_function({"round", {type}, type, round_number<Rounding::kHalfAwayFromZero>});
+    registry.add_function({"trunc", {type}, type, round_number<Rounding::kTowardZero>});
+    registry.add_function({"floor", {type}, type, round_number<Rounding::kFloor>});
+    registry.add_function({"ceil", {type}, type, round_number<Rounding::kCeiling>});
+    registry.add_function({"ceiling", {type}, type, round_number<Rounding::kCeiling>});
+    const bool is_double = type == kDouble;
+    registry.add_function({"sqrt", {type}, type, is_double ? compute_square_root : nullptr});
+    registry.add_function({"exp", {type}, type, is_double ? compute_exponential : nullptr});
+    registry.add_function({"ln", {type}, type, is_double ? compute_logarithm : nullptr});
+    for (const std::string_view name : {"^", "power", "pow"}) {
+      registry.add_function({name, {type, type}, type, is_double ? compute_power : nullptr});
+    }
+  }
+  registry.add_function({"round", {kNumeric, kInteger}, kNumeric, round_number<Rounding::kHalfAwayFromZero>});
+  registry.add_function({"trunc", {kNumeric, kInteger}, kNumeric, round_number<Rounding::kTowardZero>});
+}
+
+}  // namespace sidedb

@@ -1,0 +1,111 @@
+// Arithmetic of dates, timestamps and intervals, and time zone conversion.
+#include <cmath>
+
+#include "sql/functions/function.h"
+
+namespace sidedb {
+namespace {
+
+using enum TypeId;
+
+template <size_t kDateIndex, int64_t kSign>
+Result<Value> shift_date(const FunctionCall& call) {
+  return wrap_result(add_days_to_date(call.get_integer(kDateIndex), kSign * call.get_integer(1 - kDateIndex)));
+}
+
+Result<Value> shift_timestamp(const FunctionCall& call, size_t index, const Interval& interval) {
+  const TypeId type = call.get_argument_type(index);
+  int64_t timestamp = call.get_integer(index);
+  if (type == kDate) {
+    SIDEDB_ASSIGN(timestamp, convert_date_to_timestamp(timestamp));
+  }
+  const TimeZone time_zone = type == kTimestampTz ? call.context.get_time_zone() : TimeZone();
+  return wrap_result(add_interval_to_timestamp(timestamp, interval, time_zone));
+}
+
+template <size_t kTimestampIndex>
+Result<Value> add_interval(const FunctionCall& call) {
+  return shift_timestamp(call, kTimestampIndex, call.get_interval(1 - kTimestampIndex));
+}
+
+Result<Value> subtract_interval(const FunctionCall& call) {
+  SIDEDB_ASSIGN(const Interval negated, negate_interval(call.get_interval(1)));
+  if (call.get_result_type() == kInterval) return wrap_result(add_intervals(call.get_interval(0), negated));
+  return shift_timestamp(call, 0, negated);
+}
+
+Result<Value> compute_difference(const FunctionCall& call) {
+  if (call.get_argument_type(0) == kDate) return wrap_result(subtract_dates(call.get_integer(0), call.get_integer(1)));
+  return wrap_result(subtract_timestamps(call.get_integer(0), call.get_integer(1)));
+}
+
+Result<Value> compute_negated_interval(const FunctionCall& call) {
+  return wrap_result(negate_interval(call.get_interval(0)));
+}
+
+template <size_t kIntervalIndex>
+Result<Value> compute_interval_product(const FunctionCall& call) {
+  return wrap_result(multiply_interval(call.get_interval(kIntervalIndex), call.get_float(1 - kIntervalIndex)));
+}
+
+Result<Value> compute_interval_quotient(const FunctionCall& call) {
+  return wrap_result(divide_interval(call.get_interval(0), call.get_float(1)));
+}
+
+Result<Value> convert_time_zone(const FunctionCall& call) {
+  SIDEDB_ASSIGN(const TimeZone time_zone, load_time_zone(call.get_string(0)));
+  const auto convert = call.get_result_type() == kTimestamp ? convert_utc_to_local : convert_local_to_utc;
+  return wrap_result(convert(call.get_integer(1), time_zone));
+}
+
+Result<Value> convert_unix_seconds(const FunctionCall& call) {
+  const double seconds = call.get_float(0);
+  if (std::isinf(seconds)) return Value::make_integer(seconds > 0 ? kTimestampInfinity : kTimestampNegativeInfinity);
+  constexpr int64_t kEpochOffsetSeconds = kUnixEpochOffsetMicroseconds / kMicrosecondsPerSecond;
+  const double microseconds = std::rint((seconds - kEpochOffsetSeconds) * kMicrosecondsPerSecond);
+  if (!(std::fabs(microseconds) < 0x1p63) || !is_timestamp_in_range(static_cast<int64_t>(microseconds))) {
+    return Error{ErrorCode::kDatetimeFieldOverflow, "timestamp out of range"};
+  }
+  return Value::make_integer(static_cast<int64_t>(microseconds));
+}
+
+Result<Value> make_date_from_fields(const FunctionCall& call) {
+  const int64_t year = call.get_integer(0);
+  const absl::CivilDay day(year < 0 ? year + 1 : year, call.get_integer(1), call.get_integer(2));
+  const int64_t date = convert_civil_day_to_date(day);
+  if (year == 0 || day.month() != call.get_integer(1) || day.day() != call.get_integer(2) || !is_date_in_range(date)) {
+    return make_error(ErrorCode::kDatetimeFieldOverflow, "date field value out of range: {}-{:02}-{:02}", year,
+                      call.get_integer(1), call.get_integer(2));
+  }
+  return Value::make_integer(date);
+}
+
+}  // namespace
+
+void register_datetime_functions(FunctionRegistry& registry) {
+  registry.add_function({"+", {kDate, kInteger}, kDate, shift_date<0, 1>});
+  registry.add_function({"+", {kInteger, kDate}, kDate, shift_date<1, 1>});
+  registry.add_function({"-", {kDate, kInteger}, kDate, shift_date<0, -1>});
+  for (const TypeId type : {kDate, kTimestamp, kTimestampTz}) {
+    const TypeId result_type = type == kDate ? kTimestamp : type;
+    const uint8_t flags = type == kTimestampTz ? Function::kStable : 0;
+    registry.add_function({"+", {type, kInterval}, result_type, add_interval<0>, flags});
+    registry.add_function({"+", {kInterval, type}, result_type, add_interval<1>, flags});
+    registry.add_function({"-", {type, kInterval}, result_type, subtract_interval, flags});
+    registry.add_function({"-", {type, type}, type == kDate ? kInteger : kInterval, compute_difference});
+  }
+  registry.add_function({"-", {kInterval, kInterval}, kInterval, subtract_interval});
+  registry.add_function({"-", {kInterval}, kInterval, compute_negated_interval});
+  registry.add_function({"*", {kInterval, kDouble}, kInterval, compute_interval_product<0>});
+  registry.add_function({"*", {kDouble, kInterval}, kInterval, compute_interval_product<1>});
+  registry.add_function({"/", {kInterval, kDouble}, kInterval, compute_interval_quotient});
+  for (const auto& [source, target] : {std::pair{kTimestampTz, kTimestamp}, {kTimestamp, kTimestampTz}}) {
+    registry.add_function({"timezone", {kText, source}, target, convert_time_zone});
+    registry.add_function({"timezone", {kInterval, source}, target});
+  }
+  registry.add_function({"to_timestamp", {kDouble}, kTimestampTz, convert_unix_seconds});
+  registry.add_function({"to_timestamp", {kText, kText}, kTimestampTz});
+  registry.add_function({"make_date", {kInteger, kInteger, kInteger}, kDate, make_date_from_fields});
+}
+
+}  // namespace sidedb

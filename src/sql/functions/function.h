@@ -1,0 +1,117 @@
+// The registry of built-in functions, operators and aggregates. It is immutable once built, and shared by all threads.
+#pragma once
+
+#include <deque>
+
+#include "sql/executor/execution_context.h"
+#include "sql/expression/expression.h"
+
+namespace sidedb {
+
+// As a parameter type it accepts every type; as a result type it is the type of the first argument.
+constexpr TypeId kAnyType = TypeId::kUnspecified;
+
+struct FunctionCall {
+  std::span<const Value> arguments;
+  const Expression& expression;
+  ExecutionContext& context;
+
+  TypeId get_argument_type(size_t index) const { return expression.arguments[index]->type.id; }
+  TypeId get_result_type() const { return expression.type.id; }
+  int64_t get_integer(size_t index) const { return arguments[index].get_integer(); }
+  double get_float(size_t index) const { return arguments[index].get_float(); }
+  const Numeric& get_numeric(size_t index) const { return arguments[index].get_numeric(); }
+  const Interval& get_interval(size_t index) const { return arguments[index].get_interval(); }
+  std::string_view get_string(size_t index) const { return arguments[index].get_string(); }
+};
+
+// The transition state of an aggregate, which sees no NULL input.
+struct AggregateState {
+  int64_t input_count = 0;
+  Value value;
+};
+
+struct Aggregate {
+  // Called for every input but the first, which becomes the state's value. Null if only the count matters.
+  Result<Value> (*combine)(TypeId type, const Value& state, const Value& input) = nullptr;
+  // Null: the result is the state's value.
+  Result<Value> (*finalize)(TypeId type, const AggregateState& state) = nullptr;
+  TypeId state_type = kAnyType;  // inputs are cast to it
+};
+
+struct Function {
+  enum Flags : uint8_t { kStable = 1, kVolatile = 2, kAcceptsNull = 4, kVariadic = 8 /* the last parameter repeats */ };
+
+  std::string_view name;  // of an operator: its symbol
+  std::vector<TypeId> parameter_types;
+  TypeId result_type = kAnyType;
+  // At most one of compute, compute_asynchronously and aggregate is set. With none, the entry is an overload that
+  // PostgreSQL has and SideDB refuses.
+  Result<Value> (*compute)(const FunctionCall& call) = nullptr;
+  uint8_t flags = 0;
+  Task<Result<Value>> (*compute_asynchronously)(FunctionCall call) = nullptr;
+  std::optional<Aggregate> aggregate;
+
+  Volatility get_volatility() const {
+    if ((flags & kVolatile) != 0) return Volatility::kVolatile;
+    return (flags & kStable) != 0 ? Volatility::kStable : Volatility::kImmutable;
+  }
+  bool is_strict() const { return (flags & kAcceptsNull) == 0; }
+  TypeId get_parameter_type(size_t index) const { return parameter_types[std::min(index, parameter_types.size() - 1)]; }
+};
+
+class FunctionRegistry {
+ public:
+  static const FunctionRegistry& get_instance();
+
+  void add_function(Function function) { overloads_[function.name].push_back(std::move(function)); }
+  // Null for an unknown name.
+  const std::deque<Function>* find_overloads(std::string_view name) const;
+  // For a function that has one overload.
+  const Function& get_function(std::string_view name) const { return overloads_.at(name).front(); }
+
+ private:
+  std::map<std::string_view, std::deque<Function>> overloads_;
+};
+
+// The functions behind SQL syntax, which take any type.
+constexpr std::string_view kNotFunction = "NOT";
+constexpr std::string_view kIsNullFunction = "IS NULL";
+constexpr std::string_view kIsNotNullFunction = "IS NOT NULL";
+constexpr std::string_view kIsDistinctFunction = "IS DISTINCT FROM";
+constexpr std::string_view kGreatestFunction = "GREATEST";
+constexpr std::string_view kLeastFunction = "LEAST";
+// From a name to the id that nextval, currval and setval take.
+constexpr std::string_view kSequenceIdFunction = "SEQUENCE ID";
+
+void register_aggregate_functions(FunctionRegistry& registry);
+void register_arithmetic_functions(FunctionRegistry& registry);
+void register_comparison_functions(FunctionRegistry& registry);
+void register_datetime_functions(FunctionRegistry& registry);
+void register_datetime_field_functions(FunctionRegistry& registry);
+void register_pattern_functions(FunctionRegistry& registry);
+void register_sequence_functions(FunctionRegistry& registry);
+void register_session_functions(FunctionRegistry& registry);
+void register_string_functions(FunctionRegistry& registry);
+
+// Converts the result of a types/ function.
+inline Result<Value> wrap_result(Result<int64_t> result) {
+  if (!result) return result.get_error();
+  return Value::make_integer(*result);
+}
+inline Result<Value> wrap_result(Result<Numeric> result) {
+  if (!result) return result.get_error();
+  return Value::make_numeric(*std::move(result));
+}
+inline Result<Value> wrap_result(Result<Interval> result) {
+  if (!result) return result.get_error();
+  return Value::make_interval(*result);
+}
+
+// The sum of two values of a number type or of interval.
+Result<Value> add_values(TypeId type, const Value& left, const Value& right);
+
+// The sequence that name, in the syntax of regclass, denotes.
+Result<const Sequence*> resolve_sequence_name(const Catalog& catalog, std::string_view name);
+
+}  // namespace sidedb

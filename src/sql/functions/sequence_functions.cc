@@ -1,0 +1,92 @@
+// nextval, currval, setval and lastval. The binder replaces the sequence's name with its id.
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include "sql/functions/function.h"
+#include "sql/parser/parse_nodes.h"
+
+namespace sidedb {
+namespace {
+
+using enum TypeId;
+
+// Splits at unquoted dots, removes quotes, and folds unquoted letters to lower case.
+std::vector<std::string> split_qualified_name(std::string_view name) {
+  std::vector<std::string> parts(1);
+  bool is_quoted = false;
+  for (size_t i = 0; i < name.size(); ++i) {
+    if (is_quoted && name.substr(i).starts_with("\"\"")) {
+      parts.back() += name[i++];
+    } else if (name[i] == '"') {
+      is_quoted = !is_quoted;
+    } else if (!is_quoted && name[i] == '.') {
+      parts.emplace_back();
+    } else {
+      parts.back() += is_quoted ? name[i] : absl::ascii_tolower(name[i]);
+    }
+  }
+  return parts;
+}
+
+SequenceId get_sequence_id(const FunctionCall& call) { return SequenceId(static_cast<uint32_t>(call.get_integer(0))); }
+
+Result<Value> find_sequence_id(const FunctionCall& call) {
+  SIDEDB_ASSIGN(const Sequence* sequence,
+                resolve_sequence_name(*call.context.get_engine().get_catalog(), call.get_string(0)));
+  return Value::make_integer(sequence->id.value);
+}
+
+Task<Result<Value>> advance_sequence(FunctionCall call) {
+  SessionState& session = *call.context.session;
+  SIDEDB_CO_TRY(session.check_writable("nextval()"));
+  const SequenceId sequence = get_sequence_id(call);
+  SIDEDB_CO_ASSIGN(const int64_t value, co_await session.engine.get_next_sequence_value(sequence));
+  session.current_sequence_values[sequence] = value;
+  session.last_used_sequence = sequence;
+  co_return Value::make_integer(value);
+}
+
+Task<Result<Value>> assign_sequence_value(FunctionCall call) {
+  SessionState& session = *call.context.session;
+  SIDEDB_CO_TRY(session.check_writable("setval()"));
+  const bool is_called = call.arguments.size() == 2 || call.arguments[2].get_boolean();
+  SIDEDB_CO_TRY(co_await session.engine.set_sequence_value(get_sequence_id(call), call.get_integer(1), is_called));
+  if (is_called) session.current_sequence_values[get_sequence_id(call)] = call.get_integer(1);
+  co_return call.arguments[1];
+}
+
+Result<Value> get_current_value(const FunctionCall& call) {
+  const SessionState& session = *call.context.session;
+  const SequenceId sequence = call.arguments.empty() ? session.last_used_sequence : get_sequence_id(call);
+  const auto found = session.current_sequence_values.find(sequence);
+  if (found == session.current_sequence_values.end()) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} is not yet defined in this session",
+                      call.expression.function->name);
+  }
+  return Value::make_integer(found->second);
+}
+
+}  // namespace
+
+Result<const Sequence*> resolve_sequence_name(const Catalog& catalog, std::string_view name) {
+  const std::vector<std::string> parts = split_qualified_name(absl::StripAsciiWhitespace(name));
+  if (parts.size() > 2) return make_unsupported_error("a database-qualified name");
+  if (parts.size() == 2) SIDEDB_TRY(check_schema_name(parts.front()));
+  if (const Sequence* sequence = catalog.find_sequence(parts.back())) return sequence;
+  if (catalog.has_relation(parts.back())) {
+    return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a sequence", parts.back());
+  }
+  return make_error(ErrorCode::kUndefinedTable, "relation \"{}\" does not exist", parts.back());
+}
+
+void register_sequence_functions(FunctionRegistry& registry) {
+  constexpr uint8_t kVolatile = Function::kVolatile;
+  registry.add_function({kSequenceIdFunction, {kText}, kBigint, find_sequence_id, Function::kStable});
+  registry.add_function({"nextval", {kBigint}, kBigint, nullptr, kVolatile, advance_sequence});
+  registry.add_function({"setval", {kBigint, kBigint}, kBigint, nullptr, kVolatile, assign_sequence_value});
+  registry.add_function({"setval", {kBigint, kBigint, kBoolean}, kBigint, nullptr, kVolatile, assign_sequence_value});
+  registry.add_function({"currval", {kBigint}, kBigint, get_current_value, kVolatile});
+  registry.add_function({"lastval", {}, kBigint, get_current_value, kVolatile});
+}
+
+}  // namespace sidedb

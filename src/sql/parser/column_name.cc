@@ -1,0 +1,54 @@
+#include "sql/parser/column_name.h"
+
+#include "sql/parser/parse_nodes.h"
+
+namespace sidedb {
+namespace {
+
+// By PgQuery__SQLValueFunctionOp. A keyword that takes a precision has two enumerators.
+constexpr std::string_view kValueFunctionKeywords[] = {
+    "",          "current_date", "current_time",    "current_time",   "current_timestamp", "current_timestamp",
+    "localtime", "localtime",    "localtimestamp",  "localtimestamp", "current_role",      "current_user",
+    "user",      "session_user", "current_catalog", "current_schema"};
+
+// The name that node gives to a column even through a cast or a CASE; empty if it has none.
+std::string_view find_inherited_name(const ParseNode* node) {
+  if (node == nullptr) return {};
+  switch (node->node_case) {
+    case PG_QUERY__NODE__NODE_COLUMN_REF:
+      return is_star(*node) ? "" : get_string(*SIDEDB_NODE_LIST(*node->column_ref, fields).back());
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return get_string(*SIDEDB_NODE_LIST(*node->func_call, funcname).back());
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      return node->a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF ? "nullif" : "";
+    case PG_QUERY__NODE__NODE_TYPE_CAST:
+      return find_inherited_name(node->type_cast->arg);
+    case PG_QUERY__NODE__NODE_CASE_EXPR:
+      return find_inherited_name(node->case_expr->defresult);
+    case PG_QUERY__NODE__NODE_COALESCE_EXPR:
+      return "coalesce";
+    case PG_QUERY__NODE__NODE_MIN_MAX_EXPR:
+      return node->min_max_expr->op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "greatest" : "least";
+    case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
+      return kValueFunctionKeywords[node->sqlvalue_function->op];
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+bool is_star(const ParseNode& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
+         SIDEDB_NODE_LIST(*node.column_ref, fields).back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
+}
+
+std::string choose_column_name(const ParseNode& node) {
+  if (const std::string_view name = find_inherited_name(&node); !name.empty()) return std::string(name);
+  if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
+    return std::string(get_string(*SIDEDB_NODE_LIST(*node.type_cast->type_name, names).back()));
+  }
+  return node.node_case == PG_QUERY__NODE__NODE_CASE_EXPR ? "case" : "?column?";
+}
+
+}  // namespace sidedb

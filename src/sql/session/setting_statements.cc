@@ -1,0 +1,121 @@
+#include "sql/session/setting_statements.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+namespace sidedb {
+namespace {
+
+constexpr std::string_view kIsolationSetting = "transaction_isolation";
+constexpr std::string_view kReadOnlySetting = "transaction_read_only";
+
+std::string format_isolation_level(IsolationLevel level) {
+  return level == IsolationLevel::kRepeatableRead ? "repeatable read" : "read committed";
+}
+
+Status set_transaction_option(TransactionOptions& options, std::string_view name, std::string_view value) {
+  if (name == kReadOnlySetting) {
+    SIDEDB_ASSIGN(const std::string state, validate_boolean_setting(name, value));
+    options.is_read_only = state == "on";
+  } else if (name == kIsolationSetting) {
+    const std::string level = absl::AsciiStrToLower(value);
+    if (level == "serializable") return make_unsupported_error("isolation level SERIALIZABLE");
+    if (level != "repeatable read" && level != "read committed" && level != "read uncommitted") {
+      return make_error(ErrorCode::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")", name, value);
+    }
+    options.isolation_level =
+        level == "repeatable read" ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted;
+  }
+  // The third option, DEFERRABLE, affects only SERIALIZABLE transactions.
+  return Ok{};
+}
+
+Result<std::string> join_values(ParseNodeList nodes) {
+  std::string text;
+  for (const ParseNode* node : nodes) {
+    if (node->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) return make_unsupported_error("an interval as a time zone");
+    SIDEDB_ASSIGN(const std::string value, get_constant_text(*node));
+    text += node == nodes.front() ? value : ", " + value;
+  }
+  return text;
+}
+
+Status set_session_characteristics(ParseNodeList nodes, SessionSettings& settings, SettingScope scope) {
+  SIDEDB_ASSIGN(const TransactionOptions options, read_transaction_options(nodes));
+  if (options.isolation_level) {
+    SIDEDB_TRY(
+        settings.set_value("default_transaction_isolation", format_isolation_level(*options.isolation_level), scope));
+  }
+  if (!options.is_read_only) return Ok{};
+  return settings.set_value("default_transaction_read_only", *options.is_read_only ? "on" : "off", scope);
+}
+
+}  // namespace
+
+Result<TransactionOptions> read_transaction_options(ParseNodeList nodes) {
+  TransactionOptions options;
+  for (const ParseNode* node : nodes) {
+    SIDEDB_ASSIGN(const std::string value, get_constant_text(*node->def_elem->arg));
+    SIDEDB_TRY(set_transaction_option(options, node->def_elem->defname, value));
+  }
+  return options;
+}
+
+Result<TransactionOptions> apply_set_statement(const PgQuery__VariableSetStmt& statement, SessionSettings& settings) {
+  const std::string_view name = statement.name;
+  const ParseNodeList arguments = SIDEDB_NODE_LIST(statement, args);
+  const SettingScope scope = statement.is_local != 0 ? SettingScope::kTransaction : SettingScope::kSession;
+  if (name == "role" || name == "session_authorization") return make_unsupported_error(fmt::format("setting {}", name));
+  const bool is_transaction_option = name == kIsolationSetting || name == kReadOnlySetting;
+  TransactionOptions options;
+  if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) {
+    SIDEDB_ASSIGN(const std::string value, join_values(arguments));
+    SIDEDB_TRY(is_transaction_option ? set_transaction_option(options, name, value)
+                                     : settings.set_value(name, value, scope));
+  } else if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI) {
+    if (name == "TRANSACTION") return read_transaction_options(arguments);
+    if (name != "SESSION CHARACTERISTICS") return make_unsupported_error(fmt::format("SET {}", name));
+    SIDEDB_TRY(set_session_characteristics(arguments, settings, scope));
+  } else if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT) {
+    return make_unsupported_error("SET FROM CURRENT");
+  } else if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) {
+    settings.reset_all_values();
+  } else {
+    if (is_transaction_option) return make_unsupported_error(fmt::format("resetting {}", name));
+    SIDEDB_TRY(settings.reset_value(name, scope));
+  }
+  return options;
+}
+
+std::string_view get_command_tag(const PgQuery__VariableSetStmt& statement) {
+  return statement.kind >= PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ? "RESET" : "SET";
+}
+
+Result<SessionSettings::Setting> get_session_setting(const SessionSettings& settings,
+                                                     const TransactionOptions& transaction, std::string_view name) {
+  if (absl::EqualsIgnoreCase(name, kIsolationSetting)) {
+    return SessionSettings::Setting{std::string(kIsolationSetting),
+                                    format_isolation_level(*transaction.isolation_level)};
+  }
+  if (absl::EqualsIgnoreCase(name, kReadOnlySetting)) {
+    return SessionSettings::Setting{std::string(kReadOnlySetting), *transaction.is_read_only ? "on" : "off"};
+  }
+  return settings.get_setting(name);
+}
+
+Result<ShowResult> run_show_statement(const PgQuery__VariableShowStmt& statement, const SessionSettings& settings,
+                                      const TransactionOptions& transaction) {
+  constexpr SqlType kTextType{TypeId::kText};
+  if (std::string_view(statement.name) != "all") {
+    SIDEDB_ASSIGN(const auto setting, get_session_setting(settings, transaction, statement.name));
+    return ShowResult{{{setting.name, kTextType}}, {{Value::make_string(setting.value)}}};
+  }
+  ShowResult result{{{"name", kTextType}, {"setting", kTextType}, {"description", kTextType}}};
+  for (const SessionSettings::Setting& setting : settings.list_settings()) {
+    result.rows.push_back({Value::make_string(setting.name), Value::make_string(setting.value),
+                           Value::make_string(std::string(setting.description))});
+  }
+  return result;
+}
+
+}  // namespace sidedb
