@@ -11,6 +11,8 @@ constexpr std::string_view kValueFunctionKeywords[] = {
     "localtime", "localtime",    "localtimestamp",  "localtimestamp", "current_role",      "current_user",
     "user",      "session_user", "current_catalog", "current_schema"};
 
+std::string_view find_subquery_name(const PgQuery__SubLink& link);
+
 // The name that node gives to a column even through a cast or a CASE; empty if it has none.
 std::string_view find_inherited_name(const ParseNode* node) {
   if (node == nullptr) return {};
@@ -31,9 +33,24 @@ std::string_view find_inherited_name(const ParseNode* node) {
       return node->min_max_expr->op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "greatest" : "least";
     case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
       return kValueFunctionKeywords[node->sqlvalue_function->op];
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return "grouping";
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+      return find_inherited_name(node->collate_clause->arg);
+    case PG_QUERY__NODE__NODE_SUB_LINK:
+      return find_subquery_name(*node->sub_link);
     default:
       return {};
   }
+}
+
+std::string_view find_subquery_name(const PgQuery__SubLink& link) {
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) return "exists";
+  const PgQuery__SelectStmt* select = link.subselect->select_stmt;
+  while (select->larg != nullptr) select = select->larg;
+  if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK || select->n_target_list == 0) return {};
+  const PgQuery__ResTarget& target = *select->target_list[0]->res_target;
+  return *target.name != '\0' ? target.name : find_inherited_name(target.val);
 }
 
 }  // namespace

@@ -81,13 +81,6 @@ std::string format_statement_name(std::string_view node_type) {
   return name;
 }
 
-std::string get_feature_name(std::string_view parser_name) {
-  for (const auto& [name, feature] : kFeatureNames) {
-    if (name == parser_name) return std::string(feature);
-  }
-  return parser_name.ends_with("Stmt") ? format_statement_name(parser_name) : std::string(parser_name);
-}
-
 bool is_field_set(const ProtobufCMessage& message, const ProtobufCFieldDescriptor& field) {
   const char* const base = reinterpret_cast<const char*>(&message);
   if (field.label == PROTOBUF_C_LABEL_REPEATED) return load_fixed<size_t>(base + field.quantifier_offset) != 0;
@@ -104,6 +97,13 @@ bool is_field_set(const ProtobufCMessage& message, const ProtobufCFieldDescripto
 }
 
 }  // namespace
+
+std::string get_feature_name(std::string_view parser_name) {
+  for (const auto& [name, feature] : kFeatureNames) {
+    if (name == parser_name) return std::string(feature);
+  }
+  return parser_name.ends_with("Stmt") ? format_statement_name(parser_name) : std::string(parser_name);
+}
 
 Error make_unsupported_error(std::string_view feature) {
   return make_error(ErrorCode::kFeatureNotSupported, "{} is not supported", feature);

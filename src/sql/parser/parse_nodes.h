@@ -11,6 +11,8 @@
 
 namespace sidedb {
 
+// The SQL name of a node type or of one of its fields, such as "ALTER TABLE" for "AlterTableStmt".
+std::string get_feature_name(std::string_view parser_name);
 // kFeatureNotSupported, with the name of the feature.
 Error make_unsupported_error(std::string_view feature);
 // The same for a statement or expression, named after its node type.
