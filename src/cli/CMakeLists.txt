@@ -9,6 +9,7 @@ target_link_libraries(sidedb PRIVATE
   sidedb_runtime
   sidedb_controller
   sidedb_log_node
+  sidedb_loader
 )
 
 # The installed directory is relocatable: it holds every library except glibc, and only relative search paths.

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 
 #include "cli/cluster_command.h"
+#include "cli/load_command.h"
+#include "cli/loads_command.h"
 #include "cli/serve_command.h"
 #include "cli/status_command.h"
 
@@ -27,6 +29,8 @@ int main(int argc, char** argv) {
   application.set_version_flag("--version", "sidedb " SIDEDB_VERSION);
   application.require_subcommand(1);
   sidedb::add_cluster_command(application);
+  sidedb::add_load_command(application);
+  sidedb::add_loads_command(application);
   sidedb::add_serve_command(application);
   sidedb::add_status_command(application);
   try {

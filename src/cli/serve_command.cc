@@ -7,6 +7,7 @@
 
 #include "cli/node_process.h"
 #include "controller/controller.h"
+#include "loader/loader.h"
 #include "log_node/log_node.h"
 #include "runtime/node.h"
 
@@ -17,6 +18,8 @@ Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, con
   switch (config.role) {
     case Role::kLogNode:
       co_return co_await start_log_node(cluster, config);
+    case Role::kLoader:
+      co_return co_await start_loader(cluster, config);
     case Role::kController:
       co_return co_await start_controller(cluster, config);
     default:

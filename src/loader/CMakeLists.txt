@@ -1,1 +1,1 @@
-sidedb_add_library(loader sidedb_catalog sidedb_log_client sidedb_storage sidedb_types lz4)
+sidedb_add_library(loader sidedb_catalog sidedb_log_client sidedb_page_client sidedb_storage sidedb_types lz4)

@@ -43,7 +43,7 @@ Task<Result<LoadResult>> wait_for_outcome(LoadContext& context) {
   while (true) {
     if (auto outcome = co_await context.outcome.wait_for(kProgressInterval)) co_return *std::move(outcome);
     if (context.options.is_canceled != nullptr && *context.options.is_canceled) {
-      context.end_load(make_error(ErrorCode::kQueryCanceled, "load \"{}\" was canceled", context.options.label));
+      context.end_load(make_error(ErrorCode::kLoadAborted, "load \"{}\" was canceled", context.options.label));
     }
     context.report_progress();
   }
@@ -127,7 +127,5 @@ std::string generate_load_label() {
   return fmt::format("load-{}-{:016x}", absl::FormatTime("%Y%m%dT%H%M%SZ", now, absl::UTCTimeZone()),
                      environment.draw_random());
 }
-
-bool is_load_retryable(ErrorCode code) { return is_retryable(code) || code == ErrorCode::kQueryCanceled; }
 
 }  // namespace sidedb

@@ -45,13 +45,13 @@ struct LoadOptions {
 
   // Optional. Called on the driver's loop, several times a second and at every change of phase.
   std::function<void(const LoadProgress&)> report_progress;
-  // Optional. Any thread or signal handler may set it; the load then aborts with kQueryCanceled, unless it has already
+  // Optional. Any thread or signal handler may set it; the load then aborts with kLoadAborted, unless it has already
   // been published.
   const std::atomic<bool>* is_canceled = nullptr;
 
   // Zero selects a size from the input's size and the loaders' memory.
   uint64_t split_bytes = 0;      // input bytes per map task
-  uint64_t partition_bytes = 0;  // input bytes per build task
+  uint64_t partition_bytes = 0;  // sort memory per build task
 };
 
 enum class LoadState : uint8_t { kPublished, kAlreadyPublished, kValidated /* a dry run */ };
@@ -69,7 +69,7 @@ class LoadDriver {
   static std::unique_ptr<LoadDriver> create(const ClusterConfig& cluster);
 
   // After an error nothing of the load is visible and its label can be used again, except after kOutcomeUnknown, which
-  // a second run under the same label resolves. is_load_retryable() classifies the errors.
+  // a second run under the same label resolves. is_retryable() tells whether a second run may succeed.
   virtual Task<Result<LoadResult>> run_load(LoadOptions options) = 0;
 
   // A catalog that includes every change acknowledged before this call.
@@ -81,8 +81,5 @@ class LoadDriver {
 
 // A unique label. Call it on an executor.
 std::string generate_load_label();
-
-// True if running the same load again may succeed.
-bool is_load_retryable(ErrorCode code);
 
 }  // namespace sidedb

@@ -43,7 +43,7 @@ class Loader : public Node {
         resources_{cluster,
                    MemoryBudget(config.settings),
                    environment.create_thread_pool("loader-task", config.settings.thread_count, Priority::kBulk),
-                   {file_system_, config.data_directory + "/spill"}},
+                   {file_system_, config.data_directory + "/spill", config.settings.reserved_disk_bytes}},
         shuffle_store_(resources_.spill_directory, io_pool_, resources_.budget.shuffle_bytes) {}
 
   Status listen() {

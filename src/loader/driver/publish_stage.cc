@@ -133,8 +133,7 @@ class PublishStage {
 
   static Task<Status> prepare_server(ClusterClients& clients, NodeName server,
                                      std::shared_ptr<const PrepareLoad> request) {
-    const NodeConfig* node = clients.get_cluster().find_node(server);
-    if (node == nullptr) co_return make_error(ErrorCode::kConfigFileError, "{} is not in the cluster file", server);
+    SIDEDB_CO_ASSIGN(const NodeConfig* node, clients.get_cluster().get_node(server));
     const Status status = co_await clients.get_bulk_channel(*node).call(*request, kPrepareTimeout);
     if (status) co_return status;
     Error error = status.get_error();

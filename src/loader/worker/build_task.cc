@@ -95,8 +95,7 @@ class BuildTask {
   }
 
   Task<FetchResult> fetch_blocks(const ShuffleSource& source) {
-    const NodeConfig* node = resources_.cluster.find_node(source.loader);
-    if (node == nullptr) co_return make_error(ErrorCode::kUnavailable, "{} is not in the cluster file", source.loader);
+    SIDEDB_CO_ASSIGN(const NodeConfig* node, resources_.cluster.get_node(source.loader));
     const FetchShuffleBlocks request{request_.load, request_.partition, source.outputs};
     co_return co_await channels_.get_channel(node->get_bulk_address()).call(request, kFetchTimeout);
   }

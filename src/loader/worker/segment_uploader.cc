@@ -14,8 +14,7 @@ constexpr Duration kUploadTimeout = 15s;
 
 Task<Status> upload_to_server(const ClusterConfig& cluster, RpcChannelPool& channels, LoadId load,
                               const BuiltSegment& segment, NodeName server) {
-  const NodeConfig* node = cluster.find_node(server);
-  if (node == nullptr) co_return make_error(ErrorCode::kUnavailable, "{} is not in the cluster file", server);
+  SIDEDB_CO_ASSIGN(const NodeConfig* node, cluster.get_node(server));
   RpcChannel& channel = channels.get_channel(node->get_bulk_address());
 
   std::deque<Future<Status>> responses;

@@ -9,7 +9,6 @@ namespace {
 
 // Small writes keep the device's queue shallow for transactions.
 constexpr size_t kWriteBytes = size_t{256} << 10;
-constexpr uint64_t kMinimumFreeBytes = uint64_t{512} << 20;
 
 }  // namespace
 
@@ -39,9 +38,9 @@ Result<FileExtent> SpillFile::append(std::string_view bytes) {
 
 Status SpillFile::flush() {
   SIDEDB_ASSIGN(const uint64_t free_bytes, directory_.file_system.get_free_bytes(directory_.path));
-  if (free_bytes < kMinimumFreeBytes) {
-    return make_error(ErrorCode::kDiskFull, "spill directory {} has {} bytes free; spilling stops below {}",
-                      directory_.path, free_bytes, kMinimumFreeBytes);
+  if (free_bytes < directory_.reserved_disk_bytes) {
+    return make_error(ErrorCode::kDiskFull, "spill directory {} has {} bytes free; reserved_disk_bytes is {}",
+                      directory_.path, free_bytes, directory_.reserved_disk_bytes);
   }
   const size_t padded_bytes = round_up_to_block(buffered_bytes_);
   std::memset(buffer_.get_span().data() + buffered_bytes_, 0, padded_bytes - buffered_bytes_);

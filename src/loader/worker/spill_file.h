@@ -16,6 +16,7 @@ struct FileExtent {
 struct SpillDirectory {
   FileSystem& file_system;
   const std::string path;
+  const uint64_t reserved_disk_bytes = 0;   // left free for other roles on the same disk
   std::atomic<uint64_t> file_count = 0;     // created so far
   std::atomic<uint64_t> written_bytes = 0;  // so far
   std::atomic<uint64_t> used_bytes = 0;     // by the open files
@@ -29,7 +30,7 @@ class SpillFile {
   SpillFile(const SpillFile&) = delete;
   ~SpillFile();
 
-  // kDiskFull if too little space would remain for other roles on the same disk.
+  // kDiskFull once the disk has less than reserved_disk_bytes free.
   Result<FileExtent> append(std::string_view bytes);
   Status flush();
 

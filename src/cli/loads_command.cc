@@ -1,0 +1,96 @@
+#include "cli/loads_command.h"
+
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/load_command.h"
+
+namespace sidedb {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::vector<std::string> list_table_names(const Catalog& catalog, std::span<const MapId> tables) {
+  std::vector<std::string> names;
+  for (const MapId id : tables) {
+    const std::shared_ptr<const Table> table = catalog.find_table(id);
+    names.push_back(table ? table->name : "(dropped)");
+  }
+  return names;
+}
+
+// In the order in which they began. Aborted loads leave no trace.
+Json describe_loads(const Catalog& catalog, const std::optional<std::string>& selected_label) {
+  std::map<LoadId, Json> loads;
+  for (const auto& [label, load] : *catalog.published_loads) {
+    loads[load.id] = {{"label", label},
+                      {"state", "published"},
+                      {"rows", load.row_count},
+                      {"lsn", load.publish_lsn.value},
+                      {"tables", list_table_names(catalog, load.tables)}};
+  }
+  for (const auto& [id, load] : catalog.open_loads) {
+    loads[id] = {{"label", load.begin.label},
+                 {"state", load.seal_lsn ? "sealed" : "open"},
+                 {"rows", load.seal_lsn ? Json(load.seal.row_count) : Json()},
+                 {"lsn", Json()},
+                 {"tables", list_table_names(catalog, load.begin.tables)}};
+  }
+  Json descriptions = Json::array();
+  for (auto& [id, load] : loads) {
+    if (!selected_label || load["label"] == *selected_label) descriptions.push_back(std::move(load));
+  }
+  return descriptions;
+}
+
+void print_table(const Json& loads) {
+  constexpr std::string_view kRowFormat = "{:<40} {:<10} {:>13} {:>15}  {}\n";
+  const auto format_number = [](const Json& number) { return number.is_null() ? "-" : number.dump(); };
+  fmt::print(kRowFormat, "LABEL", "STATE", "ROWS", "LSN", "TABLES");
+  for (const Json& load : loads) {
+    fmt::print(kRowFormat, load["label"].get<std::string>(), load["state"].get<std::string>(),
+               format_number(load["rows"]), format_number(load["lsn"]),
+               fmt::join(load["tables"].get<std::vector<std::string>>(), ","));
+  }
+}
+
+void add_list_command(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand("list", "Show the open and the published loads");
+  const auto label = std::make_shared<std::optional<std::string>>();
+  command->add_option("LABEL", *label, "Show only this load");
+  const CLI::Option* json = command->add_flag("--json", "Print a JSON array");
+  set_cluster_action(*command, [label, json](const ClusterConfig& cluster) -> Status {
+    SIDEDB_ASSIGN(const CatalogPointer catalog,
+                  run_synchronously(get_main_loop(), [&] { return get_load_driver(cluster).read_latest_catalog(); }));
+    const Json loads = describe_loads(*catalog, *label);
+    if (*json) {
+      fmt::print("{}\n", loads.dump(2, ' ', false, Json::error_handler_t::replace));
+    } else {
+      print_table(loads);
+    }
+    return Ok{};
+  });
+}
+
+void add_abort_command(CLI::App& parent) {
+  CLI::App* command = parent.add_subcommand("abort", "Abort an open load");
+  const CLI::Option* label = command->add_option("LABEL", "The load's label")->required();
+  set_cluster_action(*command, [label](const ClusterConfig& cluster) -> Status {
+    const auto label_text = label->as<std::string>();
+    SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return get_load_driver(cluster).abort_load(label_text); }));
+    fmt::print("aborted {}\n", label_text);
+    return Ok{};
+  });
+}
+
+}  // namespace
+
+void add_loads_command(CLI::App& application) {
+  CLI::App* command = application.add_subcommand("loads", "List or abort loads");
+  command->require_subcommand(1);
+  add_list_command(*command);
+  add_abort_command(*command);
+}
+
+}  // namespace sidedb
