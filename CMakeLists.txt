@@ -18,6 +18,8 @@ add_compile_options(-O2 -g1 -fno-omit-frame-pointer -march=x86-64-v2)
 add_link_options(-fuse-ld=mold "-B${SIDEDB_ENVIRONMENT}/bin")
 if(SIDEDB_SANITIZER)
   add_compile_options(-fsanitize=${SIDEDB_SANITIZER} -fno-sanitize-recover=all -Wno-tsan)
+  # With these checks GCC cannot compare function addresses at compile time, which Abseil's hash tables do.
+  add_compile_options(-fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)
   add_link_options(-fsanitize=${SIDEDB_SANITIZER})
 endif()
 
