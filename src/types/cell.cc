@@ -22,14 +22,15 @@ Result<Cell> parse_string_cell(SqlType type, std::string_view text, CellArena& a
 }
 
 Result<Cell> parse_numeric_cell(SqlType type, std::string_view text, CellArena& arena) {
-  SIDEDB_ASSIGN(Numeric number, Numeric::parse_text(text));
+  const Result<Numeric> number = Numeric::parse_text(text);
+  SIDEDB_TRY(number);
   if (is_scaled_numeric(type)) {
-    const std::optional<int64_t> scaled = number.get_scaled_integer(get_numeric_scale(type));
+    const std::optional<int64_t> scaled = number->get_scaled_integer(get_numeric_scale(type));
     const Int128 limit = get_power_of_ten(get_numeric_precision(type));
     if (scaled && *scaled < limit && *scaled > -limit) return Cell::make_integer(*scaled);
   }
   SIDEDB_ASSIGN(const Value value,
-                apply_modifier(type, Value::make_numeric(std::move(number)), CastContext::kAssignment));
+                apply_modifier(type, Value::make_numeric(*number), CastContext::kAssignment));
   return convert_value_to_cell(type, value, arena);
 }
 
@@ -82,7 +83,11 @@ Result<Cell> parse_cell(SqlType type, std::string_view text, TimeZone time_zone,
     return Cell::make_integer(type.modifier < 0 ? datetime : round_timestamp(datetime, type.modifier));
   }
   if (type.id == TypeId::kNumeric) return parse_numeric_cell(type, text, arena);
-  if (get_cell_kind(type) == CellKind::kInteger || type.id == TypeId::kInterval) {
+  if (type.id == TypeId::kBoolean) {
+    SIDEDB_ASSIGN(const bool boolean, parse_boolean(text));
+    return Cell::make_integer(boolean ? 1 : 0);
+  }
+  if (is_float_type(type.id) || type.id == TypeId::kInterval) {
     SIDEDB_ASSIGN(const Value value, parse_text_value(type.id, text));
     return convert_value_to_cell(type, value, arena);
   }

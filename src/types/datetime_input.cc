@@ -260,7 +260,7 @@ int64_t read_fraction(TextCursor& cursor, int64_t unit) {
   return std::llrint(fraction * unit);
 }
 
-Result<int64_t> parse_datetime(TypeId type, std::string_view text, TimeZone time_zone) {
+[[gnu::flatten]] Result<int64_t> parse_datetime(TypeId type, std::string_view text, TimeZone time_zone) {
   return DatetimeParser(type, text).parse_value(time_zone);
 }
 

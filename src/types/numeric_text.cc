@@ -40,7 +40,7 @@ std::optional<NumberLiteral> scan_number(std::string_view text, auto add_digit) 
   return literal;
 }
 
-Result<Numeric> parse_large_number(std::string_view text, const NumberLiteral& literal) {
+[[gnu::noinline]] Result<Numeric> parse_large_number(std::string_view text, const NumberLiteral& literal) {
   constexpr size_t kMaximumBitCount = 4 * (Access::kMaximumIntegerDigits + Access::kMaximumScale);
   constexpr uint64_t kChunkFactorLimit = uint64_t{1} << 59;
   // Digits are collected in a machine word, so that the quadratic part runs once per word.
@@ -68,7 +68,7 @@ Result<Numeric> parse_large_number(std::string_view text, const NumberLiteral& l
                                       std::max<int64_t>(literal.scale, 0));
 }
 
-Result<Numeric> parse_special_value(std::string_view text) {
+[[gnu::noinline]] Result<Numeric> parse_special_value(std::string_view text) {
   TextCursor cursor(absl::StripAsciiWhitespace(text));
   if (absl::EqualsIgnoreCase(cursor.get_remaining(), "nan")) return Numeric::make_nan();
   cursor.consume_sign();
@@ -89,7 +89,7 @@ void append_absolute_coefficient(std::string& output, const Numeric& number) {
 
 }  // namespace
 
-Result<Numeric> Numeric::parse_text(std::string_view text) {
+[[gnu::flatten]] Result<Numeric> Numeric::parse_text(std::string_view text) {
   constexpr size_t kMaximumWordDigits = 19;
   const std::string_view stripped_text = absl::StripAsciiWhitespace(text);
   uint64_t magnitude = 0;

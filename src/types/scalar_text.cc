@@ -88,6 +88,7 @@ void append_finite_float(std::string& output, Float value, int extra_float_digit
 }  // namespace
 
 Result<bool> parse_boolean(std::string_view text) {
+  if (text == "t" || text == "f") return text == "t";
   static constexpr auto kWords = std::to_array<std::pair<std::string_view, bool>>({{"false", false},
                                                                                    {"true", true},
                                                                                    {"0", false},
