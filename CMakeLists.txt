@@ -20,6 +20,8 @@ if(SIDEDB_SANITIZER)
   add_compile_options(-fsanitize=${SIDEDB_SANITIZER} -fno-sanitize-recover=all -Wno-tsan)
   # With these checks GCC cannot compare function addresses at compile time, which Abseil's hash tables do.
   add_compile_options(-fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)
+  # Keeps the layout of those tables equal to that in the Abseil library, which is built without sanitizers.
+  add_compile_definitions(NDEBUG_SANITIZER)
   add_link_options(-fsanitize=${SIDEDB_SANITIZER})
 endif()
 
