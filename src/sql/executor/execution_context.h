@@ -26,7 +26,7 @@ struct SessionState {
   EngineSession& engine;
   SessionContext& connection;
   const Settings& settings;
-  TransactionProperties transaction;
+  TransactionProperties& transaction;
   absl::flat_hash_map<SequenceId, int64_t> current_sequence_values;
   SequenceId last_used_sequence;
   std::optional<Error> interruption;

@@ -11,9 +11,7 @@ Result<PlanPointer> plan_again(SessionState& session, const SqlStatement& statem
   SIDEDB_ASSIGN(PlanPointer plan,
                 plan_statement(statement.get_node(), *session.engine.get_catalog(),
                                {statement.time_zone, statement.parameter_types, newest_usable_index}));
-  if (plan->columns != statement.columns) {
-    return Error{ErrorCode::kFeatureNotSupported, "cached plan must not change result type"};
-  }
+  if (plan->columns != statement.columns) return make_changed_result_error();
   return plan;
 }
 

@@ -2,17 +2,14 @@
 #pragma once
 
 #include "sql/executor/plan.h"
-#include "sql/parser/parse_tree.h"
+#include "sql/session/base_session.h"
 
 namespace sidedb {
 
-struct SqlStatement : WireStatement {
-  std::shared_ptr<const ParseTree> tree;  // of one statement, unless is_empty
-  TimeZone time_zone;                     // in which its literals are read, also when it is planned again
+struct SqlStatement : ParsedStatement {
+  TimeZone time_zone;  // in which its literals are read, also when it is planned again
   // Null for a utility statement. After a schema change it is replaced by one with the same parameters and columns.
   std::shared_ptr<const Plan> plan;
-
-  const ParseNode& get_node() const { return tree->get_statement(0); }
 };
 
 }  // namespace sidedb

@@ -26,11 +26,11 @@ Status TransactionControl::check_statement_allowed(const ParseNode& statement) c
 void TransactionControl::begin_implicit_transaction() {
   if (state_ != State::kIdle) return;
   state_ = State::kImplicit;
-  const SessionSettings& settings = session_.connection.get_settings();
+  const SessionSettings& settings = connection_.get_settings();
   const bool is_repeatable_read = settings.get_default_isolation() == std::string_view("repeatable read");
-  session_.transaction = {is_repeatable_read ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted,
-                          settings.is_default_read_only(), get_current_timestamp()};
-  session_.engine.begin_transaction();
+  properties_ = {is_repeatable_read ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted,
+                 settings.is_default_read_only(), get_current_timestamp()};
+  backend_.begin_transaction();
 }
 
 Task<Status> TransactionControl::commit_implicit_transaction() {
@@ -56,8 +56,8 @@ Task<Result<std::string_view>> TransactionControl::execute_statement(const PgQue
     co_return statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN ? "BEGIN" : "START TRANSACTION";
   }
   if (state_ == State::kImplicit) {
-    session_.connection.send_notice(Severity::kWarning,
-                                    {ErrorCode::kNoActiveSqlTransaction, "there is no transaction in progress"});
+    connection_.send_notice(Severity::kWarning,
+                            {ErrorCode::kNoActiveSqlTransaction, "there is no transaction in progress"});
   }
   if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT && state_ != State::kFailedBlock) {
     SIDEDB_CO_TRY(co_await commit_transaction());
@@ -69,8 +69,8 @@ Task<Result<std::string_view>> TransactionControl::execute_statement(const PgQue
 
 Status TransactionControl::begin_block(const PgQuery__TransactionStmt& statement) {
   if (state_ == State::kInBlock) {
-    session_.connection.send_notice(Severity::kWarning,
-                                    {ErrorCode::kActiveSqlTransaction, "there is already a transaction in progress"});
+    connection_.send_notice(Severity::kWarning,
+                            {ErrorCode::kActiveSqlTransaction, "there is already a transaction in progress"});
   }
   SIDEDB_ASSIGN(const TransactionOptions options, read_transaction_options(SIDEDB_NODE_LIST(statement, options)));
   SIDEDB_TRY(apply_options(options));
@@ -79,32 +79,31 @@ Status TransactionControl::begin_block(const PgQuery__TransactionStmt& statement
 }
 
 Status TransactionControl::apply_options(const TransactionOptions& options) {
-  TransactionProperties& transaction = session_.transaction;
-  const IsolationLevel isolation_level = options.isolation_level.value_or(transaction.isolation_level);
-  const bool is_read_only = options.is_read_only.value_or(transaction.is_read_only);
-  if (transaction.snapshot_object_id && isolation_level != transaction.isolation_level) {
+  const IsolationLevel isolation_level = options.isolation_level.value_or(properties_.isolation_level);
+  const bool is_read_only = options.is_read_only.value_or(properties_.is_read_only);
+  if (properties_.snapshot_object_id && isolation_level != properties_.isolation_level) {
     return Error{ErrorCode::kActiveSqlTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query"};
   }
-  if (transaction.snapshot_object_id && transaction.is_read_only && !is_read_only) {
+  if (properties_.snapshot_object_id && properties_.is_read_only && !is_read_only) {
     return Error{ErrorCode::kActiveSqlTransaction, "transaction read-write mode must be set before any query"};
   }
-  transaction.isolation_level = isolation_level;
-  transaction.is_read_only = is_read_only;
+  properties_.isolation_level = isolation_level;
+  properties_.is_read_only = is_read_only;
   return Ok{};
 }
 
 Task<Status> TransactionControl::commit_transaction() {
   state_ = State::kIdle;
-  const Status status = co_await session_.engine.commit();
-  SessionSettings& settings = session_.connection.get_settings();
+  const Status status = co_await backend_.commit_transaction();
+  SessionSettings& settings = connection_.get_settings();
   status ? settings.commit_changes() : settings.roll_back_changes();
   co_return status;
 }
 
 void TransactionControl::roll_back_transaction() {
   if (state_ == State::kImplicit || state_ == State::kInBlock) {
-    session_.engine.rollback();
-    session_.connection.get_settings().roll_back_changes();
+    backend_.roll_back_transaction();
+    connection_.get_settings().roll_back_changes();
   }
   state_ = State::kIdle;
 }

@@ -6,11 +6,25 @@
 
 namespace sidedb {
 
+// What an endpoint does at the boundaries of a transaction.
+class TransactionBackend {
+ public:
+  virtual ~TransactionBackend() = default;
+
+  virtual void begin_transaction() = 0;
+  // The transaction has ended, whatever the result.
+  virtual Task<Status> commit_transaction() = 0;
+  virtual void roll_back_transaction() = 0;
+};
+
 class TransactionControl {
  public:
-  explicit TransactionControl(SessionState& session) : session_(session) {}
+  // properties is set at the start of each transaction. All three must outlive this object.
+  TransactionControl(SessionContext& connection, TransactionProperties& properties, TransactionBackend& backend)
+      : connection_(connection), properties_(properties), backend_(backend) {}
 
   TransactionStatus get_status() const;
+  TransactionOptions get_options() const { return {properties_.isolation_level, properties_.is_read_only}; }
   // kInFailedSqlTransaction in a failed block, unless statement ends it.
   Status check_statement_allowed(const ParseNode& statement) const;
 
@@ -31,7 +45,9 @@ class TransactionControl {
   Task<Status> commit_transaction();
   void roll_back_transaction();
 
-  SessionState& session_;
+  SessionContext& connection_;
+  TransactionProperties& properties_;
+  TransactionBackend& backend_;
   State state_ = State::kIdle;
 };
 
