@@ -54,9 +54,9 @@ TEST(CsvTokenizerTest, FollowsPostgresqlQuotingRules) {
 }
 
 TEST(CsvTokenizerTest, RejectsMalformedText) {
-  EXPECT_THAT(tokenize_text("a,\"b\nc"), FailsWith(ErrorCode::kBadCopyFileFormat, "unterminated"));
-  EXPECT_THAT(tokenize_text("a\rb\n"), FailsWith(ErrorCode::kBadCopyFileFormat, "carriage return"));
-  EXPECT_THAT(tokenize_text("a\r"), FailsWith(ErrorCode::kBadCopyFileFormat, "carriage return"));
+  EXPECT_THAT(tokenize_text("a,\"b\nc"), fails_with(ErrorCode::kBadCopyFileFormat, "unterminated"));
+  EXPECT_THAT(tokenize_text("a\rb\n"), fails_with(ErrorCode::kBadCopyFileFormat, "carriage return"));
+  EXPECT_THAT(tokenize_text("a\r"), fails_with(ErrorCode::kBadCopyFileFormat, "carriage return"));
 }
 
 TEST(CsvTokenizerTest, CountsQuotedLines) {
@@ -123,7 +123,7 @@ TEST_F(CsvSplitTest, ReadsALongRecordUpToTheLimit) {
 
 TEST_F(CsvSplitTest, ReportsAFileThatHasShrunk) {
   const auto file = open_file(write_file("input.csv", "a\n1\n"));
-  EXPECT_THAT(read_split(*file, {0, 10, 10}), FailsWith(ErrorCode::kIoError, "ends before"));
+  EXPECT_THAT(read_split(*file, {0, 10, 10}), fails_with(ErrorCode::kIoError, "ends before"));
 }
 
 }  // namespace

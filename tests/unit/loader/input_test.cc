@@ -21,9 +21,9 @@ TEST_F(InputFileTest, IgnoresByteOrderMarkAndTrailingBlankLines) {
 TEST_F(InputFileTest, RejectsFilesWithoutATextHeader) {
   using namespace std::string_view_literals;
   EXPECT_THAT(describe_input_file(file_system, write_file("empty.csv", "\n")),
-              FailsWith(ErrorCode::kBadCopyFileFormat, "empty.csv, line 1: no header"));
+              fails_with(ErrorCode::kBadCopyFileFormat, "empty.csv, line 1: no header"));
   EXPECT_THAT(describe_input_file(file_system, write_file("utf16.csv", "\xff\xfei\0d\0"sv)),
-              FailsWith(ErrorCode::kBadCopyFileFormat, "not UTF-8"));
+              fails_with(ErrorCode::kBadCopyFileFormat, "not UTF-8"));
 }
 
 TEST_F(InputFileTest, HashDependsOnContentsOnly) {
@@ -48,7 +48,7 @@ TEST_F(InputFileTest, ExpandsWildcardsInEveryComponent) {
 TEST_F(InputFileTest, DetectsAChangedSize) {
   const InputFile file = *describe_input_file(file_system, write_file("a.csv", "id\n1\n"));
   write_file("a.csv", "id\n1\n2\n");
-  EXPECT_THAT(open_local_file(file_system, file), FailsWith(ErrorCode::kObjectNotInPrerequisiteState, "changed"));
+  EXPECT_THAT(open_local_file(file_system, file), fails_with(ErrorCode::kObjectNotInPrerequisiteState, "changed"));
 }
 
 TEST_F(InputFileTest, ImportsStayInsideTheImportDirectories) {
@@ -65,10 +65,10 @@ TEST_F(InputFileTest, ImportsStayInsideTheImportDirectories) {
 
   std::filesystem::create_symlink(outside, directory / "import/link.csv");
   std::filesystem::create_symlink(directory / "import-other", directory / "import/linked");
-  EXPECT_THAT(list_files("*.csv"), FailsWith(ErrorCode::kInsufficientPrivilege, "link.csv"));
-  EXPECT_THAT(list_files("linked/*"), FailsWith(ErrorCode::kInsufficientPrivilege, "linked"));
+  EXPECT_THAT(list_files("*.csv"), fails_with(ErrorCode::kInsufficientPrivilege, "link.csv"));
+  EXPECT_THAT(list_files("linked/*"), fails_with(ErrorCode::kInsufficientPrivilege, "linked"));
   EXPECT_THAT(open_import_file(file_system, *describe_input_file(file_system, outside), roots),
-              FailsWith(ErrorCode::kInsufficientPrivilege, "b.csv"));
+              fails_with(ErrorCode::kInsufficientPrivilege, "b.csv"));
 }
 
 class RowLayoutTest : public LoaderFixture {
@@ -89,29 +89,29 @@ TEST_F(RowLayoutTest, MatchesNamesInAnyOrderAndCase) {
 TEST_F(RowLayoutTest, PrefersAnExactMatch) {
   table->columns[2].name = "Name";
   EXPECT_EQ(bind_names({"id", "Name", "name"})->sources[2].field_index, 1);
-  EXPECT_THAT(bind_names({"id", "NAME"}), FailsWith(ErrorCode::kAmbiguousColumn, "NAME"));
+  EXPECT_THAT(bind_names({"id", "NAME"}), fails_with(ErrorCode::kAmbiguousColumn, "NAME"));
 }
 
 TEST_F(RowLayoutTest, NamesTheCauseOfABadHeader) {
-  EXPECT_THAT(bind_names({"id;name;note"}), FailsWith(ErrorCode::kBadCopyFileFormat, "';' as its delimiter"));
-  EXPECT_THAT(bind_names({"id", "name", "price"}), FailsWith(ErrorCode::kUndefinedColumn, "\"price\""));
-  EXPECT_THAT(bind_names({"id", "name", "ID"}), FailsWith(ErrorCode::kDuplicateColumn, "\"id\" twice"));
+  EXPECT_THAT(bind_names({"id;name;note"}), fails_with(ErrorCode::kBadCopyFileFormat, "';' as its delimiter"));
+  EXPECT_THAT(bind_names({"id", "name", "price"}), fails_with(ErrorCode::kUndefinedColumn, "\"price\""));
+  EXPECT_THAT(bind_names({"id", "name", "ID"}), fails_with(ErrorCode::kDuplicateColumn, "\"id\" twice"));
 }
 
 TEST_F(RowLayoutTest, OnlyTheFailPolicyFillsMissingColumns) {
   EXPECT_TRUE(bind_names({"id", "name"}));
-  EXPECT_THAT(bind_names({"id", "name"}, ConflictPolicy::kReplace), FailsWith(ErrorCode::kBadCopyFileFormat, "note"));
-  EXPECT_THAT(bind_names({"id"}), FailsWith(ErrorCode::kNotNullViolation, "name"));
+  EXPECT_THAT(bind_names({"id", "name"}, ConflictPolicy::kReplace), fails_with(ErrorCode::kBadCopyFileFormat, "note"));
+  EXPECT_THAT(bind_names({"id"}), fails_with(ErrorCode::kNotNullViolation, "name"));
   table->columns[1].default_value = {DefaultKind::kExpression, "upper('x')"};
-  EXPECT_THAT(bind_names({"id"}), FailsWith(ErrorCode::kFeatureNotSupported, "upper('x')"));
+  EXPECT_THAT(bind_names({"id"}), fails_with(ErrorCode::kFeatureNotSupported, "upper('x')"));
 }
 
 TEST_F(RowLayoutTest, RefusesTablesThatALoadCannotCheck) {
   EXPECT_TRUE(check_table_is_loadable(*table));
   table->indexes[0].is_unique = true;
-  EXPECT_THAT(check_table_is_loadable(*table), FailsWith(ErrorCode::kFeatureNotSupported, "items_by_name"));
+  EXPECT_THAT(check_table_is_loadable(*table), fails_with(ErrorCode::kFeatureNotSupported, "items_by_name"));
   table->primary_key.clear();
-  EXPECT_THAT(check_table_is_loadable(*table), FailsWith(ErrorCode::kFeatureNotSupported, "primary key"));
+  EXPECT_THAT(check_table_is_loadable(*table), fails_with(ErrorCode::kFeatureNotSupported, "primary key"));
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ class LoaderFixture : public testing::Test {
   std::filesystem::path directory;
 };
 
-MATCHER_P2(FailsWith, code, message_part, "") {
+MATCHER_P2(fails_with, code, message_part, "") {
   if (arg.is_ok()) return false;
   *result_listener << fmt::format("{}", arg.get_error());
   return arg.has_error(code) && arg.get_error().message.find(message_part) != std::string::npos;
