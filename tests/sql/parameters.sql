@@ -1,0 +1,29 @@
+CREATE TABLE parcels (id bigint PRIMARY KEY, code varchar(4), pieces smallint, price numeric(6,2), sent timestamptz, fragile boolean);
+CREATE INDEX ON parcels (code, sent);
+INSERT INTO parcels VALUES ($1, $2, $3, $4, $5, $6) \bind 1 ab 2 3.456 '2024-01-01 10:00+02' t
+INSERT INTO parcels (id, code) VALUES ($1, $2), ($1 + 1, $3) RETURNING * \bind 2 NULL cd
+INSERT INTO parcels (id, code) VALUES ($1, $2) \bind 4 'too long' -- error 22001
+INSERT INTO parcels (id) VALUES ($1) \bind x -- error 22P02
+INSERT INTO parcels (id, price) SELECT $1, $2 \bind 5 1.5
+INSERT INTO parcels (id, pieces) VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET pieces = parcels.pieces + $3 RETURNING pieces \bind 1 0 5
+UPDATE parcels SET id = id + $1, price = price * $2 WHERE id = $3 RETURNING id, price \bind 10 2 5
+SELECT id FROM parcels WHERE id = $1 \bind NULL
+SELECT id FROM parcels WHERE code = $1 AND sent > $2 \bind ab 2024-01-01
+SELECT id FROM parcels WHERE id IN ($1, $2) OR code IN ($3, $4) \bind 1 2 a b
+SELECT id FROM parcels WHERE pieces BETWEEN $1 AND $2 AND $3 \bind 1 9 true
+SELECT id FROM parcels WHERE code LIKE $1 ORDER BY id LIMIT $2 OFFSET $3 \bind % 1 1
+SELECT id FROM parcels WHERE $1::text IS NULL OR code = $1 \bind NULL
+SELECT id FROM parcels WHERE sent > now() - $1::interval \bind '1000 years'
+SELECT $1, $2::int, $3 || 'x', coalesce($4, 1.5), lower($5), $6 = $7 \bind a 1 b NULL C d d
+SELECT $1, $1::int \bind 1 -- error 42P08
+SELECT $1::int, $1 \bind 1
+SELECT CASE WHEN $1 THEN $2 ELSE 0::bigint END, round($3), $4::varchar(2) \bind true 4 2.5 abc
+SELECT $1 + $2 \bind 1 2 -- error 42725
+SELECT $1 IS NULL \bind 1 -- error 42P18
+SELECT $2::int \bind 1 2 -- error 42P18
+SELECT date '2024-01-01' + $1 \bind 1 -- error 42725
+SELECT $1::int \bind -- error 08P01
+SELECT 1; SELECT 2 \bind -- error 42601
+SELECT $1::int; -- error 42P02
+DELETE FROM parcels WHERE fragile = $1 RETURNING id \bind t
+SHOW statement_timeout \bind

@@ -1,0 +1,178 @@
+"""Isolation, lock waits and cancellation. Every test also runs on PostgreSQL, which validates its expectations."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from support.cluster import wait_until
+
+
+@pytest.fixture(params=["sidedb", "postgres"])
+def connect(request, cluster, postgres):
+    """Opens sessions on a server whose table `cells` has the rows (1, 10) and (2, 20)."""
+    open_connection = cluster.connect_primary if request.param == "sidedb" else postgres.connect
+    with open_connection() as connection:
+        connection.execute("DROP TABLE IF EXISTS cells; CREATE TABLE cells (id int PRIMARY KEY, value int)")
+        connection.execute("INSERT INTO cells VALUES (1, 10), (2, 20)")
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(contextlib.closing(open_connection()))
+
+
+@pytest.fixture
+def executor():
+    pool = ThreadPoolExecutor()
+    yield pool
+    pool.shutdown(wait=False)
+
+
+def read_cells(connection):
+    return connection.execute("SELECT id, value FROM cells ORDER BY id").fetchall()
+
+
+def is_row_locked(connection, row_id):
+    return not connection.execute("SELECT 1 FROM cells WHERE id = %s FOR UPDATE SKIP LOCKED", [row_id]).fetchall()
+
+
+def start_blocked_statement(connect, executor, statement):
+    """Starts a statement that locks row 1 and then waits for row 2. Returns once it has taken its snapshot."""
+    session, observer = connect(), connect()
+    # The observer locks row 1 for moments, so the statement must be one that waits.
+    pending = executor.submit(session.execute, statement)
+    wait_until(lambda: is_row_locked(observer, 1), "the statement has locked row 1")
+    return session, pending
+
+
+def test_read_committed_sees_each_commit_but_nothing_uncommitted(connect):
+    reader, writer = connect(), connect()
+    reader.execute("BEGIN")
+    writer.execute("BEGIN; UPDATE cells SET value = 11 WHERE id = 1; INSERT INTO cells VALUES (3, 30)")
+    assert read_cells(reader) == [(1, 10), (2, 20)]
+    writer.execute("COMMIT")
+    assert read_cells(reader) == [(1, 11), (2, 20), (3, 30)]
+
+
+@pytest.mark.parametrize(
+    ("concurrent_change", "expected_cells"),
+    [
+        ("UPDATE cells SET value = 25 WHERE id = 2", [(1, 11), (2, 26)]),
+        ("UPDATE cells SET value = 99 WHERE id = 2", [(1, 11), (2, 99)]),
+        ("DELETE FROM cells WHERE id = 2", [(1, 11)]),
+    ],
+)
+def test_read_committed_update_rechecks_the_newest_row(connect, executor, concurrent_change, expected_cells):
+    holder = connect()
+    holder.execute(f"BEGIN; {concurrent_change}")
+    _, pending = start_blocked_statement(connect, executor, "UPDATE cells SET value = value + 1 WHERE value < 50")
+    holder.execute("COMMIT")
+    pending.result()
+    assert read_cells(holder) == expected_cells
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE cells SET value = 0 WHERE id = 1",
+        "DELETE FROM cells WHERE id = 2",
+        "SELECT * FROM cells WHERE id = 1 FOR UPDATE",
+        "INSERT INTO cells VALUES (3, 0) ON CONFLICT DO NOTHING",
+        "INSERT INTO cells VALUES (1, 0) ON CONFLICT DO NOTHING",
+        "INSERT INTO cells VALUES (3, 0) ON CONFLICT (id) DO UPDATE SET value = 0",
+    ],
+)
+def test_repeatable_read_keeps_its_snapshot_and_refuses_newer_rows(connect, statement):
+    reader, writer = connect(), connect()
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    writer.execute("UPDATE cells SET value = 11 WHERE id = 1; DELETE FROM cells WHERE id = 2")
+    writer.execute("INSERT INTO cells VALUES (3, 30)")
+    assert read_cells(reader) == [(1, 10), (2, 20)]
+    with pytest.raises(errors.SerializationFailure):
+        reader.execute(statement)
+
+
+def test_repeatable_read_reports_a_duplicate_key_outside_its_snapshot(connect):
+    first, second = connect(), connect()
+    first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    second.execute("INSERT INTO cells VALUES (3, 30)")
+    with pytest.raises(errors.UniqueViolation):
+        first.execute("INSERT INTO cells VALUES (3, 0)")
+
+
+def test_repeatable_read_finds_rows_despite_an_index_newer_than_its_snapshot(connect):
+    reader, writer = connect(), connect()
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    writer.execute("UPDATE cells SET value = 21 WHERE id = 2; CREATE INDEX ON cells (value)")
+    assert reader.execute("SELECT id FROM cells WHERE value = 20").fetchall() == [(2,)]
+
+
+def test_locked_rows_are_skipped_refused_or_waited_for_with_a_timeout(connect):
+    holder, other = connect(), connect()
+    holder.execute("BEGIN; SELECT * FROM cells WHERE id = 1 FOR UPDATE")
+    assert other.execute("SELECT id FROM cells ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED").fetchall() == [(2,)]
+    with pytest.raises(errors.LockNotAvailable):
+        other.execute("SELECT * FROM cells FOR UPDATE NOWAIT")
+    for statement in ["DELETE FROM cells", "DROP TABLE cells"]:
+        with pytest.raises(errors.LockNotAvailable):
+            other.execute(f"SET LOCAL lock_timeout = 20; {statement}")
+    with pytest.raises(errors.QueryCanceled):
+        other.execute("SET LOCAL statement_timeout = 50; DELETE FROM cells")
+    assert read_cells(other) == [(1, 10), (2, 20)]
+
+
+def test_deadlock_fails_exactly_one_transaction(connect, executor):
+    sessions = {1: connect(), 2: connect()}
+    for row_id, session in sessions.items():
+        session.execute(f"BEGIN; UPDATE cells SET value = {row_id} WHERE id = {row_id}")
+    pending = {
+        row_id: executor.submit(session.execute, f"UPDATE cells SET value = {row_id} WHERE id = {3 - row_id}; COMMIT")
+        for row_id, session in sessions.items()
+    }
+    (victim,) = [row_id for row_id, future in pending.items() if future.exception()]
+    assert isinstance(pending[victim].exception(), errors.DeadlockDetected)
+    assert read_cells(connect()) == [(1, 3 - victim), (2, 3 - victim)]
+
+
+def test_cancel_request_ends_a_lock_wait_and_releases_the_locks(connect, executor):
+    holder = connect()
+    holder.execute("BEGIN; SELECT * FROM cells WHERE id = 2 FOR UPDATE")
+    session, pending = start_blocked_statement(connect, executor, "UPDATE cells SET value = 0")
+    session.cancel()
+    assert isinstance(pending.exception(), errors.QueryCanceled)
+    assert session.execute("SELECT value FROM cells WHERE id = 1 FOR UPDATE").fetchall() == [(10,)]
+
+
+def test_statement_timeout_ends_a_sleep(connect):
+    with pytest.raises(errors.QueryCanceled):
+        connect().execute("SET statement_timeout = 50; SELECT pg_sleep(3600)")
+
+
+def test_concurrent_upserts_lose_no_increment(connect, executor):
+    def increment_cells(session):
+        for _ in range(100):
+            session.execute("INSERT INTO cells VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET value = cells.value + 1")
+
+    list(executor.map(increment_cells, [connect() for _ in range(4)]))
+    assert read_cells(connect())[-1] == (3, 400)
+
+
+def test_prepared_statement_follows_schema_changes_of_other_sessions(connect):
+    session, other = connect(), connect()
+    query = "SELECT * FROM cells WHERE value = 20"
+    assert session.execute(query, prepare=True).fetchall() == [(2, 20)]
+    other.execute("DROP TABLE cells; CREATE TABLE cells (id int, value int); INSERT INTO cells VALUES (7, 20)")
+    assert session.execute(query, prepare=True).fetchall() == [(7, 20)]
+    other.execute("DROP TABLE cells; CREATE TABLE cells (id text, value int)")
+    with pytest.raises(errors.FeatureNotSupported, match="cached plan must not change result type"):
+        session.execute(query, prepare=True)
+
+
+def test_error_in_a_pipeline_rolls_back_everything_since_the_last_sync(connect):
+    session = connect()
+    with pytest.raises(psycopg.IntegrityError), session.pipeline() as pipeline:
+        session.execute("INSERT INTO cells VALUES (%s, 0)", [3])
+        pipeline.sync()
+        for row_id in (4, 1, 5):
+            session.execute("INSERT INTO cells VALUES (%s, 0)", [row_id])
+    assert read_cells(session) == [(1, 10), (2, 20), (3, 0)]

@@ -1,0 +1,121 @@
+"""What the primary does not implement is refused by name, and its limits give errors instead of crashes."""
+
+import pytest
+
+from support.sql_results import run_simple_query
+
+UNSUPPORTED_STATEMENTS = {
+    "BEGIN ISOLATION LEVEL SERIALIZABLE": "SERIALIZABLE",
+    "SAVEPOINT s": "SAVEPOINT",
+    "PREPARE TRANSACTION 'x'": "two-phase commit",
+    "COMMIT AND CHAIN": "AND CHAIN",
+    "SET ROLE other": "role",
+    "COPY t FROM STDIN": "COPY",
+    "TRUNCATE t": "TRUNCATE",
+    "ALTER TABLE t ADD COLUMN c int": "ALTER TABLE",
+    "EXPLAIN SELECT 1": "EXPLAIN",
+    "PREPARE p AS SELECT 1": "PREPARE",
+    "DECLARE c CURSOR FOR SELECT 1": "DECLARE CURSOR",
+    "CREATE VIEW v AS SELECT 1": "CREATE VIEW",
+    "DROP VIEW v": "DROP VIEW",
+    "CREATE TABLE u AS SELECT 1": "CREATE TABLE AS",
+    "CREATE TEMPORARY TABLE u (a int)": "TEMPORARY",
+    "CREATE TABLE other.u (a int)": 'schema "other"',
+    "CREATE TABLE u (a int UNIQUE)": "UNIQUE",
+    "CREATE TABLE u (a int, CHECK (a > 0))": "CHECK",
+    "CREATE TABLE u (a int REFERENCES t)": "FOREIGN KEY",
+    "CREATE TABLE u (a int GENERATED ALWAYS AS IDENTITY)": "IDENTITY",
+    "CREATE TABLE u (a int PRIMARY KEY DEFERRABLE)": "DEFERRABLE",
+    "CREATE TABLE u (a int, PRIMARY KEY (a) DEFERRABLE)": "DEFERRABLE",
+    "CREATE TABLE u (a int) PARTITION BY RANGE (a)": "PARTITION BY",
+    "CREATE TABLE u (a int) WITH (fillfactor = 50)": "storage parameters",
+    "CREATE TABLE u (LIKE t)": "LIKE",
+    'CREATE TABLE u (a text COLLATE "C")': "COLLATE",
+    "CREATE TABLE u (a int[])": "array",
+    "CREATE TABLE u (a inet)": "inet",
+    "CREATE TABLE u (a jsonb PRIMARY KEY)": "jsonb",
+    "CREATE UNIQUE INDEX ON t (b)": "UNIQUE",
+    "CREATE INDEX CONCURRENTLY ON t (b)": "CONCURRENTLY",
+    "CREATE INDEX ON t (b) WHERE a > 0": "partial index",
+    "CREATE INDEX ON t (lower(b))": "index expression",
+    "CREATE INDEX ON t (b NULLS FIRST)": "NULLS FIRST",
+    "CREATE INDEX ON t USING hash (b)": "hash",
+    "CREATE SEQUENCE s CYCLE": "CYCLE",
+    "SELECT * FROM t JOIN t u USING (a)": "JOIN",
+    "SELECT * FROM t, t u": "JOIN",
+    "SELECT * FROM (SELECT 1) s": "subquery",
+    "SELECT (SELECT 1)": "subquery",
+    "SELECT * FROM generate_series(1, 2)": "function in FROM",
+    "SELECT * FROM pg_class": "system catalog",
+    "SELECT * FROM t u (x, y)": "column aliases",
+    "WITH w AS (SELECT 1) SELECT 1": "WITH",
+    "SELECT 1 UNION SELECT 2": "UNION",
+    "VALUES (1)": "VALUES",
+    "SELECT 1 INTO u": "SELECT INTO",
+    "SELECT DISTINCT ON (b) a FROM t": "DISTINCT ON",
+    "SELECT b FROM t GROUP BY ROLLUP (b)": "ROLLUP",
+    "SELECT count(*) OVER () FROM t": "window function",
+    "SELECT count(*) FILTER (WHERE a > 0) FROM t": "FILTER",
+    "SELECT a FROM t ORDER BY a USING <": "USING",
+    "SELECT a FROM t ORDER BY a FETCH FIRST ROW WITH TIES": "WITH TIES",
+    "SELECT a FROM t FOR SHARE": "FOR SHARE",
+    "SELECT a FROM t WHERE a = ANY ('{1}')": "ANY",
+    "SELECT a FROM t WHERE (a, b) > (1, 'x')": "row constructor",
+    "SELECT a FROM t WHERE b ~ 'x'": "operator text ~",
+    "SELECT t FROM t": "whole-row",
+    "SELECT xmin FROM t": "xmin",
+    "SELECT to_char(now(), 'YYYY')": "to_char",
+    "SELECT sqrt(2.0)": "sqrt(numeric)",
+    "SELECT current_time": "time",
+    "UPDATE t SET b = 'x' FROM t u": "FROM",
+    "DELETE FROM t USING t u": "USING",
+    "INSERT INTO t OVERRIDING SYSTEM VALUE VALUES (1)": "OVERRIDING",
+    "INSERT INTO t VALUES (1), (2) LIMIT 1": "LIMIT",
+}
+
+
+@pytest.fixture(scope="module")
+def connection(cluster):
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE t (a int PRIMARY KEY, b text)")
+        yield primary
+
+
+@pytest.mark.parametrize(("statement", "feature"), UNSUPPORTED_STATEMENTS.items())
+def test_statement_is_refused_with_feature_name(connection, statement, feature):
+    outcome = run_simple_query(connection, statement)
+    assert outcome.sqlstate == "0A000", outcome
+    assert feature in outcome.message
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT 1" + " + 1" * 200_000,
+        "SELECT " + "NOT " * 5000 + "true",
+        "SELECT " + "abs(" * 2000 + "1" + ")" * 2000,
+        "SELECT 1, 2" + " UNION SELECT 1, 2" * 50_000,
+        "SELECT " + "(" * 40 + "random() > 0" + " BETWEEN false AND true)" * 40,
+    ],
+    ids=["addition", "negation", "calls", "unions", "shared operands"],
+)
+def test_excessive_nesting_is_refused(connection, statement):
+    assert run_simple_query(connection, statement).sqlstate == "54001"
+
+
+def test_nesting_within_the_limit_and_long_lists_are_accepted(connection):
+    assert connection.execute("SELECT random() * 0" + " + 1" * 450).fetchone() == (450,)
+    assert connection.execute("SELECT " + "NOT " * 950 + "random() < 1").fetchone() == (True,)
+    assert connection.execute("SELECT count(*) FROM t WHERE a = -1" + " OR a = -2" * 20_000).fetchone() == (0,)
+
+
+def test_row_budget_names_the_scan_endpoint(create_cluster):
+    with create_cluster(settings=["statement_row_budget=100"]).connect_primary() as primary:
+        primary.execute("CREATE TABLE t (a int PRIMARY KEY, b int, c int); CREATE INDEX ON t (b, c)")
+        primary.execute("INSERT INTO t VALUES " + ", ".join(f"({i}, {i % 2}, {i})" for i in range(1000)))
+        for statement in ["SELECT count(*) FROM t", "UPDATE t SET c = 0 WHERE b = 1", "SELECT * FROM t WHERE c = 5"]:
+            outcome = run_simple_query(primary, statement)
+            assert outcome.sqlstate == "54000" and "scan endpoint" in outcome.message
+        assert run_simple_query(primary, "CREATE INDEX ON t (c)").sqlstate == "54000"
+        assert primary.execute("SELECT max(a) FROM t").fetchall() == [(999,)]
+        assert primary.execute("SELECT a FROM t WHERE b = 0 ORDER BY c DESC LIMIT 2").fetchall() == [(998,), (996,)]

@@ -1,0 +1,48 @@
+"""Everything that a client can observe of a statement, in a form that compares equal between servers."""
+
+import dataclasses
+
+from psycopg import pq
+
+
+@dataclasses.dataclass
+class Outcome:
+    sqlstate: str | None = None
+    command_tag: bytes | None = None
+    columns: list = dataclasses.field(default_factory=list)  # of (name, type OID, type modifier)
+    rows: list = dataclasses.field(default_factory=list)  # of tuples of text values
+    parameter_types: list = dataclasses.field(default_factory=list)
+    transaction_status: int = 0
+    message: str = dataclasses.field(default="", compare=False)
+
+
+def read_outcome(connection, result, statement):
+    outcome = Outcome(transaction_status=connection.pgconn.transaction_status)
+    if result.status == pq.ExecStatus.FATAL_ERROR:
+        outcome.sqlstate = (result.error_field(pq.DiagnosticField.SQLSTATE) or b"none").decode()
+        outcome.message = result.error_message.decode()
+        return outcome
+    fields = range(result.nfields)
+    outcome.command_tag = result.command_status
+    outcome.columns = [(result.fname(i), result.ftype(i), result.fmod(i)) for i in fields]
+    outcome.rows = [tuple(result.get_value(row, i) for i in fields) for row in range(result.ntuples)]
+    if "ORDER BY" not in statement:
+        outcome.rows.sort(key=repr)
+    return outcome
+
+
+def run_simple_query(connection, statement):
+    """The outcome of the last statement that ran. Rows are sorted unless statement has ORDER BY."""
+    return read_outcome(connection, connection.pgconn.exec_(statement.encode()), statement)
+
+
+def run_prepared_statement(connection, statement, parameters):
+    """Like run_simple_query, with text parameters (None is NULL) whose types the server infers."""
+    result = connection.pgconn.prepare(b"", statement.encode())
+    if result.status == pq.ExecStatus.FATAL_ERROR:
+        return read_outcome(connection, result, statement)
+    description = connection.pgconn.describe_prepared(b"")
+    values = [None if parameter is None else parameter.encode() for parameter in parameters]
+    outcome = read_outcome(connection, connection.pgconn.exec_prepared(b"", values), statement)
+    outcome.parameter_types = [description.param_type(i) for i in range(description.nparams)]
+    return outcome
