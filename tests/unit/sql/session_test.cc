@@ -68,6 +68,7 @@ class SqlSessionTest : public testing::Test {
     index_ = database_.catalog->find_table("bookings")->indexes[0].id;
     database_.prefetched_keys.clear();
     database_.write_counts.clear();
+    database_.range_reads.clear();
   }
 
   WireStatementPointer prepare_statement(std::string_view sql) {
