@@ -22,8 +22,10 @@ touches one type, so each row shows one change by itself.
 
 The first runs, during parallel builds, were about twice as slow and suggested more headroom than there was.
 
-Correctness is checked against recorded PostgreSQL 17 results. The repository keeps 665 cases; one run with 3,000 random
-rounds (48,425 cases) had no mismatch either.
+Correctness is checked against recorded PostgreSQL 17 results. The repository keeps 668 cases; one run with 3,000 random
+rounds (48,425 cases) had no mismatch either. A run with 36,000 mutated inputs showed that `2024-1-3-01` was read as a date
+with an offset and that `1999-Jan9-08` got another day than in PostgreSQL; both are refused now. Some malformed dates and
+intervals are still accepted where PostgreSQL refuses them, such as `1.5 weeks0`.
 
 ## Protocol loop
 

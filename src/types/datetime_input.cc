@@ -40,6 +40,7 @@ class DatetimeParser {
       if (std::optional<Result<int64_t>> special_value = parse_special_value()) return *std::move(special_value);
       SIDEDB_TRY(read_date_with_month_name());
     }
+    if (cursor_.peek_character() == '-') return make_syntax_error();  // a fourth date field, not a UTC offset
     while (!cursor_.is_at_end()) SIDEDB_TRY(read_trailing_field());
     return build_value(session_time_zone);
   }
@@ -96,6 +97,7 @@ class DatetimeParser {
         const Digits number = cursor_.read_digits();
         std::optional<int64_t>& field = number.count >= 3 ? year : day;
         if (field) return make_ambiguity_error();
+        if (cursor_.is_at_letter()) return make_syntax_error();
         field = number.value;
         continue;
       }
@@ -103,7 +105,7 @@ class DatetimeParser {
       if (find_name(kWeekdayNames, word) != 0) continue;
       if (month != 0) return make_syntax_error();
       month = find_name(kMonthNames, word);
-      if (month == 0) return make_syntax_error();
+      if (month == 0 || cursor_.is_at_digit()) return make_syntax_error();
     }
     set_date(*year, month, *day);
     return Ok{};
