@@ -29,8 +29,7 @@ Result<Cell> parse_numeric_cell(SqlType type, std::string_view text, CellArena& 
     const Int128 limit = get_power_of_ten(get_numeric_precision(type));
     if (scaled && *scaled < limit && *scaled > -limit) return Cell::make_integer(*scaled);
   }
-  SIDEDB_ASSIGN(const Value value,
-                apply_modifier(type, Value::make_numeric(*number), CastContext::kAssignment));
+  SIDEDB_ASSIGN(const Value value, apply_modifier(type, Value::make_numeric(*number), CastContext::kAssignment));
   return convert_value_to_cell(type, value, arena);
 }
 
