@@ -9,6 +9,7 @@ target_link_libraries(sidedb PRIVATE
   sidedb_runtime
   sidedb_controller
   sidedb_log_node
+  sidedb_page_server
   sidedb_loader
 )
 

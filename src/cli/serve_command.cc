@@ -9,6 +9,7 @@
 #include "controller/controller.h"
 #include "loader/loader.h"
 #include "log_node/log_node.h"
+#include "page_server/page_server.h"
 #include "runtime/node.h"
 
 namespace sidedb {
@@ -18,6 +19,8 @@ Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, con
   switch (config.role) {
     case Role::kLogNode:
       co_return co_await start_log_node(cluster, config);
+    case Role::kPageServer:
+      co_return co_await start_page_server(cluster, config);
     case Role::kLoader:
       co_return co_await start_loader(cluster, config);
     case Role::kController:
