@@ -1,0 +1,2 @@
+sidedb_add_library(duckdb_adapter sidedb_pgwire sidedb_sql sidedb_storage sidedb_catalog)
+target_link_libraries(sidedb_duckdb_adapter PRIVATE external_duckdb)

@@ -1,0 +1,113 @@
+#include "duckdb_adapter/column_bounds.h"
+
+#include <duckdb/planner/filter/conjunction_filter.hpp>
+#include <duckdb/planner/filter/constant_filter.hpp>
+#include <duckdb/planner/filter/in_filter.hpp>
+#include <duckdb/planner/filter/optional_filter.hpp>
+
+#include "duckdb_adapter/type_mapping.h"
+#include "types/key_encoding.h"
+
+namespace sidedb {
+namespace {
+
+using Bound = ColumnBounds::Bound;
+using duckdb::ExpressionType;
+using duckdb::TableFilterType;
+
+// True if the order of the cells is the order of the values.
+bool has_ordered_cells(SqlType type) {
+  if (get_cell_kind(type) == CellKind::kInteger) return !is_float_type(type.id);
+  return type.id == TypeId::kText || type.id == TypeId::kVarchar || type.id == TypeId::kBytea ||
+         type.id == TypeId::kUuid;
+}
+
+class BoundsCollector {
+ public:
+  explicit BoundsCollector(const Column& column) : type_(column.type), bounds_{column.id} {}
+
+  // Narrows the bounds. Returns true if they express all of filter.
+  bool add_filter(const duckdb::TableFilter& filter) {
+    switch (filter.filter_type) {
+      case TableFilterType::CONSTANT_COMPARISON:
+        return add_comparison(filter.Cast<duckdb::ConstantFilter>());
+      case TableFilterType::CONJUNCTION_AND: {
+        bool is_exact = true;
+        for (const auto& child : filter.Cast<duckdb::ConjunctionAndFilter>().child_filters)
+          is_exact &= add_filter(*child);
+        return is_exact;
+      }
+      case TableFilterType::OPTIONAL_FILTER:
+        // An operator above the scan applies it in full.
+        if (const auto& child = filter.Cast<duckdb::OptionalFilter>().child_filter) add_filter(*child);
+        return true;
+      case TableFilterType::IN_FILTER: {
+        const auto [minimum, maximum] =
+            std::ranges::minmax_element(filter.Cast<duckdb::InFilter>().values, std::less<>());
+        add_comparison({ExpressionType::COMPARE_GREATERTHANOREQUALTO, *minimum});
+        add_comparison({ExpressionType::COMPARE_LESSTHANOREQUALTO, *maximum});
+        return false;
+      }
+      default:
+        return false;
+    }
+  }
+
+  const ColumnBounds& get_bounds() const { return bounds_; }
+
+ private:
+  bool add_comparison(const duckdb::ConstantFilter& filter) {
+    if (filter.constant.type() != get_logical_type(type_)) return false;
+    const Value value = convert_from_duckdb_value(filter.constant);
+    CellArena arena;
+    const Cell cell = convert_value_to_cell(type_, value, arena);
+    const ExpressionType comparison = filter.comparison_type;
+    const int step = comparison == ExpressionType::COMPARE_GREATERTHAN ? 1
+                     : comparison == ExpressionType::COMPARE_LESSTHAN  ? -1
+                                                                       : 0;
+    int64_t integer = 0;
+    if (__builtin_add_overflow(cell.integer, step, &integer)) return false;
+    const Bound bound = cell.kind == CellKind::kInteger ? Bound(integer) : Bound(std::string(cell.bytes));
+    const bool is_equality = comparison == ExpressionType::COMPARE_EQUAL;
+    const bool is_minimum = is_equality || step > 0 || comparison == ExpressionType::COMPARE_GREATERTHANOREQUALTO;
+    const bool is_maximum = is_equality || step < 0 || comparison == ExpressionType::COMPARE_LESSTHANOREQUALTO;
+    if (is_minimum) bounds_.minimum = std::max(bounds_.minimum.value_or(bound), bound);
+    if (is_maximum) bounds_.maximum = std::min(bounds_.maximum.value_or(bound), bound);
+    return is_minimum || is_maximum;
+  }
+
+  SqlType type_;
+  ColumnBounds bounds_;
+};
+
+std::string encode_bound(const KeyPartFormat& format, const Bound& bound) {
+  const auto* integer = std::get_if<int64_t>(&bound);
+  std::string key;
+  append_key_part(key, format,
+                  integer != nullptr ? Cell::make_integer(*integer) : Cell::make_bytes(std::get<std::string>(bound)));
+  return key;
+}
+
+}  // namespace
+
+FilterBounds compute_filter_bounds(const Column& column, const duckdb::TableFilter& filter) {
+  if (!has_ordered_cells(column.type)) return {{column.id}};
+  BoundsCollector collector(column);
+  const bool is_exact = collector.add_filter(filter);
+  const ColumnBounds& bounds = collector.get_bounds();
+  return {bounds, is_exact && get_cell_kind(column.type) == CellKind::kInteger && (bounds.minimum || bounds.maximum)};
+}
+
+KeyRange compute_key_range(const Table& table, const std::vector<ColumnBounds>& bounds) {
+  if (table.primary_key.empty()) return {};
+  const KeyColumn& key_column = table.primary_key.front();
+  const auto key_bounds = std::ranges::find(bounds, key_column.column, &ColumnBounds::column);
+  if (key_bounds == bounds.end()) return {};
+  const KeyPartFormat format{table.columns[table.get_column_index(key_column.column)].type, key_column.is_nullable,
+                             key_column.is_descending};
+  const std::optional<Bound>& first = format.is_descending ? key_bounds->maximum : key_bounds->minimum;
+  const std::optional<Bound>& last = format.is_descending ? key_bounds->minimum : key_bounds->maximum;
+  return {first ? encode_bound(format, *first) : "", last ? make_prefix_range(encode_bound(format, *last)).end : ""};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,23 @@
+// Translates DuckDB's pushed-down filters into bounds on stored cells and keys.
+#pragma once
+
+#include <duckdb/planner/table_filter.hpp>
+
+#include "catalog/schema.h"
+#include "storage/scan_request.h"
+
+namespace sidedb {
+
+struct FilterBounds {
+  // Every row that passes the filter is inside them.
+  ColumnBounds bounds;
+  // The cells are integers, and every one inside the bounds may pass, unless it is NULL.
+  bool is_exact = false;
+};
+
+FilterBounds compute_filter_bounds(const Column& column, const duckdb::TableFilter& filter);
+
+// A range that holds the key of every row within bounds.
+KeyRange compute_key_range(const Table& table, const std::vector<ColumnBounds>& bounds);
+
+}  // namespace sidedb

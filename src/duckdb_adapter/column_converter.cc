@@ -1,0 +1,145 @@
+#include "duckdb_adapter/column_converter.h"
+
+#include <duckdb/common/vector_operations/vector_operations.hpp>
+
+#include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/type_mapping.h"
+
+namespace sidedb {
+namespace {
+
+using duckdb::LogicalTypeId;
+using duckdb::PhysicalType;
+
+// A scan thread alternates between the few segments that overlap at its position.
+constexpr size_t kMaximumCachedDictionaries = 32;
+
+template <typename T, typename Function>
+void transform_integers(std::span<const int64_t> integers, duckdb::Vector& vector, size_t offset, Function convert) {
+  T* const output = reinterpret_cast<T*>(vector.GetData()) + offset;
+  for (size_t i = 0; i < integers.size(); ++i) output[i] = static_cast<T>(convert(integers[i]));
+}
+
+void copy_dictionary_rows(ConvertedDictionary& dictionary, const uint32_t* codes, size_t row_count,
+                          duckdb::Vector& vector, size_t offset) {
+  if (vector.GetType().InternalType() != PhysicalType::VARCHAR) {
+    const duckdb::SelectionVector selection(const_cast<uint32_t*>(codes));
+    return duckdb::VectorOperations::Copy(dictionary.values, vector, selection, row_count, 0, offset);
+  }
+  const auto* values = duckdb::FlatVector::GetData<duckdb::string_t>(dictionary.values);
+  auto* output = duckdb::FlatVector::GetData<duckdb::string_t>(vector) + offset;
+  for (size_t row = 0; row < row_count; ++row) {
+    output[row] = values[codes[row]];
+    if (codes[row] == dictionary.null_code) duckdb::FlatVector::SetNull(vector, offset + row, true);
+  }
+  duckdb::StringVector::AddHeapReference(vector, dictionary.values);
+}
+
+}  // namespace
+
+ColumnConverter::ColumnConverter(SqlType type)
+    : type_(type),
+      logical_type_(get_logical_type(type)),
+      is_plain_string_(logical_type_.InternalType() == PhysicalType::VARCHAR && type.id != TypeId::kNumeric) {}
+
+void ColumnConverter::convert_cells(DecodedColumn& cells, size_t row_count, duckdb::Vector& vector, size_t offset,
+                                    StringOwnership ownership) const {
+  const CellKind kind = get_cell_kind(type_);
+  const bool has_values = cells.has_kind(kind);
+  const bool has_nulls = !cells.has_only_kind(kind);
+  for (size_t row = 0; has_nulls && row < row_count; ++row) {
+    if (has_values && cells.kinds[row] == kind) continue;
+    duckdb::FlatVector::Validity(vector).SetInvalid(offset + row);
+    if (has_values && kind == CellKind::kInteger) cells.integers[row] = 0;
+  }
+  if (!has_values) return;
+  if (kind == CellKind::kInteger) return convert_integers({cells.integers.data(), row_count}, vector, offset);
+  for (size_t row = 0; row < row_count; ++row) {
+    if (!has_nulls || cells.kinds[row] == kind) convert_bytes(cells.strings[row], vector, offset + row, ownership);
+  }
+}
+
+void ColumnConverter::convert_integers(std::span<const int64_t> integers, duckdb::Vector& vector, size_t offset) const {
+  if (type_.id == TypeId::kNumeric && std::ranges::find(integers, kScaledNumericNan) != integers.end()) {
+    throw_error(make_error(ErrorCode::kFeatureNotSupported, "NaN in a column of type {} is not supported in scans",
+                           format_type_name(type_)));
+  }
+  if (type_.id == TypeId::kDate) {
+    return transform_integers<int32_t>(integers, vector, offset,
+                                       [](int64_t date) { return convert_stored_date(date); });
+  }
+  if (is_timestamp_type(type_.id)) {
+    return transform_integers<int64_t>(integers, vector, offset,
+                                       [](int64_t time) { return convert_stored_timestamp(time); });
+  }
+  // The cells of real and double precision hold their bits, so only the width matters.
+  switch (duckdb::GetTypeIdSize(logical_type_.InternalType())) {
+    case sizeof(int8_t):
+      return transform_integers<int8_t>(integers, vector, offset, std::identity());
+    case sizeof(int16_t):
+      return transform_integers<int16_t>(integers, vector, offset, std::identity());
+    case sizeof(int32_t):
+      return transform_integers<int32_t>(integers, vector, offset, std::identity());
+    default:
+      return transform_integers<int64_t>(integers, vector, offset, std::identity());
+  }
+}
+
+void ColumnConverter::convert_bytes(std::string_view bytes, duckdb::Vector& vector, size_t row,
+                                    StringOwnership ownership) const {
+  if (!is_plain_string_) return write_value(vector, row, convert_cell_to_value(type_, Cell::make_bytes(bytes)));
+  const duckdb::string_t view(bytes.data(), bytes.size());
+  reinterpret_cast<duckdb::string_t*>(vector.GetData())[row] =
+      ownership == StringOwnership::kView || view.IsInlined() ? view
+                                                              : duckdb::StringVector::AddStringOrBlob(vector, view);
+}
+
+const std::shared_ptr<ConvertedDictionary>& ColumnConverter::convert_dictionary(DecodedColumn& cells,
+                                                                                size_t row_count) {
+  if (dictionaries_.size() > kMaximumCachedDictionaries) dictionaries_.clear();
+  std::shared_ptr<ConvertedDictionary>& dictionary = dictionaries_[cells.dictionary->get_id()];
+  if (!dictionary) {
+    const std::span<const std::string_view> values = cells.dictionary->get_values();
+    duckdb::Vector vector(logical_type_, /*create_data=*/true, /*initialize_to_zero=*/true, values.size() + 1);
+    for (size_t code = 0; code < values.size(); ++code)
+      convert_bytes(values[code], vector, code, StringOwnership::kCopy);
+    duckdb::FlatVector::SetNull(vector, values.size(), true);
+    dictionary = std::make_shared<ConvertedDictionary>(
+        ConvertedDictionary{cells.dictionary->get_id(), static_cast<uint32_t>(values.size()), std::move(vector)});
+  }
+  if (!cells.has_only_kind(CellKind::kBytes)) {
+    for (size_t row = 0; row < row_count; ++row) {
+      if (cells.kinds[row] != CellKind::kBytes) cells.codes[row] = dictionary->null_code;
+    }
+  }
+  return dictionary;
+}
+
+void VectorBuilder::append_cells(DecodedColumn& cells, size_t row_count, duckdb::Vector& vector, size_t offset) {
+  const std::shared_ptr<ConvertedDictionary> dictionary =
+      has_dictionary(cells) ? converter_.convert_dictionary(cells, row_count) : nullptr;
+  if (offset == 0 && dictionary) {
+    dictionary_ = dictionary;
+    codes_.Initialize(STANDARD_VECTOR_SIZE);
+  }
+  if (dictionary_ && (!dictionary || dictionary->id != dictionary_->id)) {
+    copy_dictionary_rows(*dictionary_, codes_.data(), offset, vector, 0);
+    dictionary_.reset();
+  }
+  if (dictionary_) {
+    std::copy_n(cells.codes.data(), row_count, codes_.data() + offset);
+  } else if (dictionary) {
+    copy_dictionary_rows(*dictionary, cells.codes.data(), row_count, vector, offset);
+  } else {
+    converter_.convert_cells(cells, row_count, vector, offset, StringOwnership::kCopy);
+  }
+}
+
+void VectorBuilder::finish_vector(duckdb::Vector& vector, size_t row_count) {
+  if (!dictionary_) return;
+  vector.Dictionary(dictionary_->values, dictionary_->null_code + 1, codes_, row_count);
+  duckdb::DictionaryVector::SetDictionaryId(vector, std::to_string(dictionary_->id));
+  dictionary_.reset();
+}
+
+}  // namespace sidedb

@@ -1,0 +1,128 @@
+#include "duckdb_adapter/query_engine.h"
+
+#include <duckdb/catalog/catalog.hpp>
+#include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
+#include <duckdb/main/connection.hpp>
+#include <duckdb/main/extension_helper.hpp>
+
+#include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/function_registry.h"
+#include "duckdb_adapter/query.h"
+#include "duckdb_adapter/query_rewriter.h"
+#include "duckdb_adapter/table_scan.h"
+#include "sql/parser/parse_nodes.h"
+
+namespace sidedb {
+namespace {
+
+// The version of the headers. DuckDB's C++ interface has no stable ABI.
+constexpr std::string_view kDuckdbVersion = "v1.4.3";
+
+// The others read files, run SQL text, change logging or describe DuckDB's own catalog.
+constexpr std::string_view kAllowedTableFunctions[] = {kTableScanFunction, "generate_series", "unnest"};
+// They expose or change the state of the embedded database, or bind SQL text.
+constexpr const char* kForbiddenScalarFunctions[] = {"current_setting", "current_query",       "write_log",
+                                                     "txid_current",    "json_serialize_plan", "json_serialize_sql"};
+
+void configure_database(duckdb::DBConfig& config, const QueryEngineOptions& options) {
+  config.options.maximum_threads = std::max<uint64_t>(options.thread_count, 1);
+  config.options.maximum_memory = options.memory_bytes;
+  config.options.temporary_directory = options.spill_directory;
+  config.options.load_extensions = false;
+  config.options.autoload_known_extensions = false;
+  config.options.autoinstall_known_extensions = false;
+  // An in-memory database without tables has no state that a failed query could have damaged.
+  config.options.disable_database_invalidation = true;
+  // It assumes DuckDB's own sum().
+  config.options.disabled_optimizers.insert(duckdb::OptimizerType::SUM_REWRITER);
+  config.SetOptionByName("default_null_order", "nulls_last_on_asc_first_on_desc");
+  // Tables have no order, and keeping one would make results stream from a single thread.
+  config.SetOptionByName("preserve_insertion_order", duckdb::Value::BOOLEAN(false));
+}
+
+void load_built_in_extension(duckdb::DuckDB& database, const char* name) {
+  if (duckdb::ExtensionHelper::LoadExtension(database, name) != duckdb::ExtensionLoadResult::LOADED_EXTENSION) {
+    throw_error(make_error(ErrorCode::kInternalError, "libduckdb lacks the built-in extension {}", name));
+  }
+}
+
+void disable_table_function(duckdb::CatalogEntry& entry) {
+  if (entry.type != duckdb::CatalogType::TABLE_FUNCTION_ENTRY ||
+      std::ranges::find(kAllowedTableFunctions, entry.name) != std::end(kAllowedTableFunctions)) {
+    return;
+  }
+  duckdb::TableFunction refusal(entry.name, {}, nullptr);
+  refusal.varargs = duckdb::LogicalType::ANY;
+  refusal.bind = [](duckdb::ClientContext&, duckdb::TableFunctionBindInput& input, auto&,
+                    auto&) -> duckdb::unique_ptr<duckdb::FunctionData> {
+    const std::string& name = input.table_function.name;
+    throw_error(make_unsupported_error(name.starts_with("duckdb_") ? "a system catalog on the scan endpoint"
+                                                                   : "function " + name));
+  };
+  entry.Cast<duckdb::TableFunctionCatalogEntry>().functions.functions = {refusal};
+}
+
+void disable_functions(duckdb::ExtensionLoader& loader) {
+  duckdb::DatabaseInstance& instance = loader.GetDatabaseInstance();
+  duckdb::Catalog::GetSystemCatalog(instance)
+      .GetSchema(duckdb::CatalogTransaction::GetSystemTransaction(instance), DEFAULT_SCHEMA)
+      .Scan(duckdb::CatalogType::TABLE_FUNCTION_ENTRY, disable_table_function);
+  for (const char* name : kForbiddenScalarFunctions) {
+    duckdb::ScalarFunction refusal(name, {}, duckdb::LogicalType::VARCHAR, nullptr);
+    refusal.varargs = duckdb::LogicalType::ANY;
+    refusal.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
+    refusal.bind = [](duckdb::ClientContext&, duckdb::ScalarFunction& function,
+                      auto&) -> duckdb::unique_ptr<duckdb::FunctionData> {
+      throw_error(make_unsupported_error("function " + function.name));
+    };
+    loader.GetFunction(name).functions.functions = {refusal};
+  }
+}
+
+void prepare_database(duckdb::DuckDB& database) {
+  duckdb::ExtensionLoader loader(*database.instance, "sidedb");
+  register_casts(loader);
+  load_built_in_extension(database, "core_functions");
+  load_built_in_extension(database, "json");
+  register_number_functions(loader);
+  register_sum_aggregates(loader);
+  register_datetime_functions(loader);
+  register_table_scan(loader);
+  disable_functions(loader);
+  const QueryRequest request;
+  duckdb::Connection connection(database);
+  QueryState::attach_request(*connection.context, request);
+  for (const char* sql : {kCompatibilityMacros, "SET enable_external_access = false; SET lock_configuration = true"}) {
+    const auto result = connection.Query(sql);
+    if (result->HasError()) result->ThrowError();
+  }
+}
+
+class DuckdbEngine final : public QueryEngine {
+ public:
+  explicit DuckdbEngine(duckdb::DBConfig& config) : database_(nullptr, &config) { prepare_database(database_); }
+
+  std::unique_ptr<Query> create_query(QueryRequest request) override {
+    return create_duckdb_query(database_, std::move(request));
+  }
+
+ private:
+  duckdb::DuckDB database_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<QueryEngine>> QueryEngine::create(const QueryEngineOptions& options) {
+  if (duckdb::DuckDB::LibraryVersion() != kDuckdbVersion) {
+    return make_error(ErrorCode::kConfigFileError, "libduckdb has version {}, expected {}",
+                      duckdb::DuckDB::LibraryVersion(), kDuckdbVersion);
+  }
+  return catch_errors([&]() -> Result<std::unique_ptr<QueryEngine>> {
+    duckdb::DBConfig config;
+    configure_database(config, options);
+    return std::make_unique<DuckdbEngine>(config);
+  });
+}
+
+}  // namespace sidedb

@@ -1,0 +1,70 @@
+// Runs read-only queries in embedded DuckDB, with PostgreSQL's types and semantics.
+//
+// Other libraries include only this header, table_source.h and query_translator.h, which are free of DuckDB's. Inside
+// this library, code that DuckDB calls reports errors by exception; none leaves through this interface.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "duckdb_adapter/table_source.h"
+#include "pgwire/backend_messages.h"
+
+namespace sidedb {
+
+struct TypedValue {
+  TypeId type = TypeId::kUnspecified;
+  Value value;
+};
+
+struct QueryRequest {
+  std::string sql;  // a result of translate_query()
+  std::shared_ptr<const TableSource> tables;
+  TextOptions text_options;
+  // The results of functions without arguments that depend on the session, such as now().
+  std::map<std::string, TypedValue> session_functions;
+};
+
+struct QueryDescription {
+  std::vector<TypeId> parameter_types;
+  std::vector<ResultColumn> columns;
+};
+
+struct EncodedRows {
+  std::string messages;
+  uint64_t row_count = 0;
+  bool is_last = false;
+};
+
+// One query, with a DuckDB connection of its own. Calls, the destructor too, block and must not overlap, except for
+// interrupt(). It must not outlive its engine.
+class Query {
+ public:
+  virtual ~Query() = default;
+
+  // Infers the parameter types that are missing or kUnspecified.
+  virtual Result<QueryDescription> describe(std::vector<TypeId> parameter_types) = 0;
+  virtual Status start(std::span<const TypeId> parameter_types, std::span<const Value> parameters) = 0;
+  // Encodes the next rows, at most row_limit. encoder has the columns that describe() reports.
+  virtual Result<EncodedRows> fetch_rows(const DataRowEncoder& encoder, uint64_t row_limit) = 0;
+  // Thread-safe. The pending call and all later ones fail with error.
+  virtual void interrupt(const Error& error) = 0;
+};
+
+struct QueryEngineOptions {
+  uint64_t thread_count = 1;  // per query, counting the caller's; the others inherit the priority of create()'s thread
+  uint64_t memory_bytes = 0;
+  std::string spill_directory;
+};
+
+// Thread-safe.
+class QueryEngine {
+ public:
+  virtual ~QueryEngine() = default;
+  static Result<std::unique_ptr<QueryEngine>> create(const QueryEngineOptions& options);
+
+  // Does not block.
+  virtual std::unique_ptr<Query> create_query(QueryRequest request) = 0;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,19 @@
+// Parses a translated query with DuckDB, and rewrites the expressions whose meaning differs from PostgreSQL's.
+#pragma once
+
+#include <duckdb/parser/sql_statement.hpp>
+
+#include "duckdb_adapter/query_engine.h"
+
+namespace sidedb {
+
+// Returns a SELECT or an EXPLAIN of one, or throws. The parameters become constants if they have values. Otherwise
+// those with a type are cast to it.
+duckdb::unique_ptr<duckdb::SQLStatement> parse_query(const QueryRequest& request,
+                                                     std::span<const TypeId> parameter_types,
+                                                     std::span<const Value> parameter_values = {});
+
+// CREATE MACRO statements for the functions and operators that translated queries use.
+extern const char* const kCompatibilityMacros;
+
+}  // namespace sidedb

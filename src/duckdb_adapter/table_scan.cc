@@ -1,0 +1,261 @@
+#include "duckdb_adapter/table_scan.h"
+
+#include <duckdb/main/config.hpp>
+#include <duckdb/parser/expression/constant_expression.hpp>
+#include <duckdb/parser/expression/function_expression.hpp>
+#include <duckdb/parser/tableref/table_function_ref.hpp>
+#include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
+#include <duckdb/planner/operator/logical_projection.hpp>
+#include <numeric>
+
+#include "duckdb_adapter/column_filter.h"
+#include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/query_state.h"
+#include "duckdb_adapter/type_mapping.h"
+#include "sql/parser/parse_nodes.h"
+
+namespace sidedb {
+namespace {
+
+using duckdb::ClientContext;
+using duckdb::LogicalOperatorType;
+
+// How soon a thread that waits for a batch notices an interrupt.
+constexpr Duration kInterruptPollInterval = 20ms;
+
+struct TableBinding : duckdb::TableFunctionData {
+  std::shared_ptr<const Table> table;
+  uint64_t estimated_row_count = 0;
+};
+
+// One scan, shared by its threads. A column index is a position in `columns`, and in ScanRequest::columns.
+struct SharedScan : duckdb::GlobalTableFunctionState {
+  duckdb::idx_t MaxThreads() const override { return MAX_THREADS; }
+
+  std::vector<const Column*> columns;
+  // The column index of each output vector; nullopt for the placeholder of a query that needs no column.
+  std::vector<std::optional<size_t>> outputs;
+  std::vector<std::pair<size_t, const duckdb::TableFilter*>> filters;
+  std::unique_ptr<BatchStream> batches;
+};
+
+// One thread's part of a scan. It filters block by block, and decodes the output columns only for the remaining rows.
+class ScanThread : public duckdb::LocalTableFunctionState {
+ public:
+  ScanThread(ClientContext& context, const SharedScan& scan)
+      : context_(context), scan_(scan), cells_(scan.columns.size()) {
+    for (const auto& [column, filter] : scan.filters) {
+      filters_.push_back({column, std::make_unique<ColumnFilter>(context, *scan.columns[column], *filter)});
+    }
+    for (size_t i = 0; i < scan.outputs.size(); ++i) {
+      if (const auto column = scan.outputs[i])
+        outputs_.push_back({*column, i, VectorBuilder(scan.columns[*column]->type)});
+    }
+  }
+
+  // Leaves chunk empty only at the end of the scan.
+  void fill_chunk(duckdb::DataChunk& chunk) {
+    size_t row_count = 0;
+    while ((!rows_.empty() || select_next_rows()) && row_count + rows_.size() <= STANDARD_VECTOR_SIZE) {
+      for (Output& output : outputs_) {
+        output.builder.append_cells(decode_rows(output.column), rows_.size(), chunk.data[output.vector_index],
+                                    row_count);
+      }
+      row_count += rows_.size();
+      rows_.clear();
+    }
+    for (Output& output : outputs_) output.builder.finish_vector(chunk.data[output.vector_index], row_count);
+    chunk.SetCardinality(row_count);
+  }
+
+ private:
+  struct Filter {
+    size_t column;
+    std::unique_ptr<ColumnFilter> evaluator;
+  };
+  struct Output {
+    size_t column;
+    size_t vector_index;
+    VectorBuilder builder;
+  };
+  struct Cells {
+    DecodedColumn decoded;
+    size_t row_count = 0;  // rows_.size() when it was decoded from the current block, or 0
+  };
+
+  // Moves to the next block with rows that pass the filters. Returns false if there is none.
+  bool select_next_rows() {
+    while (rows_.empty()) {
+      ++block_;
+      while (!batch_ || block_ >= batch_->get_block_count()) {
+        if (!read_next_batch()) return false;
+      }
+      rows_.resize(batch_->get_row_count(block_));
+      std::iota(rows_.begin(), rows_.end(), 0);
+      for (Cells& cells : cells_) cells.row_count = 0;
+      for (const Filter& filter : filters_) {
+        if (!rows_.empty()) filter.evaluator->filter_rows(decode_rows(filter.column), rows_);
+      }
+      std::ranges::sort(filters_, {}, [](const Filter& filter) { return filter.evaluator->estimate_removal_cost(); });
+    }
+    return true;
+  }
+
+  bool read_next_batch() {
+    batch_.reset();
+    block_ = 0;
+    while (!context_.interrupted) {
+      if (std::optional<Result<ScanBatchPointer>> batch = scan_.batches->read_batch(kInterruptPollInterval)) {
+        batch_ = get_or_throw(*std::move(batch));
+        return batch_ != nullptr;
+      }
+    }
+    throw duckdb::InterruptException();
+  }
+
+  DecodedColumn& decode_rows(size_t column) {
+    Cells& cells = cells_[column];
+    // rows_ only shrinks within a block, so an equal size means the same rows.
+    if (std::exchange(cells.row_count, rows_.size()) == rows_.size()) return cells.decoded;
+    get_or_throw(rows_.size() == batch_->get_row_count(block_)
+                     ? batch_->decode_column(block_, column, cells.decoded)
+                     : batch_->decode_rows(block_, column, rows_, cells.decoded));
+    return cells.decoded;
+  }
+
+  ClientContext& context_;
+  const SharedScan& scan_;
+  std::vector<Filter> filters_;
+  std::vector<Output> outputs_;
+  std::vector<Cells> cells_;
+  ScanBatchPointer batch_;
+  size_t block_ = 0;
+  std::vector<uint32_t> rows_;  // those of block_ that passed the filters and are not yet in a chunk
+};
+
+duckdb::unique_ptr<duckdb::FunctionData> bind_scan(ClientContext& context, duckdb::TableFunctionBindInput& input,
+                                                   duckdb::vector<duckdb::LogicalType>& types,
+                                                   duckdb::vector<std::string>& names) {
+  const TableSource& tables = *QueryState::get_request(context).tables;
+  const std::string name = input.inputs[0].ToString();
+  auto binding = duckdb::make_uniq<TableBinding>();
+  binding->table = tables.get_catalog().find_table(name);
+  if (!binding->table) throw_error(make_error(ErrorCode::kUndefinedTable, "relation \"{}\" does not exist", name));
+  if (binding->table->columns.empty()) throw_error(make_unsupported_error("a scan of a table without columns"));
+  binding->estimated_row_count = tables.estimate_row_count(binding->table->id);
+  for (const Column& column : binding->table->columns) {
+    types.push_back(get_logical_type(column.type));
+    names.push_back(column.name);
+  }
+  return binding;
+}
+
+duckdb::unique_ptr<duckdb::GlobalTableFunctionState> start_scan(ClientContext& context,
+                                                                duckdb::TableFunctionInitInput& input) {
+  const Table& table = *input.bind_data->Cast<TableBinding>().table;
+  auto scan = duckdb::make_uniq<SharedScan>();
+  ScanRequest request;
+  std::vector<std::optional<size_t>> column_indexes;
+  for (const duckdb::column_t position : input.column_ids) {
+    column_indexes.emplace_back();
+    if (duckdb::IsVirtualColumn(position)) continue;
+    column_indexes.back() = scan->columns.size();
+    scan->columns.push_back(&table.columns[position]);
+    request.columns.push_back(table.columns[position].id);
+  }
+  if (input.projection_ids.empty()) scan->outputs = column_indexes;
+  for (const duckdb::idx_t index : input.projection_ids) scan->outputs.push_back(column_indexes[index]);
+  if (input.filters) {
+    for (const auto& [index, filter] : input.filters->filters) {
+      const size_t column = column_indexes[index].value();
+      if (filter->filter_type != duckdb::TableFilterType::OPTIONAL_FILTER)
+        scan->filters.emplace_back(column, filter.get());
+      ColumnBounds bounds = compute_filter_bounds(*scan->columns[column], *filter).bounds;
+      if (bounds.minimum || bounds.maximum) request.bounds.push_back(std::move(bounds));
+    }
+  }
+  request.range = compute_key_range(table, request.bounds);
+  scan->batches = QueryState::get_request(context).tables->start_scan(table.id, std::move(request));
+  return scan;
+}
+
+duckdb::TableFunction make_scan_function() {
+  duckdb::TableFunction function(kTableScanFunction, {duckdb::LogicalType::VARCHAR}, nullptr, bind_scan, start_scan);
+  function.init_local =
+      [](duckdb::ExecutionContext& context, duckdb::TableFunctionInitInput&,
+         duckdb::GlobalTableFunctionState* scan) -> duckdb::unique_ptr<duckdb::LocalTableFunctionState> {
+    return duckdb::make_uniq<ScanThread>(context.client, scan->Cast<SharedScan>());
+  };
+  function.function = [](ClientContext&, duckdb::TableFunctionInput& input, duckdb::DataChunk& chunk) {
+    input.local_state->Cast<ScanThread>().fill_chunk(chunk);
+  };
+  function.cardinality = [](ClientContext&, const duckdb::FunctionData* binding) {
+    return duckdb::make_uniq<duckdb::NodeStatistics>(binding->Cast<TableBinding>().estimated_row_count);
+  };
+  function.get_virtual_columns = [](ClientContext&, duckdb::optional_ptr<duckdb::FunctionData>) {
+    return duckdb::virtual_column_map_t{{duckdb::COLUMN_IDENTIFIER_EMPTY, {"", duckdb::LogicalType::BOOLEAN}}};
+  };
+  function.to_string = [](duckdb::TableFunctionToStringInput& input) {
+    duckdb::InsertionOrderPreservingMap<std::string> fields;
+    fields["Table"] = input.bind_data->Cast<TableBinding>().table->name;
+    return fields;
+  };
+  function.pushdown_expression = [](ClientContext&, const duckdb::LogicalGet&, duckdb::Expression&) { return true; };
+  function.projection_pushdown = true;
+  function.filter_pushdown = true;
+  function.filter_prune = true;
+  return function;
+}
+
+duckdb::unique_ptr<duckdb::TableRef> resolve_table(ClientContext& /*context*/, duckdb::ReplacementScanInput& input,
+                                                   duckdb::optional_ptr<duckdb::ReplacementScanData> /*data*/) {
+  duckdb::vector<duckdb::unique_ptr<duckdb::ParsedExpression>> arguments;
+  arguments.push_back(duckdb::make_uniq<duckdb::ConstantExpression>(duckdb::Value(input.table_name)));
+  auto reference = duckdb::make_uniq<duckdb::TableFunctionRef>();
+  reference->function = duckdb::make_uniq<duckdb::FunctionExpression>(kTableScanFunction, std::move(arguments));
+  return reference;
+}
+
+// The expression of a projection or grouping that defines binding, or null.
+const duckdb::Expression* find_definition(duckdb::LogicalOperator& plan, duckdb::ColumnBinding binding) {
+  if (plan.type == LogicalOperatorType::LOGICAL_PROJECTION &&
+      plan.Cast<duckdb::LogicalProjection>().table_index == binding.table_index) {
+    return plan.expressions[binding.column_index].get();
+  }
+  if (plan.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY &&
+      plan.Cast<duckdb::LogicalAggregate>().group_index == binding.table_index) {
+    return plan.Cast<duckdb::LogicalAggregate>().groups[binding.column_index].get();
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void register_table_scan(duckdb::ExtensionLoader& loader) {
+  loader.RegisterFunction(make_scan_function());
+  auto& resolvers = duckdb::DBConfig::GetConfig(loader.GetDatabaseInstance()).replacement_scans;
+  resolvers.clear();
+  resolvers.emplace_back(resolve_table);
+}
+
+std::optional<SqlType> find_declared_type(duckdb::LogicalOperator& plan, duckdb::ColumnBinding binding) {
+  if (plan.type == LogicalOperatorType::LOGICAL_GET) {
+    const auto& get = plan.Cast<duckdb::LogicalGet>();
+    if (get.table_index != binding.table_index || get.function.name != kTableScanFunction) return std::nullopt;
+    const duckdb::ColumnIndex& column = get.GetColumnIds()[binding.column_index];
+    if (column.IsVirtualColumn()) return std::nullopt;
+    return get.bind_data->Cast<TableBinding>().table->columns[column.GetPrimaryIndex()].type;
+  }
+  if (const duckdb::Expression* definition = find_definition(plan, binding)) {
+    if (definition->type != duckdb::ExpressionType::BOUND_COLUMN_REF) return std::nullopt;
+    binding = definition->Cast<duckdb::BoundColumnRefExpression>().binding;
+  }
+  for (const auto& child : plan.children) {
+    if (const std::optional<SqlType> type = find_declared_type(*child, binding)) return type;
+  }
+  return std::nullopt;
+}
+
+}  // namespace sidedb

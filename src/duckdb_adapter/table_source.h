@@ -1,0 +1,37 @@
+// What a query reads: the tables at one log position.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "catalog/catalog.h"
+#include "runtime/environment.h"
+#include "storage/scan_batch.h"
+#include "storage/scan_request.h"
+
+namespace sidedb {
+
+using ScanBatchPointer = std::shared_ptr<const ScanBatch>;
+
+// The batches of one scan, in any order. Thread-safe. Destroying it abandons the scan.
+class BatchStream {
+ public:
+  virtual ~BatchStream() = default;
+
+  // Blocks for the next batch, which is null after the last. Returns nullopt if none arrives within timeout.
+  virtual std::optional<Result<ScanBatchPointer>> read_batch(Duration timeout) = 0;
+};
+
+// Thread-safe.
+class TableSource {
+ public:
+  virtual ~TableSource() = default;
+
+  virtual Lsn get_lsn() const = 0;
+  virtual const Catalog& get_catalog() const = 0;
+  virtual uint64_t estimate_row_count(MapId table) const = 0;
+  // Fills in request.lsn.
+  virtual std::unique_ptr<BatchStream> start_scan(MapId table, ScanRequest request) const = 0;
+};
+
+}  // namespace sidedb

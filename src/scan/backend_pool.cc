@@ -1,0 +1,66 @@
+#include "scan/backend_pool.h"
+
+#include <algorithm>
+
+#include "scan/scan_metrics.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kProbeInterval = 200ms;
+constexpr Duration kRetryInterval = 20ms;
+
+}  // namespace
+
+BackendPool::BackendPool(const std::vector<const NodeConfig*>& nodes, bool requires_active)
+    : requires_active_(requires_active) {
+  for (const NodeConfig* node : nodes) backends_.emplace_back(*node);
+}
+
+void BackendPool::start_probing() {
+  for (Backend& backend : backends_) spawn(probe_periodically(backend));
+}
+
+Task<BackendPool::Reservation> BackendPool::reserve_backend(Duration timeout) {
+  const TimePoint deadline = get_monotonic_time() + timeout;
+  while (true) {
+    if (Backend* backend = find_least_busy_backend()) {
+      ++backend->connection_count;
+      Reservation reservation(backend);
+      co_await probe_backend(*backend);
+      if (backend->is_serving) co_return reservation;
+    } else {
+      if (get_monotonic_time() >= deadline) co_return nullptr;
+      co_await sleep_for(kRetryInterval);
+    }
+  }
+}
+
+bool BackendPool::is_replaced(const Backend& backend) const {
+  return !backend.is_serving && std::ranges::any_of(backends_, &Backend::is_serving);
+}
+
+Task<> BackendPool::probe_backend(Backend& backend) const {
+  Result<NodeStatus> status = co_await backend.channel.call(GetNodeStatus{}, kProbeTimeout);
+  backend.is_serving = status && !status->is_recovering && (status->is_active || !requires_active_);
+  if (status) backend.active_query_count = status->metrics[kActiveQueriesMetric];
+}
+
+Task<> BackendPool::probe_periodically(Backend& backend) const {
+  while (true) {
+    co_await probe_backend(backend);
+    co_await sleep_for(kProbeInterval);
+  }
+}
+
+Backend* BackendPool::find_least_busy_backend() {
+  // Connections count too: a burst of them arrives before any shows up as an active query.
+  const auto get_load = [](const Backend& backend) {
+    return std::pair(!backend.is_serving, backend.connection_count + backend.active_query_count);
+  };
+  const auto backend = std::ranges::min_element(backends_, {}, get_load);
+  return backend != backends_.end() && backend->is_serving ? &*backend : nullptr;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,22 @@
+// Fetches the batches of one scan ahead of the threads that decode them.
+#pragma once
+
+#include "duckdb_adapter/table_source.h"
+#include "page_client/page_client.h"
+#include "scan/scan_metrics.h"
+
+namespace sidedb {
+
+// Everything that it refers to lives as long as the node.
+struct FetchContext {
+  EventLoop& loop;  // page_client's
+  PageClient& page_client;
+  ScanMetrics& metrics;
+  size_t concurrent_shard_count = 1;  // per scan
+};
+
+// Thread-safe. Starts at a random shard, so that concurrent scans spread over the page servers. At most two batches per
+// concurrent shard are requested and not yet taken.
+std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards, ScanRange scan);
+
+}  // namespace sidedb

@@ -1,0 +1,29 @@
+// The counters that a scan worker reports in NodeStatus::metrics.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <string>
+
+namespace sidedb {
+
+constexpr const char* kActiveQueriesMetric = "active_queries";
+
+// Thread-safe.
+struct ScanMetrics {
+  std::atomic<uint64_t> connections = 0;
+  std::atomic<uint64_t> active_queries = 0;
+  std::atomic<uint64_t> completed_queries = 0;
+  std::atomic<uint64_t> scanned_rows = 0;
+  std::atomic<uint64_t> received_bytes = 0;
+
+  std::map<std::string, uint64_t> list_values() const {
+    return {{"connections", connections},
+            {kActiveQueriesMetric, active_queries},
+            {"completed_queries", completed_queries},
+            {"scanned_rows", scanned_rows},
+            {"received_bytes", received_bytes}};
+  }
+};
+
+}  // namespace sidedb

@@ -1,0 +1,201 @@
+#include "scan/scan_session.h"
+
+#include <absl/strings/numbers.h>
+
+#include "duckdb_adapter/query_translator.h"
+#include "scan/running_query.h"
+#include "sql/session/base_session.h"
+
+namespace sidedb {
+namespace {
+
+constexpr std::string_view kSnapshotSetting = "sidedb.snapshot_lsn";
+constexpr Duration kLsnPollInterval = 20ms;
+
+struct ScanStatement : ParsedStatement {
+  TranslatedQuery query;
+  uint64_t schema_version = 0;  // of the last catalog under which the query had `columns`
+};
+
+struct ScanPortal : PortalState {
+  std::unique_ptr<RunningQuery> query;
+};
+
+class ScanSession final : public BaseSession {
+ public:
+  ScanSession(const ScanServices& services, SessionContext& connection) : BaseSession(connection), services_(services) {
+    ++services_.metrics.connections;
+  }
+  ~ScanSession() override { --services_.metrics.connections; }
+
+  Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql,
+                                                       std::span<const TypeId> parameter_types) override {
+    auto statement = std::make_shared<ScanStatement>();
+    SIDEDB_CO_TRY(parse_statement(sql, parameter_types, *statement));
+    if (statement->is_empty || is_session_statement(statement->get_node())) co_return statement;
+    SIDEDB_CO_ASSIGN(statement->query, translate_query(std::string(sql), *statement->tree));
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+    SIDEDB_CO_ASSIGN(QueryDescription description, co_await describe_query(*statement, snapshot));
+    statement->parameter_types = std::move(description.parameter_types);
+    statement->columns = std::move(description.columns);
+    statement->returns_rows = true;
+    statement->schema_version = snapshot->get_catalog().schema_version;
+    co_return statement;
+  }
+
+  void interrupt(const Error& error) override {
+    interruption_ = error;
+    if (wake_waiter_) wake_waiter_(error);
+  }
+
+  void clear_interrupt() override { interruption_.reset(); }
+
+ private:
+  Task<Result<ExecutionResult>> execute_statement(Portal& portal, ResultWriter& writer) override {
+    if (!portal.state) {
+      auto state = std::make_unique<ScanPortal>();
+      SIDEDB_CO_ASSIGN(state->query,
+                       co_await start_query(static_cast<ScanStatement&>(*portal.statement), portal.parameters));
+      portal.state = std::move(state);
+    }
+    std::unique_ptr<RunningQuery>& query = static_cast<ScanPortal&>(*portal.state).query;
+    ExecutionResult result{"SELECT", 0};
+    while (query && writer.get_remaining_row_count() > 0) {
+      const auto fetch_rows = [encoder = writer.get_encoder(), limit = writer.get_remaining_row_count()](
+                                  Query& running) { return running.fetch_rows(encoder, limit); };
+      SIDEDB_CO_ASSIGN(const EncodedRows rows, co_await run_query_call(*query, fetch_rows));
+      writer.write_encoded_rows(rows.messages, rows.row_count);
+      *result.row_count += rows.row_count;
+      if (rows.is_last) query.reset();
+      if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
+    }
+    result.is_suspended = query != nullptr;
+    if (!query) ++services_.metrics.completed_queries;
+    if (get_node_type(portal) == PG_QUERY__NODE__NODE_EXPLAIN_STMT) result = {"EXPLAIN", {}, result.is_suspended};
+    co_return result;
+  }
+
+  static PgQuery__Node__NodeCase get_node_type(const Portal& portal) {
+    return static_cast<const ScanStatement&>(*portal.statement).get_node().node_case;
+  }
+
+  Task<Result<std::unique_ptr<RunningQuery>>> start_query(ScanStatement& statement, std::span<const Value> parameters) {
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+    const Catalog& catalog = snapshot->get_catalog();
+    if (catalog.schema_version != statement.schema_version) {
+      SIDEDB_CO_ASSIGN(const QueryDescription description, co_await describe_query(statement, snapshot));
+      if (description.columns != statement.columns) co_return make_changed_result_error();
+      statement.schema_version = catalog.schema_version;
+    }
+    // Only the order of joins depends on the estimates.
+    if (statement.query.table_reference_count > 1) co_await services_.snapshots.refresh_row_counts(catalog);
+    std::unique_ptr<RunningQuery> query = create_query(statement, snapshot);
+    SIDEDB_CO_TRY(co_await run_query_call(
+        *query, [&](Query& running) { return running.start(statement.parameter_types, parameters); }));
+    co_return query;
+  }
+
+  Task<Result<QueryDescription>> describe_query(const ScanStatement& statement, SnapshotPointer snapshot) {
+    const std::unique_ptr<RunningQuery> query = create_query(statement, std::move(snapshot));
+    co_return co_await run_query_call(*query,
+                                      [&](Query& running) { return running.describe(statement.parameter_types); });
+  }
+
+  std::unique_ptr<RunningQuery> create_query(const ScanStatement& statement, SnapshotPointer snapshot) {
+    QueryRequest request{statement.query.sql, snapshot, get_connection().get_settings().get_text_options(),
+                         list_session_functions(snapshot->get_lsn())};
+    return std::make_unique<RunningQuery>(services_.engine.create_query(std::move(request)), services_.query_pool,
+                                          services_.metrics);
+  }
+
+  std::map<std::string, TypedValue> list_session_functions(Lsn lsn) {
+    SessionContext& connection = get_connection();
+    const auto make_text = [](std::string text) {
+      return TypedValue{TypeId::kText, Value::make_string(std::move(text))};
+    };
+    const TypedValue transaction_time{TypeId::kTimestampTz, Value::make_integer(get_transaction().start_timestamp)};
+    const std::string server_version = connection.get_settings().get_setting("server_version")->value;
+    return {{"sidedb_snapshot_lsn", {TypeId::kBigint, Value::make_integer(static_cast<int64_t>(lsn.value))}},
+            {"now", transaction_time},
+            {"transaction_timestamp", transaction_time},
+            {"statement_timestamp", {TypeId::kTimestampTz, Value::make_integer(get_current_timestamp())}},
+            {"version", make_text(fmt::format("PostgreSQL {} compatible, SideDB scan worker", server_version))},
+            {kCurrentUserFunction, make_text(connection.get_startup_request().user)},
+            {"current_database", make_text(connection.get_startup_request().database)},
+            {"current_schema", make_text("public")},
+            {"pg_backend_pid", {TypeId::kInteger, Value::make_integer(connection.get_process_id())}},
+            {"pg_is_in_recovery", {TypeId::kBoolean, Value::make_boolean(true)}}};
+  }
+
+  // The position of the next statement: the one that the session set, the transaction's, or the latest.
+  Task<Result<SnapshotPointer>> acquire_snapshot() {
+    begin_implicit_transaction();
+    Lsn lsn;
+    std::ignore = absl::SimpleAtoi(get_connection().get_settings().get_setting(kSnapshotSetting)->value, &lsn.value);
+    if (transaction_snapshot_) {
+      if (!lsn || lsn == transaction_snapshot_->get_lsn()) co_return transaction_snapshot_;
+      co_return make_error(ErrorCode::kActiveSqlTransaction,
+                           "{} cannot change after the first query of a REPEATABLE READ transaction", kSnapshotSetting);
+    }
+    SIDEDB_CO_ASSIGN(Lsn latest_lsn, co_await run_interruptibly(services_.snapshots.read_latest_lsn()));
+    while (latest_lsn < lsn) {
+      co_await sleep_for(kLsnPollInterval);
+      SIDEDB_CO_ASSIGN(latest_lsn, co_await run_interruptibly(services_.snapshots.read_latest_lsn()));
+    }
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await run_interruptibly(services_.snapshots.pin_snapshot(
+                                                         lsn ? lsn : latest_lsn, /*is_recent=*/!lsn)));
+    TransactionProperties& transaction = get_transaction();
+    transaction.snapshot_object_id = snapshot->get_catalog().last_object_id;
+    if (transaction.isolation_level == IsolationLevel::kRepeatableRead) transaction_snapshot_ = snapshot;
+    co_return snapshot;
+  }
+
+  // After an interrupt, task continues in the background, so it must not refer to this session.
+  template <typename T>
+  Task<Result<T>> run_interruptibly(Task<Result<T>> task) {
+    if (interruption_) co_return *interruption_;
+    const Future<Result<T>> outcome;
+    spawn([](Task<Result<T>> inner, Future<Result<T>> output) -> Task<> { output.set_value(co_await inner); }(
+                                                                  std::move(task), outcome));
+    wake_waiter_ = [&outcome](const Error& error) { outcome.set_value(error); };
+    Result<T> result = co_await outcome;
+    wake_waiter_ = nullptr;
+    co_return result;
+  }
+
+  template <typename Function>
+  Task<std::invoke_result_t<Function, Query&>> run_query_call(RunningQuery& query, Function function) {
+    if (interruption_) co_return *interruption_;
+    wake_waiter_ = [&query](const Error& error) { query.interrupt(error); };
+    auto result = co_await query.run_call(std::move(function));
+    wake_waiter_ = nullptr;
+    co_return result;
+  }
+
+  void begin_transaction() override {}
+  Task<Status> commit_transaction() override {
+    transaction_snapshot_.reset();
+    co_return Ok{};
+  }
+  void roll_back_transaction() override { transaction_snapshot_.reset(); }
+
+  ScanServices services_;
+  SnapshotPointer transaction_snapshot_;  // under REPEATABLE READ, after the first query
+  std::optional<Error> interruption_;
+  std::function<void(const Error&)> wake_waiter_;  // ends the pending wait, if there is one
+};
+
+}  // namespace
+
+std::vector<SettingDefinition> list_scan_settings() {
+  return {{"default_transaction_read_only", "on", validate_boolean_setting, /*is_reported=*/true,
+           "The scan endpoint refuses writes whatever its value."},
+          {kSnapshotSetting, "0", validate_unsigned_setting, /*is_reported=*/false,
+           "The log position that statements read; 0 for the latest."}};
+}
+
+std::unique_ptr<SessionHandler> create_scan_session(const ScanServices& services, SessionContext& connection) {
+  return std::make_unique<ScanSession>(services, connection);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,21 @@
+// One SQL connection to a scan worker.
+#pragma once
+
+#include "duckdb_adapter/query_engine.h"
+#include "pgwire/session_handler.h"
+#include "scan/snapshot_source.h"
+
+namespace sidedb {
+
+// They outlive the sessions, which belong to the loop of `snapshots`.
+struct ScanServices {
+  SnapshotSource& snapshots;
+  QueryEngine& engine;
+  Executor& query_pool;  // for all blocking calls of queries
+  ScanMetrics& metrics;
+};
+
+std::vector<SettingDefinition> list_scan_settings();
+std::unique_ptr<SessionHandler> create_scan_session(const ScanServices& services, SessionContext& connection);
+
+}  // namespace sidedb

@@ -1,0 +1,88 @@
+#include "scan/scan_worker.h"
+
+#include "pgwire/wire_server.h"
+#include "runtime/file_system.h"
+#include "scan/scan_session.h"
+
+namespace sidedb {
+namespace {
+
+// Statements beyond this number wait for a thread. One that waits for its client holds none.
+constexpr size_t kMaximumRunningQueries = 16;
+constexpr uint32_t kMaximumConnections = 1000;
+constexpr int kRenewalsPerPeriod = 5;
+
+// Sessions, scans and DuckDB run on bulk threads. The creating loop keeps status and lease renewal.
+class ScanWorker final : public Node {
+ public:
+  ScanWorker(const ClusterConfig& cluster, const NodeConfig& config)
+      : cluster_(cluster),
+        config_(config),
+        session_loop_(get_environment().create_event_loop("scan-sessions", Priority::kBulk)),
+        query_pool_(get_environment().create_thread_pool("scan-query", kMaximumRunningQueries, Priority::kBulk)),
+        lease_client_(PageClient::create(cluster, /*catalog_source=*/nullptr)),
+        wire_server_(make_server_options()) {}
+
+  Task<Status> start_serving() {
+    SIDEDB_CO_ASSIGN(std::unique_ptr<Listener> listener,
+                     get_environment().get_network().listen(config_.get_sql_address()));
+    rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) -> Task<Result<NodeStatus>> {
+      co_return NodeStatus{.is_recovering = !is_ready_, .metrics = metrics_.list_values()};
+    });
+    SIDEDB_CO_TRY(rpc_server_.listen(config_.get_rpc_address()));
+    SIDEDB_CO_ASSIGN(engine_, co_await run_blocking(query_pool_, [this] { return create_engine(); }));
+    co_await run_on_loop(session_loop_, [this]() -> Task<Ok> {
+      snapshots_.emplace(cluster_, config_.settings, lease_, metrics_);
+      co_return Ok{};
+    });
+    const uint64_t period_ms = std::min(config_.settings.read_lease_ms, config_.settings.minimum_history_ms);
+    spawn(lease_.renew_periodically(*lease_client_, std::max<Duration>(period_ms * 1ms / kRenewalsPerPeriod, 10ms)));
+    spawn(accept_connections(std::move(listener), {&session_loop_},
+                             std::bind_front(&WireServer::serve_connection, &wire_server_)));
+    is_ready_ = true;
+    co_return Ok{};
+  }
+
+ private:
+  Result<std::unique_ptr<QueryEngine>> create_engine() const {
+    const std::string spill_directory = config_.data_directory + "/spill";
+    FileSystem& file_system = get_environment().get_file_system();
+    SIDEDB_TRY(file_system.remove_path(spill_directory));
+    SIDEDB_TRY(file_system.create_directories(spill_directory));
+    return QueryEngine::create({config_.settings.thread_count, config_.settings.memory_bytes, spill_directory});
+  }
+
+  WireServerOptions make_server_options() {
+    const std::vector<const NodeConfig*> workers = cluster_.list_nodes(Role::kScanWorker);
+    const auto worker_index = std::ranges::find(workers, config_.name, &NodeConfig::name) - workers.begin();
+    return {.create_handler = [this](SessionContext& context) -> Task<Result<std::unique_ptr<SessionHandler>>> {
+              co_return create_scan_session({*snapshots_, *engine_, query_pool_, metrics_}, context);
+            },
+            .setting_definitions = list_scan_settings(),
+            .first_process_id = static_cast<uint32_t>(1 + worker_index * kMaximumConnections),
+            .process_id_count = kMaximumConnections};
+  }
+
+  const ClusterConfig& cluster_;
+  const NodeConfig& config_;
+  EventLoop& session_loop_;
+  Executor& query_pool_;
+  ScanMetrics metrics_;
+  ReadLease lease_;
+  std::unique_ptr<PageClient> lease_client_;
+  std::optional<SnapshotSource> snapshots_;  // belongs to session_loop_
+  std::unique_ptr<QueryEngine> engine_;
+  WireServer wire_server_;
+  RpcServer rpc_server_;
+  bool is_ready_ = false;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> start_scan_worker(const ClusterConfig& cluster, const NodeConfig& config) {
+  auto worker = std::make_unique<ScanWorker>(cluster, config);
+  SIDEDB_CO_TRY(co_await worker->start_serving());
+  co_return worker;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,100 @@
+#include "scan/snapshot_source.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kLogTimeout = 30s;
+constexpr Duration kRoutingTimeout = 2s;
+constexpr Duration kReportTimeout = 200ms;
+constexpr Duration kRowCountLifetime = 10s;
+// For a shard that no page server has reported yet.
+constexpr uint64_t kDefaultShardRowCount = 100'000;
+
+}  // namespace
+
+class SnapshotSource::Snapshot final : public TableSource {
+ public:
+  Snapshot(SnapshotSource& source, ReadLease::Pin pin, CatalogPointer catalog)
+      : source_(source), pin_(std::move(pin)), catalog_(std::move(catalog)) {}
+
+  Lsn get_lsn() const override { return pin_.get_deleter().lsn; }
+  const Catalog& get_catalog() const override { return *catalog_; }
+
+  uint64_t estimate_row_count(MapId table) const override {
+    uint64_t total = 0;
+    const std::scoped_lock lock(source_.row_count_mutex_);
+    for (const Shard& shard : catalog_->find_map(table)->shards) {
+      const auto row_count = source_.row_counts_.find(shard.id);
+      total += row_count == source_.row_counts_.end() ? kDefaultShardRowCount : row_count->second;
+    }
+    return std::max<uint64_t>(total, 1);
+  }
+
+  std::unique_ptr<BatchStream> start_scan(MapId table, ScanRequest request) const override {
+    request.lsn = get_lsn();
+    return start_fetching(source_.fetch_context_, *catalog_->find_map(table), {table, std::move(request)});
+  }
+
+ private:
+  SnapshotSource& source_;
+  ReadLease::Pin pin_;
+  CatalogPointer catalog_;
+};
+
+SnapshotSource::SnapshotSource(const ClusterConfig& cluster, const Settings& settings, ReadLease& lease,
+                               ScanMetrics& metrics)
+    : cluster_(cluster),
+      lease_(lease),
+      log_reader_(LogReader::create(cluster)),
+      page_client_(PageClient::create(cluster, std::bind_front(&SnapshotSource::get_routing_catalog, this))),
+      fetch_context_{get_current_loop(), *page_client_, metrics, settings.thread_count + 1} {}
+
+Task<Result<Lsn>> SnapshotSource::read_latest_lsn() { return log_reader_->read_latest_lsn(kLogTimeout); }
+
+Task<Result<SnapshotPointer>> SnapshotSource::pin_snapshot(Lsn lsn, bool is_recent) {
+  ReadLease::Pin pin = lease_.add_pin(lsn);
+  if (!is_recent) lease_.request_renewal();
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await page_client_->read_catalog_at(lsn));
+  if (catalog->lsn > newest_catalog_->lsn) newest_catalog_ = catalog;
+  std::erase_if(pinned_catalogs_, [&](const auto& other) { return other.expired() || other.lock() == catalog; });
+  pinned_catalogs_.push_back(catalog);
+  co_return std::make_shared<const Snapshot>(*this, std::move(pin), catalog);
+}
+
+Task<CatalogPointer> SnapshotSource::get_routing_catalog(MapId map, bool is_stale) {
+  if (is_stale) {
+    const Result<CatalogPointer> catalog = co_await log_reader_->read_catalog(newest_catalog_->lsn, kRoutingTimeout);
+    if (catalog && (*catalog)->lsn > newest_catalog_->lsn) newest_catalog_ = *catalog;
+  }
+  CatalogPointer routing_catalog = newest_catalog_;
+  for (size_t i = pinned_catalogs_.size(); i > 0 && routing_catalog->find_map(map) == nullptr; --i) {
+    if (CatalogPointer older = pinned_catalogs_[i - 1].lock()) routing_catalog = std::move(older);
+  }
+  co_return routing_catalog;
+}
+
+Task<> SnapshotSource::refresh_row_counts(const Catalog& catalog) {
+  const bool has_changed = std::ranges::any_of(catalog.maps, [&](const auto& map) {
+    return std::max(map.second->placement_lsn, map.second->last_publish_lsn) > row_count_lsn_;
+  });
+  if (!has_changed && get_monotonic_time() < row_count_expiry_) co_return;
+  std::vector<Task<Result<ServerReport>>> calls;
+  for (const NodeConfig* server : cluster_.list_nodes(Role::kPageServer)) {
+    calls.push_back(
+        channels_.get_channel(server->get_rpc_address()).call(GetServerReport{catalog.lsn}, kReportTimeout));
+  }
+  const std::vector<Result<ServerReport>> reports = co_await wait_for_all(std::move(calls));
+  row_count_expiry_ = get_monotonic_time() + kRowCountLifetime;
+  row_count_lsn_ = catalog.lsn;
+  std::map<ShardId, uint64_t> row_counts;
+  for (const Result<ServerReport>& report : reports) {
+    if (!report) continue;
+    for (const ReplicaReport& replica : report->replicas) {
+      if (replica.is_complete) row_counts[replica.shard] = replica.row_count;
+    }
+  }
+  const std::scoped_lock lock(row_count_mutex_);
+  row_counts_ = std::move(row_counts);
+}
+
+}  // namespace sidedb

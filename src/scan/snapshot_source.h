@@ -1,0 +1,48 @@
+// Pins log positions for a scan worker's statements, without the primary.
+#pragma once
+
+#include "log_client/log_reader.h"
+#include "runtime/rpc.h"
+#include "scan/batch_fetcher.h"
+#include "scan/read_lease.h"
+
+namespace sidedb {
+
+// Its history is kept until it is destroyed.
+using SnapshotPointer = std::shared_ptr<const TableSource>;
+
+// Belongs to the event loop that created it and lives as long as its node.
+class SnapshotSource {
+ public:
+  SnapshotSource(const ClusterConfig& cluster, const Settings& settings, ReadLease& lease, ScanMetrics& metrics);
+
+  // A committed position that includes everything acknowledged before this call.
+  Task<Result<Lsn>> read_latest_lsn();
+  // lsn is committed. is_recent: it has just been returned by read_latest_lsn().
+  Task<Result<SnapshotPointer>> pin_snapshot(Lsn lsn, bool is_recent);
+  // Refreshes the snapshots' row count estimates, unless they are recent and no load was published since. It waits
+  // only briefly for page servers.
+  Task<> refresh_row_counts(const Catalog& catalog);
+
+ private:
+  class Snapshot;
+
+  Task<CatalogPointer> get_routing_catalog(MapId map, bool is_stale);
+
+  const ClusterConfig& cluster_;
+  ReadLease& lease_;
+  std::unique_ptr<LogReader> log_reader_;
+  std::unique_ptr<PageClient> page_client_;
+  FetchContext fetch_context_;
+  // The newest catalog seen, and the catalogs of the snapshots, which may have tables that it has lost.
+  CatalogPointer newest_catalog_ = std::make_shared<Catalog>();
+  std::vector<std::weak_ptr<const Catalog>> pinned_catalogs_;
+
+  RpcChannelPool channels_;
+  TimePoint row_count_expiry_;
+  Lsn row_count_lsn_;
+  std::mutex row_count_mutex_;
+  std::map<ShardId, uint64_t> row_counts_;
+};
+
+}  // namespace sidedb
