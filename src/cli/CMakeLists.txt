@@ -8,6 +8,7 @@ endif()
 target_link_libraries(sidedb PRIVATE
   sidedb_runtime
   sidedb_controller
+  sidedb_scan
   sidedb_log_node
   sidedb_page_server
   sidedb_loader

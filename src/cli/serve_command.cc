@@ -11,6 +11,8 @@
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
 #include "runtime/node.h"
+#include "scan/gateway.h"
+#include "scan/scan_worker.h"
 
 namespace sidedb {
 namespace {
@@ -23,6 +25,10 @@ Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, con
       co_return co_await start_page_server(cluster, config);
     case Role::kLoader:
       co_return co_await start_loader(cluster, config);
+    case Role::kGateway:
+      co_return co_await start_gateway(cluster, config);
+    case Role::kScanWorker:
+      co_return co_await start_scan_worker(cluster, config);
     case Role::kController:
       co_return co_await start_controller(cluster, config);
     default:
