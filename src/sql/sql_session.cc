@@ -2,12 +2,22 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/parser/literal_extraction.h"
 #include "sql/session/plan_execution.h"
 
 namespace sidedb {
 namespace {
 
 using StatementPointer = std::shared_ptr<SqlStatement>;
+
+// sql has no NUL, so the key is unambiguous.
+std::string make_cache_key(std::string_view sql, std::span<const TypeId> parameter_types) {
+  std::string key;
+  key.reserve(sql.size() + 1 + parameter_types.size_bytes());
+  key.append(sql).push_back('\0');
+  for (const TypeId type : parameter_types) append_fixed(key, type);
+  return key;
+}
 
 class SqlSession final : public BaseSession {
  public:
@@ -20,17 +30,10 @@ class SqlSession final : public BaseSession {
 
   Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql,
                                                        std::span<const TypeId> parameter_types) override {
-    // The text has no NUL, so the key is unambiguous.
-    std::string key(sql);
-    key += '\0';
-    for (const TypeId type : parameter_types) append_fixed(key, type);
-    StatementPointer statement = statement_cache_.find_statement(key);
-    if (statement && is_reusable(*statement)) {
-      SIDEDB_CO_TRY(check_statement_allowed(*statement));
-      co_return statement;
-    }
-    SIDEDB_CO_ASSIGN(statement, create_statement(sql, parameter_types));
-    statement_cache_.insert_statement(key, statement);
+    StatementPointer statement = find_cached_statement(sql, parameter_types);
+    if (!statement && parameter_types.empty()) statement = prepare_with_extracted_literals(sql);
+    if (!statement) co_return create_statement(sql, parameter_types);
+    SIDEDB_CO_TRY(check_statement_allowed(*statement));
     co_return statement;
   }
 
@@ -47,8 +50,10 @@ class SqlSession final : public BaseSession {
   Task<Status> wait_before_write() override { return engine_->wait_until_durable(); }
 
   void prefetch(WireStatement& statement, std::span<const RawParameter> parameters) override {
-    const Plan* plan = static_cast<const SqlStatement&>(statement).plan.get();
+    const auto& sql_statement = static_cast<const SqlStatement&>(statement);
+    const Plan* plan = sql_statement.plan.get();
     if (plan == nullptr || plan->key_prefetches.empty() || !plan->is_valid_for(*engine_->get_catalog())) return;
+    if (parameters.empty()) return plan->prefetch_keys(*engine_, sql_statement.literal_values);
     absl::InlinedVector<Value, 8> values(parameters.size());
     for (const size_t index : plan->prefetch_parameters) {
       Result<Value> value = decode_parameter(plan->parameter_types[index], parameters[index],
@@ -60,12 +65,39 @@ class SqlSession final : public BaseSession {
   }
 
  private:
-  bool is_reusable(const SqlStatement& statement) const {
-    return !statement.plan || (statement.time_zone == get_connection().get_settings().get_time_zone() &&
-                               statement.plan->is_valid_for(*engine_->get_catalog()));
+  // Null unless the cache has a statement that suits this session's catalog and time zone.
+  StatementPointer find_cached_statement(std::string_view sql, std::span<const TypeId> parameter_types) {
+    StatementPointer statement = statement_cache_.find_statement(make_cache_key(sql, parameter_types));
+    if (!statement || !statement->plan) return statement;
+    const bool is_reusable = statement->time_zone == get_connection().get_settings().get_time_zone() &&
+                             statement->plan->is_valid_for(*engine_->get_catalog());
+    return is_reusable ? statement : nullptr;
   }
 
-  Result<StatementPointer> create_statement(std::string_view sql, std::span<const TypeId> parameter_types) {
+  // Null after any error, which preparing sql itself then reports or avoids.
+  StatementPointer prepare_with_extracted_literals(std::string_view sql) {
+    const std::optional<ParameterizedQuery> query = extract_literals(sql);
+    if (!query) return nullptr;
+    std::vector<TypeId> types;
+    for (const Literal& literal : query->literals) types.push_back(literal.type);
+    StatementPointer shared_statement = find_cached_statement(query->text, types);
+    if (!shared_statement) {
+      const Result<WireStatementPointer> created = create_statement(query->text, types);
+      if (!created) return nullptr;
+      shared_statement = std::static_pointer_cast<SqlStatement>(*created);
+    }
+    auto statement = std::make_shared<SqlStatement>(*shared_statement);
+    for (size_t i = 0; i < types.size(); ++i) {
+      Result<Value> value =
+          parse_text_value(statement->parameter_types[i], query->literals[i].text, statement->time_zone);
+      if (!value) return nullptr;
+      statement->literal_values.push_back(*std::move(value));
+    }
+    statement->parameter_types.clear();
+    return statement;
+  }
+
+  Result<WireStatementPointer> create_statement(std::string_view sql, std::span<const TypeId> parameter_types) {
     auto statement = std::make_shared<SqlStatement>();
     SIDEDB_TRY(parse_statement(sql, parameter_types, *statement));
     if (!statement->is_empty && is_plannable_statement(statement->get_node())) {
@@ -76,6 +108,7 @@ class SqlSession final : public BaseSession {
       statement->returns_rows = statement->plan->returns_rows;
       statement->columns = statement->plan->columns;
     }
+    statement_cache_.insert_statement(make_cache_key(sql, parameter_types), statement);
     return statement;
   }
 

@@ -8,6 +8,12 @@ SELECT missing; -- error 42703
 SELEC 1; -- error 42601
 SELECT 'unterminated; -- error 42601
 
+-- Statements that differ only in literals, which the primary extracts to share a plan.
+SELECT 0, 1, -2147483648, -(2147483648), - -2147483648, 'a', 1 = '1', -1::int2, 'it''s', 'a'::varchar(2);
+SELECT 0, 1, -2147483648, 'a', 2 + -2 ^ 2, 1 = '1';
+SELECT 0, 1.5, -2147483649, '', 2 + -3 ^ 2, 1 = '2';
+SELECT 0, 1.5, -2147483649, '', 2 + -3 ^ 2, 1 = 'b'; -- error 22P02
+
 -- Arithmetic.
 SELECT 7 / 2, -7 / 2, 7 % 3, -7 % 3, 7 / 2.0, 2 * 3 + 4, +5, -(-5), mod(9, 4), 6 & 3, 6 | 3, 6 # 3;
 SELECT 1::smallint + 1::smallint, 1::smallint + 1, 1 + 1::bigint, 1 + 1.5, 1::real + 1::real, 1::real + 1, 1.5 + 1::real;
@@ -52,7 +58,7 @@ SELECT 2 BETWEEN 1 AND 3, 2 NOT BETWEEN 1 AND 3, 2 BETWEEN 3 AND 1, 2 BETWEEN SY
 SELECT CASE 2 WHEN 1 THEN 'one' WHEN 2 THEN 'two' END, CASE WHEN NULL THEN 1 ELSE 2.5 END, CASE NULL WHEN NULL THEN 1 END;
 SELECT CASE WHEN 1 = 1 THEN 1 ELSE 1 / 0 END, coalesce(1, 1 / 0);
 SELECT CASE WHEN true THEN 1 ELSE 'a'::text END; -- error 42804
-SELECT coalesce(NULL, 2, 3.5), coalesce(NULL, NULL), coalesce('a'::varchar(2), 'b'::text), coalesce('a'::varchar(2), 'b'::varchar(2));
+SELECT coalesce(NULL, 2, 3.5), coalesce(NULL, NULL), coalesce('a'::varchar, 'b'::text), coalesce('a'::varchar(2), 'b'::varchar(2));
 SELECT nullif(1, 1), nullif(1, 2), nullif(1, 2::bigint), nullif(1, 2.5), nullif('a', 'b'), nullif('a'::varchar(3), 'b');
 SELECT greatest(1, 2.5, NULL), least('b', 'a'), greatest(NULL::int, NULL), least(date '2020-01-01', timestamp '2019-01-01 10:00');
 

@@ -95,7 +95,7 @@ def test_statement_is_refused_with_feature_name(connection, statement, feature):
         "SELECT " + "NOT " * 5000 + "true",
         "SELECT " + "abs(" * 2000 + "1" + ")" * 2000,
         "SELECT 1, 2" + " UNION SELECT 1, 2" * 50_000,
-        "SELECT " + "(" * 40 + "random() > 0" + " BETWEEN false AND true)" * 40,
+        "SELECT " + "(" * 40 + "(random() > 0)" + " BETWEEN false AND true)" * 40,
     ],
     ids=["addition", "negation", "calls", "unions", "shared operands"],
 )

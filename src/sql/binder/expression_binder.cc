@@ -1,8 +1,8 @@
 #include "sql/binder/expression_binder.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
+
+#include "sql/parser/literal_extraction.h"
 
 namespace sidedb {
 namespace {
@@ -37,17 +37,11 @@ Result<ExpressionPointer> bind_constant(const ParseNode& node) {
   if (constant.val_case == PG_QUERY__A__CONST__VAL_BOOLVAL) {
     return make_constant(kBooleanType, Value::make_boolean(constant.boolval->boolval != 0));
   }
-  SIDEDB_ASSIGN(std::string text, get_constant_text(node));
-  if (constant.val_case == PG_QUERY__A__CONST__VAL_SVAL) {
-    SIDEDB_ASSIGN(Value value, parse_text_value(TypeId::kText, text));
-    return make_constant({TypeId::kUnknown}, std::move(value));
-  }
-  if (int64_t integer = 0; absl::SimpleAtoi(text, &integer)) {
-    return make_constant({std::in_range<int32_t>(integer) ? TypeId::kInteger : TypeId::kBigint},
-                         Value::make_integer(integer));
-  }
-  SIDEDB_ASSIGN(Numeric number, Numeric::parse_text(text));
-  return make_constant({TypeId::kNumeric}, Value::make_numeric(std::move(number)));
+  SIDEDB_ASSIGN(const std::string text, get_constant_text(node));
+  const bool is_string = constant.val_case == PG_QUERY__A__CONST__VAL_SVAL;
+  const TypeId type = is_string ? TypeId::kUnknown : get_number_literal_type(text);
+  SIDEDB_ASSIGN(Value value, parse_text_value(is_string ? TypeId::kText : type, text));
+  return make_constant({type}, std::move(value));
 }
 
 }  // namespace

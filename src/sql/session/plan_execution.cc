@@ -10,7 +10,7 @@ using PlanPointer = std::shared_ptr<const Plan>;
 Result<PlanPointer> plan_again(SessionState& session, const SqlStatement& statement, MapId newest_usable_index) {
   SIDEDB_ASSIGN(PlanPointer plan,
                 plan_statement(statement.get_node(), *session.engine.get_catalog(),
-                               {statement.time_zone, statement.parameter_types, newest_usable_index}));
+                               {statement.time_zone, statement.plan->parameter_types, newest_usable_index}));
   if (plan->columns != statement.columns) return make_changed_result_error();
   return plan;
 }
@@ -67,9 +67,10 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
       plan->newest_scanned_index > newest_index) {
     SIDEDB_CO_ASSIGN(plan, plan_again(session, statement, newest_index));
   }
-  if (plan->key_prefetches.size() > 1) plan->prefetch_keys(session.engine, portal.parameters);
+  const std::span<const Value> parameters = portal.parameters.empty() ? statement.literal_values : portal.parameters;
+  if (plan->key_prefetches.size() > 1) plan->prefetch_keys(session.engine, parameters);
 
-  ExecutionContext context{.session = &session, .parameters = portal.parameters};
+  ExecutionContext context{.session = &session, .parameters = parameters};
   context.frame.slots.resize(plan->slot_count);
   context.frame.rows.resize(plan->table_references.size());
   if (plan->returns_rows && writer.get_remaining_row_count() != kAllRows) {

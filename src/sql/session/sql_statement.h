@@ -10,6 +10,8 @@ struct SqlStatement : ParsedStatement {
   TimeZone time_zone;  // in which its literals are read, also when it is planned again
   // Null for a utility statement. After a schema change it is replaced by one with the same parameters and columns.
   std::shared_ptr<const Plan> plan;
+  // If the plan has parameters in place of literals, their values. The client then sees no parameters.
+  std::vector<Value> literal_values;
 };
 
 }  // namespace sidedb

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "runtime/system_environment.h"
+#include "sql/session/sql_statement.h"
 #include "sql/sql_session.h"
 #include "unit/sql/memory_engine.h"
 
@@ -164,6 +165,14 @@ TEST_F(SqlSessionTest, CachedStatementIsSharedUntilItsTableChanges) {
   EXPECT_EQ(prepare_statement(sql), statement);
   run_query("CREATE INDEX ON bookings (note)");
   EXPECT_NE(prepare_statement(sql), statement);
+}
+
+TEST_F(SqlSessionTest, StatementsThatDifferInLiteralsShareAPlan) {
+  const auto get_plan = [&](std::string_view sql) { return static_cast<SqlStatement&>(*prepare_statement(sql)).plan; };
+  EXPECT_EQ(get_plan("UPDATE bookings SET note = 'a', day = day + -1 WHERE id = 1"),
+            get_plan("UPDATE bookings SET note = 'b', day = day + 2 WHERE id = 2"));
+  EXPECT_NE(get_plan("SELECT id, day FROM bookings WHERE id > 1 ORDER BY 1, 1"),
+            get_plan("SELECT id, day FROM bookings WHERE id > 1 ORDER BY 1, 2"));
 }
 
 TEST_F(SqlSessionTest, SortBeyondMemoryBytesFails) {
