@@ -1,1 +1,1 @@
-sidedb_add_test(loader sidedb_loader)
+sidedb_add_test(loader sidedb_loader sidedb_controller sidedb_log_node sidedb_page_server sidedb_primary sidedb_simulator)

@@ -77,7 +77,7 @@ class RowLayoutTest : public LoaderFixture {
     return bind_header({.path = "a.csv", .header = std::move(header)}, table, policy, "2027-01-01 00:00:00+00");
   }
 
-  std::shared_ptr<Table> table = make_table();
+  std::shared_ptr<Table> table = make_items_table();
 };
 
 TEST_F(RowLayoutTest, MatchesNamesInAnyOrderAndCase) {

@@ -12,7 +12,7 @@ class LoadPlanTest : public LoaderFixture {
  protected:
   LoadPlanTest() {
     for (int i = 0; i < 160; ++i) cluster.nodes.push_back({.name = fmt::format("loader-{}", i), .role = Role::kLoader});
-    catalog.tables[MapId(1)] = make_table();
+    catalog.tables[MapId(1)] = make_items_table();
     catalog.maps[MapId(1)] = std::make_shared<ShardMap>(
         ShardMap{.shards = {{.range = {"", "e"}}, {.range = {"e", "x"}}, {.range = {"x", ""}}}});
     catalog.maps[MapId(2)] =

@@ -13,6 +13,18 @@
 
 namespace sidedb {
 
+// items (id bigint PRIMARY KEY, name text NOT NULL, note text), with an index on name.
+inline std::shared_ptr<Table> make_items_table() {
+  return std::make_shared<Table>(Table{.id = MapId(1),
+                                       .name = "items",
+                                       .columns = {{ColumnId(1), "id", {TypeId::kBigint}, true},
+                                                   {ColumnId(2), "name", {TypeId::kText}, true},
+                                                   {ColumnId(3), "note", {TypeId::kText}}},
+                                       .primary_key = {{ColumnId(1)}},
+                                       .primary_key_name = "items_pkey",
+                                       .indexes = {{MapId(2), "items_by_name", {{ColumnId(2)}}}}});
+}
+
 class LoaderFixture : public testing::Test {
  protected:
   void SetUp() override {
@@ -31,18 +43,6 @@ class LoaderFixture : public testing::Test {
 
   std::unique_ptr<File> open_file(const std::string& path) {
     return *file_system.open_file(path, OpenMode::kRead, Caching::kBuffered);
-  }
-
-  // items (id bigint PRIMARY KEY, name text NOT NULL, note text), with an index on name.
-  static std::shared_ptr<Table> make_table() {
-    return std::make_shared<Table>(Table{.id = MapId(1),
-                                         .name = "items",
-                                         .columns = {{ColumnId(1), "id", {TypeId::kBigint}, true},
-                                                     {ColumnId(2), "name", {TypeId::kText}, true},
-                                                     {ColumnId(3), "note", {TypeId::kText}}},
-                                         .primary_key = {{ColumnId(1)}},
-                                         .primary_key_name = "items_pkey",
-                                         .indexes = {{MapId(2), "items_by_name", {{ColumnId(2)}}}}});
   }
 
   FileSystem& file_system = get_system_file_system();

@@ -42,7 +42,7 @@ class MapTaskTest : public LoaderFixture {
     return rows;
   }
 
-  std::shared_ptr<Table> table = make_table();
+  std::shared_ptr<Table> table = make_items_table();
 };
 
 TEST_F(MapTaskTest, ABoundaryKeyStartsThePartitionAfterIt) {

@@ -1,0 +1,214 @@
+// Runs whole loads on a simulated cluster while its nodes, and the driver, fail at random.
+#include "controller/controller.h"
+#include "loader/load_driver.h"
+#include "loader/loader.h"
+#include "loader_fixture.h"
+#include "log_node/log_node.h"
+#include "page_server/page_server.h"
+#include "primary/primary.h"
+#include "runtime/rpc.h"
+#include "simulator/simulation.h"
+#include "types/table_codec.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kRowCount = 1500;
+constexpr size_t kFileCount = 3;
+constexpr std::string_view kImportDirectory = "/import";
+
+// Row i is in file i / (kRowCount / kFileCount). A split that starts inside a long name guesses a wrong quote state.
+std::string make_name(size_t row_index) {
+  std::string name = fmt::format("{:04}", row_index * 7919 % kRowCount);
+  for (size_t line = 0; line < (row_index % 300 == 7 ? 400 : row_index % 3); ++line) name += "\nx,y";
+  return name;
+}
+
+Task<Status> write_input_files() {
+  FileSystem& file_system = get_environment().get_file_system();
+  SIDEDB_CO_TRY(file_system.create_directories(std::string(kImportDirectory)));
+  for (size_t file_index = 0; file_index < kFileCount; ++file_index) {
+    std::string text = "name,note\n";
+    for (size_t i = 0; i < kRowCount / kFileCount; ++i) {
+      const std::string name = make_name(file_index * (kRowCount / kFileCount) + i);
+      text += fmt::format("\"{}\",\",{}\"\n", name, std::string(i % 200, ','));
+    }
+    const std::string path = fmt::format("{}/{}.csv", kImportDirectory, file_index);
+    SIDEDB_CO_ASSIGN(const auto file, file_system.open_file(path, OpenMode::kCreate, Caching::kBuffered));
+    SIDEDB_CO_TRY(file->write(0, text));
+    SIDEDB_CO_TRY(file->sync());
+  }
+  co_return file_system.sync_directory(std::string(kImportDirectory));
+}
+
+Task<Result<std::unique_ptr<Node>>> start_role(const ClusterConfig& cluster, const NodeConfig& config) {
+  if (config.role == Role::kLogNode) return start_log_node(cluster, config);
+  if (config.role == Role::kPageServer) return start_page_server(cluster, config);
+  if (config.role == Role::kController) return start_controller(cluster, config);
+  if (config.role == Role::kLoader) return start_loader(cluster, config);
+  return start_primary(cluster, config);
+}
+
+struct DriverNode : Node {
+  std::unique_ptr<LoadDriver> driver;
+};
+
+class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  LoadSimulationTest() {
+    add_nodes(Role::kLogNode, 3);
+    add_nodes(Role::kPageServer, 4);
+    add_nodes(Role::kPrimary, 1);
+    add_nodes(Role::kStandby, 1);
+    add_nodes(Role::kController, 1);
+    add_nodes(Role::kLoader, 4);
+    simulation.scheduling.maximum_job_delay = 20ms;
+    for (const NodeConfig& node : cluster.nodes) {
+      SimulatedMachine& machine = simulation.add_machine(node.name, [&] { return start_role(cluster, node); });
+      if (node.role == Role::kLoader) SIDEDB_CHECK(simulation.run_task(machine, write_input_files));
+    }
+    // The sequence makes the keys depend on the records' order, which every repeated task must reproduce.
+    table->columns[0].default_value = {.kind = DefaultKind::kSequence, .sequence = SequenceId(3)};
+  }
+
+  void add_nodes(Role role, size_t count) {
+    const Settings settings{.memory_bytes = role == Role::kLoader ? 32'768U : 1U << 20,
+                            .log_file_bytes = 1 << 20,
+                            .page_server_timeout_ms = 3000,
+                            .minimum_shard_bytes = 16'384};
+    for (size_t i = 0; i < count; ++i) {
+      const std::string name = fmt::format("{}-{}", format_role(role), i);
+      cluster.nodes.push_back({name, role, name, 5000, "/data", {std::string(kImportDirectory)}, settings});
+    }
+  }
+
+  // Runs a transaction on whichever node is the primary, until it succeeds.
+  void run_transaction(const std::function<Task<Status>(EngineSession&)>& run_statements) {
+    for (int attempt = 0; attempt < 200; ++attempt, simulation.run_for(200ms)) {
+      SimulatedMachine& machine = simulation.get_machine(cluster.list_primary_candidates()[attempt % 2]->name);
+      const Status status = simulation.run_task(machine, [&]() -> Task<Status> {
+        auto* node = static_cast<PrimaryNode*>(machine.get_node());
+        const std::unique_ptr<EngineSession> session = node ? node->create_engine_session() : nullptr;
+        if (!session) co_return make_error(ErrorCode::kNotPrimary, "standby");
+        session->begin_transaction();
+        session->begin_statement();
+        SIDEDB_CO_TRY(co_await run_statements(*session));
+        SIDEDB_CO_TRY(co_await session->commit());
+        co_return co_await session->wait_until_durable();
+      });
+      if (status) return;
+    }
+    FAIL() << "no transaction succeeded";
+  }
+
+  std::vector<KeyedRow> read_map(MapId map) {
+    std::vector<KeyedRow> rows;
+    run_transaction([&](EngineSession& session) -> Task<Status> {
+      rows.clear();
+      for (std::optional<KeyRange> range = KeyRange{}; range;) {
+        SIDEDB_CO_ASSIGN(RowBatch batch, co_await session.read_range(map, *range, Direction::kForward, 1000));
+        rows.insert(rows.end(), batch.rows.begin(), batch.rows.end());
+        range = std::move(batch.remaining);
+      }
+      co_return Ok{};
+    });
+    return rows;
+  }
+
+  // Each start of the driver's machine runs the load again, under the same label, until it has a result.
+  Task<Result<std::unique_ptr<Node>>> start_driver() {
+    SIDEDB_CO_TRY(co_await write_input_files());
+    auto node = std::make_unique<DriverNode>();
+    node->driver = LoadDriver::create(cluster);
+    spawn(run_load_until_final(*node->driver));
+    co_return std::unique_ptr<Node>(std::move(node));
+  }
+
+  Task<> run_load_until_final(LoadDriver& driver) {
+    const LoadOptions options{.inputs = {{"items", {fmt::format("{}/*.csv", kImportDirectory)}}},
+                              .label = "night",
+                              .is_on_workers = GetParam() % 2 == 0,
+                              .partition_bytes = GetParam() % 3 == 0 ? 60'000U : 0};
+    while (!result) {
+      Result<LoadResult> outcome = co_await driver.run_load(options);
+      if (outcome || !is_retryable(outcome.get_error().code)) result = std::move(outcome);
+    }
+  }
+
+  // One machine fails for a while. Loaders are the most likely.
+  void inject_fault() {
+    EventQueue& events = simulation.get_events();
+    const size_t index = events.draw_integer(cluster.nodes.size() + 9);
+    const std::string name = index < cluster.nodes.size()    ? cluster.nodes[index].name
+                             : index == cluster.nodes.size() ? "driver"
+                                                             : fmt::format("loader-{}", index % 4);
+    SimulatedMachine& machine = simulation.get_machine(name);
+    const uint64_t kind = events.draw_integer(4);
+    if (kind == 0) machine.kill();
+    if (kind == 1) machine.cut_power();
+    if (kind == 2) machine.pause();
+    if (kind == 3) simulation.isolate_machine(name);
+    simulation.run_for(events.draw_duration(0s, events.draw_chance(0.3) ? 25s : 300ms));
+    simulation.get_network().heal();
+    machine.resume();
+    machine.start();
+  }
+
+  uint64_t sum_metric(Role role, const std::string& metric) {
+    return simulation.run_task(simulation.get_machine("driver"), [&]() -> Task<uint64_t> {
+      uint64_t sum = 0;
+      for (const NodeConfig* node : cluster.list_nodes(role)) {
+        RpcChannel channel(node->get_rpc_address());
+        sum += (co_await channel.call(GetNodeStatus{}, 5s))->metrics.at(metric);
+      }
+      co_return sum;
+    });
+  }
+
+  void check_rows() {
+    const TableCodec codec(*table);
+    const std::vector<KeyedRow> rows = read_map(table->id);
+    ASSERT_EQ(rows.size(), kRowCount);
+    std::vector<std::string> expected_index_keys;
+    std::vector<Cell> cells(table->columns.size());
+    for (size_t i = 0; i < kRowCount; ++i) {
+      ASSERT_TRUE(codec.decode_row(*rows[i].row, cells));
+      ASSERT_EQ(cells[1].bytes, make_name(i));
+      ASSERT_TRUE(codec.append_index_key(expected_index_keys.emplace_back(), 0, cells, rows[i].key));
+    }
+    std::ranges::sort(expected_index_keys);
+    EXPECT_TRUE(std::ranges::equal(read_map(table->indexes[0].id), expected_index_keys, {}, &KeyedRow::key));
+  }
+
+  ClusterConfig cluster;
+  std::shared_ptr<Table> table = make_items_table();
+  std::optional<Result<LoadResult>> result;
+  Simulation simulation{GetParam()};
+};
+
+TEST_P(LoadSimulationTest, PublishesExactlyItsRowsAndLeavesNothingBehind) {
+  run_transaction([&](EngineSession& session) -> Task<Status> {
+    SIDEDB_CO_TRY(co_await session.lock_schema());
+    SIDEDB_CO_TRY(session.change_catalog(PutTable{*table}));
+    co_return session.change_catalog(PutSequence{{SequenceId(3), "items_id_seq"}});
+  });
+  simulation.add_machine("driver", [&] { return start_driver(); });
+  const auto has_result = [&] { return result.has_value(); };
+  for (int i = 0; i < 20 && !simulation.run_until(has_result, simulation.get_events().draw_duration(0s, 2s)); ++i) {
+    inject_fault();
+  }
+  ASSERT_TRUE(simulation.run_until(has_result, 180s));
+  ASSERT_TRUE(*result) << fmt::format("{}", result->get_error());
+  EXPECT_EQ((*result)->row_count, kRowCount);
+  check_rows();
+
+  simulation.run_for(30s);
+  EXPECT_EQ(sum_metric(Role::kPageServer, "staged_bytes"), 0);
+  EXPECT_EQ(sum_metric(Role::kLoader, "shuffle_memory_bytes") + sum_metric(Role::kLoader, "spill_file_bytes"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LoadSimulationTest, testing::ValuesIn(list_simulation_seeds(12)),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace sidedb
