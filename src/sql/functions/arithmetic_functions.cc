@@ -196,6 +196,8 @@ void register_arithmetic_functions(FunctionRegistry& registry) {
       registry.add_function({name, {type, type}, type, is_double ? compute_power : nullptr});
     }
   }
+  // PostgreSQL's trunc(macaddr) makes an untyped argument ambiguous. So does an overload of any other category.
+  registry.add_function({"trunc", {kAnyType}, kAnyType});
   registry.add_function({"round", {kNumeric, kInteger}, kNumeric, round_number<Rounding::kHalfAwayFromZero>});
   registry.add_function({"trunc", {kNumeric, kInteger}, kNumeric, round_number<Rounding::kTowardZero>});
 }

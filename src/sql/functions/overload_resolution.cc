@@ -18,6 +18,9 @@ TypeId get_preferred_type(TypeId type) {
   return is_datetime_type(type) ? TypeId::kTimestampTz : type;
 }
 
+// PostgreSQL's category "U", whose types have no casts between them.
+bool is_user_category(TypeId type) { return type == TypeId::kBytea || type == TypeId::kUuid || type == TypeId::kJsonb; }
+
 bool is_implicit_cast(TypeId source, TypeId target) {
   return source == target || target == kAnyType || is_cast_allowed(source, target, CastContext::kImplicit);
 }
@@ -110,8 +113,10 @@ Result<TypeId> select_common_type(std::span<const TypeId> types, std::string_vie
   for (const TypeId type : types) {
     if (type == TypeId::kUnknown) continue;
     if (common_type != TypeId::kUnknown && get_preferred_type(type) != get_preferred_type(common_type)) {
-      return make_error(ErrorCode::kDatatypeMismatch, "{} types {} and {} cannot be matched", construct,
-                        format_type_name(common_type), format_type_name(type));
+      const bool have_same_category = is_user_category(type) && is_user_category(common_type);
+      return make_error(have_same_category ? ErrorCode::kCannotCoerce : ErrorCode::kDatatypeMismatch,
+                        "{} types {} and {} cannot be matched", construct, format_type_name(common_type),
+                        format_type_name(type));
     }
     if (common_type == TypeId::kUnknown ||
         (is_implicit_cast(common_type, type) && !is_implicit_cast(type, common_type))) {
