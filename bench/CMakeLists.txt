@@ -6,3 +6,7 @@ target_link_libraries(storage_benchmark PRIVATE sidedb_storage sidedb_types)
 add_executable(protocol_benchmark protocol_benchmark.cc)
 sidedb_configure_target(protocol_benchmark)
 target_link_libraries(protocol_benchmark PRIVATE sidedb_pgwire benchmark)
+
+add_executable(engine_benchmark engine_benchmark.cc)
+sidedb_configure_target(engine_benchmark)
+target_link_libraries(engine_benchmark PRIVATE sidedb_primary external_mimalloc)
