@@ -2,12 +2,11 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(sidedb ${sources})
 sidedb_configure_target(sidedb)
 target_compile_definitions(sidedb PRIVATE SIDEDB_VERSION="${PROJECT_VERSION}")
-if(NOT SIDEDB_SANITIZER)
-  target_link_libraries(sidedb PRIVATE mimalloc)
-endif()
 target_link_libraries(sidedb PRIVATE
+  external_mimalloc
   sidedb_runtime
   sidedb_controller
+  sidedb_primary
   sidedb_scan
   sidedb_log_node
   sidedb_page_server

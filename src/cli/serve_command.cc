@@ -10,6 +10,7 @@
 #include "loader/loader.h"
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
+#include "primary/primary.h"
 #include "runtime/node.h"
 #include "scan/gateway.h"
 #include "scan/scan_worker.h"
@@ -19,6 +20,9 @@ namespace {
 
 Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, const NodeConfig& config) {
   switch (config.role) {
+    case Role::kPrimary:
+    case Role::kStandby:
+      co_return co_await start_primary(cluster, config);
     case Role::kLogNode:
       co_return co_await start_log_node(cluster, config);
     case Role::kPageServer:
