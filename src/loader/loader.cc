@@ -47,7 +47,9 @@ class Loader : public Node {
         shuffle_store_(resources_.spill_directory, io_pool_, resources_.budget.shuffle_bytes) {}
 
   Status listen() {
-    status_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
+    for (RpcServer* server : {&status_server_, &bulk_server_}) {
+      server->add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
+    }
     bulk_server_.add_handler<ListImportFiles>([this](auto request) { return list_files(std::move(request)); });
     bulk_server_.add_handler<SampleSplit>([this](auto request) { return sample_keys(std::move(request)); });
     bulk_server_.add_handler<MapSplit>([this](auto request) { return map_split(std::move(request)); });

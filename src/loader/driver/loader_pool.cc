@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kHealthCheckInterval = 500ms;
 constexpr Duration kHealthCheckTimeout = 4s;
+// On the task connection a check waits behind streamed input, for a thread of idle priority.
+constexpr Duration kConnectionCheckTimeout = 60s;
 constexpr Duration kUnavailabilityTimeout = 20s;
 
 }  // namespace
@@ -95,7 +97,10 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const std::vector<Node
 
   const size_t index = least_busy - loaders_.data();
   ++least_busy->running_task_count;
-  if (!std::exchange(least_busy->is_used, true)) spawn(check_health(shared_from_this(), index));
+  if (!std::exchange(least_busy->is_used, true)) {
+    spawn(check_health(shared_from_this(), index));
+    spawn(check_task_connection(shared_from_this(), index));
+  }
   return LoaderHandle{index, least_busy->failure_count};
 }
 
@@ -110,6 +115,16 @@ Task<> LoaderPool::check_health(std::shared_ptr<LoaderPool> pool, size_t index) 
       state.failure_time.reset();
       pool->assign_slots();
     }
+  }
+}
+
+// A loader that lost power and restarted passes its health checks. Only traffic reveals that the connection on which
+// its tasks are awaited no longer exists.
+Task<> LoaderPool::check_task_connection(std::shared_ptr<LoaderPool> pool, size_t index) {
+  const LoaderState& state = pool->loaders_[index];
+  for (co_await sleep_for(kHealthCheckInterval); !pool->is_closed_; co_await sleep_for(kHealthCheckInterval)) {
+    if (state.running_task_count == 0) continue;
+    std::ignore = co_await pool->call({index, state.failure_count}, GetNodeStatus{}, kConnectionCheckTimeout);
   }
 }
 

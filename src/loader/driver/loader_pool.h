@@ -34,10 +34,10 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
 
   // Waits as long as the loader passes its health checks. An error for which is_task_retryable() holds is recorded.
   template <typename Request>
-  Task<Result<typename Request::Response>> call(LoaderHandle loader, Request request) {
+  Task<Result<typename Request::Response>> call(LoaderHandle loader, Request request, Duration timeout = kTaskTimeout) {
     if (!is_current(loader)) co_return make_error(ErrorCode::kUnavailable, "{} has failed", get_name(loader));
     // The request can be large, so it is freed as soon as it has been serialized.
-    auto response = loaders_[loader.index].task_channel->call(std::exchange(request, {}), kTaskTimeout);
+    auto response = loaders_[loader.index].task_channel->call(std::exchange(request, {}), timeout);
     auto result = co_await response;
     if (!result && is_loader_failure(result.get_error().code)) report_failure(loader);
     co_return result;
@@ -78,6 +78,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   // nullopt if the task must wait.
   std::optional<Result<LoaderHandle>> take_slot(const std::vector<NodeName>& sorted_candidates);
   static Task<> check_health(std::shared_ptr<LoaderPool> pool, size_t index);
+  static Task<> check_task_connection(std::shared_ptr<LoaderPool> pool, size_t index);
 
   EventLoop& loop_ = get_current_loop();
   std::vector<LoaderState> loaders_;

@@ -1,4 +1,6 @@
 // Runs whole loads on a simulated cluster while its nodes, and the driver, fail at random.
+#include <spdlog/spdlog.h>
+
 #include "controller/controller.h"
 #include "loader/load_driver.h"
 #include "loader/loader.h"
@@ -49,6 +51,11 @@ Task<Result<std::unique_ptr<Node>>> start_role(const ClusterConfig& cluster, con
   return start_primary(cluster, config);
 }
 
+void log_progress(const LoadProgress& progress) {
+  spdlog::debug("phase {}: {} rows mapped, {} built {}", fmt::underlying(progress.phase), progress.mapped_row_count,
+                progress.built_row_count, progress.delay_reason);
+}
+
 struct DriverNode : Node {
   std::unique_ptr<LoadDriver> driver;
 };
@@ -86,7 +93,7 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
   void run_transaction(const std::function<Task<Status>(EngineSession&)>& run_statements) {
     for (int attempt = 0; attempt < 200; ++attempt, simulation.run_for(200ms)) {
       SimulatedMachine& machine = simulation.get_machine(cluster.list_primary_candidates()[attempt % 2]->name);
-      const Status status = simulation.run_task(machine, [&]() -> Task<Status> {
+      const auto try_transaction = [&]() -> Task<Status> {
         auto* node = static_cast<PrimaryNode*>(machine.get_node());
         const std::unique_ptr<EngineSession> session = node ? node->create_engine_session() : nullptr;
         if (!session) co_return make_error(ErrorCode::kNotPrimary, "standby");
@@ -95,8 +102,11 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
         SIDEDB_CO_TRY(co_await run_statements(*session));
         SIDEDB_CO_TRY(co_await session->commit());
         co_return co_await session->wait_until_durable();
-      });
-      if (status) return;
+      };
+      // A deposed primary restarts, which destroys the task.
+      std::optional<Status> status;
+      spawn_on(machine.get_main_loop(), [&]() -> Task<> { status = co_await try_transaction(); });
+      if (simulation.run_until([&] { return status.has_value(); }, 120s) && *status) return;
     }
     FAIL() << "no transaction succeeded";
   }
@@ -128,9 +138,11 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
     const LoadOptions options{.inputs = {{"items", {fmt::format("{}/*.csv", kImportDirectory)}}},
                               .label = "night",
                               .is_on_workers = GetParam() % 2 == 0,
+                              .report_progress = log_progress,
                               .partition_bytes = GetParam() % 3 == 0 ? 60'000U : 0};
     while (!result) {
       Result<LoadResult> outcome = co_await driver.run_load(options);
+      if (!outcome) spdlog::info("the load failed: {}", outcome.get_error());
       if (outcome || !is_retryable(outcome.get_error().code)) result = std::move(outcome);
     }
   }
@@ -144,6 +156,7 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
                                                              : fmt::format("loader-{}", index % 4);
     SimulatedMachine& machine = simulation.get_machine(name);
     const uint64_t kind = events.draw_integer(4);
+    spdlog::info("fault of kind {} on {}", kind, name);
     if (kind == 0) machine.kill();
     if (kind == 1) machine.cut_power();
     if (kind == 2) machine.pause();
