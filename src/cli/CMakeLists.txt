@@ -5,6 +5,7 @@ target_compile_definitions(sidedb PRIVATE SIDEDB_VERSION="${PROJECT_VERSION}")
 target_link_libraries(sidedb PRIVATE
   external_mimalloc
   sidedb_runtime
+  sidedb_bench
   sidedb_controller
   sidedb_primary
   sidedb_scan

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "cli/bench_command.h"
 #include "cli/cluster_command.h"
 #include "cli/load_command.h"
 #include "cli/loads_command.h"
@@ -28,6 +29,7 @@ int main(int argc, char** argv) {
   CLI::App application("SideDB: a transactional database with out-of-band loads and scans", "sidedb");
   application.set_version_flag("--version", "sidedb " SIDEDB_VERSION);
   application.require_subcommand(1);
+  sidedb::add_bench_command(application);
   sidedb::add_cluster_command(application);
   sidedb::add_load_command(application);
   sidedb::add_loads_command(application);

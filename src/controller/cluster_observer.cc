@@ -14,24 +14,32 @@ Task<Result<typename Request::Response>> call_node(const NodeConfig& node, Reque
   co_return co_await channel.call(request, kResponseTimeout);
 }
 
+template <typename Request, typename Response = Result<typename Request::Response>>
+Task<std::map<NodeName, Response>> call_nodes(const std::vector<NodeConfig>& nodes, Request request) {
+  std::vector<Task<Response>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeConfig& node : nodes) calls.push_back(call_node(node, request));
+  std::vector<Response> responses = co_await wait_for_all(std::move(calls));
+  std::map<NodeName, Response> responses_by_node;
+  for (size_t i = 0; i < nodes.size(); ++i) responses_by_node.emplace(nodes[i].name, std::move(responses[i]));
+  co_return responses_by_node;
+}
+
 // The number of complete copies of each shard that catalog counts as replicas.
 Task<std::map<ShardId, size_t>> count_complete_replicas(const ClusterConfig& cluster, const NodeStatuses& statuses,
                                                         const Catalog& catalog) {
-  std::vector<NodeName> servers;
-  std::vector<Task<Result<ServerReport>>> calls;
+  std::vector<NodeConfig> servers;
   for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) {
-    if (!statuses.at(node->name)) continue;
-    servers.push_back(node->name);
-    calls.push_back(call_node(*node, GetServerReport{catalog.lsn}));
+    if (statuses.at(node->name)) servers.push_back(*node);
   }
-  const std::vector<Result<ServerReport>> reports = co_await wait_for_all(std::move(calls));
+  const auto reports = co_await call_nodes(servers, GetServerReport{catalog.lsn});
   std::map<ShardId, size_t> replica_counts;
-  for (size_t i = 0; i < servers.size(); ++i) {
-    if (!reports[i]) continue;
-    for (const ReplicaReport& replica : reports[i]->replicas) {
+  for (const auto& [server, report] : reports) {
+    if (!report) continue;
+    for (const ReplicaReport& replica : report->replicas) {
       const ShardMap* map = catalog.find_map(replica.map);
       const Shard* shard = map ? map->find_shard(replica.shard) : nullptr;
-      replica_counts[replica.shard] += replica.is_complete && shard && shard->has_replica(servers[i]);
+      replica_counts[replica.shard] += replica.is_complete && shard && shard->has_replica(server);
     }
   }
   co_return replica_counts;
@@ -40,13 +48,16 @@ Task<std::map<ShardId, size_t>> count_complete_replicas(const ClusterConfig& clu
 }  // namespace
 
 Task<NodeStatuses> poll_node_statuses(const std::vector<NodeConfig>& nodes) {
-  std::vector<Task<Result<NodeStatus>>> calls;
-  calls.reserve(nodes.size());
-  for (const NodeConfig& node : nodes) calls.push_back(call_node(node, GetNodeStatus{}));
-  std::vector<Result<NodeStatus>> responses = co_await wait_for_all(std::move(calls));
-  NodeStatuses statuses;
-  for (size_t i = 0; i < nodes.size(); ++i) statuses.emplace(nodes[i].name, std::move(responses[i]));
-  co_return statuses;
+  return call_nodes(nodes, GetNodeStatus{});
+}
+
+Task<std::map<NodeName, ProcessUsage>> poll_process_usage(const std::vector<NodeConfig>& nodes) {
+  const auto responses = co_await call_nodes(nodes, GetProcessUsage{});
+  std::map<NodeName, ProcessUsage> usage;
+  for (const auto& [name, response] : responses) {
+    if (response) usage.emplace(name, *response);
+  }
+  co_return usage;
 }
 
 Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& log_reader) {

@@ -15,6 +15,9 @@ using NodeStatuses = std::map<NodeName, Result<NodeStatus>>;
 // Has an entry for each of nodes. A node that does not answer within a second has an error.
 Task<NodeStatuses> poll_node_statuses(const std::vector<NodeConfig>& nodes);
 
+// Omits the nodes that do not answer.
+Task<std::map<NodeName, ProcessUsage>> poll_process_usage(const std::vector<NodeConfig>& nodes);
+
 struct ClusterSummary {
   NodeStatuses statuses;
   NodeName primary;  // the winner of the newest term; empty if no log node answers

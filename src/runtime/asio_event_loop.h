@@ -54,5 +54,7 @@ class AsioEventLoop final : public EventLoop {
 
 // Works on AsioEventLoops.
 Network& get_asio_network();
+// The bytes that this process has written to its streams.
+uint64_t count_sent_bytes();
 
 }  // namespace sidedb

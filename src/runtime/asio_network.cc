@@ -11,6 +11,8 @@ namespace {
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
+std::atomic<uint64_t> sent_byte_count = 0;
+
 boost::asio::io_context& get_context(EventLoop& loop) { return static_cast<AsioEventLoop&>(loop).get_context(); }
 
 Error make_network_error(const error_code& error) { return Error{ErrorCode::kUnavailable, error.message()}; }
@@ -55,6 +57,7 @@ class AsioStream final : public Stream {
   }
 
   Task<Status> write(std::string_view bytes) override {
+    sent_byte_count.fetch_add(bytes.size(), std::memory_order_relaxed);
     // Most writes fit in the send buffer and need no suspension.
     error_code error;
     bytes.remove_prefix(socket_.write_some(boost::asio::buffer(bytes), error));
@@ -135,6 +138,8 @@ class AsioNetwork final : public Network {
 };
 
 }  // namespace
+
+uint64_t count_sent_bytes() { return sent_byte_count; }
 
 Network& get_asio_network() {
   static AsioNetwork network;

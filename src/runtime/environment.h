@@ -16,6 +16,7 @@ namespace sidedb {
 class Environment;
 class FileSystem;
 class Network;
+struct ProcessUsage;
 
 using Duration = std::chrono::nanoseconds;
 using TimePoint = std::chrono::steady_clock::time_point;
@@ -86,6 +87,7 @@ class Environment {
   virtual uint64_t draw_random() = 0;
   virtual FileSystem& get_file_system() = 0;
   virtual Network& get_network() = 0;
+  virtual ProcessUsage get_process_usage() = 0;
   // Ends this node after an unrecoverable local failure, such as a failed fsync. In the simulator the call returns,
   // but nothing that the node does afterwards reaches its disk or the network.
   virtual void terminate_node(std::string_view reason) = 0;

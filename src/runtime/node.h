@@ -31,4 +31,19 @@ struct GetNodeStatus {
   using Response = NodeStatus;
 };
 
+// Totals since the process started, except for peak_memory_bytes.
+struct ProcessUsage {
+  uint64_t cpu_microseconds = 0;
+  uint64_t peak_memory_bytes = 0;
+  uint64_t disk_read_bytes = 0;
+  uint64_t disk_written_bytes = 0;
+  uint64_t network_sent_bytes = 0;
+};
+
+// Every RpcServer answers this.
+struct GetProcessUsage {
+  static constexpr std::string_view kMethod = "node.get_process_usage";
+  using Response = ProcessUsage;
+};
+
 }  // namespace sidedb

@@ -1,6 +1,7 @@
 #include "runtime/rpc.h"
 
 #include "runtime/frame_connection.h"
+#include "runtime/node.h"
 
 namespace sidedb {
 namespace {
@@ -105,6 +106,11 @@ Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::stri
   session_->connection->queue_frame({call_id, method_id, false, std::move(payload)});
   if (needs_session) spawn(Session::run(session_));
   return Session::wait_for_response(session_, call_id, response, timeout);
+}
+
+RpcServer::RpcServer() {
+  add_handler<GetProcessUsage>(
+      [](GetProcessUsage) -> Task<Result<ProcessUsage>> { co_return get_environment().get_process_usage(); });
 }
 
 void RpcServer::add_raw_handler(uint32_t method_id, RawHandler handler) {

@@ -71,6 +71,8 @@ class RpcChannelPool {
 // Serves requests concurrently. Register all handlers before listen(). The server must live as long as its node.
 class RpcServer {
  public:
+  RpcServer();
+
   // handler is called as Task<Result<Request::Response>>(Request), on the loop of the request's connection.
   template <typename Request, typename Handler>
   void add_handler(Handler handler) {

@@ -3,6 +3,7 @@
 #include <absl/random/random.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <boost/asio/executor_work_guard.hpp>
@@ -12,6 +13,7 @@
 #include <thread>
 
 #include "runtime/asio_event_loop.h"
+#include "runtime/node.h"
 
 namespace sidedb {
 namespace {
@@ -117,6 +119,18 @@ class AsioEnvironment final : public SystemEnvironment {
 
   FileSystem& get_file_system() override { return get_system_file_system(); }
   Network& get_network() override { return get_asio_network(); }
+
+  ProcessUsage get_process_usage() override {
+    constexpr uint64_t kSectorBytes = 512;
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    const auto count_microseconds = [](const timeval& time) -> uint64_t {
+      return time.tv_sec * 1'000'000 + time.tv_usec;
+    };
+    return {count_microseconds(usage.ru_utime) + count_microseconds(usage.ru_stime),
+            static_cast<uint64_t>(usage.ru_maxrss) * 1024, usage.ru_inblock * kSectorBytes,
+            usage.ru_oublock * kSectorBytes, count_sent_bytes()};
+  }
 
   void terminate_node(std::string_view reason) override {
     spdlog::critical("terminating: {}", reason);

@@ -31,6 +31,7 @@ class SimulatedProcess final : public Environment {
   uint64_t draw_random() override { return events_.draw_bits(); }
   FileSystem& get_file_system() override { return *file_system_; }
   Network& get_network() override { return *network_; }
+  ProcessUsage get_process_usage() override { return {}; }
   void terminate_node(std::string_view reason) override;
   void restart_node(std::string_view reason) override;
 

@@ -1,0 +1,157 @@
+#include "bench/booking_night.h"
+
+#include <unistd.h>
+
+#include <condition_variable>
+
+#include "bench/booking_client.h"
+#include "bench/final_verifier.h"
+#include "runtime/system_environment.h"
+
+namespace sidedb {
+namespace {
+
+constexpr double kCompactionTimeoutSeconds = 1800;
+
+// Prints the current step and the transaction rate: in place on a terminal, and otherwise as a line now and then.
+class ProgressPrinter {
+ public:
+  ProgressPrinter(const NightState& night, const BookingClient& client)
+      : night_(night), client_(client), thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
+
+  // Thread-safe.
+  void set_step(std::string step) {
+    const std::scoped_lock lock(mutex_);
+    step_ = std::move(step);
+  }
+
+ private:
+  void run(const std::stop_token& stop_token) {
+    const bool is_terminal = isatty(STDERR_FILENO) != 0;
+    const auto interval = is_terminal ? 500ms : 5000ms;
+    std::condition_variable_any timer;
+    std::unique_lock lock(mutex_);
+    uint64_t previous_count = 0;
+    while (!timer.wait_for(lock, stop_token, interval, [&] { return stop_token.stop_requested(); })) {
+      const uint64_t committed_count = client_.get_committed_count();
+      const uint64_t rate = (committed_count - std::exchange(previous_count, committed_count)) * 1000 / interval.count();
+      fmt::print(stderr, "{:5.0f} s {:>8} transactions/s  {}{}", night_.get_time(), fmt::group_digits(rate), step_,
+                 is_terminal ? "\033[K\r" : "\n");
+    }
+    if (is_terminal) fmt::print(stderr, "\033[K");
+  }
+
+  const NightState& night_;
+  const BookingClient& client_;
+  std::mutex mutex_;
+  std::string step_;
+  std::jthread thread_;
+};
+
+ProblemSummary summarize_problems(const ProblemLog& log) { return {log.get_count(), log.get_first_message()}; }
+
+class BookingNight {
+ public:
+  BookingNight(const ClusterConfig& cluster, const NightOptions& options, EventLoop& loop, LoadDriver& driver)
+      : cluster_(cluster),
+        options_(options),
+        loop_(loop),
+        night_(options.table_rows, options.refresh_count),
+        loader_(night_, cluster, loop, driver, [this](const std::string& step) { progress_.set_step(step); }) {
+    for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) page_servers_.push_back(*node);
+  }
+
+  Result<NightMeasurements> run() && {
+    SIDEDB_TRY(loader_.create_tables());
+    SIDEDB_ASSIGN(measurements_.initial_load_seconds, loader_.load_initial_rows());
+    SIDEDB_TRY(loader_.write_refresh_files());
+    progress_.set_step("computing the expected answers");
+    const ScanChecker checker(night_);
+
+    SIDEDB_TRY(client_.start({cluster_.format_primary_url(), options_.rate, options_.connection_count, options_.is_interactive}));
+    progress_.set_step("warming up");
+    sleep_seconds(options_.idle_seconds / 2);
+    SIDEDB_TRY(wait_for_compaction("pending_compactions"));
+    measurements_.first_idle = measure_idle_period("idle, before the refreshes");
+    SIDEDB_TRY(measure_loaded_period(checker));
+    measurements_.second_idle = measure_idle_period("idle, after the refreshes");
+    measurements_.transactions = client_.stop();
+
+    progress_.set_step("checking every row");
+    std::vector<PublishWindow> publishes;
+    std::ranges::transform(measurements_.refreshes, std::back_inserter(publishes), &LoadRecord::publish);
+    SIDEDB_ASSIGN(measurements_.final_row_count,
+                  verify_final_state(night_, measurements_.transactions, publishes, cluster_.format_scan_url()));
+    measurements_.failed_transactions = summarize_problems(client_.get_failures());
+    measurements_.wrong_answers = summarize_problems(night_.wrong_answers);
+    return std::move(measurements_);
+  }
+
+ private:
+  static void sleep_seconds(double seconds) { std::this_thread::sleep_for(std::chrono::duration<double>(seconds)); }
+
+  ClusterSample sample_cluster() {
+    return {night_.get_time(), run_synchronously(loop_, [&] { return poll_node_statuses(cluster_.nodes); }),
+            run_synchronously(loop_, [&] { return poll_process_usage(cluster_.nodes); })};
+  }
+
+  // Transactions keep adding small compactions, so each server needs to have been without any only once.
+  Status wait_for_compaction(const std::string& metric) {
+    const double deadline = night_.get_time() + kCompactionTimeoutSeconds;
+    for (std::vector<NodeConfig> busy_servers = page_servers_; !busy_servers.empty();) {
+      if (night_.get_time() > deadline) {
+        return make_error(ErrorCode::kTimeout, "{} has not finished compacting after {} s", busy_servers.front().name,
+                          kCompactionTimeoutSeconds);
+      }
+      progress_.set_step(fmt::format("waiting for compaction on {} page servers", busy_servers.size()));
+      sleep_seconds(0.25);
+      const NodeStatuses statuses = run_synchronously(loop_, [&] { return poll_node_statuses(busy_servers); });
+      std::erase_if(busy_servers, [&](const NodeConfig& server) {
+        const Result<NodeStatus>& status = statuses.at(server.name);
+        return status ? status->get_metric(metric) == 0 : status.has_error(ErrorCode::kUnavailable);
+      });
+    }
+    return Ok{};
+  }
+
+  NightPeriod measure_idle_period(const std::string& step) {
+    progress_.set_step(step);
+    NightPeriod period{sample_cluster()};
+    sleep_seconds(options_.idle_seconds);
+    period.end = sample_cluster();
+    return period;
+  }
+
+  Status measure_loaded_period(const ScanChecker& checker) {
+    measurements_.loaded.begin = sample_cluster();
+    AnalystPool analysts(night_, checker, cluster_.format_scan_url(), options_.analyst_count);
+    for (uint64_t refresh_id = 1; refresh_id <= options_.refresh_count; ++refresh_id) {
+      SIDEDB_ASSIGN(measurements_.refreshes.emplace_back(), loader_.load_refresh(refresh_id));
+    }
+    SIDEDB_TRY(wait_for_compaction("pending_load_compactions"));
+    measurements_.loaded.end = sample_cluster();
+    analysts.stop();
+    measurements_.queries = analysts.list_completed_queries();
+    measurements_.failed_queries = summarize_problems(analysts.get_failures());
+    return Ok{};
+  }
+
+  const ClusterConfig& cluster_;
+  const NightOptions& options_;
+  EventLoop& loop_;
+  std::vector<NodeConfig> page_servers_;
+  NightState night_;
+  BookingClient client_{night_};
+  ProgressPrinter progress_{night_, client_};
+  NightLoader loader_;
+  NightMeasurements measurements_;
+};
+
+}  // namespace
+
+Result<NightMeasurements> run_booking_night(const ClusterConfig& cluster, const NightOptions& options, EventLoop& loop,
+                                            LoadDriver& driver) {
+  return BookingNight(cluster, options, loop, driver).run();
+}
+
+}  // namespace sidedb

@@ -1,0 +1,58 @@
+// Runs the booking night against a cluster and returns its raw measurements. docs/benchmarks.md defines the method.
+#pragma once
+
+#include "bench/analyst_pool.h"
+#include "bench/night_loader.h"
+#include "controller/cluster_observer.h"
+
+namespace sidedb {
+
+struct NightOptions {
+  uint64_t table_rows = 10'000'000;
+  double rate = 30'000;
+  size_t analyst_count = 40;
+  uint64_t refresh_count = 3;
+  size_t connection_count = 256;
+  double idle_seconds = 30;
+  bool is_interactive = false;
+};
+
+// The nodes' counters at one time.
+struct ClusterSample {
+  double time = 0;
+  NodeStatuses statuses;
+  std::map<NodeName, ProcessUsage> usage;
+};
+
+struct NightPeriod {
+  ClusterSample begin;
+  ClusterSample end;
+
+  double get_seconds() const { return end.time - begin.time; }
+  bool contains(double time) const { return time >= begin.time && time < end.time; }
+};
+
+struct ProblemSummary {
+  uint64_t count = 0;
+  std::string first_message;
+};
+
+struct NightMeasurements {
+  double initial_load_seconds = 0;
+  NightPeriod first_idle;
+  NightPeriod loaded;
+  NightPeriod second_idle;
+  std::vector<LoadRecord> refreshes;
+  std::vector<QueryRecord> queries;
+  TransactionHistory transactions;  // by scheduled time
+  uint64_t final_row_count = 0;  // of shipments
+  ProblemSummary failed_transactions;
+  ProblemSummary failed_queries;
+  ProblemSummary wrong_answers;
+};
+
+// Blocks, and shows progress on stderr. driver belongs to loop.
+Result<NightMeasurements> run_booking_night(const ClusterConfig& cluster, const NightOptions& options, EventLoop& loop,
+                                            LoadDriver& driver);
+
+}  // namespace sidedb

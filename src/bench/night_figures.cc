@@ -1,0 +1,214 @@
+// The figures of night_report.h.
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+
+#include <cmath>
+
+#include "bench/night_report.h"
+
+namespace sidedb {
+namespace {
+
+constexpr double kWindowSeconds = 10;
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
+
+// Rounds to four significant digits, and to an integer from 1,000.
+NightFigures round_figure(double value) {
+  if (!std::isfinite(value)) return nullptr;
+  return value >= 1000 ? NightFigures(std::llround(value)) : NightFigures(std::stod(fmt::format("{:.4g}", value)));
+}
+
+// The growth of a counter; a smaller value means that the node restarted.
+uint64_t subtract_counter(uint64_t end, uint64_t begin) { return end >= begin ? end - begin : end; }
+
+// The growth of each metric during period, added up over nodes.
+std::map<std::string, uint64_t> subtract_metrics(const std::vector<const NodeConfig*>& nodes, const NightPeriod& period) {
+  std::map<std::string, uint64_t> growth;
+  for (const NodeConfig* node : nodes) {
+    const Result<NodeStatus>& begin = period.begin.statuses.at(node->name);
+    const Result<NodeStatus>& end = period.end.statuses.at(node->name);
+    if (!end) continue;
+    for (const auto& [name, value] : end->metrics) growth[name] += subtract_counter(value, begin ? begin->get_metric(name) : 0);
+  }
+  return growth;
+}
+
+double add_up_page_server_metric(const ClusterConfig& cluster, const ClusterSample& sample, const std::string& name) {
+  double total = 0;
+  for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) {
+    if (const Result<NodeStatus>& status = sample.statuses.at(node->name)) total += status->get_metric(name);
+  }
+  return total;
+}
+
+// The upper bound, in milliseconds, of the primary's histogram bucket that holds the percentile.
+double compute_commit_percentile(const ClusterConfig& cluster, const NightPeriod& period, double percent) {
+  std::map<uint64_t, uint64_t> counts_by_bound;
+  uint64_t total_count = 0;
+  for (const auto& [name, count] : subtract_metrics(cluster.list_primary_candidates(), period)) {
+    std::string_view suffix = name;
+    uint64_t bound = 0;
+    if (!absl::ConsumePrefix(&suffix, "commit_latency_us_le_") || !absl::SimpleAtoi(suffix, &bound)) continue;
+    counts_by_bound[bound] = count;
+    total_count += count;
+  }
+  uint64_t cumulative_count = 0;
+  for (const auto& [bound, count] : counts_by_bound) {
+    cumulative_count += count;
+    if (count > 0 && cumulative_count >= total_count * percent / 100) return bound / 1e3;
+  }
+  return kInfinity;
+}
+
+NightFigures describe_period(const ClusterConfig& cluster, const NightMeasurements& night, const NightPeriod& period) {
+  const LatencyDistribution latencies(night.transactions, period.begin.time, period.end.time);
+  NightFigures figures{{"seconds", round_figure(period.get_seconds())}};
+  for (const auto& [name, percent] : {std::pair("p50", 50.0), {"p99", 99.0}, {"p999", 99.9}, {"max", 100.0}}) {
+    figures[fmt::format("{}_ms", name)] = round_figure(latencies.get_percentile(percent));
+    figures[fmt::format("commit_{}_ms", name)] = round_figure(compute_commit_percentile(cluster, period, percent));
+  }
+  auto primary = subtract_metrics(cluster.list_primary_candidates(), period);
+  figures["page_read_percent"] = round_figure(100.0 * primary["transactions_with_page_reads"] / primary["transactions"]);
+  return figures;
+}
+
+NightFigures describe_roles(const ClusterConfig& cluster, const NightPeriod& period) {
+  struct RoleUsage {
+    size_t node_count = 0;
+    ProcessUsage usage;
+  };
+  std::map<Role, RoleUsage> roles;
+  for (const NodeConfig& node : cluster.nodes) {
+    if (!period.end.usage.contains(node.name)) continue;
+    const ProcessUsage& end = period.end.usage.at(node.name);
+    const ProcessUsage begin = period.begin.usage.contains(node.name) ? period.begin.usage.at(node.name) : ProcessUsage();
+    RoleUsage& role = roles[node.role];
+    ++role.node_count;
+    role.usage.peak_memory_bytes += end.peak_memory_bytes;
+    for (const auto counter : {&ProcessUsage::cpu_microseconds, &ProcessUsage::disk_read_bytes,
+                               &ProcessUsage::disk_written_bytes, &ProcessUsage::network_sent_bytes}) {
+      role.usage.*counter += subtract_counter(end.*counter, begin.*counter);
+    }
+  }
+  const auto per_second_in_millions = [&](uint64_t total) { return round_figure(total / 1e6 / period.get_seconds()); };
+  NightFigures figures = NightFigures::object();
+  for (const auto& [role, totals] : roles) {
+    figures[std::string(format_role(role))] = {
+        {"nodes", totals.node_count},
+        {"cores", per_second_in_millions(totals.usage.cpu_microseconds)},
+        {"peak_memory_mb", round_figure(totals.usage.peak_memory_bytes / 1e6)},
+        {"disk_read_mb_per_second", per_second_in_millions(totals.usage.disk_read_bytes)},
+        {"disk_write_mb_per_second", per_second_in_millions(totals.usage.disk_written_bytes)},
+        {"network_send_mb_per_second", per_second_in_millions(totals.usage.network_sent_bytes)}};
+  }
+  return figures;
+}
+
+double find_worst_window_p99(const NightMeasurements& night) {
+  const NightPeriod& period = night.loaded;
+  double worst = 0;
+  // The windows slide by one second.
+  for (int offset = 0; offset == 0 || offset + kWindowSeconds <= period.get_seconds() + 1; ++offset) {
+    const double end_time = std::min(period.begin.time + offset + kWindowSeconds, period.end.time);
+    const double begin_time = std::max(end_time - kWindowSeconds, period.begin.time);
+    worst = std::max(worst, LatencyDistribution(night.transactions, begin_time, end_time).get_percentile(99));
+  }
+  return worst;
+}
+
+void add_latency_figures(const ClusterConfig& cluster, const NightMeasurements& night, NightFigures& figures) {
+  const auto add_comparison = [&](const std::string& name, const auto& compute_p99) {
+    const double idle = std::min(compute_p99(night.first_idle), compute_p99(night.second_idle));
+    const double loaded = compute_p99(night.loaded);
+    figures["idle_" + name + "_ms"] = round_figure(idle);
+    figures["loaded_" + name + "_ms"] = round_figure(loaded);
+    figures[name + "_ratio"] = round_figure(loaded / idle);
+  };
+  add_comparison("p99", [&](const NightPeriod& period) {
+    return LatencyDistribution(night.transactions, period.begin.time, period.end.time).get_percentile(99);
+  });
+  add_comparison("commit_p99", [&](const NightPeriod& period) { return compute_commit_percentile(cluster, period, 99); });
+  figures["worst_window_p99_ms"] = round_figure(find_worst_window_p99(night));
+  figures["publish_second_p99_ms"] = NightFigures::array();
+  for (const LoadRecord& refresh : night.refreshes) {
+    const LatencyDistribution latencies(night.transactions, refresh.publish.end_time - 0.5, refresh.publish.end_time + 0.5);
+    figures["publish_second_p99_ms"].push_back(round_figure(latencies.get_percentile(99)));
+  }
+}
+
+void add_throughput_figures(const NightOptions& options, const NightMeasurements& night, NightFigures& figures) {
+  double refreshed_rows = 0;
+  double refresh_seconds = 0;
+  for (const LoadRecord& refresh : night.refreshes) {
+    refreshed_rows += refresh.row_count;
+    refresh_seconds += refresh.publish.end_time - refresh.begin_time;
+  }
+  figures["initial_load_rows_per_second"] = round_figure(options.table_rows / night.initial_load_seconds);
+  figures["load_rows_per_second"] = round_figure(refreshed_rows / refresh_seconds);
+
+  size_t query_count = 0;
+  double slowest_query_seconds = 0;
+  for (const QueryRecord& query : night.queries) {
+    query_count += night.loaded.contains(query.end_time);
+    slowest_query_seconds = std::max(slowest_query_seconds, query.end_time - query.begin_time);
+  }
+  figures["scan_rows_per_second"] = round_figure(options.table_rows * query_count / night.loaded.get_seconds());
+  figures["completed_queries"] = query_count;
+  figures["slowest_query_seconds"] = round_figure(slowest_query_seconds);
+}
+
+}  // namespace
+
+LatencyDistribution::LatencyDistribution(const TransactionHistory& history, double begin_time, double end_time) {
+  auto record = std::ranges::lower_bound(history, begin_time, {}, &TransactionRecord::scheduled_time);
+  for (; record != history.end() && record->scheduled_time < end_time; ++record) {
+    const bool is_committed = record->outcome == TransactionOutcome::kCommitted;
+    latencies_.push_back(is_committed ? static_cast<float>((record->end_time - record->scheduled_time) * 1e3) : kInfinity);
+  }
+  std::ranges::sort(latencies_);
+}
+
+double LatencyDistribution::get_percentile(double percent) const {
+  if (latencies_.empty()) return 0;
+  const auto rank = static_cast<size_t>(std::ceil(latencies_.size() * percent / 100));
+  return latencies_[std::clamp<size_t>(rank, 1, latencies_.size()) - 1];
+}
+
+NightFigures compute_figures(const ClusterConfig& cluster, const NightOptions& options, const NightMeasurements& night) {
+  const NightFigures loaded = describe_period(cluster, night, night.loaded);
+  // Counted by end time: the arrivals of an overloaded period commit too, but later.
+  const auto committed_count = std::ranges::count_if(night.transactions, [&](const TransactionRecord& record) {
+    return record.outcome == TransactionOutcome::kCommitted && night.loaded.contains(record.end_time);
+  });
+  NightFigures figures{{"table_rows", options.table_rows},
+                       {"analysts", options.analyst_count},
+                       {"refreshes", options.refresh_count},
+                       {"offered_rate", round_figure(options.rate)},
+                       {"achieved_rate", round_figure(committed_count / night.loaded.get_seconds())}};
+  for (const auto& [name, problems] : {std::pair("wrong_answers", &night.wrong_answers),
+                                       {"failed_transactions", &night.failed_transactions},
+                                       {"failed_queries", &night.failed_queries}}) {
+    figures[name] = problems->count;
+    if (problems->count > 0) figures[fmt::format("first_of_{}", name)] = problems->first_message;
+  }
+  add_latency_figures(cluster, night, figures);
+  add_throughput_figures(options, night, figures);
+
+  // Measured before the transactions' own rows and events weigh on it.
+  const size_t copy_count = std::min(cluster.list_primary_candidates().front()->settings.replica_count,
+                                     cluster.list_nodes(Role::kPageServer).size());
+  const double stored_bytes = add_up_page_server_metric(cluster, night.first_idle.begin, "stored_bytes");
+  const double final_bytes = add_up_page_server_metric(cluster, night.second_idle.end, "stored_bytes");
+  figures["stored_bytes_per_row"] = round_figure(stored_bytes / copy_count / options.table_rows);
+  figures["final_stored_bytes_per_row"] = round_figure(final_bytes / copy_count / night.final_row_count);
+  figures["page_cache_percent"] =
+      round_figure(100 * add_up_page_server_metric(cluster, night.first_idle.begin, "cache_capacity_bytes") / stored_bytes);
+  figures["periods"] = {{"idle_before", describe_period(cluster, night, night.first_idle)},
+                        {"loaded", loaded},
+                        {"idle_after", describe_period(cluster, night, night.second_idle)}};
+  figures["idle_roles"] = describe_roles(cluster, night.first_idle);
+  figures["loaded_roles"] = describe_roles(cluster, night.loaded);
+  return figures;
+}
+
+}  // namespace sidedb

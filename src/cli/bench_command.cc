@@ -1,0 +1,85 @@
+#include "cli/bench_command.h"
+
+#include "bench/night_report.h"
+#include "cli/load_command.h"
+#include "runtime/file_system.h"
+
+namespace sidedb {
+namespace {
+
+struct NightArguments {
+  NightOptions options;
+  std::string report_path = "booking-night.html";
+  bool is_json = false;
+};
+
+Status run_night(const ClusterConfig& cluster, const NightArguments& arguments) {
+  LoadDriver* driver = run_synchronously(get_main_loop(), [&]() -> Task<LoadDriver*> { co_return &get_load_driver(cluster); });
+  SIDEDB_ASSIGN(const NightMeasurements night, run_booking_night(cluster, arguments.options, get_main_loop(), *driver));
+  const NightFigures figures = compute_figures(cluster, arguments.options, night);
+  fmt::print("{}\n", arguments.is_json ? figures.dump(2, ' ', false, NightFigures::error_handler_t::replace)
+                                       : format_text_report(figures));
+  const std::string report_path = std::filesystem::absolute(arguments.report_path);
+  SIDEDB_TRY(replace_file(get_system_file_system(), report_path, format_html_report(figures, night)));
+  std::fflush(stdout);
+  fmt::print(stderr, "The report with latency over time is {}\n", report_path);
+  if (night.wrong_answers.count == 0) return Ok{};
+  return make_error(ErrorCode::kDataCorrupted, "{} wrong answers; the first: {}", night.wrong_answers.count,
+                    night.wrong_answers.first_message);
+}
+
+void add_night_command(CLI::App& bench) {
+  const auto arguments = std::make_shared<NightArguments>();
+  NightOptions& options = arguments->options;
+  CLI::App* command = bench.add_subcommand("booking-night", "Run bookings beside refreshes and analysts, and check every answer");
+  command->option_defaults()->always_capture_default();
+  command->add_option("--table-rows", options.table_rows, "Initial rows of shipments")->check(CLI::Range(1e3, 1e11));
+  command->add_option("--rate", options.rate, "Transactions per second")->check(CLI::Range(1.0, 1e7));
+  command->add_option("--analysts", options.analyst_count, "Concurrent analysts")->check(CLI::Range(0, 1000));
+  command->add_option("--refreshes", options.refresh_count, "Consecutive refreshes")->check(CLI::Range(size_t{1}, kMaximumRefreshCount));
+  command->add_option("--connections", options.connection_count, "Connections of the booking client")->check(CLI::Range(1, 50'000));
+  command->add_option("--idle-seconds", options.idle_seconds, "Length of each idle period")->check(CLI::Range(1.0, 86'400.0));
+  command->add_flag("--interactive", options.is_interactive, "Send one statement per round trip");
+  command->add_option("--report", arguments->report_path, "The HTML report")->type_name("FILE");
+  command->add_flag("--json", arguments->is_json, "Print the figures as one JSON object");
+  set_cluster_action(*command, [arguments](const ClusterConfig& cluster) { return run_night(cluster, *arguments); });
+}
+
+Status write_standard_output(std::string_view bytes) {
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size() && std::fflush(stdout) == 0) return Ok{};
+  return make_error(ErrorCode::kIoError, "cannot write to standard output: {}", std::generic_category().message(errno));
+}
+
+void add_generate_command(CLI::App& bench) {
+  CLI::App* generate = bench.add_subcommand("generate", "Write the booking night's rows as CSV to standard output");
+  generate->require_subcommand(1);
+  set_command_action(*generate->add_subcommand("voyages", "All voyages"), [] { return write_voyages_csv(write_standard_output); });
+
+  struct Arguments {
+    ShipmentSet set;
+    uint64_t part_index = 0;
+    uint64_t part_count = 1;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App* shipments = generate->add_subcommand("shipments", "The initial table or a refresh, or one part of it");
+  shipments->add_option("TABLE_ROWS", arguments->set.table_rows, "Rows of the initial table")->required()->check(CLI::Range(0.0, 1e11));
+  shipments->add_option("REFRESH_ID", arguments->set.refresh_id, "0 (default) for the initial table");
+  shipments->add_option("PART_INDEX", arguments->part_index, "Counted from 0");
+  shipments->add_option("PART_COUNT", arguments->part_count, "1 by default")->check(CLI::Range(1, 1'000'000));
+  set_command_action(*shipments, [arguments]() -> Status {
+    if (arguments->part_index >= arguments->part_count) {
+      return make_error(ErrorCode::kInvalidParameterValue, "PART_INDEX {} is not below PART_COUNT {}", arguments->part_index, arguments->part_count);
+    }
+    return write_shipments_csv(arguments->set, arguments->part_index, arguments->part_count, write_standard_output);
+  });
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& application) {
+  CLI::App* bench = application.add_subcommand("bench", "Benchmarks")->require_subcommand(1);
+  add_night_command(*bench);
+  add_generate_command(*bench);
+}
+
+}  // namespace sidedb

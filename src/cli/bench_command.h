@@ -1,0 +1,10 @@
+// The `sidedb bench` command.
+#pragma once
+
+#include "cli/command.h"
+
+namespace sidedb {
+
+void add_bench_command(CLI::App& application);
+
+}  // namespace sidedb
