@@ -1,0 +1,198 @@
+"""Snapshots, streaming, cancellation and the read-only guarantee of the scan endpoint."""
+
+import concurrent.futures
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from support.cluster import wait_until
+
+ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000) i WHERE i % 7 = 9"
+
+
+def fetch_value(connection, query, *parameters):
+    return connection.execute(query, parameters or None).fetchone()[0]
+
+
+def sum_metric(cluster, name):
+    return sum(node["metrics"][name] for node in cluster.list_nodes("scan_worker"))
+
+
+@pytest.fixture
+def primary(cluster):
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE counters (id int PRIMARY KEY, value int)")
+        connection.execute("INSERT INTO counters VALUES (1, 0)")
+        yield connection
+        connection.execute("DROP TABLE IF EXISTS counters")
+
+
+@pytest.fixture
+def scan(cluster):
+    with cluster.connect_scan() as connection:
+        yield connection
+
+
+def test_statement_sees_every_acknowledged_commit(primary, scan):
+    for value in range(1, 101):
+        primary.execute("UPDATE counters SET value = %s WHERE id = 1", [value])
+        assert fetch_value(scan, "SELECT value FROM counters WHERE id = %s", 1) == value
+
+
+@pytest.mark.parametrize(("isolation", "expected"), [("READ COMMITTED", 1), ("REPEATABLE READ", 0)])
+def test_transaction_isolation(primary, scan, isolation, expected):
+    scan.execute(f"BEGIN ISOLATION LEVEL {isolation}")
+    first_lsn = fetch_value(scan, "SELECT sidedb_snapshot_lsn()")
+    primary.execute("UPDATE counters SET value = 1 WHERE id = 1")
+    assert fetch_value(scan, "SELECT value FROM counters") == expected
+    assert (fetch_value(scan, "SELECT sidedb_snapshot_lsn()") > first_lsn) == bool(expected)
+    scan.execute("COMMIT")
+    assert fetch_value(scan, "SELECT value FROM counters") == 1
+
+
+def test_snapshot_outlives_its_table(primary, scan):
+    scan.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    primary.execute("DROP TABLE counters")
+    assert fetch_value(scan, "SELECT count(*) FROM counters") == 1
+    scan.execute("COMMIT")
+    with pytest.raises(errors.UndefinedTable):
+        scan.execute("SELECT count(*) FROM counters")
+
+
+def test_explicit_position(cluster, primary, scan):
+    with cluster.connect_scan() as holder:
+        holder.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        lsn = fetch_value(holder, "SELECT sidedb_snapshot_lsn()")
+        primary.execute("UPDATE counters SET value = 1 WHERE id = 1")
+        scan.execute(f"SET sidedb.snapshot_lsn = {lsn}")
+        assert scan.execute("SELECT value, sidedb_snapshot_lsn() FROM counters").fetchone() == (0, lsn)
+    with cluster.connect_scan() as other_session:
+        assert fetch_value(other_session, "SELECT value FROM counters") == 1
+    scan.execute("RESET sidedb.snapshot_lsn")
+    assert fetch_value(scan, "SELECT value FROM counters") == 1
+
+
+def test_future_position_waits(primary, scan):
+    lsn = fetch_value(primary, "SELECT sidedb_current_lsn()") + 20_000
+    scan.execute(f"SET sidedb.snapshot_lsn = {lsn}; SET statement_timeout = 100")
+    with pytest.raises(errors.QueryCanceled):
+        scan.execute("SELECT 1")
+    scan.execute("RESET statement_timeout")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        result = executor.submit(fetch_value, scan, "SELECT sidedb_snapshot_lsn()")
+        while fetch_value(primary, "SELECT sidedb_current_lsn()") < lsn:
+            primary.execute("UPDATE counters SET value = value + 1 WHERE id = 1")
+        assert result.result() == lsn
+
+
+def test_prepared_statement_follows_the_schema(primary, scan):
+    query = "SELECT * FROM counters"
+    assert scan.execute(query, prepare=True).fetchall() == [(1, 0)]
+    primary.execute("DROP TABLE counters; CREATE TABLE counters (id int PRIMARY KEY, value int)")
+    assert scan.execute(query, prepare=True).fetchall() == []
+    primary.execute("DROP TABLE counters; CREATE TABLE counters (id int PRIMARY KEY, value text)")
+    with pytest.raises(errors.FeatureNotSupported, match="must not change result type"):
+        scan.execute(query, prepare=True)
+
+
+def test_rows_stream_before_the_query_ends(scan):
+    rows = scan.cursor().stream("SELECT i FROM generate_series(1, 1000000000000) i")
+    assert len({next(rows) for _ in range(100_000)}) == 100_000
+    rows.close()
+    assert fetch_value(scan, "SELECT 1") == 1
+
+
+def test_cancel_request_ends_the_query(cluster, scan):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        result = executor.submit(scan.execute, ENDLESS_QUERY)
+        wait_until(lambda: scan.cancel() or result.done(), "the query is canceled")
+        assert isinstance(result.exception(), errors.QueryCanceled)
+    assert fetch_value(scan, "SELECT 1") == 1
+    wait_until(lambda: sum_metric(cluster, "active_queries") == 0, "no query is active")
+
+
+def test_disconnect_ends_the_query(cluster):
+    connection = cluster.connect_scan()
+    connection.pgconn.send_query(ENDLESS_QUERY.encode())
+    wait_until(lambda: sum_metric(cluster, "active_queries") > 0, "the query is active")
+    connection.close()
+    wait_until(lambda: sum_metric(cluster, "active_queries") == 0, "no query is active")
+
+
+def test_failed_block_refuses_queries(scan):
+    scan.execute("BEGIN")
+    with pytest.raises(errors.DivisionByZero):
+        scan.execute("SELECT 1 / 0")
+    with pytest.raises(errors.InFailedSqlTransaction):
+        scan.execute("SELECT 1")
+    scan.execute("ROLLBACK")
+    assert fetch_value(scan, "SELECT 1") == 1
+
+
+def test_explain_shows_pushed_filter(primary, scan):
+    for options in ("", "ANALYZE"):
+        plan = "\n".join(line for (line,) in scan.execute(f"EXPLAIN {options} SELECT id FROM counters WHERE value > 5"))
+        assert "counters" in plan
+        assert "value>5" in plan
+
+
+def test_metrics_count_scans(cluster, primary, scan):
+    names = ("completed_queries", "scanned_rows", "received_bytes")
+    before = {name: sum_metric(cluster, name) for name in names}
+    scan.execute("SELECT * FROM counters")
+    increase = {name: sum_metric(cluster, name) - before[name] for name in names}
+    assert (increase["completed_queries"], increase["scanned_rows"]) == (1, 1)
+    assert increase["received_bytes"] > 0
+    assert sum_metric(cluster, "connections") >= 1
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO counters VALUES (2, 2)",
+        "UPDATE counters SET value = 1",
+        "CREATE VIEW counters AS SELECT 1",
+        "DROP TABLE counters",
+        "COPY counters FROM STDIN",
+        "SELECT * INTO copied FROM counters",
+        "SELECT * FROM counters FOR UPDATE",
+        "WITH deleted AS (DELETE FROM counters RETURNING id) SELECT * FROM deleted",
+        "EXPLAIN ANALYZE DELETE FROM counters",
+        "SELECT nextval('counter_sequence')",
+        "SET default_transaction_read_only = off; BEGIN READ WRITE; DELETE FROM counters",
+    ],
+)
+def test_write_is_refused(primary, scan, statement):
+    with pytest.raises(errors.ReadOnlySqlTransaction) as error:
+        scan.execute(statement)
+    assert "primary" in error.value.diag.message_hint
+    assert fetch_value(primary, "SELECT count(*) FROM counters WHERE value = 0") == 1
+
+
+@pytest.mark.parametrize(
+    ("statement", "sqlstate"),
+    [
+        ("SELECT * FROM read_csv('{input}')", "0A000"),
+        ("SELECT * FROM read_text('{input}')", "0A000"),
+        ("SELECT * FROM glob('{input}')", "0A000"),
+        ('SELECT * FROM "{input}"', "42P01"),
+        ("SELECT * FROM '{input}'", "42601"),
+        ("SELECT * FROM query('SELECT 1')", "0A000"),
+        ("SELECT * FROM enable_logging()", "0A000"),
+        ("SELECT * FROM duckdb_settings()", "0A000"),
+        ("SELECT current_setting('temp_directory')", "0A000"),
+        ("COPY (SELECT 1) TO '{output}'", "0A000"),
+        ("ATTACH '{output}'", "42601"),
+        ("LOAD '{input}'", "0A000"),
+        ("PRAGMA threads = 64", "42601"),
+        ("SET enable_external_access = true", "42704"),
+    ],
+)
+def test_files_and_engine_settings_are_unreachable(scan, tmp_path, statement, sqlstate):
+    input_path = tmp_path / "input.csv"
+    input_path.write_text("a\n1\n")
+    with pytest.raises(psycopg.Error) as error:
+        scan.execute(statement.format(input=input_path, output=tmp_path / "output"))
+    assert error.value.sqlstate == sqlstate
+    assert list(tmp_path.iterdir()) == [input_path]
