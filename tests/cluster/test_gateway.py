@@ -7,7 +7,6 @@ import signal
 import psycopg
 import pytest
 from psycopg import conninfo, errors
-
 from support.cluster import wait_until
 
 

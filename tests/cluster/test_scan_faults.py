@@ -5,7 +5,6 @@ import time
 
 import pytest
 from psycopg import errors
-
 from support.cluster import wait_until
 
 ROW_COUNT = 400_000

@@ -5,7 +5,6 @@ import concurrent.futures
 import psycopg
 import pytest
 from psycopg import errors
-
 from support.cluster import wait_until
 
 ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000) i WHERE i % 7 = 9"

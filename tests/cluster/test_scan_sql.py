@@ -5,7 +5,6 @@ import decimal
 import uuid
 
 import pytest
-
 from support.cluster import run_psql
 from support.sql_results import run_prepared_statement, run_simple_query
 
@@ -17,12 +16,15 @@ COLUMNS = """(
 ROWS = r"""
 (1, true, 32767, 9223372036854775807, 1.5, 1e300, 9999999999.99, 99.9, 123456789012345678901234567890.0123456789,
  0.000000000000000000000000000000000000000001, 'Zebra', 'ab', 'ab', '\x00ff', 'ffffffff-0000-0000-0000-000000000001',
- '2024-02-29', '2024-02-29 23:59:59.999999', '2024-03-31 00:30:00+00', '1 year 2 days 03:04:05', '{"b": [1, 2], "a": "x"}'),
+ '2024-02-29', '2024-02-29 23:59:59.999999', '2024-03-31 00:30:00+00',
+ '1 year 2 days 03:04:05', '{"b": [1, 2], "a": "x"}'),
 (2, false, -32768, -9223372036854775808, 'NaN', '-Infinity', -0.05, -0.5, -1, 1.50, 'apple_pie', 'ab ', 'b', '',
- '00000000-0000-0000-8000-000000000000', '1969-12-31', '1969-12-31 12:00:00.5', '1999-12-31 23:59:59+00', '-1 day', '[]'),
+ '00000000-0000-0000-8000-000000000000', '1969-12-31', '1969-12-31 12:00:00.5',
+ '1999-12-31 23:59:59+00', '-1 day', '[]'),
 (3, NULL, 7, 10, -0.0, 2.5, 10.10, 0, 0.5, 1.5, 'a long text with ünïcödé, 100% of it', 'abcde', 'abcd', 'abc',
  '7fffffff-ffff-ffff-ffff-ffffffffffff', 'infinity', '-infinity', 'infinity', '36 hours', '{"a": {"b": null}}'),
-(4, true, 7, 3, 0.1, 'NaN', 3.00, 1, 2, 'NaN', '', '', '', 'z', NULL, '0044-03-15 BC', '2000-01-01', '-infinity', '0', '1.50'),
+(4, true, 7, 3, 0.1, 'NaN', 3.00, 1, 2, 'NaN', '', '', '', 'z', NULL,
+ '0044-03-15 BC', '2000-01-01', '-infinity', '0', '1.50'),
 (5, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)"""
 
 COLUMN_LITERALS = {

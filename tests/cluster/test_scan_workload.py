@@ -11,7 +11,8 @@ CREATE FUNCTION draw(key bigint, salt int, bound int) RETURNS int IMMUTABLE
 CREATE FUNCTION pick(key bigint, salt int, VARIADIC words text[]) RETURNS text IMMUTABLE
   RETURN words[1 + draw(key, salt, cardinality(words))];
 CREATE FUNCTION generate_shipment(id bigint, refresh int) RETURNS shipments IMMUTABLE RETURN ROW(
-  id, 1 + draw(id, 1, 300), 1 + draw(id + refresh, 2, 500), pick(id + refresh, 3, 'DELIVERED', 'CANCELLED', 'REQUESTED'),
+  id, 1 + draw(id, 1, 300), 1 + draw(id + refresh, 2, 500),
+  pick(id + refresh, 3, 'DELIVERED', 'CANCELLED', 'REQUESTED'),
   pick(id, 4, 'CNSHA', 'SGSIN', 'NLRTM'), pick(id, 5, 'USLAX', 'DEHAM'), pick(id, 6, 'ARCU', 'BLTU', 'CRSU'),
   pick(id, 7, '45G1', '42U1'), 1 + draw(id, 8, 20), 1000 + draw(id + refresh, 9, 2500000) / 100.0,
   draw(id + refresh, 10, 3000000) / 100.0, pick(id, 11, 'USD', 'EUR'), pick(id, 12, 'FOB', 'CIF', 'EXW'),
@@ -25,7 +26,8 @@ CREATE FUNCTION generate_shipment(id bigint, refresh int) RETURNS shipments IMMU
 """
 
 UPDATES = """
-UPDATE shipments SET price = price + 10.25, revision = revision + 1, status = 'CANCELLED' WHERE shipment_id BETWEEN 500 AND 2500;
+UPDATE shipments SET price = price + 10.25, revision = revision + 1, status = 'CANCELLED'
+  WHERE shipment_id BETWEEN 500 AND 2500;
 UPDATE shipments SET origin_port = 'ZADUR', estimated_arrival = NULL WHERE customer_id = 7;
 DELETE FROM shipments WHERE shipment_id BETWEEN 30000 AND 31000;
 UPDATE voyages SET booked_containers = booked_containers + 3 WHERE voyage_id <= 40;
