@@ -3,7 +3,6 @@
 import random
 
 import pytest
-
 from support.sql_results import run_simple_query
 
 STATEMENT_COUNT = 1500
@@ -49,7 +48,8 @@ class StatementGenerator(random.Random):
             nulls = self.choice(["", "", "", "", " NULLS FIRST", " NULLS LAST"])
             keys.append(f"{column}{' DESC' * is_descending}{nulls}")
         limit = self.choice(["", " LIMIT 1", " LIMIT 4 OFFSET 2", " LIMIT 100"])
-        return f"SELECT {', '.join(columns)} FROM samples WHERE {self.generate_predicate()} ORDER BY {', '.join(keys)}{limit}"
+        query = f"SELECT {', '.join(columns)} FROM samples WHERE {self.generate_predicate()}"
+        return f"{query} ORDER BY {', '.join(keys)}{limit}"
 
     def generate_aggregate(self):
         aggregate = self.choice(["min", "max", "count"])

@@ -8,7 +8,6 @@ import shlex
 from pathlib import Path
 
 import pytest
-
 from support.sql_results import run_prepared_statement, run_simple_query
 
 SCRIPTS = sorted(Path(__file__).parent.glob("*.sql"))

@@ -3,7 +3,6 @@
 import itertools
 
 import pytest
-
 from support.sql_results import run_simple_query
 
 ARGUMENTS = [
@@ -15,8 +14,8 @@ ARGUMENTS = [
 OPERATORS = "+ - * / % ^ & | # || = <> < >= LIKE ILIKE AND".split() + ["IS DISTINCT FROM"]
 UNARY_FUNCTIONS = """- + abs sign round trunc floor ceil sqrt exp ln length char_length octet_length lower upper reverse
     btrim concat to_timestamp count sum avg min max bool_and""".split()
-BINARY_FUNCTIONS = """coalesce nullif greatest least mod round power left right repeat lpad ltrim substr strpos concat_ws
-    date_part date_trunc timezone""".split()
+BINARY_FUNCTIONS = """coalesce nullif greatest least mod round power left right repeat lpad ltrim substr strpos
+    concat_ws date_part date_trunc timezone""".split()
 TYPES = (
     "boolean smallint bigint numeric(3,1) real float8 text varchar(2) char(4) bytea uuid date timestamp jsonb".split()
 )

@@ -1,7 +1,6 @@
 """What the primary does not implement is refused by name, and its limits give errors instead of crashes."""
 
 import pytest
-
 from support.sql_results import run_simple_query
 
 UNSUPPORTED_STATEMENTS = {

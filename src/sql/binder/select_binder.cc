@@ -271,6 +271,7 @@ class SelectBinder {
     BoundQuery query = project_targets(context_, std::move(root), std::move(targets_));
     if (is_distinct()) {
       std::vector<SortKey> keys;
+      keys.reserve(query.targets.size());
       for (const Target& target : query.targets) keys.push_back({target.expression->index, target.expression->type.id});
       query.root = make_distinct_node(std::move(query.root), std::move(keys));
     }

@@ -66,7 +66,8 @@ Result<KeyList> compute_key_prefixes(std::span<const KeyEquality> equalities, Ex
     for (const std::string& prefix : prefixes) {
       for (const std::string& part : parts) {
         combinations.push_back(prefix + part);
-        if (combinations.size() > 1) SIDEDB_TRY(context.count_buffered_bytes(sizeof part + combinations.back().size()));
+        if (combinations.size() > 1)
+          SIDEDB_TRY(context.count_buffered_bytes(sizeof(std::string) + combinations.back().size()));
       }
     }
     prefixes = std::move(combinations);

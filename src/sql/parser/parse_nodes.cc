@@ -91,9 +91,9 @@ bool is_field_set(const ProtobufCMessage& message, const ProtobufCFieldDescripto
   if (field.label == PROTOBUF_C_LABEL_REPEATED) return load_fixed<size_t>(base + field.quantifier_offset) != 0;
   switch (field.type) {
     case PROTOBUF_C_TYPE_MESSAGE:
-      return load_fixed<const void*>(base + field.offset) != nullptr;
+      return load_fixed<uintptr_t>(base + field.offset) != 0;
     case PROTOBUF_C_TYPE_STRING:
-      return *load_fixed<const char*>(base + field.offset) != '\0';
+      return **reinterpret_cast<const char* const*>(base + field.offset) != '\0';
     case PROTOBUF_C_TYPE_ENUM:  // 0 is protobuf's undefined value, and 1 is PostgreSQL's default
       return load_fixed<int32_t>(base + field.offset) > 1;
     default:

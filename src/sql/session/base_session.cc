@@ -31,6 +31,7 @@ Result<std::vector<std::string_view>> BaseSession::split_query(std::string_view 
   }
   SIDEDB_ASSIGN(const auto tree, ParseTree::parse(sql));
   std::vector<std::string_view> statements;
+  statements.reserve(tree->get_statement_count());
   for (size_t i = 0; i < tree->get_statement_count(); ++i) {
     statements.push_back(sql.substr(tree->get_statement_offset(i), tree->get_statement_text(i).size()));
   }
