@@ -23,7 +23,7 @@ void raise_open_file_limit() {
 
 int main(int argc, char** argv) {
   raise_open_file_limit();
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(""));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("sidedb"));
   spdlog::cfg::load_env_levels("SIDEDB_LOG_LEVEL");
 
   CLI::App application("SideDB: a transactional database with out-of-band loads and scans", "sidedb");
