@@ -83,7 +83,8 @@ class DelayPageClient final : public PageClient {
 
   Task<Result<RangeReadResult>> read_range(ReadRange read) override {
     co_await sleep_for(kReadDelay);
-    co_return RangeReadResult{{{read.range.end.empty() ? encode_key(table_rows_) : read.range.begin, make_version(read.map)}}};
+    co_return RangeReadResult{
+        {{read.range.end.empty() ? encode_key(table_rows_) : read.range.begin, make_version(read.map)}}};
   }
 
   Task<std::map<NodeName, Result<ServerProgress>>> renew_read_lease(RenewReadLease, Duration) override {
@@ -167,7 +168,8 @@ class BookingClient {
 Task<> publish_load(TransactionEngine& engine, uint64_t table_rows) {
   const BeginLoad begin{"refresh", {kShipments}, ConflictPolicy::kReplace};
   const LoadId load((co_await engine.propose_change({begin}))->lsn.value);
-  const SealLoad seal{.load = load, .prepared_lsn = Lsn(load.value), .key_upper_bounds = {{kShipments, encode_key(table_rows)}}};
+  const SealLoad seal{
+      .load = load, .prepared_lsn = Lsn(load.value), .key_upper_bounds = {{kShipments, encode_key(table_rows)}}};
   const PublishLoad publish{load, {kShipments}, 0, (co_await engine.propose_change({seal}))->lsn};
   SIDEDB_CHECK(co_await engine.propose_change({publish}));
 }
@@ -181,11 +183,13 @@ Task<> report_intervals(const Options& options, TransactionEngine& engine) {
     const MetricValues after = engine.get_metrics();
     const auto get_increase = [&](const char* name) { return static_cast<double>(after.at(name) - before.at(name)); };
     const double transaction_count = get_increase("transactions");
-    fmt::print("{:7.0f} transactions/s  {:5.1f} CPU us and {:5.3f} misses per transaction  {:6.0f} probes  cache {} MiB  recent {} MiB\n",
-               transaction_count * 1000 / options.interval_ms,
-               1e6 * (std::clock() - start_clock) / CLOCKS_PER_SEC / transaction_count,
-               get_increase("cache_misses") / transaction_count, get_increase("publish_probes"),
-               after.at("cache_bytes") >> 20, after.at("recent_version_bytes") >> 20);
+    fmt::print(
+        "{:7.0f} transactions/s  {:5.1f} CPU us and {:5.3f} misses per transaction  {:6.0f} probes  cache {} MiB  "
+        "recent {} MiB\n",
+        transaction_count * 1000 / options.interval_ms,
+        1e6 * (std::clock() - start_clock) / CLOCKS_PER_SEC / transaction_count,
+        get_increase("cache_misses") / transaction_count, get_increase("publish_probes"), after.at("cache_bytes") >> 20,
+        after.at("recent_version_bytes") >> 20);
     std::fflush(stdout);
   }
 }

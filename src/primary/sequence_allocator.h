@@ -46,7 +46,7 @@ class SequenceAllocator {
     uint64_t last_reserved_count = 0;
   };
   struct alignas(64) Stripe {
-    std::mutex mutex;
+    SpinningMutex mutex;
     std::map<SequenceId, Ranges> sequences;
   };
 

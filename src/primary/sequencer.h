@@ -62,12 +62,12 @@ class Sequencer {
   std::atomic<uint64_t> last_publish_record_bytes_ = 0;
   alignas(64) std::atomic<Lsn> visible_lsn_;
 
-  alignas(64) mutable std::mutex append_mutex_;
+  alignas(64) mutable SpinningMutex append_mutex_;
   std::deque<WriteSetPointer> commits_;
   std::atomic<uint64_t> recent_version_bytes_ = 0;
 
   // Written under both mutexes, and read under either.
-  alignas(64) mutable std::mutex catalog_mutex_;
+  alignas(64) mutable SpinningMutex catalog_mutex_;
   CatalogSnapshot catalog_;
   std::map<MapId, MapStatePointer> maps_;
 };

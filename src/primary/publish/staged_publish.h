@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "primary/locks/lock_owner.h"
+#include "primary/locks/spinning_mutex.h"
 
 namespace sidedb {
 
@@ -69,7 +70,7 @@ class StagedPublish {
   std::atomic<PublishPhase> phase_ = PublishPhase::kWarming;
   Notifier holders_ended_;
 
-  mutable std::mutex mutex_;
+  mutable SpinningMutex mutex_;
   Status cancellation_ = Ok{};
   std::map<TransactionId, Holder> holders_;
   std::map<TransactionId, Waiter> waiters_;

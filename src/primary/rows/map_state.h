@@ -55,7 +55,7 @@ class MapState : public std::enable_shared_from_this<MapState> {
   std::atomic<bool> is_reading_greatest_key_ = false;
   RecentVersions recent_versions_;
 
-  mutable std::mutex mutex_;
+  mutable SpinningMutex mutex_;
   AppliedPublish last_publish_;
   std::shared_ptr<StagedPublish> staged_publish_;
 };

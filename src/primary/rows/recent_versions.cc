@@ -71,6 +71,8 @@ Lsn RecentVersions::collect_versions(KeyRange& range, Direction direction, size_
   for (const Partition& partition : partitions_) {
     const std::scoped_lock lock(partition.mutex);
     base_lsn = std::max(base_lsn, partition.base_lsn);
+    // Narrowing the range to the keys found so far makes each partition cheaper than the one before.
+    visit_range(output, range, direction, limit, [](const std::string&, const VisibleVersion&) {});
     visit_range(partition.newest_versions, range, direction, limit,
                 [&](const std::string& key, const RecentVersion* newest) {
                   std::optional<VisibleVersion> version = find_visible_version(newest, snapshot);

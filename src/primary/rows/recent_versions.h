@@ -7,8 +7,8 @@
 
 #include <array>
 #include <atomic>
-#include <mutex>
 
+#include "primary/locks/spinning_mutex.h"
 #include "sql/engine.h"
 
 namespace sidedb {
@@ -67,7 +67,7 @@ class RecentVersions {
 
  private:
   struct alignas(64) Partition {
-    mutable std::mutex mutex;
+    mutable SpinningMutex mutex;
     absl::btree_map<std::string, RecentVersion*> newest_versions;
     Lsn base_lsn;     // every version after it is here
     Lsn publish_lsn;  // versions up to it may have been superseded by a load

@@ -32,7 +32,7 @@ class RowCache {
     EntryGuard(Shard& shard, CacheEntry& entry);
 
     Shard& shard_;
-    std::scoped_lock<std::mutex> lock_;
+    std::scoped_lock<SpinningMutex> lock_;
     CacheEntry* entry_;
   };
 
@@ -72,7 +72,7 @@ class RowCache {
   // A new entry is on probation, and is protected only if another transaction reads it there. Rows that are inserted or
   // read once therefore cannot displace the hot ones.
   struct alignas(64) Shard {
-    std::mutex mutex;
+    SpinningMutex mutex;
     absl::flat_hash_set<std::unique_ptr<CacheEntry>, EntryHash, EntryEquality> entries;
     boost::intrusive::list<CacheEntry> probation_queue;
     boost::intrusive::list<CacheEntry> protected_queue;

@@ -1,0 +1,1 @@
+sidedb_add_test(primary sidedb_primary sidedb_simulator)

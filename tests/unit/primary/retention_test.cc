@@ -1,0 +1,82 @@
+#include <gmock/gmock.h>
+
+#include "unit/primary/engine_fixture.h"
+
+namespace sidedb {
+namespace {
+
+Task<> write_kilobytes(EngineFixture& fixture, int kilobytes) {
+  for (int i = 0; i < kilobytes; ++i) co_await fixture.commit_row(fmt::format("{:03}", i), std::string(1000, 'x'));
+  co_await sleep_for(1s);
+}
+
+size_t count_replicas(const Catalog& catalog, const NodeName& server) {
+  return std::ranges::count_if(catalog.maps,
+                               [&](const auto& map) { return map.second->shards[0].has_replica(server); });
+}
+
+TEST(RetentionTest, StoppedServerHoldsTheLogUntilItIsEvicted) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        FakeCluster& cluster = fixture.get_cluster();
+        co_await write_kilobytes(fixture, 1);
+        const Lsn flushed_lsn = cluster.get_end_lsn();
+        cluster.stop_page_server("page-1");
+        co_await write_kilobytes(fixture, 10);
+        EXPECT_EQ(cluster.truncation_lsn.load(), flushed_lsn);
+        EXPECT_GT(count_replicas(*cluster.get_catalog(), "page-1"), 0);
+        EXPECT_EQ(fixture.get_metric("recent_version_bytes"), 0);
+        co_await write_kilobytes(fixture, 100);
+        EXPECT_EQ(count_replicas(*cluster.get_catalog(), "page-1"), 0);
+        EXPECT_EQ(cluster.truncation_lsn.load(), cluster.get_end_lsn());
+      },
+      {.log_retention_limit_bytes = 100'000});
+}
+
+TEST(RetentionTest, LastReplicasAreNeverEvicted) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        FakeCluster& cluster = fixture.get_cluster();
+        co_await write_kilobytes(fixture, 1);
+        const Lsn flushed_lsn = cluster.get_end_lsn();
+        cluster.is_apply_paused = true;
+        co_await write_kilobytes(fixture, 200);
+        EXPECT_EQ(cluster.get_catalog()->count_under_replicated_shards(), 0);
+        EXPECT_EQ(cluster.truncation_lsn.load(), flushed_lsn);
+      },
+      {.log_retention_limit_bytes = 100'000});
+}
+
+TEST(RetentionTest, ReadOfAVersionDroppedUnderMemoryPressureWaitsForReplay) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        fixture.get_cluster().is_apply_paused = true;
+        co_await write_kilobytes(fixture, 200);
+        const Future<std::string> read = start_task(fixture.read_newest("000"));
+        EXPECT_TRUE(co_await stays_pending(read));
+        fixture.get_cluster().is_apply_paused = false;
+        EXPECT_EQ(co_await read, std::string(1000, 'x'));
+      },
+      {.cache_bytes = 0, .memory_bytes = 150'000});
+}
+
+TEST(RetentionTest, FailLoadMustBeSealedAgainIfItsUncheckedWritesWereDropped) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kFail, {{"z", "loaded"}});
+        fixture.get_cluster().are_reads_paused = true;
+        const SessionPointer session = fixture.begin_session();
+        co_await write_text(*session, "a", "1");
+        co_await write_text(*session, "b", std::string(15'000, 'x'));
+        co_await commit_durably(*session);
+        co_await sleep_for(1s);
+        co_await fixture.commit_row("z", std::string(15'000, 'x'));
+        co_await fixture.wait_until_versions_dropped();
+        fixture.get_cluster().are_reads_paused = false;
+        EXPECT_EQ(get_error_code(co_await fixture.propose_change(publish)), ErrorCode::kLoadNotSealed);
+      },
+      {.memory_bytes = 10'000});
+}
+
+}  // namespace
+}  // namespace sidedb
