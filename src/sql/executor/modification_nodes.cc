@@ -21,7 +21,7 @@ class RowInserter {
     KeyedRow proposed;
     SIDEDB_CO_ASSIGN(proposed.row, co_await writer_.build_row(column_values));
     SIDEDB_CO_ASSIGN(proposed.key, writer_.compute_primary_key(*proposed.row));
-    if (conflict_clause_.action == ConflictAction::kDoNothing) {
+    if (conflict_clause_.action == ConflictAction::kDoNothing && !is_repeatable_read()) {
       // A visible row is skipped without being locked.
       SIDEDB_CO_ASSIGN(const RowPointer row, co_await context_.get_engine().read_row(target_.table->id, proposed.key));
       if (row) co_return KeyedRow{};
@@ -34,11 +34,14 @@ class RowInserter {
   }
 
  private:
+  bool is_repeatable_read() const {
+    return context_.session->transaction.isolation_level == IsolationLevel::kRepeatableRead;
+  }
+
   Task<Result<KeyedRow>> resolve_conflict(KeyedRow proposed, RowPointer existing_row) {
     if (conflict_clause_.action == ConflictAction::kFail) co_return writer_.make_duplicate_key_error(*proposed.row);
-    if (context_.session->transaction.isolation_level == IsolationLevel::kRepeatableRead) {
-      SIDEDB_CO_TRY(co_await writer_.lock_key(proposed.key, false));
-    }
+    // A conflict with a version after the snapshot is a serialization failure.
+    if (is_repeatable_read()) SIDEDB_CO_TRY(co_await writer_.lock_key(proposed.key, false));
     if (conflict_clause_.action == ConflictAction::kDoNothing) co_return KeyedRow{};
     if (written_keys_.contains(proposed.key)) {
       co_return Error{ErrorCode::kCardinalityViolation,
