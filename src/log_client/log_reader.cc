@@ -12,7 +12,7 @@ constexpr Duration kAttemptTimeout = 1s;
 constexpr Duration kRetryInterval = 20ms;
 // Long enough to transfer the largest record.
 constexpr Duration kBatchTimeout = 30s;
-constexpr Duration kHomeProbeInterval = 1s;
+constexpr Duration kProbeInterval = 40ms;
 
 uint32_t convert_to_milliseconds(Duration duration) { return static_cast<uint32_t>(duration / 1ms); }
 
@@ -61,7 +61,7 @@ class ReplicatedLogReader : public LogReader {
   }
 
   Task<Result<LogBatch>> read_batch(Lsn from_lsn) override {
-    probe_home_node(from_lsn);
+    probe_other_nodes(from_lsn);
     const size_t first_index = current_index_;
     ConcurrentCalls<LogBatch> calls;
     size_t started_count = 0;
@@ -152,18 +152,31 @@ class ReplicatedLogReader : public LogReader {
     calls.add_call(node_index, read_channels_[node_index].call(request, kBatchTimeout));
   }
 
-  // Returns to the home node once it has caught up, so that readers stay spread over the log nodes.
-  void probe_home_node(Lsn from_lsn) {
-    if (const auto response = home_probe_.take_response()) {
-      const Result<LogNodeState>& state = response->result;
-      if (state && !state->is_recovering && state->committed.lsn >= home_probe_lsn_) current_index_ = home_index_;
-    }
+  // Hedging does not notice a node that responds promptly but lags, so the other nodes are asked in turn for their
+  // commit LSN. The reader moves to one that stays ahead of it. It returns to its home node once that has caught up,
+  // which keeps the readers spread over the nodes.
+  void probe_other_nodes(Lsn from_lsn) {
     const TimePoint now = get_monotonic_time();
-    if (current_index_ == home_index_ || now < next_home_probe_time_) return;
-    next_home_probe_time_ = now + kHomeProbeInterval;
-    home_probe_lsn_ = from_lsn;
-    home_probe_.add_call(home_index_, state_channels_[home_index_].call(GetLogNodeState{}, kHedgeDelay));
+    if (const auto response = probes_.take_response(); response && response->result) {
+      if (response->node_index == home_index_ && *response->result >= probe_lsn_) current_index_ = home_index_;
+      alternative_ = {response->node_index, *response->result, now + kHedgeDelay};
+    }
+    if (alternative_ && now >= alternative_->deadline) {
+      if (from_lsn < alternative_->commit_lsn) current_index_ = alternative_->node_index;
+      alternative_.reset();
+    }
+    if (node_count_ == 1 || now < next_probe_time_ || probes_.get_pending_count() > 0) return;
+    next_probe_time_ = now + kProbeInterval;
+    probe_lsn_ = from_lsn;
+    const size_t index = (current_index_ + 1 + probe_count_++ % (node_count_ - 1)) % node_count_;
+    probes_.add_call(index, read_channels_[index].call(WaitForCommit{}, kHedgeDelay));
   }
+
+  struct AlternativeNode {
+    size_t node_index = 0;
+    Lsn commit_lsn;
+    TimePoint deadline;  // by which the current node must have delivered commit_lsn
+  };
 
   LogNodeChannels state_channels_;
   LogNodeChannels read_channels_;
@@ -174,9 +187,11 @@ class ReplicatedLogReader : public LogReader {
   std::vector<MapRange> filter_;
   uint64_t filter_version_ = 1;
   std::vector<uint64_t> sent_filter_versions_;  // by node
-  ConcurrentCalls<LogNodeState> home_probe_;
-  Lsn home_probe_lsn_;
-  TimePoint next_home_probe_time_ = TimePoint::min();
+  ConcurrentCalls<Lsn> probes_;
+  size_t probe_count_ = 0;
+  Lsn probe_lsn_;  // the reader's position when the last probe was sent
+  TimePoint next_probe_time_ = TimePoint::min();
+  std::optional<AlternativeNode> alternative_;
 };
 
 }  // namespace

@@ -47,9 +47,15 @@ Task<Status> Acceptor::mark_state_lost() {
   return write_record();
 }
 
-Task<Status> Acceptor::finish_recovery(Term term) {
+void Acceptor::merge_peer_state(const LogNodeState& peer) {
+  record_.term = std::max(record_.term, peer.term);
+  for (size_t index = 0; index < node_count_; ++index) {
+    record_.incarnations[index] = std::max(record_.incarnations[index], peer.get_incarnation(index));
+  }
+}
+
+Task<Status> Acceptor::finish_recovery() {
   if (!co_await store_.wait_for_flush(kFlushTimeout)) co_return make_flush_error();
-  record_.term = std::max(record_.term, term);
   record_.is_state_lost = false;
   record_.lost_position = {};
   SIDEDB_CO_TRY(co_await write_record());

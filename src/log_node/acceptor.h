@@ -28,8 +28,10 @@ class Acceptor {
   Task<Status> recover_state();
   // Durably records that the node has lost state.
   Task<Status> mark_state_lost();
-  // Makes term and the current log durable, after which the node votes and acknowledges.
-  Task<Status> finish_recovery(Term term);
+  // Takes over the peer's term and what it knows of incarnations, in case this node has forgotten them.
+  void merge_peer_state(const LogNodeState& peer);
+  // Makes the current state and log durable, after which the node votes and acknowledges.
+  Task<Status> finish_recovery();
 
   LogNodeState get_state() const;
   // These two are thread-safe.

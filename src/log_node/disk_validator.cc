@@ -30,14 +30,13 @@ class DiskValidator {
     SIDEDB_CO_TRY(co_await acceptor_.handle_announcement(announcement));
     SIDEDB_CO_ASSIGN(states, co_await query_peers(announcement));
 
-    Term term;
     LogPosition target;
     for (const std::optional<LogNodeState>& state : states) {
       if (!state) continue;
       if (state->get_incarnation(node_index_) != announcement.incarnation) {
         co_return make_error(ErrorCode::kUnavailable, "a peer knows a later incarnation of this node");
       }
-      term = std::max(term, state->term);
+      acceptor_.merge_peer_state(*state);
       target = std::max(target, state->flushed);
     }
     for (const TimePoint deadline = get_monotonic_time() + kCatchUpTimeout; acceptor_.get_state().flushed < target;) {
@@ -46,7 +45,7 @@ class DiskValidator {
       }
       co_await sleep_for(kRetryInterval);
     }
-    co_return co_await acceptor_.finish_recovery(term);
+    co_return co_await acceptor_.finish_recovery();
   }
 
  private:
