@@ -2,13 +2,17 @@
 
 #include "loader/worker/partition_sorter.h"
 #include "loader/worker/segment_uploader.h"
+#include "runtime/node.h"
 #include "storage/segment_builder.h"
 
 namespace sidedb {
 namespace {
 
 constexpr size_t kConcurrentFetchCount = 8;
-constexpr Duration kFetchTimeout = 15s;
+// A busy source may be slow, so the timeout is long, and health checks tell it from one that is paused or cut off.
+constexpr Duration kFetchTimeout = 60s;
+constexpr Duration kHealthCheckInterval = 1s;
+constexpr Duration kHealthCheckTimeout = 3s;
 
 static_assert(kSegmentPartBytes == kUploadPartBytes);
 
@@ -97,7 +101,12 @@ class BuildTask {
   Task<FetchResult> fetch_blocks(const ShuffleSource& source) {
     SIDEDB_CO_ASSIGN(const NodeConfig* node, resources_.cluster.get_node(source.loader));
     const FetchShuffleBlocks request{request_.load, request_.partition, source.outputs};
-    co_return co_await channels_.get_channel(node->get_bulk_address()).call(request, kFetchTimeout);
+    const Future<FetchResult> response =
+        start_task(channels_.get_channel(node->get_bulk_address()).call(request, kFetchTimeout));
+    while (true) {
+      if (auto blocks = co_await response.wait_for(kHealthCheckInterval)) co_return *std::move(blocks);
+      SIDEDB_CO_TRY(co_await channels_.get_channel(node->get_rpc_address()).call(GetNodeStatus{}, kHealthCheckTimeout));
+    }
   }
 
   // Blocks. Removes the fetched outputs from the source's list, or records the source as failed.

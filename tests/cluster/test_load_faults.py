@@ -1,0 +1,154 @@
+"""`sidedb load` with little memory, and while its driver, loaders, page servers or primary fail."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+from support.cluster import wait_until
+from support.loading import (
+    create_items_table,
+    generate_items,
+    get_load_state,
+    lock_row,
+    read_rows,
+    run_load,
+    start_load,
+    sum_loader_metric,
+    wait_for_load,
+    write_csv,
+)
+
+ROW_COUNT = 60_000
+SETTINGS = ["loader.memory_bytes=4194304", "load_lease_ms=4000", "minimum_shard_bytes=1048576"]
+
+
+@pytest.fixture(scope="module")
+def rows():
+    return generate_items(range(ROW_COUNT), 1, note_bytes=300)
+
+
+@pytest.fixture
+def cluster(create_cluster, rows):
+    """Its loaders have far less memory than the input, which is items.csv in their import directory."""
+    started_cluster = create_cluster("--page-servers=4", "--scan-workers=1", settings=SETTINGS)
+    write_csv(started_cluster.import_directory / "items.csv", rows)
+    with started_cluster.connect_primary() as connection:
+        create_items_table(connection, "items")
+        connection.execute("INSERT INTO items VALUES (0, 0, 0, 0, NULL)")
+    return started_cluster
+
+
+def list_load_arguments(cluster, *options):
+    path = cluster.import_directory / "items.csv"
+    return ["--table", "items", "--label", "night", "--on-conflict", "replace", *options, path]
+
+
+def check_rows(cluster, rows):
+    with cluster.connect_primary() as connection:
+        assert read_rows(connection, "items") == sorted(rows)
+        indexed_ids = connection.execute("SELECT id FROM items WHERE category = 7").fetchall()
+        assert sorted(indexed_ids) == sorted((row[0],) for row in rows if row[3] == 7)
+
+
+def wait_until_collected(cluster):
+    def is_collected():
+        loader_bytes = [sum_loader_metric(cluster, name) for name in ("shuffle_memory_bytes", "spill_file_bytes")]
+        return loader_bytes == [0, 0] and cluster.get_status()["staged_bytes"] == 0
+
+    wait_until(is_collected, "loaders and page servers have deleted the load's data")
+
+
+@contextlib.contextmanager
+def pause_nodes(nodes):
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(node["pid"], signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def start_load_until_mapped(cluster, *options):
+    """Yields the load, and a function that lets it go on. Until then paused page servers hold back its uploads."""
+    with contextlib.ExitStack() as pauses:
+        pauses.enter_context(pause_nodes(cluster.list_nodes("page_server")))
+        with start_load(cluster, *list_load_arguments(cluster, *options)) as load:
+            wait_until(lambda: sum_loader_metric(cluster, "mapped_rows") >= ROW_COUNT, "the input is mapped")
+            yield load, pauses.close
+
+
+def test_map_output_beyond_the_memory_budget_is_spilled(cluster, rows):
+    assert run_load(cluster, *list_load_arguments(cluster))["rows"] == ROW_COUNT
+    assert sum_loader_metric(cluster, "spilled_bytes") > 0
+    check_rows(cluster, rows)
+    wait_until_collected(cluster)
+
+
+@pytest.mark.parametrize("options", [[], ["--on-workers"]], ids=["streamed", "on_workers"])
+def test_a_load_survives_killed_and_restarted_loaders(cluster, rows, options):
+    with start_load_until_mapped(cluster, *options) as (load, resume_load):
+        for name in ("loader-1", "loader-2", "loader-3"):
+            cluster.kill_node(name)
+        cluster.start_node("loader-1")
+        resume_load()
+        assert wait_for_load(load)["rows"] == ROW_COUNT
+    check_rows(cluster, rows)
+    wait_until_collected(cluster)
+
+
+def test_a_paused_loader_is_replaced_and_its_late_work_is_collected(cluster, rows):
+    paused_loaders = cluster.list_nodes("loader")[:1]
+    with start_load_until_mapped(cluster) as (load, resume_load), pause_nodes(paused_loaders):
+        resume_load()
+        wait_for_load(load)
+    wait_until_collected(cluster)
+    check_rows(cluster, rows)
+
+
+def test_a_killed_driver_leaves_nothing_and_its_label_is_taken_over(cluster, rows):
+    with lock_row(cluster, "items", 0), start_load(cluster, *list_load_arguments(cluster)) as load:
+        wait_until(lambda: get_load_state(cluster, "night") == "sealed", "the load is sealed")
+        assert sum_loader_metric(cluster, "spill_file_bytes") > 0 and cluster.get_status()["staged_bytes"] > 0
+        load.kill()
+        wait_until_collected(cluster)
+    check_rows(cluster, [(0, 0, 0, 0, None)])
+
+    with start_load_until_mapped(cluster) as (load, _):
+        wait_until(lambda: get_load_state(cluster, "night") == "open", "the label is open again")
+        load.kill()
+    assert run_load(cluster, *list_load_arguments(cluster))["state"] == "published"
+    check_rows(cluster, rows)
+
+
+def test_a_load_waits_until_a_dead_page_server_is_replaced(cluster, rows):
+    def count_shards(node):
+        return node["metrics"]["replica_count"]
+
+    dead_server = max(cluster.list_nodes("page_server"), key=count_shards)["name"]
+    with start_load_until_mapped(cluster) as (load, resume_load):
+        cluster.kill_node(dead_server)
+        resume_load()
+        wait_for_load(load)
+    assert cluster.get_status()["under_replicated_shards"] == 0
+    cluster.kill_node(
+        max((node for node in cluster.list_nodes("page_server") if node["pid"]), key=count_shards)["name"]
+    )
+    check_rows(cluster, rows)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_a_sealed_load_is_published_by_the_next_primary(cluster, rows, signal_number):
+    locker = cluster.connect_primary(autocommit=False)
+    locker.execute("SELECT id FROM items WHERE id = 0 FOR UPDATE")
+    (primary,) = cluster.list_nodes("primary")
+    with contextlib.closing(locker), start_load(cluster, *list_load_arguments(cluster)) as load:
+        wait_until(lambda: get_load_state(cluster, "night") == "sealed", "the load is sealed")
+        os.kill(primary["pid"], signal_number)
+        assert wait_for_load(load)["state"] == "published"
+    if signal_number == signal.SIGSTOP:
+        os.kill(primary["pid"], signal.SIGCONT)
+    check_rows(cluster, rows)
