@@ -114,10 +114,8 @@ class SqlSession final : public BaseSession {
 
   Task<Result<ExecutionResult>> execute_statement(Portal& portal, ResultWriter& writer) override {
     const auto& statement = static_cast<const SqlStatement&>(*portal.statement);
-    if (portal.state) co_return co_await write_buffered_rows(static_cast<BufferedResult&>(*portal.state), writer);
-    if (statement.plan) co_return co_await execute_plan(state_, portal, writer);
-    SIDEDB_CO_ASSIGN(const std::string_view command_tag, co_await execute_ddl_statement(state_, statement.get_node()));
-    co_return ExecutionResult{command_tag};
+    if (portal.state) return write_buffered_rows(static_cast<BufferedResult&>(*portal.state), writer);
+    return statement.plan ? execute_plan(state_, portal, writer) : execute_ddl_statement(state_, statement.get_node());
   }
 
   void begin_transaction() override { engine_->begin_transaction(); }

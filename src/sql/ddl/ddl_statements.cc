@@ -35,11 +35,11 @@ void remove_last_character(std::string_view& text) { text = get_character_prefix
 
 }  // namespace
 
-Task<Result<std::string_view>> execute_ddl_statement(SessionState& session, const ParseNode& statement) {
+Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseNode& statement) {
   SIDEDB_CO_ASSIGN(const std::string_view command_tag, get_command_tag(statement));
   SIDEDB_CO_TRY(session.check_writable(command_tag));
   SIDEDB_CO_TRY(co_await run_statement(session, statement));
-  co_return command_tag;
+  co_return ExecutionResult{command_tag};
 }
 
 Task<Status> lock_schema_for_ddl(SessionState& session) {

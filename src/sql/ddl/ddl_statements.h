@@ -8,8 +8,8 @@
 
 namespace sidedb {
 
-// Returns the command tag. Any other statement is kFeatureNotSupported.
-Task<Result<std::string_view>> execute_ddl_statement(SessionState& session, const ParseNode& statement);
+// Any other statement is kFeatureNotSupported.
+Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseNode& statement);
 
 Task<Status> create_table(SessionState& session, const PgQuery__CreateStmt& statement);
 Task<Status> create_index(SessionState& session, const PgQuery__IndexStmt& statement);

@@ -64,7 +64,7 @@ struct Frame {
 struct ExecutionContext {
   SessionState* session = nullptr;  // null only for immutable expressions
   std::span<const Value> parameters;
-  std::optional<int64_t> statement_timestamp;  // read from the clock on first use
+  int64_t statement_timestamp = 0;
   Frame frame;
   uint64_t examined_row_count = 0;
   uint64_t buffered_bytes = 0;

@@ -18,9 +18,7 @@ Result<Value> get_transaction_timestamp(const FunctionCall& call) {
 }
 
 Result<Value> get_statement_timestamp(const FunctionCall& call) {
-  std::optional<int64_t>& timestamp = call.context.statement_timestamp;
-  if (!timestamp) timestamp = get_current_timestamp();
-  return Value::make_integer(*timestamp);
+  return Value::make_integer(call.context.statement_timestamp);
 }
 
 Result<Value> get_clock_timestamp(const FunctionCall& /*call*/) { return Value::make_integer(get_current_timestamp()); }

@@ -60,6 +60,7 @@ Task<Result<ExecutionResult>> buffer_and_write_rows(const Plan& plan, ExecutionC
 
 Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer) {
   auto& statement = static_cast<SqlStatement&>(*portal.statement);
+  const int64_t start_timestamp = get_current_timestamp();
   SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(session, statement));
   if (!plan->writing_command.empty()) SIDEDB_CO_TRY(session.check_writable(plan->writing_command));
   session.begin_statement();
@@ -70,7 +71,7 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
   const std::span<const Value> parameters = portal.parameters.empty() ? statement.literal_values : portal.parameters;
   if (plan->key_prefetches.size() > 1) plan->prefetch_keys(session.engine, parameters);
 
-  ExecutionContext context{.session = &session, .parameters = parameters};
+  ExecutionContext context{.session = &session, .parameters = parameters, .statement_timestamp = start_timestamp};
   context.frame.slots.resize(plan->slot_count);
   context.frame.rows.resize(plan->table_references.size());
   if (plan->returns_rows && writer.get_remaining_row_count() != kAllRows) {
