@@ -1,4 +1,4 @@
-cmake_minimum_required(VERSION 3.28)
+cmake_minimum_required(VERSION 4.3)
 
 set(SIDEDB_DEPENDENCY_DIRECTORY "${CMAKE_SOURCE_DIR}/.deps" CACHE PATH "Output of scripts/install_dependencies.sh")
 set(SIDEDB_SANITIZER "" CACHE STRING "Value of -fsanitize, or empty")

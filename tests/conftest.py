@@ -2,7 +2,6 @@ import contextlib
 import shutil
 
 import pytest
-
 from support.cluster import Cluster
 from support.postgres import run_postgres
 

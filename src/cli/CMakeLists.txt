@@ -15,6 +15,7 @@ target_link_libraries(sidedb PRIVATE
 )
 
 # The installed directory is relocatable: it holds every library except glibc, and only relative search paths.
+install(CODE "cmake_policy(SET CMP0207 NEW)")
 install(TARGETS sidedb
         RUNTIME_DEPENDENCIES DIRECTORIES "${SIDEDB_ENVIRONMENT}/lib"
         PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|dl|rt|pthread|resolv|util)\\.so"

@@ -9,6 +9,7 @@
 #include "cli/loads_command.h"
 #include "cli/serve_command.h"
 #include "cli/status_command.h"
+#include "cli/url_command.h"
 
 namespace {
 
@@ -35,6 +36,7 @@ int main(int argc, char** argv) {
   sidedb::add_loads_command(application);
   sidedb::add_serve_command(application);
   sidedb::add_status_command(application);
+  sidedb::add_url_command(application);
   try {
     application.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -22,23 +22,21 @@ Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, con
   switch (config.role) {
     case Role::kPrimary:
     case Role::kStandby:
-      co_return co_await start_primary(cluster, config);
+      return start_primary(cluster, config);
     case Role::kLogNode:
-      co_return co_await start_log_node(cluster, config);
+      return start_log_node(cluster, config);
     case Role::kPageServer:
-      co_return co_await start_page_server(cluster, config);
+      return start_page_server(cluster, config);
     case Role::kLoader:
-      co_return co_await start_loader(cluster, config);
+      return start_loader(cluster, config);
     case Role::kGateway:
-      co_return co_await start_gateway(cluster, config);
+      return start_gateway(cluster, config);
     case Role::kScanWorker:
-      co_return co_await start_scan_worker(cluster, config);
+      return start_scan_worker(cluster, config);
     case Role::kController:
-      co_return co_await start_controller(cluster, config);
-    default:
-      break;
+      return start_controller(cluster, config);
   }
-  co_return make_error(ErrorCode::kFeatureNotSupported, "role {} is not supported", format_role(config.role));
+  abort_process("unknown role");
 }
 
 Status serve_node(const ClusterConfig& cluster, const std::string& name) {

@@ -29,7 +29,9 @@ def run_program(*arguments, check=True, timeout=600, **options):
     """Runs a program with captured text output. With check, a non-zero exit code fails with that output."""
     command = [str(argument) for argument in arguments]
     result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
-    assert not check or result.returncode == 0, f"{command} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
+    assert not check or result.returncode == 0, (
+        f"{command} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
+    )
     return result
 
 

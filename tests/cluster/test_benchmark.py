@@ -1,0 +1,81 @@
+import hashlib
+import json
+import subprocess
+import threading
+
+import psycopg
+import pytest
+from support.cluster import SIDEDB, run_program, wait_until
+
+SMALL_NIGHT = ["--table-rows=100000", "--rate=300", "--analysts=3", "--connections=8", "--idle-seconds=2", "--json"]
+FAST_SETTINGS = ["minimum_history_ms=500", "read_lease_ms=3000", "minimum_shard_bytes=1000000"]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_sha256"),
+    [
+        ("voyages", "e827fd5de4d58d8cdeaa8d58958f1a09a97092796d6723c006af4f01d23d5469"),
+        ("shipments 100000 0 0 1", "469e7f738d867491e9965f8026a9459073be594112b7b1ff17df3171654e803a"),
+        ("shipments 20000000 2 3 40", "fae4a00c89d85de7950ab7fc94f971f141ff6940002c85ea62b102f1fc96b4f3"),
+    ],
+)
+def test_generator_gives_the_rows_that_define_the_workload(arguments, expected_sha256):
+    rows = subprocess.check_output([SIDEDB, "bench", "generate", *arguments.split()])
+    assert hashlib.sha256(rows).hexdigest() == expected_sha256
+
+
+def test_booking_night_succeeds_and_can_be_repeated(create_cluster, tmp_path):
+    cluster = create_cluster(settings=FAST_SETTINGS)
+    report = tmp_path / "report.html"
+    for options in (["--refreshes=2"], ["--refreshes=1", "--interactive"]):
+        figures = json.loads(
+            cluster.run_command("bench booking-night", *SMALL_NIGHT, *options, "--report", report).stdout
+        )
+        assert figures["wrong_answers"] == figures["failed_transactions"] == figures["failed_queries"] == 0
+        for name in (
+            "achieved_rate",
+            "loaded_p99_ms",
+            "idle_commit_p99_ms",
+            "load_rows_per_second",
+            "stored_bytes_per_row",
+        ):
+            assert figures[name] > 0, name
+    assert "<polyline" in report.read_text()
+    assert not list(cluster.import_directory.iterdir())
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE shipments SET shipper_name = 'Another name' WHERE shipment_id > 1000000000000",
+        "DELETE FROM booking_events WHERE event_id < 50",
+    ],
+)
+def test_booking_night_fails_when_another_client_changes_its_rows(create_cluster, tmp_path, statement):
+    cluster = create_cluster(settings=FAST_SETTINGS)
+
+    def try_statement():
+        try:
+            with cluster.connect_primary() as connection:
+                return connection.execute(statement).rowcount > 0
+        except psycopg.errors.UndefinedTable:
+            return False
+
+    other_client = threading.Thread(target=wait_until, args=(try_statement, "the statement changes a row", 600))
+    other_client.start()
+    result = cluster.run_command(
+        "bench booking-night", *SMALL_NIGHT, "--refreshes=1", "--report", tmp_path / "report.html", check=False
+    )
+    other_client.join()
+    assert result.returncode == 1, result.stderr
+    assert json.loads(result.stdout)["wrong_answers"] > 0
+
+
+def test_booking_night_leaves_other_tables_of_the_same_name_alone(cluster):
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE voyages (id integer PRIMARY KEY); INSERT INTO voyages VALUES (1)")
+        for _ in range(2):
+            result = run_program(*cluster.build_command("bench booking-night", *SMALL_NIGHT), check=False)
+            assert result.returncode == 1
+            assert '"voyages" already exists' in result.stderr
+        assert connection.execute("SELECT * FROM voyages").fetchall() == [(1,)]

@@ -1,0 +1,51 @@
+import signal
+
+import pytest
+from support.cluster import SIDEDB, run_program, wait_until
+
+
+def test_status_lists_every_role_on_loopback(cluster):
+    status = cluster.get_status()
+    roles = {"primary", "standby", "log_node", "page_server", "controller", "gateway", "loader", "scan_worker"}
+    assert {node["role"] for node in status["nodes"]} == roles
+    assert len({node["pid"] for node in status["nodes"]}) == len(status["nodes"])
+    assert all(node["address"].startswith("127.0.0.1:") for node in status["nodes"])
+    assert status["log_bytes_appended"] >= status["commit_lsn"] > 0
+
+
+def test_status_follows_killed_paused_and_restarted_nodes(create_cluster):
+    cluster = create_cluster("--page-servers=2")
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE rates (lane integer PRIMARY KEY)")
+    cluster.kill_node("page-1")
+    cluster.signal_node("loader-1", signal.SIGSTOP)
+    assert cluster.get_node("page-1")["state"] == cluster.get_node("loader-1")["state"] == "down"
+    assert cluster.get_status()["under_replicated_shards"] == 1
+    cluster.start_node("page-1")
+    wait_until(lambda: cluster.get_status()["under_replicated_shards"] == 0, "the shard has two replicas")
+
+    cluster.stop()
+    assert {(node["state"], node["pid"]) for node in cluster.get_status()["nodes"]} == {("down", None)}
+
+
+def test_a_node_cannot_run_twice(cluster):
+    result = cluster.run_command("serve", "--node", "log-1", check=False)
+    assert result.returncode == 1
+    assert f"in use by process {cluster.get_node('log-1')['pid']}" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("cache_bytes", "cache_size", 'unknown setting "cache_size"'),
+        ("'gateway'", "'gatewy'", 'node key "role"'),
+        ("'log-2'", "'log-1'", "log-1 repeats"),
+        ("[[node]]", "[[node]", "cluster.toml:1:"),
+    ],
+)
+def test_a_bad_cluster_file_names_the_cause(cluster, tmp_path, old, new, message):
+    path = tmp_path / "cluster.toml"
+    path.write_text(cluster.cluster_file.read_text().replace(old, new))
+    result = run_program(SIDEDB, "status", "--cluster", path, check=False)
+    assert result.returncode == 1
+    assert message in result.stderr

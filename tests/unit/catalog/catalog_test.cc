@@ -1,0 +1,138 @@
+#include "catalog/catalog.h"
+
+#include <gtest/gtest.h>
+
+#include "common/serialization.h"
+
+namespace sidedb {
+namespace {
+
+constexpr MapId kTable(1);
+constexpr MapId kIndex(2);
+
+class CatalogTest : public testing::Test {
+ protected:
+  CatalogTest() {
+    SIDEDB_CHECK(apply(PutTable{{.id = kTable, .name = "rates", .indexes = {{kIndex, "by_price"}}}, {"a", "b"}, 2}));
+  }
+
+  Status apply(const CatalogChange& change) {
+    SIDEDB_ASSIGN(catalog_, catalog_->apply({&change, 1}, Lsn(catalog_->lsn.value + 10)));
+    return Ok{};
+  }
+
+  LoadId begin_load(const std::string& label, ConflictPolicy policy = ConflictPolicy::kReplace) {
+    SIDEDB_CHECK(apply(BeginLoad{label, {kTable}, policy}));
+    return LoadId(catalog_->lsn.value);
+  }
+
+  PublishLoad seal_load(LoadId load) {
+    SIDEDB_CHECK(apply(SealLoad{load, 77, catalog_->lsn}));
+    return {load, {kTable}, 77, catalog_->lsn};
+  }
+
+  const Shard& get_shard() const { return catalog_->find_map(kTable)->shards.front(); }
+
+  Status change_replicas(std::vector<NodeName> replicas, std::vector<NodeName> joining, Lsn ready_lsn = {}) {
+    return apply(ChangeReplicas{kTable, get_shard().id, get_shard().version, std::move(replicas), std::move(joining),
+                                ready_lsn});
+  }
+
+  CatalogPointer catalog_ = std::make_shared<Catalog>();
+};
+
+TEST_F(CatalogTest, APublishAppliesOnceAndKeepsItsLabel) {
+  const PublishLoad publish = seal_load(begin_load("night"));
+  ASSERT_TRUE(apply(publish));
+  EXPECT_EQ(catalog_->find_map(kIndex)->last_publish_lsn, catalog_->lsn);
+  EXPECT_FALSE(apply(publish));
+  EXPECT_FALSE(apply(AbortLoad{publish.load}));
+  catalog_ = *deserialize<CatalogPointer>(serialize(catalog_));
+  EXPECT_TRUE(apply(BeginLoad{"night", {kTable}}).has_error(ErrorCode::kDuplicateObject));
+}
+
+TEST_F(CatalogTest, AnAbortExcludesThePublishAndFreesTheLabel) {
+  const PublishLoad publish = seal_load(begin_load("night"));
+  EXPECT_TRUE(apply(BeginLoad{"night", {kTable}}).has_error(ErrorCode::kObjectInUse));
+  ASSERT_TRUE(apply(AbortLoad{publish.load}));
+  EXPECT_TRUE(apply(publish).has_error(ErrorCode::kLoadAborted));
+  EXPECT_TRUE(apply(BeginLoad{"night", {kTable}}));
+}
+
+TEST_F(CatalogTest, AReplicaChangeOrANewTermInvalidatesASeal) {
+  const LoadId load = begin_load("night");
+  PublishLoad publish = seal_load(load);
+  ASSERT_TRUE(change_replicas({"a", "b"}, {"c"}));
+  EXPECT_TRUE(apply(publish).has_error(ErrorCode::kLoadNotSealed));
+  EXPECT_TRUE(apply(SealLoad{load, 77, publish.seal_lsn}).has_error(ErrorCode::kLoadNotSealed));
+  publish = seal_load(load);
+  ASSERT_TRUE(apply(StartTerm{Term(2), "standby"}));
+  EXPECT_TRUE(apply(publish).has_error(ErrorCode::kLoadNotSealed));
+  EXPECT_TRUE(apply(seal_load(load)));
+}
+
+TEST_F(CatalogTest, AnUnderReplicatedShardPreventsASeal) {
+  const LoadId load = begin_load("night");
+  ASSERT_TRUE(change_replicas({"a"}, {}));
+  EXPECT_TRUE(apply(SealLoad{load, 77, catalog_->lsn}).has_error(ErrorCode::kLoadNotSealed));
+}
+
+TEST_F(CatalogTest, APublishInvalidatesOnlySealsThatDependOnAConflictCheck) {
+  const PublishLoad checked = seal_load(begin_load("checked", ConflictPolicy::kFail));
+  const PublishLoad replacing = seal_load(begin_load("replacing"));
+  ASSERT_TRUE(apply(seal_load(begin_load("first"))));
+  EXPECT_TRUE(apply(checked).has_error(ErrorCode::kLoadNotSealed));
+  EXPECT_TRUE(apply(replacing));
+}
+
+TEST_F(CatalogTest, ASchemaChangeAbortsOpenLoads) {
+  const PublishLoad publish = seal_load(begin_load("night"));
+  ASSERT_TRUE(apply(PutTable{{.id = kTable, .name = "rates"}}));
+  EXPECT_EQ(catalog_->find_map(kIndex), nullptr);
+  EXPECT_TRUE(apply(publish).has_error(ErrorCode::kLoadAborted));
+}
+
+TEST_F(CatalogTest, AServerBecomesAReplicaOnlyAfterJoiningAndSeeingTheLastPublish) {
+  EXPECT_FALSE(change_replicas({"a", "c"}, {}, catalog_->lsn));
+  ASSERT_TRUE(change_replicas({"a", "b"}, {"c"}));
+  const Lsn before_publish = catalog_->lsn;
+  ASSERT_TRUE(apply(seal_load(begin_load("night"))));
+  EXPECT_FALSE(change_replicas({"a", "c"}, {}, before_publish));
+  EXPECT_FALSE(change_replicas({"c"}, {}, catalog_->lsn));
+  EXPECT_TRUE(change_replicas({"a", "c"}, {}, catalog_->lsn));
+}
+
+TEST_F(CatalogTest, ASplitCoversAllKeysAndLeavesEarlierCatalogsUnchanged) {
+  const CatalogPointer before = catalog_;
+  EXPECT_FALSE(apply(SplitShard{kTable, get_shard().id, {"m", "c"}}));
+  EXPECT_FALSE(apply(SplitShard{kTable, get_shard().id, {""}}));
+  ASSERT_TRUE(apply(SplitShard{kTable, get_shard().id, {"c", "m"}}));
+  const ShardMap& map = *catalog_->find_map(kTable);
+  EXPECT_EQ(map.find_shard_for_key("b").range, (KeyRange{"", "c"}));
+  EXPECT_EQ(map.find_shard_for_key("m").range, (KeyRange{"m", ""}));
+  EXPECT_EQ(map.find_overlapping_shards({"b", "m"}).size(), 2);
+  EXPECT_EQ(before->find_map(kTable)->shards.size(), 1);
+}
+
+TEST_F(CatalogTest, KeepNewerBackdatesThePrecedenceOfRowsButNotOfIndexEntries) {
+  const LoadId id = begin_load("night", ConflictPolicy::kKeepNewer);
+  const OpenLoad& load = *catalog_->find_open_load(id);
+  EXPECT_EQ(load.get_stamp(kTable, Lsn(900)), (VersionStamp{Lsn(id.value), Lsn(900)}));
+  EXPECT_EQ(load.get_stamp(kIndex, Lsn(900)), (VersionStamp{Lsn(900), Lsn(900)}));
+}
+
+TEST_F(CatalogTest, AnOpenLoadHoldsBackTheTombstoneHorizon) {
+  constexpr int64_t kThreeDays = int64_t{72} * 3600 * 1'000'000;
+  const LoadId load = begin_load("night", ConflictPolicy::kKeepNewer);
+  ASSERT_TRUE(apply(RecordTime{0}));
+  ASSERT_TRUE(apply(RecordTime{kThreeDays}));
+  const Lsn third_day = catalog_->lsn;
+  EXPECT_EQ(catalog_->tombstone_horizon, Lsn(load.value));
+  ASSERT_TRUE(apply(AbortLoad{load}));
+  ASSERT_TRUE(apply(RecordTime{2 * kThreeDays}));
+  EXPECT_EQ(catalog_->tombstone_horizon, third_day);
+  EXPECT_FALSE(apply(BeginLoad{"late", {kTable}, ConflictPolicy::kKeepNewer, Lsn(load.value)}));
+}
+
+}  // namespace
+}  // namespace sidedb

@@ -1,0 +1,1 @@
+sidedb_add_test(common sidedb_common)
