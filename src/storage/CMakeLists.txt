@@ -1,1 +1,1 @@
-sidedb_add_library(storage sidedb_runtime external_fsst external_duckdb)
+sidedb_add_library(storage sidedb_runtime)

@@ -66,11 +66,15 @@ bool ColumnChunk::decode_codes(RowSelection rows, uint32_t* output) const {
   return maximum_code < dictionary_->get_values().size();
 }
 
+size_t ColumnChunk::get_data_unit_count() const {
+  return encoding_ == BytesEncoding::kSymbols ? data_.size() * 8 / kSymbolCodeBits : data_.size();
+}
+
 bool ColumnChunk::decode_offsets(size_t end_row, uint32_t* offsets) const {
   codes_or_sizes_.decode_values({nullptr, end_row}, offsets + 1);
   uint64_t offset = offsets[0] = 0;
   for (size_t row = 1; row <= end_row; ++row) offsets[row] = offset += offsets[row];
-  return offset <= data_.size();
+  return offset <= get_data_unit_count();
 }
 
 bool ColumnChunk::decode_strings(RowSelection rows, std::string_view* output, char*& buffer) const {
@@ -81,33 +85,43 @@ bool ColumnChunk::decode_strings(RowSelection rows, std::string_view* output, ch
     return true;
   }
   if (!decode_offsets(rows.get_row(rows.count - 1) + 1, scratch)) return false;
+  const char* const data = data_.data();
+  if (encoding_ == BytesEncoding::kPlain) {
+    for (size_t i = 0; i < rows.count; ++i) {
+      const size_t row = rows.get_row(i);
+      output[i] = {data + scratch[row], data + scratch[row + 1]};
+    }
+    return true;
+  }
+  const SymbolTable& symbols = *dictionary_->get_symbol_table();
+  char* end = buffer;
   for (size_t i = 0; i < rows.count; ++i) {
     const size_t row = rows.get_row(i);
-    output[i] = {data_.data() + scratch[row], scratch[row + 1] - scratch[row]};
+    char* const begin = end;
+    end = symbols.decompress_codes({data, scratch[row], scratch[row + 1]}, begin);
+    output[i] = {begin, end};
   }
-  if (encoding_ == BytesEncoding::kSymbols) {
-    for (size_t i = 0; i < rows.count; ++i) {
-      char* const begin = buffer;
-      buffer = dictionary_->get_symbol_table()->decompress_codes(output[i], begin);
-      output[i] = {begin, buffer};
-    }
-  }
+  buffer = end;
   return true;
 }
 
 std::optional<Cell> ColumnChunk::read_cell(size_t row, std::string& scratch) const {
   const auto index = static_cast<uint16_t>(row);
+  const RowSelection selection{&index, 1};
   Cell cell;
-  decode_kinds({&index, 1}, &cell.kind);
+  decode_kinds(selection, &cell.kind);
   if (cell.kind == CellKind::kInteger) cell.integer = integers_.get_value(row);
   if (cell.kind != CellKind::kBytes) return cell;
-  if (encoding_ == BytesEncoding::kSymbols) {
-    const size_t code_count = std::min<size_t>(static_cast<uint32_t>(codes_or_sizes_.get_value(row)), data_.size());
-    scratch.resize(std::max(scratch.size(), code_count * SymbolTable::kMaximumSymbolBytes));
+  if (encoding_ != BytesEncoding::kSymbols) {
+    char* unused_buffer = nullptr;
+    return decode_strings(selection, &cell.bytes, unused_buffer) ? std::optional(cell) : std::nullopt;
   }
-  char* buffer = scratch.data();
-  if (!decode_strings({&index, 1}, &cell.bytes, buffer)) return std::nullopt;
-  return cell;
+  uint32_t offsets[kMaximumPageRows + 1];
+  if (!decode_offsets(row + 1, offsets)) return std::nullopt;
+  const SymbolTable& symbols = *dictionary_->get_symbol_table();
+  const SymbolCodes codes{data_.data(), offsets[row], offsets[row + 1]};
+  scratch.resize(std::max(scratch.size(), symbols.get_decompressed_size(codes) + kMaximumSymbolBytes));
+  return Cell::make_bytes({scratch.data(), symbols.decompress_codes(codes, scratch.data())});
 }
 
 void ColumnChunk::prepare_output(std::span<const Slice> slices, DecodedColumn& output) {
@@ -126,7 +140,7 @@ void ColumnChunk::prepare_output(std::span<const Slice> slices, DecodedColumn& o
       has_strings = true;
     }
     if (chunk->encoding_ == BytesEncoding::kSymbols) {
-      buffer_bytes += chunk->data_.size() * SymbolTable::kMaximumSymbolBytes;
+      buffer_bytes += chunk->get_data_unit_count() * kMaximumSymbolBytes;
     }
   }
   if (has_strings) output.dictionary = nullptr;

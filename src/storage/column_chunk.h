@@ -35,7 +35,9 @@ class ColumnChunk {
   void decode_kinds(RowSelection rows, CellKind* output) const;
   bool decode_codes(RowSelection rows, uint32_t* output) const;
   bool decode_strings(RowSelection rows, std::string_view* output, char*& buffer) const;
-  // Writes end_row + 1 offsets into data_.
+  // The size of data_ in codes if it is compressed, and otherwise in bytes.
+  size_t get_data_unit_count() const;
+  // Writes the end_row + 1 first offsets of strings, in those units.
   bool decode_offsets(size_t end_row, uint32_t* offsets) const;
 
   uint8_t kind_mask_ = 1;

@@ -135,7 +135,7 @@ void ColumnEncoder::append_chunk(std::span<const Cell> cells, EncoderScratch& sc
 std::string ColumnEncoder::serialize_dictionary() const {
   if (values_.empty() && symbol_encoder_ == nullptr) return {};
   return Dictionary::serialize_entries(
-      values_, symbol_encoder_ == nullptr ? std::vector<std::string>() : symbol_encoder_->get_symbols());
+      values_, symbol_encoder_ == nullptr ? std::vector<std::string_view>() : symbol_encoder_->get_symbols());
 }
 
 }  // namespace sidedb

@@ -7,7 +7,7 @@
 
 #include "storage/column_chunk.h"
 #include "storage/segment_metadata.h"
-#include "storage/symbol_table.h"
+#include "storage/symbol_encoder.h"
 
 namespace sidedb {
 

@@ -1,6 +1,6 @@
 #include "storage/dictionary.h"
 
-#include "common/serialization.h"
+#include "common/bytes.h"
 #include "storage/symbol_table.h"
 
 namespace sidedb {
@@ -17,11 +17,12 @@ std::vector<std::string_view> read_entries(ByteReader& reader) {
 }  // namespace
 
 std::string Dictionary::serialize_entries(std::span<const std::string_view> values,
-                                          std::span<const std::string> symbols) {
+                                          std::span<const std::string_view> symbols) {
   std::string bytes;
-  append_varint(bytes, values.size());
-  for (const std::string_view value : values) append_length_prefixed(bytes, value);
-  append_serialized(bytes, symbols);
+  for (const auto entries : {values, symbols}) {
+    append_varint(bytes, entries.size());
+    for (const std::string_view entry : entries) append_length_prefixed(bytes, entry);
+  }
   return bytes;
 }
 

@@ -17,7 +17,8 @@ class Dictionary {
  public:
   static constexpr size_t kMaximumValueCount = 4096;
 
-  static std::string serialize_entries(std::span<const std::string_view> values, std::span<const std::string> symbols);
+  static std::string serialize_entries(std::span<const std::string_view> values,
+                                       std::span<const std::string_view> symbols);
   // Returns null if bytes is malformed.
   static DictionaryPointer parse_bytes(std::string bytes);
 

@@ -1,41 +1,69 @@
-// String compression with a static table of symbols (FSST). Every string decompresses independently.
+// Decompresses strings that are stored as 12-bit codes of symbols. Every string decompresses independently.
+//
+// Codes 0 to 255 stand for single bytes, so there is no escape code; the others stand for symbols of 2 to 16 bytes. The
+// comparison with FSST is in journal/string-compression.md.
 #pragma once
 
 #include <array>
 #include <memory>
 #include <span>
-#include <string>
+#include <string_view>
 #include <vector>
+
+#include "common/bytes.h"
 
 namespace sidedb {
 
-class SymbolEncoder {
- public:
-  // Returns null if sample is too small or compresses too little.
-  static std::unique_ptr<SymbolEncoder> train_symbols(std::span<const std::string_view> sample);
-  ~SymbolEncoder();
+constexpr size_t kSymbolCodeBits = 12;
+constexpr size_t kSymbolCodeCount = size_t{1} << kSymbolCodeBits;
+constexpr size_t kSingleByteCodeCount = 256;
+constexpr size_t kMaximumSymbolBytes = 16;
 
-  std::vector<std::string> get_symbols() const;
-  // Replaces codes with the concatenated codes of values, and sets the code count of each value.
-  void compress_values(std::span<const std::string_view> values, std::string& codes, std::span<int64_t> code_counts);
+// The bytes of a symbol, padded with zeros.
+using SymbolBytes = std::array<uint64_t, kMaximumSymbolBytes / sizeof(uint64_t)>;
 
- private:
-  void* encoder_ = nullptr;
+// The codes [begin, end) of a packed code array, which must be followed by a readable byte.
+struct SymbolCodes {
+  const char* data;
+  size_t begin;
+  size_t end;
+
+  // The code is in the low kSymbolCodeBits.
+  size_t load_code(size_t index) const { return load_fixed<uint16_t>(data + index * 3 / 2) >> index % 2 * 4; }
 };
 
+// Immutable. A code without a symbol decompresses to unspecified bytes.
 class SymbolTable {
  public:
-  static constexpr size_t kMaximumSymbolBytes = 8;
-
-  // Returns null if there are too many symbols or one is too long.
+  // symbols[i] has code kSingleByteCodeCount + i. Returns null if there are too many or one is too long.
   static std::shared_ptr<const SymbolTable> create_table(std::span<const std::string_view> symbols);
 
-  // output needs kMaximumSymbolBytes per code. Returns the end of the decompressed bytes.
-  char* decompress_codes(std::string_view codes, char* output) const;
+  size_t get_decompressed_size(SymbolCodes codes) const {
+    size_t size = 0;
+    for (size_t index = codes.begin; index < codes.end; ++index)
+      size += sizes_[codes.load_code(index) & (sizes_.size() - 1)];
+    return size;
+  }
+
+  // Returns the end of the decompressed bytes. It may overwrite kMaximumSymbolBytes beyond that end.
+  char* decompress_codes(SymbolCodes codes, char* output) const {
+    // Local copies, since the stores to output could alias the members.
+    const SymbolBytes* const symbols = symbols_.data();
+    const uint8_t* const sizes = sizes_.data();
+    const size_t code_mask = sizes_.size() - 1;
+    for (size_t index = codes.begin; index < codes.end; ++index) {
+      const size_t code = codes.load_code(index) & code_mask;
+      const size_t size = sizes[code];
+      store_fixed(output, symbols[code]);
+      output += size;
+    }
+    return output;
+  }
 
  private:
-  std::array<uint64_t, 256> symbols_{};
-  std::array<uint8_t, 256> sizes_{};
+  // Indexed by code. Their size is a power of two.
+  std::vector<SymbolBytes> symbols_;
+  std::vector<uint8_t> sizes_;
 };
 
 }  // namespace sidedb

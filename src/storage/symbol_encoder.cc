@@ -1,0 +1,210 @@
+#include "storage/symbol_encoder.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kMinimumSampleBytes = 16 << 10;
+constexpr size_t kMaximumSampleBytes = 512 << 10;
+constexpr size_t kSamplePieceBytes = 512;
+// Each round can double the size of symbols. It reads one in this many pieces of the sample, since short symbols are
+// frequent.
+constexpr size_t kRoundStrides[] = {16, 16, 8, 4, 2, 1};
+// A smaller sample is probably all the data, so a rare symbol would cost more to store than it saves.
+constexpr size_t kLargeSampleBytes = 64 << 10;
+
+// Symbols of minimum_size to maximum_size bytes are announced in size_masks_ under their first minimum_size bytes.
+struct SizeClass {
+  size_t minimum_size;
+  size_t maximum_size;
+
+  constexpr uint32_t get_mask() const { return (1u << maximum_size) - (1u << (minimum_size - 1)); }
+};
+constexpr SizeClass kSizeClasses[] = {{2, 2}, {3, 3}, {4, 7}, {8, 16}};
+
+constexpr auto kPrefixMasks = [] {
+  std::array<SymbolBytes, kMaximumSymbolBytes + 1> masks{};
+  for (size_t size = 1; size <= kMaximumSymbolBytes; ++size) {
+    masks[size] = masks[size - 1];
+    masks[size][(size - 1) / 8] |= uint64_t{0xff} << (size - 1) % 8 * 8;
+  }
+  return masks;
+}();
+
+inline SymbolBytes get_prefix(const SymbolBytes& bytes, size_t size) {
+  return {bytes[0] & kPrefixMasks[size][0], bytes[1] & kPrefixMasks[size][1]};
+}
+
+inline size_t hash_symbol(const SymbolBytes& bytes, size_t hash_bits) {
+  return (bytes[0] * 0x9e3779b97f4a7c15 + bytes[1] * 0xc2b2ae3d27d4eb4f) >> (64 - hash_bits);
+}
+
+size_t sum_sizes(std::span<const std::string_view> values) {
+  return std::transform_reduce(values.begin(), values.end(), size_t{0}, std::plus(),
+                               std::mem_fn(&std::string_view::size));
+}
+
+std::vector<std::string_view> take_evenly_spaced(std::span<const std::string_view> values, size_t stride) {
+  std::vector<std::string_view> result;
+  for (size_t i = 0; i < values.size(); i += stride) result.push_back(values[i]);
+  return result;
+}
+
+}  // namespace
+
+struct SymbolEncoder::Candidate {
+  uint64_t gain;
+  SymbolBytes bytes;
+  size_t size;
+
+  auto operator<=>(const Candidate&) const = default;
+};
+
+// Takes the longest symbol at each position. kMaximumSymbolBytes after the input must be readable.
+uint16_t* SymbolEncoder::encode_value(const char* input, size_t size, uint16_t* output) const {
+  for (const char* const end = input + size; input < end;) {
+    const auto window = load_fixed<SymbolBytes>(input);
+    uint32_t size_mask = 0;
+#pragma GCC unroll 8
+    for (const SizeClass& size_class : kSizeClasses) {
+      size_mask |=
+          size_masks_[hash_symbol(get_prefix(window, size_class.minimum_size), kSizeMaskBits)] & size_class.get_mask();
+    }
+    size_mask &= (1u << std::min<size_t>(end - input, kMaximumSymbolBytes)) - 1;
+    uint16_t code = window[0] & 0xff;
+    size_t symbol_size = 1;
+    while (size_mask != 0) {
+      const size_t probed_size = std::bit_width(size_mask);
+      const SymbolBytes prefix = get_prefix(window, probed_size);
+      const uint16_t slot = slots_[hash_symbol(prefix, kSlotBits)];
+      if (((symbols_[slot][0] ^ prefix[0]) | (symbols_[slot][1] ^ prefix[1]) | (sizes_[slot] ^ probed_size)) == 0) {
+        code = slot;
+        symbol_size = probed_size;
+        break;
+      }
+      size_mask ^= 1u << (probed_size - 1);
+    }
+    *output++ = code;
+    input += symbol_size;
+  }
+  return output;
+}
+
+void SymbolEncoder::encode_values(std::span<const std::string_view> values, std::span<int64_t> code_counts) {
+  padded_input_.clear();
+  for (const std::string_view value : values) padded_input_ += value;
+  codes_.resize(padded_input_.size());
+  padded_input_.append(kMaximumSymbolBytes, '\0');
+  const char* input = padded_input_.data();
+  uint16_t* output = codes_.data();
+  for (size_t i = 0; i < values.size(); input += values[i++].size()) {
+    uint16_t* const end = encode_value(input, values[i].size(), output);
+    code_counts[i] = end - std::exchange(output, end);
+  }
+  codes_.resize(output - codes_.data());
+}
+
+void SymbolEncoder::compress_values(std::span<const std::string_view> values, std::string& packed_codes,
+                                    std::span<int64_t> code_counts) {
+  encode_values(values, code_counts);
+  const size_t size = (codes_.size() * kSymbolCodeBits + 7) / 8;
+  packed_codes.resize(size + sizeof(uint32_t));
+  codes_.push_back(0);
+  char* output = packed_codes.data();
+  for (size_t i = 0; i + 1 < codes_.size(); i += 2, output += 3) {
+    store_fixed(output, codes_[i] | uint32_t{codes_[i + 1]} << kSymbolCodeBits);
+  }
+  packed_codes.resize(size);
+}
+
+// The symbols that the sample's encoding uses and, if minimum_pair_count is set, concatenations of adjacent ones.
+std::vector<SymbolEncoder::Candidate> SymbolEncoder::count_candidates(std::span<const std::string_view> sample,
+                                                                      std::optional<uint32_t> minimum_pair_count) {
+  std::vector<int64_t> code_counts(sample.size());
+  encode_values(sample, code_counts);
+  std::vector<uint32_t> use_counts(code_count_);
+  for (const uint16_t code : codes_) ++use_counts[code];
+  std::vector<Candidate> candidates;
+  for (size_t code = kSingleByteCodeCount; code < code_count_; ++code) {
+    if (use_counts[code] > 0)
+      candidates.push_back({uint64_t{use_counts[code]} * sizes_[code], symbols_[code], sizes_[code]});
+  }
+  if (!minimum_pair_count) return candidates;
+
+  absl::flat_hash_map<uint32_t, uint32_t> pair_counts(codes_.size() / 2);
+  const uint16_t* codes = codes_.data();
+  for (const int64_t count : code_counts) {
+    for (int64_t i = 1; i < count; ++i) ++pair_counts[codes[i - 1] << kSymbolCodeBits | codes[i]];
+    codes += count;
+  }
+  for (const auto& [pair, count] : pair_counts) {
+    const size_t first = pair >> kSymbolCodeBits;
+    const size_t second = pair % kSymbolCodeCount;
+    const size_t size = sizes_[first] + sizes_[second];
+    if (count < *minimum_pair_count || size > kMaximumSymbolBytes) continue;
+    Candidate& candidate = candidates.emplace_back(count * size, symbols_[first], size);
+    std::memcpy(reinterpret_cast<char*>(candidate.bytes.data()) + sizes_[first], symbols_[second].data(),
+                sizes_[second]);
+  }
+  return candidates;
+}
+
+void SymbolEncoder::replace_symbols(std::vector<Candidate> candidates) {
+  std::ranges::sort(candidates, std::greater());
+  slots_.fill(0);
+  size_masks_.fill(0);
+  code_count_ = kSingleByteCodeCount;
+  for (const auto& [gain, bytes, size] : candidates) {
+    uint16_t& slot = slots_[hash_symbol(bytes, kSlotBits)];
+    if (slot != 0) continue;
+    slot = code_count_;
+    symbols_[slot] = bytes;
+    sizes_[slot] = size;
+    const SizeClass& size_class = *std::ranges::lower_bound(kSizeClasses, size, {}, &SizeClass::maximum_size);
+    size_masks_[hash_symbol(get_prefix(bytes, size_class.minimum_size), kSizeMaskBits)] |= 1u << (size - 1);
+    if (++code_count_ == kSymbolCodeCount) return;
+  }
+}
+
+std::unique_ptr<SymbolEncoder> SymbolEncoder::train_symbols(std::span<const std::string_view> sample) {
+  const size_t total_bytes = sum_sizes(sample);
+  if (total_bytes < kMinimumSampleBytes) return nullptr;
+  std::vector<std::string_view> pieces;
+  for (const std::string_view value : sample) {
+    for (size_t offset = 0; offset < value.size(); offset += kSamplePieceBytes) {
+      pieces.push_back(value.substr(offset, kSamplePieceBytes));
+    }
+  }
+  pieces = take_evenly_spaced(pieces, (total_bytes + kMaximumSampleBytes - 1) / kMaximumSampleBytes);
+
+  auto encoder = std::make_unique<SymbolEncoder>();
+  for (size_t code = 0; code < kSingleByteCodeCount; ++code) {
+    encoder->symbols_[code] = {code, 0};
+    encoder->sizes_[code] = 1;
+  }
+  const size_t sample_bytes = sum_sizes(pieces);
+  const size_t maximum_stride = std::max<size_t>(1, sample_bytes / kMinimumSampleBytes);
+  const uint32_t minimum_pair_count = sample_bytes >= kLargeSampleBytes ? 2 : 4;
+  for (const size_t stride : kRoundStrides) {
+    encoder->replace_symbols(
+        encoder->count_candidates(take_evenly_spaced(pieces, std::min(stride, maximum_stride)), minimum_pair_count));
+  }
+  encoder->replace_symbols(encoder->count_candidates(pieces, std::nullopt));
+  const size_t compressed_bytes = encoder->codes_.size() * kSymbolCodeBits / 8 + sum_sizes(encoder->get_symbols());
+  return compressed_bytes * 10 > sample_bytes * 9 ? nullptr : std::move(encoder);
+}
+
+std::vector<std::string_view> SymbolEncoder::get_symbols() const {
+  std::vector<std::string_view> symbols;
+  for (size_t code = kSingleByteCodeCount; code < code_count_; ++code) {
+    symbols.emplace_back(reinterpret_cast<const char*>(symbols_[code].data()), sizes_[code]);
+  }
+  return symbols;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,47 @@
+// Chooses symbols from a sample of strings, and compresses strings to the codes that SymbolTable decompresses.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "storage/symbol_table.h"
+
+namespace sidedb {
+
+// Not thread-safe. Training is deterministic.
+class SymbolEncoder {
+ public:
+  // Returns null if sample is too small or compresses too little.
+  static std::unique_ptr<SymbolEncoder> train_symbols(std::span<const std::string_view> sample);
+
+  // The argument of SymbolTable::create_table(); valid as long as the encoder.
+  std::vector<std::string_view> get_symbols() const;
+  // Replaces packed_codes with the codes of all values, and sets the code count of each value.
+  void compress_values(std::span<const std::string_view> values, std::string& packed_codes,
+                       std::span<int64_t> code_counts);
+
+ private:
+  static constexpr size_t kSlotBits = 15;
+  static constexpr size_t kSizeMaskBits = 14;
+
+  struct Candidate;
+
+  // Fills codes_, and sets the code count of each value.
+  void encode_values(std::span<const std::string_view> values, std::span<int64_t> code_counts);
+  uint16_t* encode_value(const char* input, size_t size, uint16_t* output) const;
+  std::vector<Candidate> count_candidates(std::span<const std::string_view> sample,
+                                          std::optional<uint32_t> minimum_pair_count);
+  void replace_symbols(std::vector<Candidate> candidates);
+
+  size_t code_count_ = kSingleByteCodeCount;
+  std::array<SymbolBytes, kSymbolCodeCount> symbols_{};
+  std::array<uint8_t, kSymbolCodeCount> sizes_{};
+  // A hash table of codes without collision handling: of two colliding symbols, only the better one is kept.
+  std::array<uint16_t, size_t{1} << kSlotBits> slots_{};
+  // By the hash of a prefix: bit (size - 1) is set if a symbol of that size may start with it.
+  std::array<uint16_t, size_t{1} << kSizeMaskBits> size_masks_{};
+  std::string padded_input_;
+  std::vector<uint16_t> codes_;
+};
+
+}  // namespace sidedb
