@@ -8,6 +8,18 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumDictionaryBytes = 256 << 10;
+constexpr size_t kShortValueHashBits = 9;
+
+template <typename Word>
+std::pair<uint64_t, uint64_t> load_end_words(std::string_view value) {
+  return {load_fixed<Word>(value.data()), load_fixed<Word>(value.data() + value.size() - sizeof(Word))};
+}
+
+// Two overlapping words that, with its size, identify a value of 2 to 16 bytes.
+std::pair<uint64_t, uint64_t> load_short_value(std::string_view value) {
+  if (value.size() >= 8) return load_end_words<uint64_t>(value);
+  return value.size() >= 4 ? load_end_words<uint32_t>(value) : load_end_words<uint16_t>(value);
+}
 
 void extend_bounds(ColumnStatistics& statistics, uint64_t sort_prefix) {
   statistics.minimum = std::min(statistics.minimum, sort_prefix);
@@ -36,42 +48,60 @@ void append_integers(std::span<const Cell> cells, std::span<int64_t> integers, s
 
 }  // namespace
 
-void ColumnEncoder::choose_encoding(std::span<const Cell> sample) {
+void ColumnEncoder::extend_sample(std::span<const Cell> cells) {
   if (has_chosen_encoding_) return;
-  std::vector<std::string_view> values;
-  for (const Cell& cell : sample) {
-    if (cell.kind == CellKind::kBytes) values.push_back(cell.bytes);
+  const size_t previous_count = sample_.size();
+  for (const Cell& cell : cells) {
+    if (cell.kind != CellKind::kBytes) continue;
+    sample_.emplace_back(cell.bytes);
+    sample_bytes_ += cell.bytes.size();
   }
-  if (values.empty()) return;
-  has_chosen_encoding_ = true;
+  // A small sample is examined again only when it has about doubled.
+  const bool can_train_symbols = sample_bytes_ >= SymbolEncoder::kMinimumSampleBytes;
+  if (!can_train_symbols && std::bit_width(sample_.size()) == std::bit_width(previous_count)) return;
+
+  const std::vector<std::string_view> values(sample_.begin(), sample_.end());
   const absl::flat_hash_set<std::string_view> distinct_values(values.begin(), values.end());
   size_t distinct_bytes = 0;
   for (const std::string_view value : distinct_values) distinct_bytes += value.size();
   uses_dictionary_ = distinct_values.size() * 3 <= values.size() && distinct_bytes <= kMaximumDictionaryBytes / 2 &&
                      distinct_values.size() <= Dictionary::kMaximumValueCount / 2;
   if (!uses_dictionary_) symbol_encoder_ = SymbolEncoder::train_symbols(values);
+  has_chosen_encoding_ = uses_dictionary_ || can_train_symbols;
+  if (has_chosen_encoding_) sample_ = std::vector<std::string>();
+}
+
+// Adds value to the dictionary if it is new. Returns nullopt if it does not fit.
+std::optional<uint32_t> ColumnEncoder::find_code(std::string_view value) {
+  if (const auto found = codes_.find(value); found != codes_.end()) return found->second;
+  if (values_.size() == Dictionary::kMaximumValueCount || dictionary_bytes_ + value.size() > kMaximumDictionaryBytes) {
+    if (!std::exchange(is_dictionary_full_, true)) symbol_encoder_ = SymbolEncoder::train_symbols(values_);
+    return std::nullopt;
+  }
+  dictionary_bytes_ += value.size();
+  values_.push_back(value_storage_.emplace_back(value));
+  return codes_[values_.back()] = values_.size() - 1;
 }
 
 // Returns false if a value does not fit into the dictionary.
 bool ColumnEncoder::assign_codes(std::span<const Cell> cells, std::span<int64_t> codes) {
-  int64_t code = 0;
-  for (size_t row = 0; row < cells.size(); ++row) {
-    if (cells[row].kind == CellKind::kBytes) {
-      const std::string_view value = cells[row].bytes;
-      if (const auto found = codes_.find(value); found != codes_.end()) [[likely]] {
-        code = found->second;
-      } else if (values_.size() < Dictionary::kMaximumValueCount &&
-                 dictionary_bytes_ + value.size() <= kMaximumDictionaryBytes) {
-        code = static_cast<int64_t>(values_.size());
-        values_.push_back(value_storage_.emplace_back(value));
-        codes_.emplace(values_.back(), code);
-        dictionary_bytes_ += value.size();
-      } else {
-        if (!std::exchange(is_dictionary_full_, true)) symbol_encoder_ = SymbolEncoder::train_symbols(values_);
-        return false;
-      }
+  short_values_.resize(size_t{1} << kShortValueHashBits);
+  std::optional<uint32_t> code = 0;
+  for (size_t row = 0; row < cells.size(); codes[row++] = *code) {
+    if (cells[row].kind != CellKind::kBytes) continue;
+    const std::string_view value = cells[row].bytes;
+    if (value.size() < 2 || value.size() > 16) {
+      if (code = find_code(value); !code) return false;
+      continue;
     }
-    codes[row] = code;
+    const auto [head, tail] = load_short_value(value);
+    ShortValue& entry =
+        short_values_[(head * 0x9e3779b97f4a7c15 + tail * 0xc2b2ae3d27d4eb4f) >> (64 - kShortValueHashBits)];
+    if (((entry.head ^ head) | (entry.tail ^ tail) | (entry.size ^ value.size())) != 0) {
+      if (code = find_code(value); !code) return false;
+      entry = {head, tail, static_cast<uint32_t>(value.size()), *code};
+    }
+    code = entry.code;
   }
   return true;
 }

@@ -20,8 +20,9 @@ struct EncoderScratch {
 
 class ColumnEncoder {
  public:
-  // Chooses the encoding of byte strings from the first sample that has one. Until then they are stored plain.
-  void choose_encoding(std::span<const Cell> sample);
+  // Samples the byte strings of cells until there are enough to choose their encoding. Until then they are stored
+  // plain.
+  void extend_sample(std::span<const Cell> cells);
 
   // Appends a chunk without its checksum, or nothing if all cells are absent. Extends the kinds and bounds in
   // statistics.
@@ -32,16 +33,27 @@ class ColumnEncoder {
   std::string serialize_dictionary() const;
 
  private:
+  struct ShortValue {
+    uint64_t head = 0;
+    uint64_t tail = 0;
+    uint32_t size = 0;
+    uint32_t code = 0;
+  };
+
+  std::optional<uint32_t> find_code(std::string_view value);
   BytesEncoding append_byte_strings(std::span<const Cell> cells, EncoderScratch& scratch, std::string& output,
                                     ColumnStatistics& statistics);
   bool assign_codes(std::span<const Cell> cells, std::span<int64_t> codes);
 
+  std::vector<std::string> sample_;
+  size_t sample_bytes_ = 0;
   bool has_chosen_encoding_ = false;
   bool uses_dictionary_ = false;
   bool is_dictionary_full_ = false;
   std::deque<std::string> value_storage_;
   std::vector<std::string_view> values_;  // indexed by code
   absl::flat_hash_map<std::string_view, uint32_t> codes_;
+  std::vector<ShortValue> short_values_;  // a direct-mapped cache of codes_
   size_t dictionary_bytes_ = 0;
   std::unique_ptr<SymbolEncoder> symbol_encoder_;
 };

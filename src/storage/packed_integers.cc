@@ -127,13 +127,20 @@ void PackedIntegers::decode_into(RowSelection rows, Output* output) const {
   const PackedIntegers array = *this;  // a local copy cannot alias output, so it stays in registers
   if (is_constant()) {
     std::fill_n(output, rows.count, static_cast<Output>(base_));
+  } else if (rows.indexes != nullptr && slope_ == 0) {
+    for (size_t i = 0; i < rows.count; ++i) {
+      output[i] = static_cast<Output>(array.base_ + array.divisor_ * array.get_packed_value(rows.indexes[i]));
+    }
   } else if (rows.indexes != nullptr) {
     for (size_t i = 0; i < rows.count; ++i) output[i] = static_cast<Output>(array.get_value(rows.indexes[i]));
   } else {
     size_t index = 0;
-    if (slope_ == 0 && width_ < kUnpackFunctions<Output>.size()) {
+    if (width_ < kUnpackFunctions<Output>.size()) {
       kUnpackFunctions<Output>[width_](data_, rows.count / kGroupSize, base_, divisor_, output);
       index = rows.count - rows.count % kGroupSize;
+    }
+    if (array.slope_ != 0) {
+      for (size_t i = 0; i < index; ++i) output[i] = static_cast<Output>(output[i] + array.slope_ * i);
     }
     for (; index < rows.count; ++index) output[index] = static_cast<Output>(array.get_value(index));
   }

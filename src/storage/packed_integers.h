@@ -28,9 +28,7 @@ class PackedIntegers {
   bool is_constant() const { return width_ == 0 && slope_ == 0; }
 
   int64_t get_value(size_t index) const {
-    const size_t bit = index * width_;
-    const uint64_t packed = load_fixed<uint64_t>(data_ + bit / 8) >> bit % 8 & mask_;
-    return static_cast<int64_t>(base_ + slope_ * index + divisor_ * packed);
+    return static_cast<int64_t>(base_ + slope_ * index + divisor_ * get_packed_value(index));
   }
 
   // Writes rows.count values, truncated to the output type.
@@ -38,6 +36,11 @@ class PackedIntegers {
   void decode_values(RowSelection rows, uint32_t* output) const;
 
  private:
+  uint64_t get_packed_value(size_t index) const {
+    const size_t bit = index * width_;
+    return load_fixed<uint64_t>(data_ + bit / 8) >> bit % 8 & mask_;
+  }
+
   template <typename Output>
   void decode_into(RowSelection rows, Output* output) const;
 

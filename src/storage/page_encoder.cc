@@ -38,7 +38,7 @@ bool PageEncoder::seek_column(ColumnId column, size_t& next_index) {
 }
 
 // Returns null if column is out of order.
-inline Cell* PageEncoder::add_cell(ColumnId column, size_t& next_index) {
+[[gnu::always_inline]] inline Cell* PageEncoder::add_cell(ColumnId column, size_t& next_index) {
   if (next_index == columns_.size() || columns_[next_index]->id != column) [[unlikely]] {
     if (!seek_column(column, next_index)) return nullptr;
   }
@@ -75,7 +75,7 @@ bool PageEncoder::add_cells(std::span<const ColumnCell> cells) {
 void PageEncoder::prepare_columns() {
   for (const auto& column : columns_) {
     column->cells.resize(keys_.size());
-    column->encoder.choose_encoding(column->cells);
+    column->encoder.extend_sample(column->cells);
   }
   // The cells of a tombstone are never read. As absent cells, which stand for a default value, they would keep scans
   // from skipping the stripe.

@@ -10,7 +10,13 @@
 namespace sidedb {
 namespace {
 
-constexpr size_t kDirectoryReserveBytes = 64 << 10;
+constexpr size_t kDirectoryReserveBytes = 256 << 10;
+constexpr size_t kPrefetchRowDistance = 4;
+
+// The rows of a memtable are scattered in memory.
+void prefetch_row(std::string_view row) {
+  for (size_t offset = 0; offset < std::min<size_t>(row.size(), 512); offset += 64) __builtin_prefetch(&row[offset]);
+}
 
 // Packs one bit per byte of selection into words, and returns the number of set bits.
 size_t pack_selection(std::span<const uint8_t> selection, std::span<uint64_t> words) {
@@ -79,6 +85,7 @@ Status ScanBatchWriter::append_rows(std::span<const std::string_view> rows) {
     row_count = std::min<size_t>(rows.size(), kMaximumPageRows);
     cells.assign(columns.size() * row_count, {});
     for (size_t row = 0; row < row_count; ++row) {
+      if (row + kPrefetchRowDistance < rows.size()) prefetch_row(rows[row + kPrefetchRowDistance]);
       RowReader reader(rows[row]);
       for (auto next = column_order.begin(); next != column_order.end() && reader.read_next();) {
         for (; next != column_order.end() && columns[*next] <= reader.get_column(); ++next) {

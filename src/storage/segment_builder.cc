@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kSampleRawBytes = 2 << 20;
 constexpr size_t kSampleRows = 8192;
 // With pages of the default size, a stripe is one read of about 256 KiB.
-constexpr uint64_t kStripeBytes = 232 << 10;
+constexpr uint64_t kStripeBytes = 240 << 10;
 constexpr uint64_t kMaximumStripeRows = 16'384;
 // Bounds the memory of the key filter's builder.
 constexpr uint64_t kMaximumSegmentRows = 4 << 20;

@@ -35,7 +35,7 @@ class SegmentSink {
 struct SegmentOptions {
   // A segment ends at the first new key after this size.
   uint64_t target_segment_bytes = uint64_t{64} << 20;
-  uint32_t target_page_bytes = 32 << 10;
+  uint32_t target_page_bytes = 16 << 10;  // see journal/page-format.md
 };
 
 struct ColumnCell {

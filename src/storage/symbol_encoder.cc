@@ -9,14 +9,14 @@
 namespace sidedb {
 namespace {
 
-constexpr size_t kMinimumSampleBytes = 16 << 10;
 constexpr size_t kMaximumSampleBytes = 512 << 10;
 constexpr size_t kSamplePieceBytes = 512;
+constexpr size_t kMinimumPrefetchInputBytes = 2 << 10;
 // Each round can double the size of symbols. It reads one in this many pieces of the sample, since short symbols are
 // frequent.
 constexpr size_t kRoundStrides[] = {16, 16, 8, 4, 2, 1};
 // A smaller sample is probably all the data, so a rare symbol would cost more to store than it saves.
-constexpr size_t kLargeSampleBytes = 64 << 10;
+constexpr size_t kLargeSampleBytes = 48 << 10;
 
 // Symbols of minimum_size to maximum_size bytes are announced in size_masks_ under their first minimum_size bytes.
 struct SizeClass {
@@ -42,6 +42,10 @@ inline SymbolBytes get_prefix(const SymbolBytes& bytes, size_t size) {
 
 inline size_t hash_symbol(const SymbolBytes& bytes, size_t hash_bits) {
   return (bytes[0] * 0x9e3779b97f4a7c15 + bytes[1] * 0xc2b2ae3d27d4eb4f) >> (64 - hash_bits);
+}
+
+void prefetch_bytes(std::span<const std::byte> bytes) {
+  for (size_t offset = 0; offset < bytes.size(); offset += 64) __builtin_prefetch(&bytes[offset]);
 }
 
 size_t sum_sizes(std::span<const std::string_view> values) {
@@ -99,6 +103,12 @@ void SymbolEncoder::encode_values(std::span<const std::string_view> values, std:
   padded_input_.clear();
   for (const std::string_view value : values) padded_input_ += value;
   codes_.resize(padded_input_.size());
+  if (padded_input_.size() >= kMinimumPrefetchInputBytes) {
+    // The other columns of a page have evicted the tables from the CPU cache, and random probes would load them slowly.
+    prefetch_bytes(std::as_bytes(std::span(size_masks_)));
+    prefetch_bytes(std::as_bytes(std::span(slots_)));
+    prefetch_bytes(std::as_bytes(std::span(symbols_).first(code_count_)));
+  }
   padded_input_.append(kMaximumSymbolBytes, '\0');
   const char* input = padded_input_.data();
   uint16_t* output = codes_.data();

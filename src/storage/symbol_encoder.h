@@ -11,6 +11,8 @@ namespace sidedb {
 // Not thread-safe. Training is deterministic.
 class SymbolEncoder {
  public:
+  static constexpr size_t kMinimumSampleBytes = 16 << 10;
+
   // Returns null if sample is too small or compresses too little.
   static std::unique_ptr<SymbolEncoder> train_symbols(std::span<const std::string_view> sample);
 
@@ -21,8 +23,8 @@ class SymbolEncoder {
                        std::span<int64_t> code_counts);
 
  private:
-  static constexpr size_t kSlotBits = 15;
-  static constexpr size_t kSizeMaskBits = 14;
+  static constexpr size_t kSlotBits = 14;
+  static constexpr size_t kSizeMaskBits = 13;
 
   struct Candidate;
 
