@@ -1,1 +1,2 @@
-sidedb_add_test(storage sidedb_storage)
+sidedb_add_test(storage sidedb_storage sidedb_simulator)
+target_compile_definitions(storage_test PRIVATE SIDEDB_STORAGE_TEST_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")

@@ -91,7 +91,7 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
   // Column 1 identifies the key; the others cover every encoding, and mixed kinds.
   std::string draw_row(uint64_t number) {
     const std::string word = fmt::format("status {}", draw_below(5));
-    const std::string text = fmt::format("{} Harbour Drive, {} Rotterdam, Netherlands", draw_below(900), random_());
+    const std::string text = make_address(random_());
     const std::string ordered = fmt::format("{:07}{}", number, draw_below(100));
     const std::array mixed{Cell{}, Cell::make_null(), Cell::make_integer(random_()), Cell::make_bytes("")};
     return make_row({Cell::make_integer(number), Cell::make_integer(lsn_.value * 1'000'000),

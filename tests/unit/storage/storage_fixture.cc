@@ -1,9 +1,5 @@
 #include "unit/storage/storage_fixture.h"
 
-#include <filesystem>
-#include <fstream>
-
-#include "runtime/system_environment.h"
 #include "storage/scan_batch.h"
 
 namespace sidedb {
@@ -49,6 +45,25 @@ std::string make_row(const std::vector<Cell>& cells) {
 
 VersionStamp make_stamp(uint64_t lsn) { return {Lsn(lsn), Lsn(lsn)}; }
 
+KeyedVersion make_row_version(uint64_t key, VersionStamp stamp, std::string row) {
+  return {make_integer_key(key), {VersionKind::kRow, stamp, std::move(row)}};
+}
+
+KeyedVersion make_tombstone(uint64_t key, VersionStamp stamp) {
+  return {make_integer_key(key), {VersionKind::kTombstone, stamp}};
+}
+
+std::string make_address(uint64_t seed) {
+  constexpr std::array kCities{"Rotterdam, Netherlands", "São Paulo, Brazil", "Busan, South Korea"};
+  return fmt::format("{} Harbour Drive, {} {}", seed % 97, seed, kCities[seed % kCities.size()]);
+}
+
+Result<std::vector<KeyedVersion>> read_all_rows(const ShardView& view) {
+  SIDEDB_ASSIGN(RangeRows result, read_range(view, view.range, Lsn::get_maximum(), Direction::kForward,
+                                             {UINT64_MAX, UINT64_MAX, UINT64_MAX}));
+  return std::move(result.rows);
+}
+
 Result<std::vector<std::string>> scan_all_rows(const ShardView& view, ScanRequest request) {
   std::vector<std::string> rows;
   std::shared_ptr<const ScanBatch> batch;
@@ -80,18 +95,12 @@ Status MemorySink::finish_segment(const SegmentSummary& summary) {
   return Ok{};
 }
 
-StorageTest::StorageTest() : directory_(testing::TempDir() + "storage_test_XXXXXX") {
-  SIDEDB_CHECK(mkdtemp(directory_.data()) != nullptr);
-}
-
-StorageTest::~StorageTest() { std::filesystem::remove_all(directory_); }
-
-std::string StorageTest::make_path() { return fmt::format("{}/{}", directory_, ++file_count_); }
-
 Result<SegmentPointer> StorageTest::open_segment(std::string_view file_bytes) {
-  const std::string path = make_path();
-  std::ofstream(path, std::ios::binary) << file_bytes;
-  return Segment::open_file(get_system_file_system(), path, *cache);
+  const std::string path = fmt::format("/segments/{}", ++file_count_);
+  SIDEDB_TRY(file_system->create_directories("/segments"));
+  SIDEDB_ASSIGN(const auto file, file_system->open_file(path, OpenMode::kCreate, Caching::kBuffered));
+  SIDEDB_TRY(file->write(0, file_bytes));
+  return Segment::open_file(*file_system, path, *cache);
 }
 
 RunPointer StorageTest::open_run(const MemorySink& sink, std::optional<VersionStamp> load_stamp) {

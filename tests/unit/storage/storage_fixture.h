@@ -1,10 +1,11 @@
-// Shared by the storage tests: segment files in a temporary directory, keys, rows and scans.
+// Shared by the storage tests: segment files on a simulated disk, keys, rows and scans.
 #pragma once
 
 #include <gmock/gmock.h>
 
 #include <map>
 
+#include "simulator/simulated_disk.h"
 #include "storage/compaction.h"
 
 namespace sidedb {
@@ -14,6 +15,12 @@ std::string make_integer_key(uint64_t value);
 // cells[i] belongs to column i + 1.
 std::string make_row(const std::vector<Cell>& cells);
 VersionStamp make_stamp(uint64_t lsn);
+KeyedVersion make_row_version(uint64_t key, VersionStamp stamp, std::string row);
+KeyedVersion make_tombstone(uint64_t key, VersionStamp stamp);
+// Text whose words repeat but which, as a whole, differs for each seed.
+std::string make_address(uint64_t seed);
+// Every existing row of the view at the greatest LSN.
+Result<std::vector<KeyedVersion>> read_all_rows(const ShardView& view);
 
 // Scans the request's range up to the end of the view. Each result is a row whose column i + 1 is request.columns[i].
 // Also checks decode_rows() against decode_column().
@@ -31,10 +38,6 @@ class MemorySink : public SegmentSink {
 
 class StorageTest : public testing::Test {
  public:
-  StorageTest();
-  ~StorageTest() override;
-
-  std::string make_path();
   Result<SegmentPointer> open_segment(std::string_view file_bytes);
   RunPointer open_run(const MemorySink& sink, std::optional<VersionStamp> load_stamp = {});
   // versions is sorted.
@@ -44,11 +47,13 @@ class StorageTest : public testing::Test {
   RunPointer build_load(uint64_t begin, uint64_t end, uint64_t step, uint64_t lsn);
   RunPointer merge_view(const ShardView& inputs, const ShardView& others, const RetentionHorizons& horizons);
 
+  EventQueue events{1};
+  SimulatedDisk disk{events};
+  std::unique_ptr<FileSystem> file_system = disk.create_file_system([] { return true; });
   SegmentOptions options;
   std::unique_ptr<PageCache> cache = std::make_unique<PageCache>(16 << 20);
 
  private:
-  std::string directory_;
   uint64_t file_count_ = 0;
 };
 

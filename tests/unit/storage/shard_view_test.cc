@@ -1,0 +1,152 @@
+// What the model test cannot see: disk reads, skipping, dictionaries, estimates and concurrency.
+#include <thread>
+
+#include "storage/scan_batch.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using ShardViewTest = StorageTest;
+
+constexpr Lsn kLatest{1000};
+
+TEST_F(ShardViewTest, PointReadLoadsOnePageWhateverTheRunCount) {
+  const ShardView view{
+      {}, {}, {build_load(1, 20'000, 5, 30), build_load(0, 20'000, 5, 20), build_load(0, 20'000, 1, 10)}};
+  EXPECT_EQ(*read_cached_row(view, make_integer_key(7002), kLatest), std::nullopt);
+  EXPECT_EQ(read_row(view, make_integer_key(7002), kLatest)->stamp, make_stamp(10));
+  EXPECT_EQ(read_row(view, make_integer_key(15'000), kLatest)->stamp, make_stamp(20));
+  EXPECT_EQ((*read_cached_row(view, make_integer_key(7002), kLatest))->stamp, make_stamp(10));
+  EXPECT_EQ(*read_row(view, make_integer_key(20'000), kLatest), RowVersion());
+  EXPECT_EQ(cache->page_read_count, 2);
+}
+
+TEST_F(ShardViewTest, GreatestKeyLoadsOnlyTheLastRun) {
+  const ShardView view{
+      {}, {}, {build_load(0, 5000, 1, 10), build_load(10'000, 15'000, 1, 20), build_load(5000, 10'000, 1, 30)}};
+  const RangeRows result = *read_range(view, {}, kLatest, Direction::kBackward, {1});
+  EXPECT_EQ(result.rows.at(0).key, make_integer_key(14'999));
+  EXPECT_EQ(result.remaining, (KeyRange{{}, make_integer_key(14'999)}));
+  EXPECT_EQ(cache->page_read_count, 1);
+}
+
+TEST_F(ShardViewTest, ReadsEndAtTheBoundsOfTheView) {
+  const ShardView view{{make_integer_key(10), make_integer_key(20)}, {}, {build_load(0, 100, 1, 10)}};
+  const RangeRows forward = *read_range(view, {make_integer_key(15), {}}, kLatest, Direction::kForward, {});
+  EXPECT_EQ(forward.rows.size(), 5);
+  EXPECT_EQ(forward.remaining, (KeyRange{make_integer_key(20), {}}));
+  const RangeRows backward = *read_range(view, {{}, make_integer_key(13)}, kLatest, Direction::kBackward, {});
+  EXPECT_EQ(backward.rows.size(), 3);
+  EXPECT_EQ(backward.remaining, (KeyRange{{}, make_integer_key(10)}));
+  EXPECT_EQ(scan_range(view, {{make_integer_key(15), {}}, kLatest})->resume_key, make_integer_key(20));
+  EXPECT_EQ(scan_range(view, {view.range, kLatest})->resume_key, "");
+}
+
+TEST_F(ShardViewTest, CountingASingleRunReadsNothing) {
+  EXPECT_EQ(scan_all_rows({{}, {}, {build_load(0, 50'000, 1, 10)}}, {{}, kLatest})->size(), 50'000);
+  EXPECT_EQ(cache->scan_read_bytes, 0);
+}
+
+TEST_F(ShardViewTest, ScanRefusesColumnZero) {
+  EXPECT_TRUE(scan_range({}, {{}, kLatest, {ColumnId(0)}}).has_error(ErrorCode::kInvalidParameterValue));
+}
+
+TEST_F(ShardViewTest, BoundsSkipStripes) {
+  const RunPointer run = build_load(0, 100'000, 1, 10);
+  const auto rows =
+      *scan_all_rows({{}, {}, {run}}, {{}, kLatest, {ColumnId(1)}, {{ColumnId(1), int64_t{500}, int64_t{500}}}});
+  EXPECT_THAT(rows, testing::Contains(make_row({Cell::make_integer(500)})));
+  EXPECT_LT(cache->scan_read_bytes, estimate_run_size(*run, {}).size_bytes / 5);
+}
+
+TEST_F(ShardViewTest, SkippedStripesStillHideOlderVersions) {
+  const ShardView view{{}, {}, {build_load(0, 1000, 2, 20), build_load(0, 1000, 1, 10)}};
+  const ScanRequest request{{}, kLatest, {ColumnId(2)}, {{ColumnId(2), std::nullopt, int64_t{10}}}};
+  EXPECT_EQ(*scan_all_rows(view, request), std::vector(500, make_row({Cell::make_integer(10)})));
+}
+
+TEST_F(ShardViewTest, WideScansEvictNeitherPagesNorNarrowColumns) {
+  cache = std::make_unique<PageCache>(1 << 20);
+  const ShardView view{{}, {}, {build_load(0, 100'000, 1, 10)}};
+  ASSERT_TRUE(read_row(view, make_integer_key(5), kLatest));
+  ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(1), ColumnId(2)}}));
+  ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(3)}}));
+  ASSERT_GT(estimate_view_size(view).size_bytes, 2 << 20);
+  const uint64_t read_bytes = cache->scan_read_bytes;
+  ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(1), ColumnId(2)}}));
+  EXPECT_EQ(cache->scan_read_bytes, read_bytes);
+  EXPECT_TRUE(read_cached_row(view, make_integer_key(5), kLatest)->has_value());
+}
+
+TEST(LruCacheTest, EvictsTheLeastRecentlyUsedValue) {
+  LruCache<int> cache(10'000);
+  for (uint32_t i = 0; i < 100; ++i) {
+    cache.insert_value({1, i}, std::make_shared<int>(i), 1000, CachePriority::kHigh);
+    ASSERT_NE(cache.find_value({1, 0}), nullptr);
+    ASSERT_LE(cache.get_size_bytes(), 10'000);
+  }
+  cache.insert_value({2, 0}, std::make_shared<int>(), 20'000, CachePriority::kHigh);
+  EXPECT_EQ(cache.find_value({2, 0}), nullptr);
+  EXPECT_EQ(cache.find_value({1, 1}), nullptr);
+  EXPECT_EQ(*cache.find_value({1, 99}), 99);
+}
+
+TEST_F(ShardViewTest, KnownDictionariesAreSharedAndNotSentAgain) {
+  std::vector<KeyedVersion> versions;
+  for (uint64_t i = 0; i < 100; ++i) {
+    versions.push_back(make_row_version(i, make_stamp(1), make_row({Cell::make_bytes(make_address(i % 3))})));
+  }
+  const ShardView view{{}, {}, {build_run(versions)}};
+  ScanRequest request{{}, kLatest, {ColumnId(1)}};
+  const auto first = *ScanBatch::parse_bytes(scan_range(view, request)->batch);
+  request.known_dictionaries = first->get_dictionary_ids();
+  const std::string second_bytes = scan_range(view, request)->batch;
+  EXPECT_TRUE(ScanBatch::parse_bytes(second_bytes).has_error(ErrorCode::kDataCorrupted));
+  const auto second = *ScanBatch::parse_bytes(second_bytes, first.get());
+  DecodedColumn column;
+  ASSERT_TRUE(second->decode_column(0, 0, column));
+  ASSERT_NE(column.dictionary, nullptr);
+  EXPECT_THAT(request.known_dictionaries, testing::ElementsAre(column.dictionary->get_id()));
+  EXPECT_EQ(column.dictionary->get_values()[column.codes[4]], make_address(1));
+}
+
+TEST_F(ShardViewTest, EstimatesCoverOnlyTheRangeOfTheView) {
+  options.target_segment_bytes = 256 << 10;
+  const ShardView view{{make_integer_key(20'000), make_integer_key(60'000)}, {}, {build_load(0, 100'000, 1, 10)}};
+  EXPECT_NEAR(estimate_view_size(view).row_count, 40'000, 2 * kMaximumPageRows);
+  EXPECT_GT(estimate_middle_key(view), make_integer_key(38'000));
+  EXPECT_LT(estimate_middle_key(view), make_integer_key(42'000));
+  EXPECT_EQ(estimate_middle_key({{}, {}, {build_load(0, 10, 1, 10)}}), "");
+}
+
+TEST(MemtableTest, ReadersSeeExactSnapshotsDuringInserts) {
+  constexpr uint64_t kKeyCount = 1009;
+  constexpr uint64_t kVersionCount = 30'000;
+  const auto get_key = [](uint64_t lsn) { return make_integer_key(lsn * 389 % kKeyCount); };
+  auto memtable = std::make_shared<Memtable>();
+  std::atomic<uint64_t> applied_lsn = 0;
+  const auto read_snapshots = [&](Direction direction) {
+    for (uint64_t lsn = 0; lsn < kVersionCount;) {
+      lsn = applied_lsn.load();
+      const RangeRows result = *read_range({{}, {memtable}}, {}, Lsn(lsn), direction, {});
+      ASSERT_EQ(result.rows.size(), std::min(lsn, kKeyCount));
+      for (const auto& [key, version] : result.rows) {
+        const uint64_t written_lsn = version.stamp.visibility.value;
+        ASSERT_TRUE(lsn - written_lsn < kKeyCount && key == get_key(written_lsn) &&
+                    version.row == std::to_string(written_lsn));
+      }
+    }
+  };
+  const std::jthread forward_reader(read_snapshots, Direction::kForward);
+  const std::jthread backward_reader(read_snapshots, Direction::kBackward);
+  for (uint64_t lsn = 1; lsn <= kVersionCount; ++lsn) {
+    memtable->insert_version(get_key(lsn), VersionKind::kRow, Lsn(lsn), std::to_string(lsn));
+    applied_lsn = lsn;
+  }
+  EXPECT_EQ(memtable->get_version_count(), kVersionCount);
+  EXPECT_EQ(memtable->get_first_lsn(), Lsn(1));
+}
+
+}  // namespace
+}  // namespace sidedb
