@@ -77,8 +77,15 @@ class DelayPageClient final : public PageClient {
   Task<Result<RowReadResult>> read_row(RowRead read) override {
     co_await sleep_for(kReadDelay);
     RowReadResult result{.version = make_version(read.map)};
-    if (read.staged_load && load_big_endian<uint64_t>(read.key.data()) % 5 == 0) result.staged_version = result.version;
+    if (read.staged_load) result.staged_version = find_loaded_version(read.key);
     co_return result;
+  }
+
+  Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad probe) override {
+    co_await sleep_for(kReadDelay);
+    ProbeLoad::Response versions;
+    for (const std::string& key : probe.keys) versions.push_back(find_loaded_version(key));
+    co_return versions;
   }
 
   Task<Result<RangeReadResult>> read_range(ReadRange read) override {
@@ -99,6 +106,10 @@ class DelayPageClient final : public PageClient {
  private:
   static RowVersion make_version(MapId map) {
     return {VersionKind::kRow, {Lsn(1), Lsn(1)}, std::string(map == kShipments ? kShipmentBytes : kSmallRowBytes, 'x')};
+  }
+
+  static std::optional<RowVersion> find_loaded_version(const std::string& key) {
+    return load_big_endian<uint64_t>(key.data()) % 5 == 0 ? std::optional(make_version(kShipments)) : std::nullopt;
   }
 
   LogWriter& log_;

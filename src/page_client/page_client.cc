@@ -71,6 +71,12 @@ class RoutingPageClient final : public PageClient {
     }
   }
 
+  Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad probe) override {
+    return call_shard(bulk_, std::move(probe), [](const ShardMap& map, const ProbeLoad& request) {
+      return &map.find_shard_for_key(request.keys.front());
+    });
+  }
+
   Task<Result<CatalogPointer>> read_catalog_at(Lsn lsn) override {
     const CatalogPointer known_catalog = last_catalog_;
     const auto request = std::make_shared<const GetCatalogAt>(lsn, known_catalog ? known_catalog->lsn : Lsn());

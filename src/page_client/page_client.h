@@ -28,6 +28,7 @@ class PageClient {
   virtual Task<Result<ScanResponse>> scan_range(ScanRange scan) = 0;
   // range is inside one shard.
   virtual Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict request) = 0;
+  virtual Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad request) = 0;
 
   // The catalog at exactly lsn, from any page server.
   virtual Task<Result<CatalogPointer>> read_catalog_at(Lsn lsn) = 0;

@@ -25,6 +25,7 @@ struct RowRead {
   std::string key;
   ReadPosition position;
   LoadId staged_load;  // if set: also look the key up in this prepared load, whether or not it has been published
+  bool is_staged_only = false;  // with staged_load: RowReadResult::version is not needed
 };
 
 struct RowReadResult {
@@ -137,6 +138,17 @@ struct PrepareLoad {
   using Response = Ok;
   LoadManifest manifest;
   Lsn catalog_lsn;
+};
+
+// Looks keys up in a sealed load, for the primary's cache. The response has one element per key, as
+// RowReadResult::staged_version, and ends early if it grows large. kLoadNotSealed as for RowRead.
+struct ProbeLoad {
+  static constexpr std::string_view kMethod = "page_server.probe_load";
+  using Response = std::vector<std::optional<RowVersion>>;
+  LoadId load;
+  Lsn seal_lsn;
+  MapId map;
+  std::vector<std::string> keys;  // ascending, not empty, and inside one shard
 };
 
 // Returns a key in range that both a prepared load and the map at lsn hold, if any. range is inside one shard.

@@ -34,6 +34,7 @@ struct Executors {
         flush_pool(environment.create_thread_pool("flush", kFlushThreadCount, Priority::kForeground)),
         checkpoint_pool(environment.create_thread_pool("checkpoint", 1, Priority::kForeground)),
         urgent_compaction_pool(environment.create_thread_pool("urgent-compact", 1, Priority::kForeground)),
+        probe_pool(environment.create_thread_pool("probe", 1, Priority::kForeground)),
         bulk_pool(environment.create_thread_pool("bulk-work", settings.thread_count, Priority::kBulk)),
         compaction_pool(environment.create_thread_pool("compact", compaction_thread_count, Priority::kBulk)) {}
 
@@ -44,6 +45,7 @@ struct Executors {
   Executor& flush_pool;
   Executor& checkpoint_pool;
   Executor& urgent_compaction_pool;
+  Executor& probe_pool;
   Executor& bulk_pool;
   Executor& compaction_pool;
 };
@@ -113,7 +115,7 @@ class PageServer : public Node {
         staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
                  executors.bulk_pool),
         row_service_(store_, prepared_loads_, executors.read_pool),
-        scan_service_(store_, prepared_loads_, executors.bulk_pool),
+        scan_service_(store_, prepared_loads_, executors.bulk_pool, executors.probe_pool),
         metadata_service_(store_, checkpointer_) {}
 
   Status recover_staged_files(const std::vector<std::string>& file_names) { return staging_.recover_files(file_names); }
@@ -141,6 +143,7 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, *this, &PageServer::get_node_status);
     add_method(bulk_server_, scan_service_, &ScanService::scan_range);
     add_method(bulk_server_, scan_service_, &ScanService::find_load_conflict);
+    add_method(bulk_server_, scan_service_, &ScanService::probe_load);
     add_method(bulk_server_, staging_, &LoadStaging::upload_part);
     add_method(bulk_server_, staging_, &LoadStaging::finish_upload);
     add_method(bulk_server_, staging_, &LoadStaging::prepare_load);

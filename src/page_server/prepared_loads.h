@@ -47,4 +47,7 @@ class PreparedLoads {
   std::map<LoadId, Entry> entries_;
 };
 
+// Reads key from a view of a staged run. The version has no stamp; nullopt means that the load does not have key.
+Result<std::optional<RowVersion>> read_staged_row(const ShardView& view, std::string_view key);
+
 }  // namespace sidedb

@@ -70,8 +70,8 @@ Result<RowReadResult> RowService::read_from_disk(const ReadSnapshot& snapshot, c
     const KeyRange key_range{read.key, make_next_key(read.key)};
     SIDEDB_ASSIGN(RunPointer run,
                   prepared_loads_.make_staged_run(snapshot.get_catalog(), read.staged_load, read.map, key_range));
-    SIDEDB_ASSIGN(RowVersion version, read_row({key_range, {}, {std::move(run)}}, read.key, Lsn::get_maximum()));
-    if (std::exchange(version.stamp, {}).visibility) result.staged_version = std::move(version);
+    SIDEDB_ASSIGN(result.staged_version, read_staged_row({key_range, {}, {std::move(run)}}, read.key));
+    if (read.is_staged_only) return result;
   }
   SIDEDB_ASSIGN(const ShardView* contents, get_contents(snapshot, read));
   SIDEDB_ASSIGN(result.version, read_row(*contents, read.key, read.position.lsn));

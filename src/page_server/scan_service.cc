@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kApplyTimeout = 1s;
 constexpr size_t kMaximumQueuedRequests = 4096;
+constexpr size_t kMaximumProbeResponseBytes = 1 << 20;
 constexpr uint32_t kMaximumTargetBytes = 8 << 20;
 
 }  // namespace
@@ -52,6 +53,27 @@ Task<Result<std::optional<KeyedVersion>>> ScanService::find_load_conflict(FindLo
     remaining.begin = range.end;
   }
   co_return std::nullopt;
+}
+
+Task<Result<ProbeLoad::Response>> ScanService::probe_load(ProbeLoad request) {
+  if (request.keys.empty() || !std::ranges::is_sorted(request.keys)) {
+    co_return make_error(ErrorCode::kInvalidParameterValue, "the keys of a probe are empty or not sorted");
+  }
+  SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.seal_lsn, kApplyTimeout));
+  const ReadSnapshot snapshot(store_);
+  const KeyRange range{request.keys.front(), make_next_key(request.keys.back())};
+  SIDEDB_CO_ASSIGN(RunPointer run,
+                   prepared_loads_.make_staged_run(snapshot.get_catalog(), request.load, request.map, range));
+  const ShardView view{range, {}, {std::move(run)}};
+  co_return co_await run_blocking(probe_pool_, [&]() -> Result<ProbeLoad::Response> {
+    ProbeLoad::Response versions;
+    for (size_t size_bytes = 0; versions.size() < request.keys.size() && size_bytes < kMaximumProbeResponseBytes;) {
+      SIDEDB_ASSIGN(std::optional<RowVersion> version, read_staged_row(view, request.keys[versions.size()]));
+      size_bytes += version ? version->row.size() : 0;
+      versions.push_back(std::move(version));
+    }
+    return versions;
+  });
 }
 
 }  // namespace sidedb

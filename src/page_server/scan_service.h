@@ -1,4 +1,4 @@
-// Serves the bulk reads: scans, and the conflict checks of loads.
+// Serves the bulk reads: scans, and the conflict checks and probes of loads.
 #pragma once
 
 #include "page_server/messages.h"
@@ -10,14 +10,16 @@ namespace sidedb {
 // Belongs to the bulk loop.
 class ScanService {
  public:
-  ScanService(ReplicaStore& store, const PreparedLoads& prepared_loads, Executor& pool)
+  ScanService(ReplicaStore& store, const PreparedLoads& prepared_loads, Executor& pool, Executor& probe_pool)
       : store_(store),
         prepared_loads_(prepared_loads),
         pool_(pool),
+        probe_pool_(probe_pool),
         pool_slots_(store.get_config().settings.thread_count + 1) {}
 
   Task<Result<ScanResponse>> scan_range(ScanRange scan);
   Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict request);
+  Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad request);
 
   // Thread-safe.
   uint64_t get_sent_bytes() const { return sent_bytes_; }
@@ -29,6 +31,8 @@ class ScanService {
   ReplicaStore& store_;
   const PreparedLoads& prepared_loads_;
   Executor& pool_;
+  // One foreground thread: probes use the page cache, whose locks an idle-priority thread must not hold.
+  Executor& probe_pool_;
   Semaphore pool_slots_;  // keeps the pool's queue short, so that uploads and copies get their share
   std::atomic<uint64_t> sent_bytes_ = 0;
 };

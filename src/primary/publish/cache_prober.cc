@@ -1,38 +1,36 @@
 #include "primary/publish/cache_prober.h"
 
+#include <ranges>
+
 namespace sidedb {
 namespace {
 
-// Probes share the page servers' queues with the misses of transactions, so only this many are ever in flight.
-constexpr size_t kProbesPerBatch = 16;
+// A page server answers bulk probes on one thread, one key at a time, which paces them.
+constexpr size_t kKeysPerRound = 4096;
+constexpr size_t kKeysPerRequest = 512;
+constexpr size_t kConcurrentMisses = 32;
 constexpr size_t kShardsPerYield = 16;
 // The minimum access frequency of each pass over the cache.
 constexpr std::array<uint8_t, 4> kPassFrequencies = {CacheEntry::kMaximumFrequency / 2, 3, 1, 0};
 
 }  // namespace
 
-Task<Status> CacheProber::probe_cached_keys(TimePoint deadline) {
+Task<> CacheProber::probe_cached_keys(TimePoint deadline) {
   const size_t shard_count = shared_.cache.get_shard_count();
-  std::vector<CachedKey> keys;
   for (const uint8_t minimum_frequency : kPassFrequencies) {
     const auto needs_probe = [&](MapState& table, CacheEntry& entry) {
       return entry.frequency >= minimum_frequency && entry.revalidate(table) &&
              !RowFetcher::check_load_locally(publish_.get_load(), entry);
     };
-    for (size_t shard_index = 0; shard_index < shard_count || !keys.empty();) {
-      const TimePoint start_time = get_monotonic_time();
-      if (start_time >= deadline) co_return Ok{};
-      if (shard_index < shard_count && keys.size() < kProbesPerBatch) {
-        collect_keys(shard_index++, needs_probe, keys);
-        if (shard_index % kShardsPerYield == 0) co_await yield_to_loop();
-        continue;
-      }
-      SIDEDB_CO_TRY(co_await probe_batch(keys));
-      // Pausing for as long as the batch took makes the rate fall when page servers slow down.
-      co_await sleep_for(get_monotonic_time() - start_time);
+    std::vector<CachedKey> keys;
+    for (size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
+      if (get_monotonic_time() >= deadline) co_return;
+      collect_keys(shard_index, needs_probe, keys);
+      if (shard_index % kShardsPerYield == 0) co_await yield_to_loop();
+      if (keys.size() < kKeysPerRound && shard_index + 1 < shard_count) continue;
+      if (!co_await probe_in_bulk(std::exchange(keys, {}), deadline)) co_return;
     }
   }
-  co_return Ok{};
 }
 
 Task<Status> CacheProber::register_earlier_holders() {
@@ -46,7 +44,7 @@ Task<Status> CacheProber::register_earlier_holders() {
   std::vector<CachedKey> keys;
   for (size_t shard_index = 0; shard_index < shared_.cache.get_shard_count(); ++shard_index) {
     for (collect_keys(shard_index, needs_probe, keys); !keys.empty(); collect_keys(shard_index, needs_probe, keys)) {
-      while (!keys.empty()) SIDEDB_CO_TRY(co_await probe_batch(keys));
+      SIDEDB_CO_TRY(co_await probe_as_misses(std::exchange(keys, {})));
     }
     if (shard_index % kShardsPerYield == 0) co_await yield_to_loop();
   }
@@ -64,21 +62,74 @@ void CacheProber::collect_keys(size_t shard_index, absl::FunctionRef<bool(MapSta
     MapState* table = find_table(entry.map);
     if (table != nullptr && needs_probe(*table, entry)) keys.emplace_back(entry.map, entry.key);
   });
-  std::ranges::sort(keys);
 }
 
-Task<Status> CacheProber::probe_batch(std::vector<CachedKey>& keys) {
-  std::vector<std::shared_ptr<RowFetch>> fetches;
-  for (; !keys.empty() && fetches.size() < kProbesPerBatch; keys.pop_back()) {
-    const RowCache::EntryGuard entry = shared_.cache.access_key(keys.back().first, keys.back().second);
-    if (!entry->valid_lsn || entry->is_checked_against(publish_.get_load())) continue;
-    fetches.push_back(loop_.fetcher.join_fetch(*find_table(entry->map), *entry, owner_));
+Task<bool> CacheProber::probe_in_bulk(std::vector<CachedKey> keys, TimePoint deadline) {
+  const std::vector<ProbeLoad> requests = build_requests(std::move(keys));
+  std::vector<Future<Result<ProbeLoad::Response>>> responses;
+  responses.reserve(requests.size());
+  for (const ProbeLoad& request : requests) responses.push_back(start_task(loop_.page_client->probe_load(request)));
+  std::vector<CachedKey> unanswered_keys;
+  for (size_t i = 0; i < requests.size(); ++i) {
+    std::optional<Result<ProbeLoad::Response>> response =
+        co_await responses[i].wait_for(deadline - get_monotonic_time());
+    if (!response || !*response || (*response)->empty()) co_return false;
+    for (const std::string& key : requests[i].keys | std::views::drop((*response)->size())) {
+      unanswered_keys.emplace_back(requests[i].map, key);
+    }
+    store_results(requests[i], **std::move(response));
   }
-  loop_.metrics.publish_probes.add(fetches.size());
-  for (const std::shared_ptr<RowFetch>& fetch : fetches) {
-    SIDEDB_CO_TRY(co_await RowFetcher::wait_for_fetch(fetch, *owner_));
+  if (unanswered_keys.empty()) co_return true;
+  co_return co_await probe_in_bulk(std::move(unanswered_keys), deadline);
+}
+
+std::vector<ProbeLoad> CacheProber::build_requests(std::vector<CachedKey> keys) const {
+  std::ranges::sort(keys);
+  const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
+  std::vector<ProbeLoad> requests;
+  const Shard* previous_shard = nullptr;
+  for (auto& [map, key] : keys) {
+    const ShardMap* shard_map = catalog->find_map(map);
+    if (shard_map == nullptr) continue;
+    const Shard* shard = &shard_map->find_shard_for_key(key);
+    if (std::exchange(previous_shard, shard) != shard || requests.back().keys.size() == kKeysPerRequest) {
+      requests.push_back({publish_.get_load().id, publish_.get_load().seal_lsn, map});
+    }
+    requests.back().keys.push_back(std::move(key));
   }
-  co_return publish_.check_cancellation();
+  return requests;
+}
+
+void CacheProber::store_results(const ProbeLoad& request, ProbeLoad::Response versions) {
+  const MapState& table = *find_table(request.map);
+  const bool needs_precedence = publish_.get_load().begin.policy == ConflictPolicy::kKeepNewer;
+  const size_t count = std::min(versions.size(), request.keys.size());
+  for (size_t i = 0; i < count; ++i) {
+    std::optional<RowPointer> loaded_row = convert_staged_version(std::move(versions[i]));
+    const RowCache::EntryGuard entry = shared_.cache.access_key(request.map, request.keys[i]);
+    // An absence without a precedence may be inferred, and hide a tombstone that wins against the loaded row.
+    if (!entry->revalidate(table) || (loaded_row && needs_precedence && !entry->version.stamp.precedence)) continue;
+    entry->set_load_check(request.seal_lsn, std::move(loaded_row));
+  }
+  loop_.metrics.publish_probes.add(count);
+}
+
+Task<Status> CacheProber::probe_as_misses(std::vector<CachedKey> keys) {
+  std::ranges::sort(keys);
+  while (!keys.empty()) {
+    std::vector<std::shared_ptr<RowFetch>> fetches;
+    for (; !keys.empty() && fetches.size() < kConcurrentMisses; keys.pop_back()) {
+      const RowCache::EntryGuard entry = shared_.cache.access_key(keys.back().first, keys.back().second);
+      if (!entry->has_holder_read || entry->is_checked_against(publish_.get_load())) continue;
+      fetches.push_back(loop_.fetcher.join_fetch(*find_table(entry->map), *entry, owner_));
+    }
+    loop_.metrics.publish_probes.add(fetches.size());
+    for (const std::shared_ptr<RowFetch>& fetch : fetches) {
+      SIDEDB_CO_TRY(co_await RowFetcher::wait_for_fetch(fetch, *owner_));
+    }
+    SIDEDB_CO_TRY(publish_.check_cancellation());
+  }
+  co_return Ok{};
 }
 
 }  // namespace sidedb

@@ -13,9 +13,9 @@ class CacheProber {
               LockOwnerPointer owner)
       : shared_(shared), loop_(loop), publish_(publish), tables_(std::move(tables)), owner_(std::move(owner)) {}
 
-  // Checks cached keys, the most frequently used first, until all are checked or deadline has passed. The rest become
-  // misses at the publish.
-  Task<Status> probe_cached_keys(TimePoint deadline);
+  // Checks cached keys, the most frequently used first, until all are checked, a probe fails or deadline has passed.
+  // The rest become misses at the publish.
+  Task<> probe_cached_keys(TimePoint deadline);
   // In kTracking: registers the transactions that locked a key of the load before that phase.
   Task<Status> register_earlier_holders();
 
@@ -23,11 +23,15 @@ class CacheProber {
   using CachedKey = std::pair<MapId, std::string>;
 
   MapState* find_table(MapId map) const;
-  // Appends the keys of one shard for which needs_probe() is true, in a deterministic order.
+  // Appends the keys of one cache shard for which needs_probe() is true, in no particular order.
   void collect_keys(size_t shard_index, absl::FunctionRef<bool(MapState&, CacheEntry&)> needs_probe,
                     std::vector<CachedKey>& keys);
-  // Removes one batch from the end of keys and probes it.
-  Task<Status> probe_batch(std::vector<CachedKey>& keys);
+  // Sends keys in bulk requests, which no transaction waits for. Returns false after a failure or at deadline.
+  Task<bool> probe_in_bulk(std::vector<CachedKey> keys, TimePoint deadline);
+  std::vector<ProbeLoad> build_requests(std::vector<CachedKey> keys) const;
+  void store_results(const ProbeLoad& request, ProbeLoad::Response versions);
+  // Probes keys as misses do. A transaction that locks one of them shares its probe.
+  Task<Status> probe_as_misses(std::vector<CachedKey> keys);
 
   SharedState& shared_;
   LoopState& loop_;

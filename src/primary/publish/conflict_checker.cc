@@ -60,7 +60,8 @@ Task<Status> ConflictChecker::check_rows(std::span<const WrittenRow> rows) {
   const ReadPosition position{shared_.sequencer.get_visible_lsn(), load_.seal_lsn};
   std::vector<Task<Result<RowReadResult>>> probes;
   for (const WrittenRow& row : rows) {
-    probes.push_back(loop_.page_client->read_row({row.table, std::string(row.key), position, load_.id}));
+    probes.push_back(
+        loop_.page_client->read_row({row.table, std::string(row.key), position, load_.id, /*is_staged_only=*/true}));
   }
   loop_.metrics.publish_probes.add(rows.size());
   const std::vector<Result<RowReadResult>> results = co_await wait_for_all(std::move(probes));

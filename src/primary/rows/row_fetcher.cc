@@ -12,6 +12,11 @@ VisibleVersion convert_version(RowVersion version) {
 
 }  // namespace
 
+std::optional<RowPointer> convert_staged_version(std::optional<RowVersion> version) {
+  if (!version) return std::nullopt;
+  return convert_version(*std::move(version)).row;
+}
+
 RecentLookup find_local_version(MapState& map, std::string_view key, Lsn snapshot) {
   RecentLookup lookup = map.get_recent_versions().find_version(key, snapshot);
   if (!lookup.version && lookup.base_lsn < map.get_created_lsn()) lookup.version.emplace();
@@ -44,7 +49,9 @@ std::shared_ptr<RowFetch> RowFetcher::join_fetch(MapState& map, CacheEntry& entr
   if (!entry.fetch) {
     entry.fetch = std::make_shared<RowFetch>();
     ++pending_fetch_count_;
-    spawn_on(get_current_loop(), [this, map = map.shared_from_this(), &entry] { return run_fetch(map, &entry); });
+    const bool has_version = entry.revalidate(map) && entry.version.stamp.precedence;
+    spawn_on(get_current_loop(),
+             [this, map = map.shared_from_this(), &entry, has_version] { return run_fetch(map, &entry, has_version); });
   }
   if (waiter) entry.fetch->waiters.push_back(waiter);
   return entry.fetch;
@@ -61,15 +68,16 @@ Task<Result<VisibleVersion>> RowFetcher::read_stored_version(MapId map, std::str
   co_return convert_version(std::move(result.version));
 }
 
-Task<> RowFetcher::run_fetch(MapStatePointer map, CacheEntry* pinned_entry) {
+Task<> RowFetcher::run_fetch(MapStatePointer map, CacheEntry* pinned_entry, bool has_version) {
   const std::string& key = pinned_entry->key;
   const std::shared_ptr<StagedPublish> publish = map->get_staged_publish();
   const bool probes_load = publish && may_contain_key(publish->get_load(), map->get_id(), key);
+  const bool is_staged_only = probes_load && has_version;
   const Lsn lsn = sequencer_.get_visible_lsn();
   RecentLookup lookup = map->get_recent_versions().find_version(key, lsn);
   const ReadPosition position{lsn, std::max(lookup.base_lsn, map->get_created_lsn())};
-  Result<RowReadResult> response =
-      co_await page_client_.read_row({map->get_id(), key, position, probes_load ? publish->get_load().id : LoadId()});
+  Result<RowReadResult> response = co_await page_client_.read_row(
+      {map->get_id(), key, position, probes_load ? publish->get_load().id : LoadId(), is_staged_only});
   --pending_fetch_count_;
   // A load that cannot be read fails its publish, never a transaction: the waiters fetch again without it.
   if (!response && probes_load) publish->cancel(response.get_error());
@@ -79,11 +87,11 @@ Task<> RowFetcher::run_fetch(MapStatePointer map, CacheEntry* pinned_entry) {
   if (response) {
     entry->revalidate(*map);
     const bool is_recent = lookup.version && !lookup.is_inferred;
-    entry->set_version(is_recent ? *std::move(lookup.version) : convert_version(std::move(response->version)), lsn);
+    if (!is_staged_only) {
+      entry->set_version(is_recent ? *std::move(lookup.version) : convert_version(std::move(response->version)), lsn);
+    }
     if (publish && publish->get_phase() != PublishPhase::kFinished) {
-      std::optional<RowPointer> loaded_row;
-      if (response->staged_version) loaded_row = convert_version(*std::move(response->staged_version)).row;
-      entry->set_load_check(publish->get_load().seal_lsn, std::move(loaded_row));
+      entry->set_load_check(publish->get_load().seal_lsn, convert_staged_version(std::move(response->staged_version)));
     } else {
       entry->set_load_check(Lsn(), std::nullopt);
     }

@@ -31,7 +31,8 @@ class RowFetcher {
   Task<Result<VisibleVersion>> read_stored_version(MapId map, std::string key, Lsn snapshot, Lsn base_lsn);
 
  private:
-  Task<> run_fetch(MapStatePointer map, CacheEntry* pinned_entry);
+  // has_version: the entry has the newest version with its exact stamp, so only a load needs to be read.
+  Task<> run_fetch(MapStatePointer map, CacheEntry* pinned_entry, bool has_version);
   Task<> read_greatest_key(MapStatePointer map);
 
   Sequencer& sequencer_;
@@ -39,6 +40,9 @@ class RowFetcher {
   PageClient& page_client_;
   size_t pending_fetch_count_ = 0;
 };
+
+// The argument of CacheEntry::set_load_check() for a page server's answer.
+std::optional<RowPointer> convert_staged_version(std::optional<RowVersion> version);
 
 // RecentVersions::find_version(), which also finds the absence of key while page servers have nothing of map.
 RecentLookup find_local_version(MapState& map, std::string_view key, Lsn snapshot);

@@ -28,16 +28,24 @@ class FakeCluster::Client final : public PageClient {
   Task<Result<RowReadResult>> read_row(RowRead read) override {
     ++cluster_.row_read_count;
     SIDEDB_CO_ASSIGN(const Lsn lsn, co_await wait_for_position(read.position));
-    RowReadResult result{.version = cluster_.get_version(read.map, read.key, lsn)};
+    RowReadResult result;
+    if (!read.is_staged_only) result.version = cluster_.get_version(read.map, read.key, lsn);
     if (read.staged_load) {
-      const std::scoped_lock lock(cluster_.mutex_);
-      const auto load = cluster_.state_.staged_loads.find(read.staged_load);
-      if (load == cluster_.state_.staged_loads.end()) co_return make_error(ErrorCode::kLoadNotSealed, "not staged");
-      const auto& rows = load->second[read.map];
-      if (rows.contains(read.key)) result.staged_version = RowVersion{VersionKind::kRow, {}, rows.at(read.key)};
+      SIDEDB_CO_ASSIGN(result.staged_version, read_staged_row(read.staged_load, read.map, read.key));
     }
     co_await delay_response();
     co_return result;
+  }
+
+  Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad probe) override {
+    SIDEDB_CHECK(std::ranges::is_sorted(probe.keys));
+    ProbeLoad::Response versions;
+    for (const std::string& key : probe.keys) {
+      SIDEDB_CO_ASSIGN(versions.emplace_back(), read_staged_row(probe.load, probe.map, key));
+      if (draw_below(16) == 0) break;
+    }
+    co_await delay_response();
+    co_return versions;
   }
 
   Task<Result<RangeReadResult>> read_range(ReadRange read) override {
@@ -80,6 +88,15 @@ class FakeCluster::Client final : public PageClient {
   Task<Result<CatalogPointer>> read_catalog_at(Lsn) override { abort_process("the primary has the catalog"); }
 
  private:
+  Result<std::optional<RowVersion>> read_staged_row(LoadId id, MapId map, const std::string& key) {
+    const std::scoped_lock lock(cluster_.mutex_);
+    const auto load = cluster_.state_.staged_loads.find(id);
+    if (load == cluster_.state_.staged_loads.end()) return make_error(ErrorCode::kLoadNotSealed, "not staged");
+    const auto& rows = load->second[map];
+    if (!rows.contains(key)) return std::nullopt;
+    return RowVersion{VersionKind::kRow, {}, rows.at(key)};
+  }
+
   // The position at which the server answers: anywhere from not_modified_since to lsn.
   Task<Result<Lsn>> wait_for_position(ReadPosition position) {
     SIDEDB_CHECK(position.not_modified_since <= position.lsn);

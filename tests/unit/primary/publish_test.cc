@@ -45,7 +45,7 @@ TEST(PublishTest, ProbesDoNotGrowWithTheLoad) {
     std::map<std::string, std::string> rows;
     for (int i = 0; i < 10'000; ++i) rows[std::to_string(i)] = "loaded";
     EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)));
-    EXPECT_EQ(fixture.get_cluster().row_read_count, 1);
+    EXPECT_EQ(fixture.get_metric("publish_probes"), 1);
     EXPECT_EQ(co_await fixture.read_newest("9999"), "loaded");
   });
 }
