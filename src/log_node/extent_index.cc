@@ -11,7 +11,8 @@ constexpr uint64_t kExtentBytes = uint64_t{512} << 10;
 Result<LogEntries> read_extent(const LogExtent& extent, Lsn from_lsn) {
   LogEntries entries;
   LogPosition next = extent.start;
-  SIDEDB_TRY(scan_log_file(*extent.file, extent.begin_offset, extent.end_offset, [&](LogEntry entry, uint64_t) {
+  SIDEDB_TRY(scan_log_file(*extent.file, extent.begin_offset, extent.end_offset, [&](ScannedEntry scanned) {
+    LogEntry& entry = scanned.entry;
     if (entry.get_start() != next || next.lsn >= extent.end_lsn) return;
     next = entry.get_end();
     if (next.lsn > from_lsn) entries.push_back(std::make_shared<LogEntry>(std::move(entry)));

@@ -34,7 +34,8 @@ Result<std::shared_ptr<const LogFile>> LogDirectory::open_file(LogFileName name,
   return std::make_shared<const LogFile>(LogFile{name, std::move(file)});
 }
 
-Status LogDirectory::open_files(absl::FunctionRef<void(const LogEntry&, const WriteLocation&)> visit_entry) {
+Status LogDirectory::open_files(
+    absl::FunctionRef<void(ScannedEntry, const std::shared_ptr<const LogFile>&)> visit_entry) {
   SIDEDB_TRY(file_system_.create_directories(path_));
   SIDEDB_TRY(file_system_.sync_directory(path_));
   SIDEDB_ASSIGN(const auto file_names, file_system_.list_directory(path_));
@@ -43,12 +44,11 @@ Status LogDirectory::open_files(absl::FunctionRef<void(const LogEntry&, const Wr
     if (!name) continue;
     next_sequence_ = name->sequence + 1;
     SIDEDB_ASSIGN(const auto file, open_file(*name, OpenMode::kReadWrite));
-    SIDEDB_TRY(file->file->sync());
     SIDEDB_ASSIGN(const uint64_t size, file->file->get_size());
     bool has_entries = false;
-    SIDEDB_TRY(scan_log_file(*file, 0, size, [&](const LogEntry& entry, uint64_t offset) {
+    SIDEDB_TRY(scan_log_file(*file, 0, size, [&](ScannedEntry scanned) {
       has_entries = true;
-      visit_entry(entry, {file, offset});
+      visit_entry(std::move(scanned), file);
     }));
     (has_entries ? full_files_ : obsolete_files_).push_back({file, size});
   }

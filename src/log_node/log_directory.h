@@ -23,9 +23,9 @@ class LogDirectory {
 
   explicit LogDirectory(const NodeConfig& config);
 
-  // Calls visit_entry for every intact entry, in the order of writing, and makes them durable. Files that exist now
+  // Calls visit_entry for every intact entry, in the order of writing. Files that exist now
   // are not appended to, because a torn write may have left entries after their end. Call it once, first. It blocks.
-  Status open_files(absl::FunctionRef<void(const LogEntry&, const WriteLocation&)> visit_entry);
+  Status open_files(absl::FunctionRef<void(ScannedEntry, const std::shared_ptr<const LogFile>&)> visit_entry);
 
   // Appends entries durably. After kDiskFull, the next call must have the same entries. One call at a time; it blocks.
   Result<WriteLocation> write_entries(const LogEntries& entries);

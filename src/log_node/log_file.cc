@@ -77,7 +77,7 @@ std::string_view encode_log_write(const LogEntries& entries, uint64_t salt, uint
 }
 
 Status scan_log_file(const LogFile& file, uint64_t begin_offset, uint64_t end_offset,
-                     absl::FunctionRef<void(LogEntry, uint64_t)> visit_entry) {
+                     absl::FunctionRef<void(ScannedEntry)> visit_entry) {
   // The buffer extends past the window by the largest entry that can start inside it.
   const AlignedBuffer buffer(std::min(end_offset - round_down_to_block(begin_offset),
                                       kScanWindowBytes + sizeof(EntryHeader) + kMaximumLogEntryBytes));
@@ -99,9 +99,9 @@ Status scan_log_file(const LogFile& file, uint64_t begin_offset, uint64_t end_of
         return make_error(ErrorCode::kFeatureNotSupported, "{} has format version {}; this release reads {}",
                           format_log_file_name(file.name), header->format_version, kFileFormatVersion);
       }
-      visit_entry({Term(header->term), Term(header->previous_term), Lsn(header->start_lsn), Lsn(header->boundary_lsn),
-                   std::string(bytes.substr(sizeof(EntryHeader), header->payload_bytes))},
-                  offset);
+      LogEntry entry{Term(header->term), Term(header->previous_term), Lsn(header->start_lsn), Lsn(header->boundary_lsn),
+                     std::string(bytes.substr(sizeof(EntryHeader), header->payload_bytes))};
+      visit_entry({std::move(entry), offset, header->starts_write != 0});
       offset += sizeof(EntryHeader) + header->payload_bytes;
     }
   }

@@ -28,15 +28,21 @@ struct LogFile {
   std::unique_ptr<File> file;
 };
 
+struct ScannedEntry {
+  LogEntry entry;
+  uint64_t offset = 0;
+  bool starts_write = false;
+};
+
 // The bytes that entry occupies in a file.
 size_t get_stored_size(const LogEntry& entry);
 
 // Encodes entries as one write at offset, which is a block boundary. Returns a part of buffer, which grows if needed.
 std::string_view encode_log_write(const LogEntries& entries, uint64_t salt, uint64_t offset, AlignedBuffer& buffer);
 
-// Calls visit_entry(entry, offset) for the intact entries in [begin_offset, end_offset). begin_offset is zero or the
+// Calls visit_entry for the intact entries in [begin_offset, end_offset). begin_offset is zero or the
 // offset of an entry. After damaged bytes it continues at the next write. It blocks.
 Status scan_log_file(const LogFile& file, uint64_t begin_offset, uint64_t end_offset,
-                     absl::FunctionRef<void(LogEntry, uint64_t)> visit_entry);
+                     absl::FunctionRef<void(ScannedEntry)> visit_entry);
 
 }  // namespace sidedb

@@ -36,30 +36,45 @@ Task<Result<LogStore::RecoveryResult>> LogStore::recover_log() {
   history_ = TermHistory(start);
   boundary_ = start;
   RecoveryResult result{start.term};
-  const auto replay_entry = [&](const LogEntry& entry, const LogDirectory::WriteLocation& location) {
-    result.highest_term = std::max(result.highest_term, entry.term);
-    if (entry.start_lsn < start.lsn) {
-      history_ = TermHistory(start);
-      boundary_ = start;
-      extents_ = {};
-    } else if (history_.contains(entry.get_start())) {
-      history_.add_entry(entry);
-      boundary_ = entry.get_boundary();
-      extents_.add_entry(entry, location.file, location.offset);
-    } else {
-      result.lost_position = entry.get_boundary();
-      return;
-    }
-    result.lost_position = {};
-  };
-  SIDEDB_CO_TRY(co_await run_blocking(write_thread_, [&] { return directory_.open_files(replay_entry); }));
+  SIDEDB_CO_TRY(co_await run_blocking(write_thread_, [&] {
+    return directory_.open_files(
+        [&](ScannedEntry scanned, const auto& file) { replay_entry(std::move(scanned), file, result); });
+  }));
   if (checkpoint.has_error(ErrorCode::kDataCorrupted) && !result.lost_position.lsn && !boundary_.lsn) {
     // No entry shows how far the log reached.
     result.lost_position = {Term::get_maximum(), Lsn::get_maximum()};
   }
   flushed_ = boundary_;
   advance_commit(start);
+
+  // The last write may be readable without being durable, and if its fsync failed, another fsync would not help. So it
+  // is written again, and the node's recovery ends only after that.
+  batch_ = cache_.list_entries(start.lsn, std::numeric_limits<size_t>::max());
+  unwritten_entries_.assign(batch_.begin(), batch_.end());
+  for (const LogEntryPointer& entry : batch_) appended_bytes_ += entry->bytes.size();
   co_return result;
+}
+
+// Leaves in cache_ the entries of the last write that changed the log.
+void LogStore::replay_entry(ScannedEntry scanned, const std::shared_ptr<const LogFile>& file, RecoveryResult& result) {
+  const LogEntry& entry = scanned.entry;
+  result.highest_term = std::max(result.highest_term, entry.term);
+  if (entry.start_lsn < checkpoint_.position.lsn) {
+    history_ = TermHistory(checkpoint_.position);
+    boundary_ = checkpoint_.position;
+    extents_ = {};
+    cache_ = {};
+    result.lost_position = {};
+  } else if (!history_.contains(entry.get_start())) {
+    result.lost_position = entry.get_boundary();
+  } else if (!history_.contains(entry.get_end())) {
+    history_.add_entry(entry);
+    boundary_ = entry.get_boundary();
+    extents_.add_entry(entry, file, scanned.offset);
+    if (scanned.starts_write) cache_ = {};
+    cache_.add_entry(std::make_shared<LogEntry>(std::move(scanned.entry)));
+    result.lost_position = {};
+  }
 }
 
 Task<> LogStore::run_maintenance(std::function<bool()> may_release_files) {

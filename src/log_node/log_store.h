@@ -59,6 +59,8 @@ class LogStore {
   Task<Status> install_checkpoint(LogCheckpoint checkpoint);
 
  private:
+  void replay_entry(ScannedEntry scanned, const std::shared_ptr<const LogFile>& file, RecoveryResult& result);
+
   // These three require mutex_.
   bool append_entry(const LogEntryPointer& entry);
   void schedule_write();

@@ -56,7 +56,8 @@ class LogFileTest : public testing::Test {
 
   std::vector<uint64_t> scan_end_lsns() const {
     std::vector<uint64_t> lsns;
-    EXPECT_TRUE(scan_log_file(*file, 0, contents.size(), [&](const LogEntry& entry, uint64_t) {
+    EXPECT_TRUE(scan_log_file(*file, 0, contents.size(), [&](const ScannedEntry& scanned) {
+      const LogEntry& entry = scanned.entry;
       EXPECT_EQ(entry.bytes, make_entry(entry.get_start(), entry.get_end())->bytes);
       lsns.push_back(entry.get_end().lsn.value);
     }));
@@ -65,8 +66,9 @@ class LogFileTest : public testing::Test {
 
   ExtentIndex build_index() const {
     ExtentIndex index;
-    EXPECT_TRUE(scan_log_file(*file, 0, contents.size(),
-                              [&](const LogEntry& entry, uint64_t offset) { index.add_entry(entry, file, offset); }));
+    EXPECT_TRUE(scan_log_file(*file, 0, contents.size(), [&](const ScannedEntry& scanned) {
+      index.add_entry(scanned.entry, file, scanned.offset);
+    }));
     return index;
   }
 

@@ -1,0 +1,1 @@
+sidedb_add_test(simulation sidedb_simulator sidedb_log_node)

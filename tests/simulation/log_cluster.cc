@@ -1,0 +1,268 @@
+#include "simulation/log_cluster.h"
+
+#include <gtest/gtest.h>
+
+#include "catalog/log_record.h"
+#include "log_node/log_node.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint32_t kMapCount = 2;
+
+std::vector<MapRange> make_full_filter() { return {{MapId(1), {}}, {MapId(2), {}}}; }
+
+std::string make_random_record(EventQueue& events, const LogWorkload& workload) {
+  std::vector<CatalogChange> changes;
+  if (events.draw_chance(0.05)) changes.emplace_back(ClaimController{"controller"});
+  std::string record;
+  begin_log_record(record, changes);
+  for (uint32_t map = 1; map <= kMapCount; ++map) {
+    const bool is_large = events.draw_chance(workload.large_record_probability / kMapCount);
+    const std::string row(events.draw_integer(is_large ? 4 * kMaximumLogEntryBytes : 600), 'r');
+    append_mutation(record, {MapId(map), VersionKind::kRow, fmt::format("{:016x}", events.draw_bits()), row});
+  }
+  finish_log_record(record);
+  return record;
+}
+
+}  // namespace
+
+class LogCluster::WriterNode : public Node {
+ public:
+  WriterNode(LogCluster& cluster, const NodeConfig* config) : cluster_(cluster), config_(*config) {}
+  ~WriterNode() override { cluster_.checker.writers.erase(writer_.get()); }
+
+  Task<> run_workload() {
+    writer_ = co_await LogWriter::win_election(cluster_.config, config_);
+    const CatalogPointer catalog = writer_->get_initial_catalog();
+    EXPECT_EQ(catalog->primary, config_.name);
+    EXPECT_EQ(catalog->lsn, writer_->get_end_lsn());
+    if (catalog->term >= cluster_.checker.get_term()) cluster_.primary_name_ = config_.name;
+    cluster_.checker.writers.insert(writer_.get());
+    EventQueue& events = cluster_.simulation.get_events();
+    for (;; co_await sleep_for(events.draw_duration(0ms, cluster_.workload.maximum_append_interval))) {
+      if (cluster_.workload.is_truncating) writer_->set_truncation_lsn(std::ranges::min(cluster_.reader_lsns_));
+      if (cluster_.workload.is_appending && pending_count_ < 100) {
+        spawn(commit_record(make_random_record(events, cluster_.workload)));
+      }
+    }
+  }
+
+ private:
+  Task<> commit_record(std::string record) {
+    const Duration append_time = cluster_.simulation.get_events().get_time();
+    const Lsn lsn = writer_->append(record);
+    ++pending_count_;
+    while (!co_await writer_->get_commit_watermark().wait_until(lsn, 1h)) continue;
+    --pending_count_;
+    cluster_.checker.add_acknowledgment(lsn, record);
+    cluster_.acknowledged_append_time_ = std::max(cluster_.acknowledged_append_time_, append_time);
+  }
+
+  LogCluster& cluster_;
+  const NodeConfig& config_;
+  std::unique_ptr<LogWriter> writer_;
+  size_t pending_count_ = 0;
+};
+
+// Its position survives restarts, like a page server's.
+class LogCluster::ReaderNode : public Node {
+ public:
+  ReaderNode(LogCluster& cluster, size_t index) : cluster_(cluster), index_(index) {}
+
+  Task<> run_workload() {
+    Lsn& lsn = cluster_.reader_lsns_[index_];
+    std::optional<MapRange> filter;
+    reader_->set_filter(make_full_filter());
+    for (;;) {
+      while (!cluster_.workload.is_reading) co_await sleep_for(10ms);
+      EventQueue& events = cluster_.simulation.get_events();
+      if (index_ > 0 && (!filter || events.draw_chance(0.05))) {
+        filter = {MapId(1 + events.draw_integer(kMapCount)), {std::to_string(events.draw_integer(8)), "c"}};
+        reader_->set_filter({*filter});
+      }
+      const Result<LogBatch> batch = co_await reader_->read_batch(lsn);
+      if (!batch) {
+        ADD_FAILURE() << batch.get_error().message;
+        co_return;
+      }
+      cluster_.checker.add_batch(lsn, *batch, filter);
+      lsn = batch->end_lsn;
+    }
+  }
+
+ private:
+  LogCluster& cluster_;
+  const size_t index_;
+  std::unique_ptr<LogReader> reader_ = LogReader::create(cluster_.config);
+};
+
+class LogCluster::PinningNode : public Node {
+ public:
+  explicit PinningNode(LogCluster& cluster) : cluster_(cluster) {}
+
+  Task<> run_workload() {
+    LogChecker& checker = cluster_.checker;
+    for (;; co_await sleep_for(cluster_.simulation.get_events().draw_duration(0ms, 200ms))) {
+      if (!cluster_.workload.is_pinning) continue;
+      const Lsn acknowledged_lsn = checker.get_acknowledged_lsn();
+      const Result<Lsn> lsn = co_await reader_->read_latest_lsn(1s);
+      if (!lsn) continue;
+      EXPECT_GE(*lsn, acknowledged_lsn);
+      if (const auto catalog = co_await reader_->read_catalog(*lsn, 1s)) checker.add_catalog(*lsn, **catalog, false);
+      if (const auto start = co_await reader_->read_checkpoint(1s))
+        checker.add_catalog(start->first, *start->second, true);
+    }
+  }
+
+ private:
+  LogCluster& cluster_;
+  std::unique_ptr<LogReader> reader_ = LogReader::create(cluster_.config);
+};
+
+class LogCluster::PageServerNode : public Node {
+ public:
+  PageServerNode(LogCluster& cluster, const NodeConfig* config) : cluster_(cluster), config_(*config) {}
+
+  Task<> run_workload() {
+    server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
+    EXPECT_TRUE(server_.listen(config_.get_rpc_address()));
+    co_return;
+  }
+
+ private:
+  Task<Result<NodeStatus>> get_status() const {
+    NodeStatus status;
+    status.metrics["applied_lsn"] = cluster_.page_server_lsn.value;
+    co_return status;
+  }
+
+  LogCluster& cluster_;
+  const NodeConfig& config_;
+  RpcServer server_;
+};
+
+template <typename NodeType, typename... Arguments>
+void LogCluster::add_client(const std::string& name, Arguments... arguments) {
+  machines_.push_back(&simulation.add_machine(name, [this, arguments...]() -> Task<Result<std::unique_ptr<Node>>> {
+    auto node = std::make_unique<NodeType>(*this, arguments...);
+    spawn(node->run_workload());
+    co_return node;
+  }));
+}
+
+LogCluster::LogCluster(uint64_t seed, const LogClusterOptions& options)
+    : reader_lsns_(options.reader_count), simulation(seed) {
+  const auto add_config = [&](const std::string& name, Role role) {
+    config.nodes.push_back({.name = name, .role = role, .host = name, .port = 1000, .data_directory = "/data"});
+    config.nodes.back().settings.log_file_bytes = options.log_file_bytes;
+    config.nodes.back().settings.log_recovery_grace_ms = options.log_recovery_grace_ms;
+  };
+  for (size_t index = 0; index < options.log_node_count; ++index)
+    add_config(fmt::format("log-{}", index), Role::kLogNode);
+  add_config("primary", Role::kPrimary);
+  if (options.has_standby) add_config("standby", Role::kStandby);
+  add_config("page-server", Role::kPageServer);
+
+  log_nodes_ = config.list_nodes(Role::kLogNode);
+  for (const NodeConfig* node : log_nodes_) {
+    machines_.push_back(&simulation.add_machine(node->name, [this, node] { return start_log_node(config, *node); }));
+  }
+  for (const NodeConfig* node : config.list_primary_candidates()) add_client<WriterNode>(node->name, node);
+  for (size_t index = 0; index < options.reader_count; ++index)
+    add_client<ReaderNode>(fmt::format("reader-{}", index), index);
+  add_client<PinningNode>("pinning-client");
+  add_client<PageServerNode>("page-server", config.find_node("page-server"));
+  observer_ = &simulation.add_machine("observer");
+}
+
+void LogCluster::block_links(const SimulatedMachine& left, const SimulatedMachine& right) {
+  simulation.get_network().block_link(left.get_name(), right.get_name());
+  simulation.get_network().block_link(right.get_name(), left.get_name());
+}
+
+bool LogCluster::run_until(const std::function<bool()>& is_done, Duration timeout) {
+  return simulation.run_until(
+      [&] {
+        if (!testing::Test::HasFatalFailure()) checker.check_leases();
+        // An injected sync failure may still be pending.
+        if (is_healed_) std::ranges::for_each(machines_, &SimulatedMachine::start);
+        return is_done();
+      },
+      timeout);
+}
+
+void LogCluster::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+bool LogCluster::wait_for_commit(Duration timeout) {
+  const Duration start_time = simulation.get_events().get_time();
+  return run_until([&] { return acknowledged_append_time_ > start_time; }, timeout);
+}
+
+bool LogCluster::wait_until_active(size_t log_node_index, Duration timeout) {
+  for (const Duration deadline = simulation.get_events().get_time() + timeout;
+       simulation.get_events().get_time() < deadline; run_for(20ms)) {
+    if (const auto status = call_log_node(log_node_index, GetNodeStatus{}); status && !status->is_recovering)
+      return true;
+  }
+  return false;
+}
+
+std::optional<LogNodeState> LogCluster::get_state(size_t log_node_index) {
+  auto state = call_log_node(log_node_index, GetLogNodeState{});
+  return state ? std::optional(*std::move(state)) : std::nullopt;
+}
+
+uint64_t LogCluster::get_metric(size_t log_node_index, const std::string& name) {
+  return call_log_node(log_node_index, GetNodeStatus{})->metrics.at(name);
+}
+
+void LogCluster::verify_retained_records(size_t log_node_index) {
+  const Lsn end_lsn = checker.get_observed_lsn();
+  const auto read_retained_records = [&]() -> Task<Status> {
+    RpcChannel channel(log_nodes_[log_node_index]->get_bulk_address());
+    SIDEDB_CO_ASSIGN(const LogCheckpoint checkpoint, co_await channel.call(ReadCheckpoint{}, 1s));
+    checker.add_catalog(checkpoint.position.lsn, *checkpoint.catalog, true);
+    for (Lsn lsn = checkpoint.position.lsn; lsn < end_lsn;) {
+      SIDEDB_CO_ASSIGN(const LogBatch batch, co_await channel.call(ReadLogBatch{1, 1, make_full_filter(), lsn}, 1s));
+      if (batch.end_lsn == lsn) co_return make_error(ErrorCode::kTimeout, "the committed log ends at LSN {}", lsn);
+      checker.add_batch(lsn, batch, std::nullopt);
+      lsn = batch.end_lsn;
+    }
+    co_return Ok{};
+  };
+  // A read may be the first to find a damaged entry, which starts its repair, or may race with a checkpoint.
+  Status status = simulation.run_task(*observer_, read_retained_records);
+  for (int attempt = 0; attempt < 3 && !status; ++attempt) {
+    run_for(2s);
+    status = simulation.run_task(*observer_, read_retained_records);
+  }
+  EXPECT_TRUE(status) << "log node " << log_node_index << ": " << status.get_error().message;
+}
+
+void LogCluster::heal_and_verify() {
+  simulation.get_network().heal();
+  simulation.get_network().conditions = {};
+  simulation.scheduling = {};
+  workload = {};
+  for (SimulatedMachine* machine : machines_) {
+    machine->cut_power_after_disk_operations(0);
+    machine->get_disk().set_capacity(std::numeric_limits<int64_t>::max());
+    machine->resume();
+  }
+  is_healed_ = true;
+  run_for(1s);
+  for (size_t index = 0; index < log_nodes_.size(); ++index) ASSERT_TRUE(wait_until_active(index)) << index;
+  ASSERT_TRUE(wait_for_commit());
+
+  workload = {.is_appending = false, .is_truncating = false};
+  run_for(1s);
+  ASSERT_TRUE(run_until([&] { return std::ranges::min(reader_lsns_) >= checker.get_observed_lsn(); }));
+  for (size_t index = 0; index < log_nodes_.size(); ++index) verify_retained_records(index);
+  checker.check_history();
+}
+
+}  // namespace sidedb

@@ -1,0 +1,164 @@
+// Random faults against the log. SIDEDB_SEEDS selects other seeds.
+#include <gtest/gtest.h>
+
+#include "simulation/log_cluster.h"
+
+namespace sidedb {
+namespace {
+
+// The way in which a minority of the log nodes loses data in one run.
+enum class DataLoss : uint8_t { kNone, kEmptyDisk, kOldDisk, kCorruption };
+
+class FaultInjector {
+ public:
+  FaultInjector(LogCluster& cluster, DataLoss data_loss)
+      : cluster_(cluster),
+        events_(cluster.simulation.get_events()),
+        data_loss_(data_loss),
+        old_images_(cluster.get_log_node_count()) {
+    for (size_t index = 0; index < cluster.get_log_node_count(); ++index) unbuilt_nodes_.insert(index);
+  }
+
+  void inject_fault() {
+    const size_t node_index = events_.draw_integer(cluster_.get_log_node_count());
+    SimulatedMachine& log_node = cluster_.get_log_node(node_index);
+    SimulatedMachine& machine = events_.draw_chance(0.3) ? cluster_.get_primary() : draw_machine();
+    switch (events_.draw_integer(14)) {
+      case 0:
+        return machine.kill();
+      case 1:
+        return machine.cut_power();
+      case 2:
+        return machine.pause();
+      case 3:
+        return log_node.cut_power_after_disk_operations(1 + events_.draw_integer(30));
+      case 4:
+        return block_random_links(machine);
+      case 5:
+        return block_random_links(log_node);
+      case 6:
+        return log_node.get_disk().set_capacity(log_node.get_disk().get_used_bytes() + events_.draw_integer(1 << 20));
+      case 7:
+        return log_node.get_disk().fail_next_sync();
+      case 8:
+        return restart_all_log_nodes();
+      case 9:
+      case 10:
+        return lose_data(node_index);
+      case 11:
+        old_images_[node_index] = log_node.get_disk().copy_image();
+        return;
+      default:
+        return cluster_.simulation.get_network().heal();
+    }
+  }
+
+  void end_some_faults() {
+    for (SimulatedMachine* machine : cluster_.list_machines()) {
+      if (!events_.draw_chance(0.4)) continue;
+      machine->start();
+      machine->resume();
+      machine->get_disk().set_capacity(std::numeric_limits<int64_t>::max());
+    }
+  }
+
+ private:
+  SimulatedMachine& draw_machine() {
+    return *cluster_.list_machines()[events_.draw_integer(cluster_.list_machines().size())];
+  }
+
+  void block_random_links(const SimulatedMachine& machine) {
+    SimulatedNetwork& network = cluster_.simulation.get_network();
+    for (const SimulatedMachine* other : cluster_.list_machines()) {
+      if (events_.draw_chance(0.4)) network.block_link(machine.get_name(), other->get_name());
+      if (events_.draw_chance(0.4)) network.block_link(other->get_name(), machine.get_name());
+    }
+  }
+
+  void restart_all_log_nodes() {
+    if (!events_.draw_chance(0.3)) return;
+    for (size_t index = 0; index < cluster_.get_log_node_count(); ++index) {
+      cluster_.get_log_node(index).cut_power();
+      cluster_.get_log_node(index).start();
+    }
+  }
+
+  void lose_data(size_t node_index) {
+    if (data_loss_ == DataLoss::kCorruption) return corrupt_file();
+    std::erase_if(unbuilt_nodes_, [this](size_t index) {
+      const std::optional<LogNodeState> state = cluster_.get_state(index);
+      return state && !state->is_recovering;
+    });
+    if (data_loss_ == DataLoss::kNone || unbuilt_nodes_.size() >= cluster_.get_log_node_count() / 2) return;
+    unbuilt_nodes_.insert(node_index);
+    SimulatedMachine& log_node = cluster_.get_log_node(node_index);
+    log_node.cut_power();
+    log_node.get_disk().restore_image(data_loss_ == DataLoss::kOldDisk ? old_images_[node_index]
+                                                                       : SimulatedDisk::Image());
+    if (events_.draw_chance(0.7)) log_node.start();
+  }
+
+  // Damage can stay undetected for long, so it is confined to one node.
+  void corrupt_file() {
+    for (size_t index = 1; index < cluster_.get_log_node_count(); ++index) {
+      const std::optional<LogNodeState> state = cluster_.get_state(index);
+      if (!state || !state->is_intact) return;
+    }
+    SimulatedMachine& log_node = cluster_.get_log_node(0);
+    log_node.cut_power();
+    const SimulatedDisk::Image image = log_node.get_disk().copy_image();
+    if (image.empty()) return;
+    const auto& [path, contents] = *std::next(image.begin(), events_.draw_integer(image.size()));
+    const uint64_t block_offset = round_down_to_block(events_.draw_integer(contents.size() + 1));
+    log_node.get_disk().corrupt_byte(path, block_offset + events_.draw_integer(60));
+    log_node.start();
+  }
+
+  LogCluster& cluster_;
+  EventQueue& events_;
+  const DataLoss data_loss_;
+  std::vector<SimulatedDisk::Image> old_images_;
+  std::set<size_t> unbuilt_nodes_;  // have lost data, or are new, and have not been seen active since
+};
+
+class LogRandomFaultsTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(LogRandomFaultsTest, KeepsAcknowledgedRecordsAndRecovers) {
+  const uint64_t seed = GetParam();
+  constexpr std::array<size_t, 5> kNodeCounts{3, 3, 3, 5, 1};
+  LogClusterOptions options{.log_node_count = kNodeCounts[seed % kNodeCounts.size()]};
+  const DataLoss data_loss = options.log_node_count == 1 ? DataLoss::kNone : static_cast<DataLoss>(seed % 4);
+  // An old disk, or damage to the last write, is certain to be detected only if the node waits for enough peers.
+  if (data_loss == DataLoss::kOldDisk || data_loss == DataLoss::kCorruption) options.log_recovery_grace_ms = 3'600'000;
+  if (data_loss == DataLoss::kEmptyDisk) options.log_recovery_grace_ms = 100;
+  LogCluster cluster(seed, options);
+
+  EventQueue& events = cluster.simulation.get_events();
+  if (events.draw_chance(0.5)) {
+    cluster.simulation.get_network().conditions = {.maximum_latency = events.draw_duration(100us, 10ms),
+                                                   .long_delay_probability = 0.003,
+                                                   .maximum_long_delay = events.draw_duration(10ms, 1500ms),
+                                                   .reset_probability = 0.001};
+  }
+  if (events.draw_chance(0.5)) {
+    cluster.simulation.scheduling = {.maximum_job_delay = events.draw_duration(1ms, 20ms),
+                                     .long_job_delay_probability = 0.005};
+  }
+  cluster.workload.large_record_probability = events.draw_chance(0.3) ? 0.01 : 0;
+  cluster.workload.is_truncating = events.draw_chance(0.8);
+
+  FaultInjector injector(cluster, data_loss);
+  for (int step = 0; step < 40 && !HasFailure(); ++step) {
+    cluster.run_for(events.draw_duration(0ms, events.draw_chance(0.3) ? 2000ms : 100ms));
+    injector.end_some_faults();
+    injector.inject_fault();
+  }
+  RecordProperty("acknowledged_lsn", cluster.checker.get_acknowledged_lsn().value);
+  cluster.heal_and_verify();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LogRandomFaultsTest, testing::ValuesIn(list_simulation_seeds(40)),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace sidedb
