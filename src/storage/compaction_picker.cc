@@ -105,7 +105,7 @@ std::vector<size_t> pick_compaction(const ShardView& view, const RetentionHorizo
   std::vector<size_t> picked = pick_overlapping_runs(runs, policy);
   if (picked.empty()) picked = pick_smallest_runs(runs, policy);
   for (const RunProfile& run : runs) {
-    if (picked.empty() && has_expired_versions(view, run, horizons, policy)) picked = {run.index};
+    if (picked.empty() && has_expired_versions(view, run, horizons, policy)) picked.push_back(run.index);
   }
   std::ranges::sort(picked);
   return picked;
