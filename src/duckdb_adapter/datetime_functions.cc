@@ -5,6 +5,7 @@
 #include <duckdb/common/vector_operations/unary_executor.hpp>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/function/function_binder.hpp>
+#include <duckdb/main/extension_entries.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 
 #include "duckdb_adapter/errors.h"
@@ -23,9 +24,9 @@ constexpr const char* kTruncateToMonthFunction = "sidedb_truncate_to_month";
 // std::chrono::year covers 32,767 years in each direction.
 constexpr int32_t kMaximumChronoDays = 11'000'000;
 
-Result<Value> make_timestamp_value(const Result<int64_t>& timestamp) {
-  SIDEDB_TRY(timestamp);
-  return Value::make_integer(*timestamp);
+Result<Value> make_integer_value(const Result<int64_t>& integer) {
+  SIDEDB_TRY(integer);
+  return Value::make_integer(*integer);
 }
 
 int32_t truncate_to_month(int32_t date) {
@@ -65,6 +66,15 @@ void replace_date_trunc(duckdb::ExtensionLoader& loader, LogicalTypeId input_typ
   duckdb::ScalarFunction overload("date_trunc", {LogicalType::VARCHAR, input_type}, ResultType, nullptr);
   overload.bind_expression = bind_date_trunc<ResultType>;
   replace_overload(loader, std::move(overload));
+}
+
+// DuckDB has placeholders for ICU's overloads, which would try to load it.
+void remove_placeholders(duckdb::ExtensionLoader& loader) {
+  for (const auto& entry : duckdb::EXTENSION_FUNCTION_OVERLOADS) {
+    if (std::string_view(entry.extension) != "icu") continue;
+    std::erase_if(loader.GetFunction(entry.name).functions.functions,
+                  [](const duckdb::ScalarFunction& overload) { return !overload.function && overload.function_info; });
+  }
 }
 
 void register_truncation(duckdb::ExtensionLoader& loader) {
@@ -110,6 +120,11 @@ void replace_day_arithmetic(duckdb::ExtensionLoader& loader, const char* name) {
 void register_arithmetic(duckdb::ExtensionLoader& loader) {
   replace_day_arithmetic<1>(loader, "+");
   replace_day_arithmetic<-1>(loader, "-");
+  replace_overload(loader, make_row_function("-", {LogicalType::DATE, LogicalType::DATE}, LogicalType::INTEGER,
+                                             [](std::span<const Value> arguments, TimeZone) {
+                                               return make_integer_value(subtract_dates(arguments[0].get_integer(),
+                                                                                        arguments[1].get_integer()));
+                                             }));
   const LogicalType timestamptz = LogicalType::TIMESTAMP_TZ;
   const LogicalType interval = LogicalType::INTERVAL;
   for (const size_t timestamp_index : {0, 1}) {
@@ -117,7 +132,7 @@ void register_arithmetic(duckdb::ExtensionLoader& loader) {
     argument_types[timestamp_index] = timestamptz;
     replace_overload(loader, make_row_function("+", argument_types, timestamptz,
                                                [timestamp_index](std::span<const Value> arguments, TimeZone time_zone) {
-                                                 return make_timestamp_value(add_interval_to_timestamp(
+                                                 return make_integer_value(add_interval_to_timestamp(
                                                      arguments[timestamp_index].get_integer(),
                                                      arguments[1 - timestamp_index].get_interval(), time_zone));
                                                }));
@@ -126,7 +141,7 @@ void register_arithmetic(duckdb::ExtensionLoader& loader) {
       loader, make_row_function("-", {timestamptz, interval}, timestamptz,
                                 [](std::span<const Value> arguments, TimeZone time_zone) -> Result<Value> {
                                   SIDEDB_ASSIGN(const Interval negated, negate_interval(arguments[1].get_interval()));
-                                  return make_timestamp_value(
+                                  return make_integer_value(
                                       add_interval_to_timestamp(arguments[0].get_integer(), negated, time_zone));
                                 }));
   replace_overload(loader, make_row_function("-", {timestamptz, timestamptz}, interval,
@@ -145,13 +160,14 @@ void replace_time_zone_conversion(duckdb::ExtensionLoader& loader, LogicalTypeId
       loader, make_row_function("timezone", {LogicalType::VARCHAR, source}, target,
                                 [convert](std::span<const Value> arguments, TimeZone) -> Result<Value> {
                                   SIDEDB_ASSIGN(const TimeZone time_zone, load_time_zone(arguments[0].get_string()));
-                                  return make_timestamp_value(convert(arguments[1].get_integer(), time_zone));
+                                  return make_integer_value(convert(arguments[1].get_integer(), time_zone));
                                 }));
 }
 
 }  // namespace
 
 void register_datetime_functions(duckdb::ExtensionLoader& loader) {
+  remove_placeholders(loader);
   register_truncation(loader);
   register_arithmetic(loader);
   replace_time_zone_conversion(loader, LogicalTypeId::TIMESTAMP_TZ, LogicalTypeId::TIMESTAMP, convert_utc_to_local);

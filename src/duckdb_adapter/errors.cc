@@ -33,6 +33,7 @@ constexpr ErrorRule kErrorRules[] = {
     {ExceptionType::BINDER, "", ErrorCode::kSyntaxError},
     {ExceptionType::CONVERSION, "Unimplemented type for cast", ErrorCode::kCannotCoerce},
     {ExceptionType::CONVERSION, "out of range", ErrorCode::kNumericValueOutOfRange},
+    {ExceptionType::CONVERSION, "Could not cast value", ErrorCode::kNumericValueOutOfRange},
     {ExceptionType::CONVERSION, "", ErrorCode::kInvalidTextRepresentation},
     {ExceptionType::OUT_OF_RANGE, "", ErrorCode::kNumericValueOutOfRange},
     {ExceptionType::INVALID_INPUT, "More than one row", ErrorCode::kCardinalityViolation},

@@ -18,8 +18,6 @@ namespace {
 
 using duckdb::PendingExecutionResult;
 
-// The limit of the protocol's parameter count.
-constexpr size_t kMaximumParameterCount = 65'535;
 constexpr size_t kTargetFetchBytes = size_t{256} << 10;
 constexpr Duration kMinimumIdleSleep = 20us;
 constexpr Duration kMaximumIdleSleep = 2ms;
@@ -39,7 +37,7 @@ class DuckdbQuery final : public Query {
     });
   }
 
-  Status start(std::span<const TypeId> parameter_types, std::span<const Value> parameters) override {
+  Status start(std::vector<TypeId> parameter_types, std::span<const Value> parameters) override {
     return run_call([&]() -> Status {
       duckdb::unique_ptr<duckdb::SQLStatement> statement = parse_query(request_, parameter_types, parameters);
       const bool is_explain = statement->type == duckdb::StatementType::EXPLAIN_STATEMENT;
@@ -101,12 +99,6 @@ class DuckdbQuery final : public Query {
     std::vector<TypeId>& parameter_types = description.parameter_types;
     duckdb::unique_ptr<duckdb::SQLStatement> statement = parse_query(request_, parameter_types);
     const bool is_explain = statement->type == duckdb::StatementType::EXPLAIN_STATEMENT;
-    for (const auto& [identifier, number] : statement->named_param_map) {
-      if (number > kMaximumParameterCount) {
-        throw_error(make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}", number));
-      }
-      parameter_types.resize(std::max<size_t>(parameter_types.size(), number), TypeId::kUnspecified);
-    }
     duckdb::Planner planner(get_context());
     planner.CreatePlan(std::move(statement));
     if (resolve_parameter_types(planner, parameter_types)) return false;

@@ -44,7 +44,7 @@ class Query {
 
   // Infers the parameter types that are missing or kUnspecified.
   virtual Result<QueryDescription> describe(std::vector<TypeId> parameter_types) = 0;
-  virtual Status start(std::span<const TypeId> parameter_types, std::span<const Value> parameters) = 0;
+  virtual Status start(std::vector<TypeId> parameter_types, std::span<const Value> parameters) = 0;
   // Encodes the next rows, at most row_limit. encoder has the columns that describe() reports.
   virtual Result<EncodedRows> fetch_rows(const DataRowEncoder& encoder, uint64_t row_limit) = 0;
   // Thread-safe. The pending call and all later ones fail with error.

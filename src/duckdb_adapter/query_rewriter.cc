@@ -39,8 +39,10 @@ using duckdb::LogicalType;
 using ExpressionPointer = duckdb::unique_ptr<duckdb::ParsedExpression>;
 using NamePair = std::pair<std::string_view, const char*>;
 
+// The limit of the protocol.
+constexpr size_t kMaximumParameterCount = 65'535;
 constexpr int32_t kMaximumScaledPrecision = 18;
-constexpr std::string_view kArithmeticOperators[] = {"+", "-", "*", "/", "%"};
+constexpr std::string_view kArithmeticFunctions[] = {"+", "-", "*", "/", "%", "mod", "round", "trunc"};
 constexpr NamePair kLikeWithEscape[] = {
     {"~~", "like_escape"}, {"!~~", "not_like_escape"}, {"~~*", "ilike_escape"}, {"!~~*", "not_ilike_escape"}};
 constexpr NamePair kRenamedFunctions[] = {{"length", "sidedb_length"},
@@ -106,16 +108,6 @@ const duckdb::Value* find_constant(const duckdb::ParsedExpression& expression) {
   return &expression.Cast<duckdb::ConstantExpression>().value;
 }
 
-void rewrite_cast(ExpressionPointer& expression) {
-  auto& cast = expression->Cast<duckdb::CastExpression>();
-  if (cast.cast_type.id() != duckdb::LogicalTypeId::USER) return;
-  const std::optional<SqlType> type = parse_translated_type_name(duckdb::UserType::GetTypeName(cast.cast_type));
-  if (!type) return;
-  cast.cast_type = get_logical_type(*type);
-  if (type->modifier < 0 || is_scaled_numeric(*type)) return;
-  expression = make_call(kApplyModifierFunction, std::move(expression), make_constant(type->modifier));
-}
-
 // extract() returns numeric and date_part() double precision. DuckDB's parser qualifies the former with a schema.
 void rewrite_date_part(ExpressionPointer& expression) {
   auto& call = expression->Cast<FunctionExpression>();
@@ -156,7 +148,7 @@ void rewrite_call(ExpressionPointer& expression) {
   const bool is_binary = call.children.size() == 2;
   if (const char* replacement = find_replacement(kLikeWithEscape, name); replacement != nullptr && is_binary) {
     add_like_escape(call, replacement);
-  } else if (is_binary && contains_name(kArithmeticOperators, name)) {
+  } else if (is_binary && contains_name(kArithmeticFunctions, name)) {
     fix_literal_types(call);
   } else if (is_binary && name == "regexp_full_match") {  // the parser's form of ~
     name = "regexp_matches";
@@ -176,9 +168,19 @@ void name_function_column(duckdb::TableRef& table) {
   if (table.column_name_alias.empty()) table.column_name_alias.push_back(table.alias);
 }
 
+// Returns n - 1 for $n.
+size_t get_parameter_index(const duckdb::ParsedExpression& parameter) {
+  size_t number = 0;
+  const std::string& identifier = parameter.Cast<duckdb::ParameterExpression>().identifier;
+  if (!absl::SimpleAtoi(identifier, &number) || number == 0 || number > kMaximumParameterCount) {
+    throw_error(make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}", identifier));
+  }
+  return number - 1;
+}
+
 struct QueryRewriter {
   const QueryRequest& request;
-  std::span<const TypeId> parameter_types;
+  std::vector<TypeId>& parameter_types;
   std::span<const Value> parameter_values;
 
   void rewrite_node(duckdb::QueryNode& node) const {
@@ -210,16 +212,26 @@ struct QueryRewriter {
   }
 
   void rewrite_parameter(ExpressionPointer& expression) const {
-    size_t number = 0;
-    const std::string& identifier = expression->Cast<duckdb::ParameterExpression>().identifier;
-    if (!absl::SimpleAtoi(identifier, &number) || number == 0) {
-      throw_error(make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}", identifier));
+    const size_t index = get_parameter_index(*expression);
+    parameter_types.resize(std::max(parameter_types.size(), index + 1), TypeId::kUnspecified);
+    if (index < parameter_values.size()) {
+      expression = make_typed_constant(parameter_types[index], parameter_values[index]);
+    } else if (parameter_types[index] != TypeId::kUnspecified) {
+      expression = make_cast(std::move(expression), get_logical_type({parameter_types[index]}));
     }
-    if (number <= parameter_values.size()) {
-      expression = make_typed_constant(parameter_types[number - 1], parameter_values[number - 1]);
-    } else if (number <= parameter_types.size() && parameter_types[number - 1] != TypeId::kUnspecified) {
-      expression = make_cast(std::move(expression), get_logical_type({parameter_types[number - 1]}));
-    }
+  }
+
+  void rewrite_cast(ExpressionPointer& expression) const {
+    auto& cast = expression->Cast<duckdb::CastExpression>();
+    if (cast.cast_type.id() != duckdb::LogicalTypeId::USER) return;
+    const std::optional<SqlType> type = parse_translated_type_name(duckdb::UserType::GetTypeName(cast.cast_type));
+    if (!type) return;
+    cast.cast_type = get_logical_type(*type);
+    // rewrite_parameter() has left it bare, so its type is unspecified.
+    if (cast.child->expression_class == ExpressionClass::PARAMETER)
+      parameter_types[get_parameter_index(*cast.child)] = type->id;
+    if (type->modifier < 0 || is_scaled_numeric(*type)) return;
+    expression = make_call(kApplyModifierFunction, std::move(expression), make_constant(type->modifier));
   }
 
   void rewrite_function(ExpressionPointer& expression) const {
@@ -233,8 +245,7 @@ struct QueryRewriter {
 
 }  // namespace
 
-duckdb::unique_ptr<duckdb::SQLStatement> parse_query(const QueryRequest& request,
-                                                     std::span<const TypeId> parameter_types,
+duckdb::unique_ptr<duckdb::SQLStatement> parse_query(const QueryRequest& request, std::vector<TypeId>& parameter_types,
                                                      std::span<const Value> parameter_values) {
   duckdb::ParserOptions options;
   options.preserve_identifier_case = false;

@@ -8,9 +8,8 @@
 namespace sidedb {
 
 // Returns a SELECT or an EXPLAIN of one, or throws. The parameters become constants if they have values. Otherwise
-// those with a type are cast to it.
-duckdb::unique_ptr<duckdb::SQLStatement> parse_query(const QueryRequest& request,
-                                                     std::span<const TypeId> parameter_types,
+// those with a type are cast to it. parameter_types grows to the highest parameter, and takes the types of their casts.
+duckdb::unique_ptr<duckdb::SQLStatement> parse_query(const QueryRequest& request, std::vector<TypeId>& parameter_types,
                                                      std::span<const Value> parameter_values = {});
 
 // CREATE MACRO statements for the functions and operators that translated queries use.
