@@ -93,7 +93,8 @@ void append_packed_integers(std::string& output, std::span<int64_t> values) {
   int64_t intercept = 0;
   if (width > kMaximumPackedWidth) {
     width = 64;
-  } else if (width > 1 && std::abs(values.back() - values.front()) > range.get_extent() / divisor / 2.0) {
+  } else if (width > 1 &&
+             static_cast<uint64_t>(std::abs(values.back() - values.front())) > range.get_extent() / divisor / 2) {
     const int64_t candidate = (values.back() - values.front()) / static_cast<int64_t>(values.size() - 1);
     const ValueRange residuals = find_residual_range(values, candidate);
     if (const uint32_t residual_width = std::bit_width(residuals.get_extent()); residual_width < width) {

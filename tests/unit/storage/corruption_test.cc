@@ -122,12 +122,13 @@ class MalformedChunkTest : public testing::Test {
 };
 
 TEST_F(MalformedChunkTest, ColumnDecodersStayInBoundsAndAgree) {
-  for (const uint64_t distinct_count : {3, 40, 1000}) {
-    std::vector<std::string> texts;
-    for (uint64_t i = 0; i < (distinct_count == 40 ? 40 : 1000); ++i) texts.push_back(make_address(i % distinct_count));
-    std::vector<Cell> cells;
-    for (const std::string& text : texts)
-      cells.push_back(cells.size() % 9 == 0 ? Cell::make_integer(cells.size()) : Cell::make_bytes(text));
+  for (const uint64_t distinct_count : {3, 40, 1000}) {  // dictionary, plain and symbols
+    std::vector<std::string> texts(distinct_count == 40 ? 40 : 1000);
+    std::vector<Cell> cells(texts.size());
+    for (size_t i = 0; i < texts.size(); ++i) {
+      texts[i] = make_address(i % distinct_count);
+      cells[i] = i % 9 == 0 ? Cell::make_integer(i) : Cell::make_bytes(texts[i]);
+    }
     ColumnEncoder encoder;
     encoder.extend_sample(cells);
     std::string payload;

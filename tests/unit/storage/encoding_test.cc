@@ -78,8 +78,8 @@ std::vector<std::string> compress_and_decompress(SymbolEncoder& encoder, const s
 
 TEST(SymbolEncoderTest, CompressesTextAndRoundTripsAnyBytes) {
   std::mt19937_64 random;
-  std::vector<std::string> values;
-  for (int i = 0; i < 3000; ++i) values.push_back(make_address(random() % 100'000) + std::string(i % 20, '\0'));
+  std::vector<std::string> values(3000);
+  for (std::string& value : values) value = make_address(random() % 100'000).append(random() % 20, '\0');
   const auto encoder = SymbolEncoder::train_symbols(std::vector<std::string_view>(values.begin(), values.end()));
   ASSERT_NE(encoder, nullptr);
   std::string codes;

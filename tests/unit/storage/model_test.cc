@@ -123,6 +123,7 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
     std::map<std::string, std::string> rows;
     for (uint64_t i = begin; i < end; i += 1 + draw_below(maximum_step)) rows[make_key(i)] = draw_row(i);
     std::vector<KeyedVersion> versions;
+    versions.reserve(rows.size());
     for (const auto& [key, row] : rows) versions.push_back({key, {VersionKind::kRow, {}, row}});
     const RunPointer run = build_run(versions, stamp);
     for (Shard& shard : shards_) {
@@ -282,6 +283,7 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
     std::multiset<std::string> required;
     for (const KeyedVersion& entry : read_model_range(request.range, lsn)) {
       std::vector<Cell> cells;
+      cells.reserve(request.columns.size());
       for (const ColumnId column : request.columns) cells.push_back(find_cell(entry.version.row, column));
       existing.insert(make_row(cells));
       if (request.bounds.empty() || !may_be_skipped(entry.version.row, request.bounds[0])) {

@@ -13,10 +13,12 @@ class SegmentTest : public StorageTest {
   // Row i has the columns 1 to column_count. Checks range reads, scans and a compaction of the resulting run.
   RunPointer check_round_trip(size_t row_count, uint32_t column_count,
                               const std::function<std::string(size_t)>& get_row) {
-    std::vector<KeyedVersion> versions;
-    std::vector<std::string> rows;
-    for (size_t i = 0; i < row_count; ++i)
-      versions.push_back(make_row_version(i, make_stamp(1), rows.emplace_back(get_row(i))));
+    std::vector<KeyedVersion> versions(row_count);
+    std::vector<std::string> rows(row_count);
+    for (size_t i = 0; i < row_count; ++i) {
+      rows[i] = get_row(i);
+      versions[i] = make_row_version(i, make_stamp(1), rows[i]);
+    }
     const ShardView view{{}, {}, {build_run(versions)}};
     EXPECT_TRUE(*read_all_rows(view) == versions);
     EXPECT_TRUE(*read_all_rows({{}, {}, {merge_view(view, {}, {})}}) == versions);

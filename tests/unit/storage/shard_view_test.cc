@@ -93,9 +93,9 @@ TEST(LruCacheTest, EvictsTheLeastRecentlyUsedValue) {
 }
 
 TEST_F(ShardViewTest, KnownDictionariesAreSharedAndNotSentAgain) {
-  std::vector<KeyedVersion> versions;
-  for (uint64_t i = 0; i < 100; ++i) {
-    versions.push_back(make_row_version(i, make_stamp(1), make_row({Cell::make_bytes(make_address(i % 3))})));
+  std::vector<KeyedVersion> versions(100);
+  for (uint64_t i = 0; i < versions.size(); ++i) {
+    versions[i] = make_row_version(i, make_stamp(1), make_row({Cell::make_bytes(make_address(i % 3))}));
   }
   const ShardView view{{}, {}, {build_run(versions)}};
   ScanRequest request{{}, kLatest, {ColumnId(1)}};
