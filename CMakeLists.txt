@@ -29,7 +29,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 enable_testing()
 
-file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt
+file(GLOB module_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt tests/*/*/CMakeLists.txt
      bench/CMakeLists.txt)
 foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)

@@ -13,12 +13,6 @@ add_library(external_duckdb INTERFACE)
 target_include_directories(external_duckdb SYSTEM INTERFACE "${duckdb_sources}/src/include")
 target_link_libraries(external_duckdb INTERFACE "${SIDEDB_ENVIRONMENT}/lib/libduckdb.so")
 
-# libduckdb does not export FSST, so it is compiled from DuckDB's copy.
-add_library(external_fsst STATIC "${duckdb_sources}/third_party/fsst/libfsst.cpp")
-target_include_directories(external_fsst SYSTEM PUBLIC "${duckdb_sources}/third_party/fsst"
-                           PRIVATE "${duckdb_sources}/src/include")
-target_compile_options(external_fsst PRIVATE -O3 -w -fno-sanitize=undefined)
-
 set(debian_root "${SIDEDB_DEPENDENCY_DIRECTORY}/debian/usr")
 add_library(external_pg_query INTERFACE)
 target_include_directories(external_pg_query SYSTEM INTERFACE "${debian_root}/include")

@@ -226,6 +226,7 @@ void SimulatedDisk::restore_image(const Image& image) {
 }
 
 void SimulatedDisk::corrupt_byte(const std::string& path, uint64_t offset) {
+  if (!names_.contains(path)) return;
   for (std::string* contents : {&names_.at(path)->contents, &names_.at(path)->durable_contents}) {
     if (offset < contents->size()) (*contents)[offset] = static_cast<char>(~(*contents)[offset]);
   }

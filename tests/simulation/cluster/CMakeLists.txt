@@ -1,0 +1,2 @@
+sidedb_add_test(cluster_simulation sidedb_simulator sidedb_controller sidedb_loader sidedb_log_node sidedb_page_server
+                sidedb_primary)

@@ -1,0 +1,24 @@
+// The clients of a simulated cluster. Each runs on the calling loop until its machine ends, and records what it does in
+// the workload's history.
+#pragma once
+
+#include "primary/primary.h"
+#include "simulation/cluster/workload_schema.h"
+
+namespace sidedb {
+
+// Runs on the machine of node, whenever that is the primary. Creates the tables if they do not exist.
+Task<> run_transaction_client(Workload& workload, PrimaryNode& node);
+
+// Runs one load at a time. After a restart it first repeats the unfinished load under its label.
+Task<> run_load_client(Workload& workload, const ClusterConfig& cluster, std::optional<size_t>& unfinished_load);
+
+Task<> run_scan_client(Workload& workload, const ClusterConfig& cluster);
+
+// Follows the log into History::log.
+Task<> run_log_observer(Workload& workload, const ClusterConfig& cluster);
+
+// Reads every replica of the data tables directly at catalog's position or later, as scans of one copy each.
+Task<Status> read_every_replica(Workload& workload, const ClusterConfig& cluster, const Catalog& catalog, Lsn lsn);
+
+}  // namespace sidedb

@@ -1,0 +1,12 @@
+// Injects seeded faults into a simulated cluster. Faults that lose no data overlap freely and hit any machines. Data is
+// lost only within the promised limits: on one log node and one page server between two states of full redundancy.
+#pragma once
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace sidedb {
+
+// Runs the simulation for duration, ends all faults, and returns their number.
+size_t inject_faults(SimulatedCluster& cluster, Duration duration);
+
+}  // namespace sidedb

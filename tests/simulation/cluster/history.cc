@@ -1,0 +1,131 @@
+#include "simulation/cluster/history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace sidedb {
+namespace {
+
+// Replays the log on a plain map, with no code of the product.
+class HistoryChecker {
+ public:
+  explicit HistoryChecker(History& history) : history_(history) {}
+
+  void check() {
+    for (const LoggedWrite& write : history_.log) {
+      if (write.load_begin_lsn) {
+        replay_load(write);
+      } else {
+        replay_transaction(write);
+      }
+    }
+    for (size_t i = 0; i < history_.transactions.size(); ++i) {
+      if (history_.transactions[i].acknowledged_time != kNever && !logged_transactions_.contains(i)) {
+        report("transaction {} was acknowledged but is not in the log", i);
+      }
+    }
+    for (size_t i = 0; i < history_.loads.size(); ++i) {
+      if (history_.loads[i].acknowledged_time != kNever && !logged_loads_.contains(i)) {
+        report("load {} was acknowledged but is not in the log", i);
+      }
+    }
+    for (const SnapshotRead& read : history_.reads) check_read(read);
+  }
+
+ private:
+  struct KeyHistory {
+    std::map<Lsn, std::optional<int64_t>> values{{Lsn(), std::nullopt}};
+    Lsn precedence;
+  };
+
+  struct WriteTimes {
+    Duration request_time;
+    Duration acknowledged_time;
+  };
+
+  template <typename... Arguments>
+  void report(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    history_.violations.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  std::optional<int64_t> get_value(const TableKey& key, Lsn lsn) {
+    return std::prev(keys_[key].values.upper_bound(lsn))->second;
+  }
+
+  // Describes the first of rows that differs from the state at lsn.
+  std::optional<std::string> find_difference(const RowValues& rows, Lsn lsn) {
+    for (const auto& [key, value] : rows) {
+      if (value == get_value(key, lsn)) continue;
+      return fmt::format("table {} key {} had value {} instead of {} at LSN {}", key.table, key.key, value.value_or(-1),
+                         get_value(key, lsn).value_or(-1), lsn);
+    }
+    return std::nullopt;
+  }
+
+  void write_rows(const RowValues& rows, Lsn lsn, Lsn precedence) {
+    for (const auto& [key, value] : rows) {
+      if (keys_[key].precedence > precedence) continue;
+      keys_[key].precedence = precedence;
+      keys_[key].values[lsn] = value;
+    }
+  }
+
+  void replay_transaction(const LoggedWrite& write) {
+    const TransactionRecord& transaction = history_.transactions.at(write.index);
+    if (!logged_transactions_.insert(write.index).second || transaction.commit_time == kNever) {
+      report("transaction {} is in the log twice, or without a commit", write.index);
+    }
+    if (const auto difference = find_difference(transaction.locked_rows, write.lsn)) {
+      report("transaction {} lost an update: {}", write.index, *difference);
+    }
+    write_rows(transaction.written_rows, write.lsn, write.lsn);
+    write_times_[write.lsn] = {transaction.commit_time, transaction.acknowledged_time};
+  }
+
+  void replay_load(const LoggedWrite& write) {
+    const LoadRecord& load = history_.loads.at(write.index);
+    if (!logged_loads_.insert(write.index).second || load.was_refused ||
+        (load.acknowledged_time != kNever && load.acknowledged_lsn != write.lsn)) {
+      report("load {} was published at LSN {} again, or contrary to its result", write.index, write.lsn);
+    }
+    for (const auto& [key, value] : load.rows) {
+      if (load.policy == ConflictPolicy::kFail && get_value(key, write.lsn)) {
+        report("load {} overwrote table {} key {} although its policy is fail", write.index, key.table, key.key);
+      }
+    }
+    write_rows(load.rows, write.lsn, load.policy == ConflictPolicy::kKeepNewer ? write.load_begin_lsn : write.lsn);
+    write_times_[write.lsn] = {load.begin_time, load.acknowledged_time};
+  }
+
+  void check_read(const SnapshotRead& read) {
+    Lsn acknowledged_lsn;
+    for (const auto& [lsn, times] : write_times_) {
+      if (times.acknowledged_time < read.begin_time) acknowledged_lsn = lsn;
+    }
+    const double seconds = std::chrono::duration<double>(read.begin_time).count();
+    if (read.lsn && *read.lsn < acknowledged_lsn) {
+      report("the scan at {:.6f} s pinned LSN {}, before the acknowledged {}", seconds, *read.lsn, acknowledged_lsn);
+    }
+    const auto difference = find_difference(read.rows, read.lsn.value_or(acknowledged_lsn));
+    if (!difference) return;
+    for (auto write = write_times_.upper_bound(acknowledged_lsn);
+         !read.lsn && write != write_times_.end() && write->second.request_time <= read.end_time; ++write) {
+      if (!find_difference(read.rows, write->first)) return;
+    }
+    report("the {} at {:.6f} s saw no possible state: {}", read.lsn ? "scan" : "read", seconds, *difference);
+  }
+
+  History& history_;
+  std::map<TableKey, KeyHistory> keys_;
+  std::map<Lsn, WriteTimes> write_times_;
+  std::set<size_t> logged_transactions_;
+  std::set<size_t> logged_loads_;
+};
+
+}  // namespace
+
+void check_history(History& history) { HistoryChecker(history).check(); }
+
+}  // namespace sidedb

@@ -1,0 +1,79 @@
+#include "loader/load_driver.h"
+#include "runtime/file_system.h"
+#include "simulation/cluster/clients.h"
+
+namespace sidedb {
+namespace {
+
+LoadRecord draw_load(Workload& workload) {
+  EventQueue& events = workload.events;
+  LoadRecord load{.policy = static_cast<ConflictPolicy>(events.draw_integer(3)), .begin_time = events.get_time()};
+  const size_t first_table = events.draw_integer(kDataTableCount);
+  for (size_t table = first_table; table < kDataTableCount && (table == first_table || events.draw_chance(0.5));
+       ++table) {
+    const bool needs_free_keys = load.policy == ConflictPolicy::kFail;
+    const uint64_t key_count = needs_free_keys ? 10 : kSharedKeyCount;
+    const uint64_t first_key = needs_free_keys ? events.draw_integer(kKeyCount - key_count) : 0;
+    for (uint64_t count = 1 + events.draw_integer(key_count); count > 0; --count) {
+      load.rows[{table, static_cast<int64_t>(first_key + events.draw_integer(key_count))}] =
+          ++workload.history.last_value;
+    }
+  }
+  return load;
+}
+
+// Writes one CSV file per table, in the order of the values, which is not that of the keys.
+std::vector<LoadInput> write_input_files(const LoadRecord& load) {
+  std::map<size_t, std::map<int64_t, int64_t>> keys_by_table_and_value;
+  for (const auto& [key, value] : load.rows) keys_by_table_and_value[key.table][*value] = key.key;
+  FileSystem& file_system = get_environment().get_file_system();
+  SIDEDB_CHECK(file_system.create_directories("/input"));
+  std::vector<LoadInput> inputs;
+  for (const auto& [table, keys_by_value] : keys_by_table_and_value) {
+    std::string contents = "key,value,padding\n";
+    for (const auto& [value, key] : keys_by_value)
+      contents += fmt::format("{},{},{}\n", key, value, make_padding(value));
+    inputs.push_back({make_table(table).name, {fmt::format("/input/{}.csv", table)}});
+    SIDEDB_CHECK(replace_file(file_system, inputs.back().patterns.front(), contents));
+  }
+  return inputs;
+}
+
+}  // namespace
+
+Task<> run_load_client(Workload& workload, const ClusterConfig& cluster, std::optional<size_t>& unfinished_load) {
+  History& history = workload.history;
+  EventQueue& events = workload.events;
+  const std::unique_ptr<LoadDriver> driver = LoadDriver::create(cluster);
+  for (;; co_await sleep_for(events.draw_duration(100ms, 2s))) {
+    if (history.log.empty() || (!unfinished_load && !workload.is_running)) continue;
+    if (!unfinished_load) {
+      unfinished_load = history.loads.size();
+      history.loads.push_back(draw_load(workload));
+    }
+    LoadRecord& load = history.loads[*unfinished_load];
+    const Result<LoadResult> result =
+        co_await driver->run_load({.inputs = write_input_files(load),
+                                   .label = std::to_string(*unfinished_load),
+                                   .policy = load.policy,
+                                   .split_bytes = 2000 + events.draw_integer(20'000),
+                                   .partition_bytes = 2000 + events.draw_integer(20'000)});
+    if (result) {
+      if (result->row_count != load.rows.size() ||
+          (load.acknowledged_lsn && load.acknowledged_lsn != result->publish_lsn)) {
+        history.violations.push_back(fmt::format("load {} reported a wrong row count or LSN", *unfinished_load));
+      }
+      load.acknowledged_time = std::min(load.acknowledged_time, events.get_time());
+      load.acknowledged_lsn = result->publish_lsn;
+      if (events.draw_chance(0.9)) unfinished_load.reset();
+    } else if (!is_retryable(result.get_error().code)) {
+      if (load.policy != ConflictPolicy::kFail || !result.has_error(ErrorCode::kUniqueViolation)) {
+        history.violations.push_back(fmt::format("load {} failed for good: {}", *unfinished_load, result.get_error()));
+      }
+      load.was_refused = true;
+      unfinished_load.reset();
+    }
+  }
+}
+
+}  // namespace sidedb

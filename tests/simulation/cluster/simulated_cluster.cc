@@ -1,0 +1,160 @@
+#include "simulation/cluster/simulated_cluster.h"
+
+#include "controller/controller.h"
+#include "loader/loader.h"
+#include "log_node/log_node.h"
+#include "page_server/page_server.h"
+#include "simulation/cluster/clients.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 180s;
+constexpr size_t kClientsPerPrimary = 3;
+
+Settings draw_settings(EventQueue& events) {
+  const auto draw_from = [&](std::initializer_list<uint64_t> values) {
+    return values.begin()[events.draw_integer(values.size())];
+  };
+  Settings settings;
+  settings.cache_bytes = draw_from({4 << 10, 64 << 10, 16 << 20});
+  settings.memory_bytes = draw_from({64 << 10, 16 << 20});
+  settings.log_file_bytes = draw_from({32 << 10, 128 << 10});
+  settings.log_retention_limit_bytes = draw_from({96 << 10, 1 << 30});
+  settings.publish_warmup_ms = draw_from({1, 500});
+  settings.read_lease_ms = 3000;
+  settings.minimum_history_ms = draw_from({200, 2000});
+  settings.flush_interval_ms = draw_from({1000, 5000});
+  settings.scrub_interval_ms = 5000;
+  settings.reserved_disk_bytes = 1 << 20;
+  settings.load_lease_ms = 4000;
+  settings.page_server_timeout_ms = draw_from({1500, 6000});
+  settings.minimum_shard_bytes = draw_from({4 << 10, 16 << 10, 1 << 20});
+  return settings;
+}
+
+ClusterConfig draw_cluster(EventQueue& events) {
+  ClusterConfig cluster;
+  const Settings settings = draw_settings(events);
+  const auto add_nodes = [&](Role role, size_t count) {
+    for (size_t number = 1; number <= count; ++number) {
+      const std::string name = fmt::format("{}-{}", format_role(role), number);
+      cluster.nodes.push_back({name, role, name, 1000, "/data", {}, settings});
+    }
+  };
+  add_nodes(Role::kLogNode, 3);
+  add_nodes(Role::kPageServer, 2 + events.draw_integer(3));
+  add_nodes(Role::kPrimary, 1);
+  add_nodes(Role::kStandby, events.draw_chance(0.8));
+  add_nodes(Role::kController, 1 + events.draw_integer(2));
+  add_nodes(Role::kLoader, 1 + events.draw_integer(3));
+  return cluster;
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(uint64_t seed)
+    : simulation_(std::make_unique<Simulation>(seed)), workload_{simulation_->get_events()} {
+  config_ = draw_cluster(workload_.events);
+  for (const NodeConfig& node : config_.nodes) {
+    simulation_->add_machine(node.name, [this, &node] { return boot_node(node); });
+    machine_names_.push_back(node.name);
+  }
+  for (std::optional<size_t>& unfinished_load : unfinished_loads_) {
+    add_client(fmt::format("driver-{}", &unfinished_load - unfinished_loads_ + 1),
+               [this, &unfinished_load] { return run_load_client(workload_, config_, unfinished_load); });
+  }
+  add_client("analyst", [this] { return run_scan_client(workload_, config_); });
+  spawn_on(simulation_->add_machine("observer").get_main_loop(), [this]() -> Task<> {
+    const std::unique_ptr<LogReader> log_reader = LogReader::create(config_);
+    log_reader_ = log_reader.get();
+    co_await run_log_observer(workload_, config_);
+  });
+}
+
+// The machines refer to the workload.
+SimulatedCluster::~SimulatedCluster() { simulation_.reset(); }
+
+void SimulatedCluster::add_client(const std::string& name, std::function<Task<>()> run_client) {
+  machine_names_.push_back(name);
+  simulation_->add_machine(name, [run_client = std::move(run_client)]() -> Task<Result<std::unique_ptr<Node>>> {
+    spawn(run_client());
+    co_return std::make_unique<Node>();
+  });
+}
+
+Task<Result<std::unique_ptr<Node>>> SimulatedCluster::boot_node(const NodeConfig& node) {
+  SIDEDB_CO_TRY(get_environment().get_file_system().create_directories(node.data_directory));
+  if (node.role == Role::kLogNode) co_return co_await start_log_node(config_, node);
+  if (node.role == Role::kPageServer) co_return co_await start_page_server(config_, node);
+  if (node.role == Role::kController) co_return co_await start_controller(config_, node);
+  if (node.role == Role::kLoader) co_return co_await start_loader(config_, node);
+  SIDEDB_CO_ASSIGN(std::unique_ptr<Node> primary, co_await start_primary(config_, node));
+  for (size_t i = 0; i < kClientsPerPrimary; ++i)
+    spawn(run_transaction_client(workload_, dynamic_cast<PrimaryNode&>(*primary)));
+  co_return primary;
+}
+
+ClusterSummary SimulatedCluster::summarize() {
+  return simulation_->run_task(simulation_->get_machine("observer"),
+                               [&] { return summarize_cluster(config_, *log_reader_); });
+}
+
+std::string SimulatedCluster::find_degradation() {
+  const ClusterSummary summary = summarize();
+  for (const auto& [name, status] : summary.statuses) {
+    if (!status || status->is_recovering) return fmt::format("{} is {}", name, status ? "recovering" : "down");
+  }
+  if (summary.shard_count.value_or(0) == 0) return "the catalog has no tables or cannot be read";
+  return summary.under_replicated_shard_count == 0 ? "" : "shards are under-replicated";
+}
+
+bool SimulatedCluster::wait_for_recovery(const std::function<std::string()>& find_obstacle) {
+  const Duration deadline = workload_.events.get_time() + kRecoveryTimeout;
+  for (std::string obstacle = find_obstacle(); !obstacle.empty(); obstacle = find_obstacle()) {
+    if (workload_.events.get_time() > deadline) {
+      workload_.history.violations.push_back(
+          fmt::format("{} s after the faults ended, {}", kRecoveryTimeout / 1s, obstacle));
+      return false;
+    }
+    // A fault that was injected earlier, such as a failing sync, may end a node only now.
+    for (const std::string& name : machine_names_) simulation_->get_machine(name).start();
+    simulation_->run_for(500ms);
+  }
+  return true;
+}
+
+std::vector<std::string> SimulatedCluster::finish_and_check() {
+  History& history = workload_.history;
+  const auto is_recent = [healed_time = workload_.events.get_time()](const auto& record) {
+    return record.acknowledged_time != kNever && record.acknowledged_time > healed_time;
+  };
+  const auto find_missing_progress = [&]() -> std::string {
+    if (std::ranges::none_of(history.transactions, is_recent)) return "no transaction has committed";
+    return std::ranges::none_of(history.loads, is_recent) ? "no load has been published" : "";
+  };
+  const auto find_unfinished_work = [&]() -> std::string {
+    if (unfinished_loads_[0] || unfinished_loads_[1]) return "a load has not ended";
+    return summarize().staged_bytes == 0 ? find_degradation() : "staged objects remain";
+  };
+  const auto read_replicas = [&]() -> Task<Status> {
+    SIDEDB_CO_ASSIGN(const Lsn lsn, co_await log_reader_->read_latest_lsn(2s));
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await log_reader_->read_catalog(lsn, 2s));
+    if (catalog->count_under_replicated_shards() > 0) co_return Error{.message = "shards are under-replicated"};
+    co_return co_await read_every_replica(workload_, config_, *catalog, lsn);
+  };
+  const auto find_unreadable_replica = [&]() -> std::string {
+    const Status status = simulation_->run_task(simulation_->get_machine("observer"), read_replicas);
+    return status ? "" : "a replica is unreadable: " + status.get_error().message;
+  };
+
+  const bool has_recovered = wait_for_recovery(find_missing_progress);
+  workload_.is_running = false;
+  simulation_->run_for(8s);  // for the open transactions
+  if (has_recovered && wait_for_recovery(find_unfinished_work)) wait_for_recovery(find_unreadable_replica);
+  simulation_->run_for(1s);  // for the observer
+  check_history(history);
+  return history.violations;
+}
+
+}  // namespace sidedb

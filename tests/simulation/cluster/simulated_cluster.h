@@ -1,0 +1,45 @@
+// A whole cluster of production nodes with its clients, in one simulation. The seed also chooses the number of nodes
+// and settings small enough that flushes, compactions, splits, moves and truncations happen within seconds.
+#pragma once
+
+#include "controller/cluster_observer.h"
+#include "simulation/cluster/workload_schema.h"
+#include "simulator/simulation.h"
+
+namespace sidedb {
+
+class SimulatedCluster {
+ public:
+  explicit SimulatedCluster(uint64_t seed);
+  ~SimulatedCluster();
+
+  Simulation& get_simulation() { return *simulation_; }
+  const ClusterConfig& get_config() const { return config_; }
+  Workload& get_workload() { return workload_; }
+  // The nodes and the load and scan clients: all machines except the observer, which no fault may hit.
+  const std::vector<std::string>& list_machines() const { return machine_names_; }
+
+  // Runs the simulation while it asks the nodes.
+  ClusterSummary summarize();
+  // Why the cluster is not at full redundancy, or nothing if it is.
+  std::string find_degradation();
+
+  // Checks that the cluster, whose faults have ended, recovers and works; then stops the clients and checks each
+  // replica and the whole history. Returns the violations.
+  std::vector<std::string> finish_and_check();
+
+ private:
+  Task<Result<std::unique_ptr<Node>>> boot_node(const NodeConfig& node);
+  void add_client(const std::string& name, std::function<Task<>()> run_client);
+  // Adds a violation if find_obstacle still returns text after the recovery timeout.
+  bool wait_for_recovery(const std::function<std::string()>& find_obstacle);
+
+  ClusterConfig config_;
+  std::optional<size_t> unfinished_loads_[2];
+  std::vector<std::string> machine_names_;
+  LogReader* log_reader_ = nullptr;  // owned by a coroutine on the observer
+  std::unique_ptr<Simulation> simulation_;
+  Workload workload_;
+};
+
+}  // namespace sidedb

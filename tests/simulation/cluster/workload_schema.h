@@ -1,0 +1,78 @@
+// The simulated workload's tables. Each has the columns (key bigint PRIMARY KEY, value bigint, padding text). The data
+// tables have an index on value. Each transaction also inserts (a sequence value, its index) into the event table.
+#pragma once
+
+#include "simulation/cluster/history.h"
+#include "simulator/event_queue.h"
+#include "types/table_codec.h"
+
+namespace sidedb {
+
+constexpr size_t kEventTable = kDataTableCount;
+constexpr SequenceId kEventSequence(2 * kEventTable + 2);
+
+// What the clients on all machines share.
+struct Workload {
+  EventQueue& events;
+  History history;
+  bool is_running = true;  // false: the clients start nothing new
+};
+
+inline MapId get_table_map(size_t table) { return MapId(2 * table + 1); }
+inline MapId get_index_map(size_t table) { return MapId(2 * table + 2); }
+
+inline Table make_table(size_t table) {
+  Table definition{.id = get_table_map(table),
+                   .name = fmt::format("table_{}", table),
+                   .columns = {{ColumnId(1), "key", {TypeId::kBigint}, true},
+                               {ColumnId(2), "value", {TypeId::kBigint}, true},
+                               {ColumnId(3), "padding", {TypeId::kText}, true}},
+                   .primary_key = {{ColumnId(1)}},
+                   .primary_key_name = fmt::format("table_{}_pkey", table),
+                   .last_column_id = ColumnId(3)};
+  if (table != kEventTable)
+    definition.indexes = {{get_index_map(table), fmt::format("index_{}", table), {{ColumnId(2)}}}};
+  return definition;
+}
+
+// Incompressible, so that shards grow and split.
+inline std::string make_padding(int64_t value) {
+  std::string padding;
+  for (int64_t i = 0; i <= value % 8; ++i) padding += fmt::format("{:016x}", compute_checksum(padding, value));
+  return padding;
+}
+
+// One row's encodings, which are the same in all the tables.
+struct EncodedRow {
+  EncodedRow(int64_t key_value, int64_t value) {
+    static const TableCodec codec(make_table(0));
+    const std::string padding = make_padding(value);
+    const Cell cells[] = {Cell::make_integer(key_value), Cell::make_integer(value), Cell::make_bytes(padding)};
+    codec.append_row(row, cells);
+    SIDEDB_CHECK(codec.append_primary_key(key, cells) && codec.append_index_key(index_key, 0, cells, key));
+  }
+
+  std::string key;
+  std::string row;
+  std::string index_key;
+};
+
+inline std::string encode_key(int64_t key) { return EncodedRow(key, 0).key; }
+
+// Returns the key and the value of a row, which must be intact.
+inline std::pair<int64_t, int64_t> decode_row(std::string_view row) {
+  RowReader reader(row);
+  reader.read_next();
+  const int64_t key = reader.get_cell().integer;
+  reader.read_next();
+  const int64_t value = reader.get_cell().integer;
+  SIDEDB_CHECK(row == EncodedRow(key, value).row, "the row of key {} is damaged", key);
+  return {key, value};
+}
+
+// Marks the keys [first_key, end_key) as covered by a read that has found no row yet.
+inline void cover_keys(RowValues& rows, size_t table, int64_t first_key, int64_t end_key) {
+  for (int64_t key = first_key; key < end_key; ++key) rows.try_emplace({table, key});
+}
+
+}  // namespace sidedb
