@@ -1,0 +1,1 @@
+sidedb_add_test(page_server sidedb_page_server sidedb_simulator)

@@ -1,0 +1,196 @@
+// Upload, prepare, publish and collection of loads.
+#include "page_server/peer_messages.h"
+#include "unit/page_server/page_server_cluster.h"
+
+namespace sidedb {
+namespace {
+
+class PageServerLoadTest : public testing::Test, public PageServerCluster {
+ protected:
+  bool wait_until_unstaged(const NodeName& server) {
+    return wait_until(
+        [&] { return get_metric(server, "staged_bytes") == 0 && list_files(server, ".manifest").empty(); });
+  }
+
+  static UploadPart make_part(const TestLoad& load, uint32_t part_index) {
+    return {load.manifest.load, load.manifest.objects[0].name, part_index,
+            load.object_bytes[0].substr(part_index * kUploadPartBytes, kUploadPartBytes)};
+  }
+};
+
+TEST_F(PageServerLoadTest, RowsBecomeVisibleAtThePublishLsn) {
+  write_rows(0, 100);
+  const TestLoad load = begin_load(50, 100);
+  stage_load(load);
+  EXPECT_GT(get_metric(kServerB, "staged_bytes"), 0);
+  split_shard(kTable, 70);
+  expect_model_contents(kServerB);
+  const Lsn publish_lsn = publish_load(load);
+  write_rows(90, 20);
+  for (const Lsn lsn : {Lsn(publish_lsn.value - 1), publish_lsn, Lsn()}) expect_model_contents(kServerB, lsn);
+  EXPECT_TRUE(wait_until_unstaged(kServerB));
+}
+
+TEST_F(PageServerLoadTest, KeepNewerLoadLosesToLaterWritesAndDeletes) {
+  write_rows(0, 100);
+  const TestLoad load = begin_load(0, 100, ConflictPolicy::kKeepNewer);
+  write_rows(10, 10);
+  write_rows(30, 10, VersionKind::kTombstone);
+  stage_load(load);
+  simulation.run_for(10s);
+  const Lsn publish_lsn = publish_load(load);
+  EXPECT_EQ(read_row(kServerA, 30, publish_lsn)->version.kind, VersionKind::kTombstone);
+  expect_model_contents(kServerA);
+}
+
+TEST_F(PageServerLoadTest, OverlayIsMergedOnceHistoryAllows) {
+  write_rows(0, 2000);
+  ASSERT_TRUE(wait_until_flushed(kServerA));
+  const TestLoad load = begin_load(0, 2000);
+  stage_load(load);
+  publish_load(load);
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  EXPECT_EQ(get_metric(kServerA, "pending_load_compactions"), 2);
+  const uint64_t unmerged_bytes = get_metric(kServerA, "stored_bytes");
+  ASSERT_TRUE(wait_until([&] { return get_metric(kServerA, "pending_compactions") == 0; }));
+  EXPECT_LT(get_metric(kServerA, "stored_bytes"), unmerged_bytes * 2 / 3);
+  EXPECT_TRUE(wait_until([&] { return list_files(kServerA, "").size() == 2; }));
+  expect_model_contents(kServerA);
+}
+
+TEST_F(PageServerLoadTest, PowerLossAtAnyDiskOperationAfterThePublishLosesNothing) {
+  get_machine(kServerB).kill();  // kServerA must recover from its own disk
+  for (uint64_t operation_count = 1; operation_count <= 30; ++operation_count) {
+    write_rows(0, 20);
+    const TestLoad load = begin_load(10, 20);
+    ASSERT_TRUE(upload_objects(kServerA, load));
+    ASSERT_TRUE(prepare_load(kServerA, load));
+    get_machine(kServerA).cut_power_after_disk_operations(operation_count);
+    publish_load(load);
+    ASSERT_TRUE(wait_until([&] {
+      write_rows(100, 1);
+      return !get_machine(kServerA).is_running();
+    }));
+    get_machine(kServerA).start();
+    expect_model_contents(kServerA);
+  }
+}
+
+TEST_F(PageServerLoadTest, LaggingServerKeepsTheObjectsUntilItAppliesThePublish) {
+  const TestLoad load = begin_load(0, 100);
+  stage_load(load);
+  log.set_stalled(kServerB, true);
+  publish_load(load);
+  ASSERT_TRUE(wait_until_unstaged(kServerA));
+  get_machine(kServerA).kill();
+  restart_server(kServerB);
+  simulation.run_for(60s);
+  log.set_stalled(kServerB, false);
+  expect_model_contents(kServerB);
+}
+
+TEST_F(PageServerLoadTest, AbortRemovesAllFilesAndRefusesLateUploads) {
+  const TestLoad load = begin_load(0, 100);
+  stage_load(load);
+  ASSERT_TRUE(call_bulk(kServerA, UploadPart{load.manifest.load, {.task = 99}, 0, std::string(kBlockSize, 'x')}));
+  append_change(AbortLoad{load.manifest.load});
+  ASSERT_TRUE(wait_until_unstaged(kServerA));
+  EXPECT_TRUE(upload_objects(kServerA, load).has_error(ErrorCode::kLoadAborted));
+  EXPECT_TRUE(prepare_load(kServerA, load).has_error(ErrorCode::kLoadAborted));
+  EXPECT_TRUE(list_files(kServerA, "").empty());
+}
+
+TEST_F(PageServerLoadTest, UploadWaitsForTheBeginRecord) {
+  log.set_stalled(kServerA, true);
+  const TestLoad load = begin_load(0, 10);
+  EXPECT_TRUE(upload_objects(kServerA, load).has_error(ErrorCode::kReplicaBehind));
+  simulation.get_events().schedule(100ms, [&] { log.set_stalled(kServerA, false); });
+  EXPECT_TRUE(upload_objects(kServerA, load));
+}
+
+TEST_F(PageServerLoadTest, PartsMayBeReorderedAndRepeated) {
+  const TestLoad load = begin_load(0, 10'000);
+  const FinishUpload finish{load.manifest.load, load.manifest.objects[0]};
+  ASSERT_EQ(finish.object.size_bytes / kUploadPartBytes, 1);
+  ASSERT_TRUE(call_bulk(kServerA, make_part(load, 1)));
+  EXPECT_TRUE(call_bulk(kServerA, finish).has_error(ErrorCode::kUnavailable));
+  for (const uint32_t part_index : {0, 1, 0}) ASSERT_TRUE(call_bulk(kServerA, make_part(load, part_index)));
+  EXPECT_TRUE(call_bulk(kServerA, finish));
+  EXPECT_TRUE(upload_object(kServerA, load, 0));
+  EXPECT_EQ(get_metric(kServerA, "staged_bytes"), finish.object.size_bytes);
+}
+
+TEST_F(PageServerLoadTest, RefusesCorruptObjectsAndInvalidRequests) {
+  const TestLoad load = begin_load(0, 100);
+  TestLoad corrupt = load;
+  corrupt.object_bytes[0][100] ^= 1;
+  EXPECT_TRUE(upload_object(kServerA, corrupt, 0).has_error(ErrorCode::kDataCorrupted));
+  corrupt.manifest.objects[0].checksum = extend_object_checksum(0, corrupt.object_bytes[0]);
+  EXPECT_TRUE(upload_object(kServerA, corrupt, 0).has_error(ErrorCode::kDataCorrupted));
+  TestLoad misdescribed = load;
+  ++misdescribed.manifest.objects[0].row_count;
+  EXPECT_TRUE(upload_object(kServerA, misdescribed, 0).has_error(ErrorCode::kDataCorrupted));
+  EXPECT_TRUE(list_files(kServerA, "").empty());
+
+  EXPECT_TRUE(call_bulk(kServerA, UploadPart{load.manifest.load, {}, 0, "unaligned"})
+                  .has_error(ErrorCode::kInvalidParameterValue));
+  EXPECT_TRUE(call_bulk(kServerA, ReadFilePart{"../checkpoint"}).has_error(ErrorCode::kInvalidParameterValue));
+  TestLoad unsorted = load;
+  std::ranges::reverse(unsorted.manifest.objects);
+  EXPECT_TRUE(prepare_load(kServerA, unsorted).has_error(ErrorCode::kInvalidParameterValue));
+  EXPECT_TRUE(upload_objects(kServerA, load));
+}
+
+TEST_F(PageServerLoadTest, PrepareNamesTheTaskOfAnObjectThatNoServerHas) {
+  const TestLoad load = begin_load(0, 100);
+  for (const size_t object_index : {0, 1, 3}) ASSERT_TRUE(upload_object(kServerC, load, object_index));
+  const Status status = prepare_load(kServerA, load);
+  ASSERT_TRUE(status.has_error(ErrorCode::kUndefinedFile));
+  EXPECT_EQ(status.get_error().detail, "2");
+}
+
+TEST_F(PageServerLoadTest, PublishAdoptsTheSealedManifestAndRemovesOtherAttempts) {
+  TestLoad load = begin_load(0, 100);
+  stage_load(load);
+  TestLoad other_attempt = load;
+  other_attempt.manifest.objects.resize(1);
+  other_attempt.object_bytes.resize(1);
+  other_attempt.manifest.objects[0].name.attempt = 1;
+  stage_load(other_attempt);
+  get_machine(kServerB).kill();
+  restart_server(kServerA);
+  publish_load(load);
+  expect_model_contents(kServerA);
+  ASSERT_TRUE(wait_until_unstaged(kServerA));
+  EXPECT_EQ(list_files(kServerA, "").size(), load.manifest.objects.size());
+}
+
+TEST_F(PageServerLoadTest, StagedRowsAreReadableUntilShortlyAfterThePublish) {
+  const Lsn lsn = write_rows(0, 10);
+  const TestLoad load = begin_load(5, 10);
+  const LoadId id = load.manifest.load;
+  EXPECT_TRUE(read_row(kServerA, 5, lsn, id).has_error(ErrorCode::kLoadNotSealed));
+  stage_load(load);
+  const RowVersion staged_version{VersionKind::kRow, {}, std::get<2>(load.rows[0])};
+  EXPECT_EQ(read_row(kServerA, 4, lsn, id)->staged_version, std::nullopt);
+  EXPECT_EQ(read_row(kServerA, 5, lsn, id)->staged_version, staged_version);
+  EXPECT_EQ(read_row(kServerA, 5, lsn, id)->version.stamp.visibility, lsn);
+  const Lsn publish_lsn = publish_load(load);
+  ASSERT_TRUE(wait_until_unstaged(kServerA));
+  EXPECT_EQ(read_row(kServerA, 5, publish_lsn, id)->staged_version, staged_version);
+  EXPECT_TRUE(wait_until([&] { return read_row(kServerA, 5, publish_lsn, id).has_error(ErrorCode::kLoadNotSealed); }));
+}
+
+TEST_F(PageServerLoadTest, FindsAConflictAtTheRequestedLsnAcrossASplit) {
+  const TestLoad load = begin_load(0, 100);
+  stage_load(load);
+  split_shard(kTable, 30);
+  const Lsn inserted_lsn = write_rows(70, 1);
+  const Lsn deleted_lsn = write_rows(70, 1, VersionKind::kTombstone);
+  EXPECT_EQ(call_bulk(kServerA, FindLoadConflict{load.manifest.load, kTable, {}, inserted_lsn})->value().key,
+            make_key(70));
+  EXPECT_EQ(*call_bulk(kServerA, FindLoadConflict{load.manifest.load, kTable, {}, deleted_lsn}), std::nullopt);
+}
+
+}  // namespace
+}  // namespace sidedb
