@@ -38,8 +38,7 @@ Lsn compute_applied_lsn(const Catalog& catalog, const PageServerStates& servers)
   return applied_lsn.value_or(Lsn());
 }
 
-}  // namespace
-
+// The lowest flushed position of the servers that hold or join a shard; zero if one of them has not reported any.
 Lsn compute_truncation_lsn(const Catalog& catalog, const PageServerStates& servers) {
   Lsn truncation_lsn = Lsn::get_maximum();
   for (const NodeName& server : list_servers_with_shards(catalog)) {
@@ -48,20 +47,27 @@ Lsn compute_truncation_lsn(const Catalog& catalog, const PageServerStates& serve
   return truncation_lsn;
 }
 
-std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set<NodeName>& lagging_servers) {
+// Changes that remove lagging_servers from the shards. A replica stays unless another one is responsive and keeps up,
+// because it might be the only copy that is left.
+std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const PageServerStates& servers,
+                                          const std::set<NodeName>& lagging_servers) {
   const auto is_lagging = [&](const NodeName& server) { return lagging_servers.contains(server); };
+  const auto is_healthy = [&](const NodeName& server) {
+    return !is_lagging(server) && servers.contains(server) && servers.at(server).is_responsive;
+  };
   std::vector<CatalogChange> changes;
   for (const auto& [id, map] : catalog.maps) {
     for (const Shard& shard : map->shards) {
       ChangeReplicas change{id, shard.id, shard.version, shard.replicas, shard.joining};
       size_t evicted_count = std::erase_if(change.joining, is_lagging);
-      if (!std::ranges::all_of(change.replicas, is_lagging))
-        evicted_count += std::erase_if(change.replicas, is_lagging);
+      if (std::ranges::any_of(change.replicas, is_healthy)) evicted_count += std::erase_if(change.replicas, is_lagging);
       if (evicted_count > 0) changes.emplace_back(std::move(change));
     }
   }
   return changes;
 }
+
+}  // namespace
 
 Retention::Retention(SharedState& shared, LoopState& loop, ConflictCheckers& checkers)
     : shared_(shared),
@@ -121,7 +127,7 @@ void Retention::evict_lagging_servers(const Catalog& catalog, const PageServerSt
     if (commit_lsn.value > flushed_lsn.value + shared_.settings.log_retention_limit_bytes)
       lagging_servers.insert(server);
   }
-  const std::vector<CatalogChange> changes = plan_evictions(catalog, lagging_servers);
+  const std::vector<CatalogChange> changes = plan_evictions(catalog, servers, lagging_servers);
   // If a shard has changed meanwhile, the next round plans again.
   if (changes.empty() || !shared_.sequencer.append_changes(changes)) return;
   spdlog::warn("evicted {} from {} shards: they lag by more than log_retention_limit_bytes",

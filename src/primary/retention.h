@@ -5,12 +5,6 @@
 
 namespace sidedb {
 
-// The lowest flushed position of the servers that hold or join a shard; zero if one of them has not reported any.
-Lsn compute_truncation_lsn(const Catalog& catalog, const PageServerStates& servers);
-
-// Changes that remove lagging_servers from every shard that has another replica.
-std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set<NodeName>& lagging_servers);
-
 // Belongs to the maintenance loop and lives as long as its node.
 class Retention {
  public:

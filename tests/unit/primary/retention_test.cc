@@ -47,6 +47,20 @@ TEST(RetentionTest, LastReplicasAreNeverEvicted) {
       {.log_retention_limit_bytes = 100'000});
 }
 
+TEST(RetentionTest, ReplicaIsNotEvictedWhileTheOtherOneIsUnresponsive) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        FakeCluster& cluster = fixture.get_cluster();
+        const std::vector<NodeName> replicas = cluster.get_catalog()->find_map(kFirstTable)->shards[0].replicas;
+        cluster.stop_page_server(replicas[0]);
+        co_await write_kilobytes(fixture, 80);
+        cluster.stop_page_server(replicas[1]);
+        co_await write_kilobytes(fixture, 80);
+        EXPECT_EQ(cluster.get_catalog()->find_map(kFirstTable)->shards[0].replicas, replicas);
+      },
+      {.log_retention_limit_bytes = 100'000});
+}
+
 TEST(RetentionTest, ReadOfAVersionDroppedUnderMemoryPressureWaitsForReplay) {
   simulate_engine(
       [](EngineFixture& fixture) -> Task<> {
