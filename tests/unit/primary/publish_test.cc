@@ -73,6 +73,41 @@ TEST(PublishTest, KeepNewerLosesToLaterRowsAndTombstones) {
   }
 }
 
+TEST(PublishTest, KeepNewerLosesToATombstoneAboveTheGreatestKey) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    const LoadId load = co_await fixture.begin_load(ConflictPolicy::kKeepNewer);
+    co_await fixture.commit_row("z", "");
+    fixture.start_new_term();
+    EXPECT_EQ(co_await fixture.read_newest("a"), "");
+    co_await sleep_for(1s);
+    EXPECT_EQ(co_await fixture.read_newest("z"), "");
+    EXPECT_EQ(fixture.get_cluster().row_read_count, 1);
+    const LoadRows rows = {{kFirstTable, {{"z", "loaded"}}}};
+    EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.seal_load(load, rows)));
+    EXPECT_EQ(co_await fixture.read_newest("z"), "");
+  });
+}
+
+TEST(PublishTest, CheckOfAnEarlierAttemptDoesNotHideAnotherLoad) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        co_await fixture.commit_row("a", "old");
+        fixture.start_new_term();
+        const SessionPointer holder = fixture.begin_session();
+        EXPECT_EQ(co_await lock_text(*holder, "b"), "");
+        const PublishLoad first = co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"b", "first"}});
+        const PublishLoad second = co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"a", "second"}});
+        const Future<Result<ProposalResult>> attempt = start_task(fixture.propose_change(first));
+        EXPECT_EQ(co_await fixture.read_newest("a"), "old");
+        EXPECT_EQ(get_error_code(co_await attempt), ErrorCode::kLockNotAvailable);
+        holder->rollback();
+        EXPECT_TRUE(co_await fixture.propose_change(second));
+        EXPECT_TRUE(co_await fixture.propose_change(first));
+        EXPECT_EQ(co_await fixture.read_newest("a"), "second");
+      },
+      {.publish_warmup_ms = 0});
+}
+
 TEST(PublishTest, MissInFlightDoesNotFillTheCacheWithTheOldRow) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     co_await fixture.commit_row("a", "old");

@@ -27,6 +27,32 @@ TEST(TransactionTest, RepeatableReadKeepsItsSnapshotAfterVersionsAreDropped) {
   });
 }
 
+TEST(TransactionTest, CommitIsAtomicForAReaderOnAnotherThread) {
+  const auto scenario = [](EngineFixture& fixture) -> Task<> {
+    constexpr int kKeyCount = 1000;
+    std::atomic<bool> is_done = false;
+    const auto compare_first_and_last_key = [&]() -> Task<Ok> {
+      for (; !is_done && !testing::Test::HasFailure(); co_await yield_to_loop()) {
+        const SessionPointer session = fixture.begin_session();
+        const std::string first_row = co_await read_text(*session, "1");
+        EXPECT_EQ(co_await read_text(*session, std::to_string(kKeyCount)), first_row);
+      }
+      co_return Ok{};
+    };
+    EventLoop& reader_loop = get_environment().create_event_loop("reader", Priority::kForeground);
+    const Future<> reader = start_task(run_on_loop(reader_loop, compare_first_and_last_key));
+    for (int round = 0; round < 50; ++round) {
+      const SessionPointer session = fixture.begin_session();
+      for (int key = 1; key <= kKeyCount; ++key)
+        co_await write_text(*session, std::to_string(key), std::to_string(round));
+      co_await commit_durably(*session);
+    }
+    is_done = true;
+    co_await reader;
+  };
+  run_engine_on_threads(scenario, {});
+}
+
 TEST(TransactionTest, ReplyWaitsOnlyForObservedCommits) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     co_await fixture.commit_row("deleted", "1");
