@@ -146,9 +146,16 @@ Task<Result<LogNodeState>> Acceptor::handle_announcement(AnnounceIncarnation req
     co_return make_error(ErrorCode::kProtocolViolation, "node_index is {}, but the cluster has {} log nodes",
                          request.node_index, node_count_);
   }
-  uint64_t& incarnation = record_.incarnations[request.node_index];
-  incarnation = std::max(incarnation, request.incarnation);
-  SIDEDB_CO_TRY(co_await write_record());
+  const auto raise_incarnation = [&request](AcceptorRecord& record) {
+    record.incarnations[request.node_index] = std::max(record.incarnations[request.node_index], request.incarnation);
+  };
+  // It becomes visible only when durable: a peer that knew the node's own incarnation earlier would, after a crash,
+  // take the node's disk for an old copy.
+  const Semaphore::Permit permit = co_await record_mutex_.acquire();
+  AcceptorRecord new_record = record_;
+  raise_incarnation(new_record);
+  SIDEDB_CO_TRY(co_await directory_.write_metadata(kControlFileName, std::move(new_record)));
+  raise_incarnation(record_);
   co_return get_state();
 }
 

@@ -247,7 +247,7 @@ void LogCluster::heal_and_verify() {
   simulation.get_network().heal();
   simulation.get_network().conditions = {};
   simulation.scheduling = {};
-  workload = {};
+  workload = {.is_truncating = workload.is_truncating};
   for (SimulatedMachine* machine : machines_) {
     machine->cut_power_after_disk_operations(0);
     machine->get_disk().set_capacity(std::numeric_limits<int64_t>::max());

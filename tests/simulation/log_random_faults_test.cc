@@ -85,10 +85,12 @@ class FaultInjector {
 
   void lose_data(size_t node_index) {
     if (data_loss_ == DataLoss::kCorruption) return corrupt_file();
-    std::erase_if(unbuilt_nodes_, [this](size_t index) {
+    for (size_t index = 0; index < cluster_.get_log_node_count(); ++index) {
       const std::optional<LogNodeState> state = cluster_.get_state(index);
-      return state && !state->is_recovering;
-    });
+      if (!state) continue;
+      if (!state->is_recovering) unbuilt_nodes_.erase(index);
+      EXPECT_TRUE(state->is_intact || unbuilt_nodes_.contains(index)) << "log node " << index << " distrusts its disk";
+    }
     if (data_loss_ == DataLoss::kNone || unbuilt_nodes_.size() >= cluster_.get_log_node_count() / 2) return;
     unbuilt_nodes_.insert(node_index);
     SimulatedMachine& log_node = cluster_.get_log_node(node_index);

@@ -1,0 +1,117 @@
+// Elections, leases and fencing. Durations are virtual time.
+#include "catalog/log_record.h"
+#include "simulation/log_test_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using LogElectionTest = LogScenarioTest;
+SIDEDB_INSTANTIATE_LOG_SCENARIOS(LogElectionTest);
+
+TEST_P(LogElectionTest, StandbyDefersAtStartAndNeverDisturbsALivePrimary) {
+  LogCluster& cluster = start_cluster();
+  // The standby can reach one node that has no lease.
+  cluster.block_links(get_machine("primary"), cluster.get_log_node(0));
+  cluster.run_for(5s);
+  heal_network();
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_primary().get_name(), "primary");
+  EXPECT_EQ(cluster.get_metric(0, "term"), 1);
+}
+
+TEST_P(LogElectionTest, CommitsResumeWithinTwoSecondsOfThePrimarysDeath) {
+  LogCluster& cluster = start_cluster();
+  cluster.get_log_node(0).pause();
+  get_machine("primary").cut_power();
+  EXPECT_TRUE(cluster.wait_for_commit(2s));
+}
+
+// neondatabase/neon#12675
+TEST_P(LogElectionTest, PausedPageServersBlockNeitherCommitsNorFailover) {
+  LogCluster& cluster = start_cluster();
+  for (const char* name : {"page-server", "reader-0", "reader-1"}) get_machine(name).pause();
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.wait_for_commit(100ms));
+  get_machine("primary").kill();
+  EXPECT_TRUE(cluster.wait_for_commit(2s));
+}
+
+TEST_P(LogElectionTest, PausedPrimaryLosesItsLeaseAndRestartsAsAStandby) {
+  LogCluster& cluster = start_cluster();
+  get_machine("primary").pause();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.checker.writers.size() == 2; }));
+  get_machine("primary").resume();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.checker.writers.size() == 1; }, 1s));
+  EXPECT_TRUE(get_machine("primary").is_running());
+  EXPECT_EQ(cluster.get_primary().get_name(), "standby");
+}
+
+TEST_P(LogElectionTest, PrimaryWithoutAMajorityKeepsItsTerm) {
+  LogCluster& cluster = start_cluster({.has_standby = false});
+  isolate_log_node(0);
+  isolate_log_node(1);
+  EXPECT_FALSE(cluster.wait_for_commit(5s));
+  EXPECT_FALSE((*cluster.checker.writers.begin())->has_lease());
+  heal_network();
+  EXPECT_TRUE(cluster.wait_for_commit());
+  EXPECT_EQ(cluster.checker.get_term(), Term(1));
+}
+
+TEST_P(LogElectionTest, PrimaryThatReachesOnlyAMinorityDoesNotBlockTheStandby) {
+  LogCluster& cluster = start_cluster();
+  cluster.get_log_node(0).kill();
+  cluster.block_links(get_machine("primary"), cluster.get_log_node(1));
+  EXPECT_TRUE(cluster.wait_for_commit(5s));
+  EXPECT_EQ(cluster.get_primary().get_name(), "standby");
+}
+
+TEST_P(LogElectionTest, RestartedLogNodesRefuseVotesForOneLease) {
+  LogCluster& cluster = start_cluster();
+  cluster.simulation.isolate_machine("primary");
+  for (size_t index = 0; index < 3; ++index)
+    restart_with_disk(index, cluster.get_log_node(index).get_disk().copy_image());
+  ASSERT_TRUE(cluster.wait_until_active(0));
+  ASSERT_TRUE((*cluster.checker.writers.begin())->has_lease());
+  EXPECT_FALSE(cluster.call_log_node(0, RequestVote{Term(2)})->is_granted);
+  EXPECT_TRUE(cluster.wait_for_commit());
+}
+
+TEST_P(LogElectionTest, NoTermStartsWhileAPageServerIsAheadOfTheLog) {
+  LogCluster& cluster = start_cluster();
+  cluster.page_server_lsn = Lsn(uint64_t{1} << 40);
+  get_machine("primary").kill();
+  EXPECT_FALSE(cluster.wait_for_commit(5s));
+  cluster.page_server_lsn = cluster.get_reader_lsn(0);
+  EXPECT_TRUE(cluster.wait_for_commit());
+}
+
+// neondatabase/neon#2048
+TEST_P(LogElectionTest, VoteReportsOnlyADurablePosition) {
+  LogCluster& cluster = start_cluster({.log_node_count = 1, .has_standby = false});
+  kill_writers();
+  cluster.simulation.scheduling.maximum_job_delay = 50ms;
+  for (int round = 0; round < 10; ++round) {
+    cluster.run_for(2s);
+    const LogNodeState state = *cluster.get_state(0);
+    std::string record;
+    begin_log_record(record);
+    append_mutation(record, {MapId(1), VersionKind::kRow, "key", "row"});
+    finish_log_record(record);
+    const auto entry = std::make_shared<LogEntry>(
+        LogEntry{state.term, state.end.term, state.end.lsn, Lsn(state.end.lsn.value + record.size()), record});
+    const LogVote vote = *cluster.simulation.run_task(get_machine("observer"), [&]() -> Task<Result<LogVote>> {
+      RpcChannel channel(cluster.config.nodes[0].get_rpc_address());
+      start_task(channel.call(AppendEntries{state.term, {}, {entry}}, 1s));
+      co_return co_await channel.call(RequestVote{Term(state.term.value + 1)}, 1s);
+    });
+    ASSERT_EQ(vote.position, entry->get_end());
+    cluster.get_log_node(0).cut_power();
+    cluster.get_log_node(0).start();
+    ASSERT_TRUE(cluster.wait_until_active(0));
+    ASSERT_EQ(cluster.get_state(0)->flushed, vote.position);
+    ASSERT_EQ(cluster.get_state(0)->term, vote.state.term);
+  }
+}
+
+}  // namespace
+}  // namespace sidedb

@@ -1,0 +1,109 @@
+// LogReader. Durations are virtual time.
+#include "simulation/log_test_fixture.h"
+
+namespace sidedb {
+namespace {
+
+class LogReaderTest : public LogScenarioTest {
+ protected:
+  // Stops the primary when the first reached_count log nodes hold records whose commit it has not announced.
+  void check_pin_after_primary_stops(size_t reached_count) {
+    LogCluster& cluster = start_cluster({.has_standby = false});
+    cluster.workload.is_pinning = false;
+    SimulatedNetwork& network = cluster.simulation.get_network();
+    for (size_t index = 0; index < 3; ++index) {
+      network.block_link(cluster.get_log_node(index).get_name(), "primary");
+      if (index >= reached_count) network.block_link("primary", cluster.get_log_node(index).get_name());
+      for (size_t peer = 0; peer < index; ++peer)
+        cluster.block_links(cluster.get_log_node(index), cluster.get_log_node(peer));
+    }
+    cluster.run_for(60ms);
+    get_machine("primary").pause();
+    cluster.run_for(10ms);
+    const LogNodeState state = *cluster.get_state(0);
+    ASSERT_GT(state.flushed, state.committed);
+    heal_network();
+    for (size_t index = 0; index < 3; ++index) cluster.block_links(cluster.get_log_node(index), get_machine("primary"));
+    // Node 0 is then part of every majority.
+    cluster.get_log_node(1).kill();
+
+    const Result<Lsn> lsn = cluster.run_reader([](LogReader& reader) { return reader.read_latest_lsn(2s); });
+    ASSERT_TRUE(lsn);
+    EXPECT_EQ(*lsn, state.flushed.lsn);
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.get_reader_lsn(0) >= *lsn; }, 1s));
+  }
+};
+SIDEDB_INSTANTIATE_LOG_SCENARIOS(LogReaderTest);
+
+TEST_P(LogReaderTest, PinsRecordsThatAStoppedPrimaryLeftOnOneNode) { check_pin_after_primary_stops(1); }
+
+TEST_P(LogReaderTest, PinsRecordsThatAStoppedPrimaryLeftOnTwoNodes) { check_pin_after_primary_stops(2); }
+
+TEST_P(LogReaderTest, ReceivesTheLastCommitWhenTheLogGoesIdle) {
+  LogCluster& cluster = start_cluster();
+  cluster.workload.is_pinning = false;
+  ASSERT_TRUE(cluster.wait_for_commit());
+  cluster.workload.is_appending = false;
+  cluster.run_for(10ms);
+  EXPECT_EQ(cluster.get_reader_lsn(0), (*cluster.checker.writers.begin())->get_end_lsn());
+}
+
+TEST_P(LogReaderTest, MovesAwayFromAPausedOrStaleNode) {
+  LogCluster& cluster = start_cluster();
+  const auto check_reader_lag = [&] {
+    for (int i = 0; i < 30; ++i) {
+      const Lsn lsn = cluster.checker.get_acknowledged_lsn();
+      cluster.run_for(50ms);
+      ASSERT_GE(cluster.get_reader_lsn(0), lsn);
+    }
+  };
+  for (size_t index = 0; index < 3; ++index) {
+    SimulatedMachine& log_node = cluster.get_log_node(index);
+    log_node.pause();
+    check_reader_lag();
+    log_node.resume();
+    check_reader_lag();
+    // The node now learns of records only from its peers, late.
+    cluster.block_links(log_node, get_machine("primary"));
+    check_reader_lag();
+    heal_network();
+    check_reader_lag();
+  }
+}
+
+// neondatabase/neon#10677
+TEST_P(LogReaderTest, ReadersThatRestartTogetherAtDifferentLsnsMissNoRecord) {
+  LogCluster& cluster = start_cluster({.reader_count = 6});
+  for (size_t index = 0; index < 6; ++index) {
+    get_machine(fmt::format("reader-{}", index)).kill();
+    cluster.run_for(1500ms);
+  }
+  ASSERT_LT(cluster.get_reader_lsn(0), cluster.get_reader_lsn(5));
+  for (size_t index = 0; index < 6; ++index) get_machine(fmt::format("reader-{}", index)).start();
+}
+
+TEST_P(LogReaderTest, ReportsATruncatedPositionAndResumesAtTheCheckpoint) {
+  LogCluster& cluster = start_cluster();
+  cluster.run_for(3s);
+  cluster.workload.is_truncating = false;
+  cluster.get_log_node(0).pause();
+  cluster.run_for(1s);
+  EXPECT_TRUE(
+      cluster.run_reader([](LogReader& reader) { return reader.read_batch({}); }).has_error(ErrorCode::kLogTruncated));
+  const auto start = cluster.run_reader([](LogReader& reader) { return reader.read_checkpoint(1s); });
+  ASSERT_TRUE(start);
+  EXPECT_GT(cluster.run_reader([&](LogReader& reader) { return reader.read_batch(start->first); })->end_lsn,
+            start->first);
+}
+
+TEST_P(LogReaderTest, ReceivesRecordsThatAreLargerThanALogFile) {
+  LogCluster& cluster = start_cluster();
+  cluster.workload.large_record_probability = 0.2;
+  cluster.run_for(500ms);
+  get_machine("primary").kill();
+  ASSERT_TRUE(cluster.wait_for_commit());
+  EXPECT_GT(cluster.checker.get_acknowledged_lsn().value, 2 * kMaximumLogEntryBytes);
+}
+
+}  // namespace
+}  // namespace sidedb

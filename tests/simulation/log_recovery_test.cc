@@ -1,0 +1,161 @@
+// Log nodes that lag, or whose disks are lost, old, damaged, failing or full. Durations are virtual time.
+#include "runtime/file_system.h"
+#include "simulation/log_test_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using LogRecoveryTest = LogScenarioTest;
+SIDEDB_INSTANTIATE_LOG_SCENARIOS(LogRecoveryTest);
+
+TEST_P(LogRecoveryTest, PausedNodeDelaysNoCommitAndCatchesUpFromACheckpoint) {
+  LogCluster& cluster = start_cluster();
+  const uint64_t paused_lsn = cluster.get_metric(0, "flush_lsn");
+  cluster.get_log_node(0).pause();
+  for (int i = 0; i < 1000; ++i) ASSERT_TRUE(cluster.wait_for_commit(30ms));
+  const uint64_t start_lsn = cluster.get_metric(1, "start_lsn");
+  ASSERT_GT(start_lsn, paused_lsn + 100'000);
+  cluster.get_log_node(0).resume();
+  cluster.run_for(1s);
+  EXPECT_GE(cluster.get_metric(0, "start_lsn"), start_lsn);
+  cluster.get_log_node(1).kill();
+  EXPECT_TRUE(cluster.wait_for_commit(100ms));
+}
+
+TEST_P(LogRecoveryTest, NewPrimaryCommitsWithAVoterThatLags) {
+  LogCluster& cluster = start_cluster();
+  isolate_log_node(0);
+  cluster.run_for(3s);
+  get_machine("primary").kill();
+  cluster.get_log_node(1).kill();
+  heal_network();
+  EXPECT_TRUE(cluster.wait_for_commit(5s));
+}
+
+TEST_P(LogRecoveryTest, EmptyNodeStaysOutOfQuorumsUntilBothPeersRespond) {
+  LogCluster& cluster = start_cluster();
+  cluster.get_log_node(2).kill();
+  cluster.run_for(1s);
+  cluster.get_log_node(1).kill();
+  restart_with_disk(0, {});
+  cluster.get_log_node(2).start();
+  EXPECT_FALSE(cluster.wait_for_commit(10s));
+  EXPECT_TRUE(cluster.get_state(0)->is_recovering);
+  EXPECT_FALSE(cluster.run_reader([](LogReader& reader) { return reader.read_latest_lsn(1s); }));
+}
+
+// neondatabase/neon#12778
+TEST_P(LogRecoveryTest, RebuildChoosesTheLogByItsLastTermNotByTheCurrentTerm) {
+  LogCluster& cluster = start_cluster();
+  for (SimulatedMachine* machine : cluster.list_machines()) cluster.block_links(*machine, cluster.get_log_node(2));
+  cluster.run_for(2s);
+  kill_writers();
+  ASSERT_TRUE(cluster.call_log_node(2, RequestVote{Term(9)})->is_granted);
+  cluster.get_log_node(0).kill();
+  heal_network();
+  cluster.block_links(cluster.get_log_node(1), cluster.get_log_node(2));
+  restart_with_disk(0, {});
+  ASSERT_TRUE(cluster.wait_until_active(0));
+  EXPECT_GE(cluster.get_metric(0, "flush_lsn"), cluster.checker.get_acknowledged_lsn().value);
+  EXPECT_EQ(cluster.get_metric(0, "term"), 9);
+}
+
+TEST_P(LogRecoveryTest, TwoOfThreeRestartAfterAPowerLoss) {
+  LogCluster& cluster = start_cluster();
+  for (SimulatedMachine* machine : cluster.list_machines()) machine->cut_power();
+  for (SimulatedMachine* machine : cluster.list_machines()) {
+    if (machine != &cluster.get_log_node(1)) machine->start();
+  }
+  EXPECT_TRUE(cluster.wait_for_commit(10s));
+}
+
+TEST_P(LogRecoveryTest, GracePeriodDoesNotApplyIfAPeerRemembersALaterAcknowledgment) {
+  LogCluster& cluster = start_cluster();
+  const SimulatedDisk::Image old_image = cluster.get_log_node(0).get_disk().copy_image();
+  // Node 2 hears heartbeats but stores no more entries, so only node 1 shares node 0's acknowledged records.
+  cluster.get_log_node(2).get_disk().set_capacity(cluster.get_log_node(2).get_disk().get_used_bytes() + 20'000);
+  cluster.workload.is_truncating = false;
+  cluster.run_for(8s);
+  ASSERT_LT(cluster.get_metric(2, "flush_lsn"), cluster.checker.get_acknowledged_lsn().value);
+  kill_writers();
+  cluster.get_log_node(1).kill();
+  restart_with_disk(0, old_image);
+  EXPECT_FALSE(cluster.wait_until_active(0, 10s));
+  EXPECT_FALSE(cluster.get_state(0)->is_intact);
+}
+
+TEST_P(LogRecoveryTest, GracePeriodDoesNotApplyIfAPeerRemembersALaterIncarnation) {
+  LogCluster& cluster = start_cluster();
+  kill_writers();
+  cluster.run_for(1s);
+  const SimulatedDisk::Image old_image = cluster.get_log_node(0).get_disk().copy_image();
+  restart_with_disk(0, old_image);
+  ASSERT_TRUE(cluster.wait_until_active(0));
+  cluster.get_log_node(1).kill();
+  restart_with_disk(0, old_image);
+  EXPECT_FALSE(cluster.wait_until_active(0, 10s));
+}
+
+// neondatabase/neon#9685
+TEST_P(LogRecoveryTest, PowerLossAtAnyStepOfATruncationRevivesNoEntry) {
+  LogCluster& cluster = start_cluster();
+  for (uint64_t operation_count = 1; operation_count <= 10; ++operation_count) {
+    // The primary leaves a tail on node 0 that its successor replaces.
+    SimulatedMachine& old_primary = cluster.get_primary();
+    for (SimulatedMachine* machine : cluster.list_machines()) {
+      if (machine == &old_primary || machine == &cluster.get_log_node(0)) continue;
+      cluster.block_links(*machine, old_primary);
+      cluster.block_links(*machine, cluster.get_log_node(0));
+    }
+    ASSERT_TRUE(cluster.run_until([&] { return &cluster.get_primary() != &old_primary; }));
+    old_primary.cut_power();
+    ASSERT_GT(cluster.get_state(0)->flushed.lsn, cluster.get_state(0)->committed.lsn);
+    cluster.get_log_node(0).cut_power_after_disk_operations(operation_count);
+    heal_network();
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_log_node(0).is_running(); }));
+    cluster.run_for(10ms);
+    cluster.get_log_node(0).start();
+    old_primary.start();
+    ASSERT_TRUE(cluster.wait_until_active(0));
+    // The primary's calls that the power loss left unanswered must time out before it streams to node 0 again.
+    cluster.run_for(4s);
+  }
+}
+
+TEST_P(LogRecoveryTest, DamagedEntryIsRepairedFromPeers) {
+  LogCluster& cluster = start_cluster();
+  cluster.workload.is_truncating = false;
+  cluster.run_for(6s);
+  SimulatedDisk& disk = cluster.get_log_node(0).get_disk();
+  const SimulatedDisk::Image image = disk.copy_image();
+  disk.corrupt_byte(std::next(image.lower_bound("/data/log-"), 2)->first, 2 * kBlockSize + 50);
+  const uint64_t incarnation = cluster.get_state(0)->get_incarnation(0);
+  // The verification reads every node's whole log, and succeeds only after the repair.
+  cluster.heal_and_verify();
+  EXPECT_GT(cluster.get_state(0)->get_incarnation(0), incarnation);
+}
+
+TEST_P(LogRecoveryTest, FailedFsyncEndsTheNodeAndItsLastWriteIsRepeated) {
+  LogCluster& cluster = start_cluster({.log_node_count = 1, .log_file_bytes = uint64_t{8} << 20});
+  SimulatedMachine& log_node = cluster.get_log_node(0);
+  log_node.get_disk().fail_next_sync();
+  ASSERT_TRUE(cluster.run_until([&] { return !log_node.is_running(); }, 1s));
+  cluster.run_for(10ms);
+  log_node.start();
+  ASSERT_TRUE(cluster.wait_for_commit());
+  log_node.cut_power();
+}
+
+TEST_P(LogRecoveryTest, FullDisksStopCommitsUntilTheLogIsTruncated) {
+  LogCluster& cluster = start_cluster();
+  cluster.workload.is_truncating = false;
+  for (size_t index = 0; index < 3; ++index) cluster.get_log_node(index).get_disk().set_capacity(uint64_t{2} << 20);
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.wait_for_commit(3s));
+  cluster.workload.is_truncating = true;
+  for (int i = 0; i < 1000; ++i) ASSERT_TRUE(cluster.wait_for_commit(3s));
+  for (size_t index = 0; index < 3; ++index) EXPECT_TRUE(cluster.get_log_node(index).is_running());
+}
+
+}  // namespace
+}  // namespace sidedb

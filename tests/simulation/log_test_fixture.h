@@ -1,0 +1,49 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "simulation/log_cluster.h"
+
+namespace sidedb {
+
+// Runs a scripted scenario for several seeds, and verifies the cluster's history afterwards.
+class LogScenarioTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  // Returns once every log node is active and records commit.
+  LogCluster& start_cluster(const LogClusterOptions& options = {}) {
+    LogCluster& cluster = cluster_.emplace(GetParam(), options);
+    for (size_t index = 0; index < options.log_node_count; ++index) EXPECT_TRUE(cluster.wait_until_active(index));
+    EXPECT_TRUE(cluster.wait_for_commit());
+    cluster.run_for(300ms);
+    return cluster;
+  }
+
+  void TearDown() override {
+    if (!HasFailure()) cluster_->heal_and_verify();
+  }
+
+  SimulatedMachine& get_machine(const std::string& name) { return cluster_->simulation.get_machine(name); }
+  void isolate_log_node(size_t index) {
+    cluster_->simulation.isolate_machine(cluster_->get_log_node(index).get_name());
+  }
+  void heal_network() { cluster_->simulation.get_network().heal(); }
+
+  void kill_writers() {
+    for (const NodeConfig* node : cluster_->config.list_primary_candidates()) get_machine(node->name).kill();
+  }
+
+  void restart_with_disk(size_t index, const SimulatedDisk::Image& image) {
+    SimulatedMachine& log_node = cluster_->get_log_node(index);
+    log_node.cut_power();
+    log_node.get_disk().restore_image(image);
+    log_node.start();
+  }
+
+ private:
+  std::optional<LogCluster> cluster_;
+};
+
+}  // namespace sidedb
+
+#define SIDEDB_INSTANTIATE_LOG_SCENARIOS(suite) \
+  INSTANTIATE_TEST_SUITE_P(Seeds, suite, testing::ValuesIn(list_simulation_seeds(3)), testing::PrintToStringParamName())
