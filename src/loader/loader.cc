@@ -148,6 +148,10 @@ class Loader : public Node {
       }
     }
     is_collecting_ = false;
+    // The allocator keeps freed memory per thread. An idle pool is likely to give each of its threads one job.
+    const auto release_free_memory = [] { get_environment().release_free_memory(); };
+    for (size_t i = 0; i < config_.settings.thread_count; ++i) resources_.compute_pool.post(release_free_memory);
+    bulk_loop_.post(release_free_memory);
   }
 
   const NodeConfig& config_;

@@ -88,6 +88,8 @@ class Environment {
   virtual FileSystem& get_file_system() = 0;
   virtual Network& get_network() = 0;
   virtual ProcessUsage get_process_usage() = 0;
+  // Returns freed heap memory to the operating system, which the allocator does not do in an idle process. Blocks.
+  virtual void release_free_memory() {}
   // Ends this node after an unrecoverable local failure, such as a failed fsync. In the simulator the call returns,
   // but nothing that the node does afterwards reaches its disk or the network.
   virtual void terminate_node(std::string_view reason) = 0;

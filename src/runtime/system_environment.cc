@@ -1,6 +1,7 @@
 #include "runtime/system_environment.h"
 
 #include <absl/random/random.h>
+#include <mimalloc.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -131,6 +132,8 @@ class AsioEnvironment final : public SystemEnvironment {
             static_cast<uint64_t>(usage.ru_maxrss) * 1024, usage.ru_inblock * kSectorBytes,
             usage.ru_oublock * kSectorBytes, count_sent_bytes()};
   }
+
+  void release_free_memory() override { mi_collect(/*force=*/true); }
 
   void terminate_node(std::string_view reason) override {
     spdlog::critical("terminating: {}", reason);
