@@ -63,6 +63,8 @@ struct RecordError {
   Error error;
 };
 
+enum class ShuffleEncoding : uint8_t { kCompressed, kPlain };
+
 struct MapResult {
   SplitSummary summary;
   uint64_t text_checksum = 0;
@@ -80,6 +82,7 @@ struct MapSplit {
   InputSplit split;
   std::optional<SplitText> text;                                         // nullopt: read the imported file
   std::optional<std::shared_ptr<const PartitionBoundaries>> boundaries;  // nullopt: only count the records
+  ShuffleEncoding encoding = ShuffleEncoding::kCompressed;
 };
 
 // In any order, the partition's block (worker/shuffle_block.h) of each of a non-empty prefix of outputs.

@@ -28,7 +28,7 @@ Result<size_t> add_table(LoadPlan& plan, const Catalog& catalog, const std::stri
   return index;
 }
 
-// Sets plan's loader_count and partition_bytes, and returns the size of a split.
+// Sets plan's loader_count, shuffle_encoding and partition_bytes, and returns the size of a split.
 uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> loaders, const LoadOptions& options) {
   uint64_t input_bytes = 0;
   for (const PlannedTable& table : plan.tables) input_bytes += table.input_bytes;
@@ -39,6 +39,11 @@ uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> lo
                                return MemoryBudget(loader->settings).task_bytes;
                              }))->settings;
   const MemoryBudget budget(settings);
+  // Compression pays only for bytes that cross a network or go to disk.
+  if (input_bytes <= plan.loader_count * budget.shuffle_bytes &&
+      std::ranges::all_of(loaders, [&](const NodeConfig* loader) { return loader->host == loaders[0]->host; })) {
+    plan.shuffle_encoding = ShuffleEncoding::kPlain;
+  }
   const uint64_t bytes_per_thread = input_bytes / (plan.loader_count * std::max<uint64_t>(settings.thread_count, 1));
   const auto choose_size = [](uint64_t requested, uint64_t preferred, uint64_t maximum) {
     return requested != 0 ? requested : std::max<uint64_t>(std::min(preferred, maximum), 1);

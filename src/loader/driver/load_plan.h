@@ -41,6 +41,7 @@ struct LoadPlan {
   std::vector<PlannedPartition> partitions;  // by table, map and key
   uint64_t input_fingerprint = 0;
   size_t loader_count = 0;
+  ShuffleEncoding shuffle_encoding = ShuffleEncoding::kCompressed;
   uint64_t partition_bytes = 0;  // the intended sort memory of a partition
 
   std::vector<MapId> list_tables() const;

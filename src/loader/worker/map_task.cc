@@ -80,7 +80,7 @@ MapOutput run_map_task(const MapSplit& request, SplitText text) {
     const std::string entries = std::move(partitions[i]);
     output.result.partition_sizes[i].entry_bytes = entries.size();
     block.clear();
-    if (!entries.empty()) append_shuffle_block(block, entries);
+    if (!entries.empty()) append_shuffle_block(block, entries, request.encoding);
     output.blocks.push_back(block);
   }
   return output;

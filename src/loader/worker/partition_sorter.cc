@@ -94,7 +94,7 @@ Status PartitionSorter::spill_run() {
   while (const ShuffleEntry* entry = read_next_item()) {
     append_shuffle_entry(entries, *entry);
     if (entries.size() < kRunBlockBytes && next_item_index_ < items_.size()) continue;
-    append_shuffle_block(block, entries);
+    append_shuffle_block(block, entries, ShuffleEncoding::kCompressed);
     SIDEDB_ASSIGN(run.unread_blocks.emplace_back(), spill_file_->append(block));
     entries.clear();
     block.clear();

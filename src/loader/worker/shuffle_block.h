@@ -1,6 +1,6 @@
 // The format in which entries travel from map to build tasks and rest in spill files.
 //
-//   block   u64 checksum of the rest | varint uncompressed size | the entries, compressed with LZ4
+//   block   u64 checksum of the rest | varint uncompressed size | the entries: LZ4 if fewer bytes follow, else plain
 //   entry   length-prefixed key | length-prefixed row | varint split | varint line offset
 #pragma once
 
@@ -28,7 +28,7 @@ inline ShuffleEntry read_shuffle_entry(ByteReader& reader) {
           {static_cast<uint32_t>(reader.read_varint()), reader.read_varint()}};
 }
 
-void append_shuffle_block(std::string& output, std::string_view entries);
+void append_shuffle_block(std::string& output, std::string_view entries, ShuffleEncoding encoding);
 // Returns the entries, or kDataCorrupted.
 Result<std::string> decode_shuffle_block(std::string_view block);
 

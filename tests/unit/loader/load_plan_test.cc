@@ -47,6 +47,13 @@ TEST_F(LoadPlanTest, LoaderCountGrowsWithTheInput) {
   EXPECT_EQ(plan_file(60'000'000'000).loader_count, 160);
 }
 
+TEST_F(LoadPlanTest, CompressesAShuffleThatLeavesMemoryOrTheHost) {
+  EXPECT_EQ(plan_file(1'000'000'000).shuffle_encoding, ShuffleEncoding::kPlain);
+  EXPECT_EQ(plan_file(60'000'000'000).shuffle_encoding, ShuffleEncoding::kCompressed);
+  cluster.nodes.back().host = "other-host";
+  EXPECT_EQ(plan_file(1'000'000'000).shuffle_encoding, ShuffleEncoding::kCompressed);
+}
+
 TEST_F(LoadPlanTest, RefinesShardsBySampledKeys) {
   options.partition_bytes = 20;
   LoadPlan plan = plan_file(1000);

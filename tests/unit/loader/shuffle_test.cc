@@ -9,9 +9,18 @@ namespace {
 
 using testing::UnorderedElementsAreArray;
 
-TEST(ShuffleBlockTest, DetectsEveryFlippedByteAndTruncation) {
+class ShuffleBlockTest : public testing::TestWithParam<ShuffleEncoding> {};
+
+TEST_P(ShuffleBlockTest, KeepsIncompressibleEntries) {
   std::string block;
-  append_shuffle_block(block, std::string(300, 'x') + "entries");
+  append_shuffle_block(block, "entries", GetParam());
+  EXPECT_EQ(*decode_shuffle_block(block), "entries");
+}
+
+TEST_P(ShuffleBlockTest, DetectsEveryFlippedByteAndTruncation) {
+  std::string block;
+  append_shuffle_block(block, std::string(300, 'x') + "entries", GetParam());
+  EXPECT_EQ(block.size() < 300, GetParam() == ShuffleEncoding::kCompressed);
   ASSERT_EQ(*decode_shuffle_block(block), std::string(300, 'x') + "entries");
   for (size_t i = 0; i < block.size(); ++i) {
     std::string damaged_block = block;
@@ -20,6 +29,9 @@ TEST(ShuffleBlockTest, DetectsEveryFlippedByteAndTruncation) {
     EXPECT_TRUE(decode_shuffle_block(block.substr(0, i)).has_error(ErrorCode::kDataCorrupted));
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Encodings, ShuffleBlockTest,
+                         testing::Values(ShuffleEncoding::kCompressed, ShuffleEncoding::kPlain));
 
 class PartitionSorterTest : public LoaderFixture, public testing::WithParamInterface<uint64_t> {};
 
