@@ -40,6 +40,7 @@ cluster-test: build
 # FILES restricts clang-tidy to the given source files.
 lint: configure
 	clang-format --dry-run --Werror $(CPP_FILES)
+	python scripts/check_conditional_await.py $(CPP_FILES)
 	ruff check .
 	ruff format --check .
 	printf '%s\n' $(or $(FILES),$(filter %.cc,$(CPP_FILES))) | \

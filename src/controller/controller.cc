@@ -88,7 +88,8 @@ class Controller final : public Node {
       if (!co_await refresh_catalog()) continue;
       if (!is_active()) {
         co_await claim_role_if_vacant();
-        if (!is_active() || !co_await refresh_catalog()) continue;
+        if (!is_active()) continue;
+        if (!co_await refresh_catalog()) continue;
         last_round = {};
       }
       if (get_monotonic_time() - std::exchange(last_round, get_monotonic_time()) > kMaximumRoundGap) {
@@ -104,7 +105,8 @@ class Controller final : public Node {
 
   Task<Status> refresh_catalog() {
     SIDEDB_CO_ASSIGN(const Lsn latest_lsn, co_await log_reader_->read_latest_lsn(kRequestTimeout));
-    SIDEDB_CO_ASSIGN(catalog_, co_await log_reader_->read_catalog(std::max(latest_lsn, catalog_->lsn), kRequestTimeout));
+    SIDEDB_CO_ASSIGN(catalog_,
+                     co_await log_reader_->read_catalog(std::max(latest_lsn, catalog_->lsn), kRequestTimeout));
     co_return Ok{};
   }
 
@@ -115,7 +117,8 @@ class Controller final : public Node {
       if (co_await channel.call(GetNodeStatus{}, kRequestTimeout)) holder_last_seen_ = get_monotonic_time();
       if (get_monotonic_time() - holder_last_seen_ < kTakeoverTimeout) co_return;
     }
-    const auto claim = co_await primary_.call(ProposeChange{ClaimController{config_.name}}, kRequestTimeout, kRequestTimeout);
+    const auto claim =
+        co_await primary_.call(ProposeChange{ClaimController{config_.name}}, kRequestTimeout, kRequestTimeout);
     if (!claim) co_return;
     epoch_ = claim->lsn;
     spdlog::info("active controller at epoch {}", epoch_);
@@ -161,8 +164,9 @@ class Controller final : public Node {
     }
     std::erase_if(preparations_, [&](const Preparation& preparation) {
       const ShardMap* map = catalog_->find_map(preparation.request.map);
-      const bool is_changing = changing_maps.contains(preparation.request.map) ||
-                               (map && std::ranges::any_of(map->shards, [](const Shard& shard) { return !shard.joining.empty(); }));
+      const bool is_changing =
+          changing_maps.contains(preparation.request.map) ||
+          (map && std::ranges::any_of(map->shards, [](const Shard& shard) { return !shard.joining.empty(); }));
       if (is_changing && get_monotonic_time() < preparation.deadline) return false;
       preparation.result.set_value(catalog_->lsn);
       return true;

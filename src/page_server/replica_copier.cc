@@ -147,7 +147,8 @@ Task<> ReplicaCopier::verify_damaged_file(ShardId shard) {
   ReplicaPointer replica = find_incomplete_replica(shard);
   if (!replica || replica->state != ReplicaState::kDamaged) co_return;
   const SegmentPointer segment = replica->find_segment(replica->damaged_file_name);
-  if (!segment || !co_await run_blocking(bulk_pool_, [&] { return segment->verify_contents(); })) co_return;
+  if (!segment) co_return;
+  if (!co_await run_blocking(bulk_pool_, [&] { return segment->verify_contents(); })) co_return;
   replica = find_incomplete_replica(shard);
   if (!replica || replica->state != ReplicaState::kDamaged) co_return;
   Replica verified = *replica;

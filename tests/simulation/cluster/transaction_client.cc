@@ -158,7 +158,8 @@ Task<> run_transaction_client(Workload& workload, PrimaryNode& node) {
     if (!session) continue;
     TransactionClient client(workload, *session);
     if (!co_await client.create_tables()) continue;
-    while (workload.is_running && co_await client.run_transaction()) {
+    while (workload.is_running) {
+      if (!co_await client.run_transaction()) break;
       co_await sleep_for(workload.events.draw_duration(0ms, 100ms));
     }
   }
