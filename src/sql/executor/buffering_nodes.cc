@@ -15,7 +15,7 @@ constexpr size_t kRowsPerYield = 256;
 struct FrameOrder {
   std::span<const SortKey> keys;
 
-  bool operator()(const Frame& left, const Frame& right) const {
+  bool operator()(const RowFrame& left, const RowFrame& right) const {
     for (const SortKey& key : keys) {
       const Value& left_value = left.slots[key.slot];
       const Value& right_value = right.slots[key.slot];
@@ -27,7 +27,7 @@ struct FrameOrder {
   }
 };
 
-Task<Result<Flow>> produce_saved_row(ExecutionContext& context, Frame& frame, size_t row_index,
+Task<Result<Flow>> produce_saved_row(ExecutionContext& context, RowFrame& frame, size_t row_index,
                                      RowConsumer consume_row) {
   if ((row_index + 1) % kRowsPerYield == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
   context.frame = std::move(frame);
@@ -40,15 +40,15 @@ class SortNode : public PlanNode {
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
                             RowConsumer consume_row) const override {
-    std::deque<Frame> frames;
-    std::vector<Frame*> ordered_frames;
+    std::deque<RowFrame> frames;
+    std::vector<RowFrame*> ordered_frames;
     const auto save_row = [&]() -> Task<Result<Flow>> {
-      SIDEDB_CO_ASSIGN(Frame frame, context.save_frame());
+      SIDEDB_CO_ASSIGN(RowFrame frame, context.save_frame());
       ordered_frames.push_back(&frames.emplace_back(std::move(frame)));
       co_return Flow::kContinue;
     };
     SIDEDB_CO_TRY(co_await input_->produce_rows(context, kAllRows, save_row));
-    std::ranges::stable_sort(ordered_frames, FrameOrder{keys_}, [](const Frame* frame) -> auto& { return *frame; });
+    std::ranges::stable_sort(ordered_frames, FrameOrder{keys_}, [](const RowFrame* frame) -> auto& { return *frame; });
     for (size_t i = 0; i < ordered_frames.size(); ++i) {
       SIDEDB_CO_ASSIGN(const Flow flow, co_await produce_saved_row(context, *ordered_frames[i], i, consume_row));
       if (flow == Flow::kStop) break;
@@ -67,10 +67,10 @@ class DistinctNode : public PlanNode {
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
-    std::set<Frame, FrameOrder> produced_frames(FrameOrder{keys_});
+    std::set<RowFrame, FrameOrder> produced_frames(FrameOrder{keys_});
     const auto filter_row = [&]() -> Task<Result<Flow>> {
       if (produced_frames.contains(context.frame)) co_return Flow::kContinue;
-      SIDEDB_CO_ASSIGN(Frame frame, context.save_frame());
+      SIDEDB_CO_ASSIGN(RowFrame frame, context.save_frame());
       produced_frames.insert(std::move(frame));
       co_return co_await consume_row();
     };
@@ -108,7 +108,7 @@ class Accumulator {
     co_return Ok{};
   }
 
-  Status store_result(Frame& frame) const {
+  Status store_result(RowFrame& frame) const {
     SIDEDB_ASSIGN(frame.slots[call_.slot],
                   aggregate_.finalize == nullptr ? Result<Value>(state_.value) : aggregate_.finalize(type_, state_));
     return Ok{};
@@ -152,12 +152,12 @@ class AggregateNode : public PlanNode {
   }
 
  private:
-  using Groups = std::map<Frame, std::vector<Accumulator>, FrameOrder>;
+  using Groups = std::map<RowFrame, std::vector<Accumulator>, FrameOrder>;
 
   Result<std::span<Accumulator>> find_or_add_group(Groups& groups, ExecutionContext& context) const {
     auto group = groups.find(context.frame);
     if (group == groups.end()) {
-      SIDEDB_ASSIGN(Frame frame, context.save_frame());
+      SIDEDB_ASSIGN(RowFrame frame, context.save_frame());
       SIDEDB_TRY(context.count_buffered_bytes(calls_.size() * sizeof(Accumulator)));
       group = groups.emplace(std::move(frame), std::vector<Accumulator>(calls_.begin(), calls_.end())).first;
     }

@@ -56,8 +56,8 @@ Status ExecutionContext::count_buffered_bytes(uint64_t byte_count) {
                     session->settings.memory_bytes);
 }
 
-Result<Frame> ExecutionContext::save_frame() {
-  uint64_t byte_count = sizeof(Frame);
+Result<RowFrame> ExecutionContext::save_frame() {
+  uint64_t byte_count = sizeof(RowFrame);
   for (const Value& value : frame.slots) byte_count += value.get_memory_bytes();
   for (const KeyedRow& row : frame.rows) byte_count += row.key.size() + (row.row ? row.row->size() : 0);
   SIDEDB_TRY(count_buffered_bytes(byte_count));

@@ -55,7 +55,7 @@ class LockTimeoutScope {
 };
 
 // The current row of a plan. Nodes that buffer rows save and restore it as a whole.
-struct Frame {
+struct RowFrame {
   absl::InlinedVector<Value, 8> slots;
   absl::InlinedVector<KeyedRow, 2> rows;  // the stored row of each table reference
 };
@@ -65,7 +65,7 @@ struct ExecutionContext {
   SessionState* session = nullptr;  // null only for immutable expressions
   std::span<const Value> parameters;
   int64_t statement_timestamp = 0;
-  Frame frame;
+  RowFrame frame;
   uint64_t examined_row_count = 0;
   uint64_t buffered_bytes = 0;
 
@@ -76,7 +76,7 @@ struct ExecutionContext {
   // Counts memory that is held until the statement ends against Settings::memory_bytes.
   Status count_buffered_bytes(uint64_t byte_count);
   // A copy of frame, counted as buffered.
-  Result<Frame> save_frame();
+  Result<RowFrame> save_frame();
   // Lets the loop serve other connections, then fails if the statement was interrupted. For long loops.
   Task<Status> yield_and_check_interruption() const;
 };

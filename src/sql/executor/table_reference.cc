@@ -4,7 +4,7 @@
 
 namespace sidedb {
 
-Status TableReference::load_row(Frame& frame, KeyedRow row) const {
+Status TableReference::load_row(RowFrame& frame, KeyedRow row) const {
   RowReader reader(*row.row);
   for (const auto& [column_index, slot] : column_slots) {
     const Column& column = table->columns[column_index];

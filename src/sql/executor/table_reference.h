@@ -17,12 +17,12 @@ struct ColumnSlot {
 struct TableReference {
   std::shared_ptr<const Table> table;
   std::string name;      // the alias, if it has one
-  size_t row_index = 0;  // in Frame::rows
+  size_t row_index = 0;  // in RowFrame::rows
   TableCodec codec;
   std::vector<ColumnSlot> column_slots;  // in column order
 
   // Makes row the current one in frame, decoding only the referenced columns.
-  Status load_row(Frame& frame, KeyedRow row) const;
+  Status load_row(RowFrame& frame, KeyedRow row) const;
   // The cells view row.
   Status decode_row(std::string_view row, CellList& cells) const;
   // The index of the column that slot holds, if it is one of this reference.
