@@ -16,8 +16,16 @@ constexpr size_t kMaximumCachedDictionaries = 32;
 
 template <typename T, typename Function>
 void transform_integers(std::span<const int64_t> integers, duckdb::Vector& vector, size_t offset, Function convert) {
-  T* const output = reinterpret_cast<T*>(vector.GetData()) + offset;
+  T* __restrict const output = reinterpret_cast<T*>(vector.GetData()) + offset;
   for (size_t i = 0; i < integers.size(); ++i) output[i] = static_cast<T>(convert(integers[i]));
+}
+
+// Without an early exit, so that it is vectorized.
+template <typename Predicate>
+bool contains_integer(std::span<const int64_t> integers, Predicate is_match) {
+  int64_t match_count = 0;
+  for (const int64_t integer : integers) match_count += is_match(integer) ? 1 : 0;
+  return match_count != 0;
 }
 
 void copy_dictionary_rows(ConvertedDictionary& dictionary, const uint32_t* codes, size_t row_count,
@@ -60,7 +68,8 @@ void ColumnConverter::convert_cells(DecodedColumn& cells, size_t row_count, duck
 }
 
 void ColumnConverter::convert_integers(std::span<const int64_t> integers, duckdb::Vector& vector, size_t offset) const {
-  if (type_.id == TypeId::kNumeric && std::ranges::find(integers, kScaledNumericNan) != integers.end()) {
+  if (type_.id == TypeId::kNumeric &&
+      contains_integer(integers, [](int64_t scaled) { return scaled == kScaledNumericNan; })) {
     throw_error(make_error(ErrorCode::kFeatureNotSupported, "NaN in a column of type {} is not supported in scans",
                            format_type_name(type_)));
   }
@@ -69,8 +78,11 @@ void ColumnConverter::convert_integers(std::span<const int64_t> integers, duckdb
                                        [](int64_t date) { return convert_stored_date(date); });
   }
   if (is_timestamp_type(type_.id)) {
+    if (contains_integer(integers, [](int64_t time) { return is_extreme_timestamp(time); })) {
+      return transform_integers<int64_t>(integers, vector, offset, convert_stored_timestamp);
+    }
     return transform_integers<int64_t>(integers, vector, offset,
-                                       [](int64_t time) { return convert_stored_timestamp(time); });
+                                       [](int64_t time) { return time + kUnixEpochOffsetMicroseconds; });
   }
   // The cells of real and double precision hold their bits, so only the width matters.
   switch (duckdb::GetTypeIdSize(logical_type_.InternalType())) {

@@ -21,6 +21,7 @@ void register_casts(duckdb::ExtensionLoader& loader);
 void register_number_functions(duckdb::ExtensionLoader& loader);
 void register_sum_aggregates(duckdb::ExtensionLoader& loader);
 void register_datetime_functions(duckdb::ExtensionLoader& loader);
+void register_dense_join_rule(duckdb::ExtensionLoader& loader);
 
 // A function that is computed row by row, as Result<Value> compute(std::span<const Value>, TimeZone).
 template <typename Function>

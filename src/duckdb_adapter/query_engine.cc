@@ -36,6 +36,9 @@ void configure_database(duckdb::DBConfig& config, const QueryEngineOptions& opti
   config.options.disable_database_invalidation = true;
   // It assumes DuckDB's own sum().
   config.options.disabled_optimizers.insert(duckdb::OptimizerType::SUM_REWRITER);
+  // They take interval '1 month' and interval '30 days' for the same constant.
+  config.options.disabled_optimizers.insert(duckdb::OptimizerType::COMMON_SUBEXPRESSIONS);
+  config.options.disabled_optimizers.insert(duckdb::OptimizerType::COMMON_AGGREGATE);
   config.SetOptionByName("default_null_order", "nulls_last_on_asc_first_on_desc");
   // Tables have no order, and keeping one would make results stream from a single thread.
   config.SetOptionByName("preserve_insertion_order", duckdb::Value::BOOLEAN(false));
@@ -88,6 +91,7 @@ void prepare_database(duckdb::DuckDB& database) {
   register_number_functions(loader);
   register_sum_aggregates(loader);
   register_datetime_functions(loader);
+  register_dense_join_rule(loader);
   register_table_scan(loader);
   disable_functions(loader);
   const QueryRequest request;

@@ -147,7 +147,8 @@ bool is_readable_type(const LogicalType& type) {
          type.id() == get_logical_type({get_sql_type(type)}).id();
 }
 
-int64_t convert_extreme_timestamp(int64_t timestamp) {
+int64_t convert_stored_timestamp(int64_t timestamp) {
+  if (!is_extreme_timestamp(timestamp)) return timestamp + kUnixEpochOffsetMicroseconds;
   if (is_finite_timestamp(timestamp)) {
     throw_error({ErrorCode::kFeatureNotSupported, "a timestamp after the year 294246 is not supported in scans"});
   }

@@ -33,14 +33,12 @@ inline int32_t convert_stored_date(int64_t date) {
   if (is_finite_date(date)) return static_cast<int32_t>(date + kUnixEpochOffsetDays);
   return date > 0 ? kDateInfinity : -kDateInfinity;
 }
-// Throws kFeatureNotSupported in the last 30 years of PostgreSQL's range, which DuckDB's does not reach.
-int64_t convert_extreme_timestamp(int64_t timestamp);
-inline int64_t convert_stored_timestamp(int64_t timestamp) {
-  if (timestamp == kTimestampNegativeInfinity || timestamp >= kTimestampInfinity - kUnixEpochOffsetMicroseconds) {
-    return convert_extreme_timestamp(timestamp);
-  }
-  return timestamp + kUnixEpochOffsetMicroseconds;
+// True if a timestamp is not converted by adding the offset between the epochs.
+constexpr bool is_extreme_timestamp(int64_t timestamp) {
+  return timestamp == kTimestampNegativeInfinity || timestamp >= kTimestampInfinity - kUnixEpochOffsetMicroseconds;
 }
+// Throws kFeatureNotSupported in the last 30 years of PostgreSQL's range, which DuckDB's does not reach.
+int64_t convert_stored_timestamp(int64_t timestamp);
 
 inline Int128 convert_hugeint(duckdb::hugeint_t value) { return Int128{value.upper} << 64 | value.lower; }
 inline std::string_view get_view(const duckdb::string_t& string) { return {string.GetData(), string.GetSize()}; }
