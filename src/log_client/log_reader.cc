@@ -86,8 +86,12 @@ class ReplicatedLogReader : public LogReader {
       // A minority may be paused, so its responses are awaited only briefly. A majority without a response may be
       // transferring a large record.
       const size_t pending_count = calls.get_pending_count();
-      if (started_count < node_count_ || pending_count >= get_majority(node_count_)) continue;
-      if (pending_count == 0 || !response || idle_count >= get_majority(node_count_)) break;
+      if (started_count < node_count_) continue;
+      if (pending_count >= get_majority(node_count_)) {
+        if (!response) detect_half_open_connections();
+      } else if (pending_count == 0 || !response || idle_count >= get_majority(node_count_)) {
+        break;
+      }
     }
     if (truncation_errors.size() >= get_majority(node_count_)) co_return truncation_errors.front();
     if (idle_count == 0) co_await sleep_for(kRetryInterval);
@@ -144,6 +148,12 @@ class ReplicatedLogReader : public LogReader {
         co_return std::move(response->result);
       }
     }
+  }
+
+  // A host that has restarted after a power loss resets a connection only when something is sent on it. The timeout is
+  // long because a timeout would close a connection that is in the middle of a large record.
+  void detect_half_open_connections() {
+    for (RpcChannel& channel : read_channels_) start_task(channel.call(WaitForCommit{}, kBatchTimeout));
   }
 
   void request_batch(ConcurrentCalls<LogBatch>& calls, size_t node_index, Lsn from_lsn) {

@@ -104,7 +104,8 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
     auto state = co_await heartbeat_channels_[node_index].call(request, lease_duration_);
     if (is_stopped_) break;
     if (state.has_error(ErrorCode::kInvalidParameterValue)) environment_.terminate_node(state.get_error().message);
-    if (state) {
+    const bool has_responded = state.is_ok();
+    if (has_responded) {
       if (state->term == election_.term && !state->is_recovering) {
         follower.response_time = get_monotonic_time();
         if (requests_lease) follower.lease_start_time = send_time;
@@ -115,7 +116,7 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
       record_state(node_index, *std::move(state));
       send_to_all_followers();
     }
-    const bool awaits_catch_up = state && !follower.is_streaming;
+    const bool awaits_catch_up = has_responded && !follower.is_streaming;
     co_await sleep_for(lease_duration_ / (awaits_catch_up ? kResumeIntervalDivisor : kHeartbeatIntervalDivisor));
   }
 }

@@ -80,7 +80,7 @@ Result<LogDirectory::WriteLocation> LogDirectory::write_entries(const LogEntries
     SIDEDB_TRY(terminate_on_io_error(check_free_space(write_bytes + kExtensionReserve * minimum_file_bytes_)));
   }
 
-  const WriteLocation location{current_file_.file, write_offset_};
+  WriteLocation location{current_file_.file, write_offset_};
   const std::string_view bytes = encode_log_write(entries, location.file->name.salt, location.offset, write_buffer_);
   SIDEDB_TRY(terminate_on_io_error(location.file->file->write(location.offset, bytes)));
   if (const Status synced = location.file->file->sync(); !synced) {

@@ -24,9 +24,9 @@ LogStore::LogStore(LogDirectory& directory, const Settings& settings)
       read_pool_(get_environment().create_thread_pool("log-disk-read", 2, Priority::kForeground)) {}
 
 Task<Result<LogStore::RecoveryResult>> LogStore::recover_log() {
-  auto checkpoint = co_await directory_.read_metadata<LogCheckpoint>(kCheckpointFileName);
+  const auto checkpoint = co_await directory_.read_metadata<LogCheckpoint>(kCheckpointFileName);
   if (checkpoint) {
-    checkpoint_ = *std::move(checkpoint);
+    checkpoint_ = *checkpoint;
   } else if (checkpoint.has_error(ErrorCode::kDataCorrupted)) {
     spdlog::error("the log's checkpoint is damaged: {}", checkpoint.get_error());
   } else if (!checkpoint.has_error(ErrorCode::kUndefinedFile)) {

@@ -71,6 +71,18 @@ TEST_P(LogReaderTest, MovesAwayFromAPausedOrStaleNode) {
   }
 }
 
+TEST_P(LogReaderTest, ResumesSoonAfterAllLogNodesLosePowerDuringItsPolls) {
+  LogCluster& cluster = start_cluster();
+  cluster.workload.is_appending = false;
+  cluster.run_for(200ms);
+  for (size_t index = 0; index < 3; ++index) cluster.get_log_node(index).cut_power();
+  for (size_t index = 0; index < 3; ++index) cluster.get_log_node(index).start();
+  cluster.workload.is_appending = true;
+  ASSERT_TRUE(cluster.wait_for_commit());
+  const Lsn lsn = cluster.checker.get_acknowledged_lsn();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_reader_lsn(0) >= lsn; }, 2s));
+}
+
 // neondatabase/neon#10677
 TEST_P(LogReaderTest, ReadersThatRestartTogetherAtDifferentLsnsMissNoRecord) {
   LogCluster& cluster = start_cluster({.reader_count = 6});
