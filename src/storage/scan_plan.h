@@ -28,7 +28,7 @@ struct ScanPlan {
   std::vector<std::vector<MemtableEntry>> memtables;  // each by key
 };
 
-// Whether every version in a stripe of a visible segment is visible, is not a tombstone and is its key's only one.
+// Whether every version in a stripe of a visible segment is visible, is not a tombstone and is its key's first.
 inline bool are_all_rows_visible(const SortedRun& run, const StripeMetadata& stripe, Lsn lsn) {
   return stripe.has_only_live_rows && (run.load_stamp || stripe.maximum_visibility <= lsn);
 }

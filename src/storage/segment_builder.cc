@@ -93,7 +93,6 @@ class SegmentBuilder::SegmentWriter {
   Status write_page(size_t begin, size_t end) {
     const auto keys = encoder_.get_keys().subspan(begin, end - begin);
     const bool continues_key = !metadata_.pages.empty() && metadata_.pages.back().last_key == keys.front();
-    if (continues_key) metadata_.stripes.back().has_only_live_rows = false;
     const uint64_t first_row = metadata_.pages.empty() ? 0 : metadata_.pages.back().end_row;
     if (!std::exchange(is_stripe_open_, true)) {
       metadata_.stripes.push_back({.first_key = std::string(keys.front())});

@@ -65,7 +65,7 @@ struct PageMetadata {
 struct StripeMetadata {
   uint32_t end_page = 0;
   std::string first_key;
-  bool has_only_live_rows = true;  // no tombstone, and none of its keys has a second version in the segment
+  bool has_only_live_rows = true;  // no tombstone, and no version that follows another of its key
   Lsn maximum_visibility;
   std::vector<ColumnStatistics> columns;  // ascending; without the columns that are absent from all rows
 };
