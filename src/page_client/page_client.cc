@@ -91,18 +91,27 @@ class RoutingPageClient final : public PageClient {
   }
 
   Task<std::map<NodeName, Result<ServerProgress>>> renew_read_lease(RenewReadLease lease, Duration timeout) override {
-    std::vector<Task<Result<ServerProgress>>> calls;
-    calls.reserve(page_servers_.size());
-    for (const auto& [name, node] : page_servers_) {
-      calls.push_back(foreground_.channels.get_channel(node->get_rpc_address()).call(lease, timeout));
-    }
-    std::vector<Result<ServerProgress>> responses = co_await wait_for_all(std::move(calls));
-    std::map<NodeName, Result<ServerProgress>> progress;
-    for (const auto& [name, node] : page_servers_) progress.emplace(name, std::move(responses[progress.size()]));
-    co_return progress;
+    return call_all_servers(lease, timeout);
+  }
+
+  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(Duration timeout) override {
+    return call_all_servers(GetServerReport{}, timeout);
   }
 
  private:
+  template <typename Request, typename Response = Result<typename Request::Response>>
+  Task<std::map<NodeName, Response>> call_all_servers(Request request, Duration timeout) {
+    std::vector<Task<Response>> calls;
+    calls.reserve(page_servers_.size());
+    for (const auto& [name, node] : page_servers_) {
+      calls.push_back(foreground_.channels.get_channel(node->get_rpc_address()).call(request, timeout));
+    }
+    std::vector<Response> responses = co_await wait_for_all(std::move(calls));
+    std::map<NodeName, Response> by_server;
+    for (const auto& [name, node] : page_servers_) by_server.emplace(name, std::move(responses[by_server.size()]));
+    co_return by_server;
+  }
+
   Task<Result<RowReadResult>> send_request(RpcChannel& channel, const RowRead& read, Duration timeout) {
     return row_batcher_.read_row(channel, read, timeout);
   }

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kProgressInterval = 50ms;
 constexpr Duration kProgressTimeout = 500ms;
+constexpr Duration kEvictionInterval = 500ms;
 constexpr Duration kDropInterval = 10ms;
 constexpr size_t kCommitsPerDrop = 64;
 
@@ -47,20 +48,29 @@ Lsn compute_truncation_lsn(const Catalog& catalog, const PageServerStates& serve
   return truncation_lsn;
 }
 
-// Changes that remove lagging_servers from the shards. A replica stays unless another one is responsive and keeps up,
-// because it might be the only copy that is left.
-std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const PageServerStates& servers,
-                                          const std::set<NodeName>& lagging_servers) {
+// Changes that remove lagging_servers from the shards. A replica stays unless another one keeps up and reports that it
+// is complete, because it might be the only copy that is left.
+std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set<NodeName>& lagging_servers,
+                                          const std::map<NodeName, Result<ServerReport>>& reports) {
   const auto is_lagging = [&](const NodeName& server) { return lagging_servers.contains(server); };
-  const auto is_healthy = [&](const NodeName& server) {
-    return !is_lagging(server) && servers.contains(server) && servers.at(server).is_responsive;
-  };
+  std::set<ShardId> safe_shards;
+  for (const auto& [server, report] : reports) {
+    if (!report || is_lagging(server)) continue;
+    for (const ReplicaReport& replica : report->replicas) {
+      const ShardMap* map = catalog.find_map(replica.map);
+      const Shard* shard = map != nullptr ? map->find_shard(replica.shard) : nullptr;
+      if (replica.is_complete && shard != nullptr && shard->has_replica(server) &&
+          report->progress.applied_lsn >= shard->version) {
+        safe_shards.insert(shard->id);
+      }
+    }
+  }
   std::vector<CatalogChange> changes;
   for (const auto& [id, map] : catalog.maps) {
     for (const Shard& shard : map->shards) {
       ChangeReplicas change{id, shard.id, shard.version, shard.replicas, shard.joining};
       size_t evicted_count = std::erase_if(change.joining, is_lagging);
-      if (std::ranges::any_of(change.replicas, is_healthy)) evicted_count += std::erase_if(change.replicas, is_lagging);
+      if (safe_shards.contains(shard.id)) evicted_count += std::erase_if(change.replicas, is_lagging);
       if (evicted_count > 0) changes.emplace_back(std::move(change));
     }
   }
@@ -92,7 +102,7 @@ Task<> Retention::watch_page_servers() {
     const Lsn truncation_lsn = std::min(commit_lsn, compute_truncation_lsn(*catalog, servers));
     shared_.log.set_truncation_lsn(truncation_lsn);
     if (commit_lsn.value - truncation_lsn.value > shared_.settings.log_retention_limit_bytes) {
-      evict_lagging_servers(*catalog, servers);
+      co_await evict_lagging_servers(*catalog, servers);
     }
   }
 }
@@ -118,7 +128,9 @@ Lsn Retention::compute_oldest_snapshot() const {
   return oldest_lsn;
 }
 
-void Retention::evict_lagging_servers(const Catalog& catalog, const PageServerStates& servers) {
+Task<> Retention::evict_lagging_servers(const Catalog& catalog, const PageServerStates& servers) {
+  if (get_monotonic_time() < next_eviction_time_) co_return;
+  next_eviction_time_ = get_monotonic_time() + kEvictionInterval;
   const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
   std::set<NodeName> lagging_servers;
   for (const NodeName& server : list_servers_with_shards(catalog)) {
@@ -127,9 +139,10 @@ void Retention::evict_lagging_servers(const Catalog& catalog, const PageServerSt
     if (commit_lsn.value > flushed_lsn.value + shared_.settings.log_retention_limit_bytes)
       lagging_servers.insert(server);
   }
-  const std::vector<CatalogChange> changes = plan_evictions(catalog, servers, lagging_servers);
+  const auto reports = co_await loop_.page_client->read_server_reports(kProgressTimeout);
+  const std::vector<CatalogChange> changes = plan_evictions(catalog, lagging_servers, reports);
   // If a shard has changed meanwhile, the next round plans again.
-  if (changes.empty() || !shared_.sequencer.append_changes(changes)) return;
+  if (changes.empty() || !shared_.sequencer.append_changes(changes)) co_return;
   spdlog::warn("evicted {} from {} shards: they lag by more than log_retention_limit_bytes",
                fmt::join(lagging_servers, ", "), changes.size());
 }

@@ -16,13 +16,14 @@ class Retention {
   Task<> drop_recent_versions();
   Task<> renew_read_lease();
   Lsn compute_oldest_snapshot() const;
-  void evict_lagging_servers(const Catalog& catalog, const PageServerStates& servers);
+  Task<> evict_lagging_servers(const Catalog& catalog, const PageServerStates& servers);
 
   SharedState& shared_;
   LoopState& loop_;
   ConflictCheckers& checkers_;
   const uint64_t lease_holder_;
   const Lsn term_start_lsn_;
+  TimePoint next_eviction_time_;
   Lsn applied_lsn_;  // by every responsive server with a replica
 };
 

@@ -81,6 +81,22 @@ class FakeCluster::Client final : public PageClient {
     co_return responses;
   }
 
+  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(Duration timeout) override {
+    std::map<NodeName, Result<ServerReport>> reports;
+    const auto responses = co_await renew_read_lease({.lsn = cluster_.read_lease_lsn}, timeout);
+    const CatalogPointer catalog = cluster_.get_catalog();
+    for (const auto& [server, progress] : responses) {
+      if (!progress) continue;
+      ServerReport report{*progress};
+      for (const auto& [id, map] : catalog->maps) {
+        const Shard& shard = map->shards[0];
+        if (shard.has_replica(server)) report.replicas.push_back({id, shard.id, cluster_.are_replicas_complete});
+      }
+      reports.emplace(server, std::move(report));
+    }
+    co_return reports;
+  }
+
   Task<Result<ScanResponse>> scan_range(ScanRange) override { abort_process("the primary must not scan"); }
   Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict) override {
     abort_process("the primary must not compare a whole load");

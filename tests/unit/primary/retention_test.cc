@@ -15,7 +15,7 @@ size_t count_replicas(const Catalog& catalog, const NodeName& server) {
                                [&](const auto& map) { return map.second->shards[0].has_replica(server); });
 }
 
-TEST(RetentionTest, StoppedServerHoldsTheLogUntilItIsEvicted) {
+TEST(RetentionTest, StoppedServerHoldsTheLogUntilItIsEvictedBesideACompleteReplica) {
   simulate_engine(
       [](EngineFixture& fixture) -> Task<> {
         FakeCluster& cluster = fixture.get_cluster();
@@ -26,7 +26,11 @@ TEST(RetentionTest, StoppedServerHoldsTheLogUntilItIsEvicted) {
         EXPECT_EQ(cluster.truncation_lsn.load(), flushed_lsn);
         EXPECT_GT(count_replicas(*cluster.get_catalog(), "page-1"), 0);
         EXPECT_EQ(fixture.get_metric("recent_version_bytes"), 0);
+        cluster.are_replicas_complete = false;
         co_await write_kilobytes(fixture, 100);
+        EXPECT_EQ(cluster.get_catalog()->count_under_replicated_shards(), 0);
+        cluster.are_replicas_complete = true;
+        co_await sleep_for(2s);
         EXPECT_EQ(count_replicas(*cluster.get_catalog(), "page-1"), 0);
         EXPECT_EQ(cluster.truncation_lsn.load(), cluster.get_end_lsn());
       },
