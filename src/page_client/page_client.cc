@@ -175,6 +175,8 @@ class RoutingPageClient final : public PageClient {
       co_await attempts->attempt_ended.wait_for(i + 1 < servers.size() ? request_class.selector.get_hedge_delay()
                                                                        : request_class.attempt_timeout);
     }
+    // An error is copied, because attempts that end later still examine it.
+    if (!*attempts->best_result) co_return *attempts->best_result;
     co_return *std::move(attempts->best_result);
   }
 
