@@ -85,6 +85,24 @@ TEST_P(LogElectionTest, NoTermStartsWhileAPageServerIsAheadOfTheLog) {
   EXPECT_TRUE(cluster.wait_for_commit());
 }
 
+TEST_P(LogElectionTest, WinnerPrefersALaterTermToALongerLog) {
+  LogCluster& cluster = start_cluster();
+  isolate_writer_with_first_log_node(get_machine("primary"));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_primary().get_name() == "standby"; }));
+  ASSERT_TRUE(cluster.wait_for_commit());
+  kill_writers();
+  cluster.get_log_node(1).kill();
+  ASSERT_GT(cluster.get_metric(0, "flush_lsn"), cluster.get_metric(2, "flush_lsn"));
+  heal_network();
+  // Node 0 must still have its tail when it votes.
+  cluster.block_links(cluster.get_log_node(0), cluster.get_log_node(2));
+  get_machine("primary").start();
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.get_metric(0, "term"), 3);
+  heal_network();
+  EXPECT_TRUE(cluster.wait_for_commit());
+}
+
 // neondatabase/neon#2048
 TEST_P(LogElectionTest, VoteReportsOnlyADurablePosition) {
   LogCluster& cluster = start_cluster({.log_node_count = 1, .has_standby = false});

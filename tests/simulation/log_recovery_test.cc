@@ -102,11 +102,7 @@ TEST_P(LogRecoveryTest, PowerLossAtAnyStepOfATruncationRevivesNoEntry) {
   for (uint64_t operation_count = 1; operation_count <= 10; ++operation_count) {
     // The primary leaves a tail on node 0 that its successor replaces.
     SimulatedMachine& old_primary = cluster.get_primary();
-    for (SimulatedMachine* machine : cluster.list_machines()) {
-      if (machine == &old_primary || machine == &cluster.get_log_node(0)) continue;
-      cluster.block_links(*machine, old_primary);
-      cluster.block_links(*machine, cluster.get_log_node(0));
-    }
+    isolate_writer_with_first_log_node(old_primary);
     ASSERT_TRUE(cluster.run_until([&] { return &cluster.get_primary() != &old_primary; }));
     old_primary.cut_power();
     ASSERT_GT(cluster.get_state(0)->flushed.lsn, cluster.get_state(0)->committed.lsn);
@@ -138,6 +134,7 @@ TEST_P(LogRecoveryTest, DamagedEntryIsRepairedFromPeers) {
 TEST_P(LogRecoveryTest, FailedFsyncEndsTheNodeAndItsLastWriteIsRepeated) {
   LogCluster& cluster = start_cluster({.log_node_count = 1, .log_file_bytes = uint64_t{8} << 20});
   SimulatedMachine& log_node = cluster.get_log_node(0);
+  cluster.workload.is_truncating = false;
   log_node.get_disk().fail_next_sync();
   ASSERT_TRUE(cluster.run_until([&] { return !log_node.is_running(); }, 1s));
   cluster.run_for(10ms);

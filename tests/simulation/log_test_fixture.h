@@ -28,6 +28,15 @@ class LogScenarioTest : public testing::TestWithParam<uint64_t> {
   }
   void heal_network() { cluster_->simulation.get_network().heal(); }
 
+  // Separates writer and log node 0 from all other machines, so that writer's further records stay uncommitted there.
+  void isolate_writer_with_first_log_node(const SimulatedMachine& writer) {
+    for (const SimulatedMachine* machine : cluster_->list_machines()) {
+      if (machine == &writer || machine == &cluster_->get_log_node(0)) continue;
+      cluster_->block_links(*machine, writer);
+      cluster_->block_links(*machine, cluster_->get_log_node(0));
+    }
+  }
+
   void kill_writers() {
     for (const NodeConfig* node : cluster_->config.list_primary_candidates()) get_machine(node->name).kill();
   }
