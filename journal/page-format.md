@@ -32,8 +32,9 @@ PAX with 16 KiB pages, and a scan cache that keeps single columns of 256 KiB str
 - 25,000 misses per second read 0.5 GB/s. With 32 KiB they read 0.9 GB/s, and with 64 KiB 1.7 GB/s. 8 KiB would save
   another 0.2 GB/s for 2.4 more bytes per row and twice the page index in memory.
 - Column groups double the reads per miss, and a read costs 30–60 µs of CPU on this machine at any of the small sizes.
-  What they gain is cheap cold scans of narrow columns. But the narrow columns of the six queries total 19 bytes per row,
-  which fits into the cache, so that gain applies once. The query that does go to disk, query 5, gains a quarter at most.
+  What they gain is cheap cold scans of narrow columns. But the narrow columns of the six queries total 19 bytes per
+  row, about what a cache of a quarter of the data holds for them, so that gain mostly applies once. The query that does
+  go to disk, query 5, gains a quarter at most.
 - The cost: a scan of a column that is not cached reads whole rows, which took 15–65 ns of CPU per row and limits a
   machine to about 25 million such rows per second. Concurrent scans must share those reads.
 
@@ -59,3 +60,9 @@ Unpacking a whole chunk and then gathering the selected rows, instead of locatin
 speed up scans of a refreshed table. It made no measurable difference (query 1 on the worker: 12.6, 13.9, 12.3 ns per row
 before; 12.1, 10.2, 17.2 after), and was dropped. Decoding is scalar code with one function per bit width; explicit SIMD
 was not tried.
+
+The scan cache began as plain LRU with three quarters of `cache_bytes`, sized for a guessed 125 bytes per row. At 95 bytes
+per row that left 16 bytes per row for the 19 of the narrow columns, and LRU has no hits at all on a cyclic scan that is
+larger than the cache. Now scans get seven eighths, and a full cache admits a column only in place of one that has been
+unused for longer than the newcomer's own reuse interval. In the unit test, a cycle of 113% of the capacity went from 0
+to more than 75% hits. It has not been measured with concurrent queries.

@@ -4,11 +4,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <list>
 #include <memory>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 namespace sidedb {
@@ -25,7 +25,9 @@ struct CacheKey {
   }
 };
 
-// Entries of low priority are evicted first, as long as they use more than an eighth of the capacity.
+// Low-priority entries use the space that high-priority ones leave, which is at least a sixteenth of the capacity. When
+// the rest is full, a high-priority entry displaces another only if its key was last inserted after that one was last
+// used, and otherwise gets low priority. So a cyclic scan of more than the capacity keeps most of its hits.
 enum class CachePriority : uint8_t { kLow, kHigh };
 
 template <typename Value>
@@ -44,6 +46,7 @@ class LruCache {
     const auto found = shard.entries.find(key);
     if (found == shard.entries.end()) return nullptr;
     shard.hit_count.fetch_add(1, std::memory_order_relaxed);
+    found->second->last_use = ++shard.use_count;
     std::list<Entry>& entries = shard.get_queue(found->second->priority).entries;
     entries.splice(entries.begin(), entries, found->second);
     return found->second->value;
@@ -59,11 +62,14 @@ class LruCache {
     Shard& shard = get_shard(key);
     const std::lock_guard lock(shard.mutex);
     if (!shard.entries.emplace(key, detached.begin()).second) return;
-    Queue& queue = shard.get_queue(priority);
+    Entry& entry = detached.front();
+    entry.last_use = ++shard.use_count;
+    if (priority == CachePriority::kHigh && !admit_entry(shard, entry)) entry.priority = CachePriority::kLow;
+    Queue& queue = shard.get_queue(entry.priority);
     queue.entries.splice(queue.entries.begin(), detached);
     queue.size_bytes += size_bytes;
     while (shard.low.size_bytes + shard.high.size_bytes > shard_capacity_bytes_) {
-      Queue& victim = shard.low.size_bytes > shard_capacity_bytes_ / 8 ? shard.low : shard.high;
+      Queue& victim = shard.high.size_bytes > get_high_priority_bytes() ? shard.high : shard.low;
       victim.size_bytes -= victim.entries.back().size_bytes;
       shard.entries.erase(victim.entries.back().key);
       detached.splice(detached.begin(), victim.entries, std::prev(victim.entries.end()));
@@ -92,12 +98,14 @@ class LruCache {
   static constexpr uint64_t kMinimumShardBytes = uint64_t{4} << 20;
   static constexpr uint64_t kMaximumShardCount = 64;
   static constexpr uint64_t kEntryOverheadBytes = 128;
+  static constexpr uint64_t kCapacityBytesPerRejection = 512;
 
   struct Entry {
     CacheKey key;
     Pointer value;
     uint64_t size_bytes;
     CachePriority priority;
+    uint64_t last_use = 0;  // a value of Shard::use_count
   };
 
   struct Queue {
@@ -110,10 +118,21 @@ class LruCache {
     absl::flat_hash_map<CacheKey, typename std::list<Entry>::iterator> entries;
     Queue low;
     Queue high;
+    uint64_t use_count = 0;
+    absl::flat_hash_map<CacheKey, uint64_t> rejections;  // the use_count at which admit_entry() last saw a key
     std::atomic<uint64_t> hit_count = 0;
 
     Queue& get_queue(CachePriority priority) { return priority == CachePriority::kLow ? low : high; }
   };
+
+  uint64_t get_high_priority_bytes() const { return shard_capacity_bytes_ - shard_capacity_bytes_ / 16; }
+
+  bool admit_entry(Shard& shard, const Entry& entry) {
+    if (shard.high.size_bytes + entry.size_bytes <= get_high_priority_bytes()) return true;
+    if (shard.rejections.size() > shard_capacity_bytes_ / kCapacityBytesPerRejection) shard.rejections.clear();
+    const uint64_t previous_use = std::exchange(shard.rejections[entry.key], entry.last_use);
+    return !shard.high.entries.empty() && previous_use > shard.high.entries.back().last_use;
+  }
 
   // Not absl::Hash, whose seed differs between processes: evictions must be reproducible in simulation. All columns
   // of a stripe share a shard, so they are evicted together.

@@ -15,7 +15,7 @@ struct StripeColumn;
 // neither. The two have separate budgets and locks, so bulk threads cannot evict or delay foreground reads.
 struct PageCache {
   PageCache(uint64_t page_bytes, uint64_t scan_bytes) : pages(page_bytes), stripe_columns(scan_bytes) {}
-  explicit PageCache(uint64_t capacity_bytes) : PageCache(capacity_bytes / 4, capacity_bytes - capacity_bytes / 4) {}
+  explicit PageCache(uint64_t capacity_bytes) : PageCache(capacity_bytes / 8, capacity_bytes - capacity_bytes / 8) {}
 
   LruCache<Page> pages;
   LruCache<StripeColumn> stripe_columns;

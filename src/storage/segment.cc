@@ -138,7 +138,7 @@ Result<PagePointer> Segment::read_page(size_t page) const {
   if (PagePointer cached = find_cached_page(page)) return cached;
   SIDEDB_ASSIGN(PagePointer result, read_uncached_page(page));
   cache_.pages.insert_value({id_, static_cast<uint32_t>(page)}, result, result->get_memory_bytes(),
-                            CachePriority::kHigh);
+                            CachePriority::kLow);
   return result;
 }
 

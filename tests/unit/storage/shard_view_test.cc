@@ -82,7 +82,7 @@ TEST_F(ShardViewTest, WideScansEvictNeitherPagesNorNarrowColumns) {
 TEST(LruCacheTest, EvictsTheLeastRecentlyUsedValue) {
   LruCache<int> cache(10'000);
   for (uint32_t i = 0; i < 100; ++i) {
-    cache.insert_value({1, i}, std::make_shared<int>(i), 1000, CachePriority::kHigh);
+    cache.insert_value({1, i}, std::make_shared<int>(i), 1000, CachePriority::kLow);
     ASSERT_NE(cache.find_value({1, 0}), nullptr);
     ASSERT_LE(cache.get_size_bytes(), 10'000);
   }
@@ -90,6 +90,27 @@ TEST(LruCacheTest, EvictsTheLeastRecentlyUsedValue) {
   EXPECT_EQ(cache.find_value({2, 0}), nullptr);
   EXPECT_EQ(cache.find_value({1, 1}), nullptr);
   EXPECT_EQ(*cache.find_value({1, 99}), 99);
+}
+
+TEST(LruCacheTest, CyclicScanLargerThanTheCacheStillHitsAndStaleValuesAreReplaced) {
+  LruCache<int> cache(100'000);
+  const auto count_hits = [&](uint64_t segment_id) {
+    int hit_count = 0;
+    for (uint32_t i = 0; i < 100; ++i) {
+      if (cache.find_value({segment_id, i}) != nullptr) {
+        ++hit_count;
+      } else {
+        cache.insert_value({segment_id, i}, std::make_shared<int>(), 1000, CachePriority::kHigh);
+      }
+    }
+    return hit_count;
+  };
+  for (const uint64_t segment_id : {1, 2}) {
+    EXPECT_EQ(count_hits(segment_id), 0);
+    count_hits(segment_id);
+    for (int pass = 0; pass < 5; ++pass) EXPECT_GT(count_hits(segment_id), 75);
+    EXPECT_LE(cache.get_size_bytes(), 100'000);
+  }
 }
 
 TEST_F(ShardViewTest, KnownDictionariesAreSharedAndNotSentAgain) {
