@@ -1,0 +1,131 @@
+"""Reconstructs the order of each row's versions, and checks overwrites and the conflict policies of loads.
+
+A write statement returns while its transaction holds the row's lock, and COMMIT is sent later. So the transactions that
+wrote a row committed in the order in which those statements returned. Loads are ordered by their LSNs. The two
+sequences are merged by the version that each write statement says it replaced.
+"""
+
+import bisect
+import collections
+import itertools
+import math
+from dataclasses import dataclass
+
+from faults.checker.event_graph import Event
+from faults.checker.outcomes import Writer
+from faults.history import Violation
+
+
+@dataclass(slots=True)
+class Version:
+    writer: Writer
+    value: int | None  # the row's writer column, or None if the row is absent
+
+
+class RowHistory:
+    """The versions of one row. The first is its initial absence."""
+
+    def __init__(self, versions):
+        self.versions = versions
+        self.indexes = {version.value: index for index, version in enumerate(versions)}
+        events = [version.writer.event for version in versions]
+        self.earliest_commit_times = list(itertools.accumulate((event.start for event in events), max))
+        self.latest_commit_times = list(itertools.accumulate((event.end for event in reversed(events)), min))[::-1]
+
+    def find_possible_indexes(self, start, end):
+        """The range of the versions that can have been current at some time between start and end."""
+        first_index = bisect.bisect_left(self.latest_commit_times, start) - 1
+        return range(first_index, bisect.bisect_right(self.earliest_commit_times, end))
+
+
+INITIAL_VERSION = Version(Writer(None, Event("the empty table", -math.inf, -math.inf)), None)
+UNWRITTEN_ROW = RowHistory([INITIAL_VERSION])
+
+
+def get_precedence_lsn(writer):
+    return (writer.since_event or writer.event).lsn
+
+
+def must_take_effect(writer, loads, writes):
+    """False for a keep-newer load if the row may have been written between its --since and its publish."""
+    since, publish = writer.since_event, writer.event
+    return since is None or not (
+        any(since.lsn < other.event.lsn < publish.lsn for other in loads)
+        or any(other.event.end >= since.start and other.event.start <= publish.end for _, other in writes)
+    )
+
+
+def append_load_version(row_name, versions, writer, violations):
+    previous = versions[-1]
+    description = f"{row_name}: {writer.event} replaced the version of {previous.writer.event}"
+    if writer.load.policy == "fail" and previous.value is not None:
+        violations.append(Violation("conflict policy", description))
+    elif writer.since_event and previous.writer.load:
+        if get_precedence_lsn(previous.writer) > get_precedence_lsn(writer):
+            violations.append(Violation("conflict policy", description))
+    elif writer.since_event and previous is not INITIAL_VERSION:
+        if previous.writer.event.start > writer.since_event.end:
+            violations.append(Violation("conflict policy", description))
+        else:
+            previous.writer.event.add_successor(writer.since_event, f"keep-newer replaced {row_name}")
+    versions.append(Version(writer, writer.id))
+
+
+def order_versions(row_name, writes, loads, violations):
+    """writes are (Statement, Writer) in commit order; loads are the Writers that changed the row, in LSN order."""
+    versions = [INITIAL_VERSION]
+    pending_loads = collections.OrderedDict((writer.id, writer) for writer in loads)
+    for statement, writer in writes:
+        replaced_value = statement.rows[0][1] if statement.rows else None
+        while replaced_value in pending_loads:
+            append_load_version(row_name, versions, pending_loads.popitem(last=False)[1], violations)
+        if replaced_value != versions[-1].value:
+            message = f"{row_name}: {writer.event} replaced {replaced_value}, not that of {versions[-1].writer.event}"
+            violations.append(Violation("lost update", message))
+        versions.append(Version(writer, None if statement.kind == "delete" else writer.id))
+    for writer in pending_loads.values():
+        append_load_version(row_name, versions, writer, violations)
+    for earlier, later in itertools.pairwise(versions[1:]):
+        if earlier.writer.event.end >= later.writer.event.start:
+            earlier.writer.event.add_successor(later.writer.event, f"{row_name} overwritten by")
+    return RowHistory(versions)
+
+
+def build_row_histories(transactions, writers, violations):
+    """Returns the RowHistory of every row that was written, by (table, id)."""
+    writes = collections.defaultdict(list)
+    observed_versions = set()
+    for transaction in transactions:
+        for statement in transaction.statements:
+            observed_versions.update((statement.table, row_id, value) for row_id, value, _ in statement.rows)
+            if transaction.id in writers and statement.has_written():
+                writes[statement.table, statement.first_id].append((statement, writers[transaction.id]))
+    loads = collections.defaultdict(list)
+    for writer in sorted((writer for writer in writers.values() if writer.load), key=lambda writer: writer.event.lsn):
+        for table, row_ids in writer.load.row_ids.items():
+            for row_id in row_ids:
+                loads[table, row_id].append(writer)
+
+    histories = {}
+    for key in sorted(writes.keys() | loads.keys()):
+        row_writes = sorted(writes[key], key=lambda write: write[0].end)
+        # A keep-newer version that may have been skipped and that nobody saw constrains nothing.
+        effective_loads = [
+            writer
+            for writer in loads[key]
+            if (*key, writer.id) in observed_versions or must_take_effect(writer, loads[key], row_writes)
+        ]
+        histories[key] = order_versions(f"{key[0]}[{key[1]}]", row_writes, effective_loads, violations)
+    return histories
+
+
+def check_load_refusals(loads, histories, violations):
+    """A load with the policy `fail` may be refused only if one of its rows may have existed meanwhile."""
+    for load in loads:
+        if load.policy != "fail" or not any(attempt.exit_code == 1 for attempt in load.attempts):
+            continue
+        start, end = load.attempts[0].start, max(attempt.end for attempt in load.attempts)
+        rows = [histories.get((table, i), UNWRITTEN_ROW) for table, row_ids in load.row_ids.items() for i in row_ids]
+        values = (row.versions[index].value for row in rows for index in row.find_possible_indexes(start, end))
+        if all(value in (None, load.id) for value in values):
+            violations.append(Violation("wrong load refusal", f"no row of load {load.label} existed: {load.attempts}"))

@@ -1,0 +1,119 @@
+"""The operations of SQL clients. Each records what it sent and received, and raises SqlError if it failed."""
+
+import time
+
+from faults.history import Position, Statement
+from faults.recorder.sql_connection import SqlError
+from faults.recorder.statements import COMMIT_TABLE, ROW_COLUMNS, TABLES, build_query, convert_rows
+from faults.recorder.workload import HOT_ROW_IDS
+
+WRITE_KIND_WEIGHTS = {"update": 10, "upsert": 4, "delete": 2, "insert": 1, "lock": 1}
+# Any other error of a COMMIT leaves the outcome unknown.
+ROLLBACK_SQLSTATES = ("40001", "40P01")
+
+
+def run_statements(workload, connection, transaction, statements, columns=ROW_COLUMNS):
+    """Sends statements as one pipeline. Returns the rows of each."""
+    connection.ensure_connected()
+    start = workload.get_time()
+    results = connection.execute_pipeline([build_query(statement, transaction.id, columns) for statement in statements])
+    end = workload.get_time()
+    for statement, rows in zip(statements, results, strict=True):
+        statement.start, statement.end, statement.rows = start, end, convert_rows(statement, rows)
+        transaction.statements.append(statement)
+    return results
+
+
+def begin_transaction(connection, transaction):
+    connection.execute_query("BEGIN ISOLATION LEVEL REPEATABLE READ" if transaction.is_repeatable_read else "BEGIN")
+
+
+def commit_transaction(workload, connection, transaction):
+    if any(statement.has_written() for statement in transaction.statements):
+        query = f"INSERT INTO {COMMIT_TABLE} (writer) VALUES ($1) RETURNING sequence_value"
+        transaction.sequence_value = int(connection.execute_query(query, transaction.id)[0][0])
+    transaction.commit_start = workload.get_time()
+    try:
+        connection.execute_query("COMMIT")
+    except SqlError as error:
+        transaction.outcome = "aborted" if error.sqlstate in ROLLBACK_SQLSTATES else "unknown"
+        raise
+    transaction.outcome, transaction.commit_end = "committed", workload.get_time()
+    if transaction.sequence_value is not None:
+        workload.acknowledged_ids.append(transaction.id)
+
+
+def choose_statements(workload, generator):
+    """Reads and writes; no row is written twice. Rows are mostly written in key order, which limits deadlocks."""
+    keys = {(generator.choice(TABLES), workload.choose_row_id(generator)) for _ in range(generator.randrange(5))}
+    kinds = {key: generator.choices(list(WRITE_KIND_WEIGHTS), WRITE_KIND_WEIGHTS.values())[0] for key in sorted(keys)}
+    if generator.random() < 0.1:
+        kinds[generator.choice(TABLES), workload.next_row_id] = "insert"
+        workload.next_row_id += 1
+    statements = []
+    for (table, row_id), kind in sorted(kinds.items(), reverse=generator.random() < 0.01):
+        if generator.random() < 0.3:
+            statements.append(Statement("read", table, row_id, row_id))
+        statements.append(Statement(kind, table, row_id, row_id))
+    for _ in range(generator.randrange(0 if statements else 2, 4)):
+        statements.insert(generator.randint(0, len(statements)), workload.choose_read(generator, 20))
+    return statements
+
+
+def run_transaction(workload, connection, generator):
+    """Interactive or pipelined, at READ COMMITTED or REPEATABLE READ."""
+    statements = choose_statements(workload, generator)
+    pipelines = [statements] if generator.random() < 0.3 else [[statement] for statement in statements]
+    with workload.record_transaction("primary", generator.random() < 0.4) as transaction:
+        begin_transaction(connection, transaction)
+        for pipeline in pipelines:
+            run_statements(workload, connection, transaction, pipeline)
+            if generator.random() < 0.005:
+                time.sleep(generator.uniform(0, 0.3))  # so that publishes and compactions happen meanwhile
+        if generator.random() < 0.03:
+            connection.execute_query("ROLLBACK")
+        else:
+            commit_transaction(workload, connection, transaction)
+
+
+def run_read(workload, connection, statement, endpoint="primary"):
+    """One statement in autocommit mode."""
+    with workload.record_transaction(endpoint, False) as transaction:
+        run_statements(workload, connection, transaction, [statement])
+        transaction.outcome = "committed"
+
+
+def read_hot_row(workload, connection, generator):
+    row_id = generator.choice(HOT_ROW_IDS)
+    run_read(workload, connection, Statement("read", generator.choice(TABLES), row_id, row_id))
+
+
+def read_current_lsn(workload, connection, _generator=None):
+    connection.ensure_connected()
+    start = workload.get_time()
+    position = Position(int(connection.execute_query("SELECT sidedb_current_lsn()")[0][0]), start, workload.get_time())
+    workload.history.append_record(position)
+    workload.positions.append(position)
+
+
+def run_scan(workload, connection, generator):
+    """One statement, or several at REPEATABLE READ; at the newest position, or at one that a client saw earlier."""
+    with workload.record_transaction("scan", generator.random() < 0.4) as transaction:
+        if generator.random() < 0.4:
+            age = min(int(generator.expovariate(0.1)), len(workload.positions) - 1)
+            transaction.pinned_position = workload.positions[-1 - age]
+            connection.execute_query(f"SET sidedb.snapshot_lsn = {transaction.pinned_position.lsn}")
+        else:
+            connection.execute_query("RESET sidedb.snapshot_lsn")
+        if transaction.is_repeatable_read:
+            begin_transaction(connection, transaction)
+        for _ in range(generator.randint(2, 4) if transaction.is_repeatable_read else 1):
+            statement = workload.choose_read(generator, 1500)
+            columns = f"{ROW_COLUMNS}, sidedb_snapshot_lsn()"
+            if rows := run_statements(workload, connection, transaction, [statement], columns)[0]:
+                transaction.snapshot_lsn = int(rows[0][-1])
+            if transaction.is_repeatable_read and generator.random() < 0.1:
+                time.sleep(generator.uniform(0, 3))  # longer than the history that needs no lease
+        if transaction.is_repeatable_read:
+            connection.execute_query("COMMIT")
+        transaction.outcome = "committed"

@@ -1,0 +1,83 @@
+"""A libpq connection whose calls end after a timeout even if the server is paused or unreachable."""
+
+import select
+import time
+
+import psycopg
+from psycopg import pq
+
+
+class SqlError(Exception):
+    """sqlstate is None if the connection failed or timed out."""
+
+    def __init__(self, message, sqlstate=None):
+        super().__init__(message)
+        self.sqlstate = sqlstate
+
+
+class SqlConnection:
+    """Connects on demand. After a SqlError, no transaction is open."""
+
+    def __init__(self, url, timeout):
+        self.url = url
+        self.timeout = timeout
+        self.connection = None
+
+    def close(self):
+        if self.connection:
+            self.connection.finish()
+        self.connection = None
+
+    def ensure_connected(self):
+        if self.connection:
+            return
+        self.connection = pq.PGconn.connect(psycopg.conninfo.make_conninfo(self.url, connect_timeout=2).encode())
+        if self.connection.status != pq.ConnStatus.OK:
+            message = self.connection.get_error_message()
+            self.close()
+            raise SqlError(message)
+        self.connection.enter_pipeline_mode()
+
+    def execute_query(self, text, *parameters):
+        return self.execute_pipeline([(text, parameters)])[0]
+
+    def execute_pipeline(self, queries):
+        """Sends the (text, parameters) pairs together. Returns the rows of each, with text values."""
+        self.ensure_connected()
+        try:
+            for text, parameters in queries:
+                self.connection.send_query_params(text.encode(), [str(value).encode() for value in parameters])
+            self.connection.pipeline_sync()
+            results = self.receive_results()
+        except (psycopg.OperationalError, TimeoutError) as error:
+            self.close()
+            raise SqlError(str(error)) from error
+        for result in results:
+            if result.status == pq.ExecStatus.FATAL_ERROR:
+                self.roll_back()
+                sqlstate = result.error_field(pq.DiagnosticField.SQLSTATE)
+                raise SqlError(result.get_error_message(), sqlstate and sqlstate.decode())
+        return [read_rows(result) for result in results]
+
+    def receive_results(self):
+        deadline = time.monotonic() + self.timeout
+        results = []
+        while self.connection.status == pq.ConnStatus.OK:
+            if self.connection.is_busy():
+                if not select.select([self.connection.socket], [], [], max(0, deadline - time.monotonic()))[0]:
+                    raise TimeoutError(f"no response within {self.timeout} s")
+                self.connection.consume_input()
+            elif result := self.connection.get_result():
+                if result.status == pq.ExecStatus.PIPELINE_SYNC:
+                    return results
+                results.append(result)
+        raise psycopg.OperationalError(self.connection.get_error_message())
+
+    def roll_back(self):
+        if self.connection.transaction_status != pq.TransactionStatus.IDLE:
+            self.execute_query("ROLLBACK")
+
+
+def read_rows(result):
+    values = ([result.get_value(row, column) for column in range(result.nfields)] for row in range(result.ntuples))
+    return [[None if value is None else value.decode() for value in row] for row in values]

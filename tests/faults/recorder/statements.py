@@ -1,0 +1,46 @@
+"""The schema, and the SQL of each kind of Statement."""
+
+from faults.history import compute_checksum, generate_columns
+
+TABLES = ("history_left", "history_right")
+COMMIT_TABLE = "history_commits"
+LOAD_COLUMNS = ("id", "writer", "replaced_writer", "category", "payload")
+ROW_COLUMNS = "id, writer, category, payload"
+
+
+def list_schema_queries():
+    queries = [f"CREATE TABLE {COMMIT_TABLE} (writer bigint PRIMARY KEY, sequence_value bigserial)"]
+    for table in TABLES:
+        queries.append(
+            f"CREATE TABLE {table} (id bigint PRIMARY KEY, writer bigint NOT NULL, replaced_writer bigint,"
+            " category integer NOT NULL, payload text NOT NULL)"
+        )
+        queries.append(f"CREATE INDEX {table}_by_category ON {table} (category)")
+    return queries
+
+
+def build_query(statement, writer, columns=ROW_COLUMNS):
+    """Returns (text, parameters). A read returns columns; a write returns the id and the writer that it replaced."""
+    table, row_id = statement.table, statement.first_id
+    if statement.kind == "read" and statement.category is not None:
+        return f"SELECT {columns} FROM {table} WHERE category = $1", [statement.category]
+    if statement.last_id != row_id:
+        return f"SELECT {columns} FROM {table} WHERE id BETWEEN $1 AND $2", [row_id, statement.last_id]
+    if statement.kind in ("read", "lock"):
+        return f"SELECT {columns} FROM {table} WHERE id = $1{' FOR UPDATE' * (statement.kind == 'lock')}", [row_id]
+    if statement.kind == "delete":
+        return f"DELETE FROM {table} WHERE id = $1 RETURNING id, writer", [row_id]
+    assignments = f"replaced_writer = {table}.writer, writer = $2, category = $3, payload = $4"
+    insert = f"INSERT INTO {table} ({ROW_COLUMNS}) VALUES ($1, $2, $3, $4)"
+    text = {
+        "update": f"UPDATE {table} SET {assignments} WHERE id = $1",
+        "upsert": f"{insert} ON CONFLICT (id) DO UPDATE SET {assignments}",
+        "insert": insert,
+    }[statement.kind]
+    return f"{text} RETURNING id, replaced_writer", [row_id, writer, *generate_columns(row_id, writer)]
+
+
+def convert_rows(statement, rows):
+    if statement.kind in ("read", "lock"):
+        return [[int(row[0]), int(row[1]), compute_checksum(int(row[2]), row[3])] for row in rows]
+    return [[int(row_id), int(writer), None] for row_id, writer in rows if writer is not None]

@@ -1,0 +1,262 @@
+"""The checker on small histories: each rule is violated by one, and a nearly equal one is accepted."""
+
+import dataclasses
+
+import pytest
+
+from faults.checker.check import check_history
+from faults.history import (
+    FinalState,
+    HistoryWriter,
+    Load,
+    LoadAttempt,
+    Position,
+    Statement,
+    Transaction,
+    compute_expected_contents,
+    read_history,
+    select_records,
+)
+
+# Load 1 wrote rows 0 and 1 before time 1, at LSN 10.
+INITIAL = 1
+
+
+def make_read(row_id, value, start, end=None, category=None):
+    rows = [] if value is None else [[row_id, value, compute_expected_contents(row_id, value)[1]]]
+    return Statement("read", "t", row_id, row_id, category, start, end or start + 0.1, rows)
+
+
+def make_write(row_id, replaced_value, start, kind="update"):
+    rows = [] if replaced_value is None else [[row_id, replaced_value, None]]
+    return Statement(kind, "t", row_id, row_id, None, start, start + 0.1, rows)
+
+
+def make_transaction(transaction_id, *statements, is_repeatable_read=False, commit_end=None, **fields):
+    commit_start = statements[-1].end + 0.1
+    fields = {
+        "outcome": "committed",
+        "commit_start": commit_start,
+        "commit_end": commit_end or commit_start + 0.1,
+    } | fields
+    return Transaction(transaction_id, "primary", is_repeatable_read, list(statements), **fields)
+
+
+def make_attempt(start, end, lsn, row_count=1, state="published"):
+    return LoadAttempt(start, end, 0, {"state": state, "rows": row_count, "lsn": lsn})
+
+
+def make_load(load_id, policy, row_ids, start, end, lsn, since=None):
+    return Load(load_id, str(load_id), policy, {"t": row_ids}, since, [make_attempt(start, end, lsn, len(row_ids))])
+
+
+def complete_history(*records, committed_ids=None, publish_lsns=None):
+    """Adds the initial load and a final state, by default the one that the clients were told."""
+    records = [make_load(INITIAL, "fail", [0, 1], 0, 1, 10), *records]
+    if committed_ids is None:
+        committed_ids = [record.id for record in select_records(records, Transaction) if record.outcome == "committed"]
+    reported_lsns = {load.label: (load.attempts[0].result or {}).get("lsn") for load in select_records(records, Load)}
+    return [*records, FinalState(committed_ids, reported_lsns | (publish_lsns or {}))]
+
+
+def list_rules(*records, **options):
+    return sorted({violation.rule for violation in check_history(complete_history(*records, **options))})
+
+
+UPDATE = make_transaction(2, make_write(0, INITIAL, 2))
+# Its commit is in progress from time 2.4 to 9.
+SLOW_UPDATE = make_transaction(2, make_write(0, INITIAL, 2), make_write(1, INITIAL, 2.2), commit_end=9)
+
+
+def test_a_history_survives_its_file_format(tmp_path):
+    load = make_load(3, "keep-newer", [0], 4, 5, 30, Position(20, 3, 3.1))
+    records = complete_history(
+        UPDATE, load, make_transaction(4, make_read(0, 3, 6), pinned_position=Position(30, 4, 5))
+    )
+    with open(tmp_path / "history", "w") as file:
+        for record in records:
+            HistoryWriter(file).append_record(record)
+    assert read_history(tmp_path / "history") == records
+
+
+def test_a_history_without_a_final_state_is_rejected():
+    assert [violation.rule for violation in check_history([UPDATE])] == ["no final state"]
+
+
+def test_an_acknowledged_commit_must_survive():
+    assert list_rules(UPDATE) == []
+    assert list_rules(UPDATE, committed_ids=[]) == ["lost commit"]
+    assert list_rules(UPDATE, committed_ids=[2, 2]) == ["duplicate commit"]
+
+
+def test_an_aborted_transaction_must_leave_nothing():
+    aborted = dataclasses.replace(UPDATE, outcome="aborted")
+    assert list_rules(aborted, committed_ids=[2]) == ["aborted commit"]
+    assert list_rules(aborted, make_transaction(3, make_read(0, 2, 3))) == ["dirty read"]
+
+
+@pytest.mark.parametrize(
+    ("committed_ids", "value", "expected_rules"),
+    [([2], 2, []), ([2], INITIAL, []), ([], INITIAL, []), ([], 2, ["dirty read"])],
+)
+def test_the_final_state_decides_an_unknown_outcome(committed_ids, value, expected_rules):
+    records = dataclasses.replace(UPDATE, outcome="unknown"), make_transaction(3, make_read(0, value, 3))
+    assert list_rules(*records, committed_ids=committed_ids) == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("value", "start", "expected_rules"),
+    [
+        (INITIAL, 2.25, []),
+        (2, 2.25, []),
+        (INITIAL, 3, ["stale read"]),
+        (2, 2.05, ["dirty read"]),
+        (None, 3, ["missing row"]),
+    ],
+)
+def test_a_read_respects_real_time(value, start, expected_rules):
+    assert list_rules(UPDATE, make_transaction(3, make_read(0, value, start))) == expected_rules
+
+
+def test_a_commit_that_one_read_saw_is_seen_by_later_reads():
+    first_read = make_transaction(3, make_read(0, 2, 4))
+    assert list_rules(SLOW_UPDATE, first_read, make_transaction(4, make_read(1, INITIAL, 4.05))) == []
+    assert list_rules(SLOW_UPDATE, first_read, make_transaction(4, make_read(1, INITIAL, 5))) == ["no consistent order"]
+
+
+@pytest.mark.parametrize(("is_repeatable_read", "expected_rules"), [(False, []), (True, ["no consistent order"])])
+def test_repeatable_read_has_one_snapshot(is_repeatable_read, expected_rules):
+    reader = make_transaction(3, make_read(0, INITIAL, 4), make_read(1, 2, 5), is_repeatable_read=is_repeatable_read)
+    assert list_rules(SLOW_UPDATE, reader) == expected_rules
+
+
+def test_a_statement_sees_all_of_a_transaction_or_nothing():
+    statement = Statement("read", "t", 0, 1, None, 4, 5, make_read(0, 2, 4).rows + make_read(1, INITIAL, 4).rows)
+    assert list_rules(SLOW_UPDATE, make_transaction(3, statement)) == ["no consistent order"]
+
+
+def test_a_write_replaces_the_newest_version():
+    assert list_rules(SLOW_UPDATE, make_transaction(3, make_write(0, 2, 4))) == []
+    assert list_rules(SLOW_UPDATE, make_transaction(3, make_write(0, INITIAL, 4))) == ["lost update"]
+
+
+def test_repeatable_read_does_not_overwrite_a_concurrent_commit():
+    statements = make_read(1, INITIAL, 1.5), make_write(0, 2, 4)
+    assert list_rules(UPDATE, make_transaction(3, *statements)) == []
+    assert list_rules(UPDATE, make_transaction(3, *statements, is_repeatable_read=True)) != []
+
+
+def test_a_transaction_reads_its_own_writes():
+    assert list_rules(make_transaction(2, make_write(0, INITIAL, 2), make_read(0, 2, 3))) == []
+    assert list_rules(make_transaction(2, make_write(0, INITIAL, 2), make_read(0, INITIAL, 3))) == [
+        "own write not read"
+    ]
+
+
+def test_a_deleted_row_stays_deleted():
+    deletion = make_transaction(2, make_write(0, INITIAL, 2, "delete"))
+    assert list_rules(deletion, make_transaction(3, make_read(0, None, 3), make_write(0, None, 4, "insert"))) == []
+    assert list_rules(deletion, make_transaction(3, make_read(0, INITIAL, 3))) == ["stale read"]
+
+
+def test_returned_rows_are_intact_and_unique():
+    for rows, expected_rule in (
+        ([[0, INITIAL, 12345]], "corrupt row"),
+        (make_read(0, INITIAL, 2).rows * 2, "surplus row"),
+    ):
+        assert list_rules(make_transaction(2, Statement("read", "t", 0, 0, None, 2, 3, rows))) == [expected_rule]
+
+
+def test_an_index_agrees_with_its_table():
+    category = compute_expected_contents(0, INITIAL)[0]
+    cases = [(INITIAL, 0, []), (None, 1, []), (None, 0, ["missing row"]), (INITIAL, 1, ["surplus row"])]
+    for value, category_offset, expected_rules in cases:
+        lookup = make_read(0, value, 2, category=category + category_offset)
+        assert list_rules(make_transaction(2, lookup)) == expected_rules
+
+
+def test_sequence_values_are_unique_even_in_aborted_transactions():
+    first = make_transaction(2, make_write(0, INITIAL, 2), outcome="aborted", sequence_value=7)
+    assert list_rules(first, make_transaction(3, make_write(0, INITIAL, 3), sequence_value=7)) == [
+        "repeated sequence value"
+    ]
+
+
+def test_an_internal_error_is_never_excused():
+    assert list_rules(Transaction(2, "scan", False, sqlstate="72000")) == []
+    assert list_rules(Transaction(2, "scan", False, sqlstate="XX000")) == ["unexpected error"]
+
+
+@pytest.mark.parametrize(
+    ("snapshot_lsn", "value", "is_valid"), [(19, INITIAL, True), (20, 2, True), (19, 2, False), (20, INITIAL, False)]
+)
+def test_a_load_is_visible_exactly_from_its_lsn(snapshot_lsn, value, is_valid):
+    scan = make_transaction(3, make_read(0, value, 3), snapshot_lsn=snapshot_lsn)
+    assert list_rules(make_load(2, "replace", [0], 2, 5, 20), scan) == ([] if is_valid else ["no consistent order"])
+
+
+def test_a_pinned_scan_sees_its_position():
+    position = Position(15, 1.5, 1.6)
+    scan = make_transaction(3, make_read(0, INITIAL, 7), pinned_position=position)
+    assert list_rules(UPDATE, scan) == []
+    assert list_rules(UPDATE, dataclasses.replace(scan, snapshot_lsn=16)) == ["wrong snapshot"]
+    assert list_rules(UPDATE, make_transaction(3, make_read(0, 2, 7), pinned_position=position)) == ["dirty read"]
+
+
+def test_scans_at_one_lsn_agree():
+    scans = [make_transaction(3 + value, make_read(0, value, 4), snapshot_lsn=15) for value in (INITIAL, 2)]
+    assert list_rules(SLOW_UPDATE, *scans) == ["wrong snapshot"]
+
+
+def test_the_current_lsn_never_decreases():
+    assert list_rules(Position(20, 2, 3), Position(19, 4, 5)) == ["no consistent order"]
+
+
+def test_a_load_is_atomic():
+    reader = make_transaction(3, make_read(0, 2, 3), make_read(1, INITIAL, 4))
+    assert list_rules(make_load(2, "replace", [0, 1], 2, 5, 20), reader) == ["no consistent order"]
+
+
+def test_a_load_is_published_if_and_only_if_it_is_visible():
+    assert list_rules(make_load(2, "replace", [0], 2, 3, 20), publish_lsns={"2": None}) == ["lost load"]
+    killed_load = Load(2, "2", "replace", {"t": [0]}, None, [LoadAttempt(2, 3, -9)])
+    reader = make_transaction(3, make_read(0, 2, 4))
+    assert list_rules(killed_load, reader) == ["dirty read"]
+    assert list_rules(killed_load, reader, publish_lsns={"2": 20}) == []
+
+
+def test_a_label_applies_once():
+    def repeat_load(attempt):
+        return Load(2, "2", "replace", {"t": [0]}, None, [make_attempt(2, 3, 20), attempt])
+
+    load, update = (
+        repeat_load(make_attempt(5, 6, 20, state="already_published")),
+        make_transaction(3, make_write(0, 2, 4)),
+    )
+    assert list_rules(load, update, make_transaction(4, make_read(0, 3, 7))) == []
+    assert list_rules(load, update, make_transaction(4, make_read(0, 2, 7))) == ["stale read"]
+    assert list_rules(repeat_load(make_attempt(5, 6, 30))) == ["repeated publish"]
+    assert list_rules(repeat_load(make_attempt(5, 6, 20, 2, "already_published"))) == ["wrong load row count"]
+
+
+def test_the_fail_policy_refuses_exactly_the_conflicts():
+    assert list_rules(make_load(2, "fail", [5], 2, 3, 20)) == []
+    assert list_rules(make_load(2, "fail", [0], 2, 3, 20)) == ["conflict policy"]
+    assert list_rules(Load(2, "2", "fail", {"t": [0]}, None, [LoadAttempt(2, 3, 1)])) == []
+    assert list_rules(Load(2, "2", "fail", {"t": [5]}, None, [LoadAttempt(2, 3, 1)])) == ["wrong load refusal"]
+    assert list_rules(Load(2, "2", "replace", {"t": [0]}, None, [LoadAttempt(2, 3, 1)])) == ["wrong load refusal"]
+
+
+@pytest.mark.parametrize(
+    ("row_id", "value", "expected_rules"),
+    [(0, 2, []), (0, 3, ["conflict policy"]), (1, 3, []), (1, INITIAL, ["stale read"])],
+)
+def test_keep_newer_replaces_exactly_the_older_rows(row_id, value, expected_rules):
+    load = make_load(3, "keep-newer", [0, 1], 4, 5, 30, Position(15, 1.5, 1.6))
+    assert list_rules(UPDATE, load, make_transaction(4, make_read(row_id, value, 6))) == expected_rules
+
+
+def test_keep_newer_keeps_the_rows_of_a_newer_load():
+    loads = make_load(2, "replace", [0], 2, 3, 20), make_load(3, "keep-newer", [0], 4, 5, 30, Position(15, 1.5, 1.6))
+    assert list_rules(*loads, make_transaction(4, make_read(0, 2, 6))) == []
+    assert list_rules(*loads, make_transaction(4, make_read(0, 3, 6))) == ["conflict policy"]

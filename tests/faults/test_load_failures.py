@@ -1,0 +1,128 @@
+"""Failures between the seal of a load and the collection of its files."""
+
+import random
+import shutil
+
+import pytest
+
+from faults.injector.nodes import flip_byte, has_byte
+from faults.scenario import (
+    NEW_ROWS,
+    OLD_ROWS,
+    assert_rows,
+    destroy_node,
+    get_data_directory,
+    list_load_arguments,
+    list_load_files,
+    pause_node,
+    start_loaded_cluster,
+    start_sealed_load,
+    wait_for_recovery,
+)
+from support.cluster import run_psql, wait_until
+from support.loading import get_load_state, run_load, start_load, wait_for_load
+
+
+@pytest.mark.parametrize("restarts_cluster", [False, True], ids=["driver", "every_process"])
+def test_the_files_of_a_killed_load_are_deleted(create_cluster, restarts_cluster):
+    cluster = start_loaded_cluster(create_cluster)
+    old_prefixes = {path.name.rsplit("-", 3)[0] for path in list_load_files(cluster)}
+
+    def list_new_files():
+        return [path for path in list_load_files(cluster) if not path.name.startswith(tuple(old_prefixes))]
+
+    with start_sealed_load(cluster) as (load, _):
+        assert list_new_files() and cluster.get_status()["staged_bytes"] > 0
+        load.kill()
+        if restarts_cluster:
+            cluster.stop()
+            cluster.start()
+        wait_until(lambda: get_load_state(cluster, "new") is None, "the load is aborted")
+    wait_until(lambda: cluster.get_status()["staged_bytes"] == 0 and not list_new_files(), "the files are deleted")
+    assert_rows(cluster, OLD_ROWS)
+
+
+def test_either_the_abort_or_the_publish_wins(create_cluster):
+    cluster = start_loaded_cluster(create_cluster)
+    expected_rows = OLD_ROWS
+    for index in range(12):
+        label, rows = f"race-{index}", [(row[0], 10 + index, *row[2:]) for row in NEW_ROWS]
+        with start_load(cluster, *list_load_arguments(cluster, label, rows)) as load:
+            awaited_states = [("open", "sealed", "published"), ("sealed", "published")][index % 2]
+            wait_until(lambda: get_load_state(cluster, label) in awaited_states, "the load has begun")  # noqa: B023
+            is_aborted = cluster.run_command("loads abort", label, check=False).returncode == 0
+            wait_for_load(load, expected_exit_code=75 if is_aborted else 0)
+        assert get_load_state(cluster, label) == (None if is_aborted else "published")
+        expected_rows = expected_rows if is_aborted else rows
+        assert_rows(cluster, expected_rows)
+
+
+def test_a_label_is_not_applied_again_after_a_failover_and_a_restart(create_cluster):
+    cluster = start_loaded_cluster(create_cluster)
+    run_psql(cluster.primary_url, "-c", "DELETE FROM items WHERE id = 0")
+    cluster.kill_node(cluster.list_nodes("primary")[0]["name"])
+    assert run_load(cluster, *list_load_arguments(cluster, "old", OLD_ROWS))["state"] == "already_published"
+    cluster.stop()
+    cluster.start()
+    assert run_load(cluster, *list_load_arguments(cluster, "old", OLD_ROWS))["state"] == "already_published"
+    assert_rows(cluster, OLD_ROWS[1:])
+
+
+def test_a_write_that_was_not_flushed_before_a_publish_survives_a_crash(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, settings=["flush_interval_ms=3600000"])
+    run_psql(cluster.primary_url, "-c", "DELETE FROM items WHERE id = 0")
+    run_load(cluster, *list_load_arguments(cluster, "new", NEW_ROWS[1:]))
+    cluster.stop()
+    cluster.start()
+    assert_rows(cluster, NEW_ROWS[1:])
+
+
+def test_a_published_load_survives_the_immediate_loss_of_either_replica(create_cluster):
+    """The other replica is killed at the same moment, so it has no time to fetch anything."""
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2")
+    for generation, (lost_name, other_name) in enumerate([("page-1", "page-2"), ("page-2", "page-1")], start=10):
+        rows = [(row[0], generation, *row[2:]) for row in NEW_ROWS]
+        run_load(cluster, *list_load_arguments(cluster, lost_name, rows))
+        cluster.stop()
+        shutil.rmtree(get_data_directory(cluster, lost_name))
+        cluster.start()
+        wait_for_recovery(cluster)
+        cluster.kill_node(other_name)
+        assert_rows(cluster, rows)
+        cluster.start_node(other_name)
+
+
+def test_a_replica_that_is_paused_during_the_publish_keeps_its_uploads(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2")
+    with start_sealed_load(cluster) as (load, blocker), pause_node(cluster, "page-1"):
+        blocker.rollback()
+        wait_for_load(load)
+        cluster.kill_node("page-2")
+    assert_rows(cluster, NEW_ROWS)
+
+
+def test_a_sealed_load_is_carried_to_a_replacement_page_server(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, settings=["page_server_timeout_ms=2000"])
+    with start_sealed_load(cluster) as (load, blocker):
+        destroy_node(cluster, "page-1")
+        wait_until(lambda: cluster.get_status()["under_replicated_shards"] == 0, "the shards are replicated again")
+        blocker.rollback()
+        wait_for_load(load)
+    destroy_node(cluster, "page-2")
+    assert_rows(cluster, NEW_ROWS)
+
+
+def test_damaged_uploads_are_repaired_from_the_other_replica(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2", settings=["scrub_interval_ms=200"])
+    old_files = list_load_files(cluster)
+    with start_sealed_load(cluster) as (load, blocker):
+        paths = [path for path in list_load_files(cluster) - old_files if path.match("page-1/*/*.segment")]
+        flipped_bytes = [(path, *flip_byte(path, random.Random(1))) for path in paths]
+        assert flipped_bytes
+        blocker.rollback()
+        wait_for_load(load)
+    assert_rows(cluster, NEW_ROWS)
+    wait_until(lambda: not any(has_byte(*flipped_byte) for flipped_byte in flipped_bytes), "the files are repaired")
+    wait_for_recovery(cluster)
+    cluster.kill_node("page-2")
+    assert_rows(cluster, NEW_ROWS)

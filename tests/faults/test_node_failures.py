@@ -1,0 +1,142 @@
+"""Lost, paused and rolled-back primaries, log nodes and page servers."""
+
+import concurrent.futures
+import contextlib
+import shutil
+
+import psycopg
+import pytest
+
+from faults.recorder.sql_connection import SqlConnection, SqlError
+from faults.scenario import (
+    NEW_ROWS,
+    OLD_ROWS,
+    assert_rows,
+    destroy_node,
+    get_data_directory,
+    list_load_arguments,
+    pause_node,
+    start_loaded_cluster,
+    start_sealed_load,
+    wait_for_recovery,
+)
+from support.bookings import load_tables, run_pgbench
+from support.cluster import run_psql, wait_until
+from support.loading import get_load_state, read_rows, run_load
+
+
+def test_killing_every_process_keeps_commits_and_published_loads_only(create_cluster, check_clients):
+    cluster = start_loaded_cluster(create_cluster)
+    with check_clients(cluster):
+        with start_sealed_load(cluster) as (load, _):
+            load.kill()
+            cluster.stop()
+        cluster.start()
+        assert_rows(cluster, OLD_ROWS)
+    assert (get_load_state(cluster, "old"), get_load_state(cluster, "new")) == ("published", None)
+    assert_rows(cluster, OLD_ROWS)
+
+
+def test_no_booking_fails_while_a_log_node_and_a_page_server_go_down(create_cluster):
+    cluster = create_cluster(settings=["primary.cache_bytes=65536", "page_server_timeout_ms=3600000"])
+    load_tables(cluster)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        initial_lsn = cluster.get_status()["commit_lsn"]
+        bookings = executor.submit(run_pgbench, cluster.primary_url, "--client=4", "--transactions=1000", "--rate=500")
+        wait_until(lambda: cluster.get_status()["commit_lsn"] > initial_lsn + 10_000, "bookings commit")
+        cluster.kill_node("log-1")
+        cluster.kill_node("page-1")
+        bookings.result()
+    run_pgbench(cluster.primary_url, "--client=4", "--transactions=200")
+    assert cluster.get_status()["under_replicated_shards"] > 0
+
+
+def test_a_paused_primary_neither_reads_nor_commits_after_a_failover(create_cluster, check_clients):
+    cluster = start_loaded_cluster(create_cluster)
+    old_primary = cluster.list_nodes("primary")[0]["name"]
+    with check_clients(cluster) as recorder, contextlib.ExitStack() as stack:
+        reader, writer = (stack.enter_context(contextlib.closing(cluster.connect_primary())) for _ in range(2))
+        assert reader.execute("SELECT counter FROM items WHERE id = 1").fetchone() == (0,)
+        writer.execute("BEGIN; UPDATE items SET counter = 100 WHERE id = 1")
+        with pause_node(cluster, old_primary):
+            wait_until(lambda: cluster.list_nodes("primary")[0]["name"] != old_primary, "the standby takes over")
+            with cluster.connect_primary(connect_timeout=2) as connection:
+                connection.execute("UPDATE items SET counter = counter + 1 WHERE id = 1")
+            recorder.wait_for_commits(100)
+            reader.pgconn.send_query(b"SELECT counter FROM items WHERE id = 1")
+            writer.pgconn.send_query(b"COMMIT")
+        for connection in (reader, writer):
+            assert connection.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
+    assert run_psql(cluster.primary_url, "-Atc", "SELECT counter FROM items WHERE id = 1") == "1\n"
+
+
+def test_log_nodes_are_replaced_one_after_another(create_cluster, check_clients):
+    cluster = start_loaded_cluster(create_cluster)
+    with check_clients(cluster) as recorder:
+        for name in ("log-1", "log-2", "log-3"):
+            destroy_node(cluster, name)
+            recorder.wait_for_commits(100)
+            cluster.start_node(name)
+            wait_for_recovery(cluster)
+
+
+def test_the_cluster_restarts_without_one_log_node_and_one_page_server(create_cluster, check_clients):
+    cluster = start_loaded_cluster(create_cluster)
+    names = [node["name"] for node in cluster.get_status()["nodes"]]
+    with check_clients(cluster):
+        wait_for_recovery(cluster)
+        cluster.stop()
+        for name in names:
+            if name not in ("log-1", "page-1"):
+                cluster.start_node(name)
+    assert_rows(cluster, OLD_ROWS)
+
+
+def test_a_lost_page_server_is_replaced_with_loaded_pages_and_pinned_history(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, settings=["page_server_timeout_ms=2000"])
+    with cluster.connect_scan() as scan:
+        scan.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert read_rows(scan, "items") == OLD_ROWS
+        run_load(cluster, *list_load_arguments(cluster, "new", NEW_ROWS))
+        wait_for_recovery(cluster)
+        assert cluster.get_node("page-1")["metrics"]["replica_count"] > 0
+        destroy_node(cluster, "page-1")
+        wait_until(lambda: cluster.get_status()["under_replicated_shards"] == 0, "the shards are replicated again")
+        destroy_node(cluster, "page-2")
+        assert read_rows(scan, "items") == OLD_ROWS
+    assert_rows(cluster, NEW_ROWS)
+
+
+@pytest.mark.parametrize("has_old_directory", [False, True], ids=["empty_directory", "old_directory"])
+def test_a_page_server_that_cannot_catch_up_returns_no_stale_row(create_cluster, has_old_directory):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2")
+    directory = get_data_directory(cluster, "page-1")
+    cluster.kill_node("page-1")
+    shutil.copytree(directory, directory.with_suffix(".backup"))
+    cluster.start_node("page-1")
+    run_load(cluster, *list_load_arguments(cluster, "new", NEW_ROWS))
+    destroy_node(cluster, "page-1")
+    if has_old_directory:
+        directory.with_suffix(".backup").rename(directory)
+    cluster.kill_node("page-2")
+    cluster.start_node("page-1")
+    for url in (cluster.primary_url, cluster.scan_url):
+        with contextlib.closing(SqlConnection(url, timeout=3)) as connection, pytest.raises(SqlError):
+            connection.execute_query("SELECT generation FROM items WHERE id = 7")
+    cluster.start_node("page-2")
+    wait_for_recovery(cluster)
+    cluster.kill_node("page-2")
+    assert_rows(cluster, NEW_ROWS)
+
+
+def test_a_paused_page_server_neither_stops_commits_nor_retains_the_log(create_cluster):
+    settings = ["log_retention_limit_bytes=1048576", "log_file_bytes=262144", "page_server_timeout_ms=3600000"]
+    cluster = start_loaded_cluster(create_cluster, settings=settings)
+    with pause_node(cluster, "page-1"), cluster.connect_primary() as connection:
+        pause_lsn = connection.execute("SELECT sidedb_current_lsn()").fetchone()[0]
+        for _ in range(10):
+            connection.execute("UPDATE items SET counter = counter + 1")
+        wait_until(lambda: cluster.get_node("log-1")["metrics"]["start_lsn"] > pause_lsn + 2**20, "the log is dropped")
+    wait_for_recovery(cluster)
+    cluster.kill_node("page-2")
+    assert_rows(cluster, [(*row[:2], 10, *row[3:]) for row in OLD_ROWS])

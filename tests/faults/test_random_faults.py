@@ -1,0 +1,32 @@
+"""Short runs of the history checker. A seed fixes the settings and the sequence of faults, but not their timing."""
+
+import json
+import os
+import sys
+
+import pytest
+
+from faults.injector.network import can_create_network
+from support.cluster import REPOSITORY, run_program
+
+
+def run_history_check(output_directory, *options):
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests")}
+    run_program(
+        sys.executable, "-m", "faults", output_directory, "--duration=0", *options, env=environment, timeout=900
+    )
+    summary = json.loads((output_directory / "summary.json").read_text())
+    assert summary["transactions"].keys() >= {"primary committed", "scan committed"}
+    assert summary["load_attempts"]["published"] > 1
+    return summary
+
+
+def test_process_and_disk_faults_change_no_answer(tmp_path):
+    summary = run_history_check(tmp_path, "--seed=1", "--faults=25")
+    assert summary["faults"].keys() >= {"kill", "pause"}
+
+
+@pytest.mark.skipif(not can_create_network(), reason="network namespaces need root and iproute2")
+def test_partitions_change_no_answer(tmp_path):
+    summary = run_history_check(tmp_path, "--seed=2", "--faults=20", "--partitions")
+    assert any("partition" in kind for kind in summary["faults"])
