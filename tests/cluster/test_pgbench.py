@@ -1,10 +1,9 @@
 """The workload's pgbench scripts and analyst queries give the same results as on PostgreSQL."""
 
 import pytest
-from support.cluster import SIDEDB, WORKLOAD_DIRECTORY, run_program, run_psql
+from support.bookings import TABLE_ROWS, load_tables, run_pgbench
+from support.cluster import WORKLOAD_DIRECTORY, run_psql
 
-TABLE_ROWS = 50_000
-SCRIPT_WEIGHTS = {"amend_booking": 70, "create_booking": 20, "list_bookings": 10}
 # All columns but those with the current time or a random UUID.
 TABLE_QUERIES = [
     "SELECT * FROM shipments WHERE shipment_id < 1000000000000 ORDER BY 1",
@@ -16,21 +15,6 @@ TABLE_QUERIES = [
     "SELECT * FROM voyages ORDER BY 1",
 ]
 LISTING = "SELECT shipment_id, status, price FROM shipments WHERE customer_id = {} ORDER BY booked_at DESC LIMIT 10"
-
-
-def run_pgbench(url, *options):
-    scripts = [f"--file={WORKLOAD_DIRECTORY}/{name}.pgbench@{weight}" for name, weight in SCRIPT_WEIGHTS.items()]
-    output = run_program("pgbench", "--no-vacuum", f"--define=table_rows={TABLE_ROWS}", *scripts, *options, url).stdout
-    assert "number of failed transactions: 0 (0.000%)" in output
-
-
-def load_tables(cluster):
-    """Leaves TABLE.csv in the import directory."""
-    run_psql(cluster.primary_url, "-f", WORKLOAD_DIRECTORY / "schema.sql")
-    for table, arguments in (("voyages", []), ("shipments", [TABLE_ROWS])):
-        path = cluster.import_directory / f"{table}.csv"
-        path.write_text(run_program(SIDEDB, "bench", "generate", table, *arguments).stdout)
-        cluster.run_command("load", "--table", table, path)
 
 
 @pytest.fixture(scope="module", autouse=True)

@@ -6,9 +6,18 @@ import shutil
 import signal
 from pathlib import Path
 
-from faults.injector.nodes import is_recovered
 from support.cluster import wait_until
-from support.loading import create_items_table, generate_items, get_load_state, lock_row, run_load, start_load, write_csv
+from support.loading import (
+    create_items_table,
+    generate_items,
+    get_load_state,
+    lock_row,
+    run_load,
+    start_load,
+    write_csv,
+)
+
+from faults.injector.nodes import is_recovered
 
 OLD_ROWS = sorted(generate_items(range(5000), 1, note_bytes=100))
 NEW_ROWS = sorted(generate_items(range(5000), 2, note_bytes=100))
@@ -16,7 +25,12 @@ SETTINGS = ["minimum_shard_bytes=65536", "load_lease_ms=4000", "minimum_history_
 
 
 def list_load_arguments(cluster, label, rows):
-    return ["--table=items", f"--label={label}", "--on-conflict=replace", write_csv(cluster.import_directory / label, rows)]
+    return [
+        "--table=items",
+        f"--label={label}",
+        "--on-conflict=replace",
+        write_csv(cluster.import_directory / label, rows),
+    ]
 
 
 def start_loaded_cluster(create_cluster, *options, settings=()):
@@ -31,7 +45,10 @@ def start_loaded_cluster(create_cluster, *options, settings=()):
 @contextlib.contextmanager
 def start_sealed_load(cluster):
     """Yields the driver of the load "new" of NEW_ROWS, and the connection whose row lock blocks its publish."""
-    with lock_row(cluster, "items", 0) as blocker, start_load(cluster, *list_load_arguments(cluster, "new", NEW_ROWS)) as load:
+    with (
+        lock_row(cluster, "items", 0) as blocker,
+        start_load(cluster, *list_load_arguments(cluster, "new", NEW_ROWS)) as load,
+    ):
         wait_until(lambda: get_load_state(cluster, "new") == "sealed", "the load is sealed")
         yield load, blocker
         blocker.close()

@@ -260,3 +260,13 @@ def test_keep_newer_keeps_the_rows_of_a_newer_load():
     loads = make_load(2, "replace", [0], 2, 3, 20), make_load(3, "keep-newer", [0], 4, 5, 30, Position(15, 1.5, 1.6))
     assert list_rules(*loads, make_transaction(4, make_read(0, 2, 6))) == []
     assert list_rules(*loads, make_transaction(4, make_read(0, 3, 6))) == ["conflict policy"]
+
+
+def test_an_index_lookup_may_omit_a_row_that_keep_newer_may_have_replaced():
+    """The commit of SLOW_UPDATE may be on either side of --since."""
+    category = compute_expected_contents(0, 2)[0]
+    load_id = next(writer for writer in range(10, 99) if compute_expected_contents(0, writer)[0] != category)
+    lookup = make_transaction(3, make_read(0, None, 12, category=category))
+    for since, expected_rules in (Position(15, 3, 3.1), []), (None, ["missing row"]):
+        loads = [make_load(load_id, "keep-newer", [0], 10, 11, 30, since)] if since else []
+        assert list_rules(SLOW_UPDATE, *loads, lookup) == expected_rules

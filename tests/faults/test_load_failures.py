@@ -4,6 +4,8 @@ import random
 import shutil
 
 import pytest
+from support.cluster import run_psql, wait_until
+from support.loading import get_load_state, run_load, start_load, wait_for_load
 
 from faults.injector.nodes import flip_byte, has_byte
 from faults.scenario import (
@@ -19,8 +21,6 @@ from faults.scenario import (
     start_sealed_load,
     wait_for_recovery,
 )
-from support.cluster import run_psql, wait_until
-from support.loading import get_load_state, run_load, start_load, wait_for_load
 
 
 @pytest.mark.parametrize("restarts_cluster", [False, True], ids=["driver", "every_process"])

@@ -6,6 +6,9 @@ import shutil
 
 import psycopg
 import pytest
+from support.bookings import load_tables, run_pgbench
+from support.cluster import run_psql, wait_until
+from support.loading import get_load_state, read_rows, run_load
 
 from faults.recorder.sql_connection import SqlConnection, SqlError
 from faults.scenario import (
@@ -20,9 +23,6 @@ from faults.scenario import (
     start_sealed_load,
     wait_for_recovery,
 )
-from support.bookings import load_tables, run_pgbench
-from support.cluster import run_psql, wait_until
-from support.loading import get_load_state, read_rows, run_load
 
 
 def test_killing_every_process_keeps_commits_and_published_loads_only(create_cluster, check_clients):

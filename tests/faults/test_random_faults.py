@@ -5,9 +5,9 @@ import os
 import sys
 
 import pytest
+from support.cluster import REPOSITORY, run_program
 
 from faults.injector.network import can_create_network
-from support.cluster import REPOSITORY, run_program
 
 
 def run_history_check(output_directory, *options):

@@ -10,6 +10,16 @@ def matches_statement(statement, row_id, value):
     return value is not None and statement.category in (None, compute_expected_contents(row_id, value)[0])
 
 
+def may_have_undecided_version(statement, snapshot, row_id, row, possible_indexes):
+    """True if an index lookup may have omitted the row because of a keep-newer version that nobody returned."""
+    return statement.category is not None and any(
+        writer.event.start <= snapshot.end
+        and writer.event.end >= row.earliest_commit_times[possible_indexes.start]
+        and not matches_statement(statement, row_id, writer.id)
+        for writer in row.undecided_loads
+    )
+
+
 class ReadChecker:
     def __init__(self, histories, violations):
         self.histories = histories
@@ -72,6 +82,8 @@ class ReadChecker:
         row = self.histories.get((statement.table, row_id), UNWRITTEN_ROW)
         possible_indexes = row.find_possible_indexes(snapshot.start, snapshot.end)
         if value is None:
+            if may_have_undecided_version(statement, snapshot, row_id, row, possible_indexes):
+                return
             indexes = [i for i in possible_indexes if not matches_statement(statement, row_id, row.versions[i].value)]
         elif value in row.indexes:
             indexes = [row.indexes[value]]

@@ -27,6 +27,8 @@ class RowHistory:
 
     def __init__(self, versions):
         self.versions = versions
+        # The keep-newer loads that may or may not have changed the row. No statement returned their versions.
+        self.undecided_loads = []
         self.indexes = {version.value: index for index, version in enumerate(versions)}
         events = [version.writer.event for version in versions]
         self.earliest_commit_times = list(itertools.accumulate((event.start for event in events), max))
@@ -50,7 +52,7 @@ def must_take_effect(writer, loads, writes):
     """False for a keep-newer load if the row may have been written between its --since and its publish."""
     since, publish = writer.since_event, writer.event
     return since is None or not (
-        any(since.lsn < other.event.lsn < publish.lsn for other in loads)
+        any(other.event.lsn < publish.lsn and get_precedence_lsn(other) > since.lsn for other in loads)
         or any(other.event.end >= since.start and other.event.start <= publish.end for _, other in writes)
     )
 
@@ -109,13 +111,12 @@ def build_row_histories(transactions, writers, violations):
     histories = {}
     for key in sorted(writes.keys() | loads.keys()):
         row_writes = sorted(writes[key], key=lambda write: write[0].end)
-        # A keep-newer version that may have been skipped and that nobody saw constrains nothing.
-        effective_loads = [
-            writer
-            for writer in loads[key]
-            if (*key, writer.id) in observed_versions or must_take_effect(writer, loads[key], row_writes)
-        ]
+        effective_loads, undecided_loads = [], []
+        for writer in loads[key]:
+            is_effective = (*key, writer.id) in observed_versions or must_take_effect(writer, loads[key], row_writes)
+            (effective_loads if is_effective else undecided_loads).append(writer)
         histories[key] = order_versions(f"{key[0]}[{key[1]}]", row_writes, effective_loads, violations)
+        histories[key].undecided_loads = undecided_loads
     return histories
 
 

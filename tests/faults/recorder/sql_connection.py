@@ -21,21 +21,23 @@ class SqlConnection:
     def __init__(self, url, timeout):
         self.url = url
         self.timeout = timeout
+        self.owner = None  # the psycopg connection around the libpq connection
         self.connection = None
 
     def close(self):
         if self.connection:
-            self.connection.finish()
+            self.owner.close()
         self.connection = None
 
     def ensure_connected(self):
         if self.connection:
             return
-        self.connection = pq.PGconn.connect(psycopg.conninfo.make_conninfo(self.url, connect_timeout=2).encode())
-        if self.connection.status != pq.ConnStatus.OK:
-            message = self.connection.get_error_message()
-            self.close()
-            raise SqlError(message)
+        try:
+            # PGconn.connect() would block all threads, because it holds the interpreter lock.
+            self.owner = psycopg.connect(self.url, connect_timeout=2)
+        except psycopg.OperationalError as error:
+            raise SqlError(str(error)) from error
+        self.connection = self.owner.pgconn
         self.connection.enter_pipeline_mode()
 
     def execute_query(self, text, *parameters):
