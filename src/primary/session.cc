@@ -222,7 +222,9 @@ std::string Session::generate_hidden_key() {
 }
 
 Lsn Session::get_current_lsn() {
-  return std::max(transaction_.observed_lsn, shared_.log.get_commit_watermark().get_lsn());
+  // The commit watermark would trail snapshots, and scans too: log nodes may learn of a commit before the primary.
+  transaction_.observe_lsn(shared_.sequencer.get_visible_lsn());
+  return transaction_.observed_lsn;
 }
 
 }  // namespace sidedb

@@ -87,7 +87,7 @@ class EngineSession {
   virtual Task<Status> set_sequence_value(SequenceId sequence, int64_t value, bool is_called) = 0;
   // A key for a table without a primary key: unique in the cluster's lifetime, and ascending.
   virtual std::string generate_hidden_key() = 0;
-  // At or after every commit acknowledged so far.
+  // At or after every commit that was acknowledged or read so far. Like a row, it is shown only once it is durable.
   virtual Lsn get_current_lsn() = 0;
 };
 
