@@ -55,7 +55,8 @@ Status DataDirectory::check_identity() {
   const std::string path = config_.data_directory + "/identity";
   const std::string expected_identity = fmt::format("page server {}", config_.name);
   const Result<std::string> identity = read_metadata_file(file_system_, path, kPageServerFormatVersion);
-  if (identity.has_error(ErrorCode::kUndefinedFile)) {
+  // The file only guards against a mistake in the cluster file, so damage to it does not stop the server.
+  if (identity.has_error(ErrorCode::kUndefinedFile) || identity.has_error(ErrorCode::kDataCorrupted)) {
     return write_metadata_file(file_system_, path, kPageServerFormatVersion, expected_identity);
   }
   SIDEDB_TRY(identity);
