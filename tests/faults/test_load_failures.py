@@ -26,10 +26,11 @@ from faults.scenario import (
 @pytest.mark.parametrize("restarts_cluster", [False, True], ids=["driver", "every_process"])
 def test_the_files_of_a_killed_load_are_deleted(create_cluster, restarts_cluster):
     cluster = start_loaded_cluster(create_cluster)
-    old_prefixes = {path.name.rsplit("-", 3)[0] for path in list_load_files(cluster)}
+    previous_lsn = cluster.get_status()["commit_lsn"]
 
     def list_new_files():
-        return [path for path in list_load_files(cluster) if not path.name.startswith(tuple(old_prefixes))]
+        """A file's name has the id of its load, which is the LSN of the load's begin."""
+        return [path for path in list_load_files(cluster) if int(path.name.split("-")[1]) > previous_lsn]
 
     with start_sealed_load(cluster) as (load, _):
         assert list_new_files() and cluster.get_status()["staged_bytes"] > 0

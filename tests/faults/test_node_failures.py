@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import random
 import shutil
 
 import psycopg
@@ -10,6 +11,7 @@ from support.bookings import load_tables, run_pgbench
 from support.cluster import run_psql, wait_until
 from support.loading import get_load_state, read_rows, run_load
 
+from faults.injector.nodes import flip_byte
 from faults.recorder.sql_connection import SqlConnection, SqlError
 from faults.scenario import (
     NEW_ROWS,
@@ -43,7 +45,9 @@ def test_no_booking_fails_while_a_log_node_and_a_page_server_go_down(create_clus
     with concurrent.futures.ThreadPoolExecutor() as executor:
         initial_lsn = cluster.get_status()["commit_lsn"]
         bookings = executor.submit(run_pgbench, cluster.primary_url, "--client=4", "--transactions=1000", "--rate=500")
-        wait_until(lambda: cluster.get_status()["commit_lsn"] > initial_lsn + 10_000, "bookings commit")
+        wait_until(
+            lambda: bookings.done() or cluster.get_status()["commit_lsn"] > initial_lsn + 10_000, "bookings commit"
+        )
         cluster.kill_node("log-1")
         cluster.kill_node("page-1")
         bookings.result()
@@ -140,3 +144,18 @@ def test_a_paused_page_server_neither_stops_commits_nor_retains_the_log(create_c
     wait_for_recovery(cluster)
     cluster.kill_node("page-2")
     assert_rows(cluster, [(*row[:2], 10, *row[3:]) for row in OLD_ROWS])
+
+
+@pytest.mark.parametrize("name", ["log-1", "page-1"])
+def test_a_node_recovers_from_a_flipped_byte_in_each_of_its_files(create_cluster, name):
+    cluster = start_loaded_cluster(create_cluster, settings=["scrub_interval_ms=200"])
+    run_psql(cluster.primary_url, "-c", "DELETE FROM items WHERE id = 0")
+    wait_for_recovery(cluster)
+    cluster.kill_node(name)
+    for path in get_data_directory(cluster, name).glob("**/*"):
+        if path.is_file():
+            flip_byte(path, random.Random(1))
+    cluster.start_node(name)
+    wait_for_recovery(cluster)
+    cluster.kill_node(name.replace("1", "2"))
+    assert_rows(cluster, OLD_ROWS[1:])

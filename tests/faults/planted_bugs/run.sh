@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks that the history checker finds planted bugs. Each patch is applied to a clone of HEAD, which is built and run
-# with one seed after another until a run has a violation. It needs root and iproute2, for the partitions.
+# with one seed after another until a run violates the rule that the patch names. It needs root and iproute2.
 #
 # Usage: run.sh OUTPUT_DIRECTORY [PATCH...]
 set -euo pipefail
@@ -18,15 +18,15 @@ git clone --quiet "$repository" "$output_directory/clone"
 exit_code=0
 for patch in "$@"; do
   name=$(basename "$patch" .patch)
+  expected_rule=$(sed --quiet 's/^Expected rule: //p' "$patch")
   git -C "$output_directory/clone" reset --quiet --hard
   git -C "$output_directory/clone" apply "$(realpath "$patch")"
   make -C "$output_directory/clone" build >"$output_directory/$name.build.log"
   for seed in $(seq $seed_count); do
     run_directory=$output_directory/$name-$seed
-    if ! python -m faults "$run_directory" --seed="$seed" --duration=60 --partitions >"$run_directory.log"; then
-      # Without a summary, the checker itself has failed.
-      summary=$(cat "$run_directory/summary.json")
-      echo "$name: found with seed $seed: $summary"
+    python -m faults "$run_directory" --seed="$seed" --duration=60 --partitions >"$run_directory.log" || true
+    if violation=$(grep --max-count=1 "^$expected_rule: " "$run_directory.log"); then
+      echo "$name, seed $seed: $violation"
       continue 2
     fi
   done
