@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import functools
 import random
 import shutil
 
@@ -42,16 +43,17 @@ def test_killing_every_process_keeps_commits_and_published_loads_only(create_clu
 def test_no_booking_fails_while_a_log_node_and_a_page_server_go_down(create_cluster):
     cluster = create_cluster(settings=["primary.cache_bytes=65536", "page_server_timeout_ms=3600000"])
     load_tables(cluster)
+    run_bookings = functools.partial(run_pgbench, cluster.primary_url, "--protocol=prepared", "--client=4")
     with concurrent.futures.ThreadPoolExecutor() as executor:
         initial_lsn = cluster.get_status()["commit_lsn"]
-        bookings = executor.submit(run_pgbench, cluster.primary_url, "--client=4", "--transactions=1000", "--rate=500")
+        bookings = executor.submit(run_bookings, "--transactions=1000", "--rate=500")
         wait_until(
             lambda: bookings.done() or cluster.get_status()["commit_lsn"] > initial_lsn + 10_000, "bookings commit"
         )
         cluster.kill_node("log-1")
         cluster.kill_node("page-1")
         bookings.result()
-    run_pgbench(cluster.primary_url, "--client=4", "--transactions=200")
+    run_bookings("--transactions=200")
     assert cluster.get_status()["under_replicated_shards"] > 0
 
 
