@@ -16,15 +16,21 @@
 namespace sidedb {
 namespace {
 
-using duckdb::PendingExecutionResult;
-
 constexpr size_t kTargetFetchBytes = size_t{256} << 10;
-constexpr Duration kMinimumIdleSleep = 20us;
+// A call that returns sooner has probably found no task. Trivial tasks are as short, so a few such calls are ignored.
+constexpr Duration kIdleCallDuration = 20us;
+constexpr int64_t kIdleCallsWithoutSleep = 32;
+constexpr Duration kIdleSleepStep = 20us;
 constexpr Duration kMaximumIdleSleep = 2ms;
 
 class DuckdbQuery final : public Query {
  public:
   DuckdbQuery(duckdb::DuckDB& database, QueryRequest request) : request_(std::move(request)), database_(database) {}
+
+  // Closing the connection waits for the query's tasks.
+  ~DuckdbQuery() override {
+    if (connection_) connection_->Interrupt();
+  }
 
   Result<QueryDescription> describe(std::vector<TypeId> parameter_types) override {
     return run_call([&]() -> Result<QueryDescription> {
@@ -133,21 +139,21 @@ class DuckdbQuery final : public Query {
     return true;
   }
 
-  // DuckDB's own wait spins while other threads run the query's tasks, and a new query clears its interrupt flag.
-  void wait_between_tasks(bool is_idle, Duration& sleep_duration) {
-    get_or_throw(check_interruption());
-    if (is_idle) std::this_thread::sleep_for(sleep_duration);
-    sleep_duration = is_idle ? std::min(sleep_duration * 5 / 4, kMaximumIdleSleep) : kMinimumIdleSleep;
+  // Calls run_task until it returns true. DuckDB's own loops spin while other threads have all of the query's tasks.
+  void run_tasks(absl::FunctionRef<bool()> run_task) {
+    for (int64_t idle_count = 0;;) {
+      // The start of a statement clears DuckDB's interrupt flag.
+      get_or_throw(check_interruption());
+      const TimePoint start_time = std::chrono::steady_clock::now();
+      if (run_task()) return;
+      idle_count = std::chrono::steady_clock::now() - start_time < kIdleCallDuration ? idle_count + 1 : 0;
+      std::this_thread::sleep_for(std::min((idle_count - kIdleCallsWithoutSleep) * kIdleSleepStep, kMaximumIdleSleep));
+    }
   }
 
   void execute_statement(duckdb::unique_ptr<duckdb::SQLStatement> statement) {
     const auto pending = get_context().PendingQuery(std::move(statement), /*allow_stream_result=*/true);
-    Duration sleep_duration = kMinimumIdleSleep;
-    while (!pending->HasError()) {
-      const PendingExecutionResult state = pending->ExecuteTask();
-      if (duckdb::PendingQueryResult::IsResultReady(state)) break;
-      wait_between_tasks(state != PendingExecutionResult::RESULT_NOT_READY, sleep_duration);
-    }
+    run_tasks([&] { return pending->HasError() || duckdb::PendingQueryResult::IsResultReady(pending->ExecuteTask()); });
     if (pending->HasError()) pending->ThrowError();
     result_ = pending->Execute();
     if (result_->HasError()) result_->ThrowError();
@@ -164,7 +170,11 @@ class DuckdbQuery final : public Query {
     readers_.clear();
     converted_vectors_.clear();
     next_row_ = 0;
-    chunk_ = result_->Fetch();
+    if (result_->type == duckdb::QueryResultType::STREAM_RESULT) {
+      auto& stream = result_->Cast<duckdb::StreamQueryResult>();
+      run_tasks([&] { return !stream.IsOpen() || duckdb::StreamQueryResult::IsChunkReady(stream.ExecuteTask()); });
+    }
+    if (!result_->HasError()) chunk_ = result_->Fetch();
     if (result_->HasError()) result_->ThrowError();
     if (!chunk_) return false;
     if (chunk_->ColumnCount() != columns.size())
