@@ -51,11 +51,6 @@ Task<Result<std::unique_ptr<Node>>> start_role(const ClusterConfig& cluster, con
   return start_primary(cluster, config);
 }
 
-void log_progress(const LoadProgress& progress) {
-  spdlog::debug("phase {}: {} rows mapped, {} built {}", fmt::underlying(progress.phase), progress.mapped_row_count,
-                progress.built_row_count, progress.delay_reason);
-}
-
 struct DriverNode : Node {
   std::unique_ptr<LoadDriver> driver;
 };
@@ -76,6 +71,11 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
     }
     // The sequence makes the keys depend on the records' order, which every repeated task must reproduce.
     table->columns[0].default_value = {.kind = DefaultKind::kSequence, .sequence = SequenceId(3)};
+    run_transaction([&](EngineSession& session) -> Task<Status> {
+      SIDEDB_CO_TRY(co_await session.lock_schema());
+      SIDEDB_CO_TRY(session.change_catalog(PutTable{*table}));
+      co_return session.change_catalog(PutSequence{{SequenceId(3), "items_id_seq"}});
+    });
   }
 
   void add_nodes(Role role, size_t count) {
@@ -134,11 +134,17 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
     co_return std::unique_ptr<Node>(std::move(node));
   }
 
+  void record_progress(const LoadProgress& reported) {
+    progress = reported;
+    spdlog::debug("phase {}: {} rows mapped, {} built {}", fmt::underlying(progress.phase), progress.mapped_row_count,
+                  progress.built_row_count, progress.delay_reason);
+  }
+
   Task<> run_load_until_final(LoadDriver& driver) {
     const LoadOptions options{.inputs = {{"items", {fmt::format("{}/*.csv", kImportDirectory)}}},
                               .label = "night",
                               .is_on_workers = GetParam() % 2 == 0,
-                              .report_progress = log_progress,
+                              .report_progress = std::bind_front(&LoadSimulationTest::record_progress, this),
                               .partition_bytes = GetParam() % 3 == 0 ? 60'000U : 0};
     while (!result) {
       Result<LoadResult> outcome = co_await driver.run_load(options);
@@ -193,31 +199,48 @@ class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
     EXPECT_TRUE(std::ranges::equal(read_map(table->indexes[0].id), expected_index_keys, {}, &KeyedRow::key));
   }
 
+  void check_published_load() {
+    ASSERT_TRUE(simulation.run_until([&] { return result.has_value(); }, 180s));
+    ASSERT_TRUE(*result) << fmt::format("{}", result->get_error());
+    EXPECT_EQ((*result)->row_count, kRowCount);
+    check_rows();
+
+    simulation.run_for(30s);
+    EXPECT_EQ(sum_metric(Role::kPageServer, "staged_bytes"), 0);
+    EXPECT_EQ(sum_metric(Role::kLoader, "shuffle_memory_bytes") + sum_metric(Role::kLoader, "spill_file_bytes"), 0);
+  }
+
   ClusterConfig cluster;
+  LoadProgress progress;
   std::shared_ptr<Table> table = make_items_table();
   std::optional<Result<LoadResult>> result;
   Simulation simulation{GetParam()};
 };
 
-TEST_P(LoadSimulationTest, PublishesExactlyItsRowsAndLeavesNothingBehind) {
-  run_transaction([&](EngineSession& session) -> Task<Status> {
-    SIDEDB_CO_TRY(co_await session.lock_schema());
-    SIDEDB_CO_TRY(session.change_catalog(PutTable{*table}));
-    co_return session.change_catalog(PutSequence{{SequenceId(3), "items_id_seq"}});
-  });
+TEST_P(LoadSimulationTest, PublishesExactlyItsRowsUnderRandomFaults) {
   simulation.add_machine("driver", [&] { return start_driver(); });
-  const auto has_result = [&] { return result.has_value(); };
-  for (int i = 0; i < 20 && !simulation.run_until(has_result, simulation.get_events().draw_duration(0s, 2s)); ++i) {
+  for (int i = 0; i < 30 && !result; ++i) {
+    simulation.run_for(simulation.get_events().draw_duration(0s, 400ms));
     inject_fault();
   }
-  ASSERT_TRUE(simulation.run_until(has_result, 180s));
-  ASSERT_TRUE(*result) << fmt::format("{}", result->get_error());
-  EXPECT_EQ((*result)->row_count, kRowCount);
-  check_rows();
+  check_published_load();
+}
 
+TEST_P(LoadSimulationTest, RebuildsObjectsWhoseOnlyHolderHasFailed) {
+  // Without the controller, the shards stay on the first two page servers.
+  simulation.get_machine("controller-0").kill();
+  simulation.get_machine("page_server-1").kill();
+  simulation.add_machine("driver", [&] { return start_driver(); });
+  ASSERT_TRUE(simulation.run_until([&] { return progress.phase == LoadPhase::kSealing; }, 180s));
+
+  simulation.get_machine("page_server-0").kill();
+  simulation.get_machine("page_server-1").start();
+  ASSERT_TRUE(simulation.run_until([&] { return progress.phase == LoadPhase::kBuilding; }, 180s));
   simulation.run_for(30s);
-  EXPECT_EQ(sum_metric(Role::kPageServer, "staged_bytes"), 0);
-  EXPECT_EQ(sum_metric(Role::kLoader, "shuffle_memory_bytes") + sum_metric(Role::kLoader, "spill_file_bytes"), 0);
+  ASSERT_FALSE(result) << "the load ended with one replica";
+
+  simulation.get_machine("page_server-0").start();
+  check_published_load();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LoadSimulationTest, testing::ValuesIn(list_simulation_seeds(12)),
