@@ -52,3 +52,5 @@ alternating runs of 3 s. The machine (AMD EPYC, 32 cores) had a load average abo
 
 - `ON CONFLICT DO NOTHING` first skipped any visible row without locking it. Under `REPEATABLE READ`, PostgreSQL
   reports `40001` if that row has a newer version; running the concurrency tests on both servers showed it.
+- The executor's row was first named `Frame`, like the RPC frame in the same namespace. The linker merged the two
+  `Result<Frame>` instantiations; every release test passed, and only a UBSan run of the same tests found it.
