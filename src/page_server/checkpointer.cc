@@ -29,6 +29,7 @@ Task<> Checkpointer::write_checkpoints() {
     }
     if (const Status status = co_await write_next_checkpoint(); !status) {
       spdlog::warn("checkpoint failed: {}", status.get_error());
+      request_checkpoint();
       co_await sleep_for(kCheckpointInterval);
     }
   }
@@ -48,7 +49,9 @@ Task<Status> Checkpointer::write_next_checkpoint() {
 
   SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] { return directory_.remove_files(unused_files); }));
   for (const std::string& file_name : unused_files) tracked_files_.erase(file_name);
-  collected_number_.advance_to(Lsn(number));
+  while (!collection_waiters_.empty() && collection_waiters_.begin()->first <= number) {
+    collection_waiters_.extract(collection_waiters_.begin()).mapped().set_value({});
+  }
   co_return Ok{};
 }
 
@@ -73,9 +76,9 @@ void Checkpointer::track_run(const SortedRun& run) {
 
 Task<Ok> Checkpointer::collect_files(std::vector<std::string> file_names) {
   for (std::string& file_name : file_names) track_file(std::move(file_name));
-  const Lsn number(request_checkpoint());
-  while (!co_await collected_number_.wait_until(number, kCheckpointInterval)) request_checkpoint();
-  co_return Ok{};
+  const Future<> collected;
+  collection_waiters_.emplace(request_checkpoint(), collected);
+  co_return co_await collected;
 }
 
 void Checkpointer::add_pin(uint64_t pin_id, const ReplicaPointer& replica, Duration duration) {

@@ -52,7 +52,7 @@ class Checkpointer {
   uint64_t started_number_ = 0;
   uint64_t requested_number_ = 0;
   uint64_t durable_number_ = 0;
-  LsnWatermark collected_number_;  // of the last checkpoint whose unused files were removed
+  std::multimap<uint64_t, Future<>> collection_waiters_;  // by checkpoint number
   std::weak_ptr<const ServerView> durable_view_;
   Lsn durable_position_;
   Lsn flushed_lsn_;
