@@ -53,18 +53,19 @@ Result<std::vector<std::string>> DataDirectory::open_directory() {
 
 Status DataDirectory::check_identity() {
   const std::string path = config_.data_directory + "/identity";
-  const std::string expected_identity = fmt::format("page server {}", config_.name);
   const Result<std::string> identity = read_metadata_file(file_system_, path, kPageServerFormatVersion);
-  // The file only guards against a mistake in the cluster file, so damage to it does not stop the server.
+  // A corrupt file does not stop the server: the checkpoint names its owner too.
   if (identity.has_error(ErrorCode::kUndefinedFile) || identity.has_error(ErrorCode::kDataCorrupted)) {
-    return write_metadata_file(file_system_, path, kPageServerFormatVersion, expected_identity);
+    return write_metadata_file(file_system_, path, kPageServerFormatVersion, config_.name);
   }
   SIDEDB_TRY(identity);
-  if (*identity != expected_identity) {
-    return make_error(ErrorCode::kConfigFileError, "data_directory {} belongs to {}, not to {}", config_.data_directory,
-                      *identity, expected_identity);
-  }
-  return Ok{};
+  return check_owner(*identity);
+}
+
+Status DataDirectory::check_owner(const NodeName& owner) const {
+  if (owner == config_.name) return Ok{};
+  return make_error(ErrorCode::kConfigFileError, "data_directory {} belongs to page server {}, not to page server {}",
+                    config_.data_directory, owner, config_.name);
 }
 
 Result<SegmentPointer> DataDirectory::open_segment(std::string_view file_name) {

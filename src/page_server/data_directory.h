@@ -34,6 +34,8 @@ class DataDirectory {
   // Creates the directory, or checks that it belongs to this node and release. Removes unfinished files and returns
   // the names of the others in the segment directory.
   Result<std::vector<std::string>> open_directory();
+  // kConfigFileError unless owner, a name stored in the directory, is this node.
+  Status check_owner(const NodeName& owner) const;
 
   MonitoredFileSystem& get_file_system() { return file_system_; }
   PageCache& get_page_cache() { return page_cache_; }

@@ -13,13 +13,18 @@ constexpr Duration kPublishedRetention = 5s;
 constexpr uint64_t kMaximumQueuedParts = 2048;
 
 Status validate_manifest(const LoadManifest& manifest) {
-  const auto misplaced = std::ranges::adjacent_find(manifest.objects, [](const auto& left, const auto& right) {
-    return left.map != right.map ? left.map > right.map : left.range.is_before_end(right.range.begin);
-  });
-  if (misplaced == manifest.objects.end()) return Ok{};
-  return make_error(ErrorCode::kInvalidParameterValue,
-                    "the manifest of load {} is not sorted, or has overlapping objects, at task {}", manifest.load,
-                    misplaced->name.task);
+  const LoadObject* previous = nullptr;
+  for (const LoadObject& object : manifest.objects) {
+    const bool follows_previous = !previous || previous->map < object.map ||
+                                  (previous->map == object.map && !previous->range.is_before_end(object.range.begin));
+    if (object.range.is_empty() || !follows_previous) {
+      return make_error(ErrorCode::kInvalidParameterValue,
+                        "in the manifest of load {}, the range of an object of task {} is empty or out of order",
+                        manifest.load, object.name.task);
+    }
+    previous = &object;
+  }
+  return Ok{};
 }
 
 }  // namespace

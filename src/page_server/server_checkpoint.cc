@@ -51,8 +51,8 @@ FileNameSet list_file_names(const std::vector<ReplicaPointer>& replicas) {
 }
 
 ServerCheckpoint make_checkpoint(ReplicaStore& store) {
-  ServerCheckpoint checkpoint{store.get_catalog_position(), store.get_retention().get_horizon(),
-                              store.get_catalog_history().make_stored_history()};
+  ServerCheckpoint checkpoint{store.get_config().name, store.get_catalog_position(),
+                              store.get_retention().get_horizon(), store.get_catalog_history().make_stored_history()};
   const ServerViewPointer view = store.get_view();
   for (const ReplicaPointer& replica : view->replicas) {
     checkpoint.replicas.push_back({*replica, replica->contents.range, make_stored_runs(*replica)});
@@ -76,6 +76,7 @@ Result<RecoveredState> recover_state(DataDirectory& directory) {
   }
   SIDEDB_TRY(payload);
   SIDEDB_ASSIGN(const ServerCheckpoint checkpoint, deserialize<ServerCheckpoint>(*payload));
+  SIDEDB_TRY(directory.check_owner(checkpoint.server));
   RecoveredState state{checkpoint.catalog_position, checkpoint.history_horizon};
   SIDEDB_ASSIGN(state.catalog_history, CatalogHistory::restore(checkpoint.catalog_history));
   std::map<std::string, Result<SegmentPointer>> open_segments;

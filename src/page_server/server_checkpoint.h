@@ -27,6 +27,7 @@ struct StoredReplica {
 };
 
 struct ServerCheckpoint {
+  NodeName server;
   Lsn catalog_position;
   Lsn history_horizon;
   StoredCatalogHistory catalog_history;

@@ -58,6 +58,20 @@ TEST_F(PageServerLoadTest, OverlayIsMergedOnceHistoryAllows) {
   expect_model_contents(kServerA);
 }
 
+TEST_F(PageServerLoadTest, RunCountIsBoundedWhileALeaseDefersMerges) {
+  const Lsn pinned_lsn = write_rows(0, 10);
+  for (int round = 0; round < 40; ++round) {
+    ASSERT_TRUE(call(kServerA, RenewReadLease{1, pinned_lsn}));
+    const TestLoad load = begin_load(0, 1);
+    stage_load(load);
+    publish_load(load);
+    simulation.run_for(500ms);
+  }
+  EXPECT_LE(list_files(kServerA, ".segment").size(), 2 * 14);
+  expect_model_contents(kServerA, pinned_lsn);
+  expect_model_contents(kServerA);
+}
+
 TEST_F(PageServerLoadTest, PowerLossAtAnyDiskOperationAfterThePublishLosesNothing) {
   get_machine(kServerB).kill();  // kServerA must recover from its own disk
   for (uint64_t operation_count = 1; operation_count <= 30; ++operation_count) {

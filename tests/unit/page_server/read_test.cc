@@ -26,6 +26,12 @@ TEST_F(PageServerReadTest, ReadsTheStateAtEachLsn) {
   EXPECT_TRUE(read_row(kServerC, 0, deleted_lsn).has_error(ErrorCode::kWrongServer));
 }
 
+TEST_F(PageServerReadTest, InvertedRangeHasNoRows) {
+  const Lsn lsn = write_rows(0, 50);
+  ASSERT_TRUE(wait_until_flushed(kServerA));
+  EXPECT_TRUE(check_range(kServerA, kTable, {make_key(30), make_key(20)}, lsn));
+}
+
 TEST_F(PageServerReadTest, ServerThatIsBehindRefusesUnlessTheKeyIsUnmodified) {
   const Lsn first_lsn = write_rows(0, 2);
   ASSERT_TRUE(wait_until_complete(kServerA));

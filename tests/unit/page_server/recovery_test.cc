@@ -54,6 +54,31 @@ TEST_F(PageServerRecoveryTest, ReplicaIsDurableOnceItIsReportedComplete) {
   expect_model_contents(kServerC);
 }
 
+TEST_F(PageServerRecoveryTest, CopyIsNotReportedCompleteBeforeACheckpoint) {
+  SimulatedDisk& disk = get_machine(kServerC).get_disk();
+  disk.set_capacity(0);
+  change_replicas(kTable, 0, {kServerA, kServerB}, {kServerC});
+  simulation.run_for(5s);
+  EXPECT_TRUE(read_row(kServerC, 0, log.get_end_lsn()));
+  EXPECT_FALSE(is_complete(kServerC));
+  disk.set_capacity(uint64_t{1} << 30);
+  EXPECT_TRUE(wait_until_complete(kServerC));
+}
+
+TEST_F(PageServerRecoveryTest, CopyRestartsAfterAPublishThatItLacks) {
+  fill_table_and_truncate_log();
+  for (int delay_us = 0; delay_us < 20'000; delay_us += 1000) {
+    change_replicas(kTable, 0, {kServerA, kServerB}, {});
+    const TestLoad load = begin_load(0, 10);
+    stage_load(load);
+    change_replicas(kTable, 0, {kServerA, kServerB}, {kServerC});
+    simulation.run_for(std::chrono::microseconds(delay_us));
+    const Lsn publish_lsn = publish_load(load);
+    ASSERT_TRUE(wait_until_complete(kServerC));
+    EXPECT_EQ(read_row(kServerC, 0, publish_lsn)->version.stamp.visibility, publish_lsn);
+  }
+}
+
 TEST_F(PageServerRecoveryTest, EmptyDiskRefusesReadsUntilItHasCopied) {
   fill_table_and_truncate_log();
   get_machine(kServerB).pause();
@@ -121,15 +146,17 @@ TEST_F(PageServerRecoveryTest, ReplicasWithDifferentCorruptPagesTogetherServeEve
   EXPECT_EQ(read_row(kServerB, 1200, lsn)->version, get_expected_version(kTable, make_key(1200), lsn));
 }
 
-TEST_F(PageServerRecoveryTest, RestartRepairsACorruptCheckpointOrAMissingSegment) {
+TEST_F(PageServerRecoveryTest, RestartRepairsCorruptMetadataOrAMissingSegment) {
   fill_table_and_truncate_log();
   SimulatedDisk::Image image = get_machine(kServerA).get_disk().copy_image();
   image.erase(list_files(kServerA, "-0-0-0.segment").at(0));
   replace_disk(kServerA, image);
   expect_model_contents(kServerA);
-  image.at("/data/checkpoint")[20] ^= 1;
-  replace_disk(kServerA, image);
-  expect_model_contents(kServerA);
+  for (const char* path : {"/data/identity", "/data/checkpoint"}) {
+    image.at(path).back() ^= 1;
+    replace_disk(kServerA, image);
+    expect_model_contents(kServerA);
+  }
 }
 
 TEST_F(PageServerRecoveryTest, RefusesTheDirectoryOfAnotherNodeOrRelease) {
@@ -141,7 +168,7 @@ TEST_F(PageServerRecoveryTest, RefusesTheDirectoryOfAnotherNodeOrRelease) {
   EXPECT_EQ(open_directory(kServerB).get_error().message,
             "data_directory /data belongs to page server a, not to page server b");
   const auto file_system = get_machine(kServerA).get_disk().create_file_system([] { return true; });
-  ASSERT_TRUE(write_metadata_file(*file_system, "/data/identity", kPageServerFormatVersion + 1, "page server a"));
+  ASSERT_TRUE(write_metadata_file(*file_system, "/data/identity", kPageServerFormatVersion + 1, kServerA));
   EXPECT_TRUE(open_directory(kServerA).has_error(ErrorCode::kFeatureNotSupported));
   restart_server(kServerA);
   EXPECT_TRUE(wait_until([&] { return !get_machine(kServerA).is_running(); }));
