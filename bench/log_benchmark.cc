@@ -1,5 +1,7 @@
 // Measures the log alone, in one process with real sockets and files: open-loop appends from several threads, and
 // readers that each select one map. It fails unless the readers receive exactly the appended records.
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <ctime>
@@ -184,6 +186,7 @@ int main(int argument_count, char** arguments) {
   parser.add_option("--row-bytes", options.row_bytes);
   parser.add_option("--seconds", options.duration_seconds);
   CLI11_PARSE(parser, argument_count, arguments);
+  spdlog::set_level(spdlog::level::warn);
   const bool is_correct = sidedb::run_benchmark(options);
   std::filesystem::remove_all(options.directory);
   return is_correct ? 0 : 1;

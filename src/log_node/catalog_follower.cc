@@ -1,7 +1,5 @@
 #include "log_node/catalog_follower.h"
 
-#include "log_node/record_visitor.h"
-
 namespace sidedb {
 namespace {
 
@@ -48,8 +46,7 @@ Task<Status> CatalogFollower::apply_next_records() {
     }
     return applied.is_ok();
   };
-  SIDEDB_CO_ASSIGN(const Lsn applied_lsn,
-                   co_await visit_committed_records(store_, applied_watermark_.get_lsn(), visit_record));
+  SIDEDB_CO_ASSIGN(const Lsn applied_lsn, co_await scanner_.scan_records(applied_watermark_.get_lsn(), visit_record));
   publish_catalog(std::move(catalog), applied_lsn);
   co_return Ok{};
 }

@@ -2,12 +2,14 @@
 #pragma once
 
 #include "log_node/acceptor.h"
+#include "log_node/record_scanner.h"
 
 namespace sidedb {
 
 class CatalogFollower {
  public:
-  CatalogFollower(LogStore& store, const Acceptor& acceptor) : store_(store), acceptor_(acceptor) {}
+  CatalogFollower(LogStore& store, RecordScanner& scanner, const Acceptor& acceptor)
+      : store_(store), scanner_(scanner), acceptor_(acceptor) {}
 
   // Runs forever.
   Task<> follow_log();
@@ -20,6 +22,7 @@ class CatalogFollower {
   void publish_catalog(CatalogPointer catalog, Lsn applied_lsn);
 
   LogStore& store_;
+  RecordScanner& scanner_;
   const Acceptor& acceptor_;
   // The applied changes after the checkpoint, by record, from which the catalog of the next checkpoint is computed.
   std::map<Lsn, std::vector<CatalogChange>> changes_;

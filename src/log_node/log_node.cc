@@ -23,8 +23,9 @@ class LogNode : public Node {
         store_(directory_, config.settings),
         acceptor_(directory_, store_, config.settings, cluster.list_nodes(Role::kLogNode).size()),
         synchronizer_(cluster, node_index, acceptor_, store_),
-        catalog_follower_(store_, acceptor_),
-        subscriptions_(store_) {}
+        scanner_(store_),
+        catalog_follower_(store_, scanner_, acceptor_),
+        subscriptions_(store_, scanner_) {}
 
   Task<Status> start_services() {
     SIDEDB_CO_TRY(co_await acceptor_.recover_state());
@@ -121,6 +122,7 @@ class LogNode : public Node {
   LogStore store_;
   Acceptor acceptor_;
   PeerSynchronizer synchronizer_;
+  RecordScanner scanner_;
   CatalogFollower catalog_follower_;
   SubscriptionTable subscriptions_;
   RpcServer protocol_server_;

@@ -1,7 +1,5 @@
 #include "log_node/subscription_table.h"
 
-#include "log_node/record_visitor.h"
-
 namespace sidedb {
 namespace {
 
@@ -83,7 +81,7 @@ Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
     if (!mutations.empty()) batch.records.push_back({lsn, std::move(mutations)});
     return record.catalog_changes.empty();
   };
-  SIDEDB_CO_ASSIGN(batch.end_lsn, co_await visit_committed_records(store_, request.from_lsn, add_record));
+  SIDEDB_CO_ASSIGN(batch.end_lsn, co_await scanner_.scan_records(request.from_lsn, add_record));
   if (batch.end_lsn >= commit_lsn && batch.end_lsn > request.from_lsn) delay_next_batch(request.reader_id);
   co_return batch;
 }

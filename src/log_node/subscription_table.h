@@ -1,13 +1,13 @@
 // Serves the long polls of log readers: remembers each reader's filter, and paces its batches. Thread-safe.
 #pragma once
 
-#include "log_node/log_store.h"
+#include "log_node/record_scanner.h"
 
 namespace sidedb {
 
 class SubscriptionTable {
  public:
-  explicit SubscriptionTable(LogStore& store) : store_(store) {}
+  SubscriptionTable(LogStore& store, RecordScanner& scanner) : store_(store), scanner_(scanner) {}
 
   Task<Result<LogBatch>> read_batch(ReadLogBatch request);
 
@@ -25,6 +25,7 @@ class SubscriptionTable {
   void delay_next_batch(uint64_t reader_id);
 
   LogStore& store_;
+  RecordScanner& scanner_;
   std::mutex mutex_;
   std::map<uint64_t, Subscription> subscriptions_;  // by reader id
   TimePoint next_expiration_time_ = TimePoint::min();

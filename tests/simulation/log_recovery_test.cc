@@ -140,6 +140,7 @@ TEST_P(LogRecoveryTest, FailedFsyncEndsTheNodeAndItsLastWriteIsRepeated) {
   cluster.run_for(10ms);
   log_node.start();
   ASSERT_TRUE(cluster.wait_for_commit());
+  kill_writers();  // the primary would send the entries again
   log_node.cut_power();
 }
 

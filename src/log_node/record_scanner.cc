@@ -1,4 +1,4 @@
-#include "log_node/record_visitor.h"
+#include "log_node/record_scanner.h"
 
 namespace sidedb {
 namespace {
@@ -25,19 +25,32 @@ Task<Result<std::string>> assemble_record(LogStore& store, const LogEntry& first
 
 }  // namespace
 
-Task<Result<Lsn>> visit_committed_records(LogStore& store, Lsn from_lsn,
-                                          absl::FunctionRef<bool(Lsn, const LogRecord&)> visit_record) {
-  const Lsn commit_lsn = store.get_commit_watermark().get_lsn();
+Task<Result<RecordScanner::AssembledRecord>> RecordScanner::get_assembled_record(const LogEntry& first_entry) {
+  const Semaphore::Permit permit = co_await assembly_mutex_.acquire();
+  AssembledRecord record = std::exchange(shared_record_, nullptr);
+  if (!record || shared_start_lsn_ != first_entry.start_lsn) {
+    record.reset();
+    SIDEDB_CO_ASSIGN(std::string bytes, co_await assemble_record(store_, first_entry));
+    record = std::make_shared<const std::string>(std::move(bytes));
+    shared_start_lsn_ = first_entry.start_lsn;
+  }
+  if (assembly_mutex_.get_waiter_count() > 0) shared_record_ = record;
+  co_return record;
+}
+
+Task<Result<Lsn>> RecordScanner::scan_records(Lsn from_lsn,
+                                              absl::FunctionRef<bool(Lsn, const LogRecord&)> visit_record) {
+  const Lsn commit_lsn = store_.get_commit_watermark().get_lsn();
   if (from_lsn >= commit_lsn) co_return from_lsn;
-  SIDEDB_CO_ASSIGN(const LogEntries entries, co_await store.read_entries(from_lsn, kReadBytes));
+  SIDEDB_CO_ASSIGN(const LogEntries entries, co_await store_.read_entries(from_lsn, kReadBytes));
   Lsn lsn = from_lsn;
   for (const LogEntryPointer& entry : entries) {
     if (lsn >= commit_lsn) break;
-    std::string assembled_record;
+    AssembledRecord assembled_record;
     std::string_view bytes = entry->bytes;
     if (!entry->ends_record()) {
-      SIDEDB_CO_ASSIGN(assembled_record, co_await assemble_record(store, *entry));
-      bytes = assembled_record;
+      SIDEDB_CO_ASSIGN(assembled_record, co_await get_assembled_record(*entry));
+      bytes = *assembled_record;
     }
     for (bytes.remove_prefix(lsn.value - entry->start_lsn.value); !bytes.empty();) {
       SIDEDB_CO_ASSIGN(const LogRecord record, parse_log_record(bytes));
