@@ -50,11 +50,14 @@ latency in ms as p50 / p99.
 The noise exceeds any effect of the depth on loopback. It is 8 because over a 3 ms round trip a depth of 1 would add half
 a round trip on average; that case is not measured. With one appending thread and no readers, p50 was 0.67 ms, six times
 the fdatasync. The profile shows why: a commit wakes a thread at six hand-offs, and task switches and wake-ups lead the
-samples on this virtual machine. Fewer hand-offs are the remaining gain. A 512 MiB record committed in 3.3 s, reached its
-reader after 10.5 s, and took 5.6 GB in the one process, partly because hedging requests it from every node.
+samples on this virtual machine. Fewer hand-offs are the remaining gain.
 
-With real processes and one SQL client (load average above 90), the longest gap between commits was 970–1,008 ms after
-SIGKILL of the primary, and 10–28 ms after SIGSTOP, SIGKILL or a restart of a log node, against 9 ms without a fault.
+A 512 MiB record committed in 3.3 s and reached its reader after 10.5 s. Hedging requests a large record from every node,
+so a node's readers share one assembled copy: with 12 readers of a 200 MB record, that cut the process from 7.5 to 2.4 GB
+and the delivery from 7.6 to 3.8 s (one run each).
+
+With real processes and one SQL client (load average above 90), the longest gap between commits was 965–1,008 ms after
+SIGKILL of the primary, and 6–42 ms after SIGSTOP, SIGKILL or a restart of a log node, against 9–16 ms without a fault.
 
 ## What failed
 
@@ -67,7 +70,7 @@ SIGKILL of the primary, and 10–28 ms after SIGSTOP, SIGKILL or a restart of a 
 
 ## Planted bugs
 
-Each was planted alone. The number is that of failing seeds among the 40 random ones that CI runs.
+Each was planted alone. The number is that of failing seeds among 40 random ones; it shifts with any change of timing.
 
 | Bug | Seeds | Also caught by |
 | --- | --- | --- |
