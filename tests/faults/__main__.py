@@ -21,7 +21,9 @@ def parse_arguments():
     parser.add_argument("--duration", type=float, default=60, help="the minimum duration in seconds")
     parser.add_argument("--faults", type=int, default=0, help="the minimum number of faults")
     mode = parser.add_mutually_exclusive_group()
-    mode.add_argument("--partitions", action="store_true", help="also inject partitions; needs root and iproute2")
+    mode.add_argument(
+        "--namespaces", action="store_true", help="also inject partitions and full disks; needs root and iproute2"
+    )
     mode.add_argument("--cluster", type=Path, help="use this running cluster, and inject no faults")
     mode.add_argument("--check-only", action="store_true", help="check the history in output_directory")
     return parser.parse_args()
@@ -52,7 +54,7 @@ def main():
         if arguments.cluster:
             record_without_faults(directory, arguments.seed, arguments.duration, arguments.cluster)
         else:
-            record_with_faults(directory, arguments.seed, arguments.duration, arguments.faults, arguments.partitions)
+            record_with_faults(directory, arguments.seed, arguments.duration, arguments.faults, arguments.namespaces)
 
     records = read_history(directory / HISTORY_FILE_NAME)
     violations = check_history(records)

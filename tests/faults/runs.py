@@ -1,6 +1,7 @@
 """Records a history: on a new local cluster with injected faults, or on an existing cluster without."""
 
 import contextlib
+import datetime
 import random
 import shutil
 import time
@@ -9,7 +10,7 @@ from support.cluster import Cluster, wait_until
 
 from faults.history import HistoryWriter, Violation
 from faults.injector.injector import Injector
-from faults.injector.network import Network, enter_private_network
+from faults.injector.namespaces import Network, enter_private_namespaces, mount_disk
 from faults.injector.nodes import NodeProcesses, is_recovered
 from faults.recorder.recorder import Recorder
 from faults.recorder.workload import Workload
@@ -28,6 +29,7 @@ def choose_settings(seed):
         f"page_server_timeout_ms={generator.choice([2000, 8000])}",
         f"flush_interval_ms={generator.choice([500, 3000])}",
         "log_file_bytes=262144",
+        "reserved_disk_bytes=1048576",
         "minimum_shard_bytes=65536",
         "maximum_shard_bytes=524288",
         "minimum_history_ms=1500",
@@ -42,7 +44,8 @@ def open_workload(output_directory):
     """Yields a Workload. A failed assertion, such as a timeout of recovery, ends the run and is recorded."""
     with open(output_directory / HISTORY_FILE_NAME, "w") as file:
         workload = Workload(HistoryWriter(file))
-        (output_directory / "start_time").write_text(time.strftime("%T", time.localtime()) + f" {time.time()}\n")
+        # For matching the times of the history with those of the node logs.
+        (output_directory / "start_time").write_text(f"{datetime.datetime.now()}\n")
         try:
             yield workload
         except AssertionError as error:
@@ -50,33 +53,36 @@ def open_workload(output_directory):
 
 
 @contextlib.contextmanager
-def run_local_nodes(cluster, seed, has_partitions):
-    if has_partitions:
-        enter_private_network()
+def run_local_nodes(cluster, seed, uses_namespaces):
+    if uses_namespaces:
+        enter_private_namespaces()
     # This start only writes the cluster file.
     cluster.start("--page-servers=3", "--loaders=3", settings=choose_settings(seed))
     node_descriptions = cluster.get_status()["nodes"]
     cluster.stop()
     shutil.rmtree(cluster.directory / "data")
     names = [node["name"] for node in node_descriptions]
-    nodes = NodeProcesses(cluster, node_descriptions, Network(cluster.cluster_file, names) if has_partitions else None)
+    nodes = NodeProcesses(cluster, node_descriptions, Network(cluster.cluster_file, names) if uses_namespaces else None)
     try:
         for name in names:
+            if uses_namespaces:
+                mount_disk(nodes.directories[name])
             nodes.start_node(name)
         nodes.wait_for_recovery()
         yield nodes
     finally:
-        (cluster.directory / "final_status.json").write_text(cluster.run_command("status", "--json").stdout)
+        final_status = cluster.run_command("status", "--json", check=False).stdout
         nodes.kill_nodes(list(nodes.processes))
+        (cluster.directory / "final_status.json").write_text(final_status)
 
 
-def record_with_faults(output_directory, seed, duration, fault_count, has_partitions):
+def record_with_faults(output_directory, seed, duration, fault_count, uses_namespaces):
     """Injects faults until both duration and fault_count are reached."""
     cluster = Cluster(output_directory)
     with open_workload(output_directory) as workload:
         with contextlib.ExitStack() as stack:
             stack.callback(record_failed_checks, workload, cluster)
-            nodes = stack.enter_context(run_local_nodes(cluster, seed, has_partitions))
+            nodes = stack.enter_context(run_local_nodes(cluster, seed, uses_namespaces))
             recorder = Recorder(workload, cluster, output_directory / "input", seed)
             recorder.create_tables()
             injector = Injector(workload, nodes, seed)

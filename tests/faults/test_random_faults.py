@@ -7,7 +7,7 @@ import sys
 import pytest
 from support.cluster import REPOSITORY, run_program
 
-from faults.injector.network import can_create_network
+from faults.injector.namespaces import can_create_namespaces
 
 
 def run_history_check(output_directory, *options):
@@ -26,7 +26,7 @@ def test_process_and_disk_faults_change_no_answer(tmp_path):
     assert summary["faults"].keys() >= {"kill", "pause"}
 
 
-@pytest.mark.skipif(not can_create_network(), reason="network namespaces need root and iproute2")
-def test_partitions_change_no_answer(tmp_path):
-    summary = run_history_check(tmp_path, "--seed=2", "--faults=20", "--partitions")
+@pytest.mark.skipif(not can_create_namespaces(), reason="namespaces need root and iproute2")
+def test_partitions_and_full_disks_change_no_answer(tmp_path):
+    summary = run_history_check(tmp_path, "--seed=2", "--faults=20", "--namespaces")
     assert any("partition" in kind for kind in summary["faults"])

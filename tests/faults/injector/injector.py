@@ -11,6 +11,7 @@ import time
 from support.cluster import wait_until
 
 from faults.history import Fault
+from faults.injector.namespaces import keep_disk_full
 from faults.injector.nodes import RECOVERY_TIMEOUT, flip_byte, has_byte
 
 ROLE_WEIGHTS = {
@@ -36,24 +37,33 @@ class Injector:
         self.active_faults = None
         self.free_names = []
         self.primary = None
+        # Nothing can reveal an old log directory while the only other node that knew better is down.
+        self.has_old_log_directory = False
 
     def run_round(self):
         round_weights = {self.inject_outages: 10, self.inject_data_loss: 6, self.kill_everything: 1}
         if self.nodes.network:
-            round_weights[self.inject_partition] = 5
+            round_weights |= {self.inject_partition: 5, self.inject_full_disks: 2}
         inject_faults = self.generator.choices(list(round_weights), round_weights.values())[0]
         has_data_loss = inject_faults == self.inject_data_loss
         needs_recovery = self.generator.random() < 0.7 or has_data_loss
         status = self.nodes.wait_for_recovery() if needs_recovery else self.nodes.cluster.get_status()
         self.primary = next((node["name"] for node in status["nodes"] if node["role"] == "primary"), None)
+        self.has_old_log_directory = False
+        self.hold_faults(inject_faults, maximum_delay=1)
+        if has_data_loss:
+            if self.generator.random() < 0.5 and not self.has_old_log_directory:
+                # These interrupt the repair.
+                self.hold_faults(self.generator.choice([self.inject_outages, self.kill_everything]), maximum_delay=0.3)
+            self.nodes.wait_for_recovery()
+            self.wait_for_segment_repair()
+
+    def hold_faults(self, inject_faults, maximum_delay):
         self.free_names = list(self.nodes.roles)
-        self.sleep_randomly(1.0)
+        self.sleep_randomly(maximum_delay)
         with contextlib.ExitStack() as self.active_faults:
             inject_faults()
             self.sleep_randomly(self.generator.choice([0.2, 2, 4, 6]))
-        if has_data_loss:
-            self.nodes.wait_for_recovery()
-            self.wait_for_segment_repair()
 
     def sleep_randomly(self, maximum_duration):
         time.sleep(self.generator.uniform(0, maximum_duration))
@@ -99,6 +109,12 @@ class Injector:
     def kill_everything(self):
         self.start_fault("kill", "all nodes", self.nodes.keep_killed(self.free_names))
 
+    def inject_full_disks(self):
+        role = self.generator.choice(["log_node", "page_server"])
+        for name in [self.take_node(role) for _ in range(self.generator.randint(1, 3))]:
+            self.start_fault("full disk", name, keep_disk_full(self.nodes.directories[name]))
+        self.sleep_randomly(3)
+
     def inject_partition(self):
         """Cuts off one node, or the primary together with one log node, or cuts a single link."""
         draw = self.generator.random()
@@ -123,9 +139,9 @@ class Injector:
             ):
                 with self.record_fault("kill", name), self.nodes.keep_killed([name]):
                     self.nodes.back_up_directory(name)
-                self.nodes.wait_for_recovery() if len(self.free_names) + 1 == len(self.nodes.roles) else time.sleep(1)
-            # Nothing can reveal an old log directory while the only other node that knew better is down.
-            if self.generator.random() < 0.5 and (role, kind) != ("log_node", "old directory"):
+                time.sleep(1.5)
+            self.has_old_log_directory |= (role, kind) == ("log_node", "old directory")
+            if self.generator.random() < 0.5 and not (role == "log_node" and self.has_old_log_directory):
                 self.inject_outage(role)
                 self.sleep_randomly(1.5)
             if kind == "flipped byte" and role == "page_server" and self.generator.random() < 0.5:

@@ -7,7 +7,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from support.cluster import wait_until
+from support.cluster import run_program, wait_until
 
 RECOVERY_TIMEOUT = 90
 
@@ -85,9 +85,10 @@ class NodeProcesses:
 
     def replace_directory(self, name, source_directory=None):
         """The node must be killed. Without source_directory, it returns with no data."""
-        shutil.rmtree(self.directories[name])
+        # The directory itself may be a mount point.
+        run_program("find", self.directories[name], "-mindepth", "1", "-delete")
         if source_directory:
-            shutil.copytree(source_directory, self.directories[name])
+            shutil.copytree(source_directory, self.directories[name], dirs_exist_ok=True)
 
 
 def flip_byte(path, generator):
