@@ -1,5 +1,7 @@
 // Functions of dates and timestamps in the session's time zone. DuckDB's ICU extension is not loaded: it is slow even
 // in UTC, and has other time zone names than the primary.
+#include <absl/strings/ascii.h>
+
 #include <chrono>
 #include <duckdb/common/vector_operations/binary_executor.hpp>
 #include <duckdb/common/vector_operations/unary_executor.hpp>
@@ -10,6 +12,8 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "sql/functions/function.h"
+#include "sql/parser/parse_nodes.h"
 
 namespace sidedb {
 namespace {
@@ -21,13 +25,10 @@ using ExpressionPointer = duckdb::unique_ptr<duckdb::Expression>;
 // DuckDB's date_trunc, whose result type depends on the unit.
 constexpr const char* kTruncateLocalFunction = "sidedb_truncate_local";
 constexpr const char* kTruncateToMonthFunction = "sidedb_truncate_to_month";
+constexpr std::string_view kTruncationUnits[] = {"microseconds", "milliseconds", "second", "minute",  "hour",
+                                                 "day",          "week",         "month",  "quarter", "year"};
 // std::chrono::year covers 32,767 years in each direction.
 constexpr int32_t kMaximumChronoDays = 11'000'000;
-
-Result<Value> make_integer_value(const Result<int64_t>& integer) {
-  SIDEDB_TRY(integer);
-  return Value::make_integer(*integer);
-}
 
 int32_t truncate_to_month(int32_t date) {
   if (date < -kMaximumChronoDays || date > kMaximumChronoDays) [[unlikely]] {
@@ -38,15 +39,23 @@ int32_t truncate_to_month(int32_t date) {
   return date + 1 - static_cast<int32_t>(static_cast<unsigned>(civil_day.day()));
 }
 
-bool is_month_unit(duckdb::ClientContext& context, const duckdb::Expression& unit) {
-  return unit.IsFoldable() && duckdb::ExpressionExecutor::EvaluateScalar(context, unit).ToString() == "month";
+// Refuses the units that DuckDB truncates differently.
+std::string evaluate_unit(duckdb::ClientContext& context, const duckdb::Expression& argument) {
+  if (argument.HasParameter()) return {};  // the statement is only being described
+  if (!argument.IsFoldable()) throw_error(make_unsupported_error("date_trunc with a unit that is not a constant"));
+  const std::string unit =
+      absl::AsciiStrToLower(duckdb::ExpressionExecutor::EvaluateScalar(context, argument).ToString());
+  if (std::ranges::count(kTruncationUnits, unit) == 0) {
+    throw_error(make_unsupported_error(fmt::format("date_trunc with unit \"{}\"", unit)));
+  }
+  return unit;
 }
 
 // Truncates the local time, and casts the result to ResultType.
 template <LogicalTypeId ResultType>
 ExpressionPointer bind_date_trunc(duckdb::FunctionBindExpressionInput& input) {
   auto& arguments = input.children;
-  const bool is_month = is_month_unit(input.context, *arguments[0]);
+  const bool is_month = evaluate_unit(input.context, *arguments[0]) == "month";
   if (is_month) {
     arguments.erase(arguments.begin());
     arguments[0] =
@@ -122,8 +131,8 @@ void register_arithmetic(duckdb::ExtensionLoader& loader) {
   replace_day_arithmetic<-1>(loader, "-");
   replace_overload(loader, make_row_function("-", {LogicalType::DATE, LogicalType::DATE}, LogicalType::INTEGER,
                                              [](std::span<const Value> arguments, TimeZone) {
-                                               return make_integer_value(subtract_dates(arguments[0].get_integer(),
-                                                                                        arguments[1].get_integer()));
+                                               return wrap_result(subtract_dates(arguments[0].get_integer(),
+                                                                                 arguments[1].get_integer()));
                                              }));
   const LogicalType timestamptz = LogicalType::TIMESTAMP_TZ;
   const LogicalType interval = LogicalType::INTERVAL;
@@ -132,36 +141,34 @@ void register_arithmetic(duckdb::ExtensionLoader& loader) {
     argument_types[timestamp_index] = timestamptz;
     replace_overload(loader, make_row_function("+", argument_types, timestamptz,
                                                [timestamp_index](std::span<const Value> arguments, TimeZone time_zone) {
-                                                 return make_integer_value(add_interval_to_timestamp(
+                                                 return wrap_result(add_interval_to_timestamp(
                                                      arguments[timestamp_index].get_integer(),
                                                      arguments[1 - timestamp_index].get_interval(), time_zone));
                                                }));
   }
   replace_overload(
-      loader, make_row_function("-", {timestamptz, interval}, timestamptz,
-                                [](std::span<const Value> arguments, TimeZone time_zone) -> Result<Value> {
-                                  SIDEDB_ASSIGN(const Interval negated, negate_interval(arguments[1].get_interval()));
-                                  return make_integer_value(
-                                      add_interval_to_timestamp(arguments[0].get_integer(), negated, time_zone));
-                                }));
-  replace_overload(loader, make_row_function("-", {timestamptz, timestamptz}, interval,
-                                             [](std::span<const Value> arguments, TimeZone) -> Result<Value> {
-                                               SIDEDB_ASSIGN(const Interval difference,
-                                                             subtract_timestamps(arguments[0].get_integer(),
-                                                                                 arguments[1].get_integer()));
-                                               return Value::make_interval(difference);
-                                             }));
+      loader,
+      make_row_function("-", {timestamptz, interval}, timestamptz,
+                        [](std::span<const Value> arguments, TimeZone time_zone) -> Result<Value> {
+                          SIDEDB_ASSIGN(const Interval negated, negate_interval(arguments[1].get_interval()));
+                          return wrap_result(add_interval_to_timestamp(arguments[0].get_integer(), negated, time_zone));
+                        }));
+  replace_overload(
+      loader,
+      make_row_function("-", {timestamptz, timestamptz}, interval, [](std::span<const Value> arguments, TimeZone) {
+        return wrap_result(subtract_timestamps(arguments[0].get_integer(), arguments[1].get_integer()));
+      }));
 }
 
 // AT TIME ZONE.
 void replace_time_zone_conversion(duckdb::ExtensionLoader& loader, LogicalTypeId source, LogicalTypeId target,
                                   Result<int64_t> (*convert)(int64_t, TimeZone)) {
-  replace_overload(
-      loader, make_row_function("timezone", {LogicalType::VARCHAR, source}, target,
-                                [convert](std::span<const Value> arguments, TimeZone) -> Result<Value> {
-                                  SIDEDB_ASSIGN(const TimeZone time_zone, load_time_zone(arguments[0].get_string()));
-                                  return make_integer_value(convert(arguments[1].get_integer(), time_zone));
-                                }));
+  replace_overload(loader, make_row_function("timezone", {LogicalType::VARCHAR, source}, target,
+                                             [convert](std::span<const Value> arguments, TimeZone) -> Result<Value> {
+                                               SIDEDB_ASSIGN(const TimeZone time_zone,
+                                                             load_time_zone(arguments[0].get_string()));
+                                               return wrap_result(convert(arguments[1].get_integer(), time_zone));
+                                             }));
 }
 
 }  // namespace

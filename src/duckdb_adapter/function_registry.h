@@ -15,12 +15,13 @@ constexpr const char* kApplyModifierFunction = "sidedb_apply_modifier";
 // sidedb_normalize(value) is equal for exactly those values that compare as equal.
 constexpr const char* kNormalizeFunction = "sidedb_normalize";
 
-// The first registration of a cast wins, so this precedes the loading of DuckDB's built-in extensions.
+// DuckDB's core functions must have been loaded.
 void register_casts(duckdb::ExtensionLoader& loader);
-// These follow it.
 void register_number_functions(duckdb::ExtensionLoader& loader);
 void register_sum_aggregates(duckdb::ExtensionLoader& loader);
 void register_datetime_functions(duckdb::ExtensionLoader& loader);
+void register_shared_functions(duckdb::ExtensionLoader& loader);
+void register_jsonb_operators(duckdb::ExtensionLoader& loader);
 void register_dense_join_rule(duckdb::ExtensionLoader& loader);
 
 // A function that is computed row by row, as Result<Value> compute(std::span<const Value>, TimeZone).

@@ -6,6 +6,7 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "sql/functions/function.h"
 
 namespace sidedb {
 namespace {
@@ -50,11 +51,9 @@ duckdb::ScalarFunction make_binary_operator(const char* name, LogicalTypeId type
 duckdb::ScalarFunction make_numeric_operator(const char* name,
                                              Result<Numeric> (*compute)(const Numeric&, const Numeric&)) {
   const LogicalType& numeric = get_exact_numeric_type();
-  return make_row_function(
-      name, {numeric, numeric}, numeric, [compute](std::span<const Value> arguments, TimeZone) -> Result<Value> {
-        SIDEDB_ASSIGN(Numeric result, compute(arguments[0].get_numeric(), arguments[1].get_numeric()));
-        return Value::make_numeric(std::move(result));
-      });
+  return make_row_function(name, {numeric, numeric}, numeric, [compute](std::span<const Value> arguments, TimeZone) {
+    return wrap_result(compute(arguments[0].get_numeric(), arguments[1].get_numeric()));
+  });
 }
 
 // types/numeric.h declares its operations as friends, which have no address outside argument-dependent lookup.
@@ -116,10 +115,8 @@ void register_division(duckdb::ExtensionLoader& loader) {
       make_numeric_operator("/",
                             [](const Numeric& left, const Numeric& right) { return divide_numerics(left, right); }),
       make_row_function("/", {LogicalType::INTERVAL, LogicalType::DOUBLE}, LogicalType::INTERVAL,
-                        [](std::span<const Value> arguments, TimeZone) -> Result<Value> {
-                          SIDEDB_ASSIGN(const Interval quotient,
-                                        divide_interval(arguments[0].get_interval(), arguments[1].get_float()));
-                          return Value::make_interval(quotient);
+                        [](std::span<const Value> arguments, TimeZone) {
+                          return wrap_result(divide_interval(arguments[0].get_interval(), arguments[1].get_float()));
                         })};
   for (const char* name : {"%", "mod"}) {
     loader.GetFunction(name).functions.functions = {

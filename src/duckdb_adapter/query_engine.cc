@@ -19,11 +19,8 @@ namespace {
 // The version of the headers. DuckDB's C++ interface has no stable ABI.
 constexpr std::string_view kDuckdbVersion = "v1.4.3";
 
-// The others read files, run SQL text, change logging or describe DuckDB's own catalog.
+// The others read files, run SQL text or describe DuckDB's own catalog. Its system views would reach them.
 constexpr std::string_view kAllowedTableFunctions[] = {kTableScanFunction, "generate_series", "unnest"};
-// They expose or change the state of the embedded database, or bind SQL text.
-constexpr const char* kForbiddenScalarFunctions[] = {"current_setting", "current_query",       "write_log",
-                                                     "txid_current",    "json_serialize_plan", "json_serialize_sql"};
 
 void configure_database(duckdb::DBConfig& config, const QueryEngineOptions& options) {
   config.options.maximum_threads = std::max<uint64_t>(options.thread_count, 1);
@@ -44,12 +41,6 @@ void configure_database(duckdb::DBConfig& config, const QueryEngineOptions& opti
   config.SetOptionByName("preserve_insertion_order", duckdb::Value::BOOLEAN(false));
 }
 
-void load_built_in_extension(duckdb::DuckDB& database, const char* name) {
-  if (duckdb::ExtensionHelper::LoadExtension(database, name) != duckdb::ExtensionLoadResult::LOADED_EXTENSION) {
-    throw_error(make_error(ErrorCode::kInternalError, "libduckdb lacks the built-in extension {}", name));
-  }
-}
-
 void disable_table_function(duckdb::CatalogEntry& entry) {
   if (entry.type != duckdb::CatalogType::TABLE_FUNCTION_ENTRY ||
       std::ranges::find(kAllowedTableFunctions, entry.name) != std::end(kAllowedTableFunctions)) {
@@ -66,34 +57,30 @@ void disable_table_function(duckdb::CatalogEntry& entry) {
   entry.Cast<duckdb::TableFunctionCatalogEntry>().functions.functions = {refusal};
 }
 
-void disable_functions(duckdb::ExtensionLoader& loader) {
+void disable_table_functions(duckdb::ExtensionLoader& loader) {
   duckdb::DatabaseInstance& instance = loader.GetDatabaseInstance();
   duckdb::Catalog::GetSystemCatalog(instance)
       .GetSchema(duckdb::CatalogTransaction::GetSystemTransaction(instance), DEFAULT_SCHEMA)
       .Scan(duckdb::CatalogType::TABLE_FUNCTION_ENTRY, disable_table_function);
-  for (const char* name : kForbiddenScalarFunctions) {
-    duckdb::ScalarFunction refusal(name, {}, duckdb::LogicalType::VARCHAR, nullptr);
-    refusal.varargs = duckdb::LogicalType::ANY;
-    refusal.null_handling = duckdb::FunctionNullHandling::SPECIAL_HANDLING;
-    refusal.bind = [](duckdb::ClientContext&, duckdb::ScalarFunction& function,
-                      auto&) -> duckdb::unique_ptr<duckdb::FunctionData> {
-      throw_error(make_unsupported_error("function " + function.name));
-    };
-    loader.GetFunction(name).functions.functions = {refusal};
-  }
 }
 
 void prepare_database(duckdb::DuckDB& database) {
   duckdb::ExtensionLoader loader(*database.instance, "sidedb");
+
+  if (duckdb::ExtensionHelper::LoadExtension(database, "core_functions") !=
+      duckdb::ExtensionLoadResult::LOADED_EXTENSION) {
+    throw_error({ErrorCode::kConfigFileError, "libduckdb lacks the built-in extension core_functions"});
+  }
+
   register_casts(loader);
-  load_built_in_extension(database, "core_functions");
-  load_built_in_extension(database, "json");
   register_number_functions(loader);
   register_sum_aggregates(loader);
   register_datetime_functions(loader);
+  register_shared_functions(loader);
+  register_jsonb_operators(loader);
   register_dense_join_rule(loader);
   register_table_scan(loader);
-  disable_functions(loader);
+  disable_table_functions(loader);
   const QueryRequest request;
   duckdb::Connection connection(database);
   QueryState::attach_request(*connection.context, request);

@@ -17,18 +17,9 @@
 
 namespace sidedb {
 
-// ~> and ~>> are the translations of -> and ->>.
 const char* const kCompatibilityMacros = R"sql(
-  CREATE MACRO "~>"(document, key) AS json_extract(document, key)::VARCHAR::JSON;
-  CREATE MACRO "~>>"(document, key) AS json_extract_string(document, key);
   CREATE MACRO "~*"(string, pattern) AS regexp_matches(string, pattern, 'is');
   CREATE MACRO "!~*"(string, pattern) AS NOT regexp_matches(string, pattern, 'is');
-  CREATE MACRO btrim(string) AS trim(string), (string, characters) AS trim(string, characters);
-  CREATE MACRO sidedb_octet_length(string VARCHAR) AS strlen(string), (bytes BLOB) AS octet_length(bytes);
-  CREATE MACRO sidedb_length(string VARCHAR) AS length(string), (bytes BLOB) AS octet_length(bytes);
-  CREATE MACRO sidedb_extract_epoch(source) AS epoch_us(source) * 0.000001;
-  CREATE MACRO sidedb_extract_second(source) AS microsecond(source) * 0.000001;
-  CREATE MACRO sidedb_extract_milliseconds(source) AS microsecond(source) * 0.001;
 )sql";
 
 namespace {
@@ -45,18 +36,9 @@ constexpr int32_t kMaximumScaledPrecision = 18;
 constexpr std::string_view kArithmeticFunctions[] = {"+", "-", "*", "/", "%", "mod", "round", "trunc"};
 constexpr NamePair kLikeWithEscape[] = {
     {"~~", "like_escape"}, {"!~~", "not_like_escape"}, {"~~*", "ilike_escape"}, {"!~~*", "not_ilike_escape"}};
-constexpr NamePair kRenamedFunctions[] = {{"length", "sidedb_length"},
-                                          {"char_length", "sidedb_length"},
-                                          {"character_length", "sidedb_length"},
-                                          {"octet_length", "sidedb_octet_length"}};
-// They return bigint in DuckDB.
-constexpr std::string_view kIntegerFunctions[] = {"sidedb_length", "sidedb_octet_length", "strpos", "position"};
-// DuckDB's date_part drops the fractions of these fields.
-constexpr NamePair kFractionalFields[] = {{"epoch", "sidedb_extract_epoch"},
-                                          {"second", "sidedb_extract_second"},
-                                          {"seconds", "sidedb_extract_second"},
-                                          {"millisecond", "sidedb_extract_milliseconds"},
-                                          {"milliseconds", "sidedb_extract_milliseconds"}};
+// DuckDB's vectorized date_part agrees with PostgreSQL on these.
+constexpr std::string_view kVectorizedFields[] = {"year", "quarter", "month", "week", "day",
+                                                  "dow",  "isodow",  "doy",   "hour", "minute"};
 
 const char* find_replacement(std::span<const NamePair> replacements, std::string_view name) {
   const auto replacement = std::ranges::find(replacements, name, &NamePair::first);
@@ -115,9 +97,8 @@ void rewrite_date_part(ExpressionPointer& expression) {
   const duckdb::Value* constant = find_constant(*call.children[0]);
   if (constant == nullptr) throw_error(make_unsupported_error("date_part with a field that is not a constant"));
   const std::string field = absl::AsciiStrToLower(constant->ToString());
-  if (field.starts_with("timezone")) throw_error(make_unsupported_error(fmt::format("the field \"{}\"", field)));
-  if (const char* macro = find_replacement(kFractionalFields, field)) {
-    expression = make_call(macro, std::move(call.children[1]));
+  if (!contains_name(kVectorizedFields, field)) {
+    call.function_name = "extract";
   } else if (is_extract) {
     expression = make_cast(std::move(expression), LogicalType::DECIMAL(kMaximumScaledPrecision, 0));
   }
@@ -144,7 +125,7 @@ void fix_literal_types(FunctionExpression& call) {
 void rewrite_call(ExpressionPointer& expression) {
   auto& call = expression->Cast<FunctionExpression>();
   std::string& name = call.function_name;
-  if (const char* replacement = find_replacement(kRenamedFunctions, name)) name = replacement;
+
   const bool is_binary = call.children.size() == 2;
   if (const char* replacement = find_replacement(kLikeWithEscape, name); replacement != nullptr && is_binary) {
     add_like_escape(call, replacement);
@@ -157,8 +138,10 @@ void rewrite_call(ExpressionPointer& expression) {
     rewrite_date_part(expression);
   } else if (name == "count" && call.distinct && call.children.size() == 1) {
     call.children[0] = make_call(kNormalizeFunction, std::move(call.children[0]));
-  } else if (contains_name(kIntegerFunctions, name)) {
-    expression = make_cast(std::move(expression), LogicalType::INTEGER);
+  } else if (name == "quantile_cont") {  // the parser's form of percentile_cont, which would round to a DECIMAL's scale
+    for (duckdb::OrderByNode& order : call.order_bys->orders) {
+      order.expression = make_cast(std::move(order.expression), LogicalType::DOUBLE);
+    }
   }
 }
 

@@ -12,7 +12,7 @@ namespace sidedb {
 duckdb::unique_ptr<duckdb::SQLStatement> parse_query(const QueryRequest& request, std::vector<TypeId>& parameter_types,
                                                      std::span<const Value> parameter_values = {});
 
-// CREATE MACRO statements for the functions and operators that translated queries use.
+// CREATE MACRO statements for the operators that DuckDB lacks.
 extern const char* const kCompatibilityMacros;
 
 }  // namespace sidedb

@@ -10,6 +10,7 @@
 
 #include "common/bytes.h"
 #include "duckdb_adapter/query_tokens.h"
+#include "duckdb_adapter/supported_functions.h"
 #include "sql/parser/column_name.h"
 #include "sql/parser/parse_nodes.h"
 
@@ -41,6 +42,20 @@ Status check_is_select(const ParseNode& statement) {
     return make_unsupported_error(statement);
   }
   return make_read_only_error(get_feature_name(get_node_type_name(statement)));
+}
+
+Status check_function(const PgQuery__FuncCall& call) {
+  SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(call, funcname)));
+  if (name == "nextval" || name == "setval") return make_read_only_error(fmt::format("{}()", name));
+  if (!is_supported_function(name)) return make_unsupported_error(fmt::format("function {} in a scan", name));
+  return Ok{};
+}
+
+Status check_operator(const PgQuery__AExpr& expression) {
+  if (expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR) return make_unsupported_error("SIMILAR TO");
+  SIDEDB_ASSIGN(const std::string_view symbol, get_builtin_name(SIDEDB_NODE_LIST(expression, name)));
+  if (is_supported_operator(symbol) || symbol == "BETWEEN" || symbol == "NOT BETWEEN") return Ok{};
+  return make_unsupported_error(fmt::format("operator {} in a scan", symbol));
 }
 
 std::string format_type_reference(SqlType type) {
@@ -125,20 +140,19 @@ class QueryTranslator {
       case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
         return translate_value_function(*node.sqlvalue_function);
       case PG_QUERY__NODE__NODE_FUNC_CALL:
-        return check_function_name(get_string(*SIDEDB_NODE_LIST(*node.func_call, funcname).back()));
+        return check_function(*node.func_call);
       case PG_QUERY__NODE__NODE_A_EXPR:
-        if (node.a_expr->kind == PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR) return make_unsupported_error("SIMILAR TO");
+        return check_operator(*node.a_expr);
+      case PG_QUERY__NODE__NODE_A_CONST:
+        if (node.a_const->val_case == PG_QUERY__A__CONST__VAL_BSVAL) return make_unsupported_error("a bit string");
         return Ok{};
+      case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      case PG_QUERY__NODE__NODE_NAMED_ARG_EXPR:
       case PG_QUERY__NODE__NODE_RANGE_TABLE_SAMPLE:
         return make_unsupported_error(node);
       default:
         return Ok{};
     }
-  }
-
-  static Status check_function_name(std::string_view name) {
-    if (name == "nextval" || name == "setval") return make_read_only_error(fmt::format("{}()", name));
-    return Ok{};
   }
 
   Status translate_select(const PgQuery__SelectStmt& select) {
@@ -210,6 +224,10 @@ Result<TranslatedQuery> translate_query(const std::string& sql, const ParseTree&
   const ParseNode& statement = tree.get_statement(0);
   if (statement.node_case != PG_QUERY__NODE__NODE_EXPLAIN_STMT) SIDEDB_TRY(check_is_select(statement));
   SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(sql));
+  const auto has_unicode_escapes = [](const Token& token) {
+    return token.kind == PG_QUERY__TOKEN__USCONST || token.kind == PG_QUERY__TOKEN__UIDENT;
+  };
+  if (std::ranges::any_of(tokens, has_unicode_escapes)) return make_unsupported_error("U& in a scan");
   QueryTranslator translator(sql, tokens);
   SIDEDB_TRY(translator.visit_message(statement.base));
   return translator.build_query();

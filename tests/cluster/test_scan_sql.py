@@ -57,7 +57,7 @@ TABLE_QUERIES = [
     "SELECT id FROM {table} WHERE id > 1 AND id <= 4 AND small <> 8",
     "SELECT id FROM {table} WHERE word IS NULL OR token IS NULL",
     'SELECT id FROM {table} WHERE document = \'{{"a":{{"b":null}}}}\'',
-    "SELECT document -> 'b', document ->> 'a' = 'x', document -> 'b' ->> 1 FROM {table} WHERE id <> 3",
+    "SELECT document -> 'b', document ->> 'a' = 'x', document -> 'b' ->> -1, document -> 'a' FROM {table}",
     "SELECT date_trunc('month', day), date_trunc('year', stamp), date_trunc('hour', instant) FROM {table}",
     "SELECT day + 20, day - 1, instant > day + 20, instant::date, day::timestamptz, stamp::date FROM {table}",
     "SELECT instant + span, instant - interval '1 month', stamp + interval '1 year' FROM {table}",
@@ -93,7 +93,7 @@ EXPRESSIONS = [
     "1e3, 1.5e-3, 12345678901234567890, 0.12345678901234567890123456789012345678901234567890",
     "1.23456::numeric, '1.23456'::numeric(4,2), 2.5::int, 2.5::float8::int, 0.1::float, 0.1::float8::numeric",
     "round(2.5), round(2.5::float8), round(1.5, 3), trunc(-2.78, 1), round(1234, -2), ceil(1 / 3.0), abs(-1 / 3.0)",
-    "'abc'::int", "'1.5'::int", "'2024-02-30'::date", "1000::numeric(3,1)", "no_such_function(1)", "1 +",
+    "'abc'::int", "'1.5'::int", "'2024-02-30'::date", "1000::numeric(3,1)", "abs(true)", "1 +",
     "true, 'text', NULL::text, CASE WHEN true THEN 1 END, nullif(1, 2), greatest(1 / 3.0, -10 / 3.0, 0.2)",
     "date '2024-01-01', timestamp(0) with time zone '2024-01-01 10:00:00.6+02', interval '90 minutes' / 4",
     "CAST('abc' AS character varying(2)) || '', double precision '1.5', '\\x01ff'::bytea, '{\"b\":1,\"a\":2}'::jsonb",
@@ -102,6 +102,12 @@ EXPRESSIONS = [
     '1 AS pivot, 2 AS "Quoted ""name"""',
     "sum(i)::bigint, percentile_disc(0.5) WITHIN GROUP (ORDER BY i)::int FROM generate_series(1, 10) i",
     "* FROM missing_table",
+    "substring('abcdef', -1, 3), substr('abcdef', -2), upper('äßa'), lpad('a', 3), btrim('xax', 'x'), strpos('ab', 'b')",
+    "percentile_cont(0.5) WITHIN GROUP (ORDER BY i::numeric(5,0)) FROM generate_series(1, 10) i",
+    "extract(epoch FROM interval '1 year 1 day'), extract(epoch FROM date '2024-01-01'), 2 NOT BETWEEN 1 AND 3",
+    "d ->> 'a', d -> 'n', d ->> 'n', d -> 'z', d ->> 'z', d -> 'missing', d -> 's', d ->> 's' FROM"
+    """ (SELECT '{"a": {"b": [1, 2]}, "n": 12345678901234567890.50, "z": null, "s": "\\u00e4\\n"}'::jsonb AS d) t""",
+    "day + interval '1 month', day + interval '30 days' FROM (VALUES (date '2024-01-31'), ('2024-03-01')) t (day)",
 ]  # fmt: skip
 
 PARAMETER_QUERIES = [
@@ -110,6 +116,7 @@ PARAMETER_QUERIES = [
     ("SELECT id FROM stored WHERE word LIKE $1 ORDER BY id LIMIT $2", ["%\\_%", "5"]),
     ("SELECT id FROM stored WHERE token = $1 OR instant < $2", ["7fffffff-ffff-ffff-ffff-ffffffffffff", "2000-01-01"]),
     ("SELECT $1, $2::numeric * 2, cents + $3::int FROM stored", ["text", "1.250", None]),
+    ("SELECT date_trunc($1, instant), length($2) FROM stored", ["year", "abc"]),
     ("SELECT id FROM stored WHERE exact = $1", ["1.5000"]),
     ("SELECT id FROM stored WHERE id = $1", ["two"]),
 ]
@@ -179,8 +186,16 @@ def test_session_time_zone(connections):
     assert_same_outcome(connections, run_simple_query, query)
 
 
-def test_unrepresentable_value_is_refused(cluster, connections):
+def test_unsupported_value_or_function_is_refused(cluster, connections):
     run_psql(cluster.primary_url, "-c", "CREATE TABLE odd (id int PRIMARY KEY, cents numeric(5,2), stamp timestamp)")
     run_psql(cluster.primary_url, "-c", "INSERT INTO odd VALUES (1, 'NaN', '294270-01-01')")
-    for query in ("SELECT sum(cents) FROM odd", "SELECT stamp FROM odd", "SELECT ARRAY[1]", "SELECT '1:00'::time"):
+    for query in (
+        "SELECT sum(cents) FROM odd",
+        "SELECT stamp FROM odd",
+        "SELECT ARRAY[1]",
+        "SELECT '1:00'::time",
+        "SELECT format('%s', 1)",
+        "SELECT 7 // 2",
+        "SELECT date_trunc('century', now())",
+    ):
         assert run_simple_query(connections[0], query).sqlstate == "0A000", query
