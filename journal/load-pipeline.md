@@ -63,8 +63,8 @@ Whole loads, with the CPU of every role and of the driver:
 | 8 million rows of two integers, streamed | 16 loaders, 3 page servers | 2.6 | 1,420,000 |
 | 1,000 rows, streamed | 160 loaders, 12 page servers | 0.06-0.11; 0.63 for the first | |
 
-Streaming costs the driver another 0.9-1.1 µs a row. Compaction is not included: with it, refreshes of a whole
-2-million-row table fell to 68,000-98,000. Bulk threads have idle priority, so on the busy machine wall times say little.
+Streaming costs the driver another 0.9-1.1 µs a row. Compaction is not included: three refreshes that overlapped the
+compaction of earlier ones gave 68,000-98,000. Bulk threads have idle priority, so on the busy machine wall times say little.
 
 **The target is missed by about a third.** Text is compressed twice: LZ4 for the shuffle (18% of a loader's time) and
 FSST for pages (15%). First touches of fresh memory cost up to 1.5 µs a row in short loads. The next step is to train
