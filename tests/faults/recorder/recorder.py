@@ -61,6 +61,7 @@ class Recorder:
             *[(sql_clients.read_hot_row, self.urls["primary"], 20, 5)] * 8,
             *[(sql_clients.run_transaction, self.urls["primary"], 20, 5)] * 4,
             (sql_clients.read_current_lsn, self.urls["primary"], 1.5, 0.1),
+            (sql_clients.rebuild_index, self.urls["primary"], 20, 15),
             *[(sql_clients.run_scan, self.urls["scan"], 10, 0.1)] * 3,
             *[(load_rows, None, None, 0.5)] * 3,
         ]

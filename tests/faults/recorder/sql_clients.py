@@ -4,7 +4,7 @@ import time
 
 from faults.history import Position, Statement
 from faults.recorder.sql_connection import SqlError
-from faults.recorder.statements import COMMIT_TABLE, ROW_COLUMNS, TABLES, build_query, convert_rows
+from faults.recorder.statements import COMMIT_TABLE, ROW_COLUMNS, TABLES, build_index_query, build_query, convert_rows
 from faults.recorder.workload import HOT_ROW_IDS
 
 WRITE_KIND_WEIGHTS = {"update": 10, "upsert": 4, "delete": 2, "insert": 1, "lock": 1}
@@ -94,6 +94,16 @@ def read_current_lsn(workload, connection, _generator=None):
     position = Position(int(connection.execute_query("SELECT sidedb_current_lsn()")[0][0]), start, workload.get_time())
     workload.history.append_record(position)
     workload.positions.append(position)
+
+
+def rebuild_index(workload, connection, generator):
+    """The other index is never rebuilt, so it accumulates surplus entries and any lost entry stays lost."""
+    table = TABLES[0]
+    queries = [(f"DROP INDEX IF EXISTS {table}_by_category", []), (build_index_query(table), [])]
+    with workload.record_transaction("primary", False) as transaction:
+        for pipeline in generator.choice([[queries], [queries[:1], queries[1:]]]):
+            connection.execute_pipeline(pipeline)
+        transaction.outcome = "committed"
 
 
 def run_scan(workload, connection, generator):

@@ -15,8 +15,12 @@ def list_schema_queries():
             f"CREATE TABLE {table} (id bigint PRIMARY KEY, writer bigint NOT NULL, replaced_writer bigint,"
             " category integer NOT NULL, payload text NOT NULL)"
         )
-        queries.append(f"CREATE INDEX {table}_by_category ON {table} (category)")
+        queries.append(build_index_query(table))
     return queries
+
+
+def build_index_query(table):
+    return f"CREATE INDEX IF NOT EXISTS {table}_by_category ON {table} (category)"
 
 
 def build_query(statement, writer, columns=ROW_COLUMNS):
