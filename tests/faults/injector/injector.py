@@ -41,11 +41,16 @@ class Injector:
         self.has_old_log_directory = False
 
     def run_round(self):
-        round_weights = {self.inject_outages: 10, self.inject_data_loss: 6, self.kill_everything: 1}
+        round_weights = {
+            self.inject_outages: 10,
+            self.inject_data_loss: 6,
+            self.lose_longest_log: 1,
+            self.kill_everything: 1,
+        }
         if self.nodes.network:
             round_weights |= {self.inject_partition: 5, self.inject_full_disks: 2}
         inject_faults = self.generator.choices(list(round_weights), round_weights.values())[0]
-        has_data_loss = inject_faults == self.inject_data_loss
+        has_data_loss = inject_faults in (self.inject_data_loss, self.lose_longest_log)
         needs_recovery = self.generator.random() < 0.7 or has_data_loss
         status = self.nodes.wait_for_recovery() if needs_recovery else self.nodes.cluster.get_status()
         self.primary = next((node["name"] for node in status["nodes"] if node["role"] == "primary"), None)
@@ -152,6 +157,17 @@ class Injector:
                 self.damage_directory(name, kind)
         if self.generator.random() < 0.4:
             self.inject_outage("primary")
+
+    def lose_longest_log(self):
+        """Only one log node receives the primary's last records. Then the primary dies and that node loses its disk."""
+        lost_name, *other_names = (self.take_node("log_node") for _ in self.nodes.list_names("log_node"))
+        for name in other_names:
+            self.start_fault("pause", name, self.nodes.keep_paused(name))
+        self.sleep_randomly(0.5)
+        # Killing the paused nodes discards what their sockets have received.
+        killed_names = [self.take_node("primary"), lost_name, *other_names]
+        self.start_fault("empty directory", lost_name, self.nodes.keep_killed(killed_names))
+        self.nodes.replace_directory(lost_name)
 
     def damage_directory(self, name, kind):
         if kind == "flipped byte":
