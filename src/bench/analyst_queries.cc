@@ -41,7 +41,8 @@ std::pair<std::string, GroupTotals> parse_group(AnalystQuery query, const SqlRow
     case kCarrierWeights: {
       // The average has enough digits to recover the sum.
       const long double average = std::strtold(row.get_text(3).data(), nullptr);
-      return {absl::StrCat(key, "|", row.get_text(1)), {row.get_integer(2), std::llround(average * 100 * row.get_integer(2))}};
+      return {absl::StrCat(key, "|", row.get_text(1)),
+              {row.get_integer(2), std::llround(average * 100 * row.get_integer(2))}};
     }
     case kTopCustomers:
     case kLaneContainers:
@@ -62,23 +63,29 @@ std::string format_analyst_query(AnalystQuery query, size_t variant) {
     case kLaneRevenue:
       return fmt::format(
           "SELECT origin_port, destination_port, count(*), sum(price) FROM shipments WHERE status <> 'CANCELLED' AND "
-          "gross_weight_kg > {} GROUP BY 1, 2 ORDER BY 1, 2;", literals.minimum_weight);
+          "gross_weight_kg > {} GROUP BY 1, 2 ORDER BY 1, 2;",
+          literals.minimum_weight);
     case kCarrierWeights:
       return fmt::format(
           "SELECT carrier_code, date_trunc('month', departure_date) AS month, count(*), avg(gross_weight_kg) FROM "
-          "shipments WHERE estimated_arrival > departure_date + {} GROUP BY 1, 2 ORDER BY 1, 2;", literals.minimum_transit_days);
+          "shipments WHERE estimated_arrival > departure_date + {} GROUP BY 1, 2 ORDER BY 1, 2;",
+          literals.minimum_transit_days);
     case kTopCustomers:
       return fmt::format(
-          "SELECT customer_id, sum(price) AS revenue FROM shipments WHERE currency = 'USD' GROUP BY 1 ORDER BY 2 DESC, 1 "
-          "LIMIT {};", literals.customer_limit);
+          "SELECT customer_id, sum(price) AS revenue FROM shipments WHERE currency = 'USD' GROUP BY 1 ORDER BY 2 DESC, "
+          "1 "
+          "LIMIT {};",
+          literals.customer_limit);
     case kLaneContainers:
       return fmt::format(
           "SELECT v.trade_lane, sum(s.container_count) FROM shipments s JOIN voyages v USING (voyage_id) WHERE "
-          "s.container_type <> '{}' GROUP BY 1 ORDER BY 1;", literals.excluded_container_type);
+          "s.container_type <> '{}' GROUP BY 1 ORDER BY 1;",
+          literals.excluded_container_type);
     case kCustomsCases:
       return fmt::format(
           "SELECT incoterm, count(*) FROM shipments WHERE commodity LIKE '%lithium%' AND notes LIKE '%Customs%' AND "
-          "consignee_address LIKE '%{}%' GROUP BY 1 ORDER BY 1;", literals.city);
+          "consignee_address LIKE '%{}%' GROUP BY 1 ORDER BY 1;",
+          literals.city);
     default:
       return "SELECT refresh_id, count(*), sum(revision), (SELECT sum(booked_containers) FROM voyages) - (SELECT "
              "coalesce(sum(container_count), 0) FROM booking_events) AS container_difference FROM shipments GROUP BY 1 "
@@ -105,7 +112,8 @@ void accumulate_shipment(AnalystQuery query, size_t variant, const Shipment& shi
   } else if (query == kLaneContainers && fields[kContainerType] != literals.excluded_container_type) {
     add_to_group(get_trade_lane(shipment.voyage_id), 0, shipment.container_count);
   } else if (query == kCustomsCases && absl::StrContains(fields[kCommodity], "lithium") &&
-             absl::StrContains(fields[kNotes], "Customs") && absl::StrContains(fields[kConsigneeAddress], literals.city)) {
+             absl::StrContains(fields[kNotes], "Customs") &&
+             absl::StrContains(fields[kConsigneeAddress], literals.city)) {
     add_to_group(fields[kIncoterm], 1, 0);
   } else if (query == kRefreshCounts) {
     add_to_group(fields[kRefreshId], 1, shipment.revision);
@@ -121,7 +129,8 @@ void merge_groups(const GroupMap& source, GroupMap& destination) {
 
 QueryAnswer order_groups(AnalystQuery query, size_t variant, const GroupMap& groups) {
   QueryAnswer answer;
-  std::ranges::copy_if(groups, std::back_inserter(answer), [](const auto& group) { return group.second != GroupTotals(); });
+  std::ranges::copy_if(groups, std::back_inserter(answer),
+                       [](const auto& group) { return group.second != GroupTotals(); });
   const bool has_numeric_key = query == kTopCustomers || query == kRefreshCounts;
   std::ranges::sort(answer, {}, [&](const auto& group) {
     return std::tuple(query == kTopCustomers ? -group.second.sum : 0, has_numeric_key ? group.first.size() : 0,

@@ -9,7 +9,13 @@
 namespace sidedb {
 
 enum AnalystQuery : uint8_t {
-  kLaneRevenue, kCarrierWeights, kTopCustomers, kLaneContainers, kCustomsCases, kRefreshCounts, kAnalystQueryCount,
+  kLaneRevenue,
+  kCarrierWeights,
+  kTopCustomers,
+  kLaneContainers,
+  kCustomsCases,
+  kRefreshCounts,
+  kAnalystQueryCount,
 };
 
 // Variants differ in their literals; variant 0 is the text of the file.

@@ -71,13 +71,15 @@ class BookingClient::Worker {
     double next_reconnect = 0;
     while (!stop_token.stop_requested() || !waiting_.empty() || !busy_.empty()) {
       const double now = night_.get_time();
-      for (; next_arrival <= now && !stop_token.stop_requested(); next_arrival += workload_.draw_arrival_gap(options_.rate)) {
+      for (; next_arrival <= now && !stop_token.stop_requested();
+           next_arrival += workload_.draw_arrival_gap(options_.rate)) {
         waiting_.emplace_back(workload_.draw_transaction()).record.scheduled_time = next_arrival;
       }
       if (now >= next_reconnect && !open_connections()) next_reconnect = now + kReconnectIntervalSeconds;
       start_waiting_transactions(now);
-      receive_results(stop_token.stop_requested() ? kReconnectIntervalSeconds
-                                                  : std::min(next_arrival - night_.get_time(), kReconnectIntervalSeconds));
+      receive_results(stop_token.stop_requested()
+                          ? kReconnectIntervalSeconds
+                          : std::min(next_arrival - night_.get_time(), kReconnectIntervalSeconds));
     }
   }
 
@@ -148,7 +150,8 @@ class BookingClient::Worker {
       } else if (status == PGRES_FATAL_ERROR) {
         pipeline.error = pipeline.connection.get_error(result.get());
       } else if (status != PGRES_PIPELINE_ABORTED) {
-        workload_.check_result(pipeline.transaction, *pipeline.calls[pipeline.answered_count++].statement, result.get());
+        workload_.check_result(pipeline.transaction, *pipeline.calls[pipeline.answered_count++].statement,
+                               result.get());
       }
     }
     return false;
@@ -194,7 +197,8 @@ TransactionHistory BookingClient::stop() {
   for (std::jthread& thread : threads_) thread.request_stop();
   threads_.clear();
   TransactionHistory history;
-  for (const auto& worker : std::exchange(workers_, {})) std::ranges::copy(worker->history, std::back_inserter(history));
+  for (const auto& worker : std::exchange(workers_, {}))
+    std::ranges::copy(worker->history, std::back_inserter(history));
   std::ranges::sort(history, {}, &TransactionRecord::scheduled_time);
   return history;
 }

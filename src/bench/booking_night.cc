@@ -34,7 +34,8 @@ class ProgressPrinter {
     uint64_t previous_count = 0;
     while (!timer.wait_for(lock, stop_token, interval, [&] { return stop_token.stop_requested(); })) {
       const uint64_t committed_count = client_.get_committed_count();
-      const uint64_t rate = (committed_count - std::exchange(previous_count, committed_count)) * 1000 / interval.count();
+      const uint64_t rate =
+          (committed_count - std::exchange(previous_count, committed_count)) * 1000 / interval.count();
       fmt::print(stderr, "{:5.0f} s {:>8} transactions/s  {}{}", night_.get_time(), fmt::group_digits(rate), step_,
                  is_terminal ? "\033[K\r" : "\n");
     }
@@ -68,7 +69,8 @@ class BookingNight {
     progress_.set_step("computing the expected answers");
     const ScanChecker checker(night_);
 
-    SIDEDB_TRY(client_.start({cluster_.format_primary_url(), options_.rate, options_.connection_count, options_.is_interactive}));
+    SIDEDB_TRY(client_.start(
+        {cluster_.format_primary_url(), options_.rate, options_.connection_count, options_.is_interactive}));
     progress_.set_step("warming up");
     sleep_seconds(options_.idle_seconds / 2);
     SIDEDB_TRY(wait_for_compaction("pending_compactions"));

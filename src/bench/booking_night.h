@@ -45,7 +45,7 @@ struct NightMeasurements {
   std::vector<LoadRecord> refreshes;
   std::vector<QueryRecord> queries;
   TransactionHistory transactions;  // by scheduled time
-  uint64_t final_row_count = 0;  // of shipments
+  uint64_t final_row_count = 0;     // of shipments
   ProblemSummary failed_transactions;
   ProblemSummary failed_queries;
   ProblemSummary wrong_answers;

@@ -7,7 +7,14 @@ constexpr double kZipfExponent = 1.001;
 constexpr int kListingLimit = 10;
 
 enum StatementIndex : uint8_t {
-  kBegin, kCommit, kReadShipment, kAmendShipment, kInsertAmendEvent, kInsertShipment, kInsertCreateEvent, kBookVoyage,
+  kBegin,
+  kCommit,
+  kReadShipment,
+  kAmendShipment,
+  kInsertAmendEvent,
+  kInsertShipment,
+  kInsertCreateEvent,
+  kBookVoyage,
   kListShipments,
 };
 
@@ -48,7 +55,8 @@ std::vector<StatementCall> list_statement_calls(const BookingTransaction& transa
     calls.push_back({&kStatements[kAmendShipment], {record.voyage_id, record.key}});
     calls.push_back({&kStatements[kInsertAmendEvent], {record.key, record.voyage_id, record.container_count}});
   } else {
-    calls.push_back({&kStatements[kInsertShipment], {record.key, record.voyage_id, record.container_count, record.price}});
+    calls.push_back(
+        {&kStatements[kInsertShipment], {record.key, record.voyage_id, record.container_count, record.price}});
     calls.push_back({&kStatements[kInsertCreateEvent], {record.voyage_id, record.container_count}});
   }
   calls.push_back({&kStatements[kBookVoyage], {record.container_count, record.voyage_id}});
@@ -57,13 +65,33 @@ std::vector<StatementCall> list_statement_calls(const BookingTransaction& transa
 }
 
 Shipment make_created_shipment(const TransactionRecord& transaction) {
-  return {.fields = {"", std::to_string(transaction.key), std::to_string(transaction.voyage_id), "REQUESTED", "CNSHA",
-                     "NLRTM", "ARCU", "45G1", std::to_string(transaction.container_count), "18250.50",
-                     fmt::format("{}.00", transaction.price), "USD", "FOB", "f", "", "", "", "", "",
-                     "Corlin Trading Co. Ltd.", "88 Marven Industrial Park, 20013 Shanghai, China",
-                     "Holdal Logistics B.V.", "12 Norkel Harbour Drive, 30112 Rotterdam, Netherlands",
+  return {.fields = {"",
+                     std::to_string(transaction.key),
+                     std::to_string(transaction.voyage_id),
+                     "REQUESTED",
+                     "CNSHA",
+                     "NLRTM",
+                     "ARCU",
+                     "45G1",
+                     std::to_string(transaction.container_count),
+                     "18250.50",
+                     fmt::format("{}.00", transaction.price),
+                     "USD",
+                     "FOB",
+                     "f",
+                     "",
+                     "",
+                     "",
+                     "",
+                     "",
+                     "Corlin Trading Co. Ltd.",
+                     "88 Marven Industrial Park, 20013 Shanghai, China",
+                     "Holdal Logistics B.V.",
+                     "12 Norkel Harbour Drive, 30112 Rotterdam, Netherlands",
                      "240 cartons said to contain cotton garments HS 610910",
-                     "Notify the consignee before arrival. Freight prepaid.", "0", "0"},
+                     "Notify the consignee before arrival. Freight prepaid.",
+                     "0",
+                     "0"},
           .customer_id = transaction.key,
           .voyage_id = transaction.voyage_id,
           .container_count = transaction.container_count,
@@ -72,7 +100,8 @@ Shipment make_created_shipment(const TransactionRecord& transaction) {
 }
 
 uint64_t BookingWorkload::draw_skewed(uint64_t count, uint64_t group_size) {
-  return 1 + absl::Zipf(random_, count / group_size - 1, kZipfExponent) * group_size + absl::Uniform(random_, 0U, group_size);
+  return 1 + absl::Zipf(random_, count / group_size - 1, kZipfExponent) * group_size +
+         absl::Uniform(random_, 0U, group_size);
 }
 
 uint64_t BookingWorkload::draw_shipment_id() {
@@ -103,7 +132,8 @@ bool BookingWorkload::is_shipment_possible(const BookingTransaction& transaction
   for (int64_t refresh_count = transaction.refresh_count_before_start;; ++refresh_count) {
     if (const std::optional<uint64_t> refresh_id = night_.find_refresh_id(shipment_id, refresh_count)) {
       generate_shipment(shipment_id, night_.table_rows, *refresh_id, shipment_);
-      if (shipment_.fields[kPrice] == price && (shipment_.fields[kStatus] == status || status == "CONFIRMED")) return true;
+      if (shipment_.fields[kPrice] == price && (shipment_.fields[kStatus] == status || status == "CONFIRMED"))
+        return true;
     }
     if (refresh_count >= night_.sent_writes.get_totals().refresh_count) return false;
   }
@@ -131,7 +161,8 @@ void BookingWorkload::check_result(const BookingTransaction& transaction, const 
     const SqlRow row{result, 0};
     key = transaction.read_shipment_id;
     is_possible = PQntuples(result) == 1 && is_shipment_possible(transaction, key, row.get_text(0), row.get_text(1)) &&
-                  shipment_.fields[kCurrency] == row.get_text(2) && shipment_.fields[kEstimatedArrival] == row.get_text(3);
+                  shipment_.fields[kCurrency] == row.get_text(2) &&
+                  shipment_.fields[kEstimatedArrival] == row.get_text(3);
   } else if (&statement == &kStatements[kListShipments]) {
     is_possible = is_listing_possible(transaction, result);
   } else if (&statement == &kStatements[kCommit]) {
@@ -140,8 +171,8 @@ void BookingWorkload::check_result(const BookingTransaction& transaction, const 
     is_possible = std::string_view(PQcmdTuples(const_cast<PGresult*>(result))) == "1";
   }
   if (is_possible) return;
-  night_.wrong_answers.add_problem(fmt::format("at {:.3f} s, for key {}, \"{}\" gave an impossible result",
-                                               night_.get_time(), key, statement.sql));
+  night_.wrong_answers.add_problem(
+      fmt::format("at {:.3f} s, for key {}, \"{}\" gave an impossible result", night_.get_time(), key, statement.sql));
 }
 
 }  // namespace sidedb

@@ -21,7 +21,7 @@ std::span<const BookingStatement> list_booking_statements();
 
 struct BookingTransaction {
   TransactionRecord record;
-  uint64_t read_shipment_id = 0;            // kAmend
+  uint64_t read_shipment_id = 0;           // kAmend
   int64_t refresh_count_before_start = 0;  // acknowledged when the transaction was sent
 };
 

@@ -27,22 +27,32 @@ const WordList kCarriers{"ARCU", "BLTU", "CRSU", "DLPU", "EQXU", "FJDU", "GLFU",
 const WordList kContainerTypes{"45G1", "22G1", "42G1", "45R1", "22T6", "42U1"};
 const WordList kCurrencies{"USD", "EUR", "CNY", "SGD", "GBP"};
 const WordList kIncoterms{"FOB", "CIF", "EXW", "DAP", "FCA", "DDP"};
-const WordList kSyllables{"an", "ber", "cor", "dal", "en", "fal", "gar", "hol", "is", "jun", "kel", "lin", "mar",
-                          "nor", "os", "pel", "quin", "ros", "sun", "tor", "ul", "ven", "wes", "yan", "zür", "são"};
-const WordList kIndustries{"Trading", "Logistics", "Manufacturing", "Electronics", "Textiles", "Chemicals",
-                           "Food Products", "Machinery", "Automotive Parts", "Furniture"};
+const WordList kSyllables{"an",  "ber", "cor", "dal",  "en",  "fal", "gar", "hol", "is",  "jun", "kel", "lin", "mar",
+                          "nor", "os",  "pel", "quin", "ros", "sun", "tor", "ul",  "ven", "wes", "yan", "zür", "são"};
+const WordList kIndustries{"Trading",   "Logistics",     "Manufacturing", "Electronics",      "Textiles",
+                           "Chemicals", "Food Products", "Machinery",     "Automotive Parts", "Furniture"};
 const WordList kLegalForms{"Co. Ltd.", "Inc.", "GmbH", "B.V.", "Pte. Ltd.", "S.A.", "LLC"};
 const WordList kStreetTypes{"Road", "Street", "Avenue", "Industrial Park", "Boulevard", "Harbour Drive"};
-const WordList kCities{"Shanghai, China", "Singapore, Singapore", "Rotterdam, Netherlands",
-                       "Los Angeles, United States", "Hamburg, Germany", "Busan, South Korea", "Antwerp, Belgium",
-                       "Dubai, United Arab Emirates", "Valencia, Spain", "São Paulo, Brazil", "Mumbai, India"};
+const WordList kCities{
+    "Shanghai, China",  "Singapore, Singapore", "Rotterdam, Netherlands", "Los Angeles, United States",
+    "Hamburg, Germany", "Busan, South Korea",   "Antwerp, Belgium",       "Dubai, United Arab Emirates",
+    "Valencia, Spain",  "São Paulo, Brazil",    "Mumbai, India"};
 const WordList kPackages{"cartons", "pallets", "crates", "drums", "bales", "rolls"};
-const WordList kGoods{"consumer electronics and accessories", "flat-packed wooden furniture", "cotton garments",
-                      "automotive brake components", "frozen seafood", "polyethylene granules", "ceramic floor tiles",
-                      "lithium battery modules", "green coffee beans", "stainless steel fasteners", "solar panels"};
-const WordList kNoteSentences{"Notify the consignee before arrival", "Freight prepaid", "Shipper's load, stow and count",
-                      "Customs inspection requested", "Keep dry and away from heat", "Rolled to the next sailing",
-                      "Original bill of lading required", "Marked \"fragile\" on all sides"};
+const WordList kGoods{"consumer electronics and accessories",
+                      "flat-packed wooden furniture",
+                      "cotton garments",
+                      "automotive brake components",
+                      "frozen seafood",
+                      "polyethylene granules",
+                      "ceramic floor tiles",
+                      "lithium battery modules",
+                      "green coffee beans",
+                      "stainless steel fasteners",
+                      "solar panels"};
+const WordList kNoteSentences{"Notify the consignee before arrival", "Freight prepaid",
+                              "Shipper's load, stow and count",      "Customs inspection requested",
+                              "Keep dry and away from heat",         "Rolled to the next sailing",
+                              "Original bill of lading required",    "Marked \"fragile\" on all sides"};
 
 uint64_t hash_integer(uint64_t value) {
   value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
@@ -61,7 +71,6 @@ class Random {
  private:
   uint64_t state_;
 };
-
 
 void append_padded(std::string& output, uint64_t value, int width, uint64_t base = 10) {
   output.resize(output.size() + width);
@@ -123,7 +132,8 @@ void append_commodity(std::string& output, Random& random) {
 
 void append_notes(std::string& output, Random& random) {
   if (random.draw_uniform(10) == 0) return;
-  for (uint64_t count = 1 + random.draw_uniform(3); count > 0; --count) StrAppend(&output, random.draw_word(kNoteSentences), ". ");
+  for (uint64_t count = 1 + random.draw_uniform(3); count > 0; --count)
+    StrAppend(&output, random.draw_word(kNoteSentences), ". ");
   output += random.draw_uniform(100) == 0 ? "\nSee attachment." : "No further remarks.";
 }
 
@@ -159,7 +169,6 @@ uint64_t permute_index(uint64_t index, uint64_t size, uint64_t seed) {
   } while (index >= size);
   return index;
 }
-
 
 uint64_t generate_customer_id(uint64_t shipment_id, uint64_t table_rows) {
   return 1 + Random(shipment_id).draw_skewed(count_customers(table_rows));

@@ -16,10 +16,34 @@ constexpr uint64_t kFirstCreatedShipmentId = 1'000'000'000'000;
 
 // The columns of shipments, in order.
 enum ShipmentColumn : uint8_t {
-  kShipmentId, kCustomerId, kVoyageId, kStatus, kOriginPort, kDestinationPort, kCarrierCode, kContainerType,
-  kContainerCount, kGrossWeight, kPrice, kCurrency, kIncoterm, kHazardous, kBookedAt, kDepartureDate, kEstimatedArrival,
-  kBookingReference, kTrackingId, kShipperName, kShipperAddress, kConsigneeName, kConsigneeAddress, kCommodity, kNotes,
-  kRevision, kRefreshId, kShipmentColumnCount,
+  kShipmentId,
+  kCustomerId,
+  kVoyageId,
+  kStatus,
+  kOriginPort,
+  kDestinationPort,
+  kCarrierCode,
+  kContainerType,
+  kContainerCount,
+  kGrossWeight,
+  kPrice,
+  kCurrency,
+  kIncoterm,
+  kHazardous,
+  kBookedAt,
+  kDepartureDate,
+  kEstimatedArrival,
+  kBookingReference,
+  kTrackingId,
+  kShipperName,
+  kShipperAddress,
+  kConsigneeName,
+  kConsigneeAddress,
+  kCommodity,
+  kNotes,
+  kRevision,
+  kRefreshId,
+  kShipmentColumnCount,
 };
 
 struct Shipment {

@@ -81,42 +81,49 @@ class FinalVerifier {
   Status resolve_outcomes() {
     absl::flat_hash_map<uint64_t, WriteKey> created;
     SIDEDB_TRY(execute_sql(
-        url_, fmt::format("SELECT shipment_id, customer_id, voyage_id, container_count, price, booking_reference "
-                          "FROM shipments WHERE shipment_id >= {}", kFirstCreatedShipmentId),
+        url_,
+        fmt::format("SELECT shipment_id, customer_id, voyage_id, container_count, price, booking_reference "
+                    "FROM shipments WHERE shipment_id >= {}",
+                    kFirstCreatedShipmentId),
         [&](const SqlRow& row) -> Status {
-          if (row.get_text(5) != absl::StrCat("CR-", row.get_text(0))) report("shipment {} has reference {}", row.get_text(0), row.get_text(5));
+          if (row.get_text(5) != absl::StrCat("CR-", row.get_text(0)))
+            report("shipment {} has reference {}", row.get_text(0), row.get_text(5));
           created[row.get_integer(0)] = WriteKey(TransactionKind::kCreate, row.get_integer(1), row.get_integer(2),
                                                  row.get_integer(3), row.get_integer(4) / 100);
           return Ok{};
         }));
     absl::flat_hash_map<WriteKey, int64_t> unmatched_counts;
-    SIDEDB_TRY(execute_sql(url_, "SELECT shipment_id, voyage_id, container_count FROM booking_events",
-                           [&](const SqlRow& row) -> Status {
-      WriteKey write(TransactionKind::kAmend, row.get_integer(0), row.get_integer(1), row.get_integer(2), 0);
-      if (const auto shipment = created.extract(write.key); shipment && shipment.mapped().voyage_id == write.voyage_id &&
-                                                            shipment.mapped().container_count == write.container_count) {
-        write = shipment.mapped();
-      }
-      ++unmatched_counts[write];
-      return Ok{};
-    }));
+    SIDEDB_TRY(execute_sql(
+        url_, "SELECT shipment_id, voyage_id, container_count FROM booking_events", [&](const SqlRow& row) -> Status {
+          WriteKey write(TransactionKind::kAmend, row.get_integer(0), row.get_integer(1), row.get_integer(2), 0);
+          if (const auto shipment = created.extract(write.key);
+              shipment && shipment.mapped().voyage_id == write.voyage_id &&
+              shipment.mapped().container_count == write.container_count) {
+            write = shipment.mapped();
+          }
+          ++unmatched_counts[write];
+          return Ok{};
+        }));
     if (!created.empty()) report("{} created shipments have no booking event", created.size());
 
     std::erase_if(history_, [](const TransactionRecord& record) { return record.kind == TransactionKind::kList; });
     for (const TransactionOutcome outcome : {TransactionOutcome::kCommitted, TransactionOutcome::kUnknown}) {
       for (TransactionRecord& record : history_) {
         if (record.outcome != outcome) continue;
-        int64_t& count = unmatched_counts[{record.kind, record.key, record.voyage_id, record.container_count, record.price}];
+        int64_t& count =
+            unmatched_counts[{record.kind, record.key, record.voyage_id, record.container_count, record.price}];
         if (outcome == TransactionOutcome::kUnknown) record.end_time = std::numeric_limits<double>::infinity();
         if (count > 0) {
           --count;
           continue;
         }
-        if (outcome == TransactionOutcome::kCommitted) report("the transaction acknowledged at {:.3f} s is missing", record.end_time);
+        if (outcome == TransactionOutcome::kCommitted)
+          report("the transaction acknowledged at {:.3f} s is missing", record.end_time);
         record.outcome = TransactionOutcome::kFailed;
       }
     }
-    std::erase_if(history_, [](const TransactionRecord& record) { return record.outcome == TransactionOutcome::kFailed; });
+    std::erase_if(history_,
+                  [](const TransactionRecord& record) { return record.outcome == TransactionOutcome::kFailed; });
     for (const auto& [write, count] : unmatched_counts) {
       if (count > 0) report("no committed transaction explains a booking event with key {}", write.key);
     }
@@ -129,8 +136,9 @@ class FinalVerifier {
     uint64_t voyage_id = 0;
     SIDEDB_TRY(execute_sql(url_, "SELECT * FROM voyages ORDER BY voyage_id", [&](const SqlRow& row) -> Status {
       const Voyage voyage = generate_voyage(++voyage_id);
-      if (voyage_id > kVoyageCount || row.get_text(0) != std::to_string(voyage_id) || row.get_text(1) != voyage.vessel_name ||
-          row.get_text(2) != voyage.trade_lane || row.get_integer(3) != booked_containers[voyage_id]) {
+      if (voyage_id > kVoyageCount || row.get_text(0) != std::to_string(voyage_id) ||
+          row.get_text(1) != voyage.vessel_name || row.get_text(2) != voyage.trade_lane ||
+          row.get_integer(3) != booked_containers[voyage_id]) {
         report("voyage {} is wrong", row.get_text(0));
       }
       return Ok{};
@@ -238,7 +246,8 @@ class FinalVerifier {
   Status verify_shipments() {
     const size_t part_count = std::min(count_cores(), kMaximumExportConnections);
     std::vector<TableChecksum> checksums(part_count + 1);
-    // The parts divide all keys: the first has no lower bound, and the last, with the created shipments, no upper bound.
+    // The parts divide all keys: the first has no lower bound, and the last, with the created shipments, no upper
+    // bound.
     const auto get_boundary = [&](size_t part) { return 1 + night_.get_key_count() * part / part_count; };
     SIDEDB_TRY(run_in_parallel(checksums.size(), [&](size_t part) {
       std::string sql = "SELECT * FROM shipments WHERE true";
@@ -272,8 +281,8 @@ class FinalVerifier {
 
 }  // namespace
 
-Result<uint64_t> verify_final_state(NightState& night, TransactionHistory history, const std::vector<PublishWindow>& publishes,
-                          const std::string& scan_url) {
+Result<uint64_t> verify_final_state(NightState& night, TransactionHistory history,
+                                    const std::vector<PublishWindow>& publishes, const std::string& scan_url) {
   return FinalVerifier(night, std::move(history), publishes, scan_url).verify();
 }
 

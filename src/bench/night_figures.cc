@@ -22,13 +22,15 @@ NightFigures round_figure(double value) {
 uint64_t subtract_counter(uint64_t end, uint64_t begin) { return end >= begin ? end - begin : end; }
 
 // The growth of each metric during period, added up over nodes.
-std::map<std::string, uint64_t> subtract_metrics(const std::vector<const NodeConfig*>& nodes, const NightPeriod& period) {
+std::map<std::string, uint64_t> subtract_metrics(const std::vector<const NodeConfig*>& nodes,
+                                                 const NightPeriod& period) {
   std::map<std::string, uint64_t> growth;
   for (const NodeConfig* node : nodes) {
     const Result<NodeStatus>& begin = period.begin.statuses.at(node->name);
     const Result<NodeStatus>& end = period.end.statuses.at(node->name);
     if (!end) continue;
-    for (const auto& [name, value] : end->metrics) growth[name] += subtract_counter(value, begin ? begin->get_metric(name) : 0);
+    for (const auto& [name, value] : end->metrics)
+      growth[name] += subtract_counter(value, begin ? begin->get_metric(name) : 0);
   }
   return growth;
 }
@@ -68,7 +70,8 @@ NightFigures describe_period(const ClusterConfig& cluster, const NightMeasuremen
     figures[fmt::format("commit_{}_ms", name)] = round_figure(compute_commit_percentile(cluster, period, percent));
   }
   auto primary = subtract_metrics(cluster.list_primary_candidates(), period);
-  figures["page_read_percent"] = round_figure(100.0 * primary["transactions_with_page_reads"] / primary["transactions"]);
+  figures["page_read_percent"] =
+      round_figure(100.0 * primary["transactions_with_page_reads"] / primary["transactions"]);
   return figures;
 }
 
@@ -81,7 +84,8 @@ NightFigures describe_roles(const ClusterConfig& cluster, const NightPeriod& per
   for (const NodeConfig& node : cluster.nodes) {
     if (!period.end.usage.contains(node.name)) continue;
     const ProcessUsage& end = period.end.usage.at(node.name);
-    const ProcessUsage begin = period.begin.usage.contains(node.name) ? period.begin.usage.at(node.name) : ProcessUsage();
+    const ProcessUsage begin =
+        period.begin.usage.contains(node.name) ? period.begin.usage.at(node.name) : ProcessUsage();
     RoleUsage& role = roles[node.role];
     ++role.node_count;
     role.usage.peak_memory_bytes += end.peak_memory_bytes;
@@ -127,11 +131,13 @@ void add_latency_figures(const ClusterConfig& cluster, const NightMeasurements& 
   add_comparison("p99", [&](const NightPeriod& period) {
     return LatencyDistribution(night.transactions, period.begin.time, period.end.time).get_percentile(99);
   });
-  add_comparison("commit_p99", [&](const NightPeriod& period) { return compute_commit_percentile(cluster, period, 99); });
+  add_comparison("commit_p99",
+                 [&](const NightPeriod& period) { return compute_commit_percentile(cluster, period, 99); });
   figures["worst_window_p99_ms"] = round_figure(find_worst_window_p99(night));
   figures["publish_second_p99_ms"] = NightFigures::array();
   for (const LoadRecord& refresh : night.refreshes) {
-    const LatencyDistribution latencies(night.transactions, refresh.publish.end_time - 0.5, refresh.publish.end_time + 0.5);
+    const LatencyDistribution latencies(night.transactions, refresh.publish.end_time - 0.5,
+                                        refresh.publish.end_time + 0.5);
     figures["publish_second_p99_ms"].push_back(round_figure(latencies.get_percentile(99)));
   }
 }
@@ -163,7 +169,8 @@ LatencyDistribution::LatencyDistribution(const TransactionHistory& history, doub
   auto record = std::ranges::lower_bound(history, begin_time, {}, &TransactionRecord::scheduled_time);
   for (; record != history.end() && record->scheduled_time < end_time; ++record) {
     const bool is_committed = record->outcome == TransactionOutcome::kCommitted;
-    latencies_.push_back(is_committed ? static_cast<float>((record->end_time - record->scheduled_time) * 1e3) : kInfinity);
+    latencies_.push_back(is_committed ? static_cast<float>((record->end_time - record->scheduled_time) * 1e3)
+                                      : kInfinity);
   }
   std::ranges::sort(latencies_);
 }
@@ -174,7 +181,8 @@ double LatencyDistribution::get_percentile(double percent) const {
   return latencies_[std::clamp<size_t>(rank, 1, latencies_.size()) - 1];
 }
 
-NightFigures compute_figures(const ClusterConfig& cluster, const NightOptions& options, const NightMeasurements& night) {
+NightFigures compute_figures(const ClusterConfig& cluster, const NightOptions& options,
+                             const NightMeasurements& night) {
   const NightFigures loaded = describe_period(cluster, night, night.loaded);
   // Counted by end time: the arrivals of an overloaded period commit too, but later.
   const auto committed_count = std::ranges::count_if(night.transactions, [&](const TransactionRecord& record) {
@@ -201,8 +209,8 @@ NightFigures compute_figures(const ClusterConfig& cluster, const NightOptions& o
   const double final_bytes = add_up_page_server_metric(cluster, night.second_idle.end, "stored_bytes");
   figures["stored_bytes_per_row"] = round_figure(stored_bytes / copy_count / options.table_rows);
   figures["final_stored_bytes_per_row"] = round_figure(final_bytes / copy_count / night.final_row_count);
-  figures["page_cache_percent"] =
-      round_figure(100 * add_up_page_server_metric(cluster, night.first_idle.begin, "cache_capacity_bytes") / stored_bytes);
+  figures["page_cache_percent"] = round_figure(
+      100 * add_up_page_server_metric(cluster, night.first_idle.begin, "cache_capacity_bytes") / stored_bytes);
   figures["periods"] = {{"idle_before", describe_period(cluster, night, night.first_idle)},
                         {"loaded", loaded},
                         {"idle_after", describe_period(cluster, night, night.second_idle)}};

@@ -36,7 +36,8 @@ NightLoader::~NightLoader() {
 Status NightLoader::create_tables() {
   const std::vector<const NodeConfig*> loaders = cluster_.list_nodes(Role::kLoader);
   if (loaders.empty() || loaders.front()->import_directories.empty()) {
-    return make_error(ErrorCode::kConfigFileError, "the benchmark needs a loader with import_directories on this machine");
+    return make_error(ErrorCode::kConfigFileError,
+                      "the benchmark needs a loader with import_directories on this machine");
   }
   input_directory_ = loaders.front()->import_directories.front() + "/" + run_name_;
 
@@ -58,7 +59,8 @@ Status NightLoader::write_file(const std::string& name, const std::function<Stat
   SIDEDB_TRY(file_system.create_directories(path.substr(0, path.rfind('/'))));
   SIDEDB_ASSIGN(const auto file, file_system.open_file(path, OpenMode::kCreate, Caching::kBuffered));
   uint64_t size = 0;
-  SIDEDB_TRY(write_csv([&](std::string_view piece) { return file->write(std::exchange(size, size + piece.size()), piece); }));
+  SIDEDB_TRY(
+      write_csv([&](std::string_view piece) { return file->write(std::exchange(size, size + piece.size()), piece); }));
   // Otherwise the kernel would write the file back during a measurement, and stall the log if it shares the disk.
   return file->sync();
 }
@@ -88,7 +90,8 @@ Result<LoadRecord> NightLoader::load_files(const std::string& table, const std::
     }
     const uint64_t done_percent = 50 * (progress.mapped_row_count + progress.built_row_count) /
                                   std::max<uint64_t>(1, progress.estimated_row_count);
-    show_progress_(fmt::format("loading {} {}% {}", file_set, std::min<uint64_t>(done_percent, 100), progress.delay_reason));
+    show_progress_(
+        fmt::format("loading {} {}% {}", file_set, std::min<uint64_t>(done_percent, 100), progress.delay_reason));
   };
   SIDEDB_ASSIGN(const LoadResult result, run_synchronously(loop_, [&] { return driver_.run_load(options); }));
   record.publish.end_time = night_.get_time();

@@ -31,7 +31,8 @@ class NightLoader {
 
  private:
   Status write_file(const std::string& name, const std::function<Status(const CsvSink&)>& write_csv) const;
-  Status write_shipment_files(const std::string& file_set, const ShipmentSet& set, size_t batch_index, size_t batch_count) const;
+  Status write_shipment_files(const std::string& file_set, const ShipmentSet& set, size_t batch_index,
+                              size_t batch_count) const;
   // Loads the files in the subdirectory file_set. refresh_id is zero for the initial rows.
   Result<LoadRecord> load_files(const std::string& table, const std::string& file_set, uint64_t refresh_id);
 

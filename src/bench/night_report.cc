@@ -44,8 +44,9 @@ std::string format_latency_chart(const NightMeasurements& night) {
   const auto add_label = [&](double x, double y, std::string_view anchor, const std::string& text) {
     chart += fmt::format(R"(<text x="{:.0f}" y="{:.0f}" text-anchor="{}">{}</text>)", x, y, anchor, text);
   };
-  chart += fmt::format(R"(<rect x="{:.0f}" y="{}" width="{:.0f}" height="{}" fill="#f4efe2"/>)", get_x(night.loaded.begin.time),
-                       kTop, get_x(night.loaded.end.time) - get_x(night.loaded.begin.time), kBottom - kTop);
+  chart += fmt::format(R"(<rect x="{:.0f}" y="{}" width="{:.0f}" height="{}" fill="#f4efe2"/>)",
+                       get_x(night.loaded.begin.time), kTop,
+                       get_x(night.loaded.end.time) - get_x(night.loaded.begin.time), kBottom - kTop);
   for (int exponent = kLowestExponent; exponent <= kHighestExponent; ++exponent) {
     const double milliseconds = std::pow(10, exponent);
     chart += fmt::format(R"(<path d="M{} {:.0f}H{}" stroke="#ddd"/>)", kLeft, get_y(milliseconds), kRight);
@@ -70,38 +71,56 @@ std::string format_latency_chart(const NightMeasurements& night) {
   add_label(kLeft, kTop - 10, "start",
             R"(<tspan fill="#c2410c">p99</tspan> and <tspan fill="#1d4ed8">median</tspan> of each second. )"
             "Shaded: refreshes, scans and compaction. Dashed: publishes.");
-  return chart + fmt::format(kLineFormat, median_points, "#1d4ed8") + fmt::format(kLineFormat, p99_points, "#c2410c") + "</svg>";
+  return chart + fmt::format(kLineFormat, median_points, "#1d4ed8") + fmt::format(kLineFormat, p99_points, "#c2410c") +
+         "</svg>";
 }
 
 }  // namespace
 
 std::string format_text_report(const NightFigures& figures) {
   const auto get = [&](const char* key) { return format_figure(figures[key]); };
-  std::string report = fmt::format("Booking night: {} rows, {} transactions/s, {} analysts, {} refreshes\n\n", get("table_rows"),
-                                   get("offered_rate"), get("analysts"), get("refreshes"));
-  const auto add_line = [&](std::string_view label, const std::string& text) { report += fmt::format("{:<22}{}\n", label, text); };
-  add_line("Transaction p99", fmt::format("{} ms loaded / {} ms idle = {}", get("loaded_p99_ms"), get("idle_p99_ms"), get("p99_ratio")));
-  add_line("Commit p99", fmt::format("{} ms loaded / {} ms idle = {}", get("loaded_commit_p99_ms"), get("idle_commit_p99_ms"), get("commit_p99_ratio")));
+  std::string report = fmt::format("Booking night: {} rows, {} transactions/s, {} analysts, {} refreshes\n\n",
+                                   get("table_rows"), get("offered_rate"), get("analysts"), get("refreshes"));
+  const auto add_line = [&](std::string_view label, const std::string& text) {
+    report += fmt::format("{:<22}{}\n", label, text);
+  };
+  add_line("Transaction p99",
+           fmt::format("{} ms loaded / {} ms idle = {}", get("loaded_p99_ms"), get("idle_p99_ms"), get("p99_ratio")));
+  add_line("Commit p99", fmt::format("{} ms loaded / {} ms idle = {}", get("loaded_commit_p99_ms"),
+                                     get("idle_commit_p99_ms"), get("commit_p99_ratio")));
   std::string publish_figures;
   for (const NightFigures& value : figures["publish_second_p99_ms"]) publish_figures += format_figure(value) + " ";
   add_line("Worst 10 s, p99", get("worst_window_p99_ms") + " ms");
   add_line("Publish seconds, p99", publish_figures + "ms");
-  add_line("Transactions", fmt::format("{}/s while loaded; {} failed", get("achieved_rate"), get("failed_transactions")));
-  add_line("Loads", fmt::format("{} rows/s in refreshes; {} rows/s initially", get("load_rows_per_second"), get("initial_load_rows_per_second")));
+  add_line("Transactions",
+           fmt::format("{}/s while loaded; {} failed", get("achieved_rate"), get("failed_transactions")));
+  add_line("Loads", fmt::format("{} rows/s in refreshes; {} rows/s initially", get("load_rows_per_second"),
+                                get("initial_load_rows_per_second")));
   add_line("Scans", fmt::format("{} rows/s; {} queries, the slowest {} s; {} failed", get("scan_rows_per_second"),
                                 get("completed_queries"), get("slowest_query_seconds"), get("failed_queries")));
-  add_line("Storage", fmt::format("{} bytes per row and copy, {} at the end; page caches hold {}%", get("stored_bytes_per_row"),
-                                  get("final_stored_bytes_per_row"), get("page_cache_percent")));
+  add_line("Storage",
+           fmt::format("{} bytes per row and copy, {} at the end; page caches hold {}%", get("stored_bytes_per_row"),
+                       get("final_stored_bytes_per_row"), get("page_cache_percent")));
   add_line("Wrong answers", get("wrong_answers"));
   for (const auto& [key, value] : figures.items()) {
-    if (key.starts_with("first_of_")) report += fmt::format("{}: {}\n", absl::StrReplaceAll(key, {{"_", " "}}), format_figure(value));
+    if (key.starts_with("first_of_"))
+      report += fmt::format("{}: {}\n", absl::StrReplaceAll(key, {{"_", " "}}), format_figure(value));
   }
   report += format_table("Latency, ms", figures["periods"],
-                         {{"p50", "p50_ms"}, {"p99", "p99_ms"}, {"p99.9", "p999_ms"}, {"maximum", "max_ms"},
-                          {"commit p99", "commit_p99_ms"}, {"miss %", "page_read_percent"}, {"seconds", "seconds"}});
+                         {{"p50", "p50_ms"},
+                          {"p99", "p99_ms"},
+                          {"p99.9", "p999_ms"},
+                          {"maximum", "max_ms"},
+                          {"commit p99", "commit_p99_ms"},
+                          {"miss %", "page_read_percent"},
+                          {"seconds", "seconds"}});
   report += format_table("Resources, loaded", figures["loaded_roles"],
-                         {{"nodes", "nodes"}, {"cores", "cores"}, {"peak MB", "peak_memory_mb"}, {"read MB/s", "disk_read_mb_per_second"},
-                          {"write MB/s", "disk_write_mb_per_second"}, {"send MB/s", "network_send_mb_per_second"}});
+                         {{"nodes", "nodes"},
+                          {"cores", "cores"},
+                          {"peak MB", "peak_memory_mb"},
+                          {"read MB/s", "disk_read_mb_per_second"},
+                          {"write MB/s", "disk_write_mb_per_second"},
+                          {"send MB/s", "network_send_mb_per_second"}});
   return report;
 }
 
@@ -112,7 +131,8 @@ std::string format_html_report(const NightFigures& figures, const NightMeasureme
 {}
 <pre>{}</pre></body></html>
 )",
-                     format_latency_chart(night), absl::StrReplaceAll(format_text_report(figures), {{"&", "&amp;"}, {"<", "&lt;"}}));
+                     format_latency_chart(night),
+                     absl::StrReplaceAll(format_text_report(figures), {{"&", "&amp;"}, {"<", "&lt;"}}));
 }
 
 }  // namespace sidedb

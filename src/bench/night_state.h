@@ -47,7 +47,8 @@ struct WriteTotals {
   int64_t refresh_count = 0;
 };
 
-// Thread-safe. A read includes at least what was acknowledged before it began, and at most what was sent before it ended.
+// Thread-safe. A read includes at least what was acknowledged before it began, and at most what was sent before it
+// ended.
 class WriteCounter {
  public:
   void add_transaction(const TransactionRecord& transaction) {

@@ -19,7 +19,8 @@ GroupTotals add_up_groups(const auto& groups) {
   return totals;
 }
 
-bool are_top_customers_possible(const QueryAnswer& answer, const GroupMap& base, size_t variant, const WriteTotals& sent) {
+bool are_top_customers_possible(const QueryAnswer& answer, const GroupMap& base, size_t variant,
+                                const WriteTotals& sent) {
   if (answer != order_groups(kTopCustomers, variant, GroupMap(answer.begin(), answer.end())) ||
       answer.size() < order_groups(kTopCustomers, variant, base).size()) {
     return false;
@@ -44,7 +45,8 @@ bool are_refresh_counts_possible(const QueryAnswer& answer, const GroupMap& base
   return std::ranges::equal(answer, expected, [&](const auto& group, const auto& expected_group) {
     const int64_t created_count = group.second.row_count - expected_group.second.row_count;
     return group.first == expected_group.first &&
-           (group.first == "0" ? is_between(created_count, acknowledged.create_count, sent.create_count) : created_count == 0);
+           (group.first == "0" ? is_between(created_count, acknowledged.create_count, sent.create_count)
+                               : created_count == 0);
   });
 }
 
@@ -53,7 +55,8 @@ bool are_refresh_counts_possible(const QueryAnswer& answer, const GroupMap& base
 ScanChecker::ScanChecker(const NightState& night) : base_groups_(night.refresh_count + 1) {
   const auto for_each_map = [](const auto& visit) {
     for (size_t query = 0; query < kAnalystQueryCount; ++query) {
-      for (size_t variant = 0; variant < kQueryVariantCount; ++variant) visit(static_cast<AnalystQuery>(query), variant);
+      for (size_t variant = 0; variant < kQueryVariantCount; ++variant)
+        visit(static_cast<AnalystQuery>(query), variant);
     }
   };
   std::mutex mutex;
@@ -105,7 +108,8 @@ bool ScanChecker::is_answer_possible(AnalystQuery query, size_t variant, const Q
         return answer == order_groups(query, variant, base);
     }
   };
-  for (int64_t refresh_count = acknowledged_before.refresh_count; refresh_count <= sent_after.refresh_count; ++refresh_count) {
+  for (int64_t refresh_count = acknowledged_before.refresh_count; refresh_count <= sent_after.refresh_count;
+       ++refresh_count) {
     if (matches_base(base_groups_[refresh_count][query][variant])) return true;
   }
   return false;

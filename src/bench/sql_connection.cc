@@ -58,7 +58,8 @@ std::function<void()> SqlConnection::create_canceler() const {
   };
 }
 
-Status execute_sql(const std::string& url, const std::string& sql, const std::function<Status(const SqlRow&)>& visit_row) {
+Status execute_sql(const std::string& url, const std::string& sql,
+                   const std::function<Status(const SqlRow&)>& visit_row) {
   SIDEDB_ASSIGN(SqlConnection connection, SqlConnection::connect(url));
   return connection.execute(sql, visit_row);
 }

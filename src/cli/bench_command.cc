@@ -14,7 +14,8 @@ struct NightArguments {
 };
 
 Status run_night(const ClusterConfig& cluster, const NightArguments& arguments) {
-  LoadDriver* driver = run_synchronously(get_main_loop(), [&]() -> Task<LoadDriver*> { co_return &get_load_driver(cluster); });
+  LoadDriver* driver =
+      run_synchronously(get_main_loop(), [&]() -> Task<LoadDriver*> { co_return &get_load_driver(cluster); });
   SIDEDB_ASSIGN(const NightMeasurements night, run_booking_night(cluster, arguments.options, get_main_loop(), *driver));
   const NightFigures figures = compute_figures(cluster, arguments.options, night);
   fmt::print("{}\n", arguments.is_json ? figures.dump(2, ' ', false, NightFigures::error_handler_t::replace)
@@ -31,14 +32,18 @@ Status run_night(const ClusterConfig& cluster, const NightArguments& arguments) 
 void add_night_command(CLI::App& bench) {
   const auto arguments = std::make_shared<NightArguments>();
   NightOptions& options = arguments->options;
-  CLI::App* command = bench.add_subcommand("booking-night", "Run bookings beside refreshes and analysts, and check every answer");
+  CLI::App* command =
+      bench.add_subcommand("booking-night", "Run bookings beside refreshes and analysts, and check every answer");
   command->option_defaults()->always_capture_default();
   command->add_option("--table-rows", options.table_rows, "Initial rows of shipments")->check(CLI::Range(1e3, 1e11));
   command->add_option("--rate", options.rate, "Transactions per second")->check(CLI::Range(1.0, 1e7));
   command->add_option("--analysts", options.analyst_count, "Concurrent analysts")->check(CLI::Range(0, 1000));
-  command->add_option("--refreshes", options.refresh_count, "Consecutive refreshes")->check(CLI::Range(size_t{1}, kMaximumRefreshCount));
-  command->add_option("--connections", options.connection_count, "Connections of the booking client")->check(CLI::Range(1, 50'000));
-  command->add_option("--idle-seconds", options.idle_seconds, "Length of each idle period")->check(CLI::Range(1.0, 86'400.0));
+  command->add_option("--refreshes", options.refresh_count, "Consecutive refreshes")
+      ->check(CLI::Range(size_t{1}, kMaximumRefreshCount));
+  command->add_option("--connections", options.connection_count, "Connections of the booking client")
+      ->check(CLI::Range(1, 50'000));
+  command->add_option("--idle-seconds", options.idle_seconds, "Length of each idle period")
+      ->check(CLI::Range(1.0, 86'400.0));
   command->add_flag("--interactive", options.is_interactive, "Send one statement per round trip");
   command->add_option("--report", arguments->report_path, "The HTML report")->type_name("FILE");
   command->add_flag("--json", arguments->is_json, "Print the figures as one JSON object");
@@ -53,7 +58,8 @@ Status write_standard_output(std::string_view bytes) {
 void add_generate_command(CLI::App& bench) {
   CLI::App* generate = bench.add_subcommand("generate", "Write the booking night's rows as CSV to standard output");
   generate->require_subcommand(1);
-  set_command_action(*generate->add_subcommand("voyages", "All voyages"), [] { return write_voyages_csv(write_standard_output); });
+  set_command_action(*generate->add_subcommand("voyages", "All voyages"),
+                     [] { return write_voyages_csv(write_standard_output); });
 
   struct Arguments {
     ShipmentSet set;
@@ -62,13 +68,16 @@ void add_generate_command(CLI::App& bench) {
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* shipments = generate->add_subcommand("shipments", "The initial table or a refresh, or one part of it");
-  shipments->add_option("TABLE_ROWS", arguments->set.table_rows, "Rows of the initial table")->required()->check(CLI::Range(0.0, 1e11));
+  shipments->add_option("TABLE_ROWS", arguments->set.table_rows, "Rows of the initial table")
+      ->required()
+      ->check(CLI::Range(0.0, 1e11));
   shipments->add_option("REFRESH_ID", arguments->set.refresh_id, "0 (default) for the initial table");
   shipments->add_option("PART_INDEX", arguments->part_index, "Counted from 0");
   shipments->add_option("PART_COUNT", arguments->part_count, "1 by default")->check(CLI::Range(1, 1'000'000));
   set_command_action(*shipments, [arguments]() -> Status {
     if (arguments->part_index >= arguments->part_count) {
-      return make_error(ErrorCode::kInvalidParameterValue, "PART_INDEX {} is not below PART_COUNT {}", arguments->part_index, arguments->part_count);
+      return make_error(ErrorCode::kInvalidParameterValue, "PART_INDEX {} is not below PART_COUNT {}",
+                        arguments->part_index, arguments->part_count);
     }
     return write_shipments_csv(arguments->set, arguments->part_index, arguments->part_count, write_standard_output);
   });

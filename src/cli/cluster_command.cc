@@ -59,13 +59,14 @@ std::string find_missing_service(const ClusterConfig& cluster, const std::vector
 }
 
 // Starts those of nodes that are not running, and waits for them.
-Status start_nodes(const ClusterDirectory& directory, const ClusterConfig& cluster, const std::vector<NodeConfig>& nodes,
-                   bool needs_sql) {
+Status start_nodes(const ClusterDirectory& directory, const ClusterConfig& cluster,
+                   const std::vector<NodeConfig>& nodes, bool needs_sql) {
   SIDEDB_TRY(get_system_file_system().create_directories(directory.path + "/logs"));
   std::map<pid_t, NodeName> children;
   for (const NodeConfig& node : nodes) {
     if (find_node_process(node)) continue;
-    SIDEDB_ASSIGN(const pid_t child, start_node_process(directory.get_cluster_path(), node, directory.get_log_path(node.name)));
+    SIDEDB_ASSIGN(const pid_t child,
+                  start_node_process(directory.get_cluster_path(), node, directory.get_log_path(node.name)));
     children.emplace(child, node.name);
   }
 
@@ -91,13 +92,15 @@ Status start_cluster(const ClusterDirectory& directory, const LocalClusterOption
   if (!std::filesystem::exists(directory.get_cluster_path())) {
     SIDEDB_TRY(create_cluster_directory(directory, options));
   } else if (has_layout_options) {
-    fmt::print(stderr, "warning: {} exists and decides the nodes, ports and settings; the other options have no effect\n",
+    fmt::print(stderr,
+               "warning: {} exists and decides the nodes, ports and settings; the other options have no effect\n",
                directory.get_cluster_path());
   }
   SIDEDB_ASSIGN(const ClusterConfig cluster, read_cluster_config(directory.get_cluster_path()));
   SIDEDB_TRY(start_nodes(directory, cluster, cluster.nodes, true));
   fmt::print("{} nodes are up; the cluster file is {}\n  transactions: psql '{}'\n  scans:        psql '{}'\n",
-             cluster.nodes.size(), directory.get_cluster_path(), cluster.format_primary_url(), cluster.format_scan_url());
+             cluster.nodes.size(), directory.get_cluster_path(), cluster.format_primary_url(),
+             cluster.format_scan_url());
   return Ok{};
 }
 
@@ -143,7 +146,8 @@ void add_cluster_command(CLI::App& application) {
   CLI::App* up = add_subcommand("up", "Create or restart the cluster, and wait until SQL works");
   CLI::App* layout = up->add_option_group("Layout of a new cluster");
   add_layout_options(*layout, arguments->layout);
-  set_command_action(*up, [=] { return start_cluster(arguments->directory, arguments->layout, layout->count_all() > 0); });
+  set_command_action(*up,
+                     [=] { return start_cluster(arguments->directory, arguments->layout, layout->count_all() > 0); });
 
   set_command_action(*add_subcommand("down", "Stop every node; the data stays"),
                      [=] { return stop_cluster(arguments->directory); });

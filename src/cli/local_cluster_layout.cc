@@ -23,7 +23,8 @@ Settings choose_settings(Role role, size_t node_count) {
   const uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   // One node's share of memory_bytes / divisor.
   const auto share_memory = [&](uint64_t divisor, uint64_t minimum_mebibytes, uint64_t maximum_mebibytes) {
-    return std::clamp(memory_bytes / divisor / node_count / kMebibyte, minimum_mebibytes, maximum_mebibytes) * kMebibyte;
+    return std::clamp(memory_bytes / divisor / node_count / kMebibyte, minimum_mebibytes, maximum_mebibytes) *
+           kMebibyte;
   };
 
   Settings settings;
@@ -56,8 +57,8 @@ Status apply_override(ClusterConfig& cluster, const std::string& setting_overrid
     }
   }
   if (has_match) return Ok{};
-  return make_error(ErrorCode::kInvalidParameterValue, "--set {}: expected [ROLE.]NAME=INTEGER with a role of the cluster",
-                    setting_override);
+  return make_error(ErrorCode::kInvalidParameterValue,
+                    "--set {}: expected [ROLE.]NAME=INTEGER with a role of the cluster", setting_override);
 }
 
 Status check_ports_free(Environment& environment, size_t base_port, size_t port_count) {

@@ -11,7 +11,7 @@ struct LocalClusterOptions {
   size_t loader_count = 4;
   size_t scan_worker_count = 2;
   size_t standby_count = 1;
-  uint16_t base_port = 0;                     // zero: any free range
+  uint16_t base_port = 0;                      // zero: any free range
   std::vector<std::string> setting_overrides;  // [ROLE.]NAME=VALUE
 };
 

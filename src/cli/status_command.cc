@@ -69,8 +69,9 @@ void add_status_command(CLI::App& application) {
   const CLI::Option* json = command->add_flag("--json", "Print one JSON object, with each node's metrics");
   set_cluster_action(*command, [json](const ClusterConfig& cluster) -> Status {
     const ClusterSummary summary = run_synchronously(get_main_loop(), [&] {
- static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
- return summarize_cluster(cluster, *log_reader); });
+      static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
+      return summarize_cluster(cluster, *log_reader);
+    });
     const Json description = describe_cluster(cluster, summary);
     if (*json) {
       fmt::print("{}\n", description.dump(2, ' ', false, Json::error_handler_t::replace));

@@ -121,12 +121,14 @@ class PlacementPlanner {
   }
 
   void rebalance_shard(MapId id, const Shard& shard) {
-    if (!std::ranges::all_of(shard.replicas, [&](const NodeName& server) { return has_complete_replica(server, shard); })) {
+    if (!std::ranges::all_of(shard.replicas,
+                             [&](const NodeName& server) { return has_complete_replica(server, shard); })) {
       return;
     }
     if (shard.replicas.size() > input_.catalog.find_map(id)->replica_count) {
       loads_.add_shards(shard.replicas.front(), -1);
-      changes_.emplace_back(ChangeReplicas{id, shard.id, shard.version, {shard.replicas.begin() + 1, shard.replicas.end()}});
+      changes_.emplace_back(
+          ChangeReplicas{id, shard.id, shard.version, {shard.replicas.begin() + 1, shard.replicas.end()}});
       return;
     }
     const NodeName source = choose_replica_to_drop(shard);
@@ -189,9 +191,9 @@ std::vector<CatalogChange> plan_load_splits(const PlacementInput& input, const P
   std::vector<CatalogChange> changes;
   for (const Shard& shard : map->shards) {
     const auto first_sample = std::ranges::lower_bound(request.sample_keys, shard.range.begin);
-    const size_t sample_count = std::partition_point(first_sample, request.sample_keys.end(), [&](const auto& key) {
-                                  return shard.range.is_before_end(key);
-                                }) - first_sample;
+    const size_t sample_count = std::partition_point(first_sample, request.sample_keys.end(),
+                                                     [&](const auto& key) { return shard.range.is_before_end(key); }) -
+                                first_sample;
     const uint64_t added_bytes = request.added_bytes / request.sample_keys.size() * sample_count;
     const size_t part_count = std::min((added_bytes + target_bytes / 2) / target_bytes, sample_count);
     // A filled shard is also cut at the first sample: a load that extends the table then goes to new, empty shards.
@@ -199,7 +201,8 @@ std::vector<CatalogChange> plan_load_splits(const PlacementInput& input, const P
     SplitShard split{request.map, shard.id};
     for (size_t part = first_part; part < part_count; ++part) {
       const std::string& key = first_sample[part * sample_count / part_count];
-      if (key > (split.split_keys.empty() ? shard.range.begin : split.split_keys.back())) split.split_keys.push_back(key);
+      if (key > (split.split_keys.empty() ? shard.range.begin : split.split_keys.back()))
+        split.split_keys.push_back(key);
     }
     if (!split.split_keys.empty()) changes.emplace_back(std::move(split));
   }
