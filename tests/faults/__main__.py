@@ -4,6 +4,7 @@ import argparse
 import collections
 import json
 import shutil
+import signal
 import sys
 from pathlib import Path
 
@@ -45,6 +46,7 @@ def summarize_history(records, violations):
 
 
 def main():
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the nodes are stopped
     arguments = parse_arguments()
     directory = arguments.output_directory.resolve()
     if not arguments.check_only:
