@@ -88,7 +88,7 @@ def record_with_faults(output_directory, seed, duration, fault_count, uses_names
             injector = Injector(workload, nodes, seed)
             with recorder.run_clients():
                 while workload.get_time() < duration or injector.fault_count < fault_count:
-                    injector.run_round()
+                    injector.run_rounds()
                 nodes.wait_for_recovery()
             recorder.record_final_state()
             wait_until(lambda: cluster.get_status()["staged_bytes"] == 0, "staged_bytes is 0", 60)

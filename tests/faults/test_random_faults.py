@@ -13,7 +13,15 @@ from faults.injector.namespaces import can_create_namespaces
 def run_history_check(output_directory, *options):
     environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests")}
     run_program(
-        sys.executable, "-m", "faults", output_directory, "--duration=0", *options, env=environment, timeout=900
+        sys.executable,
+        "-m",
+        "faults",
+        output_directory,
+        "--duration=0",
+        "--faults=1",
+        *options,
+        env=environment,
+        timeout=900,
     )
     summary = json.loads((output_directory / "summary.json").read_text())
     assert summary["transactions"].keys() >= {"primary committed", "scan committed"}
@@ -22,11 +30,11 @@ def run_history_check(output_directory, *options):
 
 
 def test_process_and_disk_faults_change_no_answer(tmp_path):
-    summary = run_history_check(tmp_path, "--seed=1", "--faults=25")
-    assert summary["faults"].keys() >= {"kill", "pause"}
+    summary = run_history_check(tmp_path, "--seed=1")
+    assert summary["faults"].keys() >= {"kill", "pause", "empty directory"}
 
 
 @pytest.mark.skipif(not can_create_namespaces(), reason="namespaces need root and iproute2")
 def test_partitions_and_full_disks_change_no_answer(tmp_path):
-    summary = run_history_check(tmp_path, "--seed=2", "--faults=20", "--namespaces")
-    assert any("partition" in kind for kind in summary["faults"])
+    summary = run_history_check(tmp_path, "--seed=2", "--namespaces")
+    assert "full disk" in summary["faults"] and any("partition" in kind for kind in summary["faults"])

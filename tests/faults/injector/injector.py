@@ -40,16 +40,15 @@ class Injector:
         # Nothing can reveal an old log directory while the only other node that knew better is down.
         self.has_old_log_directory = False
 
-    def run_round(self):
-        round_weights = {
-            self.inject_outages: 10,
-            self.inject_data_loss: 6,
-            self.lose_longest_log: 1,
-            self.kill_everything: 1,
-        }
+    def run_rounds(self):
+        """Runs every kind of round, in random order."""
+        rounds = [self.inject_outages] * 4 + [self.inject_data_loss] * 4 + [self.lose_longest_log, self.kill_everything]
         if self.nodes.network:
-            round_weights |= {self.inject_partition: 5, self.inject_full_disks: 2}
-        inject_faults = self.generator.choices(list(round_weights), round_weights.values())[0]
+            rounds += [self.inject_partition] * 3 + [self.inject_full_disks]
+        for inject_faults in self.generator.sample(rounds, len(rounds)):
+            self.run_round(inject_faults)
+
+    def run_round(self, inject_faults):
         has_data_loss = inject_faults in (self.inject_data_loss, self.lose_longest_log)
         needs_recovery = self.generator.random() < 0.7 or has_data_loss
         status = self.nodes.wait_for_recovery() if needs_recovery else self.nodes.cluster.get_status()

@@ -24,7 +24,7 @@ for patch in "$@"; do
   make -C "$output_directory/clone" build >"$output_directory/$name.build.log"
   for seed in $(seq $seed_count); do
     run_directory=$output_directory/$name-$seed
-    python -m faults "$run_directory" --seed="$seed" --duration=60 --namespaces >"$run_directory.log" || true
+    python -m faults "$run_directory" --seed="$seed" --duration=30 --namespaces >"$run_directory.log" || true
     if violation=$(grep --max-count=1 "^$expected_rule: " "$run_directory.log"); then
       echo "$name, seed $seed: $violation"
       continue 2
