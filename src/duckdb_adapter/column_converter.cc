@@ -8,7 +8,6 @@
 namespace sidedb {
 namespace {
 
-using duckdb::LogicalTypeId;
 using duckdb::PhysicalType;
 
 // A scan thread alternates between the few segments that overlap at its position.

@@ -82,7 +82,7 @@ class QueryTranslator {
       if (field.type != PROTOBUF_C_TYPE_MESSAGE || is_other_alternative) continue;
       std::span children(reinterpret_cast<const ProtobufCMessage* const*>(base + field.offset), 1);
       if (field.label == PROTOBUF_C_LABEL_REPEATED) {
-        children = {load_fixed<const ProtobufCMessage* const*>(base + field.offset),
+        children = {*reinterpret_cast<const ProtobufCMessage* const* const*>(base + field.offset),
                     load_fixed<size_t>(base + field.quantifier_offset)};
       }
       for (const ProtobufCMessage* child : children) {

@@ -95,7 +95,7 @@ Task<> fetch_ranges(FetchContext context, std::shared_ptr<BatchQueue> queue, Sca
   while (std::optional<KeyRange> range = queue->take_range()) {
     scan.request.range = *std::move(range);
     const Status status = co_await fetch_range(context, *queue, scan);
-    if (!status) queue->fail_scan(status.get_error());
+    if (!status) queue->fail_scan(describe_read_failure(status.get_error()));
     if (queue->has_failed()) break;
   }
 }
@@ -112,6 +112,11 @@ class QueueReader final : public BatchStream {
 };
 
 }  // namespace
+
+Error describe_read_failure(Error error) {
+  error.message = fmt::format("cannot read from the page servers: {}", error.message);
+  return error;
+}
 
 std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards, ScanRange scan) {
   std::vector<KeyRange> ranges;

@@ -2,6 +2,7 @@
 
 #include "pgwire/wire_server.h"
 #include "runtime/file_system.h"
+#include "runtime/rpc.h"
 #include "scan/scan_session.h"
 
 namespace sidedb {

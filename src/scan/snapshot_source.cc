@@ -43,8 +43,7 @@ class SnapshotSource::Snapshot final : public TableSource {
 
 SnapshotSource::SnapshotSource(const ClusterConfig& cluster, const Settings& settings, ReadLease& lease,
                                ScanMetrics& metrics)
-    : cluster_(cluster),
-      lease_(lease),
+    : lease_(lease),
       log_reader_(LogReader::create(cluster)),
       page_client_(PageClient::create(cluster, std::bind_front(&SnapshotSource::get_routing_catalog, this))),
       fetch_context_{get_current_loop(), *page_client_, metrics, settings.thread_count + 1} {}
@@ -54,7 +53,9 @@ Task<Result<Lsn>> SnapshotSource::read_latest_lsn() { return log_reader_->read_l
 Task<Result<SnapshotPointer>> SnapshotSource::pin_snapshot(Lsn lsn, bool is_recent) {
   ReadLease::Pin pin = lease_.add_pin(lsn);
   if (!is_recent) lease_.request_renewal();
-  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await page_client_->read_catalog_at(lsn));
+  const Result<CatalogPointer> result = co_await page_client_->read_catalog_at(lsn);
+  if (!result) co_return describe_read_failure(result.get_error());
+  const CatalogPointer& catalog = *result;
   if (catalog->lsn > newest_catalog_->lsn) newest_catalog_ = catalog;
   std::erase_if(pinned_catalogs_, [&](const auto& other) { return other.expired() || other.lock() == catalog; });
   pinned_catalogs_.push_back(catalog);
@@ -78,16 +79,11 @@ Task<> SnapshotSource::refresh_row_counts(const Catalog& catalog) {
     return std::max(map.second->placement_lsn, map.second->last_publish_lsn) > row_count_lsn_;
   });
   if (!has_changed && get_monotonic_time() < row_count_expiry_) co_return;
-  std::vector<Task<Result<ServerReport>>> calls;
-  for (const NodeConfig* server : cluster_.list_nodes(Role::kPageServer)) {
-    calls.push_back(
-        channels_.get_channel(server->get_rpc_address()).call(GetServerReport{catalog.lsn}, kReportTimeout));
-  }
-  const std::vector<Result<ServerReport>> reports = co_await wait_for_all(std::move(calls));
+  const auto reports = co_await page_client_->read_server_reports(kReportTimeout);
   row_count_expiry_ = get_monotonic_time() + kRowCountLifetime;
   row_count_lsn_ = catalog.lsn;
   std::map<ShardId, uint64_t> row_counts;
-  for (const Result<ServerReport>& report : reports) {
+  for (const auto& [server, report] : reports) {
     if (!report) continue;
     for (const ReplicaReport& replica : report->replicas) {
       if (replica.is_complete) row_counts[replica.shard] = replica.row_count;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "log_client/log_reader.h"
-#include "runtime/rpc.h"
 #include "scan/batch_fetcher.h"
 #include "scan/read_lease.h"
 
@@ -29,7 +28,6 @@ class SnapshotSource {
 
   Task<CatalogPointer> get_routing_catalog(MapId map, bool is_stale);
 
-  const ClusterConfig& cluster_;
   ReadLease& lease_;
   std::unique_ptr<LogReader> log_reader_;
   std::unique_ptr<PageClient> page_client_;
@@ -38,7 +36,6 @@ class SnapshotSource {
   CatalogPointer newest_catalog_ = std::make_shared<Catalog>();
   std::vector<std::weak_ptr<const Catalog>> pinned_catalogs_;
 
-  RpcChannelPool channels_;
   TimePoint row_count_expiry_;
   Lsn row_count_lsn_;
   std::mutex row_count_mutex_;

@@ -1,0 +1,134 @@
+// Batch fetching and lease renewal against a fake PageClient.
+#include <gmock/gmock.h>
+
+#include "runtime/system_environment.h"
+#include "scan/batch_fetcher.h"
+#include "scan/read_lease.h"
+#include "storage/shard_view.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kBatchesPerRange = 10;
+
+class FakePageClient : public PageClient {
+ public:
+  Task<Result<RowReadResult>> read_row(RowRead /*read*/) override { abort_process("unexpected call"); }
+  Task<Result<RangeReadResult>> read_range(ReadRange /*read*/) override { abort_process("unexpected call"); }
+  Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict /*request*/) override {
+    abort_process("unexpected call");
+  }
+  Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad /*request*/) override { abort_process("unexpected call"); }
+  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(Duration /*timeout*/) override {
+    abort_process("unexpected call");
+  }
+  Task<Result<CatalogPointer>> read_catalog_at(Lsn /*lsn*/) override { abort_process("unexpected call"); }
+
+  // Each range takes kBatchesPerRange empty batches; the resume key grows by one byte.
+  Task<Result<ScanResponse>> scan_range(ScanRange scan) override {
+    const std::string begin = scan.request.range.begin;
+    scanned_keys.push_back(begin);
+    if (begin == failing_key) co_return Error{ErrorCode::kSnapshotTooOld, "too old"};
+    SIDEDB_CO_ASSIGN(ScanResponse response, sidedb::scan_range(ShardView{}, scan.request));
+    response.resume_key = begin.size() < kBatchesPerRange ? begin + "x" : "";
+    co_return response;
+  }
+
+  Task<std::map<NodeName, Result<ServerProgress>>> renew_read_lease(RenewReadLease lease,
+                                                                    Duration /*timeout*/) override {
+    leases[lease.holder] = lease.lsn;
+    renewed.notify();
+    const Result<ServerProgress> result = lease.lsn && lease.lsn < history_start
+                                              ? Result<ServerProgress>(Error{ErrorCode::kSnapshotTooOld, "too old"})
+                                              : ServerProgress{};
+    co_return std::map<NodeName, Result<ServerProgress>>{{"page-1", result}};
+  }
+
+  std::vector<std::string> scanned_keys;
+  std::string failing_key;
+  Lsn history_start;
+  std::map<uint64_t, Lsn> leases;
+  Notifier renewed;
+};
+
+class FetchAndLeaseTest : public testing::Test {
+ public:
+  void TearDown() override { environment->stop(); }
+
+  // Scans the shards ["a", "b"), ["b", "c") and ["c", "d"), two at a time.
+  std::unique_ptr<BatchStream> start_scan() {
+    const ShardMap shards{
+        .shards = {{.range = {"", "b"}}, {.range = {"b", "c"}}, {.range = {"c", "e"}}, {.range = {"e", ""}}}};
+    return start_fetching({loop, page_client, metrics, 2}, shards, {MapId(1), {.range = {"a", "d"}}});
+  }
+
+  // The fake never suspends, so the fetchers are blocked or finished once the loop is idle.
+  std::vector<std::string> list_scanned_keys() {
+    return run_synchronously(loop, [&]() -> Task<std::vector<std::string>> {
+      for (int i = 0; i < 10; ++i) co_await yield_to_loop();
+      co_return page_client.scanned_keys;
+    });
+  }
+
+  std::vector<Lsn> renew_leases() {
+    return run_synchronously(loop, [&]() -> Task<std::vector<Lsn>> {
+      page_client.leases.clear();
+      lease.request_renewal();
+      co_await page_client.renewed.wait_for(1h);
+      std::vector<Lsn> positions;
+      positions.reserve(page_client.leases.size());
+      for (const auto& [holder, lsn] : page_client.leases) positions.push_back(lsn);
+      co_return positions;
+    });
+  }
+
+  static Result<size_t> count_batches(BatchStream& stream) {
+    for (size_t count = 0;; ++count) {
+      SIDEDB_ASSIGN(const ScanBatchPointer batch, stream.read_batch(1h).value());
+      if (!batch) return count;
+    }
+  }
+
+  std::unique_ptr<SystemEnvironment> environment = SystemEnvironment::create();
+  EventLoop& loop = environment->create_event_loop("test", Priority::kForeground);
+  FakePageClient page_client;
+  ScanMetrics metrics;
+  ReadLease lease;
+};
+
+TEST_F(FetchAndLeaseTest, ScanReadsEachOverlappingShardOnce) {
+  EXPECT_EQ(*count_batches(*start_scan()), 3 * kBatchesPerRange);
+  EXPECT_THAT(list_scanned_keys(), testing::IsSupersetOf({"a", "b", "c", "cxxxxxxxxx"}));
+}
+
+TEST_F(FetchAndLeaseTest, FetchingWaitsForTheReaderAndEndsWithIt) {
+  std::unique_ptr<BatchStream> stream = start_scan();
+  EXPECT_EQ(list_scanned_keys().size(), 4);
+  ASSERT_TRUE(stream->read_batch(1h));
+  EXPECT_EQ(list_scanned_keys().size(), 5);
+  stream.reset();
+  EXPECT_EQ(list_scanned_keys().size(), 5);
+}
+
+TEST_F(FetchAndLeaseTest, FailedRangeFailsTheScan) {
+  page_client.failing_key = "bxx";
+  EXPECT_TRUE(count_batches(*start_scan()).has_error(ErrorCode::kSnapshotTooOld));
+}
+
+TEST_F(FetchAndLeaseTest, LeaseFollowsTheOldestPinThatStillHasHistory) {
+  page_client.history_start = Lsn(20);
+  spawn_on(loop, [&] { return lease.renew_periodically(page_client, 1h); });
+  ReadLease::Pin middle_pin = lease.add_pin(Lsn(30));
+  ReadLease::Pin newest_pin = lease.add_pin(Lsn(40));
+  EXPECT_THAT(renew_leases(), testing::ElementsAre(Lsn(30)));
+  ReadLease::Pin expired_pin = lease.add_pin(Lsn(10));
+  EXPECT_THAT(renew_leases(), testing::UnorderedElementsAre(Lsn(10), Lsn(30)));
+  expired_pin.reset();
+  middle_pin.reset();
+  EXPECT_THAT(renew_leases(), testing::ElementsAre(Lsn(40)));
+  newest_pin.reset();
+  EXPECT_THAT(renew_leases(), testing::ElementsAre(Lsn()));
+}
+
+}  // namespace
+}  // namespace sidedb

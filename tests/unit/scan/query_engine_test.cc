@@ -1,0 +1,227 @@
+// Runs queries on real segments, without a cluster.
+#include "duckdb_adapter/query_engine.h"
+
+#include <future>
+#include <random>
+
+#include "duckdb_adapter/query_translator.h"
+#include "pgwire/message_io.h"
+#include "types/key_encoding.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using Rows = std::vector<std::string>;
+
+std::string encode_key(int64_t id) {
+  std::string key;
+  append_key_part(key, {{TypeId::kBigint}}, Cell::make_integer(id));
+  return key;
+}
+
+// The table items (id bigint PRIMARY KEY, amount integer, category text, address text).
+class ViewSource : public TableSource {
+ public:
+  ViewSource() {
+    catalog_.tables[MapId(1)] = std::make_shared<Table>(Table{MapId(1),
+                                                              "items",
+                                                              {{ColumnId(1), "id", {TypeId::kBigint}},
+                                                               {ColumnId(2), "amount", {TypeId::kInteger}},
+                                                               {ColumnId(3), "category", {TypeId::kText}},
+                                                               {ColumnId(4), "address", {TypeId::kText}}},
+                                                              {{ColumnId(1)}}});
+  }
+
+  Lsn get_lsn() const override { return Lsn::get_maximum(); }
+  const Catalog& get_catalog() const override { return catalog_; }
+  uint64_t estimate_row_count(MapId /*table*/) const override { return 1000; }
+
+  std::unique_ptr<BatchStream> start_scan(MapId /*table*/, ScanRequest request) const override {
+    request.lsn = get_lsn();
+    request.target_bytes = 32 << 10;
+    last_request = request;
+    auto stream = std::make_unique<Stream>(*this);
+    for (bool is_done = request.range.is_empty(); !is_done;) {
+      ScanResponse response = *scan_range(view, request);
+      stream->batches.push_back(*ScanBatch::parse_bytes(std::move(response.batch)));
+      is_done = response.resume_key.empty();
+      request.range.begin = response.resume_key;
+    }
+    return stream;
+  }
+
+  ShardView view;
+  // What a stream returns after its batches; nullopt for a page server that does not answer.
+  std::optional<Result<ScanBatchPointer>> stream_end = ScanBatchPointer();
+  mutable ScanRequest last_request;
+  mutable std::atomic<bool> has_reached_end = false;
+
+ private:
+  struct Stream : BatchStream {
+    explicit Stream(const ViewSource& owner) : source(owner) {}
+
+    std::optional<Result<ScanBatchPointer>> read_batch(Duration /*timeout*/) override {
+      if (const size_t index = next_index++; index < batches.size()) return batches[index];
+      source.has_reached_end = true;
+      source.has_reached_end.notify_all();
+      return source.stream_end;
+    }
+
+    const ViewSource& source;
+    std::vector<ScanBatchPointer> batches;
+    std::atomic<size_t> next_index = 0;
+  };
+
+  Catalog catalog_;
+};
+
+struct Item {
+  std::optional<int64_t> amount;
+  std::optional<std::string> category;
+  std::string address;
+};
+
+class QueryEngineTest : public StorageTest {
+ public:
+  // Adds a run that replaces a random third of the rows. Each run has other dictionaries.
+  void add_run(uint64_t lsn, int category_count) {
+    std::vector<KeyedVersion> versions;
+    for (int64_t id = -10'000; id < 20'000; ++id) {
+      if (random() % 3 != 0) continue;
+      Item& item = items[id] = {.address = make_address(random())};
+      if (random() % 10 != 0) item.amount = static_cast<int64_t>(random() % 1000) - 500;
+      if (random() % 10 != 0) item.category = fmt::format("long category {}", random() % category_count);
+      const std::string row = make_row(
+          {Cell::make_integer(id), item.amount ? Cell::make_integer(*item.amount) : Cell::make_null(),
+           item.category ? Cell::make_bytes(*item.category) : Cell::make_null(), Cell::make_bytes(item.address)});
+      versions.push_back({encode_key(id), {VersionKind::kRow, make_stamp(lsn), row}});
+    }
+    source->view.runs.push_back(build_run(versions));
+  }
+
+  std::unique_ptr<Query> create_query(const std::string& sql) const {
+    return engine->create_query({translate_query(sql, **ParseTree::parse(sql))->sql, source});
+  }
+
+  // The first column of the result, sorted, fetched row_limit rows at a time.
+  static Result<Rows> fetch_column(Query& query, uint64_t row_limit = UINT64_MAX) {
+    SIDEDB_ASSIGN(const QueryDescription description, query.describe({}));
+    SIDEDB_TRY(query.start({}, {}));
+    const std::vector<WireFormat> formats(description.columns.size());
+    Rows rows;
+    for (bool is_last = false; !is_last;) {
+      SIDEDB_ASSIGN(const EncodedRows encoded, query.fetch_rows({description.columns, formats}, row_limit));
+      EXPECT_LE(encoded.row_count, row_limit);
+      is_last = encoded.is_last;
+      for (ByteReader reader(encoded.messages); !reader.is_at_end();) {
+        reader.read_bytes(kMessageHeaderBytes + sizeof(int16_t));
+        rows.emplace_back(reader.read_bytes(load_big_endian<uint32_t>(reader.read_bytes(sizeof(uint32_t)).data())));
+      }
+    }
+    std::ranges::sort(rows);
+    return rows;
+  }
+
+  void expect_filtered_rows(const std::string& condition, absl::FunctionRef<bool(int64_t, const Item&)> is_expected) {
+    Rows expected;
+    for (const auto& [id, item] : items) {
+      if (!is_expected(id, item)) continue;
+      expected.push_back(
+          fmt::format("{}|{}|{}|{}", id, item.amount.value_or(999), item.category.value_or("-"), item.address));
+    }
+    std::ranges::sort(expected);
+    const std::string sql =
+        "SELECT id || '|' || coalesce(amount, 999) || '|' || coalesce(category, '-') || '|' || address FROM items "
+        "WHERE ";
+    EXPECT_TRUE(*fetch_column(*create_query(sql + condition), 777) == expected) << condition;
+  }
+
+  std::mt19937_64 random{1};
+  std::map<int64_t, Item> items;
+  std::shared_ptr<ViewSource> source = std::make_shared<ViewSource>();
+  std::unique_ptr<QueryEngine> engine = *QueryEngine::create({3, 256 << 20, testing::TempDir()});
+};
+
+TEST_F(QueryEngineTest, FiltersMatchTheModelOnOverlappingRuns) {
+  for (const int category_count : {5, 40, 2500}) {
+    add_run(category_count, category_count);
+    expect_filtered_rows("true", [](int64_t, const Item&) { return true; });
+    expect_filtered_rows("category IS NULL", [](int64_t, const Item& item) { return !item.category; });
+    for (int i = 0; i < 4; ++i) {
+      const int64_t id_limit = static_cast<int64_t>(random() % 30'000) - 10'000;
+      const int64_t amount_limit = static_cast<int64_t>(random() % 1000) - 500;
+      const std::string category = fmt::format("long category {}", random() % 5);
+      const std::string digit = std::to_string(random() % 10);
+      expect_filtered_rows(
+          fmt::format("id > {} AND amount <= {} AND category <> '{}'", id_limit, amount_limit, category),
+          [&](int64_t id, const Item& item) {
+            return id > id_limit && item.amount && item.amount <= amount_limit && item.category &&
+                   item.category != category;
+          });
+      expect_filtered_rows(
+          fmt::format("id < {} AND address LIKE '%{}%' AND category >= '{}'", id_limit, digit, category),
+          [&](int64_t id, const Item& item) {
+            return id < id_limit && item.address.find(digit) != std::string::npos && item.category >= category;
+          });
+    }
+  }
+}
+
+TEST_F(QueryEngineTest, GroupsMatchTheModelAcrossDictionaries) {
+  add_run(1, 5);
+  add_run(2, 40);
+  std::map<std::string, int64_t> sums;
+  for (const auto& [id, item] : items) sums[item.category.value_or("-")] += id;
+  Rows expected;
+  for (const auto& [category, sum] : sums) expected.push_back(fmt::format("{}|{}", category, sum));
+  std::ranges::sort(expected);
+  EXPECT_EQ(
+      *fetch_column(*create_query("SELECT coalesce(category, '-') || '|' || sum(id) FROM items GROUP BY category")),
+      expected);
+}
+
+TEST_F(QueryEngineTest, RequestsOnlyTheNeededColumnsAndKeys) {
+  ASSERT_TRUE(fetch_column(*create_query("SELECT category FROM items WHERE id > 5 AND id <= 9")));
+  EXPECT_THAT(source->last_request.columns, testing::UnorderedElementsAre(ColumnId(1), ColumnId(3)));
+  EXPECT_EQ(source->last_request.range, (KeyRange{encode_key(6), encode_key(10)}));
+
+  ASSERT_TRUE(fetch_column(*create_query("SELECT id FROM items WHERE category = 'a'")));
+  ASSERT_EQ(source->last_request.bounds.size(), 1);
+  EXPECT_EQ(source->last_request.bounds[0].minimum, ColumnBounds::Bound("a"));
+  EXPECT_EQ(source->last_request.bounds[0].maximum, ColumnBounds::Bound("a"));
+
+  ASSERT_TRUE(fetch_column(*create_query("SELECT count(*) FROM items")));
+  EXPECT_THAT(source->last_request.columns, testing::IsEmpty());
+}
+
+TEST_F(QueryEngineTest, ScanErrorKeepsItsCodeAndText) {
+  add_run(1, 5);
+  source->stream_end = Error{ErrorCode::kSnapshotTooOld, "history is \"gone\"", "detail", "hint"};
+  for (const char* sql : {"SELECT count(*) FROM items", "SELECT address FROM items"}) {
+    const Result<Rows> rows = fetch_column(*create_query(sql));
+    ASSERT_TRUE(rows.has_error(ErrorCode::kSnapshotTooOld)) << sql;
+    EXPECT_EQ(rows.get_error().message, "history is \"gone\"");
+    EXPECT_EQ(rows.get_error().hint, "hint");
+  }
+}
+
+TEST_F(QueryEngineTest, InterruptEndsTheWaitForBatches) {
+  source->stream_end = std::nullopt;
+  const std::unique_ptr<Query> query = create_query("SELECT count(*) FROM items");
+  std::future<Result<Rows>> rows = std::async(std::launch::async, [&] { return fetch_column(*query); });
+  source->has_reached_end.wait(false);
+  query->interrupt({ErrorCode::kAdminShutdown, "terminated"});
+  EXPECT_TRUE(rows.get().has_error(ErrorCode::kAdminShutdown));
+}
+
+// The translator refuses these first; the engine must not depend on that.
+TEST_F(QueryEngineTest, EngineRefusesUntranslatedStatements) {
+  for (const char* sql : {"CREATE VIEW items AS SELECT 1", "SET threads = 1", "EXPLAIN ANALYZE CREATE TABLE t (a int)",
+                          "SELECT 1; SELECT 2", "FROM query('SELECT 1')", "FROM duckdb_settings()"}) {
+    EXPECT_TRUE(engine->create_query({sql, source})->start({}, {}).has_error(ErrorCode::kFeatureNotSupported)) << sql;
+  }
+}
+
+}  // namespace
+}  // namespace sidedb
