@@ -35,6 +35,8 @@ void Session::begin_statement() {
   // The announced position is read first, so a read lease that was computed without it is not above the snapshot.
   owner_.set_snapshot(shared_.sequencer.get_visible_lsn());
   snapshot_ = shared_.sequencer.get_visible_lsn();
+  // Otherwise a scan that starts after this statement's reply could lack a commit that later statements will show.
+  if (isolation_level_ == IsolationLevel::kRepeatableRead) transaction_.observe_lsn(snapshot_);
 }
 
 Task<Status> Session::commit() {

@@ -89,6 +89,21 @@ TEST(TransactionTest, ReplyNeedsTheLease) {
   });
 }
 
+TEST(TransactionTest, RepeatableReadSnapshotAndCurrentLsnWaitForEveryBufferedCommit) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    fixture.get_cluster().is_log_paused = true;
+    const SessionPointer writer = fixture.begin_session();
+    co_await write_text(*writer, "a", "1");
+    EXPECT_TRUE(co_await writer->commit());
+
+    const SessionPointer snapshot_holder = fixture.begin_session(IsolationLevel::kRepeatableRead);
+    EXPECT_EQ(get_error_code(co_await snapshot_holder->wait_until_durable()), ErrorCode::kOutcomeUnknown);
+    const SessionPointer position_reader = fixture.begin_session();
+    EXPECT_EQ(position_reader->get_current_lsn(), writer->get_current_lsn());
+    EXPECT_EQ(get_error_code(co_await position_reader->wait_until_durable()), ErrorCode::kOutcomeUnknown);
+  });
+}
+
 TEST(TransactionTest, CommitWaitsWhileTheLogIsFarBehind) {
   simulate_engine(
       [](EngineFixture& fixture) -> Task<> {
