@@ -71,9 +71,7 @@ def run_local_nodes(cluster, seed, uses_namespaces):
         nodes.wait_for_recovery()
         yield nodes
     finally:
-        final_status = cluster.run_command("status", "--json", check=False).stdout
         nodes.kill_nodes(list(nodes.processes))
-        (cluster.directory / "final_status.json").write_text(final_status)
 
 
 def record_with_faults(output_directory, seed, duration, fault_count, uses_namespaces):

@@ -1,6 +1,7 @@
 """The processes and the data directories of a local cluster."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -71,6 +72,7 @@ class NodeProcesses:
         def get_recovered_status():
             self.assert_running()
             status = self.cluster.get_status()
+            (self.cluster.directory / "last_status.json").write_text(json.dumps(status, indent=2))
             return is_recovered(status) and status
 
         return wait_until(get_recovered_status, "all nodes are up and all shards are replicated", RECOVERY_TIMEOUT)
