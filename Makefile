@@ -4,19 +4,24 @@ DEPENDENCY_DIRECTORY ?= $(CURDIR)/.deps
 SANITIZER ?=
 comma := ,
 BUILD_DIRECTORY ?= build/$(if $(SANITIZER),$(subst $(comma),-,$(SANITIZER)),release)
+# Only the release build is installed into build/install.
+INSTALL_DIRECTORY := $(abspath $(if $(SANITIZER),$(BUILD_DIRECTORY),build)/install)
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 
 export PATH := $(DEPENDENCY_DIRECTORY)/env/bin:$(PATH)
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := true
+# Abseil's headers poison hash table slots that its library, which is built without sanitizers, does not unpoison.
+export ASAN_OPTIONS ?= allow_user_poisoning=0
+export UBSAN_OPTIONS ?= print_stacktrace=1
 CPP_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
 
 .PHONY: dependencies configure compile build test unit-test cluster-test lint format demo package install clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target sidedb
-	cmake --install $(BUILD_DIRECTORY) --prefix $(CURDIR)/build/install >/dev/null
+	cmake --install $(BUILD_DIRECTORY) --prefix $(INSTALL_DIRECTORY) >/dev/null
 
 dependencies:
 	@scripts/install_dependencies.sh $(DEPENDENCY_DIRECTORY)
@@ -35,7 +40,7 @@ unit-test: compile
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout 900 --output-on-failure
 
 cluster-test: build
-	pytest --numprocesses $$(( ($(JOBS) + 7) / 8 )) $(PYTEST_ARGUMENTS)
+	SIDEDB_EXECUTABLE=$(INSTALL_DIRECTORY)/bin/sidedb pytest --numprocesses $$(( ($(JOBS) + 7) / 8 )) $(PYTEST_ARGUMENTS)
 
 # FILES restricts clang-tidy to the given source files.
 lint: configure
@@ -51,7 +56,7 @@ format: dependencies
 	ruff format .
 
 demo: build
-	scripts/run_demo.sh build/install/bin/sidedb
+	scripts/run_demo.sh $(INSTALL_DIRECTORY)/bin/sidedb
 
 package: build
 	tar -czf build/sidedb-linux-$$(uname -m).tar.gz -C build --transform 's/^install/sidedb/' install
