@@ -35,10 +35,12 @@ struct NodeConfig {
   static constexpr uint16_t kPortsPerNode = 3;
   // RPCs of transactions, leases and status.
   Address get_rpc_address() const { return {host, port}; }
-  // RPCs of loads, scans and repair. On the gateway: the SQL address that follows the primary.
+  // RPCs of loads and scans. On the gateway: the SQL address that follows the primary.
   Address get_bulk_address() const { return {host, static_cast<uint16_t>(port + 1)}; }
   // The PostgreSQL protocol, on primaries, scan workers and the gateway.
   Address get_sql_address() const { return {host, static_cast<uint16_t>(port + 2)}; }
+  // File copies between page servers, which have no SQL address.
+  Address get_repair_address() const { return get_sql_address(); }
 };
 
 struct ClusterConfig {

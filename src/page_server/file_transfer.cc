@@ -20,6 +20,10 @@ Task<Result<std::string>> FileTransfer::serve_file_part(ReadFilePart request) {
 }
 
 Task<Result<SegmentPointer>> FileTransfer::fetch_segment(const NodeConfig& peer, Fetch fetch) {
+  co_return co_await run_on_loop(loop_, [&] { return run_fetch(peer, fetch); });
+}
+
+Task<Result<SegmentPointer>> FileTransfer::run_fetch(const NodeConfig& peer, const Fetch& fetch) {
   const bool is_small = fetch.source.size_bytes <= kUploadPartBytes;
   const Semaphore::Permit permit = co_await (is_small ? small_fetches_ : large_fetches_).acquire();
   SegmentReceiver receiver(directory_, fetch.reserved_disk_bytes);
@@ -34,7 +38,7 @@ Task<Result<SegmentPointer>> FileTransfer::fetch_segment(const NodeConfig& peer,
 }
 
 Task<Status> FileTransfer::fetch_parts(const NodeConfig& peer, const StoredSegment& source, SegmentReceiver& receiver) {
-  RpcChannel& channel = channels_.get_channel(peer.get_bulk_address());
+  RpcChannel& channel = channels_.get_channel(peer.get_repair_address());
   const uint64_t part_count = (source.size_bytes + kUploadPartBytes - 1) / kUploadPartBytes;
   std::deque<Future<Result<std::string>>> responses;
   for (uint32_t part_index = 0; part_index < part_count; ++part_index) {

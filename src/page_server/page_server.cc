@@ -3,7 +3,8 @@
 //   foreground loop, read pool    reads of transactions
 //   apply loop                    the log, and every change of the replicas
 //   flush, checkpoint and urgent compaction pools
-//   bulk loop, bulk pool          scans, uploads and copies, at idle priority
+//   repair loop, repair pool      file copies between page servers
+//   bulk loop, bulk pool          scans and uploads, at idle priority
 //   compaction pool               compaction and scrubbing, at idle priority
 #include "page_server/page_server.h"
 
@@ -24,28 +25,34 @@ namespace {
 constexpr size_t kReadThreadCount = 16;
 // The second thread lets an export's flush overtake a large one.
 constexpr size_t kFlushThreadCount = 2;
+// The second thread transfers parts while the first verifies a file.
+constexpr size_t kRepairThreadCount = 2;
 
 struct Executors {
   Executors(Environment& environment, const Settings& settings)
       : compaction_thread_count(std::max<size_t>(1, settings.thread_count / 2)),
         apply_loop(environment.create_event_loop("apply", Priority::kForeground)),
+        repair_loop(environment.create_event_loop("repair", Priority::kForeground)),
         bulk_loop(environment.create_event_loop("bulk", Priority::kBulk)),
         read_pool(environment.create_thread_pool("read", kReadThreadCount, Priority::kForeground)),
         flush_pool(environment.create_thread_pool("flush", kFlushThreadCount, Priority::kForeground)),
         checkpoint_pool(environment.create_thread_pool("checkpoint", 1, Priority::kForeground)),
         urgent_compaction_pool(environment.create_thread_pool("urgent-compact", 1, Priority::kForeground)),
         probe_pool(environment.create_thread_pool("probe", 1, Priority::kForeground)),
+        repair_pool(environment.create_thread_pool("repair-work", kRepairThreadCount, Priority::kForeground)),
         bulk_pool(environment.create_thread_pool("bulk-work", settings.thread_count, Priority::kBulk)),
         compaction_pool(environment.create_thread_pool("compact", compaction_thread_count, Priority::kBulk)) {}
 
   size_t compaction_thread_count;
   EventLoop& apply_loop;
+  EventLoop& repair_loop;
   EventLoop& bulk_loop;
   Executor& read_pool;
   Executor& flush_pool;
   Executor& checkpoint_pool;
   Executor& urgent_compaction_pool;
   Executor& probe_pool;
+  Executor& repair_pool;
   Executor& bulk_pool;
   Executor& compaction_pool;
 };
@@ -109,9 +116,9 @@ class PageServer : public Node {
         checkpointer_(store_, *directory_, executors.checkpoint_pool, std::move(orphan_files)),
         flusher_(store_, *directory_, checkpointer_, executors.flush_pool),
         compactor_(store_, *directory_, checkpointer_),
-        transfer_(*directory_, executors.bulk_pool),
+        transfer_(*directory_, executors.repair_loop, executors.repair_pool),
         exporter_(store_, checkpointer_, flusher_),
-        copier_(cluster, store_, *directory_, checkpointer_, transfer_, executors.bulk_loop, executors.bulk_pool),
+        copier_(cluster, store_, *directory_, checkpointer_, transfer_, executors.bulk_pool),
         staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
                  executors.bulk_pool),
         row_service_(store_, prepared_loads_, executors.read_pool),
@@ -124,6 +131,7 @@ class PageServer : public Node {
     add_handlers();
     SIDEDB_TRY(foreground_server_.listen(config_.get_rpc_address()));
     SIDEDB_TRY(bulk_server_.listen(config_.get_bulk_address(), {&executors_.bulk_loop}));
+    SIDEDB_TRY(repair_server_.listen(config_.get_repair_address(), {&executors_.repair_loop}));
     executors_.apply_loop.post(
         [this, create_log_reader = std::move(create_log_reader)] { start_apply_tasks(create_log_reader()); });
     spawn_on(executors_.bulk_loop, [this] { return staging_.collect_closed_loads(); });
@@ -147,7 +155,7 @@ class PageServer : public Node {
     add_method(bulk_server_, staging_, &LoadStaging::upload_part);
     add_method(bulk_server_, staging_, &LoadStaging::finish_upload);
     add_method(bulk_server_, staging_, &LoadStaging::prepare_load);
-    add_method(bulk_server_, transfer_, &FileTransfer::serve_file_part);
+    add_method(repair_server_, transfer_, &FileTransfer::serve_file_part);
   }
 
   void start_apply_tasks(std::unique_ptr<LogReader> log_reader) {
@@ -210,6 +218,7 @@ class PageServer : public Node {
   std::optional<LogApplier> applier_;
   RpcServer foreground_server_;
   RpcServer bulk_server_;
+  RpcServer repair_server_;
 };
 
 // Blocks.

@@ -33,7 +33,7 @@ struct ReleaseExport {
   std::string corrupt_file_name;  // a file whose copy failed verification, if any
 };
 
-// ---- On the bulk address ----
+// ---- On the repair address ----
 
 // Returns up to kUploadPartBytes of a segment file. kUndefinedFile if the server does not have it.
 struct ReadFilePart {

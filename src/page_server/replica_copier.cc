@@ -16,14 +16,12 @@ bool needs_copy(const Replica& replica) { return replica.state != ReplicaState::
 }  // namespace
 
 ReplicaCopier::ReplicaCopier(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory,
-                             Checkpointer& checkpointer, FileTransfer& transfer, EventLoop& bulk_loop,
-                             Executor& bulk_pool)
+                             Checkpointer& checkpointer, FileTransfer& transfer, Executor& bulk_pool)
     : cluster_(cluster),
       store_(store),
       directory_(directory),
       checkpointer_(checkpointer),
       transfer_(transfer),
-      bulk_loop_(bulk_loop),
       bulk_pool_(bulk_pool) {
   store.add_listener(view_notifier_);
 }
@@ -112,8 +110,7 @@ Task<Status> ReplicaCopier::fetch_runs(const NodeConfig& peer, const ReplicaExpo
     // Like a compaction, a copy leaves the space that flushes need.
     const FileTransfer::Fetch fetch{segment, directory_.make_run_file_name(),
                                     store_.get_config().settings.memory_bytes};
-    const Result<SegmentPointer> copy =
-        co_await run_on_loop(bulk_loop_, [&] { return transfer_.fetch_segment(peer, fetch); });
+    const Result<SegmentPointer> copy = co_await transfer_.fetch_segment(peer, fetch);
     if (!copy) co_return Error{copy.get_error().code, copy.get_error().message, segment.file_name};
     fetched.emplace(segment.file_name, *copy);
   }

@@ -13,9 +13,8 @@ namespace sidedb {
 // Belongs to the apply loop.
 class ReplicaCopier {
  public:
-  // transfer belongs to bulk_loop.
   ReplicaCopier(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer,
-                FileTransfer& transfer, EventLoop& bulk_loop, Executor& bulk_pool);
+                FileTransfer& transfer, Executor& bulk_pool);
 
   // Never returns.
   Task<> restore_replicas();
@@ -41,7 +40,6 @@ class ReplicaCopier {
   DataDirectory& directory_;
   Checkpointer& checkpointer_;
   FileTransfer& transfer_;
-  EventLoop& bulk_loop_;
   Executor& bulk_pool_;
   RpcChannelPool channels_;
   Notifier view_notifier_;

@@ -60,8 +60,9 @@ Result<bool> RowService::read_from_memory(const ReadSnapshot& snapshot, const Ro
   SIDEDB_ASSIGN(const ShardView* contents, get_contents(snapshot, read));
   if (read.staged_load) return false;
   SIDEDB_ASSIGN(std::optional<RowVersion> version, read_cached_row(*contents, read.key, read.position.lsn));
-  if (version) result.version = *std::move(version);
-  return version.has_value();
+  if (!version) return false;
+  result.version = *std::move(version);
+  return true;
 }
 
 Result<RowReadResult> RowService::read_from_disk(const ReadSnapshot& snapshot, const RowRead& read) const {

@@ -33,7 +33,7 @@ class ScanService {
   Executor& pool_;
   // One foreground thread: probes use the page cache, whose locks an idle-priority thread must not hold.
   Executor& probe_pool_;
-  Semaphore pool_slots_;  // keeps the pool's queue short, so that uploads and copies get their share
+  Semaphore pool_slots_;  // keeps the pool's queue short, so that uploads get their share
   std::atomic<uint64_t> sent_bytes_ = 0;
 };
 

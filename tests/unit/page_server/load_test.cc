@@ -148,7 +148,8 @@ TEST_F(PageServerLoadTest, RefusesCorruptObjectsAndInvalidRequests) {
 
   EXPECT_TRUE(call_bulk(kServerA, UploadPart{load.manifest.load, {}, 0, "unaligned"})
                   .has_error(ErrorCode::kInvalidParameterValue));
-  EXPECT_TRUE(call_bulk(kServerA, ReadFilePart{"../checkpoint"}).has_error(ErrorCode::kInvalidParameterValue));
+  EXPECT_TRUE(call_address(config.find_node(kServerA)->get_repair_address(), ReadFilePart{"../checkpoint"})
+                  .has_error(ErrorCode::kInvalidParameterValue));
   TestLoad unsorted = load;
   std::ranges::reverse(unsorted.manifest.objects);
   EXPECT_TRUE(prepare_load(kServerA, unsorted).has_error(ErrorCode::kInvalidParameterValue));

@@ -40,6 +40,13 @@ class PageServerCluster {
   const Shard& get_shard(MapId map, uint64_t key_number) const;
 
   template <typename Request>
+  Result<typename Request::Response> call_address(const Address& address, const Request& request) {
+    return simulation.run_task(client_, [&]() -> Task<Result<typename Request::Response>> {
+      RpcChannel channel(address);
+      co_return co_await channel.call(request, 30s);
+    });
+  }
+  template <typename Request>
   Result<typename Request::Response> call(const NodeName& server, const Request& request) {
     return call_address(config.find_node(server)->get_rpc_address(), request);
   }
@@ -95,14 +102,6 @@ class PageServerCluster {
   void expect_model_contents(const NodeName& server, Lsn lsn = {});
 
  private:
-  template <typename Request>
-  Result<typename Request::Response> call_address(const Address& address, const Request& request) {
-    return simulation.run_task(client_, [&]() -> Task<Result<typename Request::Response>> {
-      RpcChannel channel(address);
-      co_return co_await channel.call(request, 30s);
-    });
-  }
-
   std::string make_row(const std::string& key);
   Status check_point_reads(const NodeName& server, MapId map, const KeyRange& range, Lsn lsn);
   Result<std::vector<KeyedVersion>> read_range(const NodeName& server, ReadRange request);
