@@ -126,6 +126,7 @@ Task<Status> Compactor::run_compaction(const Compaction& compaction, Executor& p
   std::erase_if(runs, is_input);
   compacted.history_horizon = std::max(compacted.history_horizon, compaction.horizons.history);
   store_.replace_replica(std::move(compacted));
+  ++finished_count_;
   co_return Ok{};
 }
 

@@ -26,6 +26,7 @@ class Compactor {
 
   // Counts the replicas with a compaction that runs, is due, or waits only for the minimum history window.
   PendingCompactions count_pending_compactions() const;
+  uint64_t get_finished_count() const { return finished_count_; }
 
  private:
   struct Compaction {
@@ -48,6 +49,7 @@ class Compactor {
   DataDirectory& directory_;
   Checkpointer& checkpointer_;
   std::vector<const Compaction*> running_compactions_;
+  uint64_t finished_count_ = 0;
 };
 
 }  // namespace sidedb

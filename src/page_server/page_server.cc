@@ -187,6 +187,7 @@ class PageServer : public Node {
         {"stored_bytes", compute_stored_bytes(*view)},
         {"replica_count", view->replicas.size()},
         {"incomplete_replicas", view->count_incomplete_replicas()},
+        {"compactions", compactor_.get_finished_count()},
         {"pending_compactions", pending.total_count},
         {"pending_load_compactions", pending.load_count},
         {"cache_capacity_bytes", config_.settings.cache_bytes},
