@@ -27,12 +27,24 @@ Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport re
   for (const ReplicaPointer& replica : view->replicas) {
     if (replica->drop_lsn) continue;
     const SizeEstimate size = estimate_view_size(replica->contents);
-    const bool is_complete =
-        replica->state == ReplicaState::kComplete && checkpointer_.is_durable(replica->required_checkpoint);
+    const bool is_complete = replica->state == ReplicaState::kComplete &&
+                             checkpointer_.is_durable(replica->required_checkpoint) &&
+                             !lacks_sealed_load(*view->catalog, *replica);
     report.replicas.push_back({replica->map, replica->shard, is_complete, size.size_bytes, size.row_count,
                                estimate_middle_key(replica->contents)});
   }
   co_return report;
+}
+
+bool MetadataService::lacks_sealed_load(const Catalog& catalog, const Replica& replica) const {
+  const ShardMap& map = *catalog.find_map(replica.map);
+  // No seal counts on a joining replica: its promotion invalidates the seal.
+  if (!map.find_shard(replica.shard)->has_replica(store_.get_config().name)) return false;
+  return std::ranges::any_of(catalog.open_loads, [&](const auto& entry) {
+    const auto& [id, load] = entry;
+    return load.seal_lsn && std::ranges::count(load.begin.tables, map.table) > 0 &&
+           !prepared_loads_.make_staged_run(catalog, id, replica.map, replica.contents.range);
+  });
 }
 
 }  // namespace sidedb

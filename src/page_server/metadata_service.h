@@ -3,13 +3,15 @@
 
 #include "page_server/checkpointer.h"
 #include "page_server/messages.h"
+#include "page_server/prepared_loads.h"
 
 namespace sidedb {
 
 // Belongs to the apply loop.
 class MetadataService {
  public:
-  MetadataService(ReplicaStore& store, const Checkpointer& checkpointer) : store_(store), checkpointer_(checkpointer) {}
+  MetadataService(ReplicaStore& store, const Checkpointer& checkpointer, const PreparedLoads& prepared_loads)
+      : store_(store), checkpointer_(checkpointer), prepared_loads_(prepared_loads) {}
 
   Task<Result<ServerProgress>> renew_read_lease(RenewReadLease request);
   Task<Result<std::optional<CatalogPointer>>> get_catalog_at(GetCatalogAt request);
@@ -17,9 +19,12 @@ class MetadataService {
 
  private:
   ServerProgress get_progress() const { return {store_.get_applied_lsn(), checkpointer_.get_flushed_lsn()}; }
+  // After a disk loss a seal may still count on this replica, whose peer then has the only copy of the load.
+  bool lacks_sealed_load(const Catalog& catalog, const Replica& replica) const;
 
   ReplicaStore& store_;
   const Checkpointer& checkpointer_;
+  const PreparedLoads& prepared_loads_;
 };
 
 }  // namespace sidedb

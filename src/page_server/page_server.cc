@@ -123,7 +123,7 @@ class PageServer : public Node {
                  executors.bulk_pool),
         row_service_(store_, prepared_loads_, executors.read_pool),
         scan_service_(store_, prepared_loads_, executors.bulk_pool, executors.probe_pool),
-        metadata_service_(store_, checkpointer_) {}
+        metadata_service_(store_, checkpointer_, prepared_loads_) {}
 
   Status recover_staged_files(const std::vector<std::string>& file_names) { return staging_.recover_files(file_names); }
 
