@@ -28,7 +28,7 @@ void HistoryRetention::update_horizon(Lsn applied_lsn, TimePoint now) {
     window_begin_lsn_ = applied_samples_.front().second;
     applied_samples_.pop_front();
   }
-  if (now >= collection_start_time_) skip_to(std::min(window_begin_lsn_, get_oldest_lease_lsn()));
+  if (now >= collection_start_time_) horizon_ = std::max(horizon_, std::min(window_begin_lsn_, get_oldest_lease_lsn()));
 }
 
 Lsn HistoryRetention::forecast_collection_horizon(Lsn applied_lsn) const {

@@ -22,8 +22,6 @@ class HistoryRetention {
   Status renew_lease(uint64_t holder, Lsn lsn, TimePoint now);
   // Expires leases and advances the horizon. Call it periodically.
   void update_horizon(Lsn applied_lsn, TimePoint now);
-  // For a server that has no history before lsn.
-  void skip_to(Lsn lsn) { horizon_ = std::max(horizon_, lsn); }
 
   // The lowest position that a new lease can keep. It never decreases.
   Lsn get_horizon() const { return horizon_; }

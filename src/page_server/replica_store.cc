@@ -93,7 +93,6 @@ void ReplicaStore::advance_idle_replicas() {
 void ReplicaStore::reset_catalog(Lsn lsn, CatalogPointer catalog) {
   recovered_position_ = lsn;
   catalog_history_ = CatalogHistory(lsn, std::move(catalog));
-  retention_.skip_to(lsn);
 }
 
 Task<> ReplicaStore::collect_history() {

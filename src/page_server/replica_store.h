@@ -53,7 +53,8 @@ class ReplicaStore {
   void advance_applied_lsn(Lsn lsn) { applied_.advance_to(lsn); }
   // Moves the flushed position of each replica with empty memtables up to the applied position.
   void advance_idle_replicas();
-  // Forgets all history before lsn. The caller then replaces the replicas and advances the applied position.
+  // Forgets the catalogs before lsn. The caller then replaces the replicas and advances the applied position. The
+  // history horizon stays, because the copies bring the peers' history, which leases may still need.
   void reset_catalog(Lsn lsn, CatalogPointer catalog);
   // Advances the history horizon forever, and discards the catalogs and dropped maps that it passes.
   Task<> collect_history();
