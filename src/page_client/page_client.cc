@@ -1,5 +1,7 @@
 #include "page_client/page_client.h"
 
+#include <ranges>
+
 #include "page_client/replica_selector.h"
 #include "page_client/row_read_batcher.h"
 #include "runtime/synchronization.h"
@@ -80,11 +82,8 @@ class RoutingPageClient final : public PageClient {
   Task<Result<CatalogPointer>> read_catalog_at(Lsn lsn) override {
     const CatalogPointer known_catalog = last_catalog_;
     const auto request = std::make_shared<const GetCatalogAt>(lsn, known_catalog ? known_catalog->lsn : Lsn());
-    std::vector<NodeName> servers;
-    servers.reserve(page_servers_.size());
-    for (const auto& [name, node] : page_servers_) servers.push_back(name);
     SIDEDB_CO_ASSIGN(const std::optional<CatalogPointer> catalog, co_await retry_transient_errors([&](const Error*) {
-                       return call_hedged(foreground_, servers, catalog_affinity_, request);
+                       return call_hedged(foreground_, list_servers(), catalog_affinity_, request);
                      }));
     last_catalog_ = catalog.value_or(known_catalog ? known_catalog : std::make_shared<Catalog>());
     co_return last_catalog_;
@@ -99,6 +98,11 @@ class RoutingPageClient final : public PageClient {
   }
 
  private:
+  std::vector<NodeName> list_servers() const {
+    const auto names = std::views::keys(page_servers_);
+    return {names.begin(), names.end()};
+  }
+
   template <typename Request, typename Response = Result<typename Request::Response>>
   Task<std::map<NodeName, Response>> call_all_servers(Request request, Duration timeout) {
     std::vector<Task<Response>> calls;
@@ -197,13 +201,19 @@ class RoutingPageClient final : public PageClient {
   // find_shard(map, request) chooses the shard for an attempt, and may narrow that attempt's request.
   template <typename Request, typename FindShard>
   Task<ResultOf<Request>> call_shard(RequestClass& request_class, Request request, FindShard find_shard) {
+    Lsn previous_catalog_lsn;
     co_return co_await retry_transient_errors([&](const Error* previous_error) -> Task<ResultOf<Request>> {
       const CatalogPointer catalog = co_await catalog_source_(request.map, previous_error != nullptr);
       const ShardMap* map = catalog->find_map(request.map);
       if (!map) co_return make_error(ErrorCode::kUndefinedTable, "table or index with id {} was dropped", request.map);
       const auto attempt = std::make_shared<Request>(request);
       const Shard* shard = find_shard(*map, *attempt);
-      co_return co_await call_hedged<Request>(request_class, shard->replicas, shard->id.value, attempt);
+      // The catalog of a scan of a dropped map gets no newer, although the shard may have moved before the drop.
+      const bool asks_all_servers = std::same_as<Request, ScanRange> && previous_error &&
+                                    std::exchange(previous_catalog_lsn, catalog->lsn) == catalog->lsn &&
+                                    previous_error->code == ErrorCode::kWrongServer;
+      std::vector<NodeName> servers = asks_all_servers ? list_servers() : shard->replicas;
+      co_return co_await call_hedged<Request>(request_class, std::move(servers), shard->id.value, attempt);
     });
   }
 

@@ -8,7 +8,9 @@ Result<const ShardView*> ReadSnapshot::check_replica(const Replica* replica, Map
   if (!replica && applied_lsn_ < lsn) return store_.make_behind_error(lsn);
   const NodeName& server = store_.get_config().name;
   if (!replica || replica->state == ReplicaState::kIncomplete) {
-    if (!replica && !view_->catalog->find_map(map) && map.value <= view_->catalog->last_object_id) {
+    // Within the history horizon, the shard was moved before the drop, and another server still has it.
+    const bool is_dropped = !view_->catalog->find_map(map) && map.value <= view_->catalog->last_object_id;
+    if (!replica && is_dropped && lsn < store_.get_history_horizon()) {
       return make_error(ErrorCode::kSnapshotTooOld, "map {} was dropped, and page server {} has collected its history",
                         map, server);
     }

@@ -98,6 +98,7 @@ void ReplicaStore::reset_catalog(Lsn lsn, CatalogPointer catalog) {
 Task<> ReplicaStore::collect_history() {
   for (;;) {
     retention_.update_horizon(get_applied_lsn(), get_monotonic_time());
+    history_horizon_ = retention_.get_horizon();
     const Lsn horizon = retention_.get_collection_horizon();
     catalog_history_.discard_before(horizon);
     const auto is_expired = [&](const ReplicaPointer& replica) {

@@ -26,6 +26,8 @@ class ReplicaStore {
   // The view holds every mutation up to a get_applied_lsn() that was read before it.
   ServerViewPointer get_view() const;
   Lsn get_applied_lsn() const { return applied_.get_lsn(); }
+  // A recent value of HistoryRetention::get_horizon().
+  Lsn get_history_horizon() const { return history_horizon_; }
   // kReplicaBehind if lsn is not applied within timeout.
   Task<Status> wait_until_applied(Lsn lsn, Duration timeout);
   Error make_behind_error(Lsn lsn) const;
@@ -65,6 +67,7 @@ class ReplicaStore {
   Lsn recovered_position_;
   CatalogHistory catalog_history_;
   HistoryRetention retention_;
+  std::atomic<Lsn> history_horizon_ = retention_.get_horizon();
   LsnWatermark applied_;
   std::vector<Notifier*> listeners_;
   mutable std::mutex view_mutex_;  // for changing view_, and for reading it outside the apply loop
