@@ -49,7 +49,7 @@ Lsn compute_truncation_lsn(const Catalog& catalog, const PageServerStates& serve
 }
 
 // Changes that remove lagging_servers from the shards. A replica stays unless another one keeps up and reports that it
-// is complete, because it might be the only copy that is left.
+// is complete, because it might be the only copy that is left. An old disk proves that only after the last publish.
 std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set<NodeName>& lagging_servers,
                                           const std::map<NodeName, Result<ServerReport>>& reports) {
   const auto is_lagging = [&](const NodeName& server) { return lagging_servers.contains(server); };
@@ -60,7 +60,7 @@ std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set
       const ShardMap* map = catalog.find_map(replica.map);
       const Shard* shard = map != nullptr ? map->find_shard(replica.shard) : nullptr;
       if (replica.is_complete && shard != nullptr && shard->has_replica(server) &&
-          report->progress.applied_lsn >= shard->version) {
+          report->progress.applied_lsn >= std::max(shard->version, map->last_publish_lsn)) {
         safe_shards.insert(shard->id);
       }
     }
