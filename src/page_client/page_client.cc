@@ -201,17 +201,15 @@ class RoutingPageClient final : public PageClient {
   // find_shard(map, request) chooses the shard for an attempt, and may narrow that attempt's request.
   template <typename Request, typename FindShard>
   Task<ResultOf<Request>> call_shard(RequestClass& request_class, Request request, FindShard find_shard) {
-    Lsn previous_catalog_lsn;
+    bool asks_all_servers = false;
     co_return co_await retry_transient_errors([&](const Error* previous_error) -> Task<ResultOf<Request>> {
       const CatalogPointer catalog = co_await catalog_source_(request.map, previous_error != nullptr);
       const ShardMap* map = catalog->find_map(request.map);
       if (!map) co_return make_error(ErrorCode::kUndefinedTable, "table or index with id {} was dropped", request.map);
       const auto attempt = std::make_shared<Request>(request);
       const Shard* shard = find_shard(*map, *attempt);
-      // The catalog of a scan of a dropped map gets no newer, although the shard may have moved before the drop.
-      const bool asks_all_servers = std::same_as<Request, ScanRange> && previous_error &&
-                                    std::exchange(previous_catalog_lsn, catalog->lsn) == catalog->lsn &&
-                                    previous_error->code == ErrorCode::kWrongServer;
+      // No later catalog has a dropped map, so only the servers know where its shards were moved before the drop.
+      asks_all_servers |= previous_error && previous_error->detail == kDroppedMapDetail;
       std::vector<NodeName> servers = asks_all_servers ? list_servers() : shard->replicas;
       co_return co_await call_hedged<Request>(request_class, std::move(servers), shard->id.value, attempt);
     });

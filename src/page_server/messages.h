@@ -18,6 +18,9 @@ struct ReadPosition {
   Lsn not_modified_since;
 };
 
+// The detail of kWrongServer if the map was dropped, but another server may still have the shard's history.
+constexpr std::string_view kDroppedMapDetail = "The table or index was dropped.";
+
 // ---- On the RPC address ----
 
 struct RowRead {

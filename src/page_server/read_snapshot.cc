@@ -1,5 +1,7 @@
 #include "page_server/read_snapshot.h"
 
+#include "page_server/messages.h"
+
 namespace sidedb {
 
 Result<const ShardView*> ReadSnapshot::check_replica(const Replica* replica, MapId map, Lsn lsn,
@@ -14,8 +16,10 @@ Result<const ShardView*> ReadSnapshot::check_replica(const Replica* replica, Map
       return make_error(ErrorCode::kSnapshotTooOld, "map {} was dropped, and page server {} has collected its history",
                         map, server);
     }
-    return make_error(ErrorCode::kWrongServer, "page server {} has no complete replica of the key in map {}", server,
-                      map);
+    Error error =
+        make_error(ErrorCode::kWrongServer, "page server {} has no complete replica of the key in map {}", server, map);
+    if (is_dropped) error.detail = kDroppedMapDetail;
+    return error;
   }
   if (replica->drop_lsn && lsn >= replica->drop_lsn) {
     return make_error(ErrorCode::kUndefinedTable, "map {} was dropped at LSN {}", map, replica->drop_lsn);
