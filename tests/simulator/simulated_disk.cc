@@ -232,9 +232,9 @@ void SimulatedDisk::corrupt_byte(const std::string& path, uint64_t offset) {
   }
 }
 
-uint64_t SimulatedDisk::get_used_bytes() const {
+uint64_t SimulatedDisk::get_used_bytes(std::string_view prefix) const {
   uint64_t used_bytes = 0;
-  for (const auto& [name, inode] : names_) used_bytes += inode->contents.size();
+  for (const auto& [name, inode] : names_) used_bytes += name.starts_with(prefix) ? inode->contents.size() : 0;
   return used_bytes;
 }
 

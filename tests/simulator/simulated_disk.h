@@ -28,7 +28,8 @@ class SimulatedDisk {
   // Inverts the byte at offset, in memory and on the medium.
   void corrupt_byte(const std::string& path, uint64_t offset);
 
-  uint64_t get_used_bytes() const;
+  // Of the files whose path starts with prefix.
+  uint64_t get_used_bytes(std::string_view prefix = "") const;
   // Writes that would grow the files beyond capacity_bytes fail with kDiskFull.
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // The next File::sync() fails and, as on Linux, a retry would succeed without having written anything.

@@ -15,10 +15,11 @@ Task<> run_load_client(Workload& workload, const ClusterConfig& cluster, std::op
 
 Task<> run_scan_client(Workload& workload, const ClusterConfig& cluster);
 
-// Follows the log into History::log.
+// Follows the log into History::log, Workload::catalog and Workload::log_start_lsn.
 Task<> run_log_observer(Workload& workload, const ClusterConfig& cluster);
 
-// Reads every replica of the data tables directly at catalog's position or later, as scans of one copy each.
+// Reads every replica of the data tables directly at lsn, as scans of one copy each, and checks that every replica of
+// their indexes has an entry for each row. catalog is the one at lsn.
 Task<Status> read_every_replica(Workload& workload, const ClusterConfig& cluster, const Catalog& catalog, Lsn lsn);
 
 }  // namespace sidedb

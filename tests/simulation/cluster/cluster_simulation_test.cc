@@ -1,6 +1,7 @@
 // Random faults on a whole simulated cluster. Replay a failure with SIDEDB_SEEDS=SEED SIDEDB_LOG_LEVEL=info.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <boost/describe/enum_to_string.hpp>
 
 #include "simulation/cluster/fault_injector.h"
 
@@ -8,6 +9,9 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kFaultDuration = 20s;
+constexpr uint64_t kDefaultSeedCount = 200;
+
+const char* get_event_name(ProtocolEvent event) { return boost::describe::enum_to_string(event, ""); }
 
 class ClusterSimulationTest : public testing::TestWithParam<uint64_t> {};
 
@@ -18,10 +22,26 @@ TEST_P(ClusterSimulationTest, KeepsItsPromisesUnderFaults) {
   RecordProperty("faults", fault_count);
   RecordProperty("logged_writes", cluster.get_workload().history.log.size());
   RecordProperty("reads", cluster.get_workload().history.reads.size());
+  for (size_t i = 0; i < ProtocolEventCounts::kEventCount; ++i) {
+    const auto event = static_cast<ProtocolEvent>(i);
+    RecordProperty(get_event_name(event), cluster.get_workload().event_counts.get_count(event));
+  }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, ClusterSimulationTest, testing::ValuesIn(list_simulation_seeds(200)),
+INSTANTIATE_TEST_SUITE_P(Seed, ClusterSimulationTest, testing::ValuesIn(list_simulation_seeds(kDefaultSeedCount)),
                          testing::PrintToStringParamName());
+
+TEST(ClusterCoverageTest, TheFirstSeedsReachEveryProtocolEvent) {
+  std::set<ProtocolEvent> missing_events;
+  for (size_t i = 0; i < ProtocolEventCounts::kEventCount; ++i) missing_events.insert(static_cast<ProtocolEvent>(i));
+  for (uint64_t seed = 1; seed <= kDefaultSeedCount && !missing_events.empty(); ++seed) {
+    SimulatedCluster cluster(seed);
+    inject_faults(cluster, kFaultDuration);
+    cluster.finish_and_check();
+    std::erase_if(missing_events, [&](auto event) { return cluster.get_workload().event_counts.get_count(event) > 0; });
+  }
+  for (const ProtocolEvent event : missing_events) ADD_FAILURE() << "no seed reaches " << get_event_name(event);
+}
 
 TEST(ClusterReplayTest, ASeedGivesTheSameRunTwice) {
   const auto run_seed = [] {

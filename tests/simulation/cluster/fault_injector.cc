@@ -5,14 +5,24 @@
 namespace sidedb {
 namespace {
 
+constexpr Duration kEventTimeout = 1500ms;
+constexpr std::array kSensitiveEvents = {
+    ProtocolEvent::kAcknowledgment, ProtocolEvent::kAcknowledgment, ProtocolEvent::kSeal,
+    ProtocolEvent::kPublishRequest, ProtocolEvent::kPublish,        ProtocolEvent::kPublish,
+    ProtocolEvent::kJoin,           ProtocolEvent::kPromotion,      ProtocolEvent::kSplit,
+    ProtocolEvent::kFailover,       ProtocolEvent::kTruncation};
+
 class FaultInjector {
  public:
   explicit FaultInjector(SimulatedCluster& cluster)
-      : cluster_(cluster), simulation_(cluster.get_simulation()), events_(simulation_.get_events()) {}
+      : cluster_(cluster),
+        simulation_(cluster.get_simulation()),
+        events_(simulation_.get_events()),
+        workload_(cluster.get_workload()) {}
 
   size_t run(Duration duration) {
     const Duration end_time = events_.get_time() + duration;
-    const Duration maximum_gap = events_.draw_duration(500ms, 4s);
+    const Duration maximum_gap = events_.draw_duration(200ms, 3s);
     if (events_.draw_chance(0.5)) {
       simulation_.get_network().conditions = {.long_delay_probability = 0.002, .reset_probability = 0.0005};
       simulation_.scheduling = {.maximum_job_delay = 3ms, .long_job_delay_probability = 0.005};
@@ -21,8 +31,11 @@ class FaultInjector {
       simulation_.run_for(events_.draw_duration(0ms, maximum_gap));
       if (events_.draw_chance(0.25)) {
         lose_data();
+      } else if (events_.draw_chance(0.08)) {
+        lose_machine();
       } else {
-        inject_transient_fault();
+        wait_for_sensitive_moment();
+        inject_transient_fault(draw_element(cluster_.list_machines()));
       }
     }
     end_transient_faults();
@@ -33,7 +46,7 @@ class FaultInjector {
 
  private:
   template <typename Container>
-  const auto& draw_element(const Container& elements) {
+  const Container::value_type& draw_element(const Container& elements) {
     return *std::next(elements.begin(), events_.draw_integer(elements.size()));
   }
 
@@ -42,26 +55,28 @@ class FaultInjector {
     spdlog::warn("fault: {} {}", description, target);
   }
 
-  void restore_machine(SimulatedMachine& machine) {
-    machine.cut_power_after_disk_operations(0);
-    machine.get_disk().set_capacity(uint64_t{1} << 40);
-    machine.resume();
-    machine.start();
-  }
+  std::string draw_node(Role role) { return draw_element(cluster_.get_config().list_nodes(role))->name; }
 
   void restore_later(SimulatedMachine& machine) {
     const Duration delay = events_.draw_duration(0ms, events_.draw_chance(0.25) ? 8s : 1500ms);
-    events_.schedule(delay, [this, &machine] { restore_machine(machine); }, this);
+    events_.schedule(delay, [this, &machine] { cluster_.restore_machine(machine.get_name()); }, this);
   }
 
   void end_transient_faults() {
     events_.cancel_events(this);
     simulation_.get_network().heal();
-    for (const std::string& name : cluster_.list_machines()) restore_machine(simulation_.get_machine(name));
+    for (const std::string& name : cluster_.list_machines()) cluster_.restore_machine(name);
   }
 
-  void inject_transient_fault() {
-    const std::string& name = draw_element(cluster_.list_machines());
+  void cut_all_power() {
+    count_fault("power loss of", "all machines");
+    for (const std::string& name : cluster_.list_machines()) {
+      simulation_.get_machine(name).cut_power();
+      restore_later(simulation_.get_machine(name));
+    }
+  }
+
+  void inject_transient_fault(const std::string& name) {
     SimulatedMachine& machine = simulation_.get_machine(name);
     const bool is_node = cluster_.get_config().find_node(name) != nullptr;
     const uint64_t kind = events_.draw_integer(20);
@@ -81,11 +96,7 @@ class FaultInjector {
       count_fault("failing sync of", name);
       machine.get_disk().fail_next_sync();
     } else if (kind == 11) {
-      count_fault("power loss of", "all machines");
-      for (const std::string& other : cluster_.list_machines()) {
-        simulation_.get_machine(other).cut_power();
-        restore_later(simulation_.get_machine(other));
-      }
+      cut_all_power();
     } else if (kind < 16) {
       count_fault("pause", name);
       machine.pause();
@@ -108,43 +119,100 @@ class FaultInjector {
     events_.schedule(events_.draw_duration(100ms, 5s), [this] { simulation_.get_network().heal(); }, this);
   }
 
-  void lose_data() {
-    if (!cluster_.find_degradation().empty()) return;
-    const Role role = events_.draw_chance(0.5) ? Role::kLogNode : Role::kPageServer;
-    // A corrupt byte can stay unnoticed, so no other node of the role may lose data afterwards.
-    const std::string name = corrupted_nodes_.contains(role)
-                                 ? corrupted_nodes_[role]
-                                 : draw_element(cluster_.get_config().list_nodes(role))->name;
-    SimulatedMachine& machine = simulation_.get_machine(name);
-    SimulatedDisk::Image image = machine.get_disk().copy_image();
-    const uint64_t kind = events_.draw_integer(4);
-    if (kind == 0 && !image.empty()) {
-      const auto& [path, contents] = draw_element(image);
-      const uint64_t offset = events_.draw_integer(contents.size() + 1);
-      count_fault(fmt::format("corrupt byte {} of {} on", offset, path), name);
-      corrupted_nodes_[role] = name;
-      if (events_.draw_chance(0.5)) machine.kill();
-      machine.get_disk().corrupt_byte(path, offset);
-      restore_later(machine);
-    } else if (kind == 1) {
-      count_fault("empty disk of", name);
-      machine.cut_power();
-      machine.get_disk().restore_image({});
-      restore_later(machine);
-    } else {
-      roll_back_disk(machine, role, image);
-    }
+  // Faults that follow a protocol step at once find the bugs that random times rarely reach.
+  void wait_for_sensitive_moment() {
+    if (!events_.draw_chance(0.6)) return;
+    cluster_.wait_for_event(draw_element(kSensitiveEvents), kEventTimeout);
+    if (events_.draw_chance(0.5)) simulation_.run_for(events_.draw_duration(0ms, 5ms));
   }
 
-  void roll_back_disk(SimulatedMachine& machine, Role role, const SimulatedDisk::Image& image) {
-    simulation_.run_for(events_.draw_duration(100ms, 4s));
-    // Only its peers or the primary can notice that a log node's disk is old, so they must be reachable.
-    if (role == Role::kLogNode) end_transient_faults();
-    if (!cluster_.find_degradation().empty()) return;
-    count_fault("old disk of", machine.get_name());
+  // Only one that the others can replace.
+  void lose_machine() {
+    const NodeConfig& node = draw_element(cluster_.get_config().nodes);
+    const auto count_nodes = [&](Role role) { return cluster_.get_config().list_nodes(role).size(); };
+    bool is_replaceable = count_nodes(node.role) > 1;
+    if (node.role == Role::kPrimary || node.role == Role::kStandby) {
+      is_replaceable = count_nodes(Role::kStandby) > 0;
+    } else if (node.role == Role::kLogNode || node.role == Role::kPageServer) {
+      check_repairs();
+      is_replaceable = !corrupted_nodes_.contains(node.role) &&
+                       (node.role == Role::kLogNode || count_nodes(node.role) > cluster_.get_settings().replica_count);
+    }
+    wait_for_sensitive_moment();
+    if (!is_replaceable || !workload_.lost_machines.empty() || !may_lose_data(node.role)) return;
+    count_fault("permanent loss of", node.name);
+    cluster_.lose_machine(node.name);
+    lost_role_ = node.role;
+    unrepaired_roles_.insert(node.role);
+  }
+
+  void check_repairs() {
+    if (unrepaired_roles_.empty()) return;
+    if (cluster_.find_degradation().empty()) unrepaired_roles_.clear();
+  }
+
+  // Other nodes of the role may be down, as long as their disks have all the data and the cluster still counts them.
+  bool may_lose_data(Role role) const {
+    if (unrepaired_roles_.contains(role)) return false;
+    if (role == Role::kLogNode) return lost_role_ != role && !workload_.history.log.empty();
+    // An eviction gives up a copy, so none may be about to happen.
+    const uint64_t retained_bytes = workload_.history.observed_lsn.value - workload_.log_start_lsn.value;
+    return role != Role::kPageServer || (workload_.catalog->count_under_replicated_shards() == 0 &&
+                                         retained_bytes < cluster_.get_settings().log_retention_limit_bytes * 3 / 4);
+  }
+
+  void lose_data() {
+    check_repairs();
+    const Role role = events_.draw_chance(0.5) ? Role::kLogNode : Role::kPageServer;
+    // A corrupt byte can stay unnoticed, so no other node of the role may lose data afterwards.
+    const std::string name = corrupted_nodes_.contains(role) ? corrupted_nodes_[role] : draw_node(role);
+    SimulatedMachine& machine = simulation_.get_machine(name);
+    const uint64_t kind = events_.draw_integer(5);
+    if (kind >= 3) return roll_back_disk(machine, role);
+    if (kind == 2) inject_transient_fault(draw_node(role));
+    wait_for_sensitive_moment();
+    if (!may_lose_data(role)) return;
+    if (kind == 0) return corrupt_byte(machine, role);
+    replace_disk(machine, role, {});
+    const bool tolerates_two = role == Role::kLogNode ? cluster_.get_config().list_nodes(role).size() == 5
+                                                      : cluster_.get_settings().replica_count == 3;
+    if (tolerates_two && events_.draw_chance(0.5)) replace_disk(simulation_.get_machine(draw_node(role)), role, {});
+    if (events_.draw_chance(0.4)) cut_all_power();
+  }
+
+  void corrupt_byte(SimulatedMachine& machine, Role role) {
+    const SimulatedDisk::Image image = machine.get_disk().copy_image();
+    if (image.empty()) return;
+    const auto& [path, contents] = draw_element(image);
+    const uint64_t offset = events_.draw_integer(contents.size() + 1);
+    count_fault(fmt::format("corrupt byte {} of {} on", offset, path), machine.get_name());
+    corrupted_nodes_[role] = machine.get_name();
+    if (events_.draw_chance(0.5)) machine.kill();
+    machine.get_disk().corrupt_byte(path, offset);
+    restore_later(machine);
+  }
+
+  void replace_disk(SimulatedMachine& machine, Role role, const SimulatedDisk::Image& image) {
+    count_fault(image.empty() ? "empty disk of" : "old disk of", machine.get_name());
     machine.cut_power();
     machine.get_disk().restore_image(image);
     restore_later(machine);
+    unrepaired_roles_.insert(role);
+    workload_.event_counts.add_event(role == Role::kLogNode ? ProtocolEvent::kLogNodeRebuild
+                                                            : ProtocolEvent::kPageServerRebuild);
+  }
+
+  void roll_back_disk(SimulatedMachine& machine, Role role) {
+    const SimulatedDisk::Image image = machine.get_disk().copy_image();
+    simulation_.run_for(events_.draw_duration(100ms, 4s));
+    if (role == Role::kLogNode) {
+      // Only its peers or the primary can notice that a log node's disk is old, so they must be reachable.
+      end_transient_faults();
+      if (!cluster_.find_degradation().empty()) return;
+    }
+    wait_for_sensitive_moment();
+    if (!may_lose_data(role)) return;
+    replace_disk(machine, role, image);
     for (int attempt = 0; role == Role::kLogNode && attempt < 60 && !cluster_.find_degradation().empty(); ++attempt) {
       simulation_.run_for(500ms);
     }
@@ -153,7 +221,10 @@ class FaultInjector {
   SimulatedCluster& cluster_;
   Simulation& simulation_;
   EventQueue& events_;
+  Workload& workload_;
   std::map<Role, std::string> corrupted_nodes_;
+  std::set<Role> unrepaired_roles_;  // that have lost data since the last state of full redundancy
+  std::optional<Role> lost_role_;
   size_t fault_count_ = 0;
 };
 

@@ -1,5 +1,6 @@
 // Injects seeded faults into a simulated cluster. Faults that lose no data overlap freely and hit any machines. Data is
-// lost only within the promised limits: on one log node and one page server between two states of full redundancy.
+// lost only within the promised limits: on a minority of the log nodes, and on all but one replica of a shard, between
+// two states of full redundancy. At most one machine is lost for good.
 #pragma once
 
 #include "simulation/cluster/simulated_cluster.h"

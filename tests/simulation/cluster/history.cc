@@ -27,8 +27,13 @@ class HistoryChecker {
       }
     }
     for (size_t i = 0; i < history_.loads.size(); ++i) {
-      if (history_.loads[i].acknowledged_time != kNever && !logged_loads_.contains(i)) {
+      const LoadRecord& load = history_.loads[i];
+      if (load.acknowledged_time != kNever && !logged_loads_.contains(i)) {
         report("load {} was acknowledged but is not in the log", i);
+      }
+      const auto had_row = [&](const auto& row) { return keys_[row.first].has_had_row; };
+      if (load.was_refused && std::ranges::none_of(load.rows, had_row)) {
+        report("load {} was refused although none of its keys ever had a row", i);
       }
     }
     for (const SnapshotRead& read : history_.reads) check_read(read);
@@ -38,11 +43,12 @@ class HistoryChecker {
   struct KeyHistory {
     std::map<Lsn, std::optional<int64_t>> values{{Lsn(), std::nullopt}};
     Lsn precedence;
+    bool has_had_row = false;
   };
 
   struct WriteTimes {
     Duration request_time;
-    Duration acknowledged_time;
+    Duration acknowledged_time;  // or the end of the first read that saw the write
   };
 
   template <typename... Arguments>
@@ -69,6 +75,7 @@ class HistoryChecker {
       if (keys_[key].precedence > precedence) continue;
       keys_[key].precedence = precedence;
       keys_[key].values[lsn] = value;
+      keys_[key].has_had_row |= value.has_value();
     }
   }
 
@@ -87,7 +94,8 @@ class HistoryChecker {
   void replay_load(const LoggedWrite& write) {
     const LoadRecord& load = history_.loads.at(write.index);
     if (!logged_loads_.insert(write.index).second || load.was_refused ||
-        (load.acknowledged_time != kNever && load.acknowledged_lsn != write.lsn)) {
+        load.aborted_ids.contains(LoadId(write.load_begin_lsn.value)) ||
+        (load.acknowledged_lsn && load.acknowledged_lsn != write.lsn)) {
       report("load {} was published at LSN {} again, or contrary to its result", write.index, write.lsn);
     }
     for (const auto& [key, value] : load.rows) {
@@ -109,12 +117,20 @@ class HistoryChecker {
       report("the scan at {:.6f} s pinned LSN {}, before the acknowledged {}", seconds, *read.lsn, acknowledged_lsn);
     }
     const auto difference = find_difference(read.rows, read.lsn.value_or(acknowledged_lsn));
-    if (!difference) return;
+    if (!difference) return record_observation(read.lsn.value_or(acknowledged_lsn), read.end_time);
     for (auto write = write_times_.upper_bound(acknowledged_lsn);
          !read.lsn && write != write_times_.end() && write->second.request_time <= read.end_time; ++write) {
-      if (!find_difference(read.rows, write->first)) return;
+      if (!find_difference(read.rows, write->first)) return record_observation(write->first, read.end_time);
     }
     report("the {} at {:.6f} s saw no possible state: {}", read.lsn ? "scan" : "read", seconds, *difference);
+  }
+
+  // No read that begins after time may see a state before lsn.
+  void record_observation(Lsn lsn, Duration time) {
+    const auto next_write = write_times_.upper_bound(lsn);
+    if (next_write == write_times_.begin()) return;
+    Duration& acknowledged_time = std::prev(next_write)->second.acknowledged_time;
+    acknowledged_time = std::min(acknowledged_time, time);
   }
 
   History& history_;

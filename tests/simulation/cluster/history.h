@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "catalog/catalog_change.h"
@@ -48,8 +49,9 @@ struct LoadRecord {
   RowValues rows;
   Duration begin_time{};
   Duration acknowledged_time = kNever;
-  Lsn acknowledged_lsn;
-  bool was_refused = false;  // with a permanent error
+  Lsn acknowledged_lsn;          // zero if only abort_load() has reported the publish
+  bool was_refused = false;      // with a permanent error
+  std::set<LoadId> aborted_ids;  // of the runs whose abort_load() succeeded
 };
 
 // A transaction or a publish, as a reader of the log saw it.

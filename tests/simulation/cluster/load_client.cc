@@ -33,10 +33,37 @@ std::vector<LoadInput> write_input_files(const LoadRecord& load) {
     std::string contents = "key,value,padding\n";
     for (const auto& [value, key] : keys_by_value)
       contents += fmt::format("{},{},{}\n", key, value, make_padding(value));
-    inputs.push_back({make_table(table).name, {fmt::format("/input/{}.csv", table)}});
+    inputs.push_back({get_table_name(table), {fmt::format("/input/{}.csv", table)}});
     SIDEDB_CHECK(replace_file(file_system, inputs.back().patterns.front(), contents));
   }
   return inputs;
+}
+
+// Races the publish that the driver is about to request.
+Task<> abort_load_soon(Workload& workload, LoadDriver& driver, size_t load_index) {
+  const std::string label = std::to_string(load_index);
+  const OpenLoad* open_load = workload.catalog->find_open_load(label);
+  if (open_load == nullptr) co_return;
+  const LoadId id = open_load->id;
+  co_await sleep_for(workload.events.draw_duration(0ms, workload.events.draw_chance(0.5) ? 2ms : 30ms));
+  const Status status = co_await driver.abort_load(label);
+  LoadRecord& load = workload.history.loads[load_index];
+  if (status) {
+    load.aborted_ids.insert(id);
+    workload.event_counts.add_event(ProtocolEvent::kAbortBeforePublish);
+  } else if (status.has_error(ErrorCode::kObjectNotInPrerequisiteState)) {
+    load.acknowledged_time = std::min(load.acknowledged_time, workload.events.get_time());
+    workload.event_counts.add_event(ProtocolEvent::kAbortAfterPublish);
+  }
+}
+
+std::function<void(const LoadProgress&)> make_progress_handler(Workload& workload, LoadDriver& driver,
+                                                               size_t load_index) {
+  return [&workload, &driver, load_index, phase = LoadPhase::kPlanning](const LoadProgress& progress) mutable {
+    if (std::exchange(phase, progress.phase) == progress.phase || phase != LoadPhase::kPublishing) return;
+    workload.event_counts.add_event(ProtocolEvent::kPublishRequest);
+    if (workload.events.draw_chance(workload.abort_probability)) spawn(abort_load_soon(workload, driver, load_index));
+  };
 }
 
 }  // namespace
@@ -56,6 +83,7 @@ Task<> run_load_client(Workload& workload, const ClusterConfig& cluster, std::op
         co_await driver->run_load({.inputs = write_input_files(load),
                                    .label = std::to_string(*unfinished_load),
                                    .policy = load.policy,
+                                   .report_progress = make_progress_handler(workload, *driver, *unfinished_load),
                                    .split_bytes = 2000 + events.draw_integer(20'000),
                                    .partition_bytes = 2000 + events.draw_integer(20'000)});
     if (result) {
@@ -65,12 +93,16 @@ Task<> run_load_client(Workload& workload, const ClusterConfig& cluster, std::op
       }
       load.acknowledged_time = std::min(load.acknowledged_time, events.get_time());
       load.acknowledged_lsn = result->publish_lsn;
+      workload.event_counts.add_event(ProtocolEvent::kRepeatedLabel, result->state == LoadState::kAlreadyPublished);
       if (events.draw_chance(0.9)) unfinished_load.reset();
+    } else if (result.has_error(ErrorCode::kUndefinedTable) && workload.ddl_probability > 0) {
+      continue;  // the next run loads the table that has replaced it
     } else if (!is_retryable(result.get_error().code)) {
       if (load.policy != ConflictPolicy::kFail || !result.has_error(ErrorCode::kUniqueViolation)) {
         history.violations.push_back(fmt::format("load {} failed for good: {}", *unfinished_load, result.get_error()));
       }
       load.was_refused = true;
+      workload.event_counts.add_event(ProtocolEvent::kRefusedLoad);
       unfinished_load.reset();
     }
   }

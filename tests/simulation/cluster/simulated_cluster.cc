@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kRecoveryTimeout = 180s;
 constexpr size_t kClientsPerPrimary = 3;
+// The files in use and the preallocated ones.
+constexpr uint64_t kMaximumIdleLogFiles = 8;
 
 Settings draw_settings(EventQueue& events) {
   const auto draw_from = [&](std::initializer_list<uint64_t> values) {
@@ -33,29 +35,38 @@ Settings draw_settings(EventQueue& events) {
   return settings;
 }
 
-ClusterConfig draw_cluster(EventQueue& events) {
+ClusterShape draw_shape(EventQueue& events) {
+  ClusterShape shape{.settings = draw_settings(events)};
+  shape.settings.replica_count = events.draw_chance(0.15) ? 3 : 2;
+  shape.node_counts[Role::kLogNode] = events.draw_chance(0.15) ? 5 : 3;
+  shape.node_counts[Role::kPageServer] = shape.settings.replica_count + events.draw_integer(3);
+  shape.node_counts[Role::kPrimary] = 1;
+  shape.node_counts[Role::kStandby] = events.draw_chance(0.8);
+  shape.node_counts[Role::kController] = 1 + events.draw_integer(2);
+  shape.node_counts[Role::kLoader] = 1 + events.draw_integer(3);
+  return shape;
+}
+
+ClusterConfig make_cluster_config(const ClusterShape& shape) {
   ClusterConfig cluster;
-  const Settings settings = draw_settings(events);
-  const auto add_nodes = [&](Role role, size_t count) {
+  for (const auto& [role, count] : shape.node_counts) {
     for (size_t number = 1; number <= count; ++number) {
       const std::string name = fmt::format("{}-{}", format_role(role), number);
-      cluster.nodes.push_back({name, role, name, 1000, "/data", {}, settings});
+      cluster.nodes.push_back({name, role, name, 1000, "/data", {}, shape.settings});
     }
-  };
-  add_nodes(Role::kLogNode, 3);
-  add_nodes(Role::kPageServer, 2 + events.draw_integer(3));
-  add_nodes(Role::kPrimary, 1);
-  add_nodes(Role::kStandby, events.draw_chance(0.8));
-  add_nodes(Role::kController, 1 + events.draw_integer(2));
-  add_nodes(Role::kLoader, 1 + events.draw_integer(3));
+  }
   return cluster;
 }
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(uint64_t seed)
+SimulatedCluster::SimulatedCluster(uint64_t seed, const std::function<void(ClusterShape&)>& adjust_shape)
     : simulation_(std::make_unique<Simulation>(seed)), workload_{simulation_->get_events()} {
-  config_ = draw_cluster(workload_.events);
+  ClusterShape shape = draw_shape(workload_.events);
+  if (adjust_shape) adjust_shape(shape);
+  config_ = make_cluster_config(shape);
+  workload_.ddl_probability = workload_.events.draw_chance(0.4) ? 0.006 : 0;
+  workload_.abort_probability = workload_.events.draw_chance(0.4) ? 0.3 : 0;
   for (const NodeConfig& node : config_.nodes) {
     simulation_->add_machine(node.name, [this, &node] { return boot_node(node); });
     machine_names_.push_back(node.name);
@@ -95,9 +106,31 @@ Task<Result<std::unique_ptr<Node>>> SimulatedCluster::boot_node(const NodeConfig
   co_return primary;
 }
 
+void SimulatedCluster::lose_machine(const std::string& name) {
+  workload_.lost_machines.insert(name);
+  simulation_->get_machine(name).cut_power();
+}
+
+void SimulatedCluster::restore_machine(const std::string& name) {
+  if (workload_.lost_machines.contains(name)) return;
+  SimulatedMachine& machine = simulation_->get_machine(name);
+  machine.cut_power_after_disk_operations(0);
+  machine.get_disk().set_capacity(uint64_t{1} << 40);
+  machine.resume();
+  machine.start();
+}
+
+bool SimulatedCluster::wait_for_event(ProtocolEvent event, Duration timeout) {
+  const uint64_t count = workload_.event_counts.get_count(event);
+  return simulation_->run_until([&] { return workload_.event_counts.get_count(event) > count; }, timeout);
+}
+
 ClusterSummary SimulatedCluster::summarize() {
+  ClusterConfig remaining_cluster = config_;
+  std::erase_if(remaining_cluster.nodes,
+                [&](const NodeConfig& node) { return workload_.lost_machines.contains(node.name); });
   return simulation_->run_task(simulation_->get_machine("observer"),
-                               [&] { return summarize_cluster(config_, *log_reader_); });
+                               [&] { return summarize_cluster(remaining_cluster, *log_reader_); });
 }
 
 std::string SimulatedCluster::find_degradation() {
@@ -109,6 +142,28 @@ std::string SimulatedCluster::find_degradation() {
   return summary.under_replicated_shard_count == 0 ? "" : "shards are under-replicated";
 }
 
+std::string SimulatedCluster::find_garbage() {
+  const ClusterSummary summary = summarize();
+  for (const auto& [name, status] : summary.statuses) {
+    if (!status) return fmt::format("{} is down", name);
+    const Role role = config_.find_node(name)->role;
+    SimulatedDisk& disk = simulation_->get_machine(name).get_disk();
+    if (role == Role::kLogNode && disk.get_used_bytes() > kMaximumIdleLogFiles * get_settings().log_file_bytes) {
+      return fmt::format("{} uses {} bytes of disk", name, disk.get_used_bytes());
+    }
+    if (role != Role::kPageServer) continue;
+    const uint64_t segment_bytes = disk.get_used_bytes("/data/segments/");
+    if (segment_bytes > status->get_metric("stored_bytes")) {
+      return fmt::format("{} has {} bytes of files for {} stored bytes", name, segment_bytes,
+                         status->get_metric("stored_bytes"));
+    }
+  }
+  for (const auto& [name, status] : summary.statuses) {
+    workload_.event_counts.add_event(ProtocolEvent::kCompaction, status->get_metric("compactions"));
+  }
+  return "";
+}
+
 bool SimulatedCluster::wait_for_recovery(const std::function<std::string()>& find_obstacle) {
   const Duration deadline = workload_.events.get_time() + kRecoveryTimeout;
   for (std::string obstacle = find_obstacle(); !obstacle.empty(); obstacle = find_obstacle()) {
@@ -118,7 +173,7 @@ bool SimulatedCluster::wait_for_recovery(const std::function<std::string()>& fin
       return false;
     }
     // A fault that was injected earlier, such as a failing sync, may end a node only now.
-    for (const std::string& name : machine_names_) simulation_->get_machine(name).start();
+    for (const std::string& name : machine_names_) restore_machine(name);
     simulation_->run_for(500ms);
   }
   return true;
@@ -151,7 +206,10 @@ std::vector<std::string> SimulatedCluster::finish_and_check() {
   const bool has_recovered = wait_for_recovery(find_missing_progress);
   workload_.is_running = false;
   simulation_->run_for(8s);  // for the open transactions
-  if (has_recovered && wait_for_recovery(find_unfinished_work)) wait_for_recovery(find_unreadable_replica);
+  if (has_recovered && wait_for_recovery(find_unfinished_work) && wait_for_recovery(find_unreadable_replica) &&
+      wait_for_recovery([&] { return find_garbage(); })) {
+    workload_.event_counts.add_event(ProtocolEvent::kRecoveryWithoutLostMachine, workload_.lost_machines.size());
+  }
   simulation_->run_for(1s);  // for the observer
   check_history(history);
   return history.violations;

@@ -8,29 +8,45 @@
 
 namespace sidedb {
 
+struct ClusterShape {
+  std::map<Role, size_t> node_counts;
+  Settings settings;
+};
+
 class SimulatedCluster {
  public:
-  explicit SimulatedCluster(uint64_t seed);
+  // adjust_shape may override what the seed has chosen.
+  explicit SimulatedCluster(uint64_t seed, const std::function<void(ClusterShape&)>& adjust_shape = {});
   ~SimulatedCluster();
 
   Simulation& get_simulation() { return *simulation_; }
   const ClusterConfig& get_config() const { return config_; }
+  const Settings& get_settings() const { return config_.nodes.front().settings; }
   Workload& get_workload() { return workload_; }
   // The nodes and the load and scan clients: all machines except the observer, which no fault may hit.
   const std::vector<std::string>& list_machines() const { return machine_names_; }
 
+  // Ends a machine for good.
+  void lose_machine(const std::string& name);
+  // Ends a machine's pause, disk faults and downtime, unless it is lost.
+  void restore_machine(const std::string& name);
+  // Runs the simulation until event occurs next. Returns false after timeout.
+  bool wait_for_event(ProtocolEvent event, Duration timeout);
+
   // Runs the simulation while it asks the nodes.
   ClusterSummary summarize();
-  // Why the cluster is not at full redundancy, or nothing if it is.
+  // Why the cluster is not at full redundancy apart from its lost machines, or nothing if it is.
   std::string find_degradation();
 
   // Checks that the cluster, whose faults have ended, recovers and works; then stops the clients and checks each
-  // replica and the whole history. Returns the violations.
+  // replica, the disks and the whole history. Returns the violations.
   std::vector<std::string> finish_and_check();
 
  private:
   Task<Result<std::unique_ptr<Node>>> boot_node(const NodeConfig& node);
   void add_client(const std::string& name, std::function<Task<>()> run_client);
+  // What the nodes keep on disk although an idle cluster does not need it, or nothing.
+  std::string find_garbage();
   // Adds a violation if find_obstacle still returns text after the recovery timeout.
   bool wait_for_recovery(const std::function<std::string()>& find_obstacle);
 

@@ -6,15 +6,17 @@ namespace {
 class TransactionClient {
  public:
   TransactionClient(Workload& workload, EngineSession& session)
-      : events_(workload.events), history_(workload.history), session_(session) {}
+      : workload_(workload), events_(workload.events), history_(workload.history), session_(session) {}
 
   Task<Status> create_tables() {
     session_.begin_transaction();
     SIDEDB_CO_TRY(co_await session_.lock_schema());
     if (session_.get_catalog()->tables.empty()) {
-      for (size_t table = 0; table <= kEventTable; ++table)
-        SIDEDB_CO_TRY(session_.change_catalog(PutTable{make_table(table)}));
+      SIDEDB_CO_TRY(session_.change_catalog(PutTable{make_table(kEventTable, kEventMap)}));
       SIDEDB_CO_TRY(session_.change_catalog(PutSequence{{kEventSequence, "event_sequence"}}));
+      for (size_t table = 0; table < kDataTableCount; ++table) {
+        SIDEDB_CO_TRY(session_.change_catalog(PutTable{make_table(table, get_unused_id())}));
+      }
     }
     co_return co_await session_.commit();
   }
@@ -24,14 +26,15 @@ class TransactionClient {
     index_ = history_.transactions.size();
     TransactionRecord& record = history_.transactions.emplace_back();
     SnapshotRead read{.begin_time = events_.get_time()};
-    const bool is_repeatable_read = events_.draw_chance(0.3);
+    const bool is_ddl = events_.draw_chance(workload_.ddl_probability);
+    const bool is_repeatable_read = !is_ddl && events_.draw_chance(0.3);
     session_.begin_transaction();
     if (is_repeatable_read) session_.set_isolation_level(IsolationLevel::kRepeatableRead);
 
-    Status status = co_await read_snapshot(read.rows, is_repeatable_read);
-    const bool has_read = status.is_ok();
-    if (status && events_.draw_chance(0.7)) status = co_await write_rows(record);
-    if (status && !record.written_rows.empty() && events_.draw_chance(0.95)) {
+    Status status = co_await (is_ddl ? change_schema(record) : read_snapshot(read.rows, is_repeatable_read));
+    const bool has_read = status && !is_ddl;
+    if (has_read && events_.draw_chance(0.7)) status = co_await write_rows(record);
+    if (status && (is_ddl || !record.written_rows.empty()) && events_.draw_chance(0.95)) {
       record.commit_time = events_.get_time();
       status = co_await session_.commit();
     } else {
@@ -39,17 +42,64 @@ class TransactionClient {
     }
     if (!co_await session_.wait_until_durable()) co_return false;
 
-    if (status.has_error(ErrorCode::kSerializationFailure) && !is_repeatable_read) {
-      history_.violations.push_back(
-          fmt::format("READ COMMITTED transaction {} failed: {}", index_, status.get_error()));
+    if (!status && !is_permitted_error(status.get_error().code, is_repeatable_read)) {
+      history_.violations.push_back(fmt::format("transaction {} failed: {}", index_, status.get_error()));
     }
     read.end_time = events_.get_time();
     if (has_read) history_.reads.push_back(std::move(read));
-    if (status && record.commit_time != kNever) record.acknowledged_time = events_.get_time();
+    if (status && record.commit_time != kNever) {
+      record.acknowledged_time = events_.get_time();
+      workload_.event_counts.add_event(ProtocolEvent::kAcknowledgment);
+    }
     co_return true;
   }
 
  private:
+  // A snapshot's history may be collected while the primary is cut off from a page server for a whole read lease.
+  static bool is_permitted_error(ErrorCode code, bool is_repeatable_read) {
+    if (code == ErrorCode::kSerializationFailure) return is_repeatable_read;
+    return is_retryable(code) || code == ErrorCode::kSnapshotTooOld;
+  }
+
+  MapId get_unused_id() { return MapId(session_.get_catalog()->last_object_id + 1); }
+  MapId get_table_map(size_t table) const { return tables_[table]->id; }
+  MapId get_index_map(size_t table) const { return tables_[table]->indexes.front().id; }
+
+  Task<Status> lock_table(size_t table, TableLockMode mode) {
+    do {
+      tables_[table] = session_.get_catalog()->find_table(get_table_name(table));
+      SIDEDB_CO_TRY(co_await session_.lock_table(get_table_map(table), mode));
+    } while (tables_[table] != session_.get_catalog()->find_table(get_table_name(table)));
+    co_return Ok{};
+  }
+
+  // Replaces a table by an empty one, which the history records as a delete of every key, or replaces its index.
+  Task<Status> change_schema(TransactionRecord& record) {
+    const size_t table = events_.draw_integer(kDataTableCount);
+    SIDEDB_CO_TRY(co_await session_.lock_schema());
+    SIDEDB_CO_TRY(co_await lock_table(table, TableLockMode::kExclusive));
+    SIDEDB_CO_TRY(co_await lock_table(kEventTable, TableLockMode::kShared));
+    session_.begin_statement();
+    if (events_.draw_chance(0.3)) {
+      SIDEDB_CO_TRY(session_.change_catalog(DropTable{get_table_map(table)}));
+      SIDEDB_CO_TRY(session_.change_catalog(PutTable{make_table(table, get_unused_id())}));
+      cover_keys(record.written_rows, table, 0, kKeyCount);
+    } else {
+      Table definition = *tables_[table];
+      const MapId index = definition.indexes.front().id = get_unused_id();
+      SIDEDB_CO_TRY(session_.change_catalog(PutTable{std::move(definition)}));
+      SIDEDB_CO_ASSIGN(const auto rows, co_await read_range(get_table_map(table), {}));
+      cover_keys(record.locked_rows, table, 0, kKeyCount);
+      for (const KeyedRow& row : rows) {
+        const auto [key, value] = decode_row(*row.row);
+        record.locked_rows[{table, key}] = value;
+        SIDEDB_CO_TRY(session_.write_row(index, EncodedRow(key, value).index_key, std::make_shared<std::string>()));
+      }
+    }
+    co_await pause_sometimes();
+    co_return co_await write_event();
+  }
+
   TableKey draw_key() {
     const uint64_t bound = events_.draw_chance(0.4) ? 8 : events_.draw_chance(0.97) ? kSharedKeyCount : kKeyCount;
     return {events_.draw_integer(kDataTableCount), static_cast<int64_t>(events_.draw_integer(bound))};
@@ -62,7 +112,7 @@ class TransactionClient {
 
   Task<Status> read_snapshot(RowValues& rows, bool is_repeatable_read) {
     for (size_t table = 0; table <= kEventTable; ++table) {
-      SIDEDB_CO_TRY(co_await session_.lock_table(get_table_map(table), TableLockMode::kShared));
+      SIDEDB_CO_TRY(co_await lock_table(table, TableLockMode::kShared));
     }
     session_.begin_statement();
     for (uint64_t count = events_.draw_integer(4); count > 0; --count) {
@@ -138,16 +188,22 @@ class TransactionClient {
       }
       co_await pause_sometimes();
     }
+    co_return co_await write_event();
+  }
+
+  Task<Status> write_event() {
     SIDEDB_CO_ASSIGN(const int64_t event_id, co_await session_.get_next_sequence_value(kEventSequence));
     const EncodedRow event(event_id, static_cast<int64_t>(index_));
     SIDEDB_CO_TRY(co_await session_.lock_row(get_table_map(kEventTable), event.key, LockWaitPolicy::kWait, true));
     co_return session_.write_row(get_table_map(kEventTable), event.key, std::make_shared<std::string>(event.row));
   }
 
+  Workload& workload_;
   EventQueue& events_;
   History& history_;
   EngineSession& session_;
-  size_t index_ = 0;  // of the open transaction
+  size_t index_ = 0;                                                  // of the open transaction
+  std::array<std::shared_ptr<const Table>, kEventTable + 1> tables_;  // as the open transaction has locked them
 };
 
 }  // namespace

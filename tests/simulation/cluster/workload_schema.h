@@ -1,29 +1,40 @@
 // The simulated workload's tables. Each has the columns (key bigint PRIMARY KEY, value bigint, padding text). The data
 // tables have an index on value. Each transaction also inserts (a sequence value, its index) into the event table.
+// DDL replaces the data tables and their indexes, so clients look up their ids by name.
 #pragma once
 
+#include "catalog/catalog.h"
 #include "simulation/cluster/history.h"
+#include "simulation/cluster/protocol_events.h"
 #include "simulator/event_queue.h"
 #include "types/table_codec.h"
 
 namespace sidedb {
 
 constexpr size_t kEventTable = kDataTableCount;
-constexpr SequenceId kEventSequence(2 * kEventTable + 2);
+constexpr MapId kEventMap(1);
+constexpr SequenceId kEventSequence(2);
 
 // What the clients on all machines share.
 struct Workload {
   EventQueue& events;
   History history;
-  bool is_running = true;  // false: the clients start nothing new
+  ProtocolEventCounts event_counts;
+  bool is_running = true;            // false: the clients start nothing new
+  double ddl_probability = 0;        // of a transaction
+  double abort_probability = 0;      // of a load, just before its publish
+  std::set<NodeName> lost_machines;  // never run again
+  // As far as the observer has seen.
+  CatalogPointer catalog = std::make_shared<Catalog>();
+  Lsn log_start_lsn;
 };
 
-inline MapId get_table_map(size_t table) { return MapId(2 * table + 1); }
-inline MapId get_index_map(size_t table) { return MapId(2 * table + 2); }
+inline std::string get_table_name(size_t table) { return fmt::format("table_{}", table); }
 
-inline Table make_table(size_t table) {
-  Table definition{.id = get_table_map(table),
-                   .name = fmt::format("table_{}", table),
+// The index takes the id after the table's.
+inline Table make_table(size_t table, MapId id) {
+  Table definition{.id = id,
+                   .name = get_table_name(table),
                    .columns = {{ColumnId(1), "key", {TypeId::kBigint}, true},
                                {ColumnId(2), "value", {TypeId::kBigint}, true},
                                {ColumnId(3), "padding", {TypeId::kText}, true}},
@@ -31,7 +42,7 @@ inline Table make_table(size_t table) {
                    .primary_key_name = fmt::format("table_{}_pkey", table),
                    .last_column_id = ColumnId(3)};
   if (table != kEventTable)
-    definition.indexes = {{get_index_map(table), fmt::format("index_{}", table), {{ColumnId(2)}}}};
+    definition.indexes = {{MapId(id.value + 1), fmt::format("index_{}", table), {{ColumnId(2)}}}};
   return definition;
 }
 
@@ -45,7 +56,7 @@ inline std::string make_padding(int64_t value) {
 // One row's encodings, which are the same in all the tables.
 struct EncodedRow {
   EncodedRow(int64_t key_value, int64_t value) {
-    static const TableCodec codec(make_table(0));
+    static const TableCodec codec(make_table(0, MapId(1)));
     const std::string padding = make_padding(value);
     const Cell cells[] = {Cell::make_integer(key_value), Cell::make_integer(value), Cell::make_bytes(padding)};
     codec.append_row(row, cells);

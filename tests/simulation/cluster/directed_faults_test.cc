@@ -1,0 +1,149 @@
+// Fault sequences that are too long or too specific for the random injector, under the same workload and checks.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace sidedb {
+namespace {
+
+using enum ProtocolEvent;
+
+constexpr Duration kEventTimeout = 60s;
+constexpr uint64_t kLogRetentionLimitBytes = 96 << 10;
+
+class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  // Returns once a load has been published. There is no standby, so that faults can name the primary.
+  void start_cluster(size_t page_server_count) {
+    cluster_.emplace(GetParam(), [&](ClusterShape& shape) {
+      shape.node_counts[Role::kPageServer] = page_server_count;
+      shape.node_counts[Role::kStandby] = 0;
+      shape.settings.replica_count = 2;
+      shape.settings.log_retention_limit_bytes = kLogRetentionLimitBytes;
+    });
+    ASSERT_TRUE(cluster_->wait_for_event(kPublish, kEventTimeout));
+  }
+
+  void TearDown() override {
+    get_simulation().get_network().heal();
+    for (const std::string& name : cluster_->list_machines()) cluster_->restore_machine(name);
+    EXPECT_THAT(cluster_->finish_and_check(), testing::IsEmpty());
+  }
+
+  Simulation& get_simulation() { return cluster_->get_simulation(); }
+  SimulatedMachine& get_machine(const std::string& name) { return get_simulation().get_machine(name); }
+
+  void fill_disk(const std::string& name) {
+    get_machine(name).get_disk().set_capacity(get_machine(name).get_disk().get_used_bytes());
+  }
+
+  void replace_disk(const std::string& name) {
+    get_machine(name).cut_power();
+    get_machine(name).get_disk().restore_image({});
+    get_machine(name).start();
+  }
+
+  // Runs until a publish request is on its way, and keeps it there until the network heals.
+  void delay_next_publish() {
+    ASSERT_TRUE(cluster_->wait_for_event(kPublishRequest, kEventTimeout));
+    for (const char* driver : {"driver-1", "driver-2"}) get_simulation().get_network().block_link(driver, "primary-1");
+  }
+
+  bool wait_for_full_redundancy(Duration timeout) {
+    for (Duration waited{}; waited < timeout; waited += 200ms) {
+      get_simulation().run_for(200ms);
+      if (cluster_->find_degradation().empty()) return true;
+    }
+    return false;
+  }
+
+  std::optional<SimulatedCluster> cluster_;
+};
+
+TEST_P(DirectedFaultsTest, SealedLoadSurvivesTwoDiskLossesWithFullRedundancyBetween) {
+  start_cluster(2);
+  cluster_->get_workload().is_running = false;  // the primary's checks of locked keys would notice the loss
+  get_simulation().run_for(3s);
+  get_machine("primary-1").kill();
+  get_machine("primary-1").start();
+  cluster_->get_workload().is_running = true;
+  delay_next_publish();
+  cluster_->get_workload().is_running = false;
+  for (const char* server : {"page_server-1", "page_server-2"}) {
+    replace_disk(server);
+    if (wait_for_full_redundancy(5s)) continue;
+    get_simulation().get_network().heal();
+    ASSERT_TRUE(wait_for_full_redundancy(kEventTimeout));
+  }
+  get_simulation().get_network().heal();
+  get_simulation().run_for(1s);
+  cluster_->get_workload().is_running = true;
+}
+
+TEST_P(DirectedFaultsTest, PublishThatOutlastsTheDriversTimeoutsAppliesAtMostOnce) {
+  start_cluster(2);
+  ASSERT_TRUE(cluster_->wait_for_event(kPublishRequest, kEventTimeout));
+  get_machine("primary-1").pause();
+  get_simulation().run_for(150s);
+}
+
+TEST_P(DirectedFaultsTest, PublishOfAZombieDriverIsRefusedAfterItsLeaseExpires) {
+  start_cluster(2);
+  delay_next_publish();
+  get_machine("driver-1").pause();
+  get_machine("driver-2").pause();
+  ASSERT_TRUE(get_simulation().run_until([&] { return cluster_->get_workload().catalog->open_loads.empty(); }, 30s));
+}
+
+TEST_P(DirectedFaultsTest, FullPageServerDiskStopsLoadsButNotCommits) {
+  start_cluster(2);
+  fill_disk("page_server-1");
+  get_simulation().run_for(3s);  // for the loads that were uploaded before
+  EXPECT_FALSE(cluster_->wait_for_event(kSeal, 10s));
+  EXPECT_TRUE(cluster_->wait_for_event(kAcknowledgment, 5s));
+}
+
+TEST_P(DirectedFaultsTest, ClusterRecoversAfterEveryDiskWasFullAcrossAPowerLoss) {
+  start_cluster(3);
+  for (const NodeConfig& node : cluster_->get_config().nodes) fill_disk(node.name);
+  get_simulation().run_for(10s);
+  for (const NodeConfig& node : cluster_->get_config().nodes) get_machine(node.name).cut_power();
+  for (const NodeConfig& node : cluster_->get_config().nodes) get_machine(node.name).start();
+  get_simulation().run_for(10s);
+}
+
+TEST_P(DirectedFaultsTest, DeadPageServerWithoutASpareStopsNeitherCommitsNorTruncation) {
+  start_cluster(2);
+  get_machine("page_server-1").cut_power();
+  const Workload& workload = cluster_->get_workload();
+  const Lsn expected_start_lsn(workload.history.observed_lsn.value + 2 * kLogRetentionLimitBytes);
+  EXPECT_TRUE(get_simulation().run_until([&] { return workload.log_start_lsn > expected_start_lsn; }, 120s));
+}
+
+TEST_P(DirectedFaultsTest, PageServersAreLostOneAfterAnotherAtPublishes) {
+  start_cluster(4);
+  for (const char* server : {"page_server-1", "page_server-2"}) {
+    ASSERT_TRUE(cluster_->wait_for_event(kPublish, kEventTimeout));
+    cluster_->lose_machine(server);
+    ASSERT_TRUE(wait_for_full_redundancy(kEventTimeout));
+  }
+}
+
+TEST_P(DirectedFaultsTest, RemainingLogNodesRestartAfterPowerLosses) {
+  start_cluster(2);
+  cluster_->lose_machine("log_node-1");
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(cluster_->wait_for_event(kAcknowledgment, kEventTimeout));
+    get_simulation().run_for(2s);
+    ASSERT_TRUE(cluster_->wait_for_event(kAcknowledgment, kEventTimeout));
+    for (const std::string& name : cluster_->list_machines()) get_machine(name).cut_power();
+    for (const std::string& name : cluster_->list_machines()) cluster_->restore_machine(name);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Directed, DirectedFaultsTest, testing::ValuesIn(list_simulation_seeds(3)),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace sidedb
