@@ -74,7 +74,7 @@ smallest runs of any replica that has more than 12.
 
 With 32 MiB each of cache and memtables, a page server's resident size levelled off at 710 MB under mimalloc and at
 260 MB with the same binary redirected to glibc's allocator, in the same benchmark run. The suspected leak was the
-allocator's retention.
+allocator's retention. What uses the 260 MB beyond the two budgets has not been profiled.
 
 ## Do the tests detect bugs?
 
@@ -90,4 +90,4 @@ Seven bugs were planted one at a time in `src/page_server`, and `page_server_tes
 | A copy is installed although it lacks a later publish | Nothing at first; now `CopyRestartsAfterAPublishThatItLacks` |
 | A copy is reported complete before it is durable | Nothing at first; now `CopyIsNotReportedCompleteBeforeACheckpoint` |
 
-The random test ran its default five seeds for these. The three bugs that it missed have windows of a few milliseconds.
+The random test ran its default five seeds for these. It missed the last three.
