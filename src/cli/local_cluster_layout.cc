@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include "cli/command.h"
-#include "runtime/network.h"
+#include "cli/node_process.h"
 
 namespace sidedb {
 namespace {
@@ -61,27 +61,16 @@ Status apply_override(ClusterConfig& cluster, const std::string& setting_overrid
                     "--set {}: expected [ROLE.]NAME=INTEGER with a role of the cluster", setting_override);
 }
 
-Status check_ports_free(Environment& environment, size_t base_port, size_t port_count) {
-  if (base_port + port_count > 65'536) {
-    return make_error(ErrorCode::kInvalidParameterValue, "{} ports do not fit after port {}", port_count, base_port);
-  }
-  for (size_t port = base_port; port < base_port + port_count; ++port) {
-    SIDEDB_TRY(environment.get_network().listen({NodeConfig().host, static_cast<uint16_t>(port)}));
-  }
-  return Ok{};
-}
-
 Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count) {
-  Environment& environment = get_environment();
   if (requested_port != 0) {
-    SIDEDB_CO_TRY(check_ports_free(environment, requested_port, port_count));
+    SIDEDB_CO_TRY(check_ports_free(NodeConfig().host, requested_port, port_count));
     co_return requested_port;
   }
   const size_t range_count = (kLastAutomaticPort - kFirstAutomaticPort) / port_count;
-  const size_t first_range = environment.draw_random();
+  const size_t first_range = get_environment().draw_random();
   for (size_t i = 0; i < range_count; ++i) {
     const size_t base_port = kFirstAutomaticPort + (first_range % range_count + i) % range_count * port_count;
-    if (check_ports_free(environment, base_port, port_count)) co_return base_port;
+    if (check_ports_free(NodeConfig().host, base_port, port_count)) co_return base_port;
   }
   co_return make_error(ErrorCode::kInsufficientResources, "found no {} consecutive free ports; pass --base-port",
                        port_count);

@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "runtime/file_system.h"
+#include "runtime/network.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {
@@ -34,6 +35,16 @@ Status lock_data_directory(const NodeConfig& node) {
   if (fcntl(descriptor, F_SETLK, &lock) == 0) return Ok{};
   return make_error(ErrorCode::kObjectInUse, "data directory {} is in use by process {}", node.data_directory,
                     find_node_process(node).value_or(0));
+}
+
+Status check_ports_free(const std::string& host, size_t first_port, size_t port_count) {
+  if (first_port + port_count > 65'536) {
+    return make_error(ErrorCode::kInvalidParameterValue, "{} ports do not fit after port {}", port_count, first_port);
+  }
+  for (size_t port = first_port; port < first_port + port_count; ++port) {
+    SIDEDB_TRY(get_environment().get_network().listen({host, static_cast<uint16_t>(port)}));
+  }
+  return Ok{};
 }
 
 std::optional<pid_t> find_node_process(const NodeConfig& node) {

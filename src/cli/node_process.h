@@ -13,6 +13,9 @@ namespace sidedb {
 // Creates the node's data directory and locks it until this process ends.
 Status lock_data_directory(const NodeConfig& node);
 
+// Call it on an event loop.
+Status check_ports_free(const std::string& host, size_t first_port, size_t port_count);
+
 std::optional<pid_t> find_node_process(const NodeConfig& node);
 
 // Starts `sidedb serve` as a child process whose output is appended to log_path.

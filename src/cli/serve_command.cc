@@ -39,11 +39,21 @@ Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, con
   abort_process("unknown role");
 }
 
+// A killed process releases its data directory's lock before its sockets.
+Task<Status> wait_for_free_ports(const NodeConfig& config) {
+  const TimePoint deadline = get_monotonic_time() + 10s;
+  for (;; co_await sleep_for(20ms)) {
+    const Status status = check_ports_free(config.host, config.port, NodeConfig::kPortsPerNode);
+    if (status || get_monotonic_time() > deadline) co_return status;
+  }
+}
+
 Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   SIDEDB_ASSIGN(const NodeConfig* config, cluster.get_node(name));
   SIDEDB_TRY(lock_data_directory(*config));
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
+  SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_for_free_ports(*config); }));
   SIDEDB_ASSIGN(const auto node, run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config); }));
   spdlog::info("{} {} listens on {}", format_role(config->role), name, config->get_rpc_address());
   for (;;) pause();

@@ -131,7 +131,7 @@ Task<Status> Compactor::run_compaction(const Compaction& compaction, Executor& p
 }
 
 PendingCompactions Compactor::count_pending_compactions() const {
-  const Lsn history_horizon = store_.get_retention().forecast_collection_horizon(store_.get_applied_lsn());
+  const Lsn history_horizon = store_.get_applied_lsn();
   PendingCompactions pending;
   const ServerViewPointer view = store_.get_view();
   for (const ReplicaPointer& replica : view->replicas) {

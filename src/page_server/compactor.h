@@ -24,7 +24,7 @@ class Compactor {
   // Runs one compaction at a time on pool. Never returns. Several calls may be active.
   Task<> run_worker(CompactionClass compaction_class, Executor& pool);
 
-  // Counts the replicas with a compaction that runs, is due, or waits only for the minimum history window.
+  // Counts the replicas with a compaction that runs, is due, or waits only for the history horizon to advance.
   PendingCompactions count_pending_compactions() const;
   uint64_t get_finished_count() const { return finished_count_; }
 

@@ -31,10 +31,6 @@ void HistoryRetention::update_horizon(Lsn applied_lsn, TimePoint now) {
   if (now >= collection_start_time_) horizon_ = std::max(horizon_, std::min(window_begin_lsn_, get_oldest_lease_lsn()));
 }
 
-Lsn HistoryRetention::forecast_collection_horizon(Lsn applied_lsn) const {
-  return get_oldest_lease_lsn() < window_begin_lsn_ ? get_collection_horizon() : applied_lsn;
-}
-
 Lsn HistoryRetention::get_oldest_lease_lsn() const {
   Lsn oldest_lsn = Lsn::get_maximum();
   for (const auto& [holder, lease] : leases_) oldest_lsn = std::min(oldest_lsn, lease.lsn);

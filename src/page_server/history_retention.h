@@ -27,9 +27,6 @@ class HistoryRetention {
   Lsn get_horizon() const { return horizon_; }
   // Versions that only positions before it see may be collected now. At most get_horizon().
   Lsn get_collection_horizon() const { return std::min(horizon_, get_oldest_lease_lsn()); }
-  // The collection horizon once the minimum window has passed applied_lsn. It presumes that leases inside the window
-  // advance with it, and that older ones stay.
-  Lsn forecast_collection_horizon(Lsn applied_lsn) const;
 
  private:
   struct Lease {

@@ -58,13 +58,5 @@ TEST_F(HistoryRetentionTest, LeaseBeforeTheHorizonFailsButSuspendsCollection) {
   EXPECT_EQ(retention_.get_collection_horizon(), Lsn(499));
 }
 
-TEST_F(HistoryRetentionTest, ForecastIgnoresOnlyLeasesInsideTheWindow) {
-  advance_time(10);
-  ASSERT_TRUE(renew_lease(1, 900));
-  EXPECT_EQ(retention_.forecast_collection_horizon(Lsn(1000)), Lsn(1000));
-  advance_time(15);
-  EXPECT_EQ(retention_.forecast_collection_horizon(Lsn(1500)), Lsn(900));
-}
-
 }  // namespace
 }  // namespace sidedb
