@@ -29,6 +29,8 @@ Task<Ok> PageServerMonitor::poll_server(Server& server, Lsn minimum_lsn) {
   if (report || report.has_error(ErrorCode::kReplicaBehind)) server.last_response = get_monotonic_time();
   if (!report) co_return Ok{};
   server.view = {Liveness::kResponsive, report->progress.applied_lsn};
+  server.view.unflushed_log_bytes =
+      std::max(report->progress.applied_lsn, report->progress.flushed_lsn).value - report->progress.flushed_lsn.value;
   for (ReplicaReport& replica : report->replicas) server.view.replicas.emplace(replica.shard, std::move(replica));
   co_return Ok{};
 }

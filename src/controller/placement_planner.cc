@@ -149,6 +149,8 @@ class PlacementPlanner {
     const NodeName* best = nullptr;
     for (const auto& [server, view] : input_.servers) {
       if (view.liveness != Liveness::kResponsive || shard.has_replica(server)) continue;
+      // The primary would evict it at once: its disk is full or too slow.
+      if (view.unflushed_log_bytes > input_.settings.log_retention_limit_bytes) continue;
       if (!best || loads_.get_load(server) < loads_.get_load(*best)) best = &server;
     }
     return best && (is_small(shard) || loads_.copy_counts[*best] < kMaximumCopiesPerServer) ? best : nullptr;

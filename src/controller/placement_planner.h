@@ -20,6 +20,7 @@ struct PageServerView {
   Liveness liveness = Liveness::kSilent;
   Lsn applied_lsn;
   std::map<ShardId, ReplicaReport> replicas;  // as of applied_lsn
+  uint64_t unflushed_log_bytes = 0;
 };
 
 // A server that is absent counts as dead.
