@@ -34,6 +34,7 @@ class Checkpointer {
   // its replicas are complete. This turns all tracked files into orphans.
   void orphan_all_files();
   void set_caught_up(bool is_caught_up) { is_caught_up_ = is_caught_up; }
+  bool is_caught_up() const { return is_caught_up_; }
   bool is_recovering() const { return !is_caught_up_ || store_.get_view()->count_incomplete_replicas() > 0; }
 
  private:

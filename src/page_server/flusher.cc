@@ -7,6 +7,7 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
+constexpr Duration kFlushedPollInterval = 20ms;
 constexpr Duration kRetryDelay = 1s;
 // The memtables are measured after this fraction of memory_bytes has been applied.
 constexpr uint64_t kMemoryCheckDivisor = 128;
@@ -51,7 +52,7 @@ ShardId Flusher::pick_replica() const {
     if (replica->contents.memtables.size() > 1) return replica->shard;  // after a split or a failed flush
     const Memtable& memtable = *replica->active_memtable;
     if (!largest || memtable.get_memory_bytes() > largest->active_memtable->get_memory_bytes()) largest = replica.get();
-    const bool is_due = memtable.get_first_lsn() <= age_limit_lsn_ ||
+    const bool is_due = memtable.get_first_lsn() <= age_limit_lsn_ || replica->flushed_lsn < required_lsn_ ||
                         store_.get_applied_lsn().value - memtable.get_first_lsn().value > log_limit_bytes;
     if (is_due && (!due || replica->flushed_lsn < due->flushed_lsn)) due = replica.get();
   }
@@ -87,6 +88,16 @@ Task<Status> Flusher::flush_replica(ShardId shard) {
   flushed.history_horizon = std::max(flushed.history_horizon, horizons.history);
   store_.replace_replica(std::move(flushed));
   co_return Ok{};
+}
+
+Task<> Flusher::flush_until(Lsn lsn) {
+  required_lsn_ = std::max(required_lsn_, lsn);
+  work_notifier_.notify();
+  while (checkpointer_.get_flushed_lsn() < lsn) {
+    store_.advance_idle_replicas();
+    if (store_.compute_flushed_lsn() >= lsn) checkpointer_.request_checkpoint();
+    co_await sleep_for(kFlushedPollInterval);
+  }
 }
 
 Task<> Flusher::wait_for_memory(uint64_t added_bytes) {

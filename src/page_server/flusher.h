@@ -15,6 +15,8 @@ class Flusher {
   // Moves the replica's mutations up to the applied position into a run. kPreconditionFailed if a split, a removal or
   // a concurrent flush replaced its memtables first.
   Task<Status> flush_replica(ShardId shard);
+  // Returns once a restart needs only the log after lsn, which has been applied.
+  Task<> flush_until(Lsn lsn);
   // Accounts for added_bytes of applied mutations, and returns once the memtables fit in memory_bytes.
   Task<> wait_for_memory(uint64_t added_bytes);
 
@@ -34,6 +36,7 @@ class Flusher {
   Notifier memory_notifier_;
   uint64_t unchecked_bytes_ = 0;
   Lsn age_limit_lsn_;  // mutations up to it are due because of their age
+  Lsn required_lsn_;   // replicas that are not flushed up to it are due
 };
 
 }  // namespace sidedb

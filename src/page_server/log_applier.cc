@@ -43,6 +43,8 @@ Task<> LogApplier::detect_catch_up() {
   while (!co_await store_.wait_until_applied(*latest_lsn, 10s)) {
     spdlog::info("applied LSN {} of {}", store_.get_applied_lsn(), *latest_lsn);
   }
+  // An earlier disk of this server may have reported a flush up to latest_lsn, so the log before it may go at any time.
+  co_await flusher_.flush_until(*latest_lsn);
   if (catch_up_number == catch_up_count_) checkpointer_.set_caught_up(true);
 }
 

@@ -23,7 +23,7 @@ class LogApplier {
   Task<> follow_log();
 
  private:
-  // Tells the checkpointer when the applied position reaches the end that the log has now.
+  // Tells the checkpointer when the flushed position reaches the end that the log has now.
   Task<> detect_catch_up();
   // Returns the size of the batch's mutations.
   uint64_t apply_batch(LogBatch& batch);

@@ -27,7 +27,7 @@ Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport re
   for (const ReplicaPointer& replica : view->replicas) {
     if (replica->drop_lsn) continue;
     const SizeEstimate size = estimate_view_size(replica->contents);
-    const bool is_complete = replica->state == ReplicaState::kComplete &&
+    const bool is_complete = replica->state == ReplicaState::kComplete && checkpointer_.is_caught_up() &&
                              checkpointer_.is_durable(replica->required_checkpoint) &&
                              !lacks_sealed_load(*view->catalog, *replica);
     report.replicas.push_back({replica->map, replica->shard, is_complete, size.size_bytes, size.row_count,

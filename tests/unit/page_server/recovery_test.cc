@@ -54,6 +54,19 @@ TEST_F(PageServerRecoveryTest, ReplicaIsDurableOnceItIsReportedComplete) {
   expect_model_contents(kServerC);
 }
 
+TEST_F(PageServerRecoveryTest, CompleteReplicaDoesNotNeedTheLogThatALostDiskHadReleased) {
+  write_rows(0, 10);
+  ASSERT_TRUE(wait_until_flushed(kServerA));
+  const Lsn released_lsn(get_metric(kServerA, "flushed_lsn"));
+  get_machine(kServerB).kill();
+  replace_disk(kServerA, {});
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  log.truncate_before(released_lsn);
+  restart_server(kServerA);
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  expect_model_contents(kServerA);
+}
+
 TEST_F(PageServerRecoveryTest, CopyIsNotReportedCompleteBeforeACheckpoint) {
   SimulatedDisk& disk = get_machine(kServerC).get_disk();
   disk.set_capacity(0);
