@@ -1,5 +1,6 @@
 // Upload, prepare, publish and collection of loads.
 #include "page_server/peer_messages.h"
+#include "runtime/synchronization.h"
 #include "unit/page_server/page_server_cluster.h"
 
 namespace sidedb {
@@ -132,6 +133,28 @@ TEST_F(PageServerLoadTest, PartsMayBeReorderedAndRepeated) {
   EXPECT_TRUE(call_bulk(kServerA, finish));
   EXPECT_TRUE(upload_object(kServerA, load, 0));
   EXPECT_EQ(get_metric(kServerA, "staged_bytes"), finish.object.size_bytes);
+}
+
+TEST_F(PageServerLoadTest, ConcurrentUploadsLeaveTheReservedDiskSpace) {
+  constexpr uint32_t kUploadCount = 200;
+  constexpr uint64_t kAdmittedCount = 20;
+  const TestLoad load = begin_load(0, 100);
+  ASSERT_TRUE(wait_until_flushed(kServerA));
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  const uint64_t upload_limit_bytes = disk.get_used_bytes() + kAdmittedCount * kBlockSize + kBlockSize / 2;
+  disk.set_capacity(upload_limit_bytes + make_test_settings().reserved_disk_bytes);
+  const std::vector<Status> statuses = simulation.run_task(get_machine("client"), [&]() -> Task<std::vector<Status>> {
+    RpcChannel channel(config.find_node(kServerA)->get_bulk_address());
+    std::vector<Task<Status>> uploads;
+    uploads.reserve(kUploadCount);
+    for (uint32_t task = 0; task < kUploadCount; ++task) {
+      uploads.push_back(channel.call(UploadPart{load.manifest.load, {task}, 0, std::string(kBlockSize, 'x')}, 30s));
+    }
+    co_return co_await wait_for_all(std::move(uploads));
+  });
+  const auto is_refused = [](const Status& status) { return status.has_error(ErrorCode::kDiskFull); };
+  EXPECT_EQ(std::ranges::count_if(statuses, is_refused), kUploadCount - kAdmittedCount);
+  EXPECT_LE(disk.get_used_bytes(), upload_limit_bytes);
 }
 
 TEST_F(PageServerLoadTest, RefusesCorruptObjectsAndInvalidRequests) {
