@@ -50,12 +50,17 @@ class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
     for (const char* driver : {"driver-1", "driver-2"}) get_simulation().get_network().block_link(driver, "primary-1");
   }
 
-  bool wait_for_full_redundancy(Duration timeout) {
+  // is_done may run the simulation.
+  bool poll_until(const std::function<bool()>& is_done, Duration timeout) {
     for (Duration waited{}; waited < timeout; waited += 200ms) {
       get_simulation().run_for(200ms);
-      if (cluster_->find_degradation().empty()) return true;
+      if (is_done()) return true;
     }
     return false;
+  }
+
+  bool wait_for_full_redundancy(Duration timeout) {
+    return poll_until([&] { return cluster_->find_degradation().empty(); }, timeout);
   }
 
   std::optional<SimulatedCluster> cluster_;
@@ -102,6 +107,14 @@ TEST_P(DirectedFaultsTest, FullPageServerDiskStopsLoadsButNotCommits) {
   get_simulation().run_for(3s);  // for the loads that were uploaded before
   EXPECT_FALSE(cluster_->wait_for_event(kSeal, 10s));
   EXPECT_TRUE(cluster_->wait_for_event(kAcknowledgment, 5s));
+}
+
+TEST_P(DirectedFaultsTest, ShardsOfAPageServerWhoseDiskStaysFullMoveToTheOthers) {
+  start_cluster(3);
+  get_machine("page_server-1").get_disk().set_capacity(0);
+  ASSERT_TRUE(cluster_->wait_for_event(kEviction, kEventTimeout));
+  EXPECT_TRUE(poll_until([&] { return cluster_->summarize().under_replicated_shard_count == 0; }, kEventTimeout));
+  EXPECT_TRUE(cluster_->wait_for_event(kPublish, kEventTimeout));
 }
 
 TEST_P(DirectedFaultsTest, ClusterRecoversAfterEveryDiskWasFullAcrossAPowerLoss) {
