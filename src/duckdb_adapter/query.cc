@@ -12,6 +12,7 @@
 #include "duckdb_adapter/query_state.h"
 #include "duckdb_adapter/table_scan.h"
 #include "duckdb_adapter/type_mapping.h"
+#include "pgwire/result_limits.h"
 
 namespace sidedb {
 namespace {
@@ -61,6 +62,7 @@ class DuckdbQuery final : public Query {
         rows.is_last = (!chunk_ || next_row_ == chunk_->size()) && !read_next_chunk(encoder.columns);
         if (rows.is_last) break;
         for (size_t i = 0; i < values.size(); ++i) values[i] = readers_[i].read_value(next_row_);
+        SIDEDB_TRY(check_result_row_size(values));
         encoder.append_row(rows.messages, values);
         ++next_row_;
         ++rows.row_count;
@@ -113,6 +115,7 @@ class DuckdbQuery final : public Query {
       description.columns = {{"QUERY PLAN", {TypeId::kText}}};
       return true;
     }
+    get_or_throw(check_result_column_count(planner.names.size()));
     const duckdb::vector<duckdb::ColumnBinding> bindings = planner.plan->GetColumnBindings();
     for (size_t i = 0; i < planner.names.size(); ++i) {
       const SqlType type =

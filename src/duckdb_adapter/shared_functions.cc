@@ -7,9 +7,9 @@ namespace sidedb {
 namespace {
 
 // They are called without a session, so in UTC. query_rewriter.cc uses extract only for fields that need no time zone.
-constexpr const char* kSharedFunctions[] = {"btrim", "char_length", "character_length", "extract",      "length",
-                                            "lower", "lpad",        "make_date",        "octet_length", "position",
-                                            "rpad",  "strpos",      "substr",           "substring",    "upper"};
+constexpr const char* kSharedFunctions[] = {"btrim",  "char_length", "character_length", "extract",  "length", "lower",
+                                            "lpad",   "make_date",   "octet_length",     "position", "repeat", "rpad",
+                                            "strpos", "substr",      "substring",        "upper"};
 
 duckdb::ScalarFunction adapt_function(const char* name, const Function& function) {
   Expression call{.kind = ExpressionKind::kCall, .type = {function.result_type}, .function = &function};

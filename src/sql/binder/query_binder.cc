@@ -1,14 +1,9 @@
 #include "sql/binder/query_binder.h"
 
+#include "pgwire/result_limits.h"
 #include "sql/parser/column_name.h"
 
 namespace sidedb {
-namespace {
-
-// PostgreSQL's limit.
-constexpr size_t kMaximumTargetCount = 1664;
-
-}  // namespace
 
 Result<std::vector<Target>> bind_target_list(BindContext& context, const Scope& scope, ParseNodeList nodes) {
   ExpressionBinder binder(context, scope);
@@ -27,9 +22,7 @@ Result<std::vector<Target>> bind_target_list(BindContext& context, const Scope& 
       SIDEDB_ASSIGN(ExpressionPointer expression, binder.bind_expression(*target.val));
       targets.push_back({*target.name == '\0' ? choose_column_name(*target.val) : target.name, std::move(expression)});
     }
-    if (targets.size() > kMaximumTargetCount) {
-      return make_error(ErrorCode::kTooManyColumns, "target lists can have at most {} entries", kMaximumTargetCount);
-    }
+    SIDEDB_TRY(check_result_column_count(targets.size()));
   }
   return targets;
 }

@@ -1,5 +1,6 @@
 #include "sql/session/plan_execution.h"
 
+#include "pgwire/result_limits.h"
 #include "sql/binder/statement_binder.h"
 
 namespace sidedb {
@@ -81,7 +82,9 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
   const auto write_row = [&]() -> Task<Result<Flow>> {
     ++row_count;
     if (!plan->returns_rows) co_return Flow::kContinue;
-    writer.write_row(get_output_values(*plan, context));
+    const std::span<const Value> values = get_output_values(*plan, context);
+    SIDEDB_CO_TRY(check_result_row_size(values));
+    writer.write_row(values);
     if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
     co_return Flow::kContinue;
   };
@@ -92,6 +95,7 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
 Task<Result<ExecutionResult>> write_buffered_rows(BufferedResult& result, ResultWriter& writer) {
   uint64_t row_count = 0;
   for (; !result.rows.empty() && writer.get_remaining_row_count() > 0; ++row_count) {
+    SIDEDB_CO_TRY(check_result_row_size(result.rows.front()));
     writer.write_row(result.rows.front());
     result.rows.pop_front();
     if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
