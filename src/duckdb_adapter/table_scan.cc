@@ -55,10 +55,12 @@ class ScanThread : public duckdb::LocalTableFunctionState {
     }
   }
 
-  // Leaves chunk empty only at the end of the scan.
+  // Leaves chunk empty only at the end of the scan. A chunk takes rows of one batch, which bounds the bytes of its
+  // strings.
   void fill_chunk(duckdb::DataChunk& chunk) {
     size_t row_count = 0;
     while ((!rows_.empty() || select_next_rows()) && row_count + rows_.size() <= STANDARD_VECTOR_SIZE) {
+      if (std::exchange(is_new_batch_, false) && row_count > 0) break;
       for (Output& output : outputs_) {
         output.builder.append_cells(decode_rows(output.column), rows_.size(), chunk.data[output.vector_index],
                                     row_count);
@@ -106,6 +108,7 @@ class ScanThread : public duckdb::LocalTableFunctionState {
   bool read_next_batch() {
     batch_.reset();
     block_ = 0;
+    is_new_batch_ = true;
     while (!context_.interrupted) {
       if (std::optional<Result<ScanBatchPointer>> batch = scan_.batches->read_batch(kInterruptPollInterval)) {
         batch_ = get_or_throw(*std::move(batch));
@@ -131,6 +134,7 @@ class ScanThread : public duckdb::LocalTableFunctionState {
   std::vector<Output> outputs_;
   std::vector<Cells> cells_;
   ScanBatchPointer batch_;
+  bool is_new_batch_ = false;  // no row of batch_ is in a chunk yet
   size_t block_ = 0;
   std::vector<uint32_t> rows_;  // those of block_ that passed the filters and are not yet in a chunk
 };
