@@ -52,10 +52,11 @@ void ColumnChunk::decode_kinds(RowSelection rows, CellKind* output) const {
   }
   uint32_t kinds[kMaximumPageRows];
   kinds_.decode_values(rows, kinds);
-  // A kind outside kind_mask_ has no data, so it decodes as absent.
+  // A kind outside kind_mask_ has no data, so it decodes as the first kind inside it.
+  const uint32_t first_kind = std::countr_zero(kind_mask_);
   for (size_t i = 0; i < rows.count; ++i) {
     const uint32_t kind = kinds[i] & 3;
-    output[i] = static_cast<CellKind>(kind * (kind_mask_ >> kind & 1));
+    output[i] = static_cast<CellKind>((kind_mask_ >> kind & 1) != 0 ? kind : first_kind);
   }
 }
 

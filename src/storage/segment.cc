@@ -25,6 +25,9 @@ bool is_metadata_valid(const SegmentMetadata& metadata, uint64_t metadata_offset
   size_t end_page = 0;
   for (const StripeMetadata& stripe : metadata.stripes) {
     if (stripe.end_page <= std::exchange(end_page, stripe.end_page) || stripe.first_key.empty()) return false;
+    for (const ColumnStatistics& column : stripe.columns) {
+      if (column.size_bytes > metadata_offset) return false;
+    }
   }
   return end_page > 0 && end_page == metadata.pages.size() && previous->end_offset == metadata_offset;
 }
