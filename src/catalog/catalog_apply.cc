@@ -136,10 +136,14 @@ class ChangeApplier {
   }
 
   Status apply(const RecordTime& change) {
+    if (change.unix_microseconds < 0) {
+      return make_error(ErrorCode::kInvalidParameterValue, "unix_microseconds {} is negative",
+                        change.unix_microseconds);
+    }
     auto& times = catalog_.recorded_times;
     times[catalog_.lsn] = change.unix_microseconds;
     Lsn horizon;
-    while (times.begin()->second + kTombstoneRetentionMicroseconds < change.unix_microseconds) {
+    while (times.begin()->second < change.unix_microseconds - kTombstoneRetentionMicroseconds) {
       horizon = times.extract(times.begin()).key();
     }
     for (const auto& [id, load] : catalog_.open_loads) horizon = std::min(horizon, load.begin.since_lsn);
