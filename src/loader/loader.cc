@@ -1,6 +1,7 @@
 #include "loader/loader.h"
 
 #include "loader/input/key_sampler.h"
+#include "loader/request_checks.h"
 #include "loader/worker/build_task.h"
 #include "loader/worker/shuffle_store.h"
 #include "log_client/log_reader.h"
@@ -11,26 +12,6 @@ namespace {
 constexpr size_t kIoThreadCount = 2;
 constexpr size_t kMaximumQueuedTaskCount = 64;
 constexpr Duration kCollectionInterval = 3s;
-
-// Rejects a request that the task code could not index safely.
-Status check_split(const InputSplit& split) {
-  const RowLayout& layout = split.layout;
-  if (layout.sources.size() == layout.table->columns.size() &&
-      std::ranges::all_of(layout.sources, [&](const ColumnSource& source) {
-        return !source.field_index || *source.field_index < layout.field_count;
-      })) {
-    return Ok{};
-  }
-  return make_error(ErrorCode::kProtocolViolation, "the row layout does not fit table \"{}\"", layout.table->name);
-}
-
-Status check_map_request(const MapSplit& request) {
-  if ((request.boundaries && (*request.boundaries)->size() != 1 + request.split.layout.table->indexes.size()) ||
-      (request.text && request.text->records_offset > request.text->bytes.size())) {
-    return make_error(ErrorCode::kProtocolViolation, "the request for split {} is inconsistent", request.output.split);
-  }
-  return check_split(request.split);
-}
 
 // Except for the status handler, everything runs on bulk_loop_ and the two pools.
 class Loader : public Node {

@@ -1,0 +1,64 @@
+#include "loader/request_checks.h"
+
+#include "types/key_encoding.h"
+
+namespace sidedb {
+namespace {
+
+// Whether DDL could have declared the type.
+bool is_type_valid(SqlType type) {
+  if (type.modifier < -1 || !is_supported_type(type.id)) return false;
+  std::vector<int32_t> arguments;
+  if (type.modifier >= 0) {
+    arguments = {is_string_type(type.id) ? get_string_length(type) : type.modifier};
+    if (type.id == TypeId::kNumeric) arguments = {get_numeric_precision(type), get_numeric_scale(type)};
+  }
+  const Result<SqlType> resolved = resolve_type_name(get_catalog_type_name(type.id), arguments);
+  return resolved && *resolved == type;
+}
+
+bool is_table_valid(const Table& table) {
+  ColumnId previous_id;
+  for (const Column& column : table.columns) {
+    if (column.id <= std::exchange(previous_id, column.id) || !is_type_valid(column.type)) return false;
+  }
+  const auto is_key_valid = [&](const std::vector<KeyColumn>& key) {
+    return !key.empty() && std::ranges::all_of(key, [&](const KeyColumn& part) {
+      const auto column = std::ranges::find(table.columns, part.column, &Column::id);
+      return column != table.columns.end() && is_key_type(column->type.id);
+    });
+  };
+  return is_key_valid(table.primary_key) && std::ranges::all_of(table.indexes, is_key_valid, &Index::columns);
+}
+
+bool is_layout_valid(const RowLayout& layout) {
+  return layout.table && is_table_valid(*layout.table) && layout.sources.size() == layout.table->columns.size() &&
+         std::ranges::all_of(layout.sources, [&](const ColumnSource& source) {
+           return !source.field_index || *source.field_index < layout.field_count;
+         });
+}
+
+}  // namespace
+
+Status check_split(const InputSplit& split) {
+  if (!is_layout_valid(split.layout)) {
+    return make_error(ErrorCode::kProtocolViolation, "the split's table or row layout is invalid");
+  }
+  const SplitRange& range = split.range;
+  if (!split.file || range.begin > range.end || range.end > range.data_end || range.data_end > split.file->size_bytes) {
+    return make_error(ErrorCode::kProtocolViolation, "range [{}, {}) of {} bytes is not inside the split's file",
+                      range.begin, range.end, range.data_end);
+  }
+  return Ok{};
+}
+
+Status check_map_request(const MapSplit& request) {
+  SIDEDB_TRY(check_split(request.split));
+  if ((request.boundaries && (*request.boundaries)->size() != 1 + request.split.layout.table->indexes.size()) ||
+      (request.text && request.text->records_offset > request.text->bytes.size())) {
+    return make_error(ErrorCode::kProtocolViolation, "the request for split {} is inconsistent", request.output.split);
+  }
+  return Ok{};
+}
+
+}  // namespace sidedb
