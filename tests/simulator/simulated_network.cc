@@ -24,6 +24,7 @@ struct SimulatedNetwork::Socket {
   bool is_closed = false;
   bool is_peer_closed = false;
   Notifier readable;
+  std::optional<Address> server;  // set on the side that opened the connection
 };
 
 struct SimulatedNetwork::AcceptQueue {
@@ -50,6 +51,7 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
 
   Task<Status> write(std::string_view bytes) override {
     if (socket_->is_closed || socket_->is_peer_closed) co_return make_closed_error();
+    if (socket_->server && network_.observe_client_write) network_.observe_client_write(*socket_->server, bytes);
     const bool is_reset = network_.events_.draw_chance(network_.conditions.reset_probability);
     if (is_reset) bytes = bytes.substr(0, network_.events_.draw_integer(bytes.size() + 1));
     if (can_send_() && !bytes.empty()) network_.send_packet(peer_, std::string(bytes));
@@ -116,6 +118,7 @@ class SimulatedNetwork::HostNetwork final : public Network {
     const auto client = std::make_shared<Socket>(host_, address.host);
     const auto server = std::make_shared<Socket>(address.host, host_, client);
     client->peer = server;
+    client->server = address;
     queue->streams.push_back(std::make_unique<SimulatedStream>(network_, queue->can_send, server));
     queue->stream_available.notify();
     co_return std::make_unique<SimulatedStream>(network_, can_send_, client);

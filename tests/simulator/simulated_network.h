@@ -32,6 +32,8 @@ class SimulatedNetwork {
   void heal() { blocked_links_.clear(); }
 
   NetworkConditions conditions;
+  // If set, it is called for every write of the side that opened a connection.
+  std::function<void(const Address& server, std::string_view bytes)> observe_client_write;
 
  private:
   struct Socket;

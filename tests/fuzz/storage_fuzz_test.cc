@@ -1,0 +1,161 @@
+// Malformed segments and scan batches whose checksums are valid, as a faulty builder would produce them.
+#include "fuzz/mutator.h"
+#include "storage/chunk_checksum.h"
+#include "storage/page.h"
+#include "storage/scan_batch.h"
+#include "storage/scan_batch_format.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kKeyCount = 300;
+constexpr size_t kInputCount = 300;
+
+class StorageFuzzTest : public StorageTest, public FuzzTest {
+ protected:
+  StorageFuzzTest() {
+    options.target_page_bytes = 512 << mutator.draw_integer(4);
+    const bool has_text_keys = mutator.draw_integer(2) == 0;
+    const bool has_history = mutator.draw_integer(2) == 0;
+    for (uint64_t i = 0; i < kKeyCount; ++i) {
+      const std::string address = make_address(i);
+      const std::string row = make_row({Cell::make_integer(i * i), Cell::make_bytes(address),
+                                        i % 4 == 0 ? Cell::make_null() : Cell::make_bytes(i % 3 == 0 ? "USD" : "EUR")});
+      const std::string key = make_integer_key(2 * i) + (has_text_keys ? address : "");
+      if (has_history && i % 7 == 0) versions.push_back({key, {VersionKind::kTombstone, make_stamp(8)}});
+      versions.push_back({key, {VersionKind::kRow, make_stamp(1 + i % 5), row}});
+    }
+    file = build_segments(versions).files.at(0);
+    intact_segment = *open_segment(file);
+  }
+
+  void mutate_chunk(std::string& bytes, size_t offset, size_t size, uint64_t page, ColumnId column) {
+    const std::span payload = std::span(bytes).subspan(offset, size - kChunkChecksumBytes);
+    mutator.overwrite_bytes(payload);
+    store_fixed(&bytes[offset + payload.size()],
+                compute_chunk_checksum({payload.data(), payload.size()}, page, column));
+  }
+
+  std::string mutate_page() {
+    const size_t page = mutator.draw_integer(intact_segment->get_metadata().pages.size());
+    const size_t offset = intact_segment->get_page_offset(page);
+    const std::string page_bytes = file.substr(offset, intact_segment->get_page_offset(page + 1) - offset);
+    std::vector<ChunkLocation> chunks = *parse_page_directory(*intact_segment, page, page_bytes);
+    std::string bytes = file;
+    if (mutator.draw_integer(8) == 0) {
+      mutator.mutate_value(chunks);
+      std::string directory;
+      append_page_directory(chunks, page, directory);
+      return bytes.replace(offset, directory.size(), directory);
+    }
+    const ChunkLocation chunk = mutator.draw_element(chunks);
+    mutate_chunk(bytes, offset + chunk.offset, chunk.size, page, chunk.column);
+    return bytes;
+  }
+
+  std::string mutate_footer() {
+    auto trailer = load_fixed<SegmentTrailer>(&file[file.size() - sizeof(SegmentTrailer)]);
+    auto metadata = *deserialize<SegmentMetadata>(file.substr(trailer.metadata_offset, trailer.metadata_bytes));
+    mutator.mutate_value(metadata);
+    std::string bytes = file.substr(0, trailer.metadata_offset) + serialize(metadata);
+    const size_t metadata_offset = trailer.metadata_offset;
+    trailer.metadata_bytes = bytes.size() - metadata_offset;
+    if (mutator.draw_integer(16) == 0) mutator.mutate_value(trailer);
+    bytes.resize(round_up_to_block(bytes.size() + sizeof trailer));
+    char* const trailer_bytes = &bytes[bytes.size() - sizeof trailer];
+    store_fixed(trailer_bytes, trailer);
+    trailer.checksum = compute_footer_checksum(std::string_view(bytes).substr(metadata_offset));
+    store_fixed(trailer_bytes, trailer);
+    return bytes;
+  }
+
+  std::string mutate_batch(const std::string& batch) {
+    auto trailer = load_fixed<BatchTrailer>(&batch[batch.size() - sizeof(BatchTrailer)]);
+    std::string bytes = batch.substr(0, batch.size() - sizeof trailer - trailer.directory_bytes);
+    auto directory = *deserialize<BatchDirectory>(batch.substr(bytes.size(), trailer.directory_bytes));
+    if (mutator.draw_integer(2) == 0) {
+      mutator.mutate_value(directory);
+    } else {
+      const BatchSection& section = directory.sections.front();
+      const size_t chunk = mutator.draw_integer(section.chunk_sizes.size());
+      const size_t offset = std::reduce(section.chunk_sizes.begin(), section.chunk_sizes.begin() + chunk);
+      const size_t column_count = directory.columns.size();
+      mutate_chunk(bytes, offset, section.chunk_sizes[chunk], section.pages[chunk / column_count].page,
+                   directory.columns[chunk % column_count]);
+    }
+    const std::string directory_bytes = serialize(directory);
+    trailer.directory_checksum = compute_checksum(directory_bytes);
+    trailer.directory_bytes = directory_bytes.size();
+    bytes += directory_bytes;
+    append_fixed(bytes, trailer);
+    return bytes;
+  }
+
+  template <typename T>
+  static void expect_value_or_corruption(const Result<T>& result) {
+    EXPECT_TRUE(result || result.has_error(ErrorCode::kDataCorrupted)) << result.get_error().message;
+  }
+
+  void run_every_operation(const ShardView& view) {
+    const std::string& key = mutator.draw_element(versions).key;
+    const Lsn lsn(1 + mutator.draw_integer(9));
+    expect_value_or_corruption(read_row(view, key, lsn));
+    expect_value_or_corruption(read_range(view, {}, lsn, Direction::kForward, {}));
+    expect_value_or_corruption(read_range(view, {"", key}, lsn, Direction::kBackward, {}));
+    expect_value_or_corruption(scan_all_rows(view, {{}, lsn, columns}));
+    expect_value_or_corruption(scan_all_rows(view, {{key, ""}, lsn, columns, {{ColumnId(1), 10, 5000}}, 1000}));
+    expect_value_or_corruption(find_first_common_key(view, view.runs.back(), {}, lsn));
+    estimate_middle_key(view);
+    pick_compaction(view, {lsn, lsn});
+    MemorySink sink;
+    SegmentBuilder builder(sink, options);
+    expect_value_or_corruption(merge_versions(view, {}, {lsn, lsn}, builder));
+  }
+
+  const std::vector<ColumnId> columns{ColumnId(1), ColumnId(2), ColumnId(3)};
+  std::vector<KeyedVersion> versions;
+  std::string file;
+  SegmentPointer intact_segment;
+};
+
+// A page server verifies each segment that it receives before it reads from it.
+TEST_P(StorageFuzzTest, VerifiedSegmentIsSafeToRead) {
+  const RunPointer other_run = build_load(1, 2 * kKeyCount, 9, 6);
+  size_t verified_count = 0;
+  for (size_t i = 0; i < kInputCount; ++i, disk.restore_image({})) {
+    const Result<SegmentPointer> segment = open_segment(i % 2 == 0 ? mutate_page() : mutate_footer());
+    if (!segment || !(*segment)->verify_contents()) continue;
+    ++verified_count;
+    ShardView view{{}, {}, {std::make_shared<SortedRun>(std::vector{*segment})}};
+    if (mutator.draw_integer(2) == 0) view.runs.push_back(other_run);
+    run_every_operation(view);
+  }
+  EXPECT_GT(verified_count, 0);
+}
+
+TEST_P(StorageFuzzTest, ParsedScanBatchIsSafeToDecode) {
+  const ShardView view{{}, {}, {std::make_shared<SortedRun>(std::vector{intact_segment})}};
+  const std::string intact_batch = scan_range(view, {{}, Lsn(3 + mutator.draw_integer(6)), columns})->batch;
+  size_t decoded_count = 0;
+  for (size_t i = 0; i < 4 * kInputCount; ++i) {
+    const auto batch = ScanBatch::parse_bytes(mutate_batch(intact_batch));
+    for (size_t block = 0; batch && block < (*batch)->get_block_count(); ++block) {
+      const uint32_t row = mutator.draw_integer((*batch)->get_row_count(block));
+      for (size_t column = 0; column < columns.size(); ++column) {
+        DecodedColumn all_rows;
+        DecodedColumn one_row;
+        const bool has_one_row = (*batch)->decode_rows(block, column, {&row, 1}, one_row).is_ok();
+        if (!(*batch)->decode_column(block, column, all_rows) || !has_one_row) continue;
+        ASSERT_TRUE(all_rows.get_cell(row) == one_row.get_cell(0));
+        ++decoded_count;
+      }
+    }
+  }
+  EXPECT_GT(decoded_count, 0);
+}
+
+SIDEDB_INSTANTIATE_FUZZ_TEST(StorageFuzzTest, 4);
+
+}  // namespace
+}  // namespace sidedb
