@@ -1,0 +1,92 @@
+# The history checker
+
+## Problem
+
+The promises are about what clients see, so the check has to work from a record of requests and replies on real
+processes. Three things make that hard here. Outcomes may be unknown. Loads write without reading, and `keep-newer` may
+or may not take effect on each key. And there are three clocks: real time, the primary's snapshots, and the LSNs of scans.
+
+The checker was written from the interface and the documents, by a model that had not written the product.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Invariants such as a constant sum of balances | Reasoned only. They miss a stale but consistent read and a lost whole transaction. |
+| A search for a linearization | Reasoned only. It is exponential in unknown outcomes, and snapshot isolation is not linearizable per transaction. |
+| Rows that hold the list of their writers | Reasoned only. A load replaces the list, and rows grow without a bound. |
+| Replaying the log as the reference | Reasoned only. It would trust the component under test, and its format. |
+| One graph of commits, publishes and snapshots, from an inferred version order | Chosen. Near-linear in the history. |
+
+## Design
+
+- A row holds the id of its writer, and its other columns are a hash of (key, writer). A write returns the writer that it
+  replaced.
+- A transaction that writes also inserts its id into a table. That table and `sidedb loads list` decide unknown outcomes
+  at the end. A wrong decision would show as a dirty or a stale read.
+- A write statement returns while the row is locked, and before COMMIT is sent. So the clients' timestamps order the
+  transactions on a row. LSNs order loads, and the replaced writers merge the two sequences.
+- Point reads, range reads and index lookups are all predicate reads of an id range. An omitted row must have had a
+  version that does not match, so one rule covers deletes, phantoms and missing index entries.
+- Edges come from reads, overwrites, `keep-newer`, LSNs and real time. Any cycle is a violation.
+- Partitions use one network namespace per node and a wrong neighbour entry, which drops frames silently in one
+  direction. Full disks are a tmpfs that is shrunk to its contents. Both need root, so they are the option `--namespaces`.
+
+## Campaign
+
+Commit 33b6cc1, seeds 201-230, `--duration 80 --namespaces`, six clusters at a time on a 32-core machine whose load
+average was about 100 from other work: **1,969 faults, no violation**.
+
+| Fault | Count | Fault | Count |
+| --- | --- | --- | --- |
+| Kill (one node or all) | 705 | Full disk | 114 |
+| Pause | 604 | Flipped byte | 100 |
+| Empty directory | 164 | Two-way partition | 103 |
+| Old directory | 105 | One-way partition | 74 |
+
+The runs had 415,037 completed transactions on the primary, 711 unknown outcomes, 16,874 scans, 3,847 published loads,
+1,113 repeats of a published label and 542 killed drivers. The clients are Python threads, at a few hundred transactions
+per second and cluster, so a race that needs the full booking rate is unlikely to show. Earlier runs, with about 2,600
+faults, found the following.
+
+## Bugs found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| In 6 of the first 7 runs, `sidedb_current_lsn()` was below a position that an earlier scan or snapshot had used. | It returned the primary's commit watermark. Snapshots include buffered commits, and log nodes can learn of a commit before a cut-off primary does. | It returns the buffered position, once that is durable. |
+| A page server exited at every start. | A flipped byte in its `identity` file was fatal. | It rewrites the file. |
+| While all log disks were full, a scan lacked a commit that an older REPEATABLE READ snapshot turned out to have. | The snapshot included a buffered commit, and only the read of that commit's rows waited for it. | The first reply waits until the snapshot is durable. That costs REPEATABLE READ at most one commit latency (not measured). |
+
+None lost data or showed a value that was not durable. The first and the third are arguably outside the promises; making
+the product stricter took one line each, so the checker was not weakened.
+
+## Planted bugs
+
+`tests/faults/planted_bugs/run.sh` tries seeds from 1 until the rule that the patch names is violated.
+
+| Bug | First seed | Reported as |
+| --- | --- | --- |
+| Acknowledgment after one copy | 2 (with seed 1 the cluster did not recover) | lost commit, lost update, stale read |
+| Stale page | 1 | stale read |
+| Publish applied twice | 1 | repeated publish, and 2,216 stale reads |
+| Publish with one copy | 1 | no recovery: neither replica of a shard was complete |
+| Cache not invalidated | 1 | 5,103 stale reads |
+
+## Fault latency
+
+Four clients ran about 500 single-row updates per second on a 64 KiB primary cache, on the same loaded machine, three
+times per fault. After SIGKILL of the primary, commits resumed in 1.02-1.04 s. SIGKILL or SIGSTOP of a log node or a page
+server failed no transaction; the slowest took 14-50 ms, against 29-35 ms without a fault.
+
+## What failed
+
+- The checker had one false alarm. It left out a `keep-newer` version that may have been skipped and that nobody returned.
+  That is sound for returned rows, but an index lookup can omit a row because of that version. Such omissions are now
+  accepted, and the precedence between loads is decided exactly, which leaves fewer versions undecided.
+- psycopg's `PGconn.connect()` holds the interpreter lock, so a connection to a paused primary stopped all clients and the
+  injector for seconds. A run had as few as 11 faults, and now has about 65.
+- Random partitions gave no lost commit in four runs with the first planted bug. A round that pauses two log nodes, and
+  then destroys the third, does.
+- Accepting any violation as the detection of a planted bug was wrong: the first version of "publish with one copy" only
+  made the initial load hang. Each patch now names its rule.
+- Rounds drawn independently let a short run miss partitions altogether. Now each run shuffles a list of every kind.
