@@ -90,3 +90,5 @@ server failed no transaction; the slowest took 14-50 ms, against 29-35 ms withou
 - Accepting any violation as the detection of a planted bug was wrong: the first version of "publish with one copy" only
   made the initial load hang. Each patch now names its rule.
 - Rounds drawn independently let a short run miss partitions altogether. Now each run shuffles a list of every kind.
+- One of the first eight runs, on the first build and with the interpreter lock problem, had not finished after five
+  minutes. Its logs were deleted before that was noticed, so the cause is unknown. No later run has stalled.
