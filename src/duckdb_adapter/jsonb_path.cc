@@ -40,8 +40,10 @@ std::optional<std::string_view> find_jsonb_field(std::string_view document, std:
 }
 
 std::optional<std::string_view> find_jsonb_element(std::string_view document, int64_t index) {
-  if (!document.starts_with('[')) return std::nullopt;
-  const std::vector<std::string_view> elements = split_container(document);
+  if (document.starts_with('{')) return std::nullopt;
+  // PostgreSQL treats a scalar as an array of one element.
+  const std::vector<std::string_view> elements =
+      document.starts_with('[') ? split_container(document) : std::vector{document};
   if (index < 0) index += std::ssize(elements);
   if (index < 0 || index >= std::ssize(elements)) return std::nullopt;
   return elements[index];

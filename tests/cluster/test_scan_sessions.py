@@ -1,6 +1,8 @@
 """Snapshots, streaming, cancellation and the read-only guarantee of the scan endpoint."""
 
 import concurrent.futures
+import socket
+import struct
 
 import psycopg
 import pytest
@@ -100,6 +102,22 @@ def test_rows_stream_before_the_query_ends(scan):
     assert len({next(rows) for _ in range(100_000)}) == 100_000
     rows.close()
     assert fetch_value(scan, "SELECT 1") == 1
+
+
+def test_portal_is_fetched_in_parts(scan):
+    """libpq never limits the rows of an Execute message, so this test writes the messages itself."""
+    query = b"SELECT i FROM generate_series(1, 5000) i ORDER BY i"
+    execute = (b"E", struct.pack("!xi", 2100))
+    requests = [(b"P", b"\0" + query + bytes(3)), (b"B", bytes(8)), execute, execute, execute, (b"S", b"")]
+    replies = []
+    with socket.fromfd(scan.fileno(), socket.AF_INET, socket.SOCK_STREAM) as connection:
+        connection.settimeout(120)
+        connection.sendall(b"".join(kind + struct.pack("!i", len(body) + 4) + body for kind, body in requests))
+        with connection.makefile("rb") as stream:
+            while (header := struct.unpack("!ci", stream.read(5)))[0] != b"Z":
+                replies.append((header[0], stream.read(header[1] - 4)))
+    assert b"".join(kind for kind, _ in replies) == b"12" + (b"D" * 2100 + b"s") * 2 + b"D" * 800 + b"C"
+    assert [int(body[6:]) for kind, body in replies if kind == b"D"] == list(range(1, 5001))
 
 
 def test_cancel_request_ends_the_query(cluster, scan):

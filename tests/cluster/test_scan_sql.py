@@ -57,7 +57,8 @@ TABLE_QUERIES = [
     "SELECT id FROM {table} WHERE id > 1 AND id <= 4 AND small <> 8",
     "SELECT id FROM {table} WHERE word IS NULL OR token IS NULL",
     'SELECT id FROM {table} WHERE document = \'{{"a":{{"b":null}}}}\'',
-    "SELECT document -> 'b', document ->> 'a' = 'x', document -> 'b' ->> -1, document -> 'a' FROM {table}",
+    "SELECT document -> 'b', document ->> 'a' = 'x', document -> 'b' ->> -1 FROM {table}",
+    "SELECT document -> 'a', document -> 'a' -> 'b', document -> 0 FROM {table}",
     "SELECT date_trunc('month', day), date_trunc('year', stamp), date_trunc('hour', instant) FROM {table}",
     "SELECT day + 20, day - 1, instant > day + 20, instant::date, day::timestamptz, stamp::date FROM {table}",
     "SELECT instant + span, instant - interval '1 month', stamp + interval '1 year' FROM {table}",
@@ -65,7 +66,8 @@ TABLE_QUERIES = [
     "SELECT extract(year FROM day) / 10, extract(second FROM stamp), extract(epoch FROM instant), date_part('dow', day)"
     " FROM {table} WHERE id < 3",
     "SELECT flag::text, single::text, wide::text, cents::text, exact::text, bytes::text, span::text FROM {table}",
-    "SELECT word::varchar(3)::text, word::char(6), cents::int, huge::numeric(35,1), exact::float8 FROM {table} WHERE id <> 1",
+    "SELECT word::varchar(3)::text, word::char(6), cents::int, huge::numeric(35,1), exact::float8"
+    " FROM {table} WHERE id <> 1",
     "SELECT a.id, b.id FROM {table} a JOIN {table} b ON a.exact = b.exact AND a.id <= b.id",
     "SELECT a.id, b.id FROM {table} a JOIN {table} b ON a.id = b.id + 1",
     "SELECT a.id, b.word FROM {table} a JOIN {table} b USING (id)",
@@ -102,7 +104,8 @@ EXPRESSIONS = [
     '1 AS pivot, 2 AS "Quoted ""name"""',
     "sum(i)::bigint, percentile_disc(0.5) WITHIN GROUP (ORDER BY i)::int FROM generate_series(1, 10) i",
     "* FROM missing_table",
-    "substring('abcdef', -1, 3), substr('abcdef', -2), upper('äßa'), lpad('a', 3), btrim('xax', 'x'), strpos('ab', 'b')",
+    "substring('abcdef', -1, 3), substr('abcdef', -2), upper('äßa'), lpad('a', 3), btrim('xax', 'x')",
+    "strpos('ab', 'b'), length('äb')",
     "percentile_cont(0.5) WITHIN GROUP (ORDER BY i::numeric(5,0)) FROM generate_series(1, 10) i",
     "extract(epoch FROM interval '1 year 1 day'), extract(epoch FROM date '2024-01-01'), 2 NOT BETWEEN 1 AND 3",
     "d ->> 'a', d -> 'n', d ->> 'n', d -> 'z', d ->> 'z', d -> 'missing', d -> 's', d ->> 's' FROM"
