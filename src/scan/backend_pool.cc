@@ -50,7 +50,8 @@ Task<> BackendPool::probe_backend(Backend& backend) const {
 Task<> BackendPool::probe_periodically(Backend& backend) const {
   while (true) {
     co_await probe_backend(backend);
-    co_await sleep_for(kProbeInterval);
+    // A node that becomes ready must get its share of the next burst of connections.
+    co_await sleep_for(backend.is_serving ? kProbeInterval : kRetryInterval);
   }
 }
 

@@ -57,8 +57,9 @@ def test_stable_address_follows_the_primary(create_cluster):
     with connect_stable_primary(cluster) as connection:
         connection.execute("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)")
         cluster.signal_node(cluster.list_nodes("primary")[0]["name"], signal.SIGSTOP)
+        # The signal takes effect asynchronously, so a short statement might still be answered.
         with pytest.raises(psycopg.OperationalError):
-            connection.execute("SELECT 1")
+            connection.execute("SELECT pg_sleep(120)")
     with connect_stable_primary(cluster) as connection:
         connection.execute("INSERT INTO items VALUES (2)")
         assert connection.execute("SELECT count(*) FROM items").fetchone() == (2,)
