@@ -9,7 +9,7 @@ target_link_libraries(protocol_benchmark PRIVATE sidedb_pgwire benchmark)
 
 add_executable(engine_benchmark engine_benchmark.cc)
 sidedb_configure_target(engine_benchmark)
-target_link_libraries(engine_benchmark PRIVATE sidedb_primary external_mimalloc)
+target_link_libraries(engine_benchmark PRIVATE sidedb_primary sidedb_allocator)
 
 add_executable(log_benchmark log_benchmark.cc)
 sidedb_configure_target(log_benchmark)

@@ -18,12 +18,3 @@ add_library(external_pg_query INTERFACE)
 target_include_directories(external_pg_query SYSTEM INTERFACE "${debian_root}/include")
 target_link_libraries(external_pg_query INTERFACE "${debian_root}/lib/x86_64-linux-gnu/libpg_query.a"
                       "${debian_root}/lib/x86_64-linux-gnu/libprotobuf-c.a")
-
-# libmimalloc does not export malloc or operator new, so an executable has to compile the header that defines the
-# operators. Sanitizers bring their own.
-add_library(external_mimalloc INTERFACE)
-if(NOT SIDEDB_SANITIZER)
-  file(CONFIGURE OUTPUT mimalloc_operators.cc CONTENT "#include <mimalloc-new-delete.h>\n")
-  target_sources(external_mimalloc INTERFACE "${CMAKE_BINARY_DIR}/mimalloc_operators.cc")
-  target_link_libraries(external_mimalloc INTERFACE mimalloc)
-endif()

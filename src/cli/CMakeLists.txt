@@ -3,7 +3,7 @@ add_executable(sidedb ${sources})
 sidedb_configure_target(sidedb)
 target_compile_definitions(sidedb PRIVATE SIDEDB_VERSION="${PROJECT_VERSION}")
 target_link_libraries(sidedb PRIVATE
-  external_mimalloc
+  sidedb_allocator
   sidedb_runtime
   sidedb_bench
   sidedb_controller

@@ -5,7 +5,7 @@ namespace {
 
 // A coroutine that frees itself when it ends and is linked into its loop's list until then.
 struct DetachedCoroutine {
-  struct promise_type : SpawnedCoroutine {
+  struct promise_type : SpawnedCoroutine, task_detail::SizedFrame {
     promise_type() {
       handle = std::coroutine_handle<promise_type>::from_promise(*this);
       next = &get_current_loop().get_spawned_coroutines();

@@ -14,6 +14,12 @@
 namespace sidedb {
 namespace task_detail {
 
+// Without it, a coroutine frame is freed without its size, which the allocator's per-thread cache needs.
+struct SizedFrame {
+  static void* operator new(size_t size) { return ::operator new(size); }  // NOLINT(misc-new-delete-overloads)
+  static void operator delete(void* frame, size_t size) { ::operator delete(frame, size); }
+};
+
 template <typename T>
 struct ResultStorage {
   std::optional<T> value;
@@ -34,7 +40,7 @@ class [[nodiscard]] Task {
  public:
   using ValueType = T;
 
-  struct promise_type : task_detail::ResultStorage<T> {
+  struct promise_type : task_detail::SizedFrame, task_detail::ResultStorage<T> {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> handle) noexcept {
         return handle.promise().continuation;
