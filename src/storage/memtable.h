@@ -4,14 +4,15 @@
 #include <atomic>
 #include <memory>
 #include <memory_resource>
+#include <span>
 
 #include "common/version.h"
 
 namespace sidedb {
 
-// A skip list of keys, each with a list of versions. One thread at a time inserts; any thread reads concurrently,
-// without locks. A reader at LSN S must have learned, through a synchronizing operation, that all versions up to S
-// are inserted. To freeze a memtable, stop inserting and use it as a MemtablePointer only.
+// A skip list of keys, each with a list of versions, and a hash index of the same keys. One thread at a time inserts;
+// any thread reads concurrently, without locks. A reader at LSN S must have learned, through a synchronizing operation,
+// that all versions up to S are inserted. To freeze a memtable, stop inserting and use it as a MemtablePointer only.
 class Memtable {
  public:
   struct Version {
@@ -53,6 +54,7 @@ class Memtable {
   Lsn get_last_lsn() const { return last_lsn_.load(std::memory_order_relaxed); }
 
   // These return null if there is no such node. Nodes and versions live as long as the memtable.
+  const Node* find_key(std::string_view key) const;
   const Node* find_at_or_after(std::string_view key) const;
   // An empty key means unbounded.
   const Node* find_before(std::string_view key) const;
@@ -60,6 +62,21 @@ class Memtable {
  private:
   static constexpr int kMaximumHeight = 12;
 
+  // An open-addressing table that is at most three quarters full. One that was replaced by a larger one stays readable.
+  struct HashIndex {
+    struct Slot {
+      std::atomic<Node*> node;
+      uint64_t hash;  // written before node
+    };
+    std::span<Slot> slots;  // a power of two
+
+    Node* find_node(std::string_view key, uint64_t hash) const;
+    void add_node(Node* node, uint64_t hash) const;
+  };
+
+  const HashIndex* allocate_index(size_t slot_count);
+  void index_node(Node* node, uint64_t hash);
+  void link_node(Node* node, int height);
   void* allocate_bytes(size_t size);
   std::string_view copy_bytes(std::string_view bytes);
   Node* allocate_node(std::string_view key, int height);
@@ -72,6 +89,8 @@ class Memtable {
   std::atomic<Lsn> first_lsn_;
   std::atomic<Lsn> last_lsn_;
   Node* head_;
+  std::atomic<const HashIndex*> index_;
+  size_t node_count_ = 0;
 };
 
 using MemtablePointer = std::shared_ptr<const Memtable>;
