@@ -5,6 +5,11 @@ namespace {
 
 // Per follower. Records that arrive while every follower has this many requests pending form the next entry together.
 constexpr size_t kMaximumPendingRequests = 8;
+// A request costs the primary and a log node about 100 us of CPU whatever its size, and a log node cannot sync more
+// often.
+constexpr Duration kMinimumSendInterval = 300us;
+// A new commit LSN waits this long for entries that can carry it.
+constexpr Duration kCommitAnnouncementDelay = 1ms;
 constexpr size_t kRequestBytes = size_t{1} << 20;
 // Fractions of the lease duration.
 constexpr int kHeartbeatIntervalDivisor = 10;
@@ -39,8 +44,8 @@ void Proposer::stop_replication() {
 
 Lsn Proposer::append_record(std::string_view record) {
   const AppendBuffer::Appended appended = append_buffer_.append_record(record);
-  // Otherwise a callback is posted already, or no follower can take a request and the next response sends them.
-  if (appended.was_empty) loop_.post([self = shared_from_this()] { self->send_to_all_followers(); });
+  // Otherwise a send is scheduled already, or no follower can take a request and the next response sends them.
+  if (appended.was_empty) loop_.post([self = shared_from_this()] { self->schedule_send(); });
   return appended.lsn;
 }
 
@@ -48,12 +53,27 @@ Lsn Proposer::get_first_retained_lsn() const {
   return retained_entries_.get_entry_count() > 0 ? retained_entries_.get_first_entry().start_lsn : retained_end_lsn_;
 }
 
+void Proposer::schedule_send() {
+  const bool has_unsent_entries = std::ranges::any_of(followers_, [this](const Follower& follower) {
+    return follower.is_streaming && follower.next_lsn < get_end_lsn();
+  });
+  const TimePoint now = get_monotonic_time();
+  const TimePoint send_time =
+      has_unsent_entries ? last_entry_time_ + kMinimumSendInterval : now + kCommitAnnouncementDelay;
+  if (send_timer_ && send_timer_->first <= send_time) return;
+  if (send_time <= now) return send_to_all_followers();
+  if (send_timer_) loop_.cancel_timer(*send_timer_);
+  send_timer_ = loop_.start_timer(send_time, [self = shared_from_this()] { self->send_to_all_followers(); });
+}
+
 void Proposer::send_to_all_followers() {
+  if (send_timer_) loop_.cancel_timer(*std::exchange(send_timer_, std::nullopt));
   const bool can_send = std::ranges::any_of(followers_, [](const Follower& follower) {
     return follower.is_streaming && follower.pending_request_count < kMaximumPendingRequests;
   });
   if (is_stopped_ || !can_send) return;
   for (LogEntry& entry : append_buffer_.take_entries()) {
+    last_entry_time_ = get_monotonic_time();
     retained_end_lsn_ = entry.get_end().lsn;
     retained_entries_.add_entry(std::make_shared<LogEntry>(std::move(entry)));
   }
@@ -90,7 +110,7 @@ Task<> Proposer::send_request([[maybe_unused]] std::shared_ptr<Proposer> self, s
   --follower.pending_request_count;
   if (!result || !result->is_accepted) follower.is_streaming = false;
   if (result) record_state(node_index, std::move(result->state));
-  send_to_all_followers();
+  schedule_send();
 }
 
 Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self, size_t node_index) {

@@ -38,6 +38,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   };
 
   Lsn get_first_retained_lsn() const;
+  void schedule_send();
   void send_to_all_followers();
   void send_entries(size_t node_index);
   Task<> send_request(std::shared_ptr<Proposer> self, size_t node_index, AppendEntries request);
@@ -61,6 +62,8 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   // All uncommitted entries, and committed ones up to retention_bytes_ in total.
   LogEntryBuffer retained_entries_;
   Lsn retained_end_lsn_;
+  TimePoint last_entry_time_ = TimePoint::min();  // when entries were last taken from append_buffer_
+  std::optional<EventLoop::TimerId> send_timer_;
   LsnWatermark commit_watermark_;
   std::atomic<TimePoint> lease_expiration_time_ = TimePoint::min();
   std::atomic<Lsn> truncation_lsn_;

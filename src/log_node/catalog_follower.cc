@@ -4,7 +4,7 @@ namespace sidedb {
 namespace {
 
 // A busy log is applied in batches of this duration.
-constexpr Duration kApplyInterval = 2ms;
+constexpr Duration kApplyInterval = 5ms;
 constexpr Duration kIdleInterval = 200ms;
 
 }  // namespace

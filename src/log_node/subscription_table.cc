@@ -6,11 +6,9 @@ namespace {
 constexpr Duration kPollTimeout = 500ms;
 constexpr Duration kSubscriptionTimeout = 5s;
 constexpr size_t kMaximumSubscriptions = 4096;
-// A reader that has caught up gets at most one batch per interval. The interval grows with the number of readers,
-// which bounds the node's total rate of batches.
-constexpr Duration kMinimumBatchInterval = 1ms;
-constexpr Duration kMaximumBatchInterval = 5ms;
-constexpr Duration kBatchIntervalPerReader = 50us;
+// A reader that has caught up gets at most one batch per interval. Transactions never wait for a page server to apply
+// the log, and each batch costs both sides several wake-ups.
+constexpr Duration kBatchInterval = 5ms;
 
 bool passes_filter(const std::vector<MapRange>& filter, const Mutation& mutation) {
   const auto next = std::ranges::upper_bound(filter, std::pair(mutation.map, mutation.key), {}, [](const auto& item) {
@@ -59,9 +57,7 @@ void SubscriptionTable::delay_next_batch(uint64_t reader_id) {
   const std::scoped_lock lock(mutex_);
   const auto subscription = subscriptions_.find(reader_id);
   if (subscription == subscriptions_.end()) return;
-  subscription->second.next_batch_time =
-      get_monotonic_time() + std::clamp<Duration>(kBatchIntervalPerReader * std::ssize(subscriptions_),
-                                                  kMinimumBatchInterval, kMaximumBatchInterval);
+  subscription->second.next_batch_time = get_monotonic_time() + kBatchInterval;
 }
 
 Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
