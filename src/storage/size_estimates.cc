@@ -5,6 +5,8 @@
 namespace sidedb {
 namespace {
 
+constexpr size_t kSampledPagesPerSegment = 64;
+
 // The pages [first, second) of a segment that overlaps range.
 std::pair<size_t, size_t> find_pages(const Segment& segment, const KeyRange& range) {
   const size_t page_count = segment.get_metadata().pages.size();
@@ -41,16 +43,18 @@ SizeEstimate estimate_view_size(const ShardView& view) {
 }
 
 std::string estimate_middle_key(const ShardView& view) {
-  std::vector<std::pair<std::string_view, uint64_t>> pages;  // last key and size
+  std::vector<std::pair<std::string_view, uint64_t>> pages;  // a key and the bytes that it represents
   uint64_t total_bytes = 0;
   for (const RunPointer& run : view.runs) {
     for (const SegmentPointer& segment : run->find_segments(view.range)) {
       const auto [begin, end] = find_pages(*segment, view.range);
-      for (size_t page = begin; page < end; ++page) {
-        const std::string& key = segment->get_metadata().pages[page].last_key;
+      const size_t stride = 1 + (end - begin) / kSampledPagesPerSegment;
+      for (size_t page = begin; page < end; page += stride) {
+        const size_t end_page = std::min(page + stride, end);
+        const std::string& key = segment->get_metadata().pages[(page + end_page - 1) / 2].last_key;
         if (key <= view.range.begin || !view.range.is_before_end(key)) continue;
         total_bytes +=
-            pages.emplace_back(key, segment->get_page_offset(page + 1) - segment->get_page_offset(page)).second;
+            pages.emplace_back(key, segment->get_page_offset(end_page) - segment->get_page_offset(page)).second;
       }
     }
   }
