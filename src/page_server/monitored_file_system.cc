@@ -13,6 +13,12 @@ class MonitoredFileSystem::MonitoredFile : public File {
     return size;
   }
 
+  Task<Result<size_t>> read_async(uint64_t offset, std::span<char> buffer) override {
+    SIDEDB_CO_ASSIGN(const size_t size, co_await base_->read_async(offset, buffer));
+    file_system_.read_bytes_.fetch_add(size, std::memory_order_relaxed);
+    co_return size;
+  }
+
   Status write(uint64_t offset, std::string_view bytes) override {
     SIDEDB_TRY(base_->write(offset, bytes));
     file_system_.written_bytes_.fetch_add(bytes.size(), std::memory_order_relaxed);

@@ -1,6 +1,6 @@
 // Wires the parts of a page server to its threads:
 //
-//   foreground loop, read pool    reads of transactions
+//   read loops, range pool        reads of transactions
 //   apply loop                    the log, and every change of the replicas
 //   flush, checkpoint and urgent compaction pools
 //   repair loop, repair pool      file copies between page servers
@@ -21,8 +21,8 @@
 namespace sidedb {
 namespace {
 
-// The number of concurrent disk reads for transactions.
-constexpr size_t kReadThreadCount = 16;
+constexpr size_t kRangeThreadCount = 4;
+constexpr Duration kCacheBalanceInterval = 20ms;
 // The second thread lets an export's flush overtake a large one.
 constexpr size_t kFlushThreadCount = 2;
 // The second thread transfers parts while the first verifies a file.
@@ -34,20 +34,25 @@ struct Executors {
         apply_loop(environment.create_event_loop("apply", Priority::kForeground)),
         repair_loop(environment.create_event_loop("repair", Priority::kForeground)),
         bulk_loop(environment.create_event_loop("bulk", Priority::kBulk)),
-        read_pool(environment.create_thread_pool("read", kReadThreadCount, Priority::kForeground)),
+        range_pool(environment.create_thread_pool("range", kRangeThreadCount, Priority::kForeground)),
         flush_pool(environment.create_thread_pool("flush", kFlushThreadCount, Priority::kForeground)),
         checkpoint_pool(environment.create_thread_pool("checkpoint", 1, Priority::kForeground)),
         urgent_compaction_pool(environment.create_thread_pool("urgent-compact", 1, Priority::kForeground)),
         probe_pool(environment.create_thread_pool("probe", 1, Priority::kForeground)),
         repair_pool(environment.create_thread_pool("repair-work", kRepairThreadCount, Priority::kForeground)),
         bulk_pool(environment.create_thread_pool("bulk-work", settings.thread_count, Priority::kBulk)),
-        compaction_pool(environment.create_thread_pool("compact", compaction_thread_count, Priority::kBulk)) {}
+        compaction_pool(environment.create_thread_pool("compact", compaction_thread_count, Priority::kBulk)) {
+    for (size_t i = 0; i < std::max<size_t>(1, settings.thread_count / 3); ++i) {
+      read_loops.push_back(&environment.create_event_loop("read", Priority::kForeground));
+    }
+  }
 
   size_t compaction_thread_count;
+  std::vector<EventLoop*> read_loops;
   EventLoop& apply_loop;
   EventLoop& repair_loop;
   EventLoop& bulk_loop;
-  Executor& read_pool;
+  Executor& range_pool;
   Executor& flush_pool;
   Executor& checkpoint_pool;
   Executor& urgent_compaction_pool;
@@ -121,7 +126,7 @@ class PageServer : public Node {
         copier_(cluster, store_, *directory_, checkpointer_, transfer_, executors.bulk_pool),
         staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
                  executors.bulk_pool),
-        row_service_(store_, prepared_loads_, executors.read_pool),
+        row_service_(store_, prepared_loads_, executors.range_pool),
         scan_service_(store_, prepared_loads_, executors.bulk_pool, executors.probe_pool),
         metadata_service_(store_, checkpointer_, prepared_loads_) {}
 
@@ -129,7 +134,7 @@ class PageServer : public Node {
 
   Status start_serving(LogReaderFactory create_log_reader) {
     add_handlers();
-    SIDEDB_TRY(foreground_server_.listen(config_.get_rpc_address()));
+    SIDEDB_TRY(foreground_server_.listen(config_.get_rpc_address(), executors_.read_loops));
     SIDEDB_TRY(bulk_server_.listen(config_.get_bulk_address(), {&executors_.bulk_loop}));
     SIDEDB_TRY(repair_server_.listen(config_.get_repair_address(), {&executors_.repair_loop}));
     executors_.apply_loop.post(
@@ -162,6 +167,7 @@ class PageServer : public Node {
     applier_.emplace(store_, checkpointer_, flusher_, prepared_loads_, std::move(log_reader));
     spawn(applier_->follow_log());
     spawn(store_.collect_history());
+    spawn(balance_cache());
     spawn(checkpointer_.write_checkpoints());
     spawn(flusher_.flush_due_replicas());
     spawn(copier_.restore_replicas());
@@ -170,6 +176,13 @@ class PageServer : public Node {
       spawn(compactor_.run_worker(CompactionClass::kBulk, executors_.compaction_pool));
     }
     spawn(scrub_segments(store_, executors_.compaction_pool));
+  }
+
+  Task<> balance_cache() {
+    for (;;) {
+      directory_->get_page_cache().lend_free_scan_budget();
+      co_await sleep_for(kCacheBalanceInterval);
+    }
   }
 
   Task<Result<NodeStatus>> get_node_status(GetNodeStatus /*request*/) {

@@ -61,8 +61,8 @@ Result<PreparedLoadPointer> PreparedLoads::find_load(LoadId load, const OpenLoad
   return make_error(ErrorCode::kLoadNotSealed, "load {} is not prepared on this page server", load);
 }
 
-Result<std::optional<RowVersion>> read_staged_row(const ShardView& view, std::string_view key) {
-  SIDEDB_ASSIGN(RowVersion version, read_row(view, key, Lsn::get_maximum()));
+Result<std::optional<RowVersion>> read_staged_row(const ShardView& view, std::string_view key, PageLoader load_page) {
+  SIDEDB_ASSIGN(RowVersion version, read_row(view, key, Lsn::get_maximum(), load_page));
   if (!std::exchange(version.stamp, {}).visibility) return std::nullopt;
   return version;
 }

@@ -48,6 +48,7 @@ class PreparedLoads {
 };
 
 // Reads key from a view of a staged run. The version has no stamp; nullopt means that the load does not have key.
-Result<std::optional<RowVersion>> read_staged_row(const ShardView& view, std::string_view key);
+Result<std::optional<RowVersion>> read_staged_row(const ShardView& view, std::string_view key,
+                                                  PageLoader load_page = read_segment_page);
 
 }  // namespace sidedb

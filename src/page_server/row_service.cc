@@ -2,11 +2,15 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "storage/page_fetcher.h"
+
 namespace sidedb {
 namespace {
 
 constexpr Duration kApplyTimeout = 200ms;
 constexpr uint64_t kMaximumQueuedReads = 65'536;
+// A range read within these limits takes less time than handing it to another thread.
+constexpr RangeLimits kShortRangeLimits{.row_count = 32, .size_bytes = 64 << 10, .examined_key_count = 256};
 
 Lsn get_required_lsn(const ReadPosition& position) { return std::min(position.not_modified_since, position.lsn); }
 
@@ -31,52 +35,35 @@ Task<Result<std::vector<RowReadResult>>> RowService::read_rows(ReadRows request)
 
   const ReadSnapshot snapshot(store_);
   std::vector<RowReadResult> results(read_count);
-  std::vector<size_t> miss_indexes;
-  for (size_t i = 0; i < read_count; ++i) {
-    const Result<bool> is_answered = read_from_memory(snapshot, request.reads[i], results[i]);
-    if (!is_answered) {
-      results[i].error = store_.report_read_error(is_answered.get_error());
-    } else if (!*is_answered) {
-      miss_indexes.push_back(i);
-    }
-  }
-  if (miss_indexes.empty()) co_return results;
-
-  std::atomic<size_t> remaining_count = miss_indexes.size();
+  size_t remaining_count = read_count;
   const Future<> all_finished;
-  for (const size_t index : miss_indexes) {
-    pool_.post([&, index] {
-      Result<RowReadResult> result = read_from_disk(snapshot, request.reads[index]);
-      results[index] = result ? *std::move(result) : RowReadResult{store_.report_read_error(result.get_error())};
-      if (--remaining_count == 0) all_finished.set_value({});
-    });
-  }
-  co_await all_finished;
+  const auto answer_read = [&](size_t index) -> Task<> {
+    Result<RowReadResult> result = co_await read_version(snapshot, request.reads[index]);
+    results[index] = result ? *std::move(result) : RowReadResult{store_.report_read_error(result.get_error())};
+    if (--remaining_count == 0) all_finished.set_value({});
+  };
+  for (size_t i = 0; i < read_count; ++i) spawn(answer_read(i));
+  if (remaining_count > 0) co_await all_finished;
   co_return results;
 }
 
-Result<bool> RowService::read_from_memory(const ReadSnapshot& snapshot, const RowRead& read,
-                                          RowReadResult& result) const {
-  SIDEDB_ASSIGN(const ShardView* contents, get_contents(snapshot, read));
-  if (read.staged_load) return false;
-  SIDEDB_ASSIGN(std::optional<RowVersion> version, read_cached_row(*contents, read.key, read.position.lsn));
-  if (!version) return false;
-  result.version = *std::move(version);
-  return true;
-}
-
-Result<RowReadResult> RowService::read_from_disk(const ReadSnapshot& snapshot, const RowRead& read) const {
+Task<Result<RowReadResult>> RowService::read_version(const ReadSnapshot& snapshot, const RowRead& read) const {
   RowReadResult result;
+  SIDEDB_CO_ASSIGN(const ShardView* contents, get_contents(snapshot, read));
   if (read.staged_load) {
     const KeyRange key_range{read.key, make_next_key(read.key)};
-    SIDEDB_ASSIGN(RunPointer run,
-                  prepared_loads_.make_staged_run(snapshot.get_catalog(), read.staged_load, read.map, key_range));
-    SIDEDB_ASSIGN(result.staged_version, read_staged_row({key_range, {}, {std::move(run)}}, read.key));
-    if (read.is_staged_only) return result;
+    SIDEDB_CO_ASSIGN(RunPointer run,
+                     prepared_loads_.make_staged_run(snapshot.get_catalog(), read.staged_load, read.map, key_range));
+    const ShardView staged_view{key_range, {}, {std::move(run)}};
+    SIDEDB_CO_ASSIGN(result.staged_version, co_await read_with_page_fetches([&](PageLoader load_page) {
+                       return read_staged_row(staged_view, read.key, load_page);
+                     }));
+    if (read.is_staged_only) co_return result;
   }
-  SIDEDB_ASSIGN(const ShardView* contents, get_contents(snapshot, read));
-  SIDEDB_ASSIGN(result.version, read_row(*contents, read.key, read.position.lsn));
-  return result;
+  SIDEDB_CO_ASSIGN(result.version, co_await read_with_page_fetches([&](PageLoader load_page) {
+                     return read_row(*contents, read.key, read.position.lsn, load_page);
+                   }));
+  co_return result;
 }
 
 Task<Result<RangeReadResult>> RowService::read_range(ReadRange request) {
@@ -96,8 +83,14 @@ Task<Result<RangeReadResult>> RowService::read_range(ReadRange request) {
   RangeLimits limits;
   if (request.row_limit > 0) limits.row_count = request.row_limit;
   const Direction direction = request.direction == Direction::kForward ? Direction::kForward : Direction::kBackward;
-  Result<RangeRows> rows = co_await run_blocking(
-      pool_, [&] { return sidedb::read_range(*contents, request.range, lsn, direction, limits); });
+  const bool is_short = limits.row_count <= kShortRangeLimits.row_count;
+  if (is_short) limits = {limits.row_count, kShortRangeLimits.size_bytes, kShortRangeLimits.examined_key_count};
+  const auto read_rows = [&](PageLoader load_page) {
+    return sidedb::read_range(*contents, request.range, lsn, direction, limits, load_page);
+  };
+  Task<Result<RangeRows>> read =
+      is_short ? read_with_page_fetches(read_rows) : run_blocking(pool_, [&] { return read_rows(read_segment_page); });
+  Result<RangeRows> rows = co_await read;
   if (!rows) co_return store_.report_read_error(rows.get_error());
   co_return RangeReadResult{std::move(rows->rows), std::move(rows->remaining)};
 }
@@ -105,7 +98,7 @@ Task<Result<RangeReadResult>> RowService::read_range(ReadRange request) {
 Status RowService::check_queue_length() const {
   if (queued_read_count_ < kMaximumQueuedReads) return Ok{};
   return make_error(ErrorCode::kUnavailable, "page server {} has {} reads queued", store_.get_config().name,
-                    queued_read_count_);
+                    queued_read_count_.load());
 }
 
 }  // namespace sidedb

@@ -1,5 +1,5 @@
-// Serves the reads of transactions. Cached rows are read on the calling loop; the others in parallel on a pool that
-// bulk work never uses.
+// Serves the reads of transactions. Point reads and short range reads run on the calling loop, with asynchronous disk
+// reads; long range reads run on a pool that bulk work never uses.
 #pragma once
 
 #include "page_server/messages.h"
@@ -8,7 +8,7 @@
 
 namespace sidedb {
 
-// Belongs to the foreground loop.
+// Thread-safe.
 class RowService {
  public:
   RowService(ReplicaStore& store, const PreparedLoads& prepared_loads, Executor& pool)
@@ -17,20 +17,16 @@ class RowService {
   Task<Result<std::vector<RowReadResult>>> read_rows(ReadRows request);
   Task<Result<RangeReadResult>> read_range(ReadRange request);
 
-  // Thread-safe.
   uint64_t get_row_read_count() const { return row_read_count_; }
 
  private:
   Status check_queue_length() const;
-  // Fills result from memory and returns true, or returns false if the read needs the disk.
-  Result<bool> read_from_memory(const ReadSnapshot& snapshot, const RowRead& read, RowReadResult& result) const;
-  // Blocks.
-  Result<RowReadResult> read_from_disk(const ReadSnapshot& snapshot, const RowRead& read) const;
+  Task<Result<RowReadResult>> read_version(const ReadSnapshot& snapshot, const RowRead& read) const;
 
   ReplicaStore& store_;
   const PreparedLoads& prepared_loads_;
   Executor& pool_;
-  uint64_t queued_read_count_ = 0;
+  std::atomic<uint64_t> queued_read_count_ = 0;
   std::atomic<uint64_t> row_read_count_ = 0;
 };
 

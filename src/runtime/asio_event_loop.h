@@ -6,6 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <map>
 
+#include "runtime/disk_read_queue.h"
 #include "runtime/network.h"
 
 namespace sidedb {
@@ -27,6 +28,12 @@ class AsioEventLoop final : public EventLoop {
   void cancel_timer(TimerId timer) override { timers_.erase(timer); }
 
   boost::asio::io_context& get_context() { return context_; }
+
+  DiskReadQueue& get_disk_read_queue() {
+    return disk_read_queue_ ? *disk_read_queue_ : disk_read_queue_.emplace(context_);
+  }
+  // Call it before destroy_coroutines(), which frees the buffers of pending reads.
+  void stop_disk_reads() { disk_read_queue_.reset(); }
 
  private:
   void arm_timer(TimePoint deadline) {
@@ -50,6 +57,7 @@ class AsioEventLoop final : public EventLoop {
   TimePoint armed_deadline_ = TimePoint::max();
   uint64_t last_timer_number_ = 0;
   std::map<TimerId, Callback> timers_;
+  std::optional<DiskReadQueue> disk_read_queue_;
 };
 
 // Works on AsioEventLoops.

@@ -1,4 +1,5 @@
-// Files. Every call blocks, so event loops make them through run_blocking(). All classes are thread-safe.
+// Files. Every call except File::read_async() blocks, so event loops make them through run_blocking(). All classes are
+// thread-safe.
 //
 // Durability: written bytes survive a power loss only after File::sync(); a created, renamed or removed name only after
 // sync_directory(). A missing file is kUndefinedFile, a full disk kDiskFull, any other failure kIoError.
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "runtime/task.h"
 
 namespace sidedb {
 
@@ -46,6 +48,8 @@ class File {
 
   // Returns the number of bytes read, which is less than buffer.size() only at the end of the file.
   virtual Result<size_t> read(uint64_t offset, std::span<char> buffer) = 0;
+  // As read(), on an event loop, for a file that was opened with Caching::kDirect.
+  virtual Task<Result<size_t>> read_async(uint64_t offset, std::span<char> buffer) = 0;
   virtual Status write(uint64_t offset, std::string_view bytes) = 0;
   virtual Status sync() = 0;
   virtual Status truncate(uint64_t size) = 0;

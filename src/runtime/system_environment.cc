@@ -105,6 +105,7 @@ class AsioEnvironment final : public SystemEnvironment {
     Executor* const caller = Executor::current;
     for (AsioEventLoop& loop : loops_) {
       Executor::current = &loop;
+      loop.stop_disk_reads();
       loop.destroy_coroutines();
     }
     Executor::current = caller;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "runtime/asio_event_loop.h"
 #include "runtime/file_system.h"
 #include "runtime/system_environment.h"
 
@@ -42,6 +43,13 @@ class SystemFile final : public File {
       if (size == 0 || (caching_ == Caching::kDirect && total % kBlockSize != 0)) break;
     }
     return total;
+  }
+
+  Task<Result<size_t>> read_async(uint64_t offset, std::span<char> buffer) override {
+    DiskReadQueue& queue = static_cast<AsioEventLoop&>(get_current_loop()).get_disk_read_queue();
+    const int64_t size = co_await queue.read(descriptor_, offset, buffer);
+    if (size >= 0) co_return size;
+    co_return check_file_operation({static_cast<int>(-size), std::generic_category()}, "read", path_).get_error();
   }
 
   Status write(uint64_t offset, std::string_view bytes) override {

@@ -39,6 +39,16 @@ class LruCache {
       : shards_(std::clamp<uint64_t>(capacity_bytes / kMinimumShardBytes, 1, kMaximumShardCount)),
         shard_capacity_bytes_(capacity_bytes / shards_.size()) {}
 
+  // Evicts entries if the cache holds more than capacity_bytes.
+  void set_capacity(uint64_t capacity_bytes) {
+    shard_capacity_bytes_ = capacity_bytes / shards_.size();
+    for (Shard& shard : shards_) {
+      std::list<Entry> detached;
+      const std::lock_guard lock(shard.mutex);
+      evict_entries(shard, detached);
+    }
+  }
+
   // Returns null if key is not cached.
   Pointer find_value(const CacheKey& key) {
     Shard& shard = get_shard(key);
@@ -68,22 +78,11 @@ class LruCache {
     Queue& queue = shard.get_queue(entry.priority);
     queue.entries.splice(queue.entries.begin(), detached);
     queue.size_bytes += size_bytes;
-    while (shard.low.size_bytes + shard.high.size_bytes > shard_capacity_bytes_) {
-      Queue& victim = shard.high.size_bytes > get_high_priority_bytes() ? shard.high : shard.low;
-      victim.size_bytes -= victim.entries.back().size_bytes;
-      shard.entries.erase(victim.entries.back().key);
-      detached.splice(detached.begin(), victim.entries, std::prev(victim.entries.end()));
-    }
+    size_bytes_.fetch_add(size_bytes, std::memory_order_relaxed);
+    evict_entries(shard, detached);
   }
 
-  uint64_t get_size_bytes() {
-    uint64_t size_bytes = 0;
-    for (Shard& shard : shards_) {
-      const std::lock_guard lock(shard.mutex);
-      size_bytes += shard.low.size_bytes + shard.high.size_bytes;
-    }
-    return size_bytes;
-  }
+  uint64_t get_size_bytes() const { return size_bytes_.load(std::memory_order_relaxed); }
 
   uint64_t get_hit_count() const {
     uint64_t hit_count = 0;
@@ -127,6 +126,17 @@ class LruCache {
 
   uint64_t get_high_priority_bytes() const { return shard_capacity_bytes_ - shard_capacity_bytes_ / 16; }
 
+  void evict_entries(Shard& shard, std::list<Entry>& detached) {
+    while (shard.low.size_bytes + shard.high.size_bytes > shard_capacity_bytes_) {
+      Queue& victim =
+          shard.high.size_bytes > get_high_priority_bytes() || shard.low.entries.empty() ? shard.high : shard.low;
+      victim.size_bytes -= victim.entries.back().size_bytes;
+      size_bytes_.fetch_sub(victim.entries.back().size_bytes, std::memory_order_relaxed);
+      shard.entries.erase(victim.entries.back().key);
+      detached.splice(detached.begin(), victim.entries, std::prev(victim.entries.end()));
+    }
+  }
+
   bool admit_entry(Shard& shard, const Entry& entry) {
     if (shard.high.size_bytes + entry.size_bytes <= get_high_priority_bytes()) return true;
     if (shard.rejections.size() > shard_capacity_bytes_ / kCapacityBytesPerRejection) shard.rejections.clear();
@@ -139,8 +149,9 @@ class LruCache {
   Shard& get_shard(const CacheKey& key) { return shards_[(key.segment_id * 7 + key.index) % shards_.size()]; }
 
   std::vector<Shard> shards_;
-  uint64_t shard_capacity_bytes_;
+  std::atomic<uint64_t> shard_capacity_bytes_;
   alignas(64) std::atomic<uint64_t> miss_count_ = 0;
+  std::atomic<uint64_t> size_bytes_ = 0;
 };
 
 }  // namespace sidedb

@@ -7,6 +7,7 @@ namespace {
 
 // Seeds the checksum of the directory.
 constexpr ColumnId kDirectoryColumn = ColumnId::get_maximum();
+constexpr size_t kTypicalCellBytes = 16;
 
 }  // namespace
 
@@ -49,11 +50,12 @@ Result<std::vector<ChunkLocation>> parse_page_directory(const Segment& segment, 
 }
 
 Result<std::shared_ptr<Page>> Page::parse_bytes(const Segment& segment, size_t page, std::string_view bytes,
-                                                std::shared_ptr<const AlignedBuffer> buffer) {
+                                                std::shared_ptr<const void> owner) {
   auto result = std::make_shared<Page>();
   result->segment_ = &segment;
   result->index_ = page;
-  result->buffer_ = std::move(buffer);
+  result->owner_ = std::move(owner);
+  result->bytes_ = bytes;
   SIDEDB_ASSIGN(const std::vector<ChunkLocation> chunks, parse_page_directory(segment, page, bytes));
   const size_t row_count = segment.get_page_row_count(page);
   result->columns_.reserve(chunks.size() - 1);
@@ -65,24 +67,33 @@ Result<std::shared_ptr<Page>> Page::parse_bytes(const Segment& segment, size_t p
       if (!keys) return segment.make_chunk_error(page, column);
       result->keys_ = *std::move(keys);
     } else {
-      const auto cells = ColumnChunk::parse_bytes(chunk, row_count, segment.find_dictionary(column));
-      if (!cells) return segment.make_chunk_error(page, column);
-      result->columns_.push_back({column, *cells});
+      result->columns_.push_back({column, static_cast<uint32_t>(offset), static_cast<uint32_t>(size)});
     }
   }
   return result;
 }
 
+Result<ColumnChunk> Page::parse_column(const Column& column) const {
+  const auto chunk = ColumnChunk::parse_bytes(bytes_.substr(column.offset, column.size), keys_.get_row_count(),
+                                              segment_->find_dictionary(column.id));
+  if (!chunk) return segment_->make_chunk_error(index_, column.id);
+  return *chunk;
+}
+
 size_t Page::get_memory_bytes() const {
-  return sizeof(Page) + buffer_->get_view().size() + keys_.get_memory_bytes() + columns_.capacity() * sizeof(Column);
+  return sizeof(Page) + bytes_.size() + keys_.get_memory_bytes() + columns_.capacity() * sizeof(Column);
 }
 
 Result<std::string> Page::read_row(size_t row) const {
+  // The chunks' headers are far apart, and this overlaps their cache misses.
+  for (const Column& column : columns_) __builtin_prefetch(bytes_.data() + column.offset);
   std::string output;
+  output.reserve(columns_.size() * kTypicalCellBytes);
   std::string scratch;
   RowWriter writer(output);
   for (const Column& column : columns_) {
-    const std::optional<Cell> cell = column.chunk.read_cell(row, scratch);
+    SIDEDB_ASSIGN(const ColumnChunk chunk, parse_column(column));
+    const std::optional<Cell> cell = chunk.read_cell(row, scratch);
     if (!cell) return segment_->make_chunk_error(index_, column.id);
     writer.append_cell(column.id, *cell);
   }
@@ -92,7 +103,8 @@ Result<std::string> Page::read_row(size_t row) const {
 Status Page::decode_columns() {
   decoded_columns_.resize(columns_.size());
   for (size_t i = 0; i < columns_.size(); ++i) {
-    const ColumnChunk::Slice slice{&columns_[i].chunk, {nullptr, keys_.get_row_count()}};
+    SIDEDB_ASSIGN(const ColumnChunk chunk, parse_column(columns_[i]));
+    const ColumnChunk::Slice slice{&chunk, {nullptr, keys_.get_row_count()}};
     if (!ColumnChunk::decode_slices({&slice, 1}, decoded_columns_[i]))
       return segment_->make_chunk_error(index_, columns_[i].id);
   }

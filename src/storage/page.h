@@ -23,9 +23,9 @@ Result<std::vector<ChunkLocation>> parse_page_directory(const Segment& segment, 
 // A page whose checksums are all verified. The const methods are thread-safe.
 class Page {
  public:
-  // bytes lies inside buffer.
+  // owner keeps bytes alive.
   static Result<std::shared_ptr<Page>> parse_bytes(const Segment& segment, size_t page, std::string_view bytes,
-                                                   std::shared_ptr<const AlignedBuffer> buffer);
+                                                   std::shared_ptr<const void> owner);
 
   const KeyChunk& get_keys() const { return keys_; }
   size_t get_memory_bytes() const;
@@ -39,14 +39,19 @@ class Page {
   void get_cells(size_t row, std::vector<ColumnCell>& cells) const;
 
  private:
+  // A parsed ColumnChunk is ten times as large, which would add a fifth to a cached page.
   struct Column {
     ColumnId id;
-    ColumnChunk chunk;
+    uint32_t offset;  // in bytes_
+    uint32_t size;
   };
+
+  Result<ColumnChunk> parse_column(const Column& column) const;
 
   const Segment* segment_ = nullptr;
   size_t index_ = 0;
-  std::shared_ptr<const AlignedBuffer> buffer_;
+  std::shared_ptr<const void> owner_;
+  std::string_view bytes_;
   KeyChunk keys_;
   std::vector<Column> columns_;
   std::vector<DecodedColumn> decoded_columns_;

@@ -14,11 +14,17 @@ struct StripeColumn;
 // Thread-safe. Point and range reads use only `pages`, scans only `stripe_columns`, and compaction and verification
 // neither. The two have separate budgets and locks, so bulk threads cannot evict or delay foreground reads.
 struct PageCache {
-  PageCache(uint64_t page_bytes, uint64_t scan_bytes) : pages(page_bytes), stripe_columns(scan_bytes) {}
+  PageCache(uint64_t page_bytes, uint64_t scan_bytes)
+      : pages(page_bytes), stripe_columns(scan_bytes), total_bytes(page_bytes + scan_bytes) {}
   explicit PageCache(uint64_t capacity_bytes) : PageCache(capacity_bytes / 8, capacity_bytes - capacity_bytes / 8) {}
+
+  // Lets `pages` use the part of the budget of `stripe_columns` that is free, and evicts pages where scans have taken
+  // it back since the previous call. It is for a foreground thread.
+  void lend_free_scan_budget() { pages.set_capacity(total_bytes - stripe_columns.get_size_bytes()); }
 
   LruCache<Page> pages;
   LruCache<StripeColumn> stripe_columns;
+  const uint64_t total_bytes;
   std::atomic<uint64_t> next_segment_id{1};
 
   // Disk reads, for metrics.

@@ -36,8 +36,11 @@ bool is_metadata_valid(const SegmentMetadata& metadata, uint64_t metadata_offset
 
 // The blocks that cover a range of the file.
 struct Segment::FileBytes {
+  uint64_t offset;
   std::shared_ptr<AlignedBuffer> buffer;
-  uint64_t offset = 0;
+
+  FileBytes(uint64_t begin, uint64_t end)
+      : offset(round_down_to_block(begin)), buffer(std::make_shared<AlignedBuffer>(end - offset)) {}
 
   std::string_view get_range(uint64_t begin, uint64_t end) const {
     return buffer->get_view().substr(begin - offset, end - begin);
@@ -59,11 +62,15 @@ Error Segment::make_corruption_error(std::string_view description) const {
 }
 
 Result<Segment::FileBytes> Segment::read_bytes(uint64_t begin, uint64_t end) const {
-  const uint64_t offset = round_down_to_block(begin);
-  FileBytes bytes{std::make_shared<AlignedBuffer>(end - offset), offset};
-  SIDEDB_ASSIGN(const size_t size, file_->read(offset, bytes.buffer->get_span()));
-  if (size < end - offset) return make_corruption_error(fmt::format("the file ends before offset {}", end));
+  FileBytes bytes(begin, end);
+  SIDEDB_ASSIGN(const size_t size, file_->read(bytes.offset, bytes.buffer->get_span()));
+  SIDEDB_TRY(check_read_size(bytes, size, end));
   return bytes;
+}
+
+Status Segment::check_read_size(const FileBytes& bytes, size_t size, uint64_t end) const {
+  if (bytes.offset + size >= end) return Ok{};
+  return make_corruption_error(fmt::format("the file ends before offset {}", end));
 }
 
 Status Segment::read_metadata() {
@@ -129,20 +136,39 @@ PagePointer Segment::find_cached_page(size_t page) const {
   return cache_.pages.find_value({id_, static_cast<uint32_t>(page)});
 }
 
-Result<PagePointer> Segment::read_uncached_page(size_t page) const {
-  SIDEDB_ASSIGN(const FileBytes bytes, read_bytes(get_page_offset(page), get_page_offset(page + 1)));
+void Segment::count_page_read(const FileBytes& bytes) const {
   cache_.page_read_count.fetch_add(1, std::memory_order_relaxed);
   cache_.page_read_bytes.fetch_add(bytes.buffer->get_view().size(), std::memory_order_relaxed);
+}
+
+Result<PagePointer> Segment::read_uncached_page(size_t page) const {
+  SIDEDB_ASSIGN(const FileBytes bytes, read_bytes(get_page_offset(page), get_page_offset(page + 1)));
+  count_page_read(bytes);
   SIDEDB_ASSIGN(PagePointer result, parse_page(bytes, page));
+  return result;
+}
+
+// Caches a copy, because the whole blocks around a page are a quarter larger.
+Result<PagePointer> Segment::cache_page(const FileBytes& bytes, size_t page) const {
+  count_page_read(bytes);
+  const auto copy = std::make_shared<const std::string>(get_page_bytes(bytes, page));
+  SIDEDB_ASSIGN(PagePointer result, Page::parse_bytes(*this, page, *copy, copy));
+  cache_.pages.insert_value({id_, static_cast<uint32_t>(page)}, result, result->get_memory_bytes(),
+                            CachePriority::kLow);
   return result;
 }
 
 Result<PagePointer> Segment::read_page(size_t page) const {
   if (PagePointer cached = find_cached_page(page)) return cached;
-  SIDEDB_ASSIGN(PagePointer result, read_uncached_page(page));
-  cache_.pages.insert_value({id_, static_cast<uint32_t>(page)}, result, result->get_memory_bytes(),
-                            CachePriority::kLow);
-  return result;
+  SIDEDB_ASSIGN(const FileBytes bytes, read_bytes(get_page_offset(page), get_page_offset(page + 1)));
+  return cache_page(bytes, page);
+}
+
+Task<Result<PagePointer>> Segment::fetch_page(size_t page) const {
+  const FileBytes bytes(get_page_offset(page), get_page_offset(page + 1));
+  SIDEDB_CO_ASSIGN(const size_t size, co_await file_->read_async(bytes.offset, bytes.buffer->get_span()));
+  SIDEDB_CO_TRY(check_read_size(bytes, size, get_page_offset(page + 1)));
+  co_return cache_page(bytes, page);
 }
 
 Result<Segment::FileBytes> Segment::read_stripe_bytes(size_t stripe) const {

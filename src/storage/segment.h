@@ -1,6 +1,8 @@
 // Reads one immutable segment file with direct I/O.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <memory>
 #include <span>
@@ -16,6 +18,8 @@ namespace sidedb {
 class Segment;
 using SegmentPointer = std::shared_ptr<const Segment>;
 using PagePointer = std::shared_ptr<const Page>;
+// Returns a page of a segment, by its index.
+using PageLoader = absl::FunctionRef<Result<PagePointer>(const Segment&, size_t)>;
 
 // Long operations call it after about every 256 KiB of input, and stop with its error. It may block, to pace them.
 using ProgressCallback = std::function<Status()>;
@@ -63,7 +67,9 @@ class Segment {
 
   // Uses PageCache::pages. A page must not be used after its segment is destroyed.
   Result<PagePointer> read_page(size_t page) const;
+  // The two halves of read_page() for an event loop. find_cached_page() returns null if the page is not cached.
   PagePointer find_cached_page(size_t page) const;
+  Task<Result<PagePointer>> fetch_page(size_t page) const;
   // These two bypass the cache.
   Result<PagePointer> read_uncached_page(size_t page) const;
   Result<std::vector<std::shared_ptr<Page>>> read_stripe_pages(size_t stripe) const;
@@ -81,6 +87,9 @@ class Segment {
   Segment(std::string path, std::unique_ptr<File> file, PageCache& cache);
   Status read_metadata();
   Result<FileBytes> read_bytes(uint64_t begin, uint64_t end) const;
+  Status check_read_size(const FileBytes& bytes, size_t size, uint64_t end) const;
+  Result<PagePointer> cache_page(const FileBytes& bytes, size_t page) const;
+  void count_page_read(const FileBytes& bytes) const;
   Result<FileBytes> read_stripe_bytes(size_t stripe) const;
   std::string_view get_page_bytes(const FileBytes& bytes, size_t page) const;
   Result<std::shared_ptr<Page>> parse_page(const FileBytes& bytes, size_t page) const;

@@ -1,27 +1,22 @@
 #include "storage/shard_view.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include "storage/version_cursor.h"
 
 namespace sidedb {
 namespace {
 
-// Returns null if the page is not available, which ends the lookup.
-using PageLoader = absl::FunctionRef<Result<PagePointer>(const Segment&, size_t)>;
-
 // Finds the winning version of one key.
 class KeyLookup {
  public:
   KeyLookup(std::string_view key, Lsn lsn, PageLoader load_page) : key_(key), lsn_(lsn), load_page_(load_page) {}
 
-  // Returns false if load_page returned null.
-  Result<bool> search_view(const ShardView& view) {
-    if (!view.range.contains(key_)) return true;
+  Status search_view(const ShardView& view) {
+    if (!view.range.contains(key_)) return Ok{};
     for (const MemtablePointer& memtable : view.memtables) {
-      const Memtable::Node* node = memtable->find_at_or_after(key_);
-      if (node == nullptr || node->key != key_) continue;
+      const Memtable::Node* node = memtable->find_key(key_);
+      if (node == nullptr) continue;
       if (const auto* version = node->find_version(lsn_); version != nullptr && is_better(version->get_stamp())) {
         winner_ = {{version->kind, version->get_stamp()}, version->row};
       }
@@ -32,10 +27,9 @@ class KeyLookup {
           !is_better(run->get_maximum_stamp(*segment)) || !segment->get_metadata().key_filter.may_contain(key_)) {
         continue;
       }
-      SIDEDB_ASSIGN(const bool is_complete, search_segment(*run, *segment));
-      if (!is_complete) return false;
+      SIDEDB_TRY(search_segment(*run, *segment));
     }
-    return true;
+    return Ok{};
   }
 
   VersionReference get_winner() const { return winner_.value_or(VersionReference{{VersionKind::kTombstone}}); }
@@ -44,23 +38,22 @@ class KeyLookup {
   bool is_better(VersionStamp stamp) const { return !winner_ || stamp > winner_->header.stamp; }
 
   // The stamps of a key descend, so its first visible version is the segment's best. They may span several pages.
-  Result<bool> search_segment(const SortedRun& run, const Segment& segment) {
+  Status search_segment(const SortedRun& run, const Segment& segment) {
     KeyBuffer buffer;
     for (size_t index = segment.find_page(key_); index < segment.get_metadata().pages.size(); ++index) {
       SIDEDB_ASSIGN(PagePointer page, load_page_(segment, index));
-      if (page == nullptr) return false;
       const KeyChunk& keys = page->get_keys();
       for (size_t row = keys.find_row(key_); row < keys.get_row_count(); ++row) {
         const VersionHeader header = keys.get_header(row, run.load_stamp);
-        if (keys.get_key(row, buffer) != key_ || !is_better(header.stamp)) return true;
+        if (keys.get_key(row, buffer) != key_ || !is_better(header.stamp)) return Ok{};
         if (header.stamp.is_visible_at(lsn_)) {
           winner_ = {header, {}, page.get(), row};
           winner_page_ = std::move(page);
-          return true;
+          return Ok{};
         }
       }
     }
-    return true;
+    return Ok{};
   }
 
   std::string_view key_;
@@ -87,27 +80,16 @@ const Segment* SortedRun::find_segment(std::string_view key) const {
   return found != segments.end() && (*found)->get_summary().range.begin <= key ? found->get() : nullptr;
 }
 
-Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn) {
-  const auto load_page = [](const Segment& segment, size_t page) { return segment.read_page(page); };
+Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn, PageLoader load_page) {
   KeyLookup lookup(key, lsn, load_page);
   SIDEDB_TRY(lookup.search_view(view));
   return lookup.get_winner().read_version();
 }
 
-Result<std::optional<RowVersion>> read_cached_row(const ShardView& view, std::string_view key, Lsn lsn) {
-  const auto load_page = [](const Segment& segment, size_t page) -> Result<PagePointer> {
-    return segment.find_cached_page(page);
-  };
-  KeyLookup lookup(key, lsn, load_page);
-  SIDEDB_ASSIGN(const bool is_complete, lookup.search_view(view));
-  if (!is_complete) return std::nullopt;
-  SIDEDB_ASSIGN(RowVersion version, lookup.get_winner().read_version());
-  return version;
-}
-
 Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn lsn, Direction direction,
-                             const RangeLimits& limits) {
-  SIDEDB_ASSIGN(const auto cursor, VersionCursor::open_cursor(view, {range, direction, PageAccess::kCached, lsn, lsn}));
+                             const RangeLimits& limits, PageLoader load_page) {
+  SIDEDB_ASSIGN(const auto cursor,
+                VersionCursor::open_cursor(view, {range, direction, PageAccess::kCached, lsn, lsn, {}, load_page}));
   const bool is_forward = direction == Direction::kForward;
   RangeRows result;
   uint64_t size_bytes = 0;

@@ -48,9 +48,11 @@ struct ShardView {
 
 // ---- Foreground ----
 
-Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn);
-// Never blocks: returns nullopt if the answer needs a disk read.
-Result<std::optional<RowVersion>> read_cached_row(const ShardView& view, std::string_view key, Lsn lsn);
+// The default PageLoader, which blocks. See page_fetcher.h for the other.
+inline Result<PagePointer> read_segment_page(const Segment& segment, size_t page) { return segment.read_page(page); }
+
+Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn,
+                            PageLoader load_page = read_segment_page);
 
 struct RangeLimits {
   uint64_t row_count = UINT64_MAX;
@@ -66,7 +68,7 @@ struct RangeRows {
 
 // The view's range must contain the start of range in the given direction.
 Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn lsn, Direction direction,
-                             const RangeLimits& limits);
+                             const RangeLimits& limits, PageLoader load_page = read_segment_page);
 
 // ---- Bulk: these share no lock with the foreground reads ----
 

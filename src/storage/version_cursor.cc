@@ -121,7 +121,7 @@ class RunSource : public VersionCursor::Source {
   Status load_page() {
     row_ = is_forward() ? 0 : segment_->get_page_row_count(page_index_) - 1;
     if (get_options().access == PageAccess::kCached) {
-      SIDEDB_ASSIGN(page_, segment_->read_page(page_index_));
+      SIDEDB_ASSIGN(page_, get_options().load_page(*segment_, page_index_));
       return Ok{};
     }
     if (page_index_ - stripe_first_page_ >= stripe_pages_.size()) {

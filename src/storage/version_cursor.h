@@ -30,6 +30,7 @@ struct CursorOptions {
   Lsn minimum_lsn;
   Lsn maximum_lsn = Lsn::get_maximum();
   ProgressCallback on_stripe_read;
+  PageLoader load_page = read_segment_page;  // for PageAccess::kCached
 };
 
 // Not thread-safe. The view must outlive it.

@@ -29,6 +29,13 @@ class SimulatedDisk::SimulatedFile final : public File {
     return offset >= inode_->contents.size() ? 0 : inode_->contents.copy(buffer.data(), buffer.size(), offset);
   }
 
+  Task<Result<size_t>> read_async(uint64_t offset, std::span<char> buffer) override {
+    // One read in a hundred is slow enough for a flush, a compaction or a hedged request to overtake it.
+    const uint64_t maximum_microseconds = get_environment().draw_random() % 100 == 0 ? 50'000 : 500;
+    co_await sleep_for(std::chrono::microseconds(10 + get_environment().draw_random() % maximum_microseconds));
+    co_return read(offset, buffer);
+  }
+
   Status write(uint64_t offset, std::string_view bytes) override {
     check_alignment(offset, bytes.data(), bytes.size());
     SIDEDB_TRY(resize(std::max(inode_->contents.size(), offset + bytes.size())));

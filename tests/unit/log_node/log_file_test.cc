@@ -22,6 +22,7 @@ class MemoryFile : public File {
     EXPECT_EQ(offset % kBlockSize + buffer.size() % kBlockSize, 0);
     return contents_.copy(buffer.data(), buffer.size(), offset);
   }
+  Task<Result<size_t>> read_async(uint64_t offset, std::span<char> buffer) override { co_return read(offset, buffer); }
   Status write(uint64_t offset, std::string_view bytes) override {
     contents_.replace(offset, bytes.size(), bytes);
     return Ok{};

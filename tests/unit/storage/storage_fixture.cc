@@ -58,6 +58,16 @@ std::string make_address(uint64_t seed) {
   return fmt::format("{} Harbour Drive, {} {}", seed % 97, seed, kCities[seed % kCities.size()]);
 }
 
+Result<std::optional<RowVersion>> read_cached_row(const ShardView& view, std::string_view key, Lsn lsn) {
+  Result<RowVersion> version = read_row(view, key, lsn, [](const Segment& segment, size_t page) -> Result<PagePointer> {
+    if (PagePointer cached = segment.find_cached_page(page)) return cached;
+    return Error{ErrorCode::kUnavailable};
+  });
+  if (version.has_error(ErrorCode::kUnavailable)) return std::nullopt;
+  SIDEDB_TRY(version);
+  return *std::move(version);
+}
+
 Result<std::vector<KeyedVersion>> read_all_rows(const ShardView& view) {
   SIDEDB_ASSIGN(RangeRows result, read_range(view, view.range, Lsn::get_maximum(), Direction::kForward,
                                              {UINT64_MAX, UINT64_MAX, UINT64_MAX}));

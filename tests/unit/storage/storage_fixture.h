@@ -19,6 +19,8 @@ KeyedVersion make_row_version(uint64_t key, VersionStamp stamp, std::string row)
 KeyedVersion make_tombstone(uint64_t key, VersionStamp stamp);
 // Text whose words repeat but which, as a whole, differs for each seed.
 std::string make_address(uint64_t seed);
+// nullopt if the read needs a page that is not cached.
+Result<std::optional<RowVersion>> read_cached_row(const ShardView& view, std::string_view key, Lsn lsn);
 // Every existing row of the view at the greatest LSN.
 Result<std::vector<KeyedVersion>> read_all_rows(const ShardView& view);
 
