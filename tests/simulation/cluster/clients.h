@@ -7,8 +7,9 @@
 
 namespace sidedb {
 
-// Runs on the machine of node, whenever that is the primary. Creates the tables if they do not exist.
-Task<> run_transaction_client(Workload& workload, PrimaryNode& node);
+// Runs on the machine of node, whenever that is the primary. Creates the tables if they do not exist. A read-only
+// client keeps running on a deposed primary, where the others wait for their commits.
+Task<> run_transaction_client(Workload& workload, PrimaryNode& node, bool is_read_only);
 
 // Runs one load at a time. After a restart it first repeats the unfinished load under its label.
 Task<> run_load_client(Workload& workload, const ClusterConfig& cluster, std::optional<size_t>& unfinished_load);

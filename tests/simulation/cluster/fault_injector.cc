@@ -1,5 +1,6 @@
 #include "simulation/cluster/fault_injector.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 namespace sidedb {
@@ -79,7 +80,9 @@ class FaultInjector {
   void inject_transient_fault(const std::string& name) {
     SimulatedMachine& machine = simulation_.get_machine(name);
     const bool is_node = cluster_.get_config().find_node(name) != nullptr;
-    const uint64_t kind = events_.draw_integer(20);
+    const uint64_t kind = events_.draw_integer(23);
+    if (kind == 20) return partition_primary_with_minority();
+    if (kind > 20) return cut_page_server_power_for_long();
     if (kind < 3) {
       count_fault("kill", name);
       machine.kill();
@@ -106,6 +109,34 @@ class FaultInjector {
     restore_later(machine);
   }
 
+  // Long enough for its replacement or eviction.
+  void cut_page_server_power_for_long() {
+    const std::string name = draw_node(Role::kPageServer);
+    count_fault("long power loss of", name);
+    simulation_.get_machine(name).cut_power();
+    events_.schedule(events_.draw_duration(5s, 15s), [this, name] { cluster_.restore_machine(name); }, this);
+  }
+
+  // The primary and its clients stay connected to a minority of the log nodes.
+  void partition_primary_with_minority() {
+    std::set<std::string> side{workload_.catalog->term ? workload_.catalog->primary : draw_node(Role::kPrimary)};
+    const size_t minority = cluster_.get_config().list_nodes(Role::kLogNode).size() / 2;
+    while (side.size() < 1 + minority) side.insert(draw_node(Role::kLogNode));
+    count_fault("partition", fmt::format("{}", fmt::join(side, " and ")));
+    for (const std::string& other : cluster_.list_machines()) {
+      if (side.contains(other)) continue;
+      for (const std::string& name : side) {
+        simulation_.get_network().block_link(name, other);
+        simulation_.get_network().block_link(other, name);
+      }
+    }
+    heal_later();
+  }
+
+  void heal_later() {
+    events_.schedule(events_.draw_duration(100ms, 5s), [this] { simulation_.get_network().heal(); }, this);
+  }
+
   // Blocks a random subset of the machine's links, in one direction or both.
   void partition_machine(const std::string& name) {
     count_fault("partition", name);
@@ -116,7 +147,7 @@ class FaultInjector {
       if ((directions & 1) != 0) simulation_.get_network().block_link(name, other);
       if ((directions & 2) != 0) simulation_.get_network().block_link(other, name);
     }
-    events_.schedule(events_.draw_duration(100ms, 5s), [this] { simulation_.get_network().heal(); }, this);
+    heal_later();
   }
 
   // Faults that follow a protocol step at once find the bugs that random times rarely reach.
@@ -154,7 +185,7 @@ class FaultInjector {
   // Other nodes of the role may be down, as long as their disks have all the data and the cluster still counts them.
   bool may_lose_data(Role role) const {
     if (unrepaired_roles_.contains(role)) return false;
-    if (role == Role::kLogNode) return lost_role_ != role && !workload_.history.log.empty();
+    if (role == Role::kLogNode) return lost_role_ != role;
     // An eviction gives up a copy, so none may be about to happen.
     const uint64_t retained_bytes = workload_.history.observed_lsn.value - workload_.log_start_lsn.value;
     return role != Role::kPageServer || (workload_.catalog->count_under_replicated_shards() == 0 &&
@@ -223,7 +254,8 @@ class FaultInjector {
   EventQueue& events_;
   Workload& workload_;
   std::map<Role, std::string> corrupted_nodes_;
-  std::set<Role> unrepaired_roles_;  // that have lost data since the last state of full redundancy
+  // That have lost data since the last state of full redundancy. A new log node is like one with an empty disk.
+  std::set<Role> unrepaired_roles_{Role::kLogNode};
   std::optional<Role> lost_role_;
   size_t fault_count_ = 0;
 };

@@ -10,7 +10,7 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 180s;
-constexpr size_t kClientsPerPrimary = 3;
+constexpr size_t kWritersPerPrimary = 3;
 // The files in use and the preallocated ones.
 constexpr uint64_t kMaximumIdleLogFiles = 8;
 
@@ -101,8 +101,9 @@ Task<Result<std::unique_ptr<Node>>> SimulatedCluster::boot_node(const NodeConfig
   if (node.role == Role::kController) co_return co_await start_controller(config_, node);
   if (node.role == Role::kLoader) co_return co_await start_loader(config_, node);
   SIDEDB_CO_ASSIGN(std::unique_ptr<Node> primary, co_await start_primary(config_, node));
-  for (size_t i = 0; i < kClientsPerPrimary; ++i)
-    spawn(run_transaction_client(workload_, dynamic_cast<PrimaryNode&>(*primary)));
+  for (size_t i = 0; i <= kWritersPerPrimary; ++i) {
+    spawn(run_transaction_client(workload_, dynamic_cast<PrimaryNode&>(*primary), i == kWritersPerPrimary));
+  }
   co_return primary;
 }
 

@@ -22,18 +22,18 @@ class TransactionClient {
   }
 
   // Returns false if the session must be closed.
-  Task<bool> run_transaction() {
+  Task<bool> run_transaction(bool is_read_only) {
     index_ = history_.transactions.size();
     TransactionRecord& record = history_.transactions.emplace_back();
     SnapshotRead read{.begin_time = events_.get_time()};
-    const bool is_ddl = events_.draw_chance(workload_.ddl_probability);
+    const bool is_ddl = !is_read_only && events_.draw_chance(workload_.ddl_probability);
     const bool is_repeatable_read = !is_ddl && events_.draw_chance(0.3);
     session_.begin_transaction();
     if (is_repeatable_read) session_.set_isolation_level(IsolationLevel::kRepeatableRead);
 
     Status status = co_await (is_ddl ? change_schema(record) : read_snapshot(read.rows, is_repeatable_read));
     const bool has_read = status && !is_ddl;
-    if (has_read && events_.draw_chance(0.7)) status = co_await write_rows(record);
+    if (has_read && !is_read_only && events_.draw_chance(0.7)) status = co_await write_rows(record);
     if (status && (is_ddl || !record.written_rows.empty()) && events_.draw_chance(0.95)) {
       record.commit_time = events_.get_time();
       status = co_await session_.commit();
@@ -208,15 +208,15 @@ class TransactionClient {
 
 }  // namespace
 
-Task<> run_transaction_client(Workload& workload, PrimaryNode& node) {
+Task<> run_transaction_client(Workload& workload, PrimaryNode& node, bool is_read_only) {
   for (;; co_await sleep_for(50ms)) {
     const std::unique_ptr<EngineSession> session = node.create_engine_session();
     if (!session) continue;
     TransactionClient client(workload, *session);
     if (!co_await client.create_tables()) continue;
     while (workload.is_running) {
-      if (!co_await client.run_transaction()) break;
-      co_await sleep_for(workload.events.draw_duration(0ms, 100ms));
+      if (!co_await client.run_transaction(is_read_only)) break;
+      co_await sleep_for(workload.events.draw_duration(0ms, is_read_only ? 400ms : 100ms));
     }
   }
 }
