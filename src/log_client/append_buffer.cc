@@ -17,7 +17,7 @@ AppendBuffer::Appended AppendBuffer::append_record(std::string_view record) {
 
   const std::scoped_lock lock(mutex_);
   const Lsn start_lsn = get_end_lsn();
-  const Appended appended{Lsn(start_lsn.value + record.size()), entries_.empty()};
+  const Appended appended{Lsn(start_lsn.value + record.size()), std::exchange(is_consumer_idle_, false)};
   if (fragments.empty()) {
     if (!is_last_entry_open_ || entries_.back().bytes.size() + record.size() > kMaximumLogEntryBytes) {
       add_entry(start_lsn);
@@ -38,6 +38,7 @@ AppendBuffer::Appended AppendBuffer::append_record(std::string_view record) {
 std::vector<LogEntry> AppendBuffer::take_entries() {
   const std::scoped_lock lock(mutex_);
   is_last_entry_open_ = false;
+  is_consumer_idle_ = entries_.empty();
   return std::exchange(entries_, {});
 }
 

@@ -12,14 +12,15 @@ class AppendBuffer {
  public:
   struct Appended {
     Lsn lsn;
-    bool was_empty = false;  // nothing else awaited take_entries()
+    bool needs_wakeup = false;  // the first append after a take_entries() that returned nothing
   };
 
   AppendBuffer(Term term, LogPosition start) : term_(term), previous_term_(start.term), end_lsn_(start.lsn) {}
 
   Appended append_record(std::string_view record);
   Lsn get_end_lsn() const { return end_lsn_.load(std::memory_order_acquire); }
-  // Removes and returns everything that was appended.
+  // Removes and returns everything that was appended. Unless that is nothing, the caller must call it again without
+  // being woken, so appends to a busy log make no system call.
   std::vector<LogEntry> take_entries();
 
  private:
@@ -31,6 +32,7 @@ class AppendBuffer {
   std::atomic<Lsn> end_lsn_;
   std::vector<LogEntry> entries_;
   bool is_last_entry_open_ = false;  // it holds whole records, so more can join it
+  bool is_consumer_idle_ = true;
 };
 
 }  // namespace sidedb

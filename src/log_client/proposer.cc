@@ -45,7 +45,7 @@ void Proposer::stop_replication() {
 Lsn Proposer::append_record(std::string_view record) {
   const AppendBuffer::Appended appended = append_buffer_.append_record(record);
   // Otherwise a send is scheduled already, or no follower can take a request and the next response sends them.
-  if (appended.was_empty) loop_.post([self = shared_from_this()] { self->schedule_send(); });
+  if (appended.needs_wakeup) loop_.post([self = shared_from_this()] { self->schedule_send(); });
   return appended.lsn;
 }
 
@@ -60,8 +60,12 @@ void Proposer::schedule_send() {
   const TimePoint now = get_monotonic_time();
   const TimePoint send_time =
       has_unsent_entries ? last_entry_time_ + kMinimumSendInterval : now + kCommitAnnouncementDelay;
-  if (send_timer_ && send_timer_->first <= send_time) return;
   if (send_time <= now) return send_to_all_followers();
+  start_send_timer(send_time);
+}
+
+void Proposer::start_send_timer(TimePoint send_time) {
+  if (send_timer_ && send_timer_->first <= send_time) return;
   if (send_timer_) loop_.cancel_timer(*send_timer_);
   send_timer_ = loop_.start_timer(send_time, [self = shared_from_this()] { self->send_to_all_followers(); });
 }
@@ -74,6 +78,7 @@ void Proposer::send_to_all_followers() {
   if (is_stopped_ || !can_send) return;
   for (LogEntry& entry : append_buffer_.take_entries()) {
     last_entry_time_ = get_monotonic_time();
+    start_send_timer(last_entry_time_ + kMinimumSendInterval);
     retained_end_lsn_ = entry.get_end().lsn;
     retained_entries_.add_entry(std::make_shared<LogEntry>(std::move(entry)));
   }

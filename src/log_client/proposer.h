@@ -39,6 +39,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
 
   Lsn get_first_retained_lsn() const;
   void schedule_send();
+  void start_send_timer(TimePoint send_time);
   void send_to_all_followers();
   void send_entries(size_t node_index);
   Task<> send_request(std::shared_ptr<Proposer> self, size_t node_index, AppendEntries request);

@@ -11,16 +11,18 @@ namespace {
 
 TEST(AppendBuffer, GroupsRecordsUntilTheyAreTaken) {
   AppendBuffer buffer(Term(3), make_position(1, 100));
-  EXPECT_TRUE(buffer.append_record("abc").was_empty);
-  EXPECT_FALSE(buffer.append_record("de").was_empty);
+  EXPECT_TRUE(buffer.append_record("abc").needs_wakeup);
+  EXPECT_FALSE(buffer.append_record("de").needs_wakeup);
   const std::vector<LogEntry> entries = buffer.take_entries();
   ASSERT_EQ(entries.size(), 1);
   EXPECT_EQ(entries[0].get_start(), make_position(1, 100));
   EXPECT_EQ(entries[0].get_boundary(), make_position(3, 105));
   EXPECT_EQ(entries[0].bytes, "abcde");
 
-  EXPECT_TRUE(buffer.append_record("f").was_empty);
+  EXPECT_FALSE(buffer.append_record("f").needs_wakeup);
   EXPECT_EQ(buffer.take_entries().at(0).get_start(), make_position(3, 105));
+  EXPECT_TRUE(buffer.take_entries().empty());
+  EXPECT_TRUE(buffer.append_record("g").needs_wakeup);
 }
 
 TEST(AppendBuffer, GivesALargeRecordFragmentsOfItsOwn) {
