@@ -20,12 +20,6 @@ struct RequestClass {
   RpcChannelPool channels;
 };
 
-// True if the server is likely to fail other requests too.
-bool is_server_failure(const Error& error) {
-  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout ||
-         error.code == ErrorCode::kReplicaBehind;
-}
-
 // True if a later attempt on the same servers, or under a newer shard map, may succeed.
 bool is_transient(const Error& error) {
   return is_server_failure(error) || error.code == ErrorCode::kWrongServer || error.code == ErrorCode::kDataCorrupted ||
@@ -40,8 +34,14 @@ class RoutingPageClient final : public PageClient {
   }
 
   Task<Result<RowReadResult>> read_row(RowRead read) override {
-    return call_shard(foreground_, std::move(read),
-                      [](const ShardMap& map, const RowRead& request) { return &map.find_shard_for_key(request.key); });
+    const CatalogPointer catalog = co_await catalog_source_(read.map, false);
+    if (const ShardMap* map = catalog->find_map(read.map)) {
+      const Shard& shard = map->find_shard_for_key(read.key);
+      const auto node =
+          page_servers_.find(foreground_.selector.choose_server(shard.replicas, shard.id.value, get_monotonic_time()));
+      if (node != page_servers_.end()) co_return co_await row_batcher_.read_row(*node->second, std::move(read));
+    }
+    co_return co_await retry_row_read(std::move(read));
   }
 
   Task<Result<RangeReadResult>> read_range(ReadRange read) override {
@@ -98,6 +98,14 @@ class RoutingPageClient final : public PageClient {
   }
 
  private:
+  // Starts at the replica after the one that the first attempt prefers.
+  Task<Result<RowReadResult>> retry_row_read(RowRead read) {
+    return call_shard(
+        foreground_, std::move(read),
+        [](const ShardMap& map, const RowRead& request) { return &map.find_shard_for_key(request.key); },
+        /*affinity_offset=*/1);
+  }
+
   std::vector<NodeName> list_servers() const {
     const auto names = std::views::keys(page_servers_);
     return {names.begin(), names.end()};
@@ -117,7 +125,14 @@ class RoutingPageClient final : public PageClient {
   }
 
   Task<Result<RowReadResult>> send_request(RpcChannel& channel, const RowRead& read, Duration timeout) {
-    return row_batcher_.read_row(channel, read, timeout);
+    const ReadRows request{{read}};
+    SIDEDB_CO_ASSIGN(ReadRows::Response response, co_await channel.call(request, timeout));
+    if (response.size() != 1) {
+      co_return make_error(ErrorCode::kProtocolViolation, "{} answered one row read with {} results",
+                           channel.get_address(), response.size());
+    }
+    if (response.front().error) co_return *std::move(response.front().error);
+    co_return std::move(response.front());
   }
 
   template <typename Request>
@@ -200,7 +215,8 @@ class RoutingPageClient final : public PageClient {
 
   // find_shard(map, request) chooses the shard for an attempt, and may narrow that attempt's request.
   template <typename Request, typename FindShard>
-  Task<ResultOf<Request>> call_shard(RequestClass& request_class, Request request, FindShard find_shard) {
+  Task<ResultOf<Request>> call_shard(RequestClass& request_class, Request request, FindShard find_shard,
+                                     uint64_t affinity_offset = 0) {
     bool asks_all_servers = false;
     co_return co_await retry_transient_errors([&](const Error* previous_error) -> Task<ResultOf<Request>> {
       const CatalogPointer catalog = co_await catalog_source_(request.map, previous_error != nullptr);
@@ -211,7 +227,8 @@ class RoutingPageClient final : public PageClient {
       // No later catalog has a dropped map, so only the servers know where its shards were moved before the drop.
       asks_all_servers |= previous_error && previous_error->detail == kDroppedMapDetail;
       std::vector<NodeName> servers = asks_all_servers ? list_servers() : shard->replicas;
-      co_return co_await call_hedged<Request>(request_class, std::move(servers), shard->id.value, attempt);
+      co_return co_await call_hedged<Request>(request_class, std::move(servers), shard->id.value + affinity_offset,
+                                              attempt);
     });
   }
 
@@ -219,7 +236,8 @@ class RoutingPageClient final : public PageClient {
   std::map<NodeName, const NodeConfig*> page_servers_;
   RequestClass foreground_{&NodeConfig::get_rpc_address, 10s, ReplicaSelector(2ms, 50ms)};
   RequestClass bulk_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(1s, 20s)};
-  RowReadBatcher row_batcher_;
+  RowReadBatcher row_batcher_{foreground_.channels, foreground_.selector, foreground_.attempt_timeout,
+                              [this](RowRead read) { return retry_row_read(std::move(read)); }};
   uint64_t catalog_affinity_ = get_environment().draw_random();
   CatalogPointer last_catalog_;
 };

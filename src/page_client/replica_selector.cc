@@ -13,11 +13,21 @@ constexpr int kLatencySmoothingSamples = 64;
 
 std::vector<NodeName> ReplicaSelector::order_servers(std::vector<NodeName> servers, uint64_t affinity, TimePoint now) {
   std::ranges::rotate(servers, servers.begin() + affinity % servers.size());
-  std::ranges::stable_partition(servers, [&](const NodeName& server) {
-    const ServerState& state = servers_[server];
-    return now >= state.avoided_until && (state.pending_count == 0 || now - state.waiting_since < get_hedge_delay());
-  });
+  std::ranges::stable_partition(servers, [&](const NodeName& server) { return is_responsive(server, now); });
   return servers;
+}
+
+const NodeName& ReplicaSelector::choose_server(const std::vector<NodeName>& servers, uint64_t affinity, TimePoint now) {
+  for (size_t i = 0; i < servers.size(); ++i) {
+    const NodeName& server = servers[(affinity + i) % servers.size()];
+    if (is_responsive(server, now)) return server;
+  }
+  return servers[affinity % servers.size()];
+}
+
+bool ReplicaSelector::is_responsive(const NodeName& server, TimePoint now) {
+  const ServerState& state = servers_[server];
+  return now >= state.avoided_until && (state.pending_count == 0 || now - state.waiting_since < get_hedge_delay());
 }
 
 Duration ReplicaSelector::get_hedge_delay() const {

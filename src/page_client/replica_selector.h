@@ -5,9 +5,16 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/result.h"
 #include "runtime/environment.h"
 
 namespace sidedb {
+
+// True if the server is likely to fail other requests too.
+inline bool is_server_failure(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout ||
+         error.code == ErrorCode::kReplicaBehind;
+}
 
 // Not thread-safe.
 class ReplicaSelector {
@@ -17,6 +24,8 @@ class ReplicaSelector {
 
   // servers rotated by affinity, with those that recently failed or stopped responding moved to the end.
   std::vector<NodeName> order_servers(std::vector<NodeName> servers, uint64_t affinity, TimePoint now);
+  // The first of order_servers().
+  const NodeName& choose_server(const std::vector<NodeName>& servers, uint64_t affinity, TimePoint now);
 
   // A multiple of the mean latency, so that overload, which slows every request, does not double the load.
   Duration get_hedge_delay() const;
@@ -31,6 +40,8 @@ class ReplicaSelector {
     TimePoint waiting_since;  // the last response, or the start of the first request after an idle period
     TimePoint avoided_until;
   };
+
+  bool is_responsive(const NodeName& server, TimePoint now);
 
   Duration minimum_hedge_delay_;
   Duration maximum_hedge_delay_;

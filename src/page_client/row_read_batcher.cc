@@ -5,37 +5,56 @@ namespace {
 
 // A response waits for its slowest read, and must fit in one message even if every row has the maximum value size.
 constexpr size_t kMaximumReadsPerBatch = 24;
+constexpr size_t kTypicalReadsPerBatch = 6;
 
 }  // namespace
 
-Task<Result<RowReadResult>> RowReadBatcher::read_row(RpcChannel& channel, RowRead read, Duration timeout) {
-  std::shared_ptr<Batch>& batch = open_batches_[channel.get_address()];
-  if (!batch || batch->results.size() == kMaximumReadsPerBatch) {
-    batch = std::make_shared<Batch>();
-    spawn(send_batch(channel, batch, timeout));
+Future<Result<RowReadResult>> RowReadBatcher::read_row(const NodeConfig& server, RowRead read) {
+  Batch*& batch = open_batches_[&server];
+  if (batch == nullptr || batch->results.size() == kMaximumReadsPerBatch) {
+    auto new_batch = std::make_unique<Batch>();
+    batch = new_batch.get();
+    batch->request.reads.reserve(kTypicalReadsPerBatch);
+    batch->results.reserve(kTypicalReadsPerBatch);
+    spawn(send_batch(server, std::move(new_batch)));
   }
   batch->request.reads.push_back(std::move(read));
-  co_return co_await batch->results.emplace_back();
+  return batch->results.emplace_back();
 }
 
-Task<> RowReadBatcher::send_batch(RpcChannel& channel, std::shared_ptr<Batch> batch, Duration timeout) {
+Task<> RowReadBatcher::send_batch(const NodeConfig& server, std::unique_ptr<Batch> batch) {
   co_await yield_to_loop();
-  if (auto& open_batch = open_batches_[channel.get_address()]; open_batch == batch) open_batch.reset();
+  if (Batch*& open_batch = open_batches_[&server]; open_batch == batch.get()) open_batch = nullptr;
 
-  Result<ReadRows::Response> response = co_await channel.call(batch->request, timeout);
-  if (response && response->size() != batch->results.size()) {
-    response = make_error(ErrorCode::kProtocolViolation, "{} answered {} of {} row reads", channel.get_address(),
-                          response->size(), batch->results.size());
-  }
-  for (size_t i = 0; i < batch->results.size(); ++i) {
-    if (!response) {
-      batch->results[i].set_value(response.get_error());
-    } else if (RowReadResult& result = (*response)[i]; result.error) {
-      batch->results[i].set_value(*std::move(result.error));
-    } else {
-      batch->results[i].set_value(std::move(result));
+  const size_t read_count = batch->results.size();
+  const auto start_retry = [&](size_t index) { spawn(retry_read(batch->request.reads[index], batch->results[index])); };
+  bool is_hedged = false;
+  const TimePoint start_time = get_monotonic_time();
+  selector_.record_start(server.name, start_time);
+  const auto hedge_timer = get_current_loop().start_timer(start_time + selector_.get_hedge_delay(), [&] {
+    is_hedged = true;
+    for (size_t i = 0; i < read_count; ++i) start_retry(i);
+  });
+  Result<ReadRows::Response> response =
+      co_await channels_.get_channel(server.get_rpc_address()).call(batch->request, timeout_);
+  get_current_loop().cancel_timer(hedge_timer);
+
+  const bool is_answered = response && response->size() == read_count;
+  const bool has_server_failed = !is_answered || std::ranges::any_of(*response, [](const RowReadResult& result) {
+    return result.error && is_server_failure(*result.error);
+  });
+  selector_.record_end(server.name, start_time, get_monotonic_time(), has_server_failed);
+  for (size_t i = 0; i < read_count; ++i) {
+    if (is_answered && !(*response)[i].error) {
+      batch->results[i].set_value(std::move((*response)[i]));
+    } else if (!is_hedged) {
+      start_retry(i);
     }
   }
+}
+
+Task<> RowReadBatcher::retry_read(RowRead read, Future<Result<RowReadResult>> result) {
+  result.set_value(co_await retry_read_(std::move(read)));
 }
 
 }  // namespace sidedb

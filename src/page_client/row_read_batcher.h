@@ -1,6 +1,8 @@
-// Combines the row reads that one event loop starts in one iteration into one ReadRows call per page server.
+// The first attempt of row reads: those that one event loop starts in one iteration become one ReadRows call per page
+// server, with one hedge timer.
 #pragma once
 
+#include "page_client/replica_selector.h"
 #include "page_server/messages.h"
 #include "runtime/rpc.h"
 
@@ -9,8 +11,14 @@ namespace sidedb {
 // Belongs to one event loop, and must outlive its reads.
 class RowReadBatcher {
  public:
-  // Moves RowReadResult::error into the result.
-  Task<Result<RowReadResult>> read_row(RpcChannel& channel, RowRead read, Duration timeout);
+  // Repeats a read that has failed or has exceeded the hedge delay.
+  using RetryFunction = std::function<Task<Result<RowReadResult>>(RowRead)>;
+
+  RowReadBatcher(RpcChannelPool& channels, ReplicaSelector& selector, Duration timeout, RetryFunction retry_read)
+      : channels_(channels), selector_(selector), timeout_(timeout), retry_read_(std::move(retry_read)) {}
+
+  // The first success of server, or else the result of the retry.
+  Future<Result<RowReadResult>> read_row(const NodeConfig& server, RowRead read);
 
  private:
   struct Batch {
@@ -18,9 +26,14 @@ class RowReadBatcher {
     std::vector<Future<Result<RowReadResult>>> results;
   };
 
-  Task<> send_batch(RpcChannel& channel, std::shared_ptr<Batch> batch, Duration timeout);
+  Task<> send_batch(const NodeConfig& server, std::unique_ptr<Batch> batch);
+  Task<> retry_read(RowRead read, Future<Result<RowReadResult>> result);
 
-  std::map<Address, std::shared_ptr<Batch>> open_batches_;
+  RpcChannelPool& channels_;
+  ReplicaSelector& selector_;
+  const Duration timeout_;
+  const RetryFunction retry_read_;
+  std::map<const NodeConfig*, Batch*> open_batches_;
 };
 
 }  // namespace sidedb
