@@ -75,6 +75,7 @@ class ByteReader {
   }
 
   uint64_t read_varint() {
+    if (!remaining_.empty() && static_cast<uint8_t>(remaining_.front()) < 0x80) return read_fixed<uint8_t>();
     uint64_t value = 0;
     for (int shift = 0; shift < 64; shift += 7) {
       const auto byte = read_fixed<uint8_t>();

@@ -13,6 +13,21 @@ constexpr bool kIsReservedChange =
     std::is_same_v<Change, StartTerm> || std::is_same_v<Change, PutTable> || std::is_same_v<Change, DropTable> ||
     std::is_same_v<Change, PutSequence> || std::is_same_v<Change, DropSequence>;
 
+// Returns the newest catalog through a pointer with a reference count of its own, so that the cache misses of different
+// loops write to no shared memory.
+struct LoopCatalogSource {
+  const Sequencer& sequencer;
+  CatalogPointer catalog;
+
+  Task<CatalogPointer> operator()(MapId /*map*/, bool /*is_stale*/) {
+    if (!catalog || catalog->lsn != sequencer.get_catalog_lsn()) {
+      const auto owner = std::make_shared<CatalogPointer>(sequencer.get_catalog().catalog);
+      catalog = CatalogPointer(owner, owner->get());
+    }
+    co_return catalog;
+  }
+};
+
 }  // namespace
 
 struct TransactionEngine::Components {
@@ -24,11 +39,7 @@ struct TransactionEngine::Components {
   LoopState& get_loop_state() {
     const std::scoped_lock lock(loops_mutex);
     std::unique_ptr<LoopState>& state = loops[&get_current_loop()];
-    if (!state) {
-      state = std::make_unique<LoopState>(shared, create_page_client([this](MapId, bool) -> Task<CatalogPointer> {
-                                            co_return shared.sequencer.get_catalog().catalog;
-                                          }));
-    }
+    if (!state) state = std::make_unique<LoopState>(shared, create_page_client(LoopCatalogSource{shared.sequencer}));
     return *state;
   }
 

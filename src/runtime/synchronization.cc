@@ -28,17 +28,38 @@ Task<bool> LsnWatermark::wait_until(Lsn lsn, Duration timeout) {
   co_return get_lsn() >= lsn;
 }
 
+bool Notifier::Awaiter::await_suspend(std::coroutine_handle<> handle) const {
+  const std::scoped_lock lock(notifier.mutex_);
+  if (notifier.is_notified_) return false;
+  SIDEDB_CHECK(!notifier.waiter_);
+  notifier.waiter_ = handle;
+  notifier.waiter_loop_ = &get_current_loop();
+  return true;
+}
+
+bool Notifier::Awaiter::await_resume() const {
+  const std::scoped_lock lock(notifier.mutex_);
+  return std::exchange(notifier.is_notified_, false);
+}
+
+void Notifier::resume_waiter() {
+  if (waiter_) waiter_loop_->post(std::exchange(waiter_, {}));
+}
+
 void Notifier::notify() {
   const std::scoped_lock lock(mutex_);
-  notification_.set_value({});
+  is_notified_ = true;
+  resume_waiter();
 }
 
 Task<bool> Notifier::wait_for(Duration timeout) {
-  // Only the single waiter replaces notification_, so it can read it without the lock.
-  if (!co_await notification_.wait_for(timeout)) co_return false;
-  const std::scoped_lock lock(mutex_);
-  notification_ = {};
-  co_return true;
+  const EventLoop::TimerId timer = get_current_loop().start_timer(get_monotonic_time() + timeout, [this] {
+    const std::scoped_lock lock(mutex_);
+    resume_waiter();
+  });
+  const bool is_notified = co_await wait_without_timeout();
+  get_current_loop().cancel_timer(timer);
+  co_return is_notified;
 }
 
 Task<Semaphore::Permit> Semaphore::acquire(uint64_t units) {

@@ -30,13 +30,25 @@ class LsnWatermark {
 // Wakes one background coroutine. A notification without a waiter is kept for the next wait.
 class Notifier {
  public:
+  struct Awaiter : std::suspend_always {
+    Notifier& notifier;
+    bool await_suspend(std::coroutine_handle<> handle) const;
+    // Consumes the notification, if there is one.
+    bool await_resume() const;
+  };
+
   void notify();
   // Returns true after a notification, false after timeout.
   Task<bool> wait_for(Duration timeout);
+  Awaiter wait_without_timeout() { return {{}, *this}; }
 
  private:
+  void resume_waiter();  // requires mutex_
+
   std::mutex mutex_;
-  Future<> notification_;
+  bool is_notified_ = false;
+  std::coroutine_handle<> waiter_;
+  EventLoop* waiter_loop_ = nullptr;
 };
 
 // A first-come, first-served counting semaphore. With capacity 1 it is a mutex that may be held across suspensions.

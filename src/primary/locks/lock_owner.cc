@@ -47,7 +47,7 @@ Status LockOwner::check_interrupt() const {
 Task<Status> LockOwner::wait_until(absl::FunctionRef<bool()> is_ready) {
   while (!is_ready()) {
     SIDEDB_CO_TRY(check_interrupt());
-    co_await wait_for_notification(1min);
+    co_await notifier_.wait_without_timeout();
   }
   co_return Ok{};
 }

@@ -8,6 +8,14 @@ constexpr size_t kMaximumRowLocks = size_t{1} << 23;
 
 bool is_cached(const MapState& map) { return !map.is_index() && !map.is_private(); }
 
+void prefetch_memory(std::string_view row) {
+  constexpr size_t kCacheLineBytes = 64;
+  constexpr size_t kMaximumPrefetchedBytes = 512;
+  for (size_t offset = 0; offset < std::min(row.size(), kMaximumPrefetchedBytes); offset += kCacheLineBytes) {
+    __builtin_prefetch(&row[offset]);
+  }
+}
+
 void store_committed_write(CacheEntry& entry, const RecentVersion& write, Lsn commit_lsn) {
   // valid_lsn may have passed commit_lsn through a publish, but that load does not have a locked key.
   entry.set_version({write.row, {commit_lsn, commit_lsn}}, std::max(commit_lsn, entry.valid_lsn));
@@ -44,7 +52,11 @@ RowAccess::Attempt RowAccess::try_read(TransactionState& transaction, MapState& 
 void RowAccess::prefetch_version(TransactionState& transaction, MapState& map, std::string_view key) {
   if (!is_cached(map) || fetcher_.get_pending_fetch_count() >= kMaximumPendingPrefetches) return;
   const RowCache::EntryGuard entry = cache_.access_key(map.get_id(), key);
-  if (!fetcher_.resolve_locally(map, *entry)) join_fetch(transaction, map, *entry, nullptr);
+  if (!fetcher_.resolve_locally(map, *entry)) {
+    join_fetch(transaction, map, *entry, nullptr);
+  } else if (entry->version.row) {
+    prefetch_memory(*entry->version.row);
+  }
 }
 
 std::shared_ptr<RowFetch> RowAccess::join_fetch(TransactionState& transaction, MapState& map, CacheEntry& entry,

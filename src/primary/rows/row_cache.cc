@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kTargetShardBytes = uint64_t{256} << 10;
 constexpr uint64_t kMinimumShardCount = 16;
 constexpr uint64_t kMaximumShardCount = uint64_t{1} << 18;
+constexpr size_t kTypicalEntryBytes = 600;
 constexpr size_t kRowOverheadBytes = 64;  // the shared_ptr control block and the string
 
 size_t measure_row(const RowPointer& row) { return row ? row->capacity() + kRowOverheadBytes : 0; }
@@ -35,7 +36,10 @@ RowCache::EntryGuard::~EntryGuard() {
 
 RowCache::RowCache(uint64_t capacity_bytes)
     : shards_(std::bit_floor(std::clamp(capacity_bytes / kTargetShardBytes, kMinimumShardCount, kMaximumShardCount))) {
-  for (Shard& shard : shards_) shard.capacity_bytes = capacity_bytes / shards_.size();
+  for (Shard& shard : shards_) {
+    shard.capacity_bytes = capacity_bytes / shards_.size();
+    shard.entries.reserve(shard.capacity_bytes / kTypicalEntryBytes);  // a rehash would read every entry
+  }
 }
 
 RowCache::EntryGuard RowCache::access_key(MapId map, std::string_view key) {
