@@ -1,8 +1,7 @@
-# An object library, so that its definitions replace those of the standard library. Sanitizers bring their own.
-if(SIDEDB_SANITIZER)
-  add_library(sidedb_allocator INTERFACE)
-else()
-  add_library(sidedb_allocator OBJECT allocation_operators.cc)
-  sidedb_configure_target(sidedb_allocator)
-  target_link_libraries(sidedb_allocator PUBLIC mimalloc)
+sidedb_add_library(allocator sidedb_runtime)
+# Each executable compiles the operators itself, so that they replace those of the standard library. Sanitizers bring
+# their own.
+set_source_files_properties(allocation_operators.cc PROPERTIES HEADER_FILE_ONLY ON)
+if(NOT SIDEDB_SANITIZER)
+  target_sources(sidedb_allocator INTERFACE allocation_operators.cc)
 endif()

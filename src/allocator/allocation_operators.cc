@@ -1,19 +1,15 @@
-// Replaces operator new and operator delete with mimalloc on transparent huge pages, behind a per-thread cache of
+// Replaces operator new and operator delete with the heap of huge_page_heap.h, behind a per-thread cache of
 // recently freed blocks. See journal/transaction-path.md. The standard library's array and nothrow forms call these.
 #include <mimalloc.h>
-#include <sys/mman.h>
 
 #include <array>
 #include <new>
 
+#include "allocator/huge_page_heap.h"
 #include "runtime/environment.h"
 
 namespace sidedb {
 namespace {
-
-constexpr size_t kHugePageBytes = size_t{2} << 20;
-// Address space only. A larger heap continues on ordinary pages.
-constexpr size_t kArenaBytes = size_t{15} << 30;
 
 constexpr size_t kSizeClassBytes = 16;
 constexpr size_t kMaximumCachedBlockBytes = 2048;
@@ -34,33 +30,15 @@ constinit thread_local std::array<FreeList, kMaximumCachedBlockBytes / kSizeClas
 
 size_t round_up_to_size_class(size_t size) { return (size + kSizeClassBytes - 1) / kSizeClassBytes * kSizeClassBytes; }
 
-// mimalloc does not ask for transparent huge pages itself, and Linux's default is to give them only on request.
-bool create_huge_page_arena() {
-  constexpr size_t kKibibyte = 1024;
-  mi_option_set_default(mi_option_minimal_purge_size, kHugePageBytes / kKibibyte);
-  void* const arena =
-      mmap(nullptr, kArenaBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (arena == MAP_FAILED) return false;
-  madvise(arena, kArenaBytes, MADV_HUGEPAGE);
-  return mi_manage_os_memory(arena, kArenaBytes, /*is_committed=*/true, /*is_pinned=*/false, /*is_zero=*/true,
-                             /*numa_node=*/-1);
-}
-
-// The first call comes from the initializer of a shared library, before those of this executable.
-[[gnu::noinline]] void* allocate_block(size_t size) {
-  [[maybe_unused]] static const bool kHasArena = create_huge_page_arena();
-  return mi_new(size);
-}
-
 }  // namespace
 }  // namespace sidedb
 
 void* operator new(size_t size) {
   using namespace sidedb;
-  if (size > kMaximumCachedBlockBytes) return allocate_block(size);
+  if (size > kMaximumCachedBlockBytes) return allocate_heap_block(size);
   size = round_up_to_size_class(size);
   FreeList& list = free_lists[size / kSizeClassBytes];
-  if (list.first == nullptr) return allocate_block(size);
+  if (list.first == nullptr) return allocate_heap_block(size);
   list.size_bytes -= size;
   return std::exchange(list.first, list.first->next);
 }

@@ -2,11 +2,11 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include "cli/command.h"
 #include "cli/node_process.h"
+#include "runtime/core_affinity.h"
 
 namespace sidedb {
 namespace {
@@ -17,9 +17,7 @@ constexpr size_t kFirstAutomaticPort = 10'000;
 constexpr size_t kLastAutomaticPort = 32'767;
 
 Settings choose_settings(Role role, size_t node_count) {
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof cores, &cores);
-  const uint64_t core_count = CPU_COUNT(&cores);
+  const uint64_t core_count = count_allowed_cores();
   const uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   // One node's share of memory_bytes / divisor.
   const auto share_memory = [&](uint64_t divisor, uint64_t minimum_mebibytes, uint64_t maximum_mebibytes) {

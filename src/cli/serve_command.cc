@@ -5,12 +5,14 @@
 
 #include <csignal>
 
+#include "allocator/huge_page_heap.h"
 #include "cli/node_process.h"
 #include "controller/controller.h"
 #include "loader/loader.h"
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
 #include "primary/primary.h"
+#include "runtime/core_affinity.h"
 #include "runtime/node.h"
 #include "scan/gateway.h"
 #include "scan/scan_worker.h"
@@ -48,9 +50,16 @@ Task<Status> wait_for_free_ports(const NodeConfig& config) {
   }
 }
 
+bool serves_transactions(Role role) {
+  return role == Role::kPrimary || role == Role::kStandby || role == Role::kLogNode || role == Role::kPageServer;
+}
+
 Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   SIDEDB_ASSIGN(const NodeConfig* config, cluster.get_node(name));
   SIDEDB_TRY(lock_data_directory(*config));
+  const Settings& settings = config->settings;
+  if (settings.core_count > 0) SIDEDB_TRY(restrict_current_thread(settings.first_core, settings.core_count));
+  if (serves_transactions(config->role)) start_heap_prefaulting();
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_for_free_ports(*config); }));

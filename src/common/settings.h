@@ -12,6 +12,11 @@ struct Settings {
   // Recent versions of a primary; memtables of a page server; working memory of a loader or scan worker.
   uint64_t memory_bytes = uint64_t{256} << 20;
   uint64_t replica_count = 2;
+  // The node runs only on these cores, unless core_count is 0. A primary with thread_count to thread_count + 2 cores
+  // gives each loop its own. That raises its capacity by a tenth or more (journal/transaction-path.md), but is off
+  // because it helps only if other nodes are kept off these cores.
+  uint64_t first_core = 0;
+  uint64_t core_count = 0;
 
   // Log.
   uint64_t primary_lease_ms = 1000;

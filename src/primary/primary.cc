@@ -38,6 +38,7 @@ class Primary final : public PrimaryNode {
       sql_loops.push_back(&get_environment().create_event_loop(fmt::format("sql-{}", i), Priority::kForeground));
       statement_caches_.try_emplace(sql_loops.back());
     }
+    get_environment().dedicate_cores(sql_loops);
     std::vector<NodeName> page_servers;
     for (const NodeConfig* server : cluster_.list_nodes(Role::kPageServer)) page_servers.push_back(server->name);
 

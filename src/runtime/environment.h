@@ -9,6 +9,7 @@
 
 #include <chrono>
 #include <coroutine>
+#include <span>
 #include <string_view>
 
 namespace sidedb {
@@ -79,6 +80,9 @@ class Environment {
   virtual EventLoop& create_event_loop(std::string_view name, Priority priority) = 0;
   // For file I/O and long computations; see run_blocking(). A job must not wait for another job or for a loop.
   virtual Executor& create_thread_pool(std::string_view name, size_t thread_count, Priority priority) = 0;
+  // If the node has about one core for each of loops, pins each to its own and gives the spare ones to the other
+  // threads.
+  virtual void dedicate_cores(std::span<EventLoop* const> /*loops*/) {}
 
   // Includes time during which the process was stopped. Not comparable between nodes.
   virtual TimePoint get_monotonic_time() = 0;

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "runtime/asio_event_loop.h"
+#include "runtime/core_affinity.h"
 #include "runtime/node.h"
 
 namespace sidedb {
@@ -94,6 +95,22 @@ class AsioEnvironment final : public SystemEnvironment {
     return pool;
   }
 
+  void dedicate_cores(std::span<EventLoop* const> loops) override {
+    constexpr size_t kMaximumSpareCoreCount = 2;
+    const size_t core_count = count_allowed_cores();
+    if (loops.size() < 2 || core_count < loops.size() || core_count > loops.size() + kMaximumSpareCoreCount) return;
+    const size_t spare_count = core_count - loops.size();
+    const cpu_set_t shared_cores = *select_allowed_cores(0, spare_count > 0 ? spare_count : core_count);
+    std::vector<cpu_set_t> loop_cores(loops.size());
+    for (size_t i = 0; i < loops.size(); ++i) loop_cores[i] = *select_allowed_cores(spare_count + i, 1);
+    const std::scoped_lock lock(mutex_);
+    for (std::jthread& thread : threads_)
+      pthread_setaffinity_np(thread.native_handle(), sizeof shared_cores, &shared_cores);
+    for (size_t i = 0; i < loops.size(); ++i) {
+      loops[i]->post([cores = loop_cores[i]] { sched_setaffinity(0, sizeof cores, &cores); });
+    }
+  }
+
   void stop() override {
     {
       const std::scoped_lock lock(mutex_);
@@ -150,6 +167,7 @@ class AsioEnvironment final : public SystemEnvironment {
     for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);
     std::vector<char*> argument_pointers(arguments.size() + 1);
     std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& argument) { return argument.data(); });
+    restore_initial_cores();
     execv("/proc/self/exe", argument_pointers.data());
     terminate_node(fmt::format("execv failed: {}", std::generic_category().message(errno)));
   }

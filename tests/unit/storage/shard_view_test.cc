@@ -79,6 +79,19 @@ TEST_F(ShardViewTest, WideScansEvictNeitherPagesNorNarrowColumns) {
   EXPECT_TRUE(read_cached_row(view, make_integer_key(5), kLatest)->has_value());
 }
 
+TEST_F(ShardViewTest, PagesBorrowTheScanBudgetUntilScansNeedIt) {
+  constexpr uint64_t kCapacityBytes = 1 << 20;
+  cache = std::make_unique<PageCache>(kCapacityBytes);
+  const ShardView view{{}, {}, {build_load(0, 100'000, 1, 10)}};
+  cache->lend_free_scan_budget();
+  for (uint64_t key = 0; key < 100'000; key += 100) ASSERT_TRUE(read_row(view, make_integer_key(key), kLatest));
+  EXPECT_GT(cache->pages.get_size_bytes(), kCapacityBytes / 2);
+  ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(3)}}));
+  cache->lend_free_scan_budget();
+  EXPECT_GT(cache->stripe_columns.get_size_bytes(), kCapacityBytes / 2);
+  EXPECT_LE(cache->pages.get_size_bytes() + cache->stripe_columns.get_size_bytes(), kCapacityBytes);
+}
+
 TEST(LruCacheTest, EvictsTheLeastRecentlyUsedValue) {
   LruCache<int> cache(10'000);
   for (uint32_t i = 0; i < 100; ++i) {

@@ -1,0 +1,15 @@
+// mimalloc's heap, on transparent huge pages. See journal/transaction-path.md. Thread-safe.
+#pragma once
+
+#include <cstddef>
+
+namespace sidedb {
+
+// The result is freed with mi_free().
+void* allocate_heap_block(size_t size);
+
+// The first access to a huge page can stall its thread for milliseconds. After this call, a thread of its own makes
+// that access a few pages ahead of the allocations, and freed pages stay mapped for a minute. Call it at most once.
+void start_heap_prefaulting();
+
+}  // namespace sidedb

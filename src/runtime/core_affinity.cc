@@ -1,0 +1,43 @@
+#include "runtime/core_affinity.h"
+
+namespace sidedb {
+namespace {
+
+cpu_set_t get_allowed_cores() {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  return cores;
+}
+
+const cpu_set_t kInitialCores = get_allowed_cores();
+
+}  // namespace
+
+size_t count_allowed_cores() {
+  const cpu_set_t cores = get_allowed_cores();
+  return CPU_COUNT(&cores);
+}
+
+Result<cpu_set_t> select_allowed_cores(size_t first_core, size_t core_count) {
+  cpu_set_t cores = get_allowed_cores();
+  size_t allowed_count = 0;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (!CPU_ISSET(core, &cores)) continue;
+    if (allowed_count < first_core || allowed_count - first_core >= core_count) CPU_CLR(core, &cores);
+    ++allowed_count;
+  }
+  if (static_cast<size_t>(CPU_COUNT(&cores)) == core_count) return cores;
+  return make_error(ErrorCode::kInvalidParameterValue,
+                    "first_core {} and core_count {} exceed the {} cores that the process may use", first_core,
+                    core_count, allowed_count);
+}
+
+Status restrict_current_thread(size_t first_core, size_t core_count) {
+  SIDEDB_ASSIGN(const cpu_set_t cores, select_allowed_cores(first_core, core_count));
+  sched_setaffinity(0, sizeof cores, &cores);
+  return Ok{};
+}
+
+void restore_initial_cores() { sched_setaffinity(0, sizeof kInitialCores, &kInitialCores); }
+
+}  // namespace sidedb

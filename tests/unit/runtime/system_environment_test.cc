@@ -1,0 +1,95 @@
+#include "runtime/system_environment.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "common/bytes.h"
+#include "runtime/core_affinity.h"
+#include "runtime/file_system.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+namespace {
+
+class SystemEnvironmentTest : public testing::Test {
+ protected:
+  ~SystemEnvironmentTest() override { environment_->stop(); }
+
+  // An unlinked file in which each block starts with its index.
+  static std::unique_ptr<File> create_numbered_file(size_t block_count) {
+    const std::string path = fmt::format("{}numbered-blocks-{}", testing::TempDir(), getpid());
+    std::unique_ptr<File> file = *get_system_file_system().open_file(path, OpenMode::kCreate, Caching::kDirect);
+    EXPECT_TRUE(get_system_file_system().remove_path(path));
+    const AlignedBuffer buffer(block_count * kBlockSize);
+    std::ranges::fill(buffer.get_span(), 0);
+    for (size_t i = 0; i < block_count; ++i) store_fixed(&buffer.get_span()[i * kBlockSize], i);
+    EXPECT_TRUE(file->write(0, buffer.get_view()));
+    return file;
+  }
+
+  std::unique_ptr<SystemEnvironment> environment_ = SystemEnvironment::create();
+  EventLoop& loop_ = environment_->create_event_loop("test", Priority::kForeground);
+};
+
+Task<size_t> read_block_index(File& file, size_t block) {
+  const AlignedBuffer buffer(kBlockSize);
+  EXPECT_EQ(*co_await file.read_async(block * kBlockSize, buffer.get_span()), kBlockSize);
+  co_return load_fixed<size_t>(buffer.get_view().data());
+}
+
+TEST_F(SystemEnvironmentTest, CompletesMoreConcurrentReadsThanTheKernelQueueHolds) {
+  constexpr size_t kBlockCount = 1000;
+  const std::unique_ptr<File> file = create_numbered_file(kBlockCount);
+  const std::vector<size_t> indexes = run_synchronously(loop_, [&] {
+    std::vector<Task<size_t>> reads;
+    reads.reserve(kBlockCount);
+    for (size_t i = 0; i < kBlockCount; ++i) reads.push_back(read_block_index(*file, i));
+    return wait_for_all(std::move(reads));
+  });
+  for (size_t i = 0; i < kBlockCount; ++i) ASSERT_EQ(indexes[i], i);
+}
+
+TEST_F(SystemEnvironmentTest, AsynchronousReadReportsTheEndOfTheFileAndErrors) {
+  const std::unique_ptr<File> file = create_numbered_file(2);
+  const AlignedBuffer buffer(4 * kBlockSize);
+  const auto read_at = [&](uint64_t offset) {
+    return run_synchronously(loop_, [&] { return file->read_async(offset, buffer.get_span()); });
+  };
+  EXPECT_EQ(*read_at(kBlockSize), kBlockSize);
+  EXPECT_EQ(*read_at(2 * kBlockSize), 0);
+  EXPECT_TRUE(read_at(uint64_t{1} << 63).has_error(ErrorCode::kIoError));
+  EXPECT_EQ(*read_at(0), 2 * kBlockSize);
+}
+
+TEST_F(SystemEnvironmentTest, NotifierKeepsOneNotification) {
+  Notifier notifier;
+  const auto wait_for = [&](Duration timeout) {
+    return run_synchronously(loop_, [&] { return notifier.wait_for(timeout); });
+  };
+  notifier.notify();
+  notifier.notify();
+  EXPECT_TRUE(wait_for(1ms));
+  EXPECT_FALSE(wait_for(1ms));
+  const std::jthread notifying_thread([&] { notifier.notify(); });
+  EXPECT_TRUE(wait_for(1h));
+}
+
+TEST_F(SystemEnvironmentTest, DedicatesCoresOnlyIfThereIsAboutOnePerLoop) {
+  const size_t core_count = count_allowed_cores();
+  EXPECT_TRUE(select_allowed_cores(1, core_count).has_error(ErrorCode::kInvalidParameterValue));
+  if (core_count < 2) GTEST_SKIP() << "pinning needs two cores";
+  std::vector<EventLoop*> loops(core_count + 1);
+  for (EventLoop*& loop : loops) loop = &environment_->create_event_loop("pinned", Priority::kForeground);
+  const auto count_cores_of_first_loop = [&] {
+    return run_synchronously(*loops.front(), []() -> Task<size_t> { co_return count_allowed_cores(); });
+  };
+  environment_->dedicate_cores(loops);
+  EXPECT_EQ(count_cores_of_first_loop(), core_count);
+  environment_->dedicate_cores(std::span(loops).first(core_count));
+  EXPECT_EQ(count_cores_of_first_loop(), 1);
+}
+
+}  // namespace
+}  // namespace sidedb
