@@ -15,6 +15,12 @@ export CCACHE_NOHASHDIR := true
 # Abseil's headers poison hash table slots that its library, which is built without sanitizers, does not unpoison.
 export ASAN_OPTIONS ?= allow_user_poisoning=0
 export UBSAN_OPTIONS ?= print_stacktrace=1
+ifeq ($(SANITIZER),thread)
+# ThreadSanitizer cannot see DuckDB hand a task to another thread, so each query stays on one.
+export SIDEDB_TEST_SETTINGS := scan_worker.thread_count=1
+# The simulator has one thread.
+CTEST_ARGUMENTS ?= --exclude-regex 'Simulation|Seed'
+endif
 CPP_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
 
 .PHONY: dependencies configure compile build test unit-test cluster-test lint format demo package install clean
@@ -37,7 +43,7 @@ compile: configure
 test: unit-test cluster-test
 
 unit-test: compile
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout 900 --output-on-failure
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout 900 --output-on-failure $(CTEST_ARGUMENTS)
 
 cluster-test: build
 	SIDEDB_EXECUTABLE=$(INSTALL_DIRECTORY)/bin/sidedb pytest --numprocesses $$(( ($(JOBS) + 7) / 8 )) $(PYTEST_ARGUMENTS)

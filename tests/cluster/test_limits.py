@@ -29,7 +29,7 @@ def assert_no_process_ended(cluster):
 
 
 def test_largest_values_survive_loads_flushes_compactions_and_restarts(create_cluster, tmp_path):
-    cluster = create_cluster(settings=["flush_interval_ms=500", "minimum_history_ms=500"])
+    cluster = create_cluster(settings=["flush_interval_ms=500", "minimum_history_ms=500", "primary_lease_ms=5000"])
     expected = {}
 
     def create_document(document_id):

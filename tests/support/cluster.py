@@ -14,6 +14,7 @@ SIDEDB = Path(os.environ.get("SIDEDB_EXECUTABLE", REPOSITORY / "build/install/bi
 WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
 # Several test clusters share one machine.
 SMALL_SETTINGS = ["thread_count=2", "cache_bytes=67108864", "memory_bytes=268435456", "log_file_bytes=8388608"]
+SMALL_SETTINGS += os.environ.get("SIDEDB_TEST_SETTINGS", "").split()
 
 
 def wait_until(predicate, description, timeout=120):
