@@ -58,6 +58,7 @@ Task<Result<LogStore::RecoveryResult>> LogStore::recover_log() {
 // Leaves in cache_ the entries of the last write that changed the log.
 void LogStore::replay_entry(ScannedEntry scanned, const std::shared_ptr<const LogFile>& file, RecoveryResult& result) {
   const LogEntry& entry = scanned.entry;
+  if (!is_well_formed(entry)) return;  // like an entry with a wrong checksum
   result.highest_term = std::max(result.highest_term, entry.term);
   if (entry.start_lsn < checkpoint_.position.lsn) {
     history_ = TermHistory(checkpoint_.position);

@@ -52,6 +52,9 @@ Task<Result<Lsn>> RecordScanner::scan_records(Lsn from_lsn,
       SIDEDB_CO_ASSIGN(assembled_record, co_await get_assembled_record(*entry));
       bytes = *assembled_record;
     }
+    if (lsn < entry->start_lsn || lsn.value - entry->start_lsn.value > bytes.size()) {
+      co_return make_error(ErrorCode::kDataCorrupted, "LSN {} is outside the log entry at {}", lsn, entry->start_lsn);
+    }
     for (bytes.remove_prefix(lsn.value - entry->start_lsn.value); !bytes.empty();) {
       SIDEDB_CO_ASSIGN(const LogRecord record, parse_log_record(bytes));
       bytes.remove_prefix(record.size);
