@@ -7,6 +7,7 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kResponseTimeout = 1s;
+constexpr size_t kMaximumCountAttempts = 3;
 
 template <typename Request>
 Task<Result<typename Request::Response>> call_node(const NodeConfig& node, Request request) {
@@ -25,24 +26,34 @@ Task<std::map<NodeName, Response>> call_nodes(const std::vector<NodeConfig>& nod
   co_return responses_by_node;
 }
 
-// The number of complete copies of each shard that catalog counts as replicas.
-Task<std::map<ShardId, size_t>> count_complete_replicas(const ClusterConfig& cluster, const NodeStatuses& statuses,
-                                                        const Catalog& catalog) {
+// Sets the shard counts of summary: a copy counts if it is complete and catalog lists it as a replica. Returns the
+// greatest LSN at which a server has described its replicas.
+Task<Lsn> count_shards(const ClusterConfig& cluster, const Catalog& catalog, ClusterSummary& summary) {
   std::vector<NodeConfig> servers;
   for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) {
-    if (statuses.at(node->name)) servers.push_back(*node);
+    if (summary.statuses.at(node->name)) servers.push_back(*node);
   }
   const auto reports = co_await call_nodes(servers, GetServerReport{catalog.lsn});
+  Lsn report_lsn;
   std::map<ShardId, size_t> replica_counts;
   for (const auto& [server, report] : reports) {
     if (!report) continue;
+    report_lsn = std::max(report_lsn, report->progress.applied_lsn);
     for (const ReplicaReport& replica : report->replicas) {
       const ShardMap* map = catalog.find_map(replica.map);
       const Shard* shard = map ? map->find_shard(replica.shard) : nullptr;
       replica_counts[replica.shard] += replica.is_complete && shard && shard->has_replica(server);
     }
   }
-  co_return replica_counts;
+  summary.shard_count = 0;
+  summary.under_replicated_shard_count = 0;
+  for (const auto& [id, map] : catalog.maps) {
+    *summary.shard_count += map->shards.size();
+    for (const Shard& shard : map->shards) {
+      summary.under_replicated_shard_count += replica_counts[shard.id] < map->replica_count;
+    }
+  }
+  co_return report_lsn;
 }
 
 }  // namespace
@@ -73,16 +84,16 @@ Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& 
     }
   }
 
-  const Result<CatalogPointer> catalog = co_await log_reader.read_catalog(summary.commit_lsn, 2 * kResponseTimeout);
-  if (!catalog) co_return summary;
-  summary.primary = (*catalog)->primary;
-  summary.shard_count = 0;
-  std::map<ShardId, size_t> replica_counts = co_await count_complete_replicas(cluster, summary.statuses, **catalog);
-  for (const auto& [id, map] : (*catalog)->maps) {
-    *summary.shard_count += map->shards.size();
-    for (const Shard& shard : map->shards) {
-      summary.under_replicated_shard_count += replica_counts[shard.id] < map->replica_count;
-    }
+  // A shard that is split or moved between the catalog and the reports seems to lack a replica, so then count again.
+  Lsn minimum_lsn = summary.commit_lsn;
+  std::optional<Lsn> counted_lsn;
+  for (size_t attempt = 0; attempt < kMaximumCountAttempts; ++attempt) {
+    const Result<CatalogPointer> catalog = co_await log_reader.read_catalog(minimum_lsn, 2 * kResponseTimeout);
+    if (!catalog || std::exchange(counted_lsn, (*catalog)->lsn) == (*catalog)->lsn) break;
+    summary.primary = (*catalog)->primary;
+    minimum_lsn = co_await count_shards(cluster, **catalog, summary);
+    if (summary.under_replicated_shard_count == 0) break;
+    minimum_lsn = std::max(minimum_lsn, (*catalog)->lsn);
   }
   co_return summary;
 }
