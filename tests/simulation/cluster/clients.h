@@ -2,6 +2,7 @@
 // the workload's history.
 #pragma once
 
+#include "loader/load_driver.h"
 #include "primary/primary.h"
 #include "simulation/cluster/workload_schema.h"
 
@@ -12,7 +13,7 @@ namespace sidedb {
 Task<> run_transaction_client(Workload& workload, PrimaryNode& node, bool is_read_only);
 
 // Runs one load at a time. After a restart it first repeats the unfinished load under its label.
-Task<> run_load_client(Workload& workload, const ClusterConfig& cluster, std::optional<size_t>& unfinished_load);
+Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<size_t>& unfinished_load);
 
 Task<> run_scan_client(Workload& workload, const ClusterConfig& cluster);
 

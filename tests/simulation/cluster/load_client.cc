@@ -68,10 +68,9 @@ std::function<void(const LoadProgress&)> make_progress_handler(Workload& workloa
 
 }  // namespace
 
-Task<> run_load_client(Workload& workload, const ClusterConfig& cluster, std::optional<size_t>& unfinished_load) {
+Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<size_t>& unfinished_load) {
   History& history = workload.history;
   EventQueue& events = workload.events;
-  const std::unique_ptr<LoadDriver> driver = LoadDriver::create(cluster);
   for (;; co_await sleep_for(events.draw_duration(100ms, 2s))) {
     if (history.log.empty() || (!unfinished_load && !workload.is_running)) continue;
     if (!unfinished_load) {
@@ -80,12 +79,12 @@ Task<> run_load_client(Workload& workload, const ClusterConfig& cluster, std::op
     }
     LoadRecord& load = history.loads[*unfinished_load];
     const Result<LoadResult> result =
-        co_await driver->run_load({.inputs = write_input_files(load),
-                                   .label = std::to_string(*unfinished_load),
-                                   .policy = load.policy,
-                                   .report_progress = make_progress_handler(workload, *driver, *unfinished_load),
-                                   .split_bytes = 2000 + events.draw_integer(20'000),
-                                   .partition_bytes = 2000 + events.draw_integer(20'000)});
+        co_await driver.run_load({.inputs = write_input_files(load),
+                                  .label = std::to_string(*unfinished_load),
+                                  .policy = load.policy,
+                                  .report_progress = make_progress_handler(workload, driver, *unfinished_load),
+                                  .split_bytes = 2000 + events.draw_integer(20'000),
+                                  .partition_bytes = 2000 + events.draw_integer(20'000)});
     if (result) {
       if (result->row_count != load.rows.size() ||
           (load.acknowledged_lsn && load.acknowledged_lsn != result->publish_lsn)) {

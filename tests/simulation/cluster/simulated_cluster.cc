@@ -58,6 +58,11 @@ ClusterConfig make_cluster_config(const ClusterShape& shape) {
   return cluster;
 }
 
+// A node outlives its machine's coroutines, which refer to the driver.
+struct DriverNode : Node {
+  std::unique_ptr<LoadDriver> driver;
+};
+
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, const std::function<void(ClusterShape&)>& adjust_shape)
@@ -72,10 +77,17 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const std::function<void(Clust
     machine_names_.push_back(node.name);
   }
   for (std::optional<size_t>& unfinished_load : unfinished_loads_) {
-    add_client(fmt::format("driver-{}", &unfinished_load - unfinished_loads_ + 1),
-               [this, &unfinished_load] { return run_load_client(workload_, config_, unfinished_load); });
+    add_client(fmt::format("driver-{}", &unfinished_load - unfinished_loads_ + 1), [this, &unfinished_load] {
+      auto node = std::make_unique<DriverNode>();
+      node->driver = LoadDriver::create(config_);
+      spawn(run_load_client(workload_, *node->driver, unfinished_load));
+      return node;
+    });
   }
-  add_client("analyst", [this] { return run_scan_client(workload_, config_); });
+  add_client("analyst", [this] {
+    spawn(run_scan_client(workload_, config_));
+    return std::make_unique<Node>();
+  });
   spawn_on(simulation_->add_machine("observer").get_main_loop(), [this]() -> Task<> {
     const std::unique_ptr<LogReader> log_reader = LogReader::create(config_);
     log_reader_ = log_reader.get();
@@ -86,11 +98,10 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const std::function<void(Clust
 // The machines refer to the workload.
 SimulatedCluster::~SimulatedCluster() { simulation_.reset(); }
 
-void SimulatedCluster::add_client(const std::string& name, std::function<Task<>()> run_client) {
+void SimulatedCluster::add_client(const std::string& name, std::function<std::unique_ptr<Node>()> start_client) {
   machine_names_.push_back(name);
-  simulation_->add_machine(name, [run_client = std::move(run_client)]() -> Task<Result<std::unique_ptr<Node>>> {
-    spawn(run_client());
-    co_return std::make_unique<Node>();
+  simulation_->add_machine(name, [start_client = std::move(start_client)]() -> Task<Result<std::unique_ptr<Node>>> {
+    co_return start_client();
   });
 }
 

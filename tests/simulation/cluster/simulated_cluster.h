@@ -44,7 +44,7 @@ class SimulatedCluster {
 
  private:
   Task<Result<std::unique_ptr<Node>>> boot_node(const NodeConfig& node);
-  void add_client(const std::string& name, std::function<Task<>()> run_client);
+  void add_client(const std::string& name, std::function<std::unique_ptr<Node>()> start_client);
   // What the nodes keep on disk although an idle cluster does not need it, or nothing.
   std::string find_garbage();
   // Adds a violation if find_obstacle still returns text after the recovery timeout.
