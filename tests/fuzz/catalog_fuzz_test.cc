@@ -9,11 +9,12 @@ namespace {
 
 // Each change is valid if it is applied at the LSN that is its position, from 1.
 std::vector<CatalogChange> list_valid_changes() {
-  const MapId table = get_table_map(0);
+  const MapId table(1);
+  const MapId other_table(3);
   const SequenceId sequence(10);
   return {StartTerm{Term(1), "primary"},
-          PutTable{make_table(0), {"a", "b"}, 2},
-          PutTable{make_table(1), {"b", "c"}, 2},
+          PutTable{make_table(0, table), {"a", "b"}, 2},
+          PutTable{make_table(1, other_table), {"b", "c"}, 2},
           PutSequence{{.id = sequence, .name = "sequence", .owner_table = table}},
           ReserveSequenceValues{sequence, 100},
           ClaimController{"controller"},
@@ -22,12 +23,12 @@ std::vector<CatalogChange> list_valid_changes() {
           ChangeReplicas{table, ShardId(5), Lsn(8), {"a", "b"}, {"c"}},
           ChangeReplicas{table, ShardId(5), Lsn(9), {"a", "c"}, {}, Lsn(9)},
           BeginLoad{"first", {table}},
-          BeginLoad{"second", {table, get_table_map(1)}, ConflictPolicy::kKeepNewer, Lsn(7)},
+          BeginLoad{"second", {table, other_table}, ConflictPolicy::kKeepNewer, Lsn(7)},
           SealLoad{LoadId(11), 77, Lsn(12), 5, 6, {{table, "z"}}},
           RecordTime{1'000'000'000'000},
           PublishLoad{LoadId(11), {table}, 77, Lsn(13)},
           AbortLoad{LoadId(12)},
-          PutTable{make_table(1)},
+          PutTable{make_table(1, other_table)},
           DropSequence{sequence},
           DropTable{table}};
 }
@@ -66,7 +67,7 @@ class CatalogFuzzTest : public testing::Test, public FuzzTest {
     if (is_mutated && !has_mutated_bytes) mutator.mutate_value(change);
     std::string record;
     begin_log_record(record, {&change, 1});
-    append_mutation(record, {get_table_map(0), VersionKind::kRow, "key", "row"});
+    append_mutation(record, {MapId(1), VersionKind::kRow, "key", "row"});
     if (has_mutated_bytes) mutator.mutate_bytes(record);
     record.resize(std::max(record.size(), kLogRecordHeaderBytes));
     finish_log_record(record);
