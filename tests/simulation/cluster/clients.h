@@ -10,7 +10,7 @@ namespace sidedb {
 
 // Runs on the machine of node, whenever that is the primary. Creates the tables if they do not exist. A read-only
 // client keeps running on a deposed primary, where the others wait for their commits.
-Task<> run_transaction_client(Workload& workload, PrimaryNode& node, bool is_read_only);
+Task<> run_transaction_client(Workload& workload, PrimaryNode& node, std::function<bool()> is_read_only);
 
 // Runs one load at a time. After a restart it first repeats the unfinished load under its label.
 Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<size_t>& unfinished_load);

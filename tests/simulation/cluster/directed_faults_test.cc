@@ -14,11 +14,11 @@ constexpr uint64_t kLogRetentionLimitBytes = 96 << 10;
 
 class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
  protected:
-  // Returns once a load has been published. There is no standby, so that faults can name the primary.
-  void start_cluster(size_t page_server_count) {
+  // Returns once a load has been published. The primary is then primary-1.
+  void start_cluster(size_t page_server_count, size_t standby_count = 0) {
     cluster_.emplace(GetParam(), [&](ClusterShape& shape) {
       shape.node_counts[Role::kPageServer] = page_server_count;
-      shape.node_counts[Role::kStandby] = 0;
+      shape.node_counts[Role::kStandby] = standby_count;
       shape.settings.replica_count = 2;
       shape.settings.log_retention_limit_bytes = kLogRetentionLimitBytes;
     });
@@ -84,6 +84,23 @@ TEST_P(DirectedFaultsTest, SealedLoadSurvivesTwoDiskLossesWithFullRedundancyBetw
   get_simulation().get_network().heal();
   get_simulation().run_for(1s);
   cluster_->get_workload().is_running = true;
+}
+
+TEST_P(DirectedFaultsTest, DeposedPrimaryWithoutPendingCommitsAnswersNoRead) {
+  start_cluster(2, 1);
+  Workload& workload = cluster_->get_workload();
+  workload.read_only_primary = "primary-1";
+  workload.is_running = false;  // a publish would be a pending commit
+  get_simulation().run_for(8s);
+  workload.is_running = true;
+  for (const std::string& name : cluster_->list_machines()) {
+    if (name == "primary-1" || name.starts_with("page_server")) continue;
+    get_simulation().get_network().block_link(name, "primary-1");
+    get_simulation().get_network().block_link("primary-1", name);
+  }
+  ASSERT_TRUE(cluster_->wait_for_event(kFailover, kEventTimeout));
+  get_simulation().run_for(5s);
+  workload.read_only_primary.clear();
 }
 
 TEST_P(DirectedFaultsTest, PublishThatOutlastsTheDriversTimeoutsAppliesAtMostOnce) {

@@ -113,7 +113,10 @@ Task<Result<std::unique_ptr<Node>>> SimulatedCluster::boot_node(const NodeConfig
   if (node.role == Role::kLoader) co_return co_await start_loader(config_, node);
   SIDEDB_CO_ASSIGN(std::unique_ptr<Node> primary, co_await start_primary(config_, node));
   for (size_t i = 0; i <= kWritersPerPrimary; ++i) {
-    spawn(run_transaction_client(workload_, dynamic_cast<PrimaryNode&>(*primary), i == kWritersPerPrimary));
+    const auto is_read_only = [this, &node, i] {
+      return i == kWritersPerPrimary || node.name == workload_.read_only_primary;
+    };
+    spawn(run_transaction_client(workload_, dynamic_cast<PrimaryNode&>(*primary), is_read_only));
   }
   co_return primary;
 }

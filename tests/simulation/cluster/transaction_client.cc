@@ -211,15 +211,15 @@ class TransactionClient {
 
 }  // namespace
 
-Task<> run_transaction_client(Workload& workload, PrimaryNode& node, bool is_read_only) {
+Task<> run_transaction_client(Workload& workload, PrimaryNode& node, std::function<bool()> is_read_only) {
   for (;; co_await sleep_for(50ms)) {
     const std::unique_ptr<EngineSession> session = node.create_engine_session();
     if (!session) continue;
     TransactionClient client(workload, *session);
     if (!co_await client.create_tables()) continue;
     while (workload.is_running) {
-      if (!co_await client.run_transaction(is_read_only)) break;
-      co_await sleep_for(workload.events.draw_duration(0ms, is_read_only ? 400ms : 100ms));
+      if (!co_await client.run_transaction(is_read_only())) break;
+      co_await sleep_for(workload.events.draw_duration(0ms, is_read_only() ? 400ms : 100ms));
     }
   }
 }

@@ -24,6 +24,7 @@ struct Workload {
   double ddl_probability = 0;        // of a transaction
   double abort_probability = 0;      // of a load, just before its publish
   std::set<NodeName> lost_machines;  // never run again
+  NodeName read_only_primary;        // none of its clients writes
   // As far as the observer has seen.
   CatalogPointer catalog = std::make_shared<Catalog>();
   Lsn log_start_lsn;
