@@ -64,14 +64,14 @@ ScanCost measure_scan(const ShardView& view, const std::vector<ColumnId>& column
     cost.server_nanoseconds += server.get_cpu_nanoseconds();
     cost.batch_bytes += response.batch.size();
     const Stopwatch worker;
-    batch = *ScanBatch::parse_bytes(std::move(response.batch), batch.get());
+    batch = *ScanBatch::parse_bytes(std::move(response.batch), batch ? batch->get_dictionaries() : DictionaryMap());
     for (size_t block = 0; block < batch->get_block_count(); ++block) {
       cost.row_count += batch->get_row_count(block);
       for (size_t i = 0; i < columns.size(); ++i) *batch->decode_column(block, i, decoded[i]);
     }
     cost.worker_nanoseconds += worker.get_cpu_nanoseconds();
     request.range.begin = response.resume_key;
-    request.known_dictionaries = batch->get_dictionary_ids();
+    request.known_dictionaries = list_dictionary_ids(batch->get_dictionaries());
   } while (!request.range.begin.empty());
   return cost;
 }

@@ -26,6 +26,10 @@ bool is_transient(const Error& error) {
          error.code == ErrorCode::kIoError || error.code == ErrorCode::kInsufficientResources;
 }
 
+// Selects the replica that is asked first, so that one cache serves all of a shard's requests of one kind.
+uint64_t get_affinity(const Shard& shard, const auto& /*request*/) { return shard.id.value; }
+uint64_t get_affinity(const Shard& /*shard*/, const ScanRange& scan) { return scan.replica_index; }
+
 class RoutingPageClient final : public PageClient {
  public:
   RoutingPageClient(const ClusterConfig& cluster, RoutingCatalogSource catalog_source)
@@ -227,8 +231,8 @@ class RoutingPageClient final : public PageClient {
       // No later catalog has a dropped map, so only the servers know where its shards were moved before the drop.
       asks_all_servers |= previous_error && previous_error->detail == kDroppedMapDetail;
       std::vector<NodeName> servers = asks_all_servers ? list_servers() : shard->replicas;
-      co_return co_await call_hedged<Request>(request_class, std::move(servers), shard->id.value + affinity_offset,
-                                              attempt);
+      co_return co_await call_hedged<Request>(request_class, std::move(servers),
+                                              get_affinity(*shard, request) + affinity_offset, attempt);
     });
   }
 

@@ -24,7 +24,7 @@ class PageClient {
   // Reads started in one loop iteration share one message per server. The result has no error field set.
   virtual Task<Result<RowReadResult>> read_row(RowRead read) = 0;
   virtual Task<Result<RangeReadResult>> read_range(ReadRange read) = 0;
-  // Continue at resume_key until it is empty. A shard's scans prefer one replica, so that its cache serves them all.
+  // Continue at resume_key until it is empty.
   virtual Task<Result<ScanResponse>> scan_range(ScanRange scan) = 0;
   // range is inside one shard.
   virtual Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict request) = 0;

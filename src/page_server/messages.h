@@ -111,6 +111,8 @@ struct ScanRange {
   using Response = ScanResponse;
   MapId map;
   ScanRequest request;
+  bool is_first = false;       // of its scan on this server
+  uint32_t replica_index = 0;  // for PageClient: the element of Shard::replicas to ask first
 };
 
 // Writes part part_index of an object. The response is the credit for another part: an uploader keeps a small, fixed

@@ -26,8 +26,15 @@ Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
   const ReadSnapshot snapshot(store_);
   SIDEDB_CO_ASSIGN(const ShardView* contents,
                    snapshot.get_contents(scan.map, request.range.begin, request.lsn, request.lsn));
-  Result<ScanResponse> response = co_await run_blocking(pool_, [&] { return sidedb::scan_range(*contents, request); });
+  StripeReads reads{history_.record_request(scan.map, request.columns, get_monotonic_time())};
+  Result<ScanResponse> response =
+      co_await run_blocking(pool_, [&] { return sidedb::scan_range(*contents, request, reads); });
   if (!response) co_return store_.report_read_error(response.get_error());
+  if (scan.is_first) {
+    response->shared_key = history_.find_shared_key(scan.map, request.columns);
+  } else if (reads.has_read_disk) {
+    history_.record_disk_read(scan.map, request.columns, request.range.begin);
+  }
   sent_bytes_ += response->batch.size();
   co_return response;
 }

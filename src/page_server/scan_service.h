@@ -4,6 +4,7 @@
 #include "page_server/messages.h"
 #include "page_server/prepared_loads.h"
 #include "page_server/read_snapshot.h"
+#include "page_server/scan_history.h"
 
 namespace sidedb {
 
@@ -34,6 +35,7 @@ class ScanService {
   // One foreground thread: probes use the page cache, whose locks an idle-priority thread must not hold.
   Executor& probe_pool_;
   Semaphore pool_slots_;  // keeps the pool's queue short, so that uploads get their share
+  ScanHistory history_;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "runtime/synchronization.h"
+#include "scan/scan_schedule.h"
 
 namespace sidedb {
 namespace {
@@ -13,22 +14,18 @@ constexpr size_t kBatchesPerShard = 2;
 // Shared by the fetching coroutines and the readers.
 class BatchQueue {
  public:
-  BatchQueue(std::vector<KeyRange> ranges, size_t capacity)
-      : capacity_(capacity), ranges_(std::move(ranges)), unfinished_range_count_(ranges_.size()) {}
+  BatchQueue(ScanSchedule schedule, size_t capacity)
+      : capacity_(capacity), schedule_(std::move(schedule)), has_last_batch_(schedule_.is_finished()) {}
 
-  // For the loop only. Returns nullopt when no range is left.
-  std::optional<KeyRange> take_range() {
-    if (next_range_index_ == ranges_.size()) return std::nullopt;
-    return std::move(ranges_[next_range_index_++]);
-  }
-
+  // For the loop only.
+  ScanSchedule& get_schedule() { return schedule_; }
   Task<Semaphore::Permit> reserve_slot() { return capacity_.acquire(); }
 
-  void add_batch(ScanBatchPointer batch, Semaphore::Permit slot, bool ends_range) {
+  void add_batch(ScanBatchPointer batch, Semaphore::Permit slot) {
     {
       const std::scoped_lock lock(mutex_);
       if (!error_) batches_.emplace_back(std::move(batch), std::move(slot));
-      if (ends_range) --unfinished_range_count_;
+      has_last_batch_ = schedule_.is_finished();
     }
     changed_.notify_all();
   }
@@ -48,8 +45,7 @@ class BatchQueue {
 
   std::optional<Result<ScanBatchPointer>> read_batch(Duration timeout) {
     std::unique_lock lock(mutex_);
-    if (!changed_.wait_for(lock, timeout,
-                           [&] { return error_ || !batches_.empty() || unfinished_range_count_ == 0; })) {
+    if (!changed_.wait_for(lock, timeout, [&] { return error_ || !batches_.empty() || has_last_batch_; })) {
       return std::nullopt;
     }
     if (error_) return *error_;
@@ -62,41 +58,44 @@ class BatchQueue {
 
  private:
   Semaphore capacity_;
-  std::vector<KeyRange> ranges_;
-  size_t next_range_index_ = 0;
+  ScanSchedule schedule_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::pair<ScanBatchPointer, Semaphore::Permit>> batches_;
-  size_t unfinished_range_count_;
+  bool has_last_batch_;
   std::optional<Error> error_;
 };
 
-Task<Status> fetch_range(const FetchContext& context, BatchQueue& queue, ScanRange scan) {
-  ScanBatchPointer batch;
-  for (bool ends_range = false; !ends_range;) {
-    Semaphore::Permit slot = co_await queue.reserve_slot();
-    if (queue.has_failed()) break;
-    SIDEDB_CO_ASSIGN(ScanResponse response, co_await context.page_client.scan_range(scan));
-    context.metrics.received_bytes += response.batch.size();
-    SIDEDB_CO_ASSIGN(batch, ScanBatch::parse_bytes(std::move(response.batch), batch.get()));
-    uint64_t row_count = 0;
-    for (size_t block = 0; block < batch->get_block_count(); ++block) row_count += batch->get_row_count(block);
-    context.metrics.scanned_rows += row_count;
-    ends_range = response.resume_key.empty();
-    scan.request.range.begin = std::move(response.resume_key);
-    scan.request.known_dictionaries = batch->get_dictionary_ids();
-    queue.add_batch(batch, std::move(slot), ends_range);
-  }
-  co_return Ok{};
+Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSchedule& schedule, ScanRange& scan,
+                                           ScheduledRange scheduled) {
+  scan.request.range = scheduled.range;
+  scan.request.known_dictionaries = list_dictionary_ids(scheduled.dictionaries);
+  scan.replica_index = scheduled.replica_index;
+  scan.is_first = scheduled.is_first;
+  SIDEDB_CO_ASSIGN(ScanResponse response, co_await context.page_client.scan_range(scan));
+  context.metrics.received_bytes += response.batch.size();
+  SIDEDB_CO_ASSIGN(ScanBatchPointer batch, ScanBatch::parse_bytes(std::move(response.batch), scheduled.dictionaries));
+  uint64_t row_count = 0;
+  for (size_t block = 0; block < batch->get_block_count(); ++block) row_count += batch->get_row_count(block);
+  context.metrics.scanned_rows += row_count;
+  scheduled.dictionaries = batch->get_dictionaries();
+  schedule.return_range(std::move(scheduled), std::move(response.resume_key), response.shared_key);
+  co_return batch;
 }
 
-Task<> fetch_ranges(FetchContext context, std::shared_ptr<BatchQueue> queue, ScanRange scan) {
-  while (std::optional<KeyRange> range = queue->take_range()) {
-    scan.request.range = *std::move(range);
-    const Status status = co_await fetch_range(context, *queue, scan);
-    if (!status) queue->fail_scan(describe_read_failure(status.get_error()));
-    if (queue->has_failed()) break;
+// Ends when the other fetchers have taken all ranges that are left.
+Task<> fetch_batches(FetchContext context, std::shared_ptr<BatchQueue> queue, ScanRange scan) {
+  while (true) {
+    Semaphore::Permit slot = co_await queue->reserve_slot();
+    std::optional<ScheduledRange> scheduled = queue->get_schedule().take_range();
+    if (!scheduled || queue->has_failed()) break;
+    Result<ScanBatchPointer> batch = co_await fetch_batch(context, queue->get_schedule(), scan, *std::move(scheduled));
+    if (batch) {
+      queue->add_batch(*std::move(batch), std::move(slot));
+    } else {
+      queue->fail_scan(describe_read_failure(batch.get_error()));
+    }
   }
 }
 
@@ -119,17 +118,11 @@ Error describe_read_failure(Error error) {
 }
 
 std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards, ScanRange scan) {
-  std::vector<KeyRange> ranges;
-  if (!scan.request.range.is_empty()) {
-    for (const Shard& shard : shards.find_overlapping_shards(scan.request.range)) {
-      ranges.push_back(intersect_ranges(shard.range, scan.request.range));
-    }
-    std::ranges::rotate(ranges, ranges.begin() + context.loop.get_environment().draw_random() % ranges.size());
-  }
-  const size_t fetcher_count = std::min(ranges.size(), context.concurrent_shard_count);
-  auto queue = std::make_shared<BatchQueue>(std::move(ranges), context.concurrent_shard_count * kBatchesPerShard);
+  ScanSchedule schedule(shards, scan.request.range, context.loop.get_environment().draw_random());
+  const size_t fetcher_count = std::min(schedule.get_unfinished_range_count(), context.concurrent_shard_count);
+  auto queue = std::make_shared<BatchQueue>(std::move(schedule), context.concurrent_shard_count * kBatchesPerShard);
   for (size_t i = 0; i < fetcher_count; ++i) {
-    spawn_on(context.loop, [context, queue, scan] { return fetch_ranges(context, queue, scan); });
+    spawn_on(context.loop, [context, queue, scan] { return fetch_batches(context, queue, scan); });
   }
   return std::make_unique<QueueReader>(std::move(queue));
 }

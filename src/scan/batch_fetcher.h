@@ -18,8 +18,7 @@ struct FetchContext {
 // A PageClient's error as an analyst sees it. It keeps its code.
 Error describe_read_failure(Error error);
 
-// Thread-safe. Starts at a random shard, so that concurrent scans spread over the page servers. At most two batches per
-// concurrent shard are requested and not yet taken.
+// Thread-safe. At most two batches per concurrent shard are requested and not yet taken.
 std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards, ScanRange scan);
 
 }  // namespace sidedb

@@ -1,6 +1,7 @@
 // The cache that all segments of a page server share.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 
@@ -22,9 +23,15 @@ struct PageCache {
   // it back since the previous call. It is for a foreground thread.
   void lend_free_scan_budget() { pages.set_capacity(total_bytes - stripe_columns.get_size_bytes()); }
 
+  // Held while a scan reads the stripe from disk, so that other scans wait for that read instead of repeating it.
+  std::mutex& get_stripe_mutex(uint64_t segment_id, size_t stripe) {
+    return stripe_mutexes[(segment_id * 61 + stripe) % stripe_mutexes.size()];
+  }
+
   LruCache<Page> pages;
   LruCache<StripeColumn> stripe_columns;
   const uint64_t total_bytes;
+  std::array<std::mutex, 256> stripe_mutexes;
   std::atomic<uint64_t> next_segment_id{1};
 
   // Disk reads, for metrics.

@@ -1,6 +1,5 @@
 #include "storage/scan_batch.h"
 
-#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include "common/serialization.h"
@@ -12,7 +11,6 @@
 namespace sidedb {
 namespace {
 
-using DictionaryMap = absl::btree_map<uint64_t, DictionaryPointer>;
 using SliceList = absl::InlinedVector<ColumnChunk::Slice, 16>;
 
 Error make_batch_error(std::string_view description) {
@@ -117,14 +115,13 @@ struct ScanBatch::Contents {
 ScanBatch::ScanBatch() : contents_(std::make_unique<Contents>()) {}
 ScanBatch::~ScanBatch() = default;
 
-Result<std::shared_ptr<const ScanBatch>> ScanBatch::parse_bytes(std::string bytes, const ScanBatch* previous) {
+Result<std::shared_ptr<const ScanBatch>> ScanBatch::parse_bytes(std::string bytes, DictionaryMap available) {
   std::shared_ptr<ScanBatch> batch(new ScanBatch());
   Contents& contents = *batch->contents_;
   contents.bytes = std::move(bytes);
   std::string_view chunk_bytes = contents.bytes;
   SIDEDB_ASSIGN(BatchDirectory directory, parse_directory(chunk_bytes));
 
-  DictionaryMap available = previous == nullptr ? DictionaryMap() : previous->contents_->dictionaries;
   for (std::string& dictionary_bytes : directory.dictionaries) {
     const DictionaryPointer dictionary = Dictionary::parse_bytes(std::move(dictionary_bytes));
     if (dictionary == nullptr) return make_batch_error("a dictionary is malformed");
@@ -148,12 +145,14 @@ Result<std::shared_ptr<const ScanBatch>> ScanBatch::parse_bytes(std::string byte
   return batch;
 }
 
-std::vector<uint64_t> ScanBatch::get_dictionary_ids() const {
+std::vector<uint64_t> list_dictionary_ids(const DictionaryMap& dictionaries) {
   std::vector<uint64_t> ids;
-  ids.reserve(contents_->dictionaries.size());
-  for (const auto& [id, dictionary] : contents_->dictionaries) ids.push_back(id);
+  ids.reserve(dictionaries.size());
+  for (const auto& [id, dictionary] : dictionaries) ids.push_back(id);
   return ids;
 }
+
+const DictionaryMap& ScanBatch::get_dictionaries() const { return contents_->dictionaries; }
 
 size_t ScanBatch::get_block_count() const { return contents_->blocks.size(); }
 size_t ScanBatch::get_row_count(size_t block) const { return contents_->blocks[block].row_count; }

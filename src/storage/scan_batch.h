@@ -1,6 +1,6 @@
 // Decodes ScanResponse::batch on a scan worker.
 //
-//   SIDEDB_ASSIGN(auto batch, ScanBatch::parse_bytes(std::move(response.batch), previous.get()));
+//   SIDEDB_ASSIGN(auto batch, ScanBatch::parse_bytes(std::move(response.batch), previous->get_dictionaries()));
 //   for (size_t block = 0; block < batch->get_block_count(); ++block) {
 //     SIDEDB_TRY(batch->decode_column(block, filter_column_index, filter_column));
 //     ... compute surviving_rows ...
@@ -8,6 +8,7 @@
 //   }
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <memory>
 #include <span>
 #include <vector>
@@ -19,17 +20,21 @@ namespace sidedb {
 
 constexpr size_t kMaximumBlockRows = 2048;
 
+using DictionaryMap = absl::btree_map<uint64_t, DictionaryPointer>;  // by id
+
+// The value of ScanRequest::known_dictionaries.
+std::vector<uint64_t> list_dictionary_ids(const DictionaryMap& dictionaries);
+
 // A batch is a sequence of blocks. A block has 1 to kMaximumBlockRows rows, numbered from 0, all of which exist at the
 // scan's LSN. A column index is a position in ScanRequest::columns. Immutable, so threads may share it. Decoded
 // strings and dictionaries are valid only as long as the batch. Damage is kDataCorrupted.
 class ScanBatch {
  public:
-  // previous is the batch whose get_dictionary_ids() were sent as ScanRequest::known_dictionaries, or null if none
-  // were. It is not used after the call. Verifies all checksums.
-  static Result<std::shared_ptr<const ScanBatch>> parse_bytes(std::string bytes, const ScanBatch* previous = nullptr);
+  // available holds the request's known_dictionaries. Verifies all checksums.
+  static Result<std::shared_ptr<const ScanBatch>> parse_bytes(std::string bytes, DictionaryMap available = {});
   ~ScanBatch();
 
-  std::vector<uint64_t> get_dictionary_ids() const;
+  const DictionaryMap& get_dictionaries() const;
   size_t get_block_count() const;
   size_t get_row_count(size_t block) const;
 

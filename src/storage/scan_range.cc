@@ -16,12 +16,13 @@ struct LoadedStripe {
   size_t first_position = 0;  // of begin_page in MergeSource::selection
 };
 
-Result<LoadedStripe> load_stripe(const PlannedStripe& plan, const KeyRange& range, const ScanRequest& request) {
+Result<LoadedStripe> load_stripe(const PlannedStripe& plan, const KeyRange& range, const ScanRequest& request,
+                                 StripeReads& reads) {
   const Segment& segment = *plan.segment;
   std::vector<ColumnId> columns = plan.is_skipped ? std::vector<ColumnId>() : request.columns;
   if (plan.needs_merge) columns.push_back(kKeyColumn);
   LoadedStripe stripe{&plan, {}, segment.get_first_page(plan.stripe), segment.get_first_page(plan.stripe + 1)};
-  SIDEDB_ASSIGN(stripe.columns, segment.read_stripe_columns(plan.stripe, columns));
+  SIDEDB_ASSIGN(stripe.columns, segment.read_stripe_columns(plan.stripe, columns, reads));
   if (plan.first_key < range.begin) stripe.begin_page = segment.find_page(range.begin);
   if (!range.is_before_end(plan.last_key)) stripe.end_page = segment.find_page(range.end) + 1;
   return stripe;
@@ -75,7 +76,7 @@ void write_stripe(const LoadedStripe& stripe, const MergeSource& source, ScanBat
 
 }  // namespace
 
-Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& request) {
+Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& request, StripeReads& reads) {
   if (std::ranges::count(request.columns, kKeyColumn) > 0) {
     return make_error(ErrorCode::kInvalidParameterValue, "scan request names column id 0; column ids start at 1");
   }
@@ -84,7 +85,7 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
   std::vector<MergeSource> sources(view.runs.size());
   uint64_t expected_bytes = 0;
   for (const PlannedStripe& planned : plan.stripes) {
-    SIDEDB_ASSIGN(stripes.emplace_back(), load_stripe(planned, plan.range, request));
+    SIDEDB_ASSIGN(stripes.emplace_back(), load_stripe(planned, plan.range, request, reads));
     expected_bytes += planned.column_bytes;
     if (!planned.needs_merge) continue;
     SIDEDB_TRY(add_merge_pages(stripes.back(), *view.runs[planned.run_index], plan.range, request.lsn,

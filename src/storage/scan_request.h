@@ -26,7 +26,7 @@ struct ScanRequest {
   std::vector<ColumnId> columns;
   std::vector<ColumnBounds> bounds;
   uint32_t target_bytes = 1 << 20;  // approximate size of one batch
-  // ScanBatch::get_dictionary_ids() of the previous batch, if the caller kept it: these are not sent again.
+  // The ids of the dictionaries that the caller kept from earlier batches: these are not sent again.
   std::vector<uint64_t> known_dictionaries;
 };
 
@@ -34,6 +34,7 @@ struct ScanRequest {
 struct ScanResponse {
   std::string batch;       // encoded column chunks and row selections; see storage/scan_batch.h
   std::string resume_key;  // empty: the batch reaches range.end
+  std::string shared_key;  // for a scan's first request: where another scan is reading its columns from disk, or empty
 };
 
 }  // namespace sidedb

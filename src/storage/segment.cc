@@ -184,51 +184,78 @@ Result<std::vector<std::shared_ptr<Page>>> Segment::read_stripe_pages(size_t str
   return pages;
 }
 
+struct Segment::StripePage {
+  size_t index;
+  std::string_view bytes;
+  std::vector<ChunkLocation> directory;
+};
+
+uint64_t Segment::get_narrow_column_bytes(size_t stripe) const {
+  return (get_first_row(get_first_page(stripe + 1)) - get_first_row(get_first_page(stripe))) * kNarrowColumnBytesPerRow;
+}
+
+Result<StripeColumnPointer> Segment::cache_column(size_t stripe, ColumnId column,
+                                                  std::span<const StripePage> pages) const {
+  size_t size_bytes = 0;
+  for (const StripePage& page : pages) {
+    if (const ChunkLocation* location = find_column_entry(page.directory, column)) size_bytes += location->size;
+  }
+  auto result = std::make_shared<StripeColumn>();
+  result->bytes.reserve(size_bytes);
+  result->end_offsets.reserve(pages.size());
+  for (const StripePage& page : pages) {
+    if (const ChunkLocation* location = find_column_entry(page.directory, column)) {
+      const std::string_view chunk = page.bytes.substr(location->offset, location->size);
+      if (!is_chunk_intact(chunk, page.index, column)) return make_chunk_error(page.index, column);
+      result->bytes += chunk;
+    }
+    result->end_offsets.push_back(result->bytes.size());
+  }
+  cache_.stripe_columns.insert_value(
+      make_column_key(stripe, column), result, sizeof(StripeColumn) + size_bytes + pages.size() * sizeof(uint32_t),
+      size_bytes <= get_narrow_column_bytes(stripe) ? CachePriority::kHigh : CachePriority::kLow);
+  return StripeColumnPointer(std::move(result));
+}
+
 // Fills the null entries of output from the disk.
 Status Segment::extract_columns(size_t stripe, std::span<const ColumnId> columns,
+                                std::span<const ColumnId> prefetched_columns,
                                 std::span<StripeColumnPointer> output) const {
   SIDEDB_ASSIGN(const FileBytes bytes, read_stripe_bytes(stripe));
   cache_.scan_read_bytes.fetch_add(bytes.buffer->get_view().size(), std::memory_order_relaxed);
-  const size_t first_page = get_first_page(stripe);
-  const size_t end_page = get_first_page(stripe + 1);
-  std::vector<std::vector<ChunkLocation>> directories;
-  for (size_t page = first_page; page < end_page; ++page) {
-    SIDEDB_ASSIGN(directories.emplace_back(), parse_page_directory(*this, page, get_page_bytes(bytes, page)));
+  std::vector<StripePage> pages;
+  for (size_t index = get_first_page(stripe); index < get_first_page(stripe + 1); ++index) {
+    StripePage& page = pages.emplace_back(index, get_page_bytes(bytes, index));
+    SIDEDB_ASSIGN(page.directory, parse_page_directory(*this, index, page.bytes));
   }
-  const uint64_t narrow_bytes = (get_first_row(end_page) - get_first_row(first_page)) * kNarrowColumnBytesPerRow;
   for (size_t i = 0; i < columns.size(); ++i) {
     if (output[i] != nullptr) continue;
-    size_t size_bytes = 0;
-    for (const auto& directory : directories) {
-      if (const ChunkLocation* location = find_column_entry(directory, columns[i])) size_bytes += location->size;
+    SIDEDB_ASSIGN(output[i], cache_column(stripe, columns[i], pages));
+  }
+  for (const ColumnId column : prefetched_columns) {
+    const ColumnStatistics* statistics = find_column_entry(metadata_.stripes[stripe].columns, column);
+    if (statistics != nullptr && statistics->size_bytes <= get_narrow_column_bytes(stripe) &&
+        !cache_.stripe_columns.contains_key(make_column_key(stripe, column))) {
+      SIDEDB_TRY(cache_column(stripe, column, pages));
     }
-    auto column = std::make_shared<StripeColumn>();
-    column->bytes.reserve(size_bytes);
-    column->end_offsets.reserve(directories.size());
-    for (size_t page = first_page; page < end_page; ++page) {
-      if (const ChunkLocation* location = find_column_entry(directories[page - first_page], columns[i])) {
-        const std::string_view chunk = get_page_bytes(bytes, page).substr(location->offset, location->size);
-        if (!is_chunk_intact(chunk, page, columns[i])) return make_chunk_error(page, columns[i]);
-        column->bytes += chunk;
-      }
-      column->end_offsets.push_back(column->bytes.size());
-    }
-    cache_.stripe_columns.insert_value({id_, static_cast<uint32_t>(stripe), columns[i].value}, column,
-                                       sizeof(StripeColumn) + size_bytes + directories.size() * sizeof(uint32_t),
-                                       size_bytes <= narrow_bytes ? CachePriority::kHigh : CachePriority::kLow);
-    output[i] = std::move(column);
   }
   return Ok{};
 }
 
-Result<std::vector<StripeColumnPointer>> Segment::read_stripe_columns(size_t stripe,
-                                                                      std::span<const ColumnId> columns) const {
-  std::vector<StripeColumnPointer> result;
-  result.reserve(columns.size());
-  for (const ColumnId column : columns) {
-    result.push_back(cache_.stripe_columns.find_value({id_, static_cast<uint32_t>(stripe), column.value}));
-  }
-  if (std::ranges::count(result, nullptr) > 0) SIDEDB_TRY(extract_columns(stripe, columns, result));
+Result<std::vector<StripeColumnPointer>> Segment::read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
+                                                                      StripeReads& reads) const {
+  std::vector<StripeColumnPointer> result(columns.size());
+  const auto find_all_columns = [&] {
+    for (size_t i = 0; i < columns.size(); ++i) {
+      if (result[i] == nullptr) result[i] = cache_.stripe_columns.find_value(make_column_key(stripe, columns[i]));
+    }
+    return std::ranges::count(result, nullptr) == 0;
+  };
+  if (find_all_columns()) return result;
+  const std::lock_guard lock(cache_.get_stripe_mutex(id_, stripe));
+  if (find_all_columns()) return result;
+  reads.has_read_disk = true;
+  SIDEDB_TRY(extract_columns(stripe, columns, reads.prefetched_columns, result));
   return result;
 }
 

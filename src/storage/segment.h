@@ -37,6 +37,13 @@ struct StripeColumn {
 };
 using StripeColumnPointer = std::shared_ptr<const StripeColumn>;
 
+// The stripe reads of one scan batch.
+struct StripeReads {
+  // A disk read also caches the narrow ones of these columns, which other scans are likely to request.
+  std::vector<ColumnId> prefetched_columns;
+  bool has_read_disk = false;
+};
+
 // Thread-safe. It keeps the file open and its footer in memory, so it stays readable after the file is removed.
 // Damage is kDataCorrupted, with the file's path in Error::detail.
 class Segment {
@@ -73,8 +80,10 @@ class Segment {
   // These two bypass the cache.
   Result<PagePointer> read_uncached_page(size_t page) const;
   Result<std::vector<std::shared_ptr<Page>>> read_stripe_pages(size_t stripe) const;
-  // Uses PageCache::stripe_columns, and reads the disk at most once. The result is parallel to columns.
-  Result<std::vector<StripeColumnPointer>> read_stripe_columns(size_t stripe, std::span<const ColumnId> columns) const;
+  // Uses PageCache::stripe_columns, and reads the disk at most once; concurrent calls share that read. The result is
+  // parallel to columns.
+  Result<std::vector<StripeColumnPointer>> read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
+                                                               StripeReads& reads) const;
 
   Error make_corruption_error(std::string_view description) const;
   Error make_chunk_error(size_t page, ColumnId column) const {
@@ -83,6 +92,7 @@ class Segment {
 
  private:
   struct FileBytes;
+  struct StripePage;
 
   Segment(std::string path, std::unique_ptr<File> file, PageCache& cache);
   Status read_metadata();
@@ -93,7 +103,13 @@ class Segment {
   Result<FileBytes> read_stripe_bytes(size_t stripe) const;
   std::string_view get_page_bytes(const FileBytes& bytes, size_t page) const;
   Result<std::shared_ptr<Page>> parse_page(const FileBytes& bytes, size_t page) const;
-  Status extract_columns(size_t stripe, std::span<const ColumnId> columns, std::span<StripeColumnPointer> output) const;
+  CacheKey make_column_key(size_t stripe, ColumnId column) const {
+    return {id_, static_cast<uint32_t>(stripe), column.value};
+  }
+  uint64_t get_narrow_column_bytes(size_t stripe) const;
+  Result<StripeColumnPointer> cache_column(size_t stripe, ColumnId column, std::span<const StripePage> pages) const;
+  Status extract_columns(size_t stripe, std::span<const ColumnId> columns, std::span<const ColumnId> prefetched_columns,
+                         std::span<StripeColumnPointer> output) const;
 
   std::string path_;
   std::unique_ptr<File> file_;

@@ -57,8 +57,10 @@ class FetchAndLeaseTest : public testing::Test {
 
   // Scans the shards ["a", "b"), ["b", "c") and ["c", "d"), two at a time.
   std::unique_ptr<BatchStream> start_scan() {
-    const ShardMap shards{
-        .shards = {{.range = {"", "b"}}, {.range = {"b", "c"}}, {.range = {"c", "e"}}, {.range = {"e", ""}}}};
+    const ShardMap shards{.shards = {{.range = {"", "b"}, .replicas = {"page-1"}},
+                                     {.range = {"b", "c"}, .replicas = {"page-2"}},
+                                     {.range = {"c", "e"}, .replicas = {"page-1"}},
+                                     {.range = {"e", ""}, .replicas = {"page-2"}}}};
     return start_fetching({loop, page_client, metrics, 2}, shards, {MapId(1), {.range = {"a", "d"}}});
   }
 

@@ -134,10 +134,10 @@ TEST_F(ShardViewTest, KnownDictionariesAreSharedAndNotSentAgain) {
   const ShardView view{{}, {}, {build_run(versions)}};
   ScanRequest request{{}, kLatest, {ColumnId(1)}};
   const auto first = *ScanBatch::parse_bytes(scan_range(view, request)->batch);
-  request.known_dictionaries = first->get_dictionary_ids();
+  request.known_dictionaries = list_dictionary_ids(first->get_dictionaries());
   const std::string second_bytes = scan_range(view, request)->batch;
   EXPECT_TRUE(ScanBatch::parse_bytes(second_bytes).has_error(ErrorCode::kDataCorrupted));
-  const auto second = *ScanBatch::parse_bytes(second_bytes, first.get());
+  const auto second = *ScanBatch::parse_bytes(second_bytes, first->get_dictionaries());
   DecodedColumn column;
   ASSERT_TRUE(second->decode_column(0, 0, column));
   ASSERT_NE(column.dictionary, nullptr);

@@ -79,13 +79,14 @@ Result<std::vector<std::string>> scan_all_rows(const ShardView& view, ScanReques
   std::shared_ptr<const ScanBatch> batch;
   do {
     SIDEDB_ASSIGN(ScanResponse response, scan_range(view, request));
-    SIDEDB_ASSIGN(batch, ScanBatch::parse_bytes(std::move(response.batch), batch.get()));
+    SIDEDB_ASSIGN(
+        batch, ScanBatch::parse_bytes(std::move(response.batch), batch ? batch->get_dictionaries() : DictionaryMap()));
     for (size_t block = 0; block < batch->get_block_count(); ++block) {
       SIDEDB_TRY(append_block_rows(*batch, block, request.columns.size(), rows));
     }
     SIDEDB_CHECK(response.resume_key.empty() || response.resume_key > request.range.begin);
     request.range.begin = response.resume_key;
-    request.known_dictionaries = batch->get_dictionary_ids();
+    request.known_dictionaries = list_dictionary_ids(batch->get_dictionaries());
   } while (!request.range.begin.empty() && request.range.begin != view.range.end);
   return rows;
 }
