@@ -112,7 +112,25 @@ void KeyChunk::expand_keys(ByteReader& reader) {
 }
 
 VersionHeader KeyChunk::get_header(size_t row, const std::optional<VersionStamp>& load_stamp) const {
-  const size_t code = std::min<size_t>(header_codes_.get_value(row), header_count_ - 1);
+  return get_distinct_header(std::min<size_t>(header_codes_.get_value(row), header_count_ - 1), load_stamp);
+}
+
+void KeyChunk::decode_states(size_t row_count, const std::optional<VersionStamp>& load_stamp, Lsn lsn,
+                             VersionState* output) const {
+  VersionState states[kMaximumPageRows];
+  for (size_t code = 0; code < header_count_; ++code) {
+    const auto [kind, stamp] = get_distinct_header(code, load_stamp);
+    states[code] = kind == VersionKind::kRow ? VersionState::kRow : VersionState::kTombstone;
+    if (!stamp.is_visible_at(lsn)) states[code] = VersionState::kInvisible;
+  }
+  uint32_t codes[kMaximumPageRows];
+  header_codes_.decode_values({nullptr, row_count}, codes);
+  const size_t last_code = header_count_ - 1;
+  for (size_t row = 0; row < row_count; ++row) output[row] = states[std::min<size_t>(codes[row], last_code)];
+}
+
+[[gnu::always_inline]] inline VersionHeader KeyChunk::get_distinct_header(
+    size_t code, const std::optional<VersionStamp>& load_stamp) const {
   const VersionKind kind = kinds_.get_value(code) == 0 ? VersionKind::kRow : VersionKind::kTombstone;
   if (load_stamp) return {kind, *load_stamp};
   const uint64_t precedence = precedences_.get_value(code);

@@ -28,6 +28,8 @@ struct VersionHeader {
   bool operator==(const VersionHeader&) const = default;
 };
 
+enum class VersionState : uint8_t { kInvisible, kTombstone, kRow };
+
 // Appends a chunk without its checksum. keys is sorted, not empty and parallel to headers.
 void append_key_chunk(std::span<const std::string_view> keys, std::span<const VersionHeader> headers,
                       std::string& output);
@@ -42,6 +44,9 @@ class KeyChunk {
   size_t get_memory_bytes() const { return expanded_keys_.capacity() + key_offsets_.capacity() * sizeof(size_t); }
   // load_stamp, if set, replaces the stored stamp.
   VersionHeader get_header(size_t row, const std::optional<VersionStamp>& load_stamp) const;
+  // Writes the state at lsn of each of the first row_count rows.
+  void decode_states(size_t row_count, const std::optional<VersionStamp>& load_stamp, Lsn lsn,
+                     VersionState* output) const;
   // The result may point into buffer.
   std::string_view get_key(size_t row, KeyBuffer& buffer) const;
   // The first row whose key is at least key, or the row count.
@@ -51,6 +56,7 @@ class KeyChunk {
   const PackedIntegers* get_word_keys() const { return key_bytes_ == sizeof(int64_t) ? words_.data() : nullptr; }
 
  private:
+  VersionHeader get_distinct_header(size_t code, const std::optional<VersionStamp>& load_stamp) const;
   void expand_keys(ByteReader& reader);
 
   size_t row_count_ = 0;

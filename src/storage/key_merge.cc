@@ -28,22 +28,30 @@ class Candidates {
   }
 
   size_t get_count() const { return count_; }
+  std::span<const Key> get_keys() const { return {keys_.get(), count_}; }
 
   // For each key in both, deselects the version with the lesser stamp. It is fastest if `other` has more keys.
   void deselect_losers(Candidates& other) {
-    const bool always_wins = source_->minimum_stamp >= other.source_->maximum_stamp;
-    const bool always_loses = source_->maximum_stamp < other.source_->minimum_stamp;
     size_t other_index = 0;
     for (size_t index = 0; index < count_; ++index) {
       other_index = other.find_key(keys_[index], other_index);
       if (other_index == other.count_) return;
       if (other.keys_[other_index] != keys_[index]) continue;
-      if (always_wins || (!always_loses && get_stamp(index) >= other.get_stamp(other_index))) {
-        other.source_->selection[other.positions_[other_index]] = 0;
-      } else {
-        source_->selection[positions_[index]] = 0;
-      }
+      deselect_loser(index, other, other_index);
     }
+  }
+
+  // The two candidates have the same key. Returns true if the one of this source wins, as it does a tie.
+  bool deselect_loser(size_t index, Candidates& other, size_t other_index) {
+    const bool wins =
+        source_->minimum_stamp >= other.source_->maximum_stamp ||
+        (source_->maximum_stamp >= other.source_->minimum_stamp && get_stamp(index) >= other.get_stamp(other_index));
+    if (wins) {
+      other.source_->selection[other.positions_[other_index]] = 0;
+    } else {
+      source_->selection[positions_[index]] = 0;
+    }
+    return wins;
   }
 
  private:
@@ -73,12 +81,23 @@ class Candidates {
       count_ += page.end_row;
       return;
     }
+    VersionState states[kMaximumPageRows];
+    page.keys.decode_states(page.end_row, source_->load_stamp, lsn, states);
+    // Local copies, since the stores to selection could alias the members.
+    Key* const keys = keys_.get();
+    uint32_t* const positions = positions_.get();
+    uint8_t* const selection = source_->selection.data();
+    size_t count = count_;
     // The stamps of a key descend, so its first visible version is its best.
-    for (size_t row = page.begin_row; row < page.end_row; ++row) {
-      if (count_ > 0 && keys_[count_ - 1] == page_keys[row]) continue;
-      const VersionHeader header = page.keys.get_header(row, source_->load_stamp);
-      if (header.stamp.is_visible_at(lsn)) add_candidate(page_keys[row], page.first_position + row, header.kind);
+    for (size_t row = page.begin_row, end_row = page.end_row, position = page.first_position + row; row < end_row;
+         ++row, ++position) {
+      const Key key = page_keys[row];
+      if (states[row] == VersionState::kInvisible || (count > 0 && keys[count - 1] == key)) continue;
+      keys[count] = key;
+      positions[count++] = position;
+      selection[position] = states[row] == VersionState::kRow;
     }
+    count_ = count;
   }
 
   // The first index from begin on whose key is at least key.
@@ -110,6 +129,39 @@ class Candidates {
   size_t count_ = 0;
 };
 
+// Merges through an array that is indexed by key, unless the keys are too sparse for that. candidates ascends by count.
+bool try_merge_dense_keys(std::span<Candidates<int64_t>> candidates) {
+  constexpr size_t kMaximumSlotsPerKey = 4;
+  constexpr uint32_t kIndexBits = 24;
+  int64_t minimum = INT64_MAX;
+  int64_t maximum = INT64_MIN;
+  for (const Candidates<int64_t>& source : candidates) {
+    minimum = std::min(minimum, source.get_keys().front());
+    maximum = std::max(maximum, source.get_keys().back());
+  }
+  const auto get_slot = [minimum](int64_t key) { return static_cast<uint64_t>(key) - static_cast<uint64_t>(minimum); };
+  const size_t largest_count = candidates.back().get_count();
+  if (get_slot(maximum) >= largest_count * kMaximumSlotsPerKey || largest_count >> kIndexBits != 0 ||
+      candidates.size() >= UINT32_MAX >> kIndexBits) {
+    return false;
+  }
+
+  // Per key: 1 + the index of the best version's source, and its index in that source. Zero if there is none yet.
+  const uint64_t last_slot = get_slot(maximum);
+  std::vector<uint32_t> winners(last_slot + 1);
+  for (uint32_t source = candidates.size(); source-- > 0;) {
+    const std::span<const int64_t> keys = candidates[source].get_keys();
+    for (uint32_t index = 0; index < keys.size(); ++index) {
+      uint32_t& winner = winners[std::min(get_slot(keys[index]), last_slot)];  // a damaged page may be unsorted
+      if (winner == 0 || candidates[source].deselect_loser(index, candidates[(winner >> kIndexBits) - 1],
+                                                           winner % (1 << kIndexBits))) {
+        winner = (source + 1) << kIndexBits | index;
+      }
+    }
+  }
+  return true;
+}
+
 // Comparing all pairs of sources costs about one search per key of the smaller one, so the largest run, which holds
 // most keys, is never iterated. A tie always goes to the earlier source, so exactly one of equal versions survives.
 template <typename Key>
@@ -119,7 +171,11 @@ void merge_sources(std::span<MergeSource> sources, Lsn lsn) {
   for (MergeSource& source : sources) {
     if (!source.selection.empty()) candidates.emplace_back(source, lsn, arena);
   }
+  std::erase_if(candidates, [](const Candidates<Key>& source) { return source.get_count() == 0; });
   std::ranges::stable_sort(candidates, {}, &Candidates<Key>::get_count);
+  if constexpr (std::is_same_v<Key, int64_t>) {
+    if (candidates.size() > 1 && try_merge_dense_keys(candidates)) return;
+  }
   for (size_t i = 0; i < candidates.size(); ++i) {
     for (size_t j = i + 1; j < candidates.size(); ++j) candidates[i].deselect_losers(candidates[j]);
   }
