@@ -8,6 +8,7 @@
 #include "loader/csv/csv_split.h"
 #include "loader/input/row_layout.h"
 #include "page_server/load_manifest.h"
+#include "storage/segment_metadata.h"
 
 namespace sidedb {
 
@@ -32,6 +33,7 @@ struct SampledKey {
 struct SplitSample {
   uint64_t estimated_row_count = 0;
   std::vector<std::vector<SampledKey>> keys;  // per map, in the order of Table::list_maps()
+  std::vector<std::string> rows;
 };
 
 // Reads a few records at each of probe_count evenly spaced positions of an imported file, and skips invalid ones.
@@ -40,6 +42,7 @@ struct SampleSplit {
   using Response = SplitSample;
   InputSplit split;
   uint32_t probe_count = 0;
+  uint64_t row_bytes = 0;  // the records in this many bytes at the start of the split are returned as rows
 };
 
 // Per map of a table, the ascending keys at which its second and later partitions begin. A table's partitions are
@@ -83,6 +86,7 @@ struct MapSplit {
   std::optional<SplitText> text;                                         // nullopt: read the imported file
   std::optional<std::shared_ptr<const PartitionBoundaries>> boundaries;  // nullopt: only count the records
   ShuffleEncoding encoding = ShuffleEncoding::kCompressed;
+  std::vector<StoredDictionary> shared_symbols;  // the rows hold coded strings in these columns
 };
 
 // In any order, the partition's block (worker/shuffle_block.h) of each of a non-empty prefix of outputs.
@@ -133,7 +137,8 @@ struct BuildPartition {
   uint32_t partition = 0;
   PartitionSize size;
   std::vector<ShuffleSource> sources;
-  std::vector<Shard> shards;  // those that overlap the partition
+  std::vector<Shard> shards;                     // those that overlap the partition
+  std::vector<StoredDictionary> shared_symbols;  // as in MapSplit
 };
 
 // Frees the load's map outputs. Without it, a loader does so a few seconds after the load has been published or

@@ -4,6 +4,7 @@
 
 #include "storage/chunk_checksum.h"
 #include "storage/segment_metadata.h"
+#include "storage/shared_symbols.h"
 #include "storage/symbol_table.h"
 
 namespace sidedb {
@@ -12,6 +13,12 @@ namespace {
 template <typename T>
 void grow_array(std::vector<T>& array, size_t size) {
   if (array.size() < size) array.resize(size);
+}
+
+char* allocate_codes(size_t code_count, DecodedColumn& column) {
+  column.buffer_capacity = code_count * sizeof(uint16_t);
+  column.buffer = std::make_unique_for_overwrite<char[]>(column.buffer_capacity);
+  return column.buffer.get();
 }
 
 }  // namespace
@@ -99,7 +106,7 @@ bool ColumnChunk::decode_strings(RowSelection rows, std::string_view* output, ch
   for (size_t i = 0; i < rows.count; ++i) {
     const size_t row = rows.get_row(i);
     char* const begin = end;
-    end = symbols.decompress_codes({data, scratch[row], scratch[row + 1]}, begin);
+    end = symbols.decompress_codes(SymbolCodes{data, scratch[row], scratch[row + 1]}, begin);
     output[i] = {begin, end};
   }
   buffer = end;
@@ -153,6 +160,44 @@ void ColumnChunk::prepare_output(std::span<const Slice> slices, DecodedColumn& o
     output.buffer_capacity = buffer_bytes + buffer_bytes / 4;
     output.buffer = std::make_unique_for_overwrite<char[]>(output.buffer_capacity);
   }
+}
+
+bool ColumnChunk::decode_coded_strings(size_t row_count, const CodedColumn& coded, DecodedColumn& output) const {
+  if (encoding_ != BytesEncoding::kSymbols || dictionary_->get_id() != coded.dictionary->get_id() ||
+      has_kind(CellKind::kInteger)) {
+    return transcode_strings(row_count, *coded.encoder, output);
+  }
+  uint32_t offsets[kMaximumPageRows + 1];
+  if (!decode_offsets(row_count, offsets)) return false;
+  output = {.kinds = std::vector<CellKind>(row_count), .kind_mask = kind_mask_};
+  decode_kinds({nullptr, row_count}, output.kinds.data());
+  char* const codes = allocate_codes(offsets[row_count] + 1, output);
+  for (size_t pair = 0; pair < (offsets[row_count] + 1) / 2; ++pair) {
+    const auto bits = load_fixed<uint32_t>(data_.data() + pair * 3);
+    store_fixed<uint32_t>(codes + pair * 4, (bits & 0xfff) | (bits << 4 & 0xfff0000));
+  }
+  output.strings.resize(row_count);
+  for (size_t row = 0; row < row_count; ++row) {
+    output.strings[row] = {codes + offsets[row] * sizeof(uint16_t), codes + offsets[row + 1] * sizeof(uint16_t)};
+  }
+  return true;
+}
+
+bool ColumnChunk::transcode_strings(size_t row_count, SymbolEncoder& encoder, DecodedColumn& output) const {
+  DecodedColumn plain;
+  const Slice slice{this, {nullptr, row_count}};
+  if (!decode_slices({&slice, 1}, plain)) return false;
+  output = {.kinds = plain.kinds, .kind_mask = plain.kind_mask, .integers = plain.integers};
+  size_t plain_bytes = 0;
+  for (size_t row = 0; row < row_count; ++row) plain_bytes += plain.get_cell(row).bytes.size();
+  char* codes = allocate_codes(plain_bytes, output);
+  output.strings.resize(row_count);
+  for (size_t row = 0; row < row_count; ++row) {
+    const std::string_view coded = encoder.encode_string(plain.get_cell(row).bytes);
+    output.strings[row] = {codes, coded.copy(codes, coded.size())};
+    codes += coded.size();
+  }
+  return true;
 }
 
 bool ColumnChunk::decode_slices(std::span<const Slice> slices, DecodedColumn& output) {

@@ -8,6 +8,9 @@
 
 namespace sidedb {
 
+struct CodedColumn;
+class SymbolEncoder;
+
 // Stored.
 enum class BytesEncoding : uint8_t { kPlain, kDictionary, kSymbols };
 
@@ -28,8 +31,11 @@ class ColumnChunk {
   };
   // Decodes slices, which must share their dictionary, one after the other. Returns false if a chunk is malformed.
   static bool decode_slices(std::span<const Slice> slices, DecodedColumn& output);
+  // Decodes the first row_count rows, with coded strings in place of their byte strings.
+  bool decode_coded_strings(size_t row_count, const CodedColumn& coded, DecodedColumn& output) const;
 
  private:
+  bool transcode_strings(size_t row_count, SymbolEncoder& encoder, DecodedColumn& output) const;
   bool has_kind(CellKind kind) const;
   static void prepare_output(std::span<const Slice> slices, DecodedColumn& output);
   void decode_kinds(RowSelection rows, CellKind* output) const;

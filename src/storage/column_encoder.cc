@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <set>
 
 namespace sidedb {
 namespace {
@@ -46,6 +47,21 @@ void append_integers(std::span<const Cell> cells, std::span<int64_t> integers, s
   append_packed_integers(output, integers);
 }
 
+void extend_bounds(ColumnStatistics& statistics, const SymbolTable& symbols, CodedString value) {
+  // Most values are inside the bounds whatever follows their first symbol.
+  char bytes[(sizeof(uint64_t) + 1) * kMaximumSymbolBytes];
+  CodedString prefix = value;
+  prefix.end = std::min<size_t>(value.end, 1);
+  const size_t first_size = symbols.decompress_codes(prefix, bytes) - bytes;
+  if (first_size > 0) {
+    const uint64_t minimum = __builtin_bswap64(load_fixed<uint64_t>(bytes));  // symbols are padded with zeros
+    const uint64_t maximum = minimum | UINT64_MAX >> 1 >> (std::min<size_t>(first_size, 8) * 8 - 1);
+    if (minimum >= statistics.minimum && maximum <= statistics.maximum) return;
+  }
+  prefix.end = std::min(value.end, sizeof(uint64_t));
+  extend_bounds(statistics, get_sort_prefix(std::string_view(bytes, symbols.decompress_codes(prefix, bytes))));
+}
+
 }  // namespace
 
 void ColumnEncoder::extend_sample(std::span<const Cell> cells) {
@@ -66,7 +82,12 @@ void ColumnEncoder::extend_sample(std::span<const Cell> cells) {
   for (const std::string_view value : distinct_values) distinct_bytes += value.size();
   uses_dictionary_ = distinct_values.size() * 3 <= values.size() && distinct_bytes <= kMaximumDictionaryBytes / 2 &&
                      distinct_values.size() <= Dictionary::kMaximumValueCount / 2;
-  if (!uses_dictionary_) symbol_encoder_ = SymbolEncoder::train_symbols(values);
+  if (uses_dictionary_) {
+    // In sorted order, segments with the same values get the same dictionary, which a scan then converts once.
+    for (const std::string_view value : std::set(distinct_values.begin(), distinct_values.end())) find_code(value);
+  } else {
+    symbol_encoder_ = SymbolEncoder::train_symbols(values);
+  }
   has_chosen_encoding_ = uses_dictionary_ || can_train_symbols;
   if (has_chosen_encoding_) sample_ = std::vector<std::string>();
 }
@@ -106,8 +127,42 @@ bool ColumnEncoder::assign_codes(std::span<const Cell> cells, std::span<int64_t>
   return true;
 }
 
+BytesEncoding ColumnEncoder::append_coded_strings(std::span<const Cell> cells, EncoderScratch& scratch,
+                                                  std::string& output, ColumnStatistics& statistics) const {
+  const SymbolTable& symbols = *shared_symbols_->get_symbol_table();
+  size_t code_count = 0;
+  for (size_t row = 0; row < cells.size(); ++row) {
+    code_count += scratch.integers[row] = static_cast<int64_t>(CodedString(cells[row].bytes).get_code_count());
+  }
+  std::vector<uint16_t>& codes = scratch.unpacked_codes;
+  codes.resize(code_count);
+  char* position = reinterpret_cast<char*>(codes.data());
+  for (size_t row = 0; row < cells.size(); ++row) {
+    if (cells[row].kind != CellKind::kBytes) continue;
+    extend_bounds(statistics, symbols, CodedString(cells[row].bytes));
+    position += cells[row].bytes.copy(position, scratch.integers[row] * sizeof(uint16_t));
+  }
+
+  const CodedString all_codes({reinterpret_cast<const char*>(codes.data()), position});
+  const size_t plain_bytes = symbols.get_decompressed_size(all_codes);
+  if (code_count * kSymbolCodeBits / 8 < plain_bytes) {
+    append_packed_integers(output, scratch.integers);
+    pack_symbol_codes(codes, scratch.codes);
+    output += scratch.codes;
+    return BytesEncoding::kSymbols;
+  }
+  for (size_t row = 0; row < cells.size(); ++row) {
+    scratch.integers[row] = static_cast<int64_t>(symbols.get_decompressed_size(CodedString(cells[row].bytes)));
+  }
+  append_packed_integers(output, scratch.integers);
+  scratch.codes.resize(plain_bytes + kMaximumSymbolBytes);
+  output.append(scratch.codes.data(), symbols.decompress_codes(all_codes, scratch.codes.data()));
+  return BytesEncoding::kPlain;
+}
+
 BytesEncoding ColumnEncoder::append_byte_strings(std::span<const Cell> cells, EncoderScratch& scratch,
                                                  std::string& output, ColumnStatistics& statistics) {
+  if (shared_symbols_ != nullptr) return append_coded_strings(cells, scratch, output, statistics);
   if (uses_dictionary_ && assign_codes(cells, scratch.integers)) {
     std::array<bool, Dictionary::kMaximumValueCount> is_used;
     std::fill_n(is_used.begin(), values_.size(), false);
@@ -163,6 +218,7 @@ void ColumnEncoder::append_chunk(std::span<const Cell> cells, EncoderScratch& sc
 }
 
 std::string ColumnEncoder::serialize_dictionary() const {
+  if (shared_symbols_ != nullptr) return std::string(shared_symbols_->get_bytes());
   if (values_.empty() && symbol_encoder_ == nullptr) return {};
   return Dictionary::serialize_entries(
       values_, symbol_encoder_ == nullptr ? std::vector<std::string_view>() : symbol_encoder_->get_symbols());

@@ -16,10 +16,16 @@ struct EncoderScratch {
   std::vector<int64_t> integers;
   std::vector<std::string_view> strings;
   std::string codes;
+  std::vector<uint16_t> unpacked_codes;
 };
 
 class ColumnEncoder {
  public:
+  ColumnEncoder() = default;
+  // If shared_symbols is not null, all byte strings are coded strings of it.
+  explicit ColumnEncoder(DictionaryPointer shared_symbols)
+      : has_chosen_encoding_(shared_symbols != nullptr), shared_symbols_(std::move(shared_symbols)) {}
+
   // Samples the byte strings of cells until there are enough to choose their encoding. Until then they are stored
   // plain.
   void extend_sample(std::span<const Cell> cells);
@@ -43,6 +49,8 @@ class ColumnEncoder {
   std::optional<uint32_t> find_code(std::string_view value);
   BytesEncoding append_byte_strings(std::span<const Cell> cells, EncoderScratch& scratch, std::string& output,
                                     ColumnStatistics& statistics);
+  BytesEncoding append_coded_strings(std::span<const Cell> cells, EncoderScratch& scratch, std::string& output,
+                                     ColumnStatistics& statistics) const;
   bool assign_codes(std::span<const Cell> cells, std::span<int64_t> codes);
 
   std::vector<std::string> sample_;
@@ -56,6 +64,7 @@ class ColumnEncoder {
   std::vector<ShortValue> short_values_;  // a direct-mapped cache of codes_
   size_t dictionary_bytes_ = 0;
   std::unique_ptr<SymbolEncoder> symbol_encoder_;
+  DictionaryPointer shared_symbols_;
 };
 
 }  // namespace sidedb

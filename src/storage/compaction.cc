@@ -29,9 +29,15 @@ Status append_version(std::string_view key, const VersionReference& version, std
 
 Status merge_versions(const ShardView& inputs, const ShardView& others, const RetentionHorizons& horizons,
                       SegmentBuilder& output, const ProgressCallback& on_progress) {
+  CodedColumns coded_columns;
+  if (inputs.memtables.empty()) {
+    SIDEDB_ASSIGN(coded_columns, choose_shared_symbols(inputs));
+  }
+  output.set_coded_columns(coded_columns);
   SIDEDB_ASSIGN(const auto cursor, VersionCursor::open_cursor(inputs, {.access = PageAccess::kDecoded,
                                                                        .minimum_lsn = horizons.history,
-                                                                       .on_stripe_read = on_progress}));
+                                                                       .on_stripe_read = on_progress,
+                                                                       .coded_columns = coded_columns}));
   const Lsn tombstone_limit = std::min(horizons.history, horizons.tombstone);
   std::vector<ColumnCell> cells;
   size_t memtable_bytes = 0;  // since the last call of on_progress

@@ -26,6 +26,12 @@ std::string Dictionary::serialize_entries(std::span<const std::string_view> valu
   return bytes;
 }
 
+std::vector<std::string_view> Dictionary::list_symbols() const {
+  ByteReader reader(bytes_);
+  read_entries(reader);
+  return read_entries(reader);
+}
+
 DictionaryPointer Dictionary::parse_bytes(std::string bytes) {
   auto dictionary = std::make_shared<Dictionary>();
   dictionary->bytes_ = std::move(bytes);

@@ -27,6 +27,7 @@ class Dictionary {
   // Indexed by code; distinct, and not sorted.
   std::span<const std::string_view> get_values() const { return values_; }
 
+  std::vector<std::string_view> list_symbols() const;
   std::string_view get_bytes() const { return bytes_; }
   const SymbolTable* get_symbol_table() const { return symbol_table_.get(); }
 

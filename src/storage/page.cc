@@ -1,6 +1,7 @@
 #include "storage/page.h"
 
 #include "storage/chunk_checksum.h"
+#include "storage/shared_symbols.h"
 
 namespace sidedb {
 namespace {
@@ -100,13 +101,16 @@ Result<std::string> Page::read_row(size_t row) const {
   return output;
 }
 
-Status Page::decode_columns() {
+Status Page::decode_columns(std::span<const CodedColumn> coded_columns) {
   decoded_columns_.resize(columns_.size());
   for (size_t i = 0; i < columns_.size(); ++i) {
+    const ColumnId id = columns_[i].id;
     SIDEDB_ASSIGN(const ColumnChunk chunk, parse_column(columns_[i]));
     const ColumnChunk::Slice slice{&chunk, {nullptr, keys_.get_row_count()}};
-    if (!ColumnChunk::decode_slices({&slice, 1}, decoded_columns_[i]))
-      return segment_->make_chunk_error(index_, columns_[i].id);
+    const CodedColumn* coded = find_column_entry(coded_columns, id);
+    const bool is_valid = coded != nullptr ? chunk.decode_coded_strings(slice.rows.count, *coded, decoded_columns_[i])
+                                           : ColumnChunk::decode_slices({&slice, 1}, decoded_columns_[i]);
+    if (!is_valid) return segment_->make_chunk_error(index_, id);
   }
   return Ok{};
 }

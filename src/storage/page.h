@@ -33,8 +33,8 @@ class Page {
   // Decodes one row by random access, into the format of common/row.h.
   Result<std::string> read_row(size_t row) const;
 
-  // Decodes all rows at once, for get_cells().
-  Status decode_columns();
+  // Decodes all rows at once, for get_cells(). The byte strings of coded_columns become coded strings.
+  Status decode_columns(std::span<const CodedColumn> coded_columns);
   // Replaces cells with those of a row. They are valid as long as the page.
   void get_cells(size_t row, std::vector<ColumnCell>& cells) const;
 

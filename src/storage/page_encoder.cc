@@ -11,8 +11,9 @@ constexpr size_t kRawCellBytes = 3;
 
 }  // namespace
 
-PageEncoder::PageEncoder()
-    : arena_block_(std::make_unique_for_overwrite<char[]>(kArenaBlockBytes)),
+PageEncoder::PageEncoder(CodedColumns coded_columns)
+    : coded_columns_(std::move(coded_columns)),
+      arena_block_(std::make_unique_for_overwrite<char[]>(kArenaBlockBytes)),
       arena_(arena_block_.get(), kArenaBlockBytes) {}
 
 std::string_view PageEncoder::copy_bytes(std::string_view bytes) {
@@ -32,6 +33,7 @@ bool PageEncoder::seek_column(ColumnId column, size_t& next_index) {
   while (next_index < columns_.size() && columns_[next_index]->id < column) ++next_index;
   if (next_index == columns_.size() || columns_[next_index]->id != column) {
     Column& added = **columns_.insert(columns_.begin() + next_index, std::make_unique<Column>(column));
+    if (const auto* coded = find_column_entry(coded_columns_, column)) added.encoder = ColumnEncoder(coded->dictionary);
     if (has_encoded_page_) added.statistics.kind_mask = get_kind_bit(CellKind::kAbsent);
   }
   return true;

@@ -6,13 +6,14 @@
 #include "storage/column_encoder.h"
 #include "storage/key_chunk.h"
 #include "storage/page.h"
+#include "storage/shared_symbols.h"
 
 namespace sidedb {
 
 // Not thread-safe. It copies all keys and cells.
 class PageEncoder {
  public:
-  PageEncoder();
+  explicit PageEncoder(CodedColumns coded_columns = {});
 
   // Starts a row, to which add_row() or add_cells() may then add cells.
   void add_version(std::string_view key, VersionHeader header);
@@ -50,6 +51,7 @@ class PageEncoder {
   Cell* add_cell(ColumnId column, size_t& next_index);
   bool seek_column(ColumnId column, size_t& next_index);
 
+  CodedColumns coded_columns_;
   std::unique_ptr<char[]> arena_block_;
   std::pmr::monotonic_buffer_resource arena_;
   std::vector<std::string_view> keys_;

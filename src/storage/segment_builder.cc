@@ -22,8 +22,8 @@ constexpr uint64_t kMaximumCompressionRatio = 16;
 // Writes one segment file.
 class SegmentBuilder::SegmentWriter {
  public:
-  SegmentWriter(SegmentSink& sink, const SegmentOptions& options)
-      : sink_(sink), options_(options), page_raw_bytes_(options.target_page_bytes * 2) {
+  SegmentWriter(SegmentSink& sink, const SegmentOptions& options, const CodedColumns& coded_columns)
+      : sink_(sink), options_(options), encoder_(coded_columns), page_raw_bytes_(options.target_page_bytes * 2) {
     metadata_.minimum_stamp = {Lsn::get_maximum(), Lsn::get_maximum()};
     metadata_.minimum_visibility = Lsn::get_maximum();
   }
@@ -165,7 +165,7 @@ Status SegmentBuilder::begin_version(std::string_view key, VersionHeader header,
     return make_error(ErrorCode::kInternalError, "version of key {:?} is out of order after key {:?}", key, last_key_);
   }
   if (order > 0 && writer_ != nullptr && writer_->is_full()) SIDEDB_TRY(finish());
-  if (writer_ == nullptr) writer_ = std::make_unique<SegmentWriter>(sink_, options_);
+  if (writer_ == nullptr) writer_ = std::make_unique<SegmentWriter>(sink_, options_, coded_columns_);
   last_key_ = key;
   last_stamp_ = header.stamp;
   return writer_->add_version(key, header, order > 0, header.kind == VersionKind::kRow && !has_cells);

@@ -8,6 +8,7 @@
 #include "common/result.h"
 #include "common/row.h"
 #include "common/version.h"
+#include "storage/shared_symbols.h"
 
 namespace sidedb {
 
@@ -51,6 +52,9 @@ class SegmentBuilder {
   explicit SegmentBuilder(SegmentSink& sink, const SegmentOptions& options = {});
   ~SegmentBuilder();
 
+  // The byte strings of these columns will be passed as coded strings. Call it before the first row.
+  void set_coded_columns(CodedColumns columns) { coded_columns_ = std::move(columns); }
+
   // Keys must ascend, and the stamps of one key must strictly descend; any other order is kInternalError. A load
   // passes a zero stamp. row has the format of common/row.h and is copied.
   Status append_row(std::string_view key, VersionKind kind, VersionStamp stamp, std::string_view row);
@@ -67,6 +71,7 @@ class SegmentBuilder {
 
   SegmentSink& sink_;
   SegmentOptions options_;
+  CodedColumns coded_columns_;
   std::unique_ptr<SegmentWriter> writer_;  // null between segments
   std::string last_key_;
   VersionStamp last_stamp_;

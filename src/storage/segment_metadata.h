@@ -93,8 +93,8 @@ inline KeyRange get_key_range(const SegmentMetadata& metadata) {
 }
 
 // Null if no element of the ascending `entries` has the column.
-template <typename Entry>
-const Entry* find_column_entry(const std::vector<Entry>& entries, ColumnId column) {
+template <typename Entries, typename Entry = std::ranges::range_value_t<Entries>>
+const Entry* find_column_entry(const Entries& entries, ColumnId column) {
   const auto found = std::ranges::lower_bound(entries, column, {}, &Entry::column);
   return found != entries.end() && found->column == column ? &*found : nullptr;
 }

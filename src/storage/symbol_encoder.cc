@@ -15,6 +15,7 @@ constexpr size_t kMinimumPrefetchInputBytes = 2 << 10;
 // Each round can double the size of symbols. It reads one in this many pieces of the sample, since short symbols are
 // frequent.
 constexpr size_t kRoundStrides[] = {16, 16, 8, 4, 2, 1};
+constexpr size_t kFirstRejectingRound = 2;
 // A smaller sample is probably all the data, so a rare symbol would cost more to store than it saves.
 constexpr size_t kLargeSampleBytes = 48 << 10;
 
@@ -122,12 +123,27 @@ void SymbolEncoder::encode_values(std::span<const std::string_view> values, std:
 void SymbolEncoder::compress_values(std::span<const std::string_view> values, std::string& packed_codes,
                                     std::span<int64_t> code_counts) {
   encode_values(values, code_counts);
-  const size_t size = (codes_.size() * kSymbolCodeBits + 7) / 8;
+  pack_symbol_codes(codes_, packed_codes);
+}
+
+std::string_view SymbolEncoder::encode_string(std::string_view value) {
+  if (padded_input_.size() < value.size() + kMaximumSymbolBytes)
+    padded_input_.resize(value.size() + kMaximumSymbolBytes);
+  if (codes_.size() < value.size()) codes_.resize(value.size());
+  const uint16_t* const end =
+      encode_value(padded_input_.data(), value.copy(padded_input_.data(), value.size()), codes_.data());
+  return {reinterpret_cast<const char*>(codes_.data()), reinterpret_cast<const char*>(end)};
+}
+
+void pack_symbol_codes(std::vector<uint16_t>& codes, std::string& packed_codes) {
+  const size_t size = (codes.size() * kSymbolCodeBits + 7) / 8;
   packed_codes.resize(size + sizeof(uint32_t));
-  codes_.push_back(0);
-  char* output = packed_codes.data();
-  for (size_t i = 0; i + 1 < codes_.size(); i += 2, output += 3) {
-    store_fixed(output, codes_[i] | uint32_t{codes_[i + 1]} << kSymbolCodeBits);
+  codes.push_back(0);
+  char* const output = packed_codes.data();
+  const uint16_t* const input = codes.data();
+  for (size_t pair = 0, pair_count = codes.size() / 2; pair < pair_count; ++pair) {
+    const auto bits = load_fixed<uint32_t>(input + pair * 2);
+    store_fixed<uint32_t>(output + pair * 3, (bits & 0xfff) | (bits >> 4 & 0xfff000));
   }
   packed_codes.resize(size);
 }
@@ -170,15 +186,35 @@ void SymbolEncoder::replace_symbols(std::vector<Candidate> candidates) {
   size_masks_.fill(0);
   code_count_ = kSingleByteCodeCount;
   for (const auto& [gain, bytes, size] : candidates) {
-    uint16_t& slot = slots_[hash_symbol(bytes, kSlotBits)];
-    if (slot != 0) continue;
-    slot = code_count_;
-    symbols_[slot] = bytes;
-    sizes_[slot] = size;
-    const SizeClass& size_class = *std::ranges::lower_bound(kSizeClasses, size, {}, &SizeClass::maximum_size);
-    size_masks_[hash_symbol(get_prefix(bytes, size_class.minimum_size), kSizeMaskBits)] |= 1u << (size - 1);
-    if (++code_count_ == kSymbolCodeCount) return;
+    if (slots_[hash_symbol(bytes, kSlotBits)] == 0) add_symbol(bytes, size);
+    if (code_count_ == kSymbolCodeCount) return;
   }
+}
+
+void SymbolEncoder::add_symbol(const SymbolBytes& bytes, size_t size) {
+  const size_t code = code_count_++;
+  symbols_[code] = bytes;
+  sizes_[code] = size;
+  if (size < kSizeClasses[0].minimum_size) return;  // training makes no such symbol
+  slots_[hash_symbol(bytes, kSlotBits)] = code;
+  const SizeClass& size_class = *std::ranges::lower_bound(kSizeClasses, size, {}, &SizeClass::maximum_size);
+  size_masks_[hash_symbol(get_prefix(bytes, size_class.minimum_size), kSizeMaskBits)] |= 1u << (size - 1);
+}
+
+SymbolEncoder::SymbolEncoder() {
+  for (size_t code = 0; code < kSingleByteCodeCount; ++code) {
+    symbols_[code] = {code, 0};
+    sizes_[code] = 1;
+  }
+}
+
+std::unique_ptr<SymbolEncoder> SymbolEncoder::create_encoder(std::span<const std::string_view> symbols) {
+  auto encoder = std::make_unique<SymbolEncoder>();
+  for (const std::string_view symbol : symbols) {
+    SymbolBytes bytes{};
+    encoder->add_symbol(bytes, symbol.copy(reinterpret_cast<char*>(bytes.data()), kMaximumSymbolBytes));
+  }
+  return encoder;
 }
 
 std::unique_ptr<SymbolEncoder> SymbolEncoder::train_symbols(std::span<const std::string_view> sample) {
@@ -193,16 +229,14 @@ std::unique_ptr<SymbolEncoder> SymbolEncoder::train_symbols(std::span<const std:
   pieces = take_evenly_spaced(pieces, (total_bytes + kMaximumSampleBytes - 1) / kMaximumSampleBytes);
 
   auto encoder = std::make_unique<SymbolEncoder>();
-  for (size_t code = 0; code < kSingleByteCodeCount; ++code) {
-    encoder->symbols_[code] = {code, 0};
-    encoder->sizes_[code] = 1;
-  }
   const size_t sample_bytes = sum_sizes(pieces);
   const size_t maximum_stride = std::max<size_t>(1, sample_bytes / kMinimumSampleBytes);
   const uint32_t minimum_pair_count = sample_bytes >= kLargeSampleBytes ? 2 : 4;
-  for (const size_t stride : kRoundStrides) {
-    encoder->replace_symbols(
-        encoder->count_candidates(take_evenly_spaced(pieces, std::min(stride, maximum_stride)), minimum_pair_count));
+  for (size_t round = 0; round < std::size(kRoundStrides); ++round) {
+    const auto round_sample = take_evenly_spaced(pieces, std::min(kRoundStrides[round], maximum_stride));
+    encoder->replace_symbols(encoder->count_candidates(round_sample, minimum_pair_count));
+    // Random bytes, such as uuids, still take nearly a code each.
+    if (round >= kFirstRejectingRound && encoder->codes_.size() * 4 > sum_sizes(round_sample) * 3) return nullptr;
   }
   encoder->replace_symbols(encoder->count_candidates(pieces, std::nullopt));
   const size_t compressed_bytes = encoder->codes_.size() * kSymbolCodeBits / 8 + sum_sizes(encoder->get_symbols());

@@ -8,6 +8,9 @@
 
 namespace sidedb {
 
+// Replaces packed_codes with codes at kSymbolCodeBits each. It may append to codes.
+void pack_symbol_codes(std::vector<uint16_t>& codes, std::string& packed_codes);
+
 // Not thread-safe. Training is deterministic.
 class SymbolEncoder {
  public:
@@ -16,11 +19,17 @@ class SymbolEncoder {
   // Returns null if sample is too small or compresses too little.
   static std::unique_ptr<SymbolEncoder> train_symbols(std::span<const std::string_view> sample);
 
+  // symbols are those of a Dictionary.
+  static std::unique_ptr<SymbolEncoder> create_encoder(std::span<const std::string_view> symbols);
+  SymbolEncoder();
+
   // The argument of SymbolTable::create_table(); valid as long as the encoder.
   std::vector<std::string_view> get_symbols() const;
   // Replaces packed_codes with the codes of all values, and sets the code count of each value.
   void compress_values(std::span<const std::string_view> values, std::string& packed_codes,
                        std::span<int64_t> code_counts);
+  // Returns value as a CodedString, which is valid until the next call.
+  std::string_view encode_string(std::string_view value);
 
  private:
   static constexpr size_t kSlotBits = 14;
@@ -33,6 +42,7 @@ class SymbolEncoder {
   uint16_t* encode_value(const char* input, size_t size, uint16_t* output) const;
   std::vector<Candidate> count_candidates(std::span<const std::string_view> sample,
                                           std::optional<uint32_t> minimum_pair_count);
+  void add_symbol(const SymbolBytes& bytes, size_t size);
   void replace_symbols(std::vector<Candidate> candidates);
 
   size_t code_count_ = kSingleByteCodeCount;

@@ -32,13 +32,25 @@ struct SymbolCodes {
   size_t load_code(size_t index) const { return load_fixed<uint16_t>(data + index * 3 / 2) >> index % 2 * 4; }
 };
 
+// A string's codes as unaligned 16-bit integers: the form in which it is handed to a segment builder.
+struct CodedString {
+  explicit CodedString(std::string_view bytes) : data(bytes.data()), end(bytes.size() / sizeof(uint16_t)) {}
+  size_t get_code_count() const { return end; }
+  size_t load_code(size_t index) const { return load_fixed<uint16_t>(data + index * sizeof(uint16_t)); }
+
+  const char* data;
+  size_t begin = 0;
+  size_t end;
+};
+
 // Immutable. A code without a symbol decompresses to unspecified bytes.
 class SymbolTable {
  public:
   // symbols[i] has code kSingleByteCodeCount + i. Returns null if there are too many or one is too long.
   static std::shared_ptr<const SymbolTable> create_table(std::span<const std::string_view> symbols);
 
-  size_t get_decompressed_size(SymbolCodes codes) const {
+  // In these two, codes is a SymbolCodes or a CodedString.
+  size_t get_decompressed_size(const auto codes) const {
     size_t size = 0;
     for (size_t index = codes.begin; index < codes.end; ++index)
       size += sizes_[codes.load_code(index) & (sizes_.size() - 1)];
@@ -46,7 +58,7 @@ class SymbolTable {
   }
 
   // Returns the end of the decompressed bytes. It may overwrite kMaximumSymbolBytes beyond that end.
-  char* decompress_codes(SymbolCodes codes, char* output) const {
+  char* decompress_codes(const auto codes, char* output) const {
     // Local copies, since the stores to output could alias the members.
     const SymbolBytes* const symbols = symbols_.data();
     const uint8_t* const sizes = sizes_.data();

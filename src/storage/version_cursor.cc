@@ -131,7 +131,7 @@ class RunSource : public VersionCursor::Source {
       SIDEDB_ASSIGN(stripe_pages_, segment_->read_stripe_pages(stripe));
     }
     std::shared_ptr<Page> page = std::move(stripe_pages_[page_index_ - stripe_first_page_]);
-    if (get_options().access == PageAccess::kDecoded) SIDEDB_TRY(page->decode_columns());
+    if (get_options().access == PageAccess::kDecoded) SIDEDB_TRY(page->decode_columns(get_options().coded_columns));
     page_ = std::move(page);
     return Ok{};
   }

@@ -3,6 +3,7 @@
 
 #include "storage/page.h"
 #include "storage/shard_view.h"
+#include "storage/shared_symbols.h"
 
 namespace sidedb {
 
@@ -31,6 +32,7 @@ struct CursorOptions {
   Lsn maximum_lsn = Lsn::get_maximum();
   ProgressCallback on_stripe_read;
   PageLoader load_page = read_segment_page;  // for PageAccess::kCached
+  std::span<const CodedColumn> coded_columns;  // for kDecoded
 };
 
 // Not thread-safe. The view must outlive it.

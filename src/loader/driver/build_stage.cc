@@ -107,6 +107,7 @@ Result<BuildPartition> BuildStage::make_request(size_t partition_index, std::spa
                          .partition = static_cast<uint32_t>(partition_index - table.first_partition),
                          .size = map_stage_.get_partition_size(partition_index),
                          .shards = {shards.begin(), shards.end()}};
+  if (!request.is_index) request.shared_symbols = table.shared_symbols;
   for (const LocatedSource& source : sources) {
     request.sources.push_back({context_.loaders->get_name(source.loader), source.outputs});
   }

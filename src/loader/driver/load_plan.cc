@@ -8,8 +8,8 @@ namespace sidedb {
 namespace {
 
 constexpr uint64_t kMinimumSplitBytes = uint64_t{1} << 20;
-// It yields a segment of about 2 MiB.
-constexpr uint64_t kMinimumPartitionBytes = uint64_t{8} << 20;
+// It yields a segment of about 5 MiB, which is many times the size of its dictionaries.
+constexpr uint64_t kMinimumPartitionBytes = uint64_t{24} << 20;
 // Every loader of a load fetches from every other, so their number is limited to give each pair this much input.
 constexpr double kInputBytesPerLoaderPair = 1 << 20;
 

@@ -87,6 +87,7 @@ Task<Result<MapResult>> MapStage::call_loader(size_t split_index, LoaderHandle l
   request.split = context_.plan.make_input_split(split_index);
   if (mode_ == Mode::kPartitionRecords)
     request.boundaries = context_.plan.tables[get_table_index(split_index)].boundaries;
+  request.shared_symbols = context_.plan.tables[get_table_index(split_index)].shared_symbols;
   request.encoding = context_.plan.shuffle_encoding;
   SplitRange& range = request.split.range;
   range.starts_in_quotes = splits_[split_index].starts_in_quotes;

@@ -3,6 +3,7 @@
 #include "controller/messages.h"
 #include "loader/driver/map_stage.h"
 #include "loader/input/key_sampler.h"
+#include "storage/shared_symbols.h"
 
 namespace sidedb {
 namespace {
@@ -10,6 +11,9 @@ namespace {
 // A smaller input is not sampled: each map gets one segment, whatever the number of its shards.
 constexpr uint64_t kMinimumSampledInputBytes = uint64_t{1} << 20;
 constexpr uint64_t kProbesPerPartition = 32;
+// The rows from which a table's shared symbols are trained come from at most this many splits, and total this size.
+constexpr uint64_t kMaximumRowSampleSplits = 64;
+constexpr uint64_t kRowSampleBytes = uint64_t{2} << 20;
 constexpr uint64_t kMaximumControllerSampleSize = 4096;
 constexpr uint64_t kSortBytesPerStoredByte = 4;
 constexpr Duration kPrepareShardsTimeout = 30s;
@@ -53,39 +57,58 @@ Task<Result<SplitSample>> read_split_sample(LoadContext& context, const PlannedF
 }
 
 // A split whose loader fails is left out: the sample affects only the balance of the partitions.
-Task<Status> add_split_sample(LoadContext& context, size_t split_index, TableSample& table_sample) {
+Task<Status> add_split_sample(LoadContext& context, size_t split_index, uint64_t row_bytes, TableSample& table_sample,
+                              std::vector<std::string>& rows) {
   const PlannedSplit& split = context.plan.splits[split_index];
   const uint64_t probe_count =
       1 + kProbesPerPartition * (split.range.end - split.range.begin) / context.plan.partition_bytes;
-  SampleSplit request{context.plan.make_input_split(split_index), static_cast<uint32_t>(probe_count)};
+  SampleSplit request{context.plan.make_input_split(split_index), static_cast<uint32_t>(probe_count), row_bytes};
   Result<SplitSample> sample =
       co_await read_split_sample(context, context.plan.files[split.file_index], std::move(request));
   if (!sample) co_return LoaderPool::is_task_retryable(sample.get_error().code) ? Status(Ok{}) : sample.get_error();
 
   context.progress.estimated_row_count += sample->estimated_row_count;
+  std::ranges::move(sample->rows, std::back_inserter(rows));
   for (size_t i = 0; i < std::min(table_sample.size(), sample->keys.size()); ++i) {
     std::ranges::move(sample->keys[i], std::back_inserter(table_sample[i]));
   }
   co_return Ok{};
 }
 
-Task<Result<std::vector<TableSample>>> sample_tables(LoadContext& context) {
-  const LoadPlan& plan = context.plan;
-  std::vector<TableSample> samples;
-  samples.reserve(plan.tables.size());
-  for (const PlannedTable& table : plan.tables) samples.emplace_back(1 + table.table->indexes.size());
+// Key columns are left out, because the report of a duplicate key reads them from a shuffled row.
+std::vector<StoredDictionary> train_table_symbols(const Table& table, std::span<const std::string> rows) {
+  std::vector<StoredDictionary> dictionaries = train_shared_symbols(rows);
+  std::erase_if(dictionaries, [&](const StoredDictionary& dictionary) {
+    return std::ranges::count(table.primary_key, dictionary.column, &KeyColumn::column) > 0;
+  });
+  return dictionaries;
+}
 
-  std::vector<Task<Status>> tasks;
+// Also sets the table's shared_symbols, if it will have several partitions.
+Task<Status> sample_table(LoadContext& context, size_t table_index, TableSample& sample) {
+  LoadPlan& plan = context.plan;
+  PlannedTable& table = plan.tables[table_index];
+  sample.resize(1 + table.table->indexes.size());
+  if (table.input_bytes < std::min(kMinimumSampledInputBytes, plan.partition_bytes)) co_return Ok{};
+
+  std::vector<size_t> splits;
   for (size_t i = 0; i < plan.splits.size(); ++i) {
-    const size_t table_index = plan.files[plan.splits[i].file_index].table_index;
-    if (plan.tables[table_index].input_bytes < std::min(kMinimumSampledInputBytes, plan.partition_bytes)) continue;
-    tasks.push_back(add_split_sample(context, i, samples[table_index]));
+    if (plan.files[plan.splits[i].file_index].table_index == table_index) splits.push_back(i);
+  }
+  const size_t row_stride = splits.size() / kMaximumRowSampleSplits + 1;
+  std::vector<std::string> rows;
+  std::vector<Task<Status>> tasks;
+  for (size_t i = 0; i < splits.size(); ++i) {
+    const bool samples_rows = table.input_bytes > plan.partition_bytes && i % row_stride == 0;
+    const uint64_t row_bytes = samples_rows ? kRowSampleBytes * row_stride / splits.size() : 0;
+    tasks.push_back(add_split_sample(context, splits[i], row_bytes, sample, rows));
   }
   SIDEDB_CO_TRY(co_await run_load_tasks(context, std::move(tasks)));
-  for (TableSample& sample : samples) {
-    for (std::vector<SampledKey>& keys : sample) std::ranges::stable_sort(keys, {}, &SampledKey::key);
-  }
-  co_return samples;
+  for (std::vector<SampledKey>& keys : sample) std::ranges::stable_sort(keys, {}, &SampledKey::key);
+  if (rows.empty()) co_return Ok{};
+  table.shared_symbols =
+      co_await run_blocking(context.resources.file_pool, [&] { return train_table_symbols(*table.table, rows); });
+  co_return Ok{};
 }
 
 // A load is correct on any shard map, so a failure is ignored.
@@ -132,7 +155,12 @@ Task<Status> assign_sequence_values(LoadContext& context) {
 }
 
 Task<Status> choose_partitions(LoadContext& context) {
-  SIDEDB_CO_ASSIGN(const std::vector<TableSample> samples, co_await sample_tables(context));
+  std::vector<TableSample> samples(context.plan.tables.size());
+  std::vector<Task<Status>> samplings;
+  samplings.reserve(samples.size());
+  for (size_t i = 0; i < samples.size(); ++i) samplings.push_back(sample_table(context, i, samples[i]));
+  SIDEDB_CO_TRY(co_await run_load_tasks(context, std::move(samplings)));
+
   std::vector<Task<Status>> preparations;
   for (size_t table_index = 0; table_index < samples.size(); ++table_index) {
     const std::vector<MapId> maps = context.plan.tables[table_index].table->list_maps();

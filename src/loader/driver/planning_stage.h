@@ -9,7 +9,8 @@ namespace sidedb {
 // the values follow the input's order, and a repeated map task produces the same rows.
 Task<Status> assign_sequence_values(LoadContext& context);
 
-// Samples the input's keys, lets the controller split and spread the shards for them, and plans the partitions.
+// Samples the input, trains its shared symbols, lets the controller split and spread the shards for its keys, and plans
+// the partitions.
 Task<Status> choose_partitions(LoadContext& context);
 
 }  // namespace sidedb

@@ -36,6 +36,12 @@ Result<SplitSample> sample_split(File& file, const SampleSplit& request) {
       }
     }
   }
+  if (request.row_bytes > 0) {
+    const SplitRange row_range{range.begin, std::min(range.begin + request.row_bytes, range.end), range.data_end};
+    SIDEDB_ASSIGN(SplitText text, read_split(file, row_range, kMaximumLookaheadRecords * record_bytes));
+    RecordEncoder encoder(request.split.layout, text);
+    while (!encoder.is_at_end() && encoder.encode_next_record()) sample.rows.emplace_back(encoder.get_row());
+  }
   sample.estimated_row_count = scale_to_split(sample.keys[0].size());
   return sample;
 }

@@ -27,6 +27,13 @@ RecordEncoder::RecordEncoder(const RowLayout& layout, SplitText& text, uint64_t 
       cells_(layout.table->columns.size()),
       keys_(1 + layout.table->indexes.size()) {}
 
+void RecordEncoder::set_coded_columns(const CodedColumns& columns) {
+  for (size_t i = 0; i < cells_.size(); ++i) {
+    const CodedColumn* coded = find_column_entry(columns, layout_.table->columns[i].id);
+    if (coded != nullptr) encoders_.emplace_back(i, coded->encoder);
+  }
+}
+
 Status RecordEncoder::encode_next_record() {
   line_offset_ = skipped_line_count_ + tokenizer_.get_line_offset();
   SIDEDB_ASSIGN(const std::span<const CsvField> fields, tokenizer_.read_record());
@@ -37,11 +44,12 @@ Status RecordEncoder::encode_next_record() {
   SIDEDB_TRY(convert_fields(fields));
   ++record_index_;
 
-  row_.clear();
-  codec_.append_row(row_, cells_);
   for (std::string& key : keys_) key.clear();
   SIDEDB_TRY(codec_.append_primary_key(keys_[0], cells_));
   for (size_t i = 1; i < keys_.size(); ++i) SIDEDB_TRY(codec_.append_index_key(keys_[i], i - 1, cells_, keys_[0]));
+  for (const auto& [index, encoder] : encoders_) cells_[index].bytes = encoder->encode_string(cells_[index].bytes);
+  row_.clear();
+  codec_.append_row(row_, cells_);
   return Ok{};
 }
 

@@ -4,6 +4,7 @@
 #include "loader/csv/csv_split.h"
 #include "loader/csv/csv_tokenizer.h"
 #include "loader/input/row_layout.h"
+#include "storage/shared_symbols.h"
 #include "types/table_codec.h"
 
 namespace sidedb {
@@ -13,6 +14,9 @@ class RecordEncoder {
  public:
   // Both arguments must outlive the encoder, which modifies text. layout.sources has one element per column.
   RecordEncoder(const RowLayout& layout, SplitText& text, uint64_t first_record_index = 0);
+
+  // From now on, the rows hold coded strings in these columns.
+  void set_coded_columns(const CodedColumns& columns);
 
   bool is_at_end() const { return tokenizer_.is_at_end(); }
   // The error's message names the column and the value, but not the file or the line. No call may follow an error.
@@ -36,6 +40,7 @@ class RecordEncoder {
   CsvTokenizer tokenizer_;
   uint64_t record_index_;
   uint64_t line_offset_ = 0;
+  std::vector<std::pair<size_t, std::shared_ptr<SymbolEncoder>>> encoders_;  // with the indexes of their columns
   CellArena arena_;
   std::vector<Cell> cells_;
   std::string row_;

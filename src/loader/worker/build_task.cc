@@ -50,6 +50,8 @@ class BuildTask {
         builder_(collector_, {.target_segment_bytes = resources.budget.task_bytes / 4}) {}
 
   Task<Result<BuildResult>> run() {
+    SIDEDB_CO_ASSIGN(CodedColumns coded_columns, parse_shared_symbols(request_.shared_symbols));
+    builder_.set_coded_columns(std::move(coded_columns));
     const uint64_t sort_bytes = std::min(request_.size.entry_bytes + request_.size.entry_count * kSortBytesPerEntry,
                                          resources_.budget.get_maximum_sort_bytes());
     Semaphore::Permit memory = co_await resources_.working_memory.acquire(MemoryBudget::get_build_bytes(sort_bytes));

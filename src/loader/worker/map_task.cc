@@ -36,7 +36,8 @@ uint64_t count_records(SplitText& text) {
 }
 
 // Returns each partition's entries, and completes result.
-std::vector<std::string> partition_records(const MapSplit& request, SplitText text, MapResult& result) {
+std::vector<std::string> partition_records(const MapSplit& request, SplitText text, const CodedColumns& coded_columns,
+                                           MapResult& result) {
   const PartitionBoundaries& boundaries = **request.boundaries;
   std::vector<Partitioner> partitioners;
   std::vector<std::string> partitions;
@@ -44,12 +45,13 @@ std::vector<std::string> partition_records(const MapSplit& request, SplitText te
     partitioners.emplace_back(map_boundaries, partitions.size());
     partitions.resize(partitions.size() + map_boundaries.size() + 1);
   }
-  // Unsorted rows spread evenly, and are a little smaller than their text.
+  // Unsorted rows spread evenly, and take about half the size of their text.
   const size_t row_partition_count = boundaries.front().size() + 1;
-  for (size_t i = 0; i < row_partition_count; ++i) partitions[i].reserve(text.bytes.size() / row_partition_count);
+  for (size_t i = 0; i < row_partition_count; ++i) partitions[i].reserve(text.bytes.size() / 2 / row_partition_count);
   result.partition_sizes.resize(partitions.size());
 
   RecordEncoder encoder(request.split.layout, text);
+  encoder.set_coded_columns(coded_columns);
   for (; !encoder.is_at_end(); ++result.record_count) {
     if (const Status status = encoder.encode_next_record(); !status) {
       result.record_error = {encoder.get_line_offset(), status.get_error()};
@@ -68,13 +70,14 @@ std::vector<std::string> partition_records(const MapSplit& request, SplitText te
 
 }  // namespace
 
-MapOutput run_map_task(const MapSplit& request, SplitText text) {
+Result<MapOutput> run_map_task(const MapSplit& request, SplitText text) {
   MapOutput output{{.summary = text.summary, .text_checksum = compute_checksum(text.bytes)}};
   if (!request.boundaries) {
     output.result.record_count = count_records(text);
     return output;
   }
-  std::vector<std::string> partitions = partition_records(request, std::move(text), output.result);
+  SIDEDB_ASSIGN(const CodedColumns coded_columns, parse_shared_symbols(request.shared_symbols));
+  std::vector<std::string> partitions = partition_records(request, std::move(text), coded_columns, output.result);
   std::string block;
   for (size_t i = 0; i < partitions.size(); ++i) {
     const std::string entries = std::move(partitions[i]);

@@ -14,6 +14,6 @@ struct MapOutput {
 };
 
 // Ignores request.text.
-MapOutput run_map_task(const MapSplit& request, SplitText text);
+Result<MapOutput> run_map_task(const MapSplit& request, SplitText text);
 
 }  // namespace sidedb

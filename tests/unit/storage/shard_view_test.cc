@@ -126,6 +126,23 @@ TEST(LruCacheTest, CyclicScanLargerThanTheCacheStillHitsAndStaleValuesAreReplace
   }
 }
 
+TEST_F(ShardViewTest, ConcurrentScansReadEachStripeOnceAndPrefetchNarrowColumns) {
+  const ShardView view{{}, {}, {build_load(0, 100'000, 1, 10)}};
+  const auto scan_column = [&](ColumnId column) {
+    StripeReads reads{{ColumnId(2)}};
+    EXPECT_TRUE(scan_range(view, {{}, kLatest, {column}}, reads));
+    return reads.has_read_disk;
+  };
+  {
+    std::vector<std::jthread> threads(8);
+    for (std::jthread& thread : threads) thread = std::jthread(scan_column, ColumnId(1));
+  }
+  const size_t stripe_count = view.runs[0]->segments[0]->get_metadata().stripes.size();
+  EXPECT_EQ(cache->stripe_columns.get_miss_count(), 2 * stripe_count);
+  EXPECT_FALSE(scan_column(ColumnId(2)));
+  EXPECT_TRUE(scan_column(ColumnId(3)));
+}
+
 TEST_F(ShardViewTest, KnownDictionariesAreSharedAndNotSentAgain) {
   std::vector<KeyedVersion> versions(100);
   for (uint64_t i = 0; i < versions.size(); ++i) {

@@ -1,0 +1,120 @@
+#include "storage/shared_symbols.h"
+
+#include <map>
+#include <set>
+
+#include "storage/page.h"
+#include "storage/page_encoder.h"
+#include "storage/shard_view.h"
+
+namespace sidedb {
+namespace {
+
+// By how much a column may grow because its rows adopt the most common symbols. Beyond it, new ones are trained.
+constexpr double kMaximumGrowth = 0.04;
+
+bool has_only_symbols(const Dictionary* dictionary) {
+  return dictionary != nullptr && dictionary->get_symbol_table() != nullptr && dictionary->get_values().empty();
+}
+
+CodedColumn make_coded_column(ColumnId column, DictionaryPointer dictionary) {
+  std::shared_ptr<SymbolEncoder> encoder = SymbolEncoder::create_encoder(dictionary->list_symbols());
+  return {column, std::move(dictionary), std::move(encoder)};
+}
+
+// The column's size with candidate's symbols over its stored size, in the segment's middle stripe.
+Result<double> measure_size_ratio(const Segment& segment, const CodedColumn& candidate) {
+  const size_t stripe = segment.get_metadata().stripes.size() / 2;
+  const auto* statistics = find_column_entry(segment.get_metadata().stripes[stripe].columns, candidate.column);
+  if (statistics == nullptr) return 1.0;
+  SIDEDB_ASSIGN(const auto pages, segment.read_stripe_pages(stripe));
+  size_t code_count = 0;
+  std::vector<ColumnCell> cells;
+  for (const std::shared_ptr<Page>& page : pages) {
+    SIDEDB_TRY(page->decode_columns({&candidate, 1}));
+    for (size_t row = 0; row < page->get_keys().get_row_count(); ++row) {
+      page->get_cells(row, cells);
+      const ColumnCell* entry = find_column_entry(cells, candidate.column);
+      if (entry != nullptr) code_count += CodedString(entry->cell.bytes).get_code_count();
+    }
+  }
+  return static_cast<double>(code_count * kSymbolCodeBits) / 8 / static_cast<double>(statistics->size_bytes);
+}
+
+// segments is in descending order of row count. Returns nullopt if the column needs new symbols or none.
+Result<std::optional<CodedColumn>> choose_column_symbols(std::span<const Segment* const> segments, ColumnId column) {
+  uint64_t total_row_count = 0;
+  std::map<uint64_t, std::pair<uint64_t, const Dictionary*>> row_counts;  // by dictionary id
+  for (const Segment* segment : segments) {
+    total_row_count += segment->get_summary().row_count;
+    if (const Dictionary* dictionary = segment->find_dictionary(column); has_only_symbols(dictionary)) {
+      row_counts.try_emplace(dictionary->get_id(), 0, dictionary).first->second.first +=
+          segment->get_summary().row_count;
+    }
+  }
+  const auto [id, use] =
+      *std::ranges::max_element(row_counts, {}, [](const auto& entry) { return entry.second.first; });
+  const auto [row_count, dictionary] = use;
+  CodedColumn candidate = make_coded_column(column, Dictionary::parse_bytes(std::string(dictionary->get_bytes())));
+
+  const auto other = std::ranges::find_if(segments, [&](const Segment* segment) {
+    return segment->find_dictionary(column) == nullptr || segment->find_dictionary(column)->get_id() != id;
+  });
+  if (other != segments.end()) {
+    SIDEDB_ASSIGN(const double size_ratio, measure_size_ratio(**other, candidate));
+    const double other_share = 1 - static_cast<double>(row_count) / static_cast<double>(total_row_count);
+    if (other_share * (size_ratio - 1) > kMaximumGrowth) return std::optional<CodedColumn>();
+  }
+  return std::optional(std::move(candidate));
+}
+
+}  // namespace
+
+std::vector<StoredDictionary> train_shared_symbols(std::span<const std::string> rows) {
+  PageEncoder encoder;
+  for (const std::string& row : rows) {
+    encoder.add_version({}, {});
+    if (!encoder.add_row(row)) return {};
+  }
+  encoder.prepare_columns();
+  std::vector<StoredDictionary> dictionaries = encoder.serialize_dictionaries();
+  std::erase_if(dictionaries, [](const StoredDictionary& stored) {
+    return !has_only_symbols(Dictionary::parse_bytes(stored.bytes).get());
+  });
+  return dictionaries;
+}
+
+Result<CodedColumns> parse_shared_symbols(std::span<const StoredDictionary> dictionaries) {
+  CodedColumns columns;
+  for (const auto& [column, bytes] : dictionaries) {
+    DictionaryPointer dictionary = Dictionary::parse_bytes(bytes);
+    if (!has_only_symbols(dictionary.get()) || column <= (columns.empty() ? kKeyColumn : columns.back().column)) {
+      return make_error(ErrorCode::kDataCorrupted, "the shared symbols of column {} are invalid", column);
+    }
+    columns.push_back(make_coded_column(column, std::move(dictionary)));
+  }
+  return columns;
+}
+
+Result<CodedColumns> choose_shared_symbols(const ShardView& view) {
+  std::vector<const Segment*> segments;
+  std::set<ColumnId> compressed_columns;
+  for (const RunPointer& run : view.runs) {
+    for (const SegmentPointer& segment : run->find_segments(view.range)) {
+      segments.push_back(segment.get());
+      for (const StoredDictionary& stored : segment->get_metadata().dictionaries) {
+        if (has_only_symbols(segment->find_dictionary(stored.column))) compressed_columns.insert(stored.column);
+      }
+    }
+  }
+  std::ranges::stable_sort(segments, std::greater(),
+                           [](const Segment* segment) { return segment->get_summary().row_count; });
+  CodedColumns columns;
+  for (const ColumnId column : compressed_columns) {
+    SIDEDB_ASSIGN(std::optional<CodedColumn> chosen, choose_column_symbols(segments, column));
+    if (chosen) columns.push_back(*std::move(chosen));
+  }
+  return columns;
+}
+
+}  // namespace sidedb

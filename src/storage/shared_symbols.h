@@ -1,0 +1,33 @@
+// Symbol tables that many segments share. A byte string of their columns is compressed once, into a *coded string* of
+// 16-bit codes, and passes through shuffles and compactions in that form. See journal/shared-symbols.md.
+#pragma once
+
+#include "common/result.h"
+#include "storage/dictionary.h"
+#include "storage/segment_metadata.h"
+#include "storage/symbol_encoder.h"
+
+namespace sidedb {
+
+struct ShardView;
+
+struct CodedColumn {
+  ColumnId column;
+  DictionaryPointer dictionary;  // it has symbols and no values
+  std::shared_ptr<SymbolEncoder> encoder;
+};
+
+// Ascending by column. Not thread-safe, because of the encoders.
+using CodedColumns = std::vector<CodedColumn>;
+
+// The dictionaries of the columns that a segment of rows would compress with symbols. rows have the format of
+// common/row.h.
+std::vector<StoredDictionary> train_shared_symbols(std::span<const std::string> rows);
+
+// kDataCorrupted unless dictionaries ascend and each has symbols and no values.
+Result<CodedColumns> parse_shared_symbols(std::span<const StoredDictionary> dictionaries);
+
+// Per column, the symbols that most rows of the view's runs use, unless they suit the other rows badly. Blocks.
+Result<CodedColumns> choose_shared_symbols(const ShardView& view);
+
+}  // namespace sidedb
