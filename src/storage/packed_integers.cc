@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "storage/bit_unpacking.h"
+
 namespace sidedb {
 namespace {
 
@@ -14,7 +16,9 @@ constexpr uint32_t kMaximumPackedWidth = 56;
 constexpr uint8_t kFullWidthCode = 0x3f;
 constexpr uint8_t kHasDivisor = 0x40;
 constexpr uint8_t kHasSlope = 0x80;
-constexpr size_t kGroupSize = 8;  // values that end at a byte boundary, whatever their width is
+constexpr size_t kMaximumUnpackedCount = 1024;
+// A selection of fewer than one in this many rows locates its values instead of unpacking all.
+constexpr size_t kSparseSelectionRatio = 8;
 
 struct ValueRange {
   int64_t minimum = INT64_MAX;
@@ -65,22 +69,6 @@ void append_bits(std::string& output, std::span<const int64_t> values, uint64_t 
   output.resize(begin + size);
 }
 
-template <uint32_t Width, typename Output>
-void unpack_groups(const char* data, size_t group_count, uint64_t base, uint64_t divisor, Output* output) {
-  for (; group_count > 0; --group_count, data += Width, output += kGroupSize) {
-#pragma GCC unroll 8
-    for (uint32_t i = 0; i < kGroupSize; ++i) {
-      const uint64_t packed = load_fixed<uint64_t>(data + i * Width / 8) >> i * Width % 8;
-      output[i] = static_cast<Output>(base + divisor * (packed & ((uint64_t{1} << Width) - 1)));
-    }
-  }
-}
-
-template <typename Output>
-constexpr auto kUnpackFunctions = []<uint32_t... Widths>(std::integer_sequence<uint32_t, Widths...>) {
-  return std::array{&unpack_groups<Widths, Output>...};
-}(std::make_integer_sequence<uint32_t, 33>());
-
 }  // namespace
 
 void append_packed_integers(std::string& output, std::span<int64_t> values) {
@@ -126,24 +114,33 @@ PackedIntegers::PackedIntegers(ByteReader& reader, size_t count) {
 template <typename Output>
 void PackedIntegers::decode_into(RowSelection rows, Output* output) const {
   const PackedIntegers array = *this;  // a local copy cannot alias output, so it stays in registers
-  if (is_constant()) {
+  if (rows.count == 0) return;
+  const size_t end_row = rows.get_row(rows.count - 1) + 1;
+  if (width_ == 0 && rows.indexes == nullptr) {
+    for (uint64_t i = 0, value = array.base_; i < rows.count; ++i, value += array.slope_)
+      output[i] = static_cast<Output>(value);
+  } else if (is_constant()) {
     std::fill_n(output, rows.count, static_cast<Output>(base_));
-  } else if (rows.indexes != nullptr && slope_ == 0) {
-    for (size_t i = 0; i < rows.count; ++i) {
-      output[i] = static_cast<Output>(array.base_ + array.divisor_ * array.get_packed_value(rows.indexes[i]));
-    }
-  } else if (rows.indexes != nullptr) {
-    for (size_t i = 0; i < rows.count; ++i) output[i] = static_cast<Output>(array.get_value(rows.indexes[i]));
+  } else if (width_ == 0 || width_ > kMaximumNarrowWidth ||
+             end_row > std::min(kMaximumUnpackedCount, rows.count * kSparseSelectionRatio)) {
+    for (size_t i = 0; i < rows.count; ++i) output[i] = static_cast<Output>(array.get_value(rows.get_row(i)));
   } else {
-    size_t index = 0;
-    if (width_ < kUnpackFunctions<Output>.size()) {
-      kUnpackFunctions<Output>[width_](data_, rows.count / kGroupSize, base_, divisor_, output);
-      index = rows.count - rows.count % kGroupSize;
-    }
+    uint32_t packed[kMaximumUnpackedCount];
+    unpack_narrow_values(data_, width_, end_row, packed);
+    const auto write_values = [&](auto get_value) {
+      if (rows.indexes == nullptr) {
+        for (size_t row = 0; row < rows.count; ++row) output[row] = static_cast<Output>(get_value(row));
+      } else {
+        for (size_t i = 0; i < rows.count; ++i) output[i] = static_cast<Output>(get_value(rows.indexes[i]));
+      }
+    };
     if (array.slope_ != 0) {
-      for (size_t i = 0; i < index; ++i) output[i] = static_cast<Output>(output[i] + array.slope_ * i);
+      write_values([&](size_t row) { return array.base_ + array.slope_ * row + array.divisor_ * packed[row]; });
+    } else if (array.divisor_ != 1) {
+      write_values([&](size_t row) { return array.base_ + array.divisor_ * packed[row]; });
+    } else {
+      write_values([&](size_t row) { return array.base_ + packed[row]; });
     }
-    for (; index < rows.count; ++index) output[index] = static_cast<Output>(array.get_value(index));
   }
 }
 

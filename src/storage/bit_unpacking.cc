@@ -1,0 +1,61 @@
+#include "storage/bit_unpacking.h"
+
+#include <immintrin.h>
+
+#include <array>
+
+#include "common/bytes.h"
+
+namespace sidedb {
+namespace {
+
+// A group's values 0 to 3 are in the first 16-byte lane, which is loaded from the group's start, and 4 to 7 in the
+// second. A group of at most 8 bytes is loaded into both.
+constexpr uint32_t get_second_lane_offset(uint32_t width) { return width <= 8 ? 0 : width / 2; }
+
+struct GroupLayout {
+  std::array<uint8_t, 32> byte_indexes;  // the 4 bytes that cover each value, within its lane
+  std::array<uint32_t, kUnpackingGroupSize> shifts;
+};
+
+constexpr auto kGroupLayouts = [] {
+  std::array<GroupLayout, kMaximumNarrowWidth + 1> layouts{};
+  for (uint32_t width = 1; width <= kMaximumNarrowWidth; ++width) {
+    for (uint32_t i = 0; i < kUnpackingGroupSize; ++i) {
+      const uint32_t first_byte = i * width / 8 - (i < 4 ? 0 : get_second_lane_offset(width));
+      for (uint32_t byte = 0; byte < 4; ++byte) layouts[width].byte_indexes[i * 4 + byte] = first_byte + byte;
+      layouts[width].shifts[i] = i * width % 8;
+    }
+  }
+  return layouts;
+}();
+
+// Returns the number of values written. The two 16-byte loads of a wide group may reach 12 bytes beyond it, so they
+// are used only where 4 more values follow.
+[[gnu::target("avx2")]] size_t unpack_groups(const char* data, uint32_t width, size_t count, uint32_t* output) {
+  const __m256i byte_indexes = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(&kGroupLayouts[width].byte_indexes));
+  const __m256i shifts = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(&kGroupLayouts[width].shifts));
+  const __m256i mask = _mm256_set1_epi32((1 << width) - 1);
+  const size_t margin = width <= 8 ? 1 : kUnpackingGroupSize + 4;
+  size_t index = 0;
+  for (; index + margin <= count; index += kUnpackingGroupSize, data += width) {
+    const __m256i bytes =
+        width <= 8 ? _mm256_set1_epi64x(load_fixed<int64_t>(data))
+                   : _mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(data + get_second_lane_offset(width)),
+                                         reinterpret_cast<const __m128i*>(data));
+    const __m256i values = _mm256_and_si256(_mm256_srlv_epi32(_mm256_shuffle_epi8(bytes, byte_indexes), shifts), mask);
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(output + index), values);
+  }
+  return index;
+}
+
+}  // namespace
+
+void unpack_narrow_values(const char* data, uint32_t width, size_t count, uint32_t* output) {
+  size_t index = __builtin_cpu_supports("avx2") ? unpack_groups(data, width, count, output) : 0;
+  for (; index < count; ++index) {
+    output[index] = load_fixed<uint32_t>(data + index * width / 8) >> index * width % 8 & ((1u << width) - 1);
+  }
+}
+
+}  // namespace sidedb

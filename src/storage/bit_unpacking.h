@@ -1,0 +1,17 @@
+// Unpacks narrow bit-packed integers, with AVX2 where the processor has it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace sidedb {
+
+// One unaligned 4-byte load covers a value of this width.
+constexpr uint32_t kMaximumNarrowWidth = 25;
+constexpr size_t kUnpackingGroupSize = 8;  // values that end at a byte boundary, whatever their width is
+
+// data holds at least count values of 1 to kMaximumNarrowWidth bits, followed by 8 readable bytes. output has room for
+// count, rounded up to a multiple of kUnpackingGroupSize.
+void unpack_narrow_values(const char* data, uint32_t width, size_t count, uint32_t* output);
+
+}  // namespace sidedb
