@@ -10,8 +10,8 @@ namespace {
 
 using duckdb::PhysicalType;
 
-// A scan thread alternates between the few segments that overlap at its position.
-constexpr size_t kMaximumCachedDictionaries = 32;
+// A scan thread alternates between the few segments that overlap at its position on each page server.
+constexpr size_t kMaximumCachedDictionaries = 128;
 
 template <typename T, typename Function>
 void transform_integers(std::span<const int64_t> integers, duckdb::Vector& vector, size_t offset, Function convert) {

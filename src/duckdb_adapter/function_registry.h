@@ -23,6 +23,7 @@ void register_datetime_functions(duckdb::ExtensionLoader& loader);
 void register_shared_functions(duckdb::ExtensionLoader& loader);
 void register_jsonb_operators(duckdb::ExtensionLoader& loader);
 void register_dense_join_rule(duckdb::ExtensionLoader& loader);
+void register_group_dictionary_rule(duckdb::ExtensionLoader& loader);
 
 // A function that is computed row by row, as Result<Value> compute(std::span<const Value>, TimeZone).
 template <typename Function>

@@ -79,6 +79,7 @@ void prepare_database(duckdb::DuckDB& database) {
   register_shared_functions(loader);
   register_jsonb_operators(loader);
   register_dense_join_rule(loader);
+  register_group_dictionary_rule(loader);
   register_table_scan(loader);
   disable_table_functions(loader);
   const QueryRequest request;

@@ -168,6 +168,24 @@ TEST_F(QueryEngineTest, FiltersMatchTheModelOnOverlappingRuns) {
   }
 }
 
+// GROUPING SETS are not rewritten, so they give DuckDB's own answer. The wider groupings overflow the dictionary.
+TEST_F(QueryEngineTest, GroupDictionariesDoNotChangeResults) {
+  for (uint64_t lsn = 1; lsn <= 5; ++lsn) add_run(lsn, lsn == 2 ? 2500 : 7);
+  engine = *QueryEngine::create({1, 256 << 20, testing::TempDir()});
+  for (const std::string_view groups :
+       {"category", "amount", "id", "address", "nullif(id / 2, 9000)", "category, amount / 100", "amount > 0, category",
+        "address, category", "id / 9000, category, amount IS NULL, substr(address, 1, 1)"}) {
+    const auto list_groups = [&](const std::string& grouping) {
+      return *fetch_column(*create_query(fmt::format(
+          "SELECT concat_ws('|', {0}, count(*), sum(amount)) FROM items GROUP BY {1} HAVING count(*) < 20000", groups,
+          grouping)));
+    };
+    const Rows expected = list_groups(fmt::format("GROUPING SETS (({}), ())", groups));
+    EXPECT_GT(expected.size(), 7);
+    EXPECT_TRUE(list_groups(std::string(groups)) == expected) << groups;
+  }
+}
+
 TEST_F(QueryEngineTest, GroupsMatchTheModelAcrossDictionaries) {
   add_run(1, 5);
   add_run(2, 40);
