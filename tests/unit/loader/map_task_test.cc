@@ -22,7 +22,7 @@ class MapTaskTest : public LoaderFixture {
 
   MapOutput map_split(const InputSplit& split, PartitionBoundaries boundaries = {{}, {}}) {
     const MapSplit request{.split = split, .boundaries = std::make_shared<PartitionBoundaries>(std::move(boundaries))};
-    return run_map_task(request, *read_split(*open_file(split.file->path), split.range));
+    return *run_map_task(request, *read_split(*open_file(split.file->path), split.range));
   }
 
   // "line offset: message" of the first invalid record.
