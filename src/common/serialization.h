@@ -18,6 +18,8 @@
 namespace sidedb {
 namespace serialization_detail {
 
+constexpr size_t kLargeStringBytes = size_t{16} << 10;
+
 template <typename T, template <typename...> class Template>
 constexpr bool kIsInstance = false;
 template <template <typename...> class Template, typename... Arguments>
@@ -47,6 +49,8 @@ void append_serialized(std::string& output, const T& value) {
   } else if constexpr (requires { typename T::StrongValue; }) {
     append_varint(output, value.value);
   } else if constexpr (std::is_same_v<T, std::string>) {
+    // Leaves room for the next fields, which would otherwise move a large string again.
+    if (value.size() >= serialization_detail::kLargeStringBytes) output.reserve(output.size() + value.size() * 9 / 8);
     append_length_prefixed(output, value);
   } else if constexpr (kIsInstance<T, std::optional>) {
     append_varint(output, value.has_value());

@@ -1,5 +1,7 @@
 #include "runtime/frame_connection.h"
 
+#include <absl/strings/resize_and_overwrite.h>
+
 #include "common/bytes.h"
 #include "runtime/rpc.h"
 
@@ -9,6 +11,7 @@ namespace {
 constexpr uint16_t kFrameMagic = 0xdb51;
 constexpr uint8_t kRpcFormatVersion = 1;
 constexpr size_t kCongestionBytes = size_t{64} << 20;
+constexpr size_t kMaximumCopiedPayloadBytes = size_t{128} << 10;
 constexpr size_t kRetainedOutputBytes = size_t{64} << 10;
 
 struct FrameHeader {
@@ -35,18 +38,26 @@ void FrameConnection::attach_stream(std::unique_ptr<Stream> stream) {
   start_writer();
 }
 
-void FrameConnection::queue_frame(const Frame& frame) {
+void FrameConnection::queue_frame(Frame frame) {
   if (is_closed_) return;
   append_fixed(queued_output_, FrameHeader{.is_error = frame.is_error,
                                            .payload_size = static_cast<uint32_t>(frame.payload.size()),
                                            .call_id = frame.call_id,
                                            .method_id = frame.method_id,
                                            .checksum = compute_frame_checksum(frame)});
-  queued_output_ += frame.payload;
+  if (frame.payload.size() <= kMaximumCopiedPayloadBytes) {
+    queued_output_ += frame.payload;
+  } else {
+    queued_buffer_bytes_ += queued_output_.size() + frame.payload.size();
+    queued_buffers_.push_back(std::exchange(queued_output_, {}));
+    queued_buffers_.push_back(std::move(frame.payload));
+  }
   start_writer();
 }
 
-bool FrameConnection::is_congested() const { return !is_closed_ && queued_output_.size() > kCongestionBytes; }
+bool FrameConnection::is_congested() const {
+  return !is_closed_ && queued_buffer_bytes_ + queued_output_.size() > kCongestionBytes;
+}
 
 void FrameConnection::close() {
   is_closed_ = true;
@@ -54,7 +65,7 @@ void FrameConnection::close() {
 }
 
 void FrameConnection::start_writer() {
-  if (is_writing_ || !stream_ || queued_output_.empty()) return;
+  if (is_writing_ || !stream_ || !has_queued_output()) return;
   is_writing_ = true;
   spawn(write_queued_frames(shared_from_this()));
 }
@@ -62,9 +73,15 @@ void FrameConnection::start_writer() {
 Task<> FrameConnection::write_queued_frames(std::shared_ptr<FrameConnection> self) {
   co_await yield_to_loop();
   std::string output;
-  while (!self->is_closed_ && !self->queued_output_.empty()) {
-    output.clear();
-    output.swap(self->queued_output_);
+  while (!self->is_closed_ && self->has_queued_output()) {
+    if (self->queued_buffers_.empty()) {
+      output.clear();
+      output.swap(self->queued_output_);
+    } else {
+      output = std::move(self->queued_buffers_.front());
+      self->queued_buffers_.pop_front();
+      self->queued_buffer_bytes_ -= output.size();
+    }
     if (!co_await self->stream_->write(output)) self->close();
   }
   // Keep a small buffer for the next frames; a process has too many connections to keep large ones.
@@ -99,7 +116,8 @@ Task<Result<Frame>> FrameConnection::read_frame() {
     co_return make_error(ErrorCode::kProtocolViolation, "the peer does not speak version {} of the RPC protocol",
                          kRpcFormatVersion);
   }
-  Frame frame{header.call_id, header.method_id, header.is_error != 0, std::string(header.payload_size, '\0')};
+  Frame frame{header.call_id, header.method_id, header.is_error != 0};
+  absl::StringResizeAndOverwrite(frame.payload, header.payload_size, [](char*, size_t size) { return size; });
   SIDEDB_CO_TRY(co_await read_exactly(frame.payload));
   if (header.checksum != compute_frame_checksum(frame)) {
     co_return make_error(ErrorCode::kProtocolViolation, "an RPC message of {} bytes has a wrong checksum",

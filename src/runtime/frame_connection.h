@@ -1,6 +1,7 @@
 // The framing of RPC messages on a stream. Internal to the RPC layer.
 #pragma once
 
+#include <list>
 #include <memory>
 
 #include "runtime/network.h"
@@ -19,7 +20,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
  public:
   // Frames may be queued before a stream is attached.
   void attach_stream(std::unique_ptr<Stream> stream);
-  void queue_frame(const Frame& frame);
+  void queue_frame(Frame frame);
   // Needs a stream. One call at a time.
   Task<Result<Frame>> read_frame();
   void close();
@@ -29,6 +30,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   bool is_congested() const;
 
  private:
+  bool has_queued_output() const { return !queued_buffers_.empty() || !queued_output_.empty(); }
   void start_writer();
   static Task<> write_queued_frames(std::shared_ptr<FrameConnection> self);
   Task<Status> read_exactly(std::span<char> destination);
@@ -36,6 +38,9 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   std::unique_ptr<Stream> stream_;
   bool is_closed_ = false;
   bool is_writing_ = false;
+  // They precede queued_output_. A large payload is queued here as it is, instead of being copied.
+  std::list<std::string> queued_buffers_;
+  size_t queued_buffer_bytes_ = 0;
   std::string queued_output_;
   std::string input_buffer_ = std::string(size_t{16} << 10, '\0');
   std::string_view unread_input_;  // into input_buffer_
