@@ -3,36 +3,69 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <ranges>
+#include <set>
 
 namespace sidedb {
 namespace {
 
-// Per shard, the replica whose server has the fewest shards so far. Older shards choose first, so that a split changes
-// few choices and the servers' caches stay useful.
-std::vector<uint32_t> choose_replicas(std::span<const Shard> shards) {
-  std::vector<size_t> order(shards.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](size_t index) { return shards[index].id; });
-  std::map<std::string_view, size_t> shard_counts;
-  std::vector<uint32_t> replica_indexes(shards.size());
-  for (const size_t index : order) {
-    const std::vector<NodeName>& replicas = shards[index].replicas;
-    const auto chosen = std::ranges::min_element(replicas, {}, [&](const auto& name) { return shard_counts[name]; });
-    ++shard_counts[*chosen];
-    replica_indexes[index] = chosen - replicas.begin();
+// Assigns each shard to one of its replicas, so that the busiest server has as few as possible. Older shards are
+// assigned first and moved only when necessary, so that a split changes few choices and caches stay useful.
+class ReplicaAssignment {
+ public:
+  explicit ReplicaAssignment(std::span<const Shard> shards) : shards_(shards), replica_indexes_(shards.size()) {
+    for (const Shard& shard : shards) {
+      for (const NodeName& server : shard.replicas) shards_by_server_.try_emplace(server);
+    }
+    shards_per_server_ = shards.size() / shards_by_server_.size();
+    std::vector<size_t> order(shards.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, {}, [&](size_t index) { return shards[index].id; });
+    for (const size_t index : order) {
+      for (std::set<std::string_view> visited_servers; !try_assign_shard(index, visited_servers);) ++shards_per_server_;
+    }
   }
-  return replica_indexes;
-}
+
+  uint32_t get_replica_index(const Shard& shard) const { return replica_indexes_[&shard - shards_.data()]; }
+
+ private:
+  // Searches for an augmenting path: a full server may pass one of its shards on to another replica.
+  bool try_assign_shard(size_t index, std::set<std::string_view>& visited_servers) {
+    const std::vector<NodeName>& replicas = shards_[index].replicas;
+    for (uint32_t i = 0; i < replicas.size(); ++i) {
+      std::vector<size_t>& assigned = shards_by_server_[replicas[i]];
+      if (assigned.size() == shards_per_server_) continue;
+      assigned.push_back(index);
+      replica_indexes_[index] = i;
+      return true;
+    }
+    for (uint32_t i = 0; i < replicas.size(); ++i) {
+      if (!visited_servers.insert(replicas[i]).second) continue;
+      for (size_t& other : shards_by_server_[replicas[i]] | std::views::reverse) {
+        if (!try_assign_shard(other, visited_servers)) continue;
+        other = index;
+        replica_indexes_[index] = i;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  std::span<const Shard> shards_;
+  std::vector<uint32_t> replica_indexes_;
+  std::map<std::string_view, std::vector<size_t>> shards_by_server_;
+  size_t shards_per_server_ = 0;
+};
 
 }  // namespace
 
 ScanSchedule::ScanSchedule(const ShardMap& shards, const KeyRange& range, uint64_t first_server)
     : next_server_(first_server) {
   if (range.is_empty()) return;
-  const std::vector<uint32_t> replica_indexes = choose_replicas(shards.shards);
+  const ReplicaAssignment assignment(shards.shards);
   std::map<std::string_view, size_t> server_indexes;
   for (const Shard& shard : shards.find_overlapping_shards(range)) {
-    const uint32_t replica_index = replica_indexes[&shard - shards.shards.data()];
+    const uint32_t replica_index = assignment.get_replica_index(shard);
     const auto [entry, is_new] = server_indexes.try_emplace(shard.replicas[replica_index], servers_.size());
     if (is_new) servers_.emplace_back();
     servers_[entry->second].ranges.push_back({intersect_ranges(shard.range, range), replica_index, entry->second});

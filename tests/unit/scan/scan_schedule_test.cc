@@ -31,14 +31,15 @@ std::vector<std::string> read_remaining_ranges(ScanSchedule& schedule) {
 }
 
 TEST(ScanScheduleTest, ServersGetEqualSharesAndAlternate) {
-  const ShardMap map = make_shard_map({{"x", "y"}, {"x", "y"}, {"x", "z"}, {"x", "z"}, {"y", "z"}, {"y", "z"}});
+  const ShardMap map = make_shard_map({{"y", "z"}, {"y", "z"}, {"x", "z"}, {"x", "z"}, {"x", "y"}, {"x", "y"}});
   ScanSchedule schedule(map, {}, 0);
   std::string servers;
   while (const std::optional<ScheduledRange> scheduled = schedule.take_range()) {
     EXPECT_EQ(scheduled->is_first, servers.size() < 3);
     servers += map.find_shard_for_key(scheduled->range.begin).replicas[scheduled->replica_index];
   }
-  EXPECT_EQ(servers, "xyzxyz");
+  EXPECT_EQ(servers.substr(0, 3), servers.substr(3));
+  EXPECT_THAT(servers.substr(3), testing::UnorderedElementsAre('x', 'y', 'z'));
 }
 
 TEST(ScanScheduleTest, ScanContinuesAtTheSharedKeyAndWrapsAround) {
