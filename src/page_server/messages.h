@@ -8,6 +8,7 @@
 #include "catalog/catalog.h"
 #include "page_server/load_manifest.h"
 #include "storage/scan_request.h"
+#include "storage/segment_metadata.h"
 
 namespace sidedb {
 
@@ -101,6 +102,13 @@ struct GetServerReport {
   static constexpr std::string_view kMethod = "page_server.get_server_report";
   using Response = ServerReport;
   Lsn minimum_lsn;
+};
+
+// The shared symbols of the server's largest segment of map, for a load to reuse. Empty if it has none.
+struct GetSharedSymbols {
+  static constexpr std::string_view kMethod = "page_server.get_shared_symbols";
+  using Response = std::vector<StoredDictionary>;
+  MapId map;
 };
 
 // ---- On the bulk address ----

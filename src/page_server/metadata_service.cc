@@ -1,5 +1,7 @@
 #include "page_server/metadata_service.h"
 
+#include "storage/shared_symbols.h"
+
 namespace sidedb {
 namespace {
 
@@ -34,6 +36,20 @@ Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport re
                                estimate_middle_key(replica->contents)});
   }
   co_return report;
+}
+
+Task<Result<GetSharedSymbols::Response>> MetadataService::get_shared_symbols(GetSharedSymbols request) {
+  const ServerViewPointer view = store_.get_view();
+  const Segment* largest = nullptr;
+  for (const ReplicaPointer& replica : view->replicas) {
+    if (replica->map != request.map) continue;
+    for (const RunPointer& run : replica->contents.runs) {
+      for (const SegmentPointer& segment : run->segments) {
+        if (!largest || segment->get_summary().row_count > largest->get_summary().row_count) largest = segment.get();
+      }
+    }
+  }
+  co_return largest ? list_shared_symbols(*largest) : GetSharedSymbols::Response();
 }
 
 bool MetadataService::lacks_sealed_load(const Catalog& catalog, const Replica& replica) const {

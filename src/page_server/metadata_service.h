@@ -16,6 +16,7 @@ class MetadataService {
   Task<Result<ServerProgress>> renew_read_lease(RenewReadLease request);
   Task<Result<std::optional<CatalogPointer>>> get_catalog_at(GetCatalogAt request);
   Task<Result<ServerReport>> get_server_report(GetServerReport request);
+  Task<Result<GetSharedSymbols::Response>> get_shared_symbols(GetSharedSymbols request);
 
  private:
   ServerProgress get_progress() const { return {store_.get_applied_lsn(), checkpointer_.get_flushed_lsn()}; }

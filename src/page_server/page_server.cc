@@ -151,6 +151,7 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::renew_read_lease);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_catalog_at);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_server_report);
+    add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_shared_symbols);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::export_replica);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::release_export);
     add_method(foreground_server_, apply_loop, *this, &PageServer::get_node_status);

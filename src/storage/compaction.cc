@@ -16,13 +16,11 @@ bool may_hold_older_version(const ShardView& view, std::string_view key, Version
   });
 }
 
-Status append_version(std::string_view key, const VersionReference& version, std::vector<ColumnCell>& cells,
-                      SegmentBuilder& output) {
+Status append_version(std::string_view key, const VersionReference& version, SegmentBuilder& output) {
   const auto& [kind, stamp] = version.header;
   if (kind == VersionKind::kTombstone) return output.append_row(key, kind, stamp, {});
   if (version.page == nullptr) return output.append_row(key, kind, stamp, version.memtable_row);
-  version.page->get_cells(version.page_row, cells);
-  return output.append_cells(key, kind, stamp, cells);
+  return output.append_page_row(key, stamp, version.page->get_decoded_page(), version.page_row);
 }
 
 }  // namespace
@@ -39,7 +37,6 @@ Status merge_versions(const ShardView& inputs, const ShardView& others, const Re
                                                                        .on_stripe_read = on_progress,
                                                                        .coded_columns = coded_columns}));
   const Lsn tombstone_limit = std::min(horizons.history, horizons.tombstone);
-  std::vector<ColumnCell> cells;
   size_t memtable_bytes = 0;  // since the last call of on_progress
   while (cursor->has_next_key()) {
     SIDEDB_TRY(cursor->read_next_key());
@@ -56,7 +53,7 @@ Status merge_versions(const ShardView& inputs, const ShardView& others, const Re
           !may_hold_older_version(others, key, stamp)) {
         continue;
       }
-      SIDEDB_TRY(append_version(key, version, cells, output));
+      SIDEDB_TRY(append_version(key, version, output));
     }
     if (memtable_bytes >= kSegmentPartBytes && on_progress) {
       memtable_bytes = 0;

@@ -102,22 +102,23 @@ Result<std::string> Page::read_row(size_t row) const {
 }
 
 Status Page::decode_columns(std::span<const CodedColumn> coded_columns) {
-  decoded_columns_.resize(columns_.size());
-  for (size_t i = 0; i < columns_.size(); ++i) {
-    const ColumnId id = columns_[i].id;
-    SIDEDB_ASSIGN(const ColumnChunk chunk, parse_column(columns_[i]));
-    const ColumnChunk::Slice slice{&chunk, {nullptr, keys_.get_row_count()}};
+  const size_t row_count = keys_.get_row_count();
+  auto decoded = std::make_shared<DecodedPage>(DecodedPage{{}, std::vector<uint32_t>(row_count), owner_});
+  decoded->columns.reserve(columns_.size());
+  for (const Column& column : columns_) {
+    const ColumnId id = column.id;
+    SIDEDB_ASSIGN(const ColumnChunk chunk, parse_column(column));
+    DecodedColumn& cells = decoded->columns.emplace_back(id).cells;
+    const ColumnChunk::Slice slice{&chunk, {nullptr, row_count}};
     const CodedColumn* coded = find_column_entry(coded_columns, id);
-    const bool is_valid = coded != nullptr ? chunk.decode_coded_strings(slice.rows.count, *coded, decoded_columns_[i])
-                                           : ColumnChunk::decode_slices({&slice, 1}, decoded_columns_[i]);
+    const bool is_valid = coded != nullptr ? chunk.decode_coded_strings(row_count, *coded, cells)
+                                           : ColumnChunk::decode_slices({&slice, 1}, cells);
     if (!is_valid) return segment_->make_chunk_error(index_, id);
+    if (!cells.has_kind(CellKind::kBytes)) continue;
+    for (size_t row = 0; row < row_count; ++row) decoded->string_bytes[row] += cells.get_cell(row).bytes.size();
   }
+  decoded_page_ = std::move(decoded);
   return Ok{};
-}
-
-void Page::get_cells(size_t row, std::vector<ColumnCell>& cells) const {
-  cells.resize(columns_.size());
-  for (size_t i = 0; i < columns_.size(); ++i) cells[i] = {columns_[i].id, decoded_columns_[i].get_cell(row)};
 }
 
 }  // namespace sidedb

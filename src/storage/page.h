@@ -3,6 +3,7 @@
 
 #include "runtime/file_system.h"
 #include "storage/column_chunk.h"
+#include "storage/decoded_page.h"
 #include "storage/key_chunk.h"
 #include "storage/segment.h"
 
@@ -33,10 +34,9 @@ class Page {
   // Decodes one row by random access, into the format of common/row.h.
   Result<std::string> read_row(size_t row) const;
 
-  // Decodes all rows at once, for get_cells(). The byte strings of coded_columns become coded strings.
+  // Decodes all rows at once, for get_decoded_page(). The byte strings of coded_columns become coded strings.
   Status decode_columns(std::span<const CodedColumn> coded_columns);
-  // Replaces cells with those of a row. They are valid as long as the page.
-  void get_cells(size_t row, std::vector<ColumnCell>& cells) const;
+  const DecodedPagePointer& get_decoded_page() const { return decoded_page_; }
 
  private:
   // A parsed ColumnChunk is ten times as large, which would add a fifth to a cached page.
@@ -54,7 +54,7 @@ class Page {
   std::string_view bytes_;
   KeyChunk keys_;
   std::vector<Column> columns_;
-  std::vector<DecodedColumn> decoded_columns_;
+  DecodedPagePointer decoded_page_;
 };
 
 }  // namespace sidedb

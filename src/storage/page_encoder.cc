@@ -6,8 +6,10 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kArenaBlockBytes = 256 << 10;
-// What add_cells() counts for a cell besides its byte string: about its size in the format of common/row.h.
+// What add_page_row() counts for a cell besides its byte string: about its size in the format of common/row.h.
 constexpr size_t kRawCellBytes = 3;
+// Bounds the memory of a merge that drops most rows of its pages.
+constexpr size_t kMaximumSourcePages = 32;
 
 }  // namespace
 
@@ -17,13 +19,13 @@ PageEncoder::PageEncoder(CodedColumns coded_columns)
       arena_(arena_block_.get(), kArenaBlockBytes) {}
 
 std::string_view PageEncoder::copy_bytes(std::string_view bytes) {
-  raw_bytes_ += bytes.size();
   char* const copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
   return {copy, bytes.copy(copy, bytes.size())};
 }
 
 void PageEncoder::add_version(std::string_view key, VersionHeader header) {
   raw_offsets_.push_back(raw_bytes_);
+  raw_bytes_ += key.size();
   keys_.push_back(copy_bytes(key));
   headers_.push_back(header);
 }
@@ -51,6 +53,7 @@ bool PageEncoder::seek_column(ColumnId column, size_t& next_index) {
 }
 
 bool PageEncoder::add_row(std::string_view row) {
+  raw_bytes_ += row.size();
   RowReader reader(copy_bytes(row));
   size_t next_index = 0;
   while (reader.read_next()) {
@@ -61,24 +64,51 @@ bool PageEncoder::add_row(std::string_view row) {
   return !reader.has_failed();
 }
 
-bool PageEncoder::add_cells(std::span<const ColumnCell> cells) {
-  size_t next_index = 0;
-  for (const auto& [column, source] : cells) {
-    if (source.kind == CellKind::kAbsent) continue;
-    Cell* const cell = add_cell(column, next_index);
-    if (cell == nullptr) return false;
-    *cell = source;
-    if (source.kind == CellKind::kBytes) cell->bytes = copy_bytes(source.bytes);
-    raw_bytes_ += kRawCellBytes;
+void PageEncoder::add_page_row(const DecodedPagePointer& page, size_t row) {
+  auto source = std::ranges::find(source_pages_, page);
+  if (source == source_pages_.end()) {
+    add_source_page(page);
+    source = source_pages_.end() - 1;
   }
-  return true;
+  page_rows_.emplace_back(keys_.size() - 1, source - source_pages_.begin(), row);
+  raw_bytes_ += page->string_bytes[row] + page->columns.size() * kRawCellBytes;
+}
+
+void PageEncoder::add_source_page(const DecodedPagePointer& page) {
+  if (source_pages_.size() == kMaximumSourcePages) {
+    gather_page_rows();
+    for (const auto& column : columns_) {
+      for (const PageRow& row : page_rows_) {
+        std::string_view& bytes = column->cells[row.buffered_row].bytes;
+        if (!bytes.empty()) bytes = copy_bytes(bytes);
+      }
+    }
+    page_rows_.clear();
+    source_pages_.clear();
+  }
+  source_pages_.push_back(page);
+  for (size_t next_index = 0; const DecodedPage::Column& column : page->columns) {
+    seek_column(column.column, next_index);  // the columns of a page ascend
+    ++next_index;
+  }
+}
+
+void PageEncoder::gather_page_rows() {
+  for (const auto& column : columns_) {
+    column->cells.resize(keys_.size());
+    const DecodedPage::Column* sources[kMaximumSourcePages];
+    for (size_t i = 0; i < source_pages_.size(); ++i)
+      sources[i] = find_column_entry(source_pages_[i]->columns, column->id);
+    Cell* const cells = column->cells.data();
+    for (const auto [buffered_row, page_index, page_row] : page_rows_) {
+      if (sources[page_index] != nullptr) cells[buffered_row] = sources[page_index]->cells.get_cell(page_row);
+    }
+  }
 }
 
 void PageEncoder::prepare_columns() {
-  for (const auto& column : columns_) {
-    column->cells.resize(keys_.size());
-    column->encoder.extend_sample(column->cells);
-  }
+  gather_page_rows();
+  for (const auto& column : columns_) column->encoder.extend_sample(column->cells);
   // The cells of a tombstone are never read. As absent cells, which stand for a default value, they would keep scans
   // from skipping the stripe.
   for (size_t row = 0; row < keys_.size(); ++row) {
@@ -111,6 +141,8 @@ void PageEncoder::encode_page(size_t begin, size_t end, uint64_t page, std::stri
 void PageEncoder::clear_rows() {
   keys_.clear();
   headers_.clear();
+  source_pages_.clear();
+  page_rows_.clear();
   raw_offsets_.clear();
   raw_bytes_ = 0;
   for (const auto& column : columns_) column->cells.clear();

@@ -10,16 +10,16 @@
 
 namespace sidedb {
 
-// Not thread-safe. It copies all keys and cells.
+// Not thread-safe. It copies all keys and encoded rows, and keeps decoded pages alive.
 class PageEncoder {
  public:
   explicit PageEncoder(CodedColumns coded_columns = {});
 
-  // Starts a row, to which add_row() or add_cells() may then add cells.
+  // Starts a row, to which add_row() or add_page_row() may then add cells.
   void add_version(std::string_view key, VersionHeader header);
-  // These return false if the columns are malformed or do not strictly ascend from 1.
+  // Returns false if the columns are malformed or do not strictly ascend from 1.
   bool add_row(std::string_view row);
-  bool add_cells(std::span<const ColumnCell> cells);
+  void add_page_row(const DecodedPagePointer& page, size_t row);
 
   std::span<const std::string_view> get_keys() const { return keys_; }
   std::span<const VersionHeader> get_headers() const { return headers_; }
@@ -46,16 +46,28 @@ class PageEncoder {
     ColumnStatistics statistics;
   };
 
+  // A buffered row whose cells are still in a page.
+  struct PageRow {
+    uint32_t buffered_row;
+    uint16_t page_index;  // in source_pages_
+    uint16_t page_row;
+  };
+
   std::string_view copy_bytes(std::string_view bytes);
   // next_index is the index in columns_ after that of the row's previous cell.
   Cell* add_cell(ColumnId column, size_t& next_index);
   bool seek_column(ColumnId column, size_t& next_index);
+  void add_source_page(const DecodedPagePointer& page);
+  // Moves the cells of page_rows_ to columns_. Their byte strings are valid as long as source_pages_.
+  void gather_page_rows();
 
   CodedColumns coded_columns_;
   std::unique_ptr<char[]> arena_block_;
   std::pmr::monotonic_buffer_resource arena_;
   std::vector<std::string_view> keys_;
   std::vector<VersionHeader> headers_;
+  std::vector<DecodedPagePointer> source_pages_;
+  std::vector<PageRow> page_rows_;
   std::vector<size_t> raw_offsets_;
   size_t raw_bytes_ = 0;
   std::vector<std::unique_ptr<Column>> columns_;  // ascending

@@ -177,11 +177,11 @@ Status SegmentBuilder::append_row(std::string_view key, VersionKind kind, Versio
   return make_error(ErrorCode::kInternalError, "row of key {:?} is malformed", key);
 }
 
-Status SegmentBuilder::append_cells(std::string_view key, VersionKind kind, VersionStamp stamp,
-                                    std::span<const ColumnCell> cells) {
-  SIDEDB_TRY(begin_version(key, {kind, stamp}, !cells.empty()));
-  if (writer_->get_encoder().add_cells(cells)) return Ok{};
-  return make_error(ErrorCode::kInternalError, "columns of key {:?} do not ascend", key);
+Status SegmentBuilder::append_page_row(std::string_view key, VersionStamp stamp, const DecodedPagePointer& page,
+                                       size_t row) {
+  SIDEDB_TRY(begin_version(key, {VersionKind::kRow, stamp}, !page->columns.empty()));
+  writer_->get_encoder().add_page_row(page, row);
+  return Ok{};
 }
 
 Status SegmentBuilder::finish() {

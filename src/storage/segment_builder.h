@@ -8,6 +8,7 @@
 #include "common/result.h"
 #include "common/row.h"
 #include "common/version.h"
+#include "storage/decoded_page.h"
 #include "storage/shared_symbols.h"
 
 namespace sidedb {
@@ -39,11 +40,6 @@ struct SegmentOptions {
   uint32_t target_page_bytes = 16 << 10;  // see journal/page-format.md
 };
 
-struct ColumnCell {
-  ColumnId column;
-  Cell cell;
-};
-
 // Writes one run: zero or more segments with disjoint key ranges. Not thread-safe, but it may move between threads.
 // It holds a few MiB, the largest row, and 8 bytes per key of the current segment. After an error it is unusable.
 class SegmentBuilder {
@@ -58,9 +54,8 @@ class SegmentBuilder {
   // Keys must ascend, and the stamps of one key must strictly descend; any other order is kInternalError. A load
   // passes a zero stamp. row has the format of common/row.h and is copied.
   Status append_row(std::string_view key, VersionKind kind, VersionStamp stamp, std::string_view row);
-  // As append_row(), for cells in ascending column order.
-  Status append_cells(std::string_view key, VersionKind kind, VersionStamp stamp, std::span<const ColumnCell> cells);
-
+  // As append_row(), for a row of a page. The builder may use page until finish().
+  Status append_page_row(std::string_view key, VersionStamp stamp, const DecodedPagePointer& page, size_t row);
   // Completes the current segment, if it has a row. A later append starts another segment.
   Status finish();
 

@@ -12,6 +12,9 @@ namespace {
 
 // By how much a column may grow because its rows adopt the most common symbols. Beyond it, new ones are trained.
 constexpr double kMaximumGrowth = 0.04;
+// Current and new symbols are compared on one in this many rows, which training leaves out.
+constexpr size_t kTestRowStride = 8;
+constexpr size_t kMaximumReusedSizePercent = 108;
 
 bool has_only_symbols(const Dictionary* dictionary) {
   return dictionary != nullptr && dictionary->get_symbol_table() != nullptr && dictionary->get_values().empty();
@@ -22,6 +25,17 @@ CodedColumn make_coded_column(ColumnId column, DictionaryPointer dictionary) {
   return {column, std::move(dictionary), std::move(encoder)};
 }
 
+size_t count_codes(std::span<const std::string_view> rows, const CodedColumn& coded) {
+  size_t code_count = 0;
+  for (const std::string_view row : rows) {
+    for (RowReader reader(row); reader.read_next() && reader.get_column() <= coded.column;) {
+      if (reader.get_column() != coded.column) continue;
+      code_count += CodedString(coded.encoder->encode_string(reader.get_cell().bytes)).get_code_count();
+    }
+  }
+  return code_count;
+}
+
 // The column's size with candidate's symbols over its stored size, in the segment's middle stripe.
 Result<double> measure_size_ratio(const Segment& segment, const CodedColumn& candidate) {
   const size_t stripe = segment.get_metadata().stripes.size() / 2;
@@ -29,14 +43,11 @@ Result<double> measure_size_ratio(const Segment& segment, const CodedColumn& can
   if (statistics == nullptr) return 1.0;
   SIDEDB_ASSIGN(const auto pages, segment.read_stripe_pages(stripe));
   size_t code_count = 0;
-  std::vector<ColumnCell> cells;
   for (const std::shared_ptr<Page>& page : pages) {
     SIDEDB_TRY(page->decode_columns({&candidate, 1}));
-    for (size_t row = 0; row < page->get_keys().get_row_count(); ++row) {
-      page->get_cells(row, cells);
-      const ColumnCell* entry = find_column_entry(cells, candidate.column);
-      if (entry != nullptr) code_count += CodedString(entry->cell.bytes).get_code_count();
-    }
+    const DecodedPage::Column* entry = find_column_entry(page->get_decoded_page()->columns, candidate.column);
+    if (entry == nullptr) continue;
+    for (const std::string_view value : entry->cells.strings) code_count += CodedString(value).get_code_count();
   }
   return static_cast<double>(code_count * kSymbolCodeBits) / 8 / static_cast<double>(statistics->size_bytes);
 }
@@ -70,17 +81,40 @@ Result<std::optional<CodedColumn>> choose_column_symbols(std::span<const Segment
 
 }  // namespace
 
-std::vector<StoredDictionary> train_shared_symbols(std::span<const std::string> rows) {
+std::vector<StoredDictionary> train_shared_symbols(std::span<const std::string> rows, const CodedColumns& current) {
   PageEncoder encoder;
-  for (const std::string& row : rows) {
+  std::vector<std::string_view> test_rows;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (!current.empty() && i % kTestRowStride == 0) {
+      test_rows.push_back(rows[i]);
+      continue;
+    }
     encoder.add_version({}, {});
-    if (!encoder.add_row(row)) return {};
+    if (!encoder.add_row(rows[i])) return {};
   }
   encoder.prepare_columns();
-  std::vector<StoredDictionary> dictionaries = encoder.serialize_dictionaries();
-  std::erase_if(dictionaries, [](const StoredDictionary& stored) {
-    return !has_only_symbols(Dictionary::parse_bytes(stored.bytes).get());
-  });
+
+  std::vector<StoredDictionary> dictionaries;
+  for (const auto& [column, bytes] : encoder.serialize_dictionaries()) {
+    DictionaryPointer dictionary = Dictionary::parse_bytes(bytes);
+    if (!has_only_symbols(dictionary.get())) continue;
+    const CodedColumn* other = find_column_entry(current, column);
+    if (other != nullptr &&
+        count_codes(test_rows, *other) * 100 <=
+            count_codes(test_rows, make_coded_column(column, dictionary)) * kMaximumReusedSizePercent) {
+      dictionary = other->dictionary;
+    }
+    dictionaries.push_back({column, std::string(dictionary->get_bytes())});
+  }
+  return dictionaries;
+}
+
+std::vector<StoredDictionary> list_shared_symbols(const Segment& segment) {
+  std::vector<StoredDictionary> dictionaries;
+  for (const StoredDictionary& stored : segment.get_metadata().dictionaries) {
+    const Dictionary* dictionary = segment.find_dictionary(stored.column);
+    if (has_only_symbols(dictionary)) dictionaries.push_back({stored.column, std::string(dictionary->get_bytes())});
+  }
   return dictionaries;
 }
 

@@ -9,6 +9,7 @@
 
 namespace sidedb {
 
+class Segment;
 struct ShardView;
 
 struct CodedColumn {
@@ -21,8 +22,11 @@ struct CodedColumn {
 using CodedColumns = std::vector<CodedColumn>;
 
 // The dictionaries of the columns that a segment of rows would compress with symbols. rows have the format of
-// common/row.h.
-std::vector<StoredDictionary> train_shared_symbols(std::span<const std::string> rows);
+// common/row.h. A column keeps its symbols in `current` if they are nearly as good as new ones.
+std::vector<StoredDictionary> train_shared_symbols(std::span<const std::string> rows, const CodedColumns& current = {});
+
+// The segment's dictionaries that have symbols and no values.
+std::vector<StoredDictionary> list_shared_symbols(const Segment& segment);
 
 // kDataCorrupted unless dictionaries ascend and each has symbols and no values.
 Result<CodedColumns> parse_shared_symbols(std::span<const StoredDictionary> dictionaries);

@@ -20,7 +20,7 @@ struct VersionReference {
 enum class PageAccess : uint8_t {
   kCached,    // single pages through the cache
   kStreamed,  // whole stripes, bypassing the cache; forward only
-  kDecoded,   // as kStreamed, and Page::get_cells() is available
+  kDecoded,   // as kStreamed, and Page::get_decoded_page() is available
 };
 
 struct CursorOptions {

@@ -3,6 +3,7 @@
 #include "controller/messages.h"
 #include "loader/driver/map_stage.h"
 #include "loader/input/key_sampler.h"
+#include "page_server/messages.h"
 #include "storage/shared_symbols.h"
 
 namespace sidedb {
@@ -17,6 +18,7 @@ constexpr uint64_t kRowSampleBytes = uint64_t{2} << 20;
 constexpr uint64_t kMaximumControllerSampleSize = 4096;
 constexpr uint64_t kSortBytesPerStoredByte = 4;
 constexpr Duration kPrepareShardsTimeout = 30s;
+constexpr Duration kSharedSymbolsTimeout = 1s;
 constexpr Duration kControllerSearchTimeout = 2s;
 
 bool has_sequence_values(const PlannedFile& file) {
@@ -75,13 +77,28 @@ Task<Status> add_split_sample(LoadContext& context, size_t split_index, uint64_t
   co_return Ok{};
 }
 
-// Key columns are left out, because the report of a duplicate key reads them from a shuffled row.
-std::vector<StoredDictionary> train_table_symbols(const Table& table, std::span<const std::string> rows) {
-  std::vector<StoredDictionary> dictionaries = train_shared_symbols(rows);
-  std::erase_if(dictionaries, [&](const StoredDictionary& dictionary) {
-    return std::ranges::count(table.primary_key, dictionary.column, &KeyColumn::column) > 0;
+// Empty after a failure, which only makes a later compaction encode the load's strings again.
+Task<CodedColumns> read_current_symbols(ClusterClients& clients, MapId table) {
+  const CatalogPointer catalog = clients.get_cached_catalog();
+  const ShardMap* map = catalog->find_map(table);
+  if (map == nullptr) co_return {};
+  const Result<const NodeConfig*> server = clients.get_cluster().get_node(map->shards.front().replicas.front());
+  if (!server) co_return {};
+  RpcChannel channel((*server)->get_rpc_address());
+  const auto dictionaries = co_await channel.call(GetSharedSymbols{table}, kSharedSymbolsTimeout);
+  if (!dictionaries) co_return {};
+  const Result<CodedColumns> columns = parse_shared_symbols(*dictionaries);
+  co_return columns ? *columns : CodedColumns();
+}
+
+Task<> train_table_symbols(LoadContext& context, PlannedTable& planned, std::span<const std::string> rows) {
+  const CodedColumns current = co_await read_current_symbols(context.resources.clients, planned.table->id);
+  planned.shared_symbols =
+      co_await run_blocking(context.resources.file_pool, [&] { return train_shared_symbols(rows, current); });
+  // The report of a duplicate key reads the key columns from a shuffled row.
+  std::erase_if(planned.shared_symbols, [&](const StoredDictionary& dictionary) {
+    return std::ranges::count(planned.table->primary_key, dictionary.column, &KeyColumn::column) > 0;
   });
-  return dictionaries;
 }
 
 // Also sets the table's shared_symbols, if it will have several partitions.
@@ -105,9 +122,7 @@ Task<Status> sample_table(LoadContext& context, size_t table_index, TableSample&
   }
   SIDEDB_CO_TRY(co_await run_load_tasks(context, std::move(tasks)));
   for (std::vector<SampledKey>& keys : sample) std::ranges::stable_sort(keys, {}, &SampledKey::key);
-  if (rows.empty()) co_return Ok{};
-  table.shared_symbols =
-      co_await run_blocking(context.resources.file_pool, [&] { return train_table_symbols(*table.table, rows); });
+  if (!rows.empty()) co_await train_table_symbols(context, table, rows);
   co_return Ok{};
 }
 

@@ -110,6 +110,33 @@ TEST_F(SharedSymbolsTest, CompactionTrainsNewSymbolsForDifferentText) {
   expect_rows();
 }
 
+TEST_F(SharedSymbolsTest, TrainingKeepsCurrentSymbolsOnlyForSimilarText) {
+  const auto keeps_symbols = [&](const TextGenerator& make_text) {
+    std::vector<std::string> rows;
+    for (uint64_t key = 1; key < kRowCount; key += 7) rows.push_back(make_text_row(make_text(key)));
+    return train_shared_symbols(rows, coded_columns).at(0).bytes == coded_columns.at(0).dictionary->get_bytes();
+  };
+  EXPECT_TRUE(keeps_symbols(make_optional_address));
+  EXPECT_FALSE(keeps_symbols(make_other_text));
+}
+
+TEST_F(SharedSymbolsTest, MergeThatKeepsFewRowsOfEachPageCopiesTheirStrings) {
+  add_run(1, make_optional_address, /*is_coded=*/true);
+  std::vector<KeyedVersion> tombstones;
+  for (uint64_t key = 0; key < kRowCount; ++key) {
+    if (key % 100 == 0) continue;
+    tombstones.push_back(make_tombstone(key, make_stamp(9)));
+  }
+  options.target_page_bytes = 1 << 10;
+  merge_runs();
+  view.runs.push_back(build_run(tombstones));
+  options.target_page_bytes = 16 << 10;
+  view.runs = {merge_view(view, {}, {Lsn::get_maximum(), Lsn::get_maximum()})};
+  const std::vector<KeyedVersion> rows = *read_all_rows(view);
+  ASSERT_EQ(rows.size(), kRowCount / 100);
+  for (size_t i = 0; i < rows.size(); ++i) ASSERT_EQ(rows[i].version.row, make_text_row(expected_texts[i * 100]));
+}
+
 TEST_F(SharedSymbolsTest, InvalidDictionariesAreRefused) {
   const std::string symbols(coded_columns.at(0).dictionary->get_bytes());
   const std::string_view values[] = {"value"};
