@@ -1,6 +1,6 @@
 // DuckDB finds a row's group without hashing if there is one grouping column and it is a dictionary vector. This rule
-// brings GROUP BY into that form: several columns are combined into one sort key, which is decoded above the aggregate.
-// The dictionary only accelerates: with too many groups the same values arrive as flat vectors.
+// brings a GROUP BY of text into that form: several columns are combined into one sort key, which is decoded above the
+// aggregate. The dictionary only accelerates: with too many groups the same values arrive as flat vectors.
 #include <duckdb/common/types/uuid.hpp>
 #include <duckdb/function/create_sort_key.hpp>
 #include <duckdb/main/config.hpp>
@@ -119,11 +119,10 @@ bool can_encode_groups(const duckdb::LogicalAggregate& aggregate) {
     return call->template Cast<duckdb::BoundAggregateExpression>().IsDistinct();
   };
   const auto lacks_group = [&](const duckdb::GroupingSet& set) { return set.size() != groups.size(); };
-  // Integers hash quickly, so sort keys would gain little for few groups, and lose for many.
-  return (groups.size() == 1 || std::ranges::any_of(groups, is_text)) &&
-         groups.size() <= GroupInterner::kMaximumColumnCount && std::ranges::all_of(groups, is_supported) &&
-         aggregate.grouping_functions.empty() && aggregate.grouping_sets.size() <= 1 &&
-         std::ranges::none_of(aggregate.grouping_sets, lacks_group) &&
+  // DuckDB hashes integers as quickly as they are interned.
+  return std::ranges::any_of(groups, is_text) && groups.size() <= GroupInterner::kMaximumColumnCount &&
+         std::ranges::all_of(groups, is_supported) && aggregate.grouping_functions.empty() &&
+         aggregate.grouping_sets.size() <= 1 && std::ranges::none_of(aggregate.grouping_sets, lacks_group) &&
          std::ranges::none_of(aggregate.expressions, is_distinct);
 }
 

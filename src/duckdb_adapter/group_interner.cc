@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "common/bytes.h"
+
 namespace sidedb {
 namespace {
 
@@ -9,6 +11,7 @@ using duckdb::PhysicalType;
 
 constexpr size_t kMaximumStringBytes = size_t{1} << 20;
 constexpr size_t kSlotsPerValue = 4;
+constexpr size_t kShortStringHashBits = 11;
 constexpr size_t kNumberBits = 16;
 static_assert(GroupInterner::kMaximumGroupCount + STANDARD_VECTOR_SIZE < size_t{1} << kNumberBits);
 
@@ -32,11 +35,28 @@ bool ValueInterner::supports_type(const duckdb::LogicalType& type) {
 
 uint32_t ValueInterner::intern_value(int64_t value) { return integers_.find_or_add(value) + 1; }
 
-uint32_t ValueInterner::intern_value(const duckdb::string_t& value) {
-  const auto [entry, is_new] =
-      strings_.try_emplace(std::string_view(value.GetData(), value.GetSize()), strings_.size() + 1);
-  if (is_new) string_bytes_ += value.GetSize();
+uint32_t ValueInterner::intern_string(std::string_view value) {
+  const auto [entry, is_new] = strings_.try_emplace(value, strings_.size() + 1);
+  if (is_new) string_bytes_ += value.size();
   return entry->second;
+}
+
+// Without a branch on the size, which would be mispredicted. DuckDB pads a short string with zeros to 12 bytes.
+[[gnu::always_inline]] inline uint32_t ValueInterner::intern_value(const duckdb::string_t& value) {
+  const uint32_t size = value.GetSize();
+  const char* const sources[] = {value.GetPrefix(),
+                                 load_fixed<const char*>(value.GetPrefix() + duckdb::string_t::PREFIX_BYTES)};
+  const char* const data = sources[!value.IsInlined()];
+  if (size > sizeof(ShortString::words)) return intern_string({data, size});
+  const uint32_t last_offset = std::max(size, 8u) - 8;
+  const auto load_word = [&](uint32_t offset) { return load_fixed<uint64_t>(data + std::min(offset, last_offset)); };
+  const std::array words{load_word(0), load_word(8), load_word(16), load_word(24)};
+  ShortString& entry = short_strings_[(words[0] * 0x9e3779b97f4a7c15 + (words[1] + words[3]) * 0xc2b2ae3d27d4eb4f) >>
+                                      (64 - kShortStringHashBits)];
+  uint64_t difference = entry.size ^ size;
+  for (size_t i = 0; i < words.size(); ++i) difference |= entry.words[i] ^ words[i];
+  if (difference != 0) entry = {words, size, intern_string({data, size})};
+  return entry.number;
 }
 
 template <typename Value>
@@ -78,6 +98,7 @@ void ValueInterner::intern_values(duckdb::Vector& vector, std::span<uint32_t> nu
     case PhysicalType::INT64:
       return intern_rows<int64_t>(vector, numbers);
     default:
+      short_strings_.resize(size_t{1} << kShortStringHashBits);
       return intern_rows<duckdb::string_t>(vector, numbers);
   }
 }
@@ -91,8 +112,8 @@ bool GroupInterner::intern_groups(duckdb::DataChunk& columns, std::span<uint32_t
     for (size_t row = 0; row < groups.size(); ++row) keys[row] = keys[row] << kNumberBits | groups[row];
   }
   for (size_t row = 0; row < groups.size(); ++row) {
-    groups[row] = groups_.find_or_add(keys[row]);
-    if (groups[row] == group_count_) [[unlikely]] {
+    const uint32_t group = groups[row] = groups_.find_or_add(keys[row]);
+    if (group == group_count_) [[unlikely]] {
       first_rows.push_back(row);
       ++group_count_;
     }

@@ -47,13 +47,22 @@ class ValueInterner {
   size_t get_string_bytes() const { return string_bytes_; }
 
  private:
+  // Its size and four overlapping words identify a string of up to 32 bytes.
+  struct ShortString {
+    std::array<uint64_t, 4> words{};
+    uint32_t size = UINT32_MAX;
+    uint32_t number = 0;
+  };
+
   template <typename Value>
   void intern_rows(duckdb::Vector& vector, std::span<uint32_t> numbers);
   uint32_t intern_value(int64_t value);
   uint32_t intern_value(const duckdb::string_t& value);
+  uint32_t intern_string(std::string_view value);
 
   IntegerInterner integers_;
   absl::flat_hash_map<std::string, uint32_t> strings_;
+  std::vector<ShortString> short_strings_;  // a direct-mapped cache of strings_
   size_t string_bytes_ = 0;
   // For the latest dictionary vector: the number of each entry, or 0 if it is not known yet.
   std::string dictionary_id_;
@@ -73,7 +82,7 @@ class GroupInterner {
  private:
   std::array<ValueInterner, kMaximumColumnCount> columns_;
   IntegerInterner groups_;  // of the values' numbers, at 16 bits each
-  uint32_t group_count_ = 0;
+  size_t group_count_ = 0;
 };
 
 }  // namespace sidedb

@@ -173,8 +173,9 @@ TEST_F(QueryEngineTest, GroupDictionariesDoNotChangeResults) {
   for (uint64_t lsn = 1; lsn <= 5; ++lsn) add_run(lsn, lsn == 2 ? 2500 : 7);
   engine = *QueryEngine::create({1, 256 << 20, testing::TempDir()});
   for (const std::string_view groups :
-       {"category", "amount", "id", "address", "nullif(id / 2, 9000)", "category, amount / 100", "amount > 0, category",
-        "address, category", "id / 9000, category, amount IS NULL, substr(address, 1, 1)"}) {
+       {"category", "address", "nullif(id / 2, 9000)::text", "substr(address, 1, (id % 40 + 40)::int % 40)",
+        "category, amount / 100", "amount > 0, category", "address, category",
+        "id / 9000, category, amount IS NULL, substr(address, 1, 1)"}) {
     const auto list_groups = [&](const std::string& grouping) {
       return *fetch_column(*create_query(fmt::format(
           "SELECT concat_ws('|', {0}, count(*), sum(amount)) FROM items GROUP BY {1} HAVING count(*) < 20000", groups,
