@@ -4,6 +4,7 @@
 
 #include "cli/node_process.h"
 #include "controller/cluster_observer.h"
+#include "runtime/bulk_messages.h"
 
 namespace sidedb {
 namespace {
@@ -15,6 +16,24 @@ Role get_current_role(const NodeConfig& node, const Result<NodeStatus>& status, 
   if (node.role != Role::kPrimary && node.role != Role::kStandby) return node.role;
   if (summary.primary.empty()) return status && status->is_active ? Role::kPrimary : node.role;
   return node.name == summary.primary ? Role::kPrimary : Role::kStandby;
+}
+
+// Empty without an active primary.
+Json describe_bulk_classes(const ClusterSummary& summary) {
+  Json classes = Json::array();
+  for (const auto& [node, status] : summary.statuses) {
+    if (node != summary.primary || !status || !status->is_active) continue;
+    for (const std::string_view name : kBulkClassNames) {
+      const auto get_thousandths = [&](std::string_view metric) {
+        return status->get_metric(fmt::format("bulk_{}_{}", name, metric)) / 1e3;
+      };
+      classes.push_back({{"class", name},
+                         {"demand_threads", get_thousandths("demand_millithreads")},
+                         {"budget_threads", get_thousandths("budget_millithreads")},
+                         {"queue_delay_ms", get_thousandths("queue_delay_us")}});
+    }
+  }
+  return classes;
 }
 
 Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summary) {
@@ -41,6 +60,7 @@ Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summar
           {"staged_bytes", summary.staged_bytes},
           {"shards", summary.shard_count ? Json(*summary.shard_count) : Json()},
           {"under_replicated_shards", summary.shard_count ? Json(summary.under_replicated_shard_count) : Json()},
+          {"bulk_classes", describe_bulk_classes(summary)},
           {"nodes", std::move(nodes)}};
 }
 
@@ -51,7 +71,14 @@ std::string format_value(const Json& value) {
 
 void print_table(const Json& description) {
   for (const auto& [name, value] : description.items()) {
-    if (name != "nodes") fmt::print("{:<25}{}\n", name, format_value(value));
+    if (!value.is_array()) fmt::print("{:<25}{}\n", name, format_value(value));
+  }
+  constexpr std::string_view kClassFormat = "{:<16} {:>14} {:>14} {:>14}\n";
+  fmt::print("\n");
+  fmt::print(kClassFormat, "BULK_CLASS", "DEMAND_THREADS", "BUDGET_THREADS", "QUEUE_DELAY_MS");
+  for (const Json& row : description["bulk_classes"]) {
+    fmt::print(kClassFormat, format_value(row["class"]), format_value(row["demand_threads"]),
+               format_value(row["budget_threads"]), format_value(row["queue_delay_ms"]));
   }
   constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<11} {:>8}  {}\n";
   fmt::print("\n");

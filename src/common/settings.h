@@ -17,6 +17,9 @@ struct Settings {
   // because it helps only if other nodes are kept off these cores.
   uint64_t first_core = 0;
   uint64_t core_count = 0;
+  // 1 runs bulk work at normal priority and without a budget, which makes it faster and transactions much slower. Off
+  // because that breaks the latency promise; turn it on to measure what isolation costs. See journal/isolation.md.
+  uint64_t disable_isolation = 0;
 
   // Log.
   uint64_t primary_lease_ms = 1000;
@@ -27,8 +30,9 @@ struct Settings {
 
   // Primary.
   uint64_t statement_row_budget = 100'000;
-  uint64_t publish_warmup_ms = 5'000;    // before a publish, cached keys are checked against the load for this long
-  uint64_t publish_timeout_ms = 10'000;  // after it, a publish that transactions still block is kLockNotAvailable
+  uint64_t latency_target_percent = 125;  // the p99 beside bulk work that the primary aims for, relative to idle
+  uint64_t publish_warmup_ms = 5'000;     // before a publish, cached keys are checked against the load for this long
+  uint64_t publish_timeout_ms = 10'000;   // after it, a publish that transactions still block is kLockNotAvailable
 
   // Page servers.
   uint64_t read_lease_ms = 10'000;

@@ -13,6 +13,7 @@
 #include "duckdb_adapter/table_scan.h"
 #include "duckdb_adapter/type_mapping.h"
 #include "pgwire/result_limits.h"
+#include "runtime/bulk_pacing.h"
 
 namespace sidedb {
 namespace {
@@ -150,6 +151,8 @@ class DuckdbQuery final : public Query {
       const TimePoint start_time = std::chrono::steady_clock::now();
       if (run_task()) return;
       idle_count = std::chrono::steady_clock::now() - start_time < kIdleCallDuration ? idle_count + 1 : 0;
+      pace_bulk_thread();
+      const BulkThreadWait wait;
       std::this_thread::sleep_for(std::min((idle_count - kIdleCallsWithoutSleep) * kIdleSleepStep, kMaximumIdleSleep));
     }
   }

@@ -14,6 +14,7 @@
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/query_state.h"
 #include "duckdb_adapter/type_mapping.h"
+#include "runtime/bulk_pacing.h"
 #include "sql/parser/parse_nodes.h"
 
 namespace sidedb {
@@ -90,6 +91,7 @@ class ScanThread : public duckdb::LocalTableFunctionState {
   // Moves to the next block with rows that pass the filters. Returns false if there is none.
   bool select_next_rows() {
     while (rows_.empty()) {
+      pace_bulk_thread();
       ++block_;
       while (!batch_ || block_ >= batch_->get_block_count()) {
         if (!read_next_batch()) return false;
@@ -109,6 +111,7 @@ class ScanThread : public duckdb::LocalTableFunctionState {
     batch_.reset();
     block_ = 0;
     is_new_batch_ = true;
+    const BulkThreadWait wait;
     while (!context_.interrupted) {
       if (std::optional<Result<ScanBatchPointer>> batch = scan_.batches->read_batch(kInterruptPollInterval)) {
         batch_ = get_or_throw(*std::move(batch));

@@ -5,6 +5,7 @@
 #include "loader/worker/build_task.h"
 #include "loader/worker/shuffle_store.h"
 #include "log_client/log_reader.h"
+#include "runtime/bulk_gate.h"
 
 namespace sidedb {
 namespace {
@@ -16,15 +17,16 @@ constexpr Duration kCollectionInterval = 3s;
 // Except for the status handler, everything runs on bulk_loop_ and the two pools.
 class Loader : public Node {
  public:
-  Loader(const ClusterConfig& cluster, const NodeConfig& config, Environment& environment)
+  Loader(const ClusterConfig& cluster, const NodeConfig& config, Environment& environment, BulkGate& gate)
       : config_(config),
         file_system_(environment.get_file_system()),
-        bulk_loop_(environment.create_event_loop("loader", Priority::kBulk)),
-        io_pool_(environment.create_thread_pool("loader-io", kIoThreadCount, Priority::kBulk)),
-        resources_{cluster,
-                   MemoryBudget(config.settings),
-                   environment.create_thread_pool("loader-task", config.settings.thread_count, Priority::kBulk),
-                   {file_system_, config.data_directory + "/spill", config.settings.reserved_disk_bytes}},
+        bulk_loop_(environment.create_event_loop("loader", gate.get_priority())),
+        io_pool_(gate.create_thread_pool("loader-io", kIoThreadCount, gate.get_priority(), BulkClass::kLoad)),
+        resources_{
+            cluster,
+            MemoryBudget(config.settings),
+            gate.create_thread_pool("loader-task", config.settings.thread_count, gate.get_priority(), BulkClass::kLoad),
+            {file_system_, config.data_directory + "/spill", config.settings.reserved_disk_bytes}},
         shuffle_store_(resources_.spill_directory, io_pool_, resources_.budget.shuffle_bytes) {}
 
   Status listen() {
@@ -153,7 +155,7 @@ class Loader : public Node {
 }  // namespace
 
 Task<Result<std::unique_ptr<Node>>> start_loader(const ClusterConfig& cluster, const NodeConfig& config) {
-  auto loader = std::make_unique<Loader>(cluster, config, get_environment());
+  auto loader = std::make_unique<Loader>(cluster, config, get_environment(), BulkGate::start_gate(cluster, config));
   SIDEDB_CO_TRY(loader->listen());
   co_return std::unique_ptr<Node>(std::move(loader));
 }

@@ -4,8 +4,10 @@
 //   apply loop                    the log, and every change of the replicas
 //   flush, checkpoint and urgent compaction pools
 //   repair loop, repair pool      file copies between page servers
-//   bulk loop, bulk pool          scans and uploads, at idle priority
+//   bulk loop, scan pool, load pool   scans and uploads, at idle priority
 //   compaction pool               compaction and scrubbing, at idle priority
+//
+// The repair, scan, load and compaction pools go through the bulk gate.
 #include "page_server/page_server.h"
 
 #include "page_server/compactor.h"
@@ -17,6 +19,7 @@
 #include "page_server/row_service.h"
 #include "page_server/scan_service.h"
 #include "page_server/scrubber.h"
+#include "runtime/bulk_gate.h"
 
 namespace sidedb {
 namespace {
@@ -29,19 +32,22 @@ constexpr size_t kFlushThreadCount = 2;
 constexpr size_t kRepairThreadCount = 2;
 
 struct Executors {
-  Executors(Environment& environment, const Settings& settings)
+  Executors(Environment& environment, BulkGate& gate, const Settings& settings)
       : compaction_thread_count(std::max<size_t>(1, settings.thread_count / 2)),
         apply_loop(environment.create_event_loop("apply", Priority::kForeground)),
         repair_loop(environment.create_event_loop("repair", Priority::kForeground)),
-        bulk_loop(environment.create_event_loop("bulk", Priority::kBulk)),
+        bulk_loop(environment.create_event_loop("bulk", gate.get_priority())),
         range_pool(environment.create_thread_pool("range", kRangeThreadCount, Priority::kForeground)),
         flush_pool(environment.create_thread_pool("flush", kFlushThreadCount, Priority::kForeground)),
         checkpoint_pool(environment.create_thread_pool("checkpoint", 1, Priority::kForeground)),
         urgent_compaction_pool(environment.create_thread_pool("urgent-compact", 1, Priority::kForeground)),
         probe_pool(environment.create_thread_pool("probe", 1, Priority::kForeground)),
-        repair_pool(environment.create_thread_pool("repair-work", kRepairThreadCount, Priority::kForeground)),
-        bulk_pool(environment.create_thread_pool("bulk-work", settings.thread_count, Priority::kBulk)),
-        compaction_pool(environment.create_thread_pool("compact", compaction_thread_count, Priority::kBulk)) {
+        repair_pool(
+            gate.create_thread_pool("repair-work", kRepairThreadCount, Priority::kForeground, BulkClass::kRepair)),
+        scan_pool(gate.create_thread_pool("scan", settings.thread_count, gate.get_priority(), BulkClass::kScan)),
+        load_pool(gate.create_thread_pool("load", settings.thread_count, gate.get_priority(), BulkClass::kLoad)),
+        compaction_pool(
+            gate.create_thread_pool("compact", compaction_thread_count, gate.get_priority(), BulkClass::kCompaction)) {
     for (size_t i = 0; i < std::max<size_t>(1, settings.thread_count / 3); ++i) {
       read_loops.push_back(&environment.create_event_loop("read", Priority::kForeground));
     }
@@ -58,7 +64,8 @@ struct Executors {
   Executor& urgent_compaction_pool;
   Executor& probe_pool;
   Executor& repair_pool;
-  Executor& bulk_pool;
+  Executor& scan_pool;
+  Executor& load_pool;
   Executor& compaction_pool;
 };
 
@@ -123,11 +130,11 @@ class PageServer : public Node {
         compactor_(store_, *directory_, checkpointer_),
         transfer_(*directory_, executors.repair_loop, executors.repair_pool),
         exporter_(store_, checkpointer_, flusher_),
-        copier_(cluster, store_, *directory_, checkpointer_, transfer_, executors.bulk_pool),
+        copier_(cluster, store_, *directory_, checkpointer_, transfer_, executors.load_pool),
         staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
-                 executors.bulk_pool),
+                 executors.load_pool),
         row_service_(store_, prepared_loads_, executors.range_pool),
-        scan_service_(store_, prepared_loads_, executors.bulk_pool, executors.probe_pool),
+        scan_service_(store_, prepared_loads_, executors.scan_pool, executors.probe_pool),
         metadata_service_(store_, checkpointer_, prepared_loads_) {}
 
   Status recover_staged_files(const std::vector<std::string>& file_names) { return staging_.recover_files(file_names); }
@@ -257,7 +264,7 @@ Task<Result<std::unique_ptr<Node>>> start_page_server(const ClusterConfig& clust
 
 Task<Result<std::unique_ptr<Node>>> start_page_server_with_log(const ClusterConfig& cluster, const NodeConfig& config,
                                                                LogReaderFactory create_log_reader) {
-  const Executors executors(get_environment(), config.settings);
+  const Executors executors(get_environment(), BulkGate::start_gate(cluster, config), config.settings);
   SIDEDB_CO_ASSIGN(std::unique_ptr<PageServer> server, co_await run_blocking(executors.checkpoint_pool, [&] {
                      return recover_page_server(cluster, config, executors);
                    }));

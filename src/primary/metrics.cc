@@ -15,11 +15,18 @@ void LatencyHistogram::record_latency(Duration latency) {
 void LatencyHistogram::add_to_metrics(std::string_view prefix, MetricValues& metrics) const {
   for (size_t index = 0; index < buckets_.size(); ++index) {
     const uint64_t count = buckets_[index].get_value();
-    if (count == 0) continue;
-    const size_t shift = std::max<size_t>(index >> kMantissaBits, 1) - 1;
-    const uint64_t upper_bound = ((index - (shift << kMantissaBits) + 1) << shift) - 1;
-    metrics[fmt::format("{}{}", prefix, upper_bound)] += count;
+    if (count > 0) metrics[fmt::format("{}{}", prefix, get_upper_bound(index) / 1us)] += count;
   }
+}
+
+void LatencyHistogram::add_to_counts(LatencyCounts& counts) const {
+  counts.resize(buckets_.size());
+  for (size_t index = 0; index < buckets_.size(); ++index) counts[index] += buckets_[index].get_value();
+}
+
+Duration LatencyHistogram::get_upper_bound(size_t bucket) {
+  const size_t shift = std::max<size_t>(bucket >> kMantissaBits, 1) - 1;
+  return std::chrono::microseconds(((bucket - (shift << kMantissaBits) + 1) << shift) - 1);
 }
 
 void LoopMetrics::add_to_metrics(MetricValues& metrics) const {

@@ -5,12 +5,15 @@
 #include <atomic>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "runtime/environment.h"
 
 namespace sidedb {
 
 using MetricValues = std::map<std::string, uint64_t>;
+// The counts of a LatencyHistogram, by bucket.
+using LatencyCounts = std::vector<uint64_t>;
 
 // One thread adds to it; any thread reads it.
 class Counter {
@@ -28,10 +31,19 @@ class LatencyHistogram {
   void record_latency(Duration latency);
   // Adds the count of each bucket that is not empty to the metric named prefix plus the bucket's greatest value.
   void add_to_metrics(std::string_view prefix, MetricValues& metrics) const;
+  void add_to_counts(LatencyCounts& counts) const;
+  // The greatest latency in bucket.
+  static Duration get_upper_bound(size_t bucket);
 
  private:
   static constexpr int kMantissaBits = 5;
   std::array<Counter, (64 - kMantissaBits) << kMantissaBits> buckets_;
+};
+
+// The totals of all loops.
+struct ForegroundLatencies {
+  LatencyCounts requests;
+  LatencyCounts commits;
 };
 
 struct LoopMetrics {
@@ -45,6 +57,7 @@ struct LoopMetrics {
   Counter publish_probes;
   Counter publish_delayed_transactions;
   LatencyHistogram commit_latency;
+  LatencyHistogram request_latency;  // from the first statement of a round trip until its replies may be sent
 
   void add_to_metrics(MetricValues& metrics) const;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "pgwire/wire_server.h"
+#include "primary/bulk_governor.h"
 #include "primary/transaction_engine.h"
 #include "runtime/rpc.h"
 #include "sql/sql_session.h"
@@ -16,12 +17,15 @@ class Primary final : public PrimaryNode {
   Primary(const ClusterConfig& cluster, const NodeConfig& config)
       : cluster_(cluster),
         config_(config),
+        governor_(cluster, config.settings),
         wire_server_({.create_handler = [this](SessionContext& connection) { return create_handler(connection); }}) {}
 
   Status start() {
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
     rpc_server_.add_handler<ProposeChange>(
         [this](ProposeChange request) { return propose_change(std::move(request)); });
+    rpc_server_.add_handler<ReportBulkUsage>(
+        [this](ReportBulkUsage report) { return accept_bulk_report(std::move(report)); });
     SIDEDB_TRY(rpc_server_.listen(config_.get_rpc_address()));
     spawn(become_primary());
     return Ok{};
@@ -48,6 +52,7 @@ class Primary final : public PrimaryNode {
     Result<std::unique_ptr<Listener>> listener = get_environment().get_network().listen(config_.get_sql_address());
     if (!listener) co_return get_environment().terminate_node(listener.get_error().message);
     is_active_ = true;
+    spawn(govern_bulk_work());
     spdlog::info("serving SQL on {} as the primary of term {}", config_.get_sql_address(),
                  log_->get_initial_catalog()->term);
     co_await accept_connections(*std::move(listener), std::move(sql_loops), [this](std::unique_ptr<Stream> stream) {
@@ -60,20 +65,35 @@ class Primary final : public PrimaryNode {
                                  connection);
   }
 
+  Task<> govern_bulk_work() {
+    for (;; co_await sleep_for(BulkBudget::kTickInterval)) {
+      governor_.run_tick(engine_->get_latencies(), get_monotonic_time());
+    }
+  }
+
+  Task<Result<ReportBulkUsage::Response>> accept_bulk_report(ReportBulkUsage report) {
+    if (!is_active_) co_return make_standby_error();
+    co_return governor_.accept_report(report, get_monotonic_time());
+  }
+
+  Error make_standby_error() const { return make_error(ErrorCode::kNotPrimary, "{} is a standby", config_.name); }
+
   Task<Result<NodeStatus>> get_status() const {
     if (!is_active_) co_return NodeStatus{};
     NodeStatus status{.is_active = log_->has_lease(), .metrics = engine_->get_metrics()};
     status.metrics["connections"] = wire_server_.get_connection_count();
+    governor_.add_to_metrics(status.metrics);
     co_return status;
   }
 
   Task<Result<ProposalResult>> propose_change(ProposeChange request) {
-    if (!is_active_) co_return make_error(ErrorCode::kNotPrimary, "{} is a standby", config_.name);
+    if (!is_active_) co_return make_standby_error();
     co_return co_await engine_->propose_change(std::move(request));
   }
 
   const ClusterConfig& cluster_;
   const NodeConfig& config_;
+  BulkGovernor governor_;
   std::unique_ptr<LogWriter> log_;
   std::optional<TransactionEngine> engine_;
   std::atomic<bool> is_active_ = false;  // log_ and engine_ are set

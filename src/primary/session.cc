@@ -31,6 +31,7 @@ void Session::begin_transaction() {
 }
 
 void Session::begin_statement() {
+  if (!request_start_time_) request_start_time_ = get_monotonic_time();
   if (snapshot_ && isolation_level_ == IsolationLevel::kRepeatableRead) return;
   // The announced position is read first, so a read lease that was computed without it is not above the snapshot.
   owner_.set_snapshot(shared_.sequencer.get_visible_lsn());
@@ -112,8 +113,9 @@ void Session::end_transaction() {
 Task<Status> Session::wait_until_durable() {
   transaction_.observe_lsn(catalog_.get_schema_lsn());
   SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(transaction_.observed_lsn));
-  if (unconfirmed_commit_times_.empty()) co_return Ok{};
   const TimePoint now = get_monotonic_time();
+  if (request_start_time_) loop_.metrics.request_latency.record_latency(now - *request_start_time_);
+  request_start_time_.reset();
   for (const TimePoint start_time : unconfirmed_commit_times_) {
     loop_.metrics.commit_latency.record_latency(now - start_time);
   }

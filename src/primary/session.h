@@ -57,6 +57,7 @@ class Session final : public EngineSession {
   Lsn snapshot_;
   bool is_in_transaction_ = false;
   bool has_exclusive_locks_ = false;
+  std::optional<TimePoint> request_start_time_;  // of the first statement whose reply has not been sent
   std::vector<TimePoint> unconfirmed_commit_times_;
 };
 

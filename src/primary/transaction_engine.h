@@ -29,6 +29,7 @@ class TransactionEngine {
   Task<Result<ProposalResult>> propose_change(ProposeChange request);
   // Thread-safe.
   MetricValues get_metrics() const;
+  ForegroundLatencies get_latencies() const;
 
  private:
   struct Components;

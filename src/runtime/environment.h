@@ -87,6 +87,8 @@ class Environment {
   // Includes time during which the process was stopped. Not comparable between nodes.
   virtual TimePoint get_monotonic_time() = 0;
   virtual std::chrono::system_clock::time_point get_wall_time() = 0;
+  // Blocks the calling pool thread. In the simulator a job takes no time, and the call does nothing.
+  virtual void sleep_thread(Duration /*duration*/) {}
   // Not for secrets.
   virtual uint64_t draw_random() = 0;
   virtual FileSystem& get_file_system() = 0;

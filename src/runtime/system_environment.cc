@@ -131,6 +131,8 @@ class AsioEnvironment final : public SystemEnvironment {
   TimePoint get_monotonic_time() override { return std::chrono::steady_clock::now(); }
   std::chrono::system_clock::time_point get_wall_time() override { return std::chrono::system_clock::now(); }
 
+  void sleep_thread(Duration duration) override { std::this_thread::sleep_for(duration); }
+
   uint64_t draw_random() override {
     thread_local absl::BitGen generator;
     return generator();

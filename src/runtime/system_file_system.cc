@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "runtime/asio_event_loop.h"
+#include "runtime/bulk_pacing.h"
 #include "runtime/file_system.h"
 #include "runtime/system_environment.h"
 
@@ -33,6 +34,7 @@ class SystemFile final : public File {
   ~SystemFile() override { close(descriptor_); }
 
   Result<size_t> read(uint64_t offset, std::span<char> buffer) override {
+    pace_bulk_thread();
     size_t total = 0;
     while (total < buffer.size()) {
       const ssize_t size =
@@ -53,6 +55,7 @@ class SystemFile final : public File {
   }
 
   Status write(uint64_t offset, std::string_view bytes) override {
+    pace_bulk_thread();
     while (!bytes.empty()) {
       const ssize_t size = TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(), offset));
       SIDEDB_TRY(check_system_call(size, "write", path_));

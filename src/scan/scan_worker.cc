@@ -1,6 +1,7 @@
 #include "scan/scan_worker.h"
 
 #include "pgwire/wire_server.h"
+#include "runtime/bulk_gate.h"
 #include "runtime/file_system.h"
 #include "runtime/rpc.h"
 #include "scan/scan_session.h"
@@ -16,11 +17,12 @@ constexpr int kRenewalsPerPeriod = 5;
 // Sessions, scans and DuckDB run on bulk threads. The creating loop keeps status and lease renewal.
 class ScanWorker final : public Node {
  public:
-  ScanWorker(const ClusterConfig& cluster, const NodeConfig& config)
+  ScanWorker(const ClusterConfig& cluster, const NodeConfig& config, BulkGate& gate)
       : cluster_(cluster),
         config_(config),
-        session_loop_(get_environment().create_event_loop("scan-sessions", Priority::kBulk)),
-        query_pool_(get_environment().create_thread_pool("scan-query", kMaximumRunningQueries, Priority::kBulk)),
+        session_loop_(get_environment().create_event_loop("scan-sessions", gate.get_priority())),
+        query_pool_(
+            gate.create_thread_pool("scan-query", kMaximumRunningQueries, gate.get_priority(), BulkClass::kScan)),
         lease_client_(PageClient::create(cluster, /*catalog_source=*/nullptr)),
         wire_server_(make_server_options()) {}
 
@@ -81,7 +83,7 @@ class ScanWorker final : public Node {
 }  // namespace
 
 Task<Result<std::unique_ptr<Node>>> start_scan_worker(const ClusterConfig& cluster, const NodeConfig& config) {
-  auto worker = std::make_unique<ScanWorker>(cluster, config);
+  auto worker = std::make_unique<ScanWorker>(cluster, config, BulkGate::start_gate(cluster, config));
   SIDEDB_CO_TRY(co_await worker->start_serving());
   co_return worker;
 }

@@ -2,6 +2,7 @@
 
 #include "loader/worker/partition_sorter.h"
 #include "loader/worker/segment_uploader.h"
+#include "runtime/bulk_pacing.h"
 #include "runtime/node.h"
 #include "storage/segment_builder.h"
 
@@ -132,7 +133,8 @@ class BuildTask {
 
   // Blocks. Destroys the sorter after its last entry.
   Status build_next_segment() {
-    while (!collector_.has_segments()) {
+    for (size_t entry_count = 0; !collector_.has_segments(); ++entry_count) {
+      if (entry_count % kRowsPerPacingCall == 0) pace_bulk_thread();
       SIDEDB_ASSIGN(const ShuffleEntry* entry, sorter_->read_next());
       if (entry == nullptr) {
         sorter_.reset();

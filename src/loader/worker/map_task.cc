@@ -3,6 +3,7 @@
 #include "loader/input/record_encoder.h"
 #include "loader/worker/key_prefix.h"
 #include "loader/worker/shuffle_block.h"
+#include "runtime/bulk_pacing.h"
 
 namespace sidedb {
 namespace {
@@ -53,6 +54,7 @@ std::vector<std::string> partition_records(const MapSplit& request, SplitText te
   RecordEncoder encoder(request.split.layout, text);
   encoder.set_coded_columns(coded_columns);
   for (; !encoder.is_at_end(); ++result.record_count) {
+    if (result.record_count % kRowsPerPacingCall == 0) pace_bulk_thread();
     if (const Status status = encoder.encode_next_record(); !status) {
       result.record_error = {encoder.get_line_offset(), status.get_error()};
       return {};
@@ -82,6 +84,7 @@ Result<MapOutput> run_map_task(const MapSplit& request, SplitText text) {
   for (size_t i = 0; i < partitions.size(); ++i) {
     const std::string entries = std::move(partitions[i]);
     output.result.partition_sizes[i].entry_bytes = entries.size();
+    pace_bulk_thread();
     block.clear();
     if (!entries.empty()) append_shuffle_block(block, entries, request.encoding);
     output.blocks.push_back(block);

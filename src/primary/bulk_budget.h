@@ -1,0 +1,49 @@
+// The feedback controller that sizes the budget of bulk work from the latency of transactions. A pure state machine;
+// journal/isolation.md has the reasons for its rules.
+#pragma once
+
+#include <vector>
+
+#include "primary/metrics.h"
+
+namespace sidedb {
+
+class BulkBudget {
+ public:
+  static constexpr Duration kTickInterval = 100ms;
+  static constexpr double kMinimumThreadCount = 0.5;
+
+  // target_percent: the accepted p99 of each signal, relative to its p99 without bulk work.
+  BulkBudget(size_t signal_count, uint64_t target_percent)
+      : signals_(signal_count), target_ratio_(target_percent / 100.0) {}
+
+  // cumulative_counts has one histogram for each signal, with all samples so far. demand is the mean number of
+  // bulk threads that had a job, on the machine with the most.
+  void run_tick(const std::vector<LatencyCounts>& cumulative_counts, double demand);
+
+  // How many bulk threads may run on one machine, on average. Infinite while there are no transactions.
+  double get_thread_count() const;
+  // Zero until the signal has been measured without bulk work.
+  Duration get_latency_target(size_t signal) const { return signals_[signal].target; }
+
+ private:
+  struct Signal {
+    LatencyCounts previous_counts;
+    std::vector<double> unloaded_weights;  // by bucket; older samples weigh less
+    Duration target{};
+  };
+
+  // Returns the number of samples above the target, over the number that a p99 allows.
+  double add_samples(Signal& signal, const LatencyCounts& cumulative_counts, bool is_unloaded);
+  void adjust_thread_count(double excess_ratio, double demand);
+  bool is_probing() const;
+
+  std::vector<Signal> signals_;
+  double target_ratio_;
+  double thread_count_ = 2;
+  bool is_in_slow_start_ = true;
+  uint64_t ticks_without_samples_ = UINT32_MAX;
+  uint64_t ticks_since_probe_ = 0;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,117 @@
+#include "primary/bulk_governor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace sidedb {
+namespace {
+
+// Repair restores durability, and reads get slower until compaction has run.
+constexpr BulkClassValues kClassWeights = {8, 4, 2, 1};
+constexpr Duration kReportLifetime = 1s;
+constexpr double kQueueDelayDecay = 0.9;
+constexpr double kMaximumDemand = 1e6;
+constexpr size_t kRequestSignal = 0;
+constexpr size_t kCommitSignal = 1;
+
+}  // namespace
+
+BulkClassValues compute_duty_cycles(const BulkClassValues& demands, double thread_count) {
+  std::array<size_t, kBulkClassCount> order{};
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t index) { return demands[index] / kClassWeights[index]; });
+  double remaining_weight = std::accumulate(kClassWeights.begin(), kClassWeights.end(), 0.0);
+  BulkClassValues duty_cycles{};
+  for (const size_t index : order) {
+    const double granted = std::min(demands[index], thread_count * kClassWeights[index] / remaining_weight);
+    duty_cycles[index] = demands[index] > 0 ? std::max(granted / demands[index], kMinimumDutyCycle) : 1;
+    thread_count -= granted;
+    remaining_weight -= kClassWeights[index];
+  }
+  return duty_cycles;
+}
+
+BulkGovernor::BulkGovernor(const ClusterConfig& cluster, const Settings& settings)
+    : budget_(2, settings.latency_target_percent) {
+  for (const NodeConfig& node : cluster.nodes) {
+    Machine& machine = machines_[node.host];
+    machine.serves_transactions |=
+        node.role != Role::kLoader && node.role != Role::kScanWorker && node.role != Role::kController;
+    machine_of_node_[node.name] = &machine;
+  }
+}
+
+BulkClassValues BulkGovernor::Machine::add_up_demands() const {
+  BulkClassValues demands{};
+  for (const auto& [name, node] : nodes) std::ranges::transform(demands, node.demands, demands.begin(), std::plus());
+  return demands;
+}
+
+BulkClassValues BulkGovernor::get_duty_cycles(const Machine& machine) const {
+  return compute_duty_cycles(machine.add_up_demands(),
+                             machine.serves_transactions ? budget_.get_thread_count() : INFINITY);
+}
+
+void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now) {
+  double greatest_demand = 0;
+  for (auto& [host, machine] : machines_) {
+    std::erase_if(machine.nodes, [&](const auto& node) { return now - node.second.report_time > kReportLifetime; });
+    if (!machine.serves_transactions) continue;
+    const BulkClassValues demands = machine.add_up_demands();
+    greatest_demand = std::max(greatest_demand, std::accumulate(demands.begin(), demands.end(), 0.0));
+  }
+  budget_.run_tick({latencies.requests, latencies.commits}, greatest_demand);
+  for (QueueDelay& delay : queue_delays_) {
+    delay = {delay.job_count * kQueueDelayDecay, delay.microseconds * kQueueDelayDecay};
+  }
+}
+
+Result<ReportBulkUsage::Response> BulkGovernor::accept_report(const ReportBulkUsage& report, TimePoint now) {
+  const auto machine = machine_of_node_.find(report.node);
+  if (machine == machine_of_node_.end()) {
+    return make_error(ErrorCode::kUndefinedObject, "the primary's cluster file has no node \"{}\"", report.node);
+  }
+  const auto is_valid = [](const BulkUsage& usage) { return usage.demand >= 0 && usage.demand <= kMaximumDemand; };
+  if (report.classes.size() != kBulkClassCount || !std::ranges::all_of(report.classes, is_valid)) {
+    return make_error(ErrorCode::kProtocolViolation, "the report of {} does not have {} demands between 0 and {}",
+                      report.node, kBulkClassCount, kMaximumDemand);
+  }
+  NodeDemand& node = machine->second->nodes[report.node];
+  node.report_time = now;
+  for (size_t i = 0; i < kBulkClassCount; ++i) {
+    node.demands[i] = report.classes[i].demand;
+    queue_delays_[i].job_count += report.classes[i].started_job_count;
+    queue_delays_[i].microseconds += report.classes[i].queue_delay_microseconds;
+  }
+  const BulkClassValues duty_cycles = get_duty_cycles(*machine->second);
+  return std::vector(duty_cycles.begin(), duty_cycles.end());
+}
+
+void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
+  if (std::isfinite(budget_.get_thread_count())) {
+    metrics["bulk_budget_millithreads"] = std::llround(1000 * budget_.get_thread_count());
+  }
+  metrics["request_latency_target_us"] = budget_.get_latency_target(kRequestSignal) / 1us;
+  metrics["commit_latency_target_us"] = budget_.get_latency_target(kCommitSignal) / 1us;
+  BulkClassValues total_demands{};
+  BulkClassValues total_budgets{};
+  for (const auto& [host, machine] : machines_) {
+    const BulkClassValues demands = machine.add_up_demands();
+    const BulkClassValues duty_cycles = get_duty_cycles(machine);
+    for (size_t i = 0; i < kBulkClassCount; ++i) {
+      total_demands[i] += demands[i];
+      total_budgets[i] += demands[i] * duty_cycles[i];
+    }
+  }
+  for (size_t i = 0; i < kBulkClassCount; ++i) {
+    const std::string_view name = kBulkClassNames[i];
+    const QueueDelay& delay = queue_delays_[i];
+    metrics[fmt::format("bulk_{}_demand_millithreads", name)] = std::llround(1000 * total_demands[i]);
+    metrics[fmt::format("bulk_{}_budget_millithreads", name)] = std::llround(1000 * total_budgets[i]);
+    metrics[fmt::format("bulk_{}_queue_delay_us", name)] =
+        std::llround(delay.microseconds / std::max(delay.job_count, 1.0));
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,92 @@
+#include "runtime/bulk_gate.h"
+
+#include <algorithm>
+
+#include "runtime/failover_channel.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kReportInterval = 100ms;
+// After a surge, other nodes probably start too, and the duty cycles change again at once.
+constexpr Duration kSurgeReportInterval = 10ms;
+constexpr Duration kIdleReportInterval = 1h;
+constexpr Duration kReportTimeout = 500ms;
+// The last duty cycles stay in force this long without an answer, because silence may mean an overloaded primary.
+constexpr Duration kDutyCycleLifetime = 2s;
+
+bool has_demand(const std::vector<BulkUsage>& usage) {
+  return std::ranges::any_of(usage, [](const BulkUsage& class_usage) { return class_usage.demand > 0; });
+}
+
+}  // namespace
+
+BulkGate::BulkGate(Environment& environment, const Settings& settings)
+    : environment_(environment), is_enabled_(settings.disable_isolation == 0) {
+  for (BulkClassState& state : classes_) state.report_surge = [this] { surge_notifier_.notify(); };
+}
+
+BulkGate& BulkGate::start_gate(const ClusterConfig& cluster, const NodeConfig& config) {
+  std::unique_ptr<BulkGate> gate(new BulkGate(get_environment(), config.settings));
+  BulkGate& started_gate = *gate;
+  spawn_on(get_environment().create_event_loop("bulk-gate", Priority::kForeground),
+           [gate = std::move(gate), &cluster, node = config.name] { return gate->report_usage(cluster, node); });
+  return started_gate;
+}
+
+Executor& BulkGate::create_thread_pool(std::string_view name, size_t thread_count, Priority priority,
+                                       BulkClass bulk_class) {
+  Executor& threads = environment_.create_thread_pool(name, thread_count, priority);
+  return is_enabled_ ? pools_.emplace_back(threads, classes_[static_cast<size_t>(bulk_class)]) : threads;
+}
+
+void BulkGate::GatedPool::post(Callback callback) {
+  threads_.post([this, callback = std::move(callback), post_time = get_environment().get_monotonic_time()]() mutable {
+    run_paced_job(state_, post_time, std::move(callback));
+  });
+}
+
+Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node) {
+  FailoverChannel primary(cluster.list_primary_candidates());
+  TimePoint report_time = get_monotonic_time();
+  TimePoint answer_time = report_time;
+  for (Duration interval = kIdleReportInterval;;) {
+    const bool is_surge = co_await surge_notifier_.wait_for(interval);
+    const TimePoint previous_time = std::exchange(report_time, get_monotonic_time());
+    const ReportBulkUsage report{node, take_usage(report_time - previous_time, is_surge)};
+    // A total timeout of zero makes one attempt; the next report goes to the next candidate.
+    const Result<std::vector<double>> duty_cycles = co_await primary.call(report, kReportTimeout, 0s);
+    if (duty_cycles && duty_cycles->size() == kBulkClassCount) {
+      answer_time = get_monotonic_time();
+      apply_duty_cycles(*duty_cycles, report.classes);
+    } else if (get_monotonic_time() - answer_time > kDutyCycleLifetime) {
+      apply_duty_cycles(std::vector<double>(kBulkClassCount, 1), report.classes);
+    }
+    interval = has_demand(report.classes) ? kReportInterval : kIdleReportInterval;
+    if (is_surge) interval = kSurgeReportInterval;
+  }
+}
+
+std::vector<BulkUsage> BulkGate::take_usage(Duration interval, bool is_surge) {
+  std::vector<BulkUsage> usage;
+  for (BulkClassState& state : classes_) {
+    const double running_nanoseconds = state.running_nanoseconds.exchange(0);
+    const double mean_demand =
+        (running_nanoseconds + state.paused_nanoseconds.exchange(0)) / std::max<Duration>(interval, 1ms).count();
+    // A thread that has not reached pace_bulk_thread() in the interval has not added its time yet.
+    const bool counts_threads = is_surge || mean_demand == 0;
+    usage.push_back({std::max<double>(mean_demand, counts_threads ? state.active_thread_count.load() : 0),
+                     state.started_job_count.exchange(0), state.queue_delay_nanoseconds.exchange(0) / 1000});
+  }
+  return usage;
+}
+
+void BulkGate::apply_duty_cycles(const std::vector<double>& duty_cycles, const std::vector<BulkUsage>& usage) {
+  for (size_t i = 0; i < kBulkClassCount; ++i) {
+    const double duty_cycle = duty_cycles[i] >= kMinimumDutyCycle ? std::min(duty_cycles[i], 1.0) : kMinimumDutyCycle;
+    classes_[i].duty_cycle = duty_cycle;
+    classes_[i].expected_nanoseconds = static_cast<int64_t>(usage[i].demand * duty_cycle * kReportInterval.count());
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,52 @@
+// The gate that all bulk work of a node goes through. Each class of work has its own threads, which alternate between
+// running and pausing, in the duty cycle that the primary assigns to the class. See docs/isolation.md.
+#pragma once
+
+#include <deque>
+
+#include "common/cluster_config.h"
+#include "runtime/bulk_messages.h"
+#include "runtime/bulk_pacing.h"
+#include "runtime/synchronization.h"
+
+namespace sidedb {
+
+// Its pools are thread-safe.
+class BulkGate {
+ public:
+  // Starts a loop that reports to the primary and owns the gate, which thus lives as long as the node's threads. While
+  // no primary answers, nothing is paused: there is no transaction to protect, or none that can be measured.
+  static BulkGate& start_gate(const ClusterConfig& cluster, const NodeConfig& config);
+
+  // For the node's bulk threads: kBulk, unless the setting disable_isolation is on.
+  Priority get_priority() const { return is_enabled_ ? Priority::kBulk : Priority::kForeground; }
+  // The pool's threads pause after a job, and inside it in pace_bulk_thread().
+  Executor& create_thread_pool(std::string_view name, size_t thread_count, Priority priority, BulkClass bulk_class);
+
+ private:
+  class GatedPool final : public Executor {
+   public:
+    GatedPool(Executor& threads, BulkClassState& state)
+        : Executor(threads.get_environment()), threads_(threads), state_(state) {}
+    void post(Callback callback) override;
+
+   private:
+    Executor& threads_;
+    BulkClassState& state_;
+  };
+
+  BulkGate(Environment& environment, const Settings& settings);
+
+  Task<> report_usage(const ClusterConfig& cluster, NodeName node);
+  // is_surge: the demand has just risen, so its mean over interval understates it.
+  std::vector<BulkUsage> take_usage(Duration interval, bool is_surge);
+  void apply_duty_cycles(const std::vector<double>& duty_cycles, const std::vector<BulkUsage>& usage);
+
+  Environment& environment_;
+  const bool is_enabled_;
+  Notifier surge_notifier_;
+  std::array<BulkClassState, kBulkClassCount> classes_;
+  std::deque<GatedPool> pools_;
+};
+
+}  // namespace sidedb

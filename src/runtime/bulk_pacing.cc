@@ -1,0 +1,80 @@
+#include "runtime/bulk_pacing.h"
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+// The running time between two pauses. A shorter one would spend more on sleeping and waking.
+constexpr Duration kMinimumSlice = 1ms;
+// A paused thread notices a greater duty cycle after this long.
+constexpr Duration kMaximumSleep = 20ms;
+constexpr Duration kMinimumSurge = 3ms;
+
+struct PacedJob {
+  BulkClassState& state;
+  TimePoint slice_start_time;
+};
+
+// Set only during a job, which the simulator runs in one step.
+thread_local PacedJob* current_job = nullptr;
+
+void add_running_time(PacedJob& job) {
+  BulkClassState& state = job.state;
+  const TimePoint start_time = std::exchange(job.slice_start_time, get_monotonic_time());
+  const int64_t nanoseconds = Duration(job.slice_start_time - start_time).count();
+  state.unpaced_nanoseconds += nanoseconds;
+  const int64_t previous_total = state.running_nanoseconds.fetch_add(nanoseconds);
+  const int64_t surge_total = kMinimumSurge.count() + 2 * state.expected_nanoseconds;
+  // With nothing expected the gate's loop may be idle, so it is also woken once the total has passed the threshold.
+  const bool was_reported = previous_total >= surge_total && state.expected_nanoseconds > 0;
+  if (previous_total + nanoseconds >= surge_total && !was_reported) state.report_surge();
+}
+
+void pause_after_running(PacedJob& job, double running_nanoseconds) {
+  while (running_nanoseconds > 0) {
+    const double pause_ratio = 1 / job.state.duty_cycle - 1;
+    if (pause_ratio <= 0) return;
+    const double required_nanoseconds = running_nanoseconds * pause_ratio;
+    const Duration sleep = std::min(Duration(static_cast<int64_t>(required_nanoseconds)), kMaximumSleep);
+    get_environment().sleep_thread(sleep);
+    const TimePoint start_time = std::exchange(job.slice_start_time, get_monotonic_time());
+    job.state.paused_nanoseconds += Duration(job.slice_start_time - start_time).count();
+    running_nanoseconds = sleep < kMaximumSleep ? 0 : running_nanoseconds - sleep.count() / pause_ratio;
+  }
+}
+
+}  // namespace
+
+void pace_bulk_thread() {
+  if (current_job == nullptr) return;
+  add_running_time(*current_job);
+  std::atomic<int64_t>& unpaced_nanoseconds = current_job->state.unpaced_nanoseconds;
+  if (unpaced_nanoseconds >= kMinimumSlice.count()) pause_after_running(*current_job, unpaced_nanoseconds.exchange(0));
+}
+
+BulkThreadWait::BulkThreadWait() {
+  if (current_job == nullptr) return;
+  add_running_time(*current_job);
+  --current_job->state.active_thread_count;
+}
+
+BulkThreadWait::~BulkThreadWait() {
+  if (current_job == nullptr) return;
+  ++current_job->state.active_thread_count;
+  current_job->slice_start_time = get_monotonic_time();
+}
+
+void run_paced_job(BulkClassState& state, TimePoint post_time, Callback job) {
+  PacedJob paced_job{state, get_monotonic_time()};
+  ++state.started_job_count;
+  state.queue_delay_nanoseconds += Duration(paced_job.slice_start_time - post_time).count();
+  ++state.active_thread_count;
+  current_job = &paced_job;
+  job();
+  pace_bulk_thread();
+  current_job = nullptr;
+  --state.active_thread_count;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,43 @@
+// The part of the bulk gate (bulk_gate.h) that runs on the gated threads. On any other thread, pace_bulk_thread() and
+// BulkThreadWait do nothing.
+#pragma once
+
+#include <atomic>
+
+#include "runtime/environment.h"
+
+namespace sidedb {
+
+// Accounts for the calling thread's time since its previous call, and sleeps as long as the duty cycle requires. File
+// reads and writes call it; a long computation calls it about every millisecond. The caller holds no lock.
+void pace_bulk_thread();
+// For loops that spend up to a few microseconds on a row.
+constexpr size_t kRowsPerPacingCall = 256;
+
+// While it exists, the calling thread waits for something else than a CPU or a disk, and its time is not accounted.
+class BulkThreadWait {
+ public:
+  BulkThreadWait();
+  BulkThreadWait(const BulkThreadWait&) = delete;
+  ~BulkThreadWait();
+};
+
+// Shared by the threads of one class and the gate's loop, which resets the totals at each report.
+struct BulkClassState {
+  std::atomic<double> duty_cycle = 1;
+  // The running time that the last report announced for the next interval. Far more than that is a surge.
+  std::atomic<int64_t> expected_nanoseconds = 0;
+  absl::AnyInvocable<void() const> report_surge;
+
+  std::atomic<int64_t> active_thread_count = 0;
+  std::atomic<int64_t> unpaced_nanoseconds = 0;  // running time that no pause has followed yet
+  std::atomic<int64_t> running_nanoseconds = 0;
+  std::atomic<int64_t> paused_nanoseconds = 0;
+  std::atomic<uint64_t> started_job_count = 0;
+  std::atomic<uint64_t> queue_delay_nanoseconds = 0;
+};
+
+// Runs job on the calling pool thread as work of state's class.
+void run_paced_job(BulkClassState& state, TimePoint post_time, Callback job);
+
+}  // namespace sidedb
