@@ -17,16 +17,17 @@ constexpr Duration kCollectionInterval = 3s;
 // Except for the status handler, everything runs on bulk_loop_ and the two pools.
 class Loader : public Node {
  public:
-  Loader(const ClusterConfig& cluster, const NodeConfig& config, Environment& environment, BulkGate& gate)
+  Loader(const ClusterConfig& cluster, const NodeConfig& config, Environment& environment)
       : config_(config),
+        gate_(BulkGate::start_gate(cluster, config)),
         file_system_(environment.get_file_system()),
-        bulk_loop_(environment.create_event_loop("loader", gate.get_priority())),
-        io_pool_(gate.create_thread_pool("loader-io", kIoThreadCount, gate.get_priority(), BulkClass::kLoad)),
-        resources_{
-            cluster,
-            MemoryBudget(config.settings),
-            gate.create_thread_pool("loader-task", config.settings.thread_count, gate.get_priority(), BulkClass::kLoad),
-            {file_system_, config.data_directory + "/spill", config.settings.reserved_disk_bytes}},
+        bulk_loop_(environment.create_event_loop("loader", gate_->get_priority())),
+        io_pool_(gate_->create_thread_pool("loader-io", kIoThreadCount, gate_->get_priority(), BulkClass::kLoad)),
+        resources_{cluster,
+                   MemoryBudget(config.settings),
+                   gate_->create_thread_pool("loader-task", config.settings.thread_count, gate_->get_priority(),
+                                             BulkClass::kLoad),
+                   {file_system_, config.data_directory + "/spill", config.settings.reserved_disk_bytes}},
         shuffle_store_(resources_.spill_directory, io_pool_, resources_.budget.shuffle_bytes) {}
 
   Status listen() {
@@ -138,6 +139,7 @@ class Loader : public Node {
   }
 
   const NodeConfig& config_;
+  std::shared_ptr<BulkGate> gate_;
   FileSystem& file_system_;
   EventLoop& bulk_loop_;
   Executor& io_pool_;
@@ -155,7 +157,7 @@ class Loader : public Node {
 }  // namespace
 
 Task<Result<std::unique_ptr<Node>>> start_loader(const ClusterConfig& cluster, const NodeConfig& config) {
-  auto loader = std::make_unique<Loader>(cluster, config, get_environment(), BulkGate::start_gate(cluster, config));
+  auto loader = std::make_unique<Loader>(cluster, config, get_environment());
   SIDEDB_CO_TRY(loader->listen());
   co_return std::unique_ptr<Node>(std::move(loader));
 }

@@ -32,27 +32,29 @@ constexpr size_t kFlushThreadCount = 2;
 constexpr size_t kRepairThreadCount = 2;
 
 struct Executors {
-  Executors(Environment& environment, BulkGate& gate, const Settings& settings)
-      : compaction_thread_count(std::max<size_t>(1, settings.thread_count / 2)),
+  Executors(Environment& environment, std::shared_ptr<BulkGate> started_gate, const Settings& settings)
+      : gate(std::move(started_gate)),
+        compaction_thread_count(std::max<size_t>(1, settings.thread_count / 2)),
         apply_loop(environment.create_event_loop("apply", Priority::kForeground)),
         repair_loop(environment.create_event_loop("repair", Priority::kForeground)),
-        bulk_loop(environment.create_event_loop("bulk", gate.get_priority())),
+        bulk_loop(environment.create_event_loop("bulk", gate->get_priority())),
         range_pool(environment.create_thread_pool("range", kRangeThreadCount, Priority::kForeground)),
         flush_pool(environment.create_thread_pool("flush", kFlushThreadCount, Priority::kForeground)),
         checkpoint_pool(environment.create_thread_pool("checkpoint", 1, Priority::kForeground)),
         urgent_compaction_pool(environment.create_thread_pool("urgent-compact", 1, Priority::kForeground)),
         probe_pool(environment.create_thread_pool("probe", 1, Priority::kForeground)),
         repair_pool(
-            gate.create_thread_pool("repair-work", kRepairThreadCount, Priority::kForeground, BulkClass::kRepair)),
-        scan_pool(gate.create_thread_pool("scan", settings.thread_count, gate.get_priority(), BulkClass::kScan)),
-        load_pool(gate.create_thread_pool("load", settings.thread_count, gate.get_priority(), BulkClass::kLoad)),
-        compaction_pool(
-            gate.create_thread_pool("compact", compaction_thread_count, gate.get_priority(), BulkClass::kCompaction)) {
+            gate->create_thread_pool("repair-work", kRepairThreadCount, Priority::kForeground, BulkClass::kRepair)),
+        scan_pool(gate->create_thread_pool("scan", settings.thread_count, gate->get_priority(), BulkClass::kScan)),
+        load_pool(gate->create_thread_pool("load", settings.thread_count, gate->get_priority(), BulkClass::kLoad)),
+        compaction_pool(gate->create_thread_pool("compact", compaction_thread_count, gate->get_priority(),
+                                                 BulkClass::kCompaction)) {
     for (size_t i = 0; i < std::max<size_t>(1, settings.thread_count / 3); ++i) {
       read_loops.push_back(&environment.create_event_loop("read", Priority::kForeground));
     }
   }
 
+  std::shared_ptr<BulkGate> gate;
   size_t compaction_thread_count;
   std::vector<EventLoop*> read_loops;
   EventLoop& apply_loop;

@@ -26,12 +26,11 @@ BulkGate::BulkGate(Environment& environment, const Settings& settings)
   for (BulkClassState& state : classes_) state.report_surge = [this] { surge_notifier_.notify(); };
 }
 
-BulkGate& BulkGate::start_gate(const ClusterConfig& cluster, const NodeConfig& config) {
-  std::unique_ptr<BulkGate> gate(new BulkGate(get_environment(), config.settings));
-  BulkGate& started_gate = *gate;
+std::shared_ptr<BulkGate> BulkGate::start_gate(const ClusterConfig& cluster, const NodeConfig& config) {
+  std::shared_ptr<BulkGate> gate(new BulkGate(get_environment(), config.settings));
   spawn_on(get_environment().create_event_loop("bulk-gate", Priority::kForeground),
-           [gate = std::move(gate), &cluster, node = config.name] { return gate->report_usage(cluster, node); });
-  return started_gate;
+           [gate, &cluster, node = config.name] { return gate->report_usage(cluster, node); });
+  return gate;
 }
 
 Executor& BulkGate::create_thread_pool(std::string_view name, size_t thread_count, Priority priority,

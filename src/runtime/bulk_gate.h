@@ -14,9 +14,9 @@ namespace sidedb {
 // Its pools are thread-safe.
 class BulkGate {
  public:
-  // Starts a loop that reports to the primary and owns the gate, which thus lives as long as the node's threads. While
+  // Starts a loop that reports to the primary. The node keeps the returned pointer as long as it uses the pools. While
   // no primary answers, nothing is paused: there is no transaction to protect, or none that can be measured.
-  static BulkGate& start_gate(const ClusterConfig& cluster, const NodeConfig& config);
+  static std::shared_ptr<BulkGate> start_gate(const ClusterConfig& cluster, const NodeConfig& config);
 
   // For the node's bulk threads: kBulk, unless the setting disable_isolation is on.
   Priority get_priority() const { return is_enabled_ ? Priority::kBulk : Priority::kForeground; }

@@ -17,12 +17,13 @@ constexpr int kRenewalsPerPeriod = 5;
 // Sessions, scans and DuckDB run on bulk threads. The creating loop keeps status and lease renewal.
 class ScanWorker final : public Node {
  public:
-  ScanWorker(const ClusterConfig& cluster, const NodeConfig& config, BulkGate& gate)
+  ScanWorker(const ClusterConfig& cluster, const NodeConfig& config)
       : cluster_(cluster),
         config_(config),
-        session_loop_(get_environment().create_event_loop("scan-sessions", gate.get_priority())),
+        gate_(BulkGate::start_gate(cluster, config)),
+        session_loop_(get_environment().create_event_loop("scan-sessions", gate_->get_priority())),
         query_pool_(
-            gate.create_thread_pool("scan-query", kMaximumRunningQueries, gate.get_priority(), BulkClass::kScan)),
+            gate_->create_thread_pool("scan-query", kMaximumRunningQueries, gate_->get_priority(), BulkClass::kScan)),
         lease_client_(PageClient::create(cluster, /*catalog_source=*/nullptr)),
         wire_server_(make_server_options()) {}
 
@@ -68,6 +69,7 @@ class ScanWorker final : public Node {
 
   const ClusterConfig& cluster_;
   const NodeConfig& config_;
+  std::shared_ptr<BulkGate> gate_;
   EventLoop& session_loop_;
   Executor& query_pool_;
   ScanMetrics metrics_;
@@ -83,7 +85,7 @@ class ScanWorker final : public Node {
 }  // namespace
 
 Task<Result<std::unique_ptr<Node>>> start_scan_worker(const ClusterConfig& cluster, const NodeConfig& config) {
-  auto worker = std::make_unique<ScanWorker>(cluster, config, BulkGate::start_gate(cluster, config));
+  auto worker = std::make_unique<ScanWorker>(cluster, config);
   SIDEDB_CO_TRY(co_await worker->start_serving());
   co_return worker;
 }

@@ -1,0 +1,98 @@
+#include "runtime/bulk_gate.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "runtime/rpc.h"
+#include "runtime/system_environment.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kScanIndex = static_cast<size_t>(BulkClass::kScan);
+
+// Runs the jobs of one gate against a primary whose answer the test chooses.
+class BulkGateTest : public testing::Test {
+ protected:
+  BulkGateTest() {
+    primary_.add_handler<ReportBulkUsage>([this](ReportBulkUsage report) -> Task<Result<std::vector<double>>> {
+      if (report.classes.at(kScanIndex).demand > 0) ++scan_report_count_;
+      if (is_standby_) co_return Error{ErrorCode::kNotPrimary, "standby"};
+      co_return std::vector<double>{1, 1, 1, kMinimumDutyCycle};
+    });
+    run_synchronously(loop_, [&]() -> Task<> {
+      NodeConfig& primary = cluster_.nodes.emplace_back();
+      do {
+        primary.port = (*environment_->get_network().listen({primary.host, 0}))->get_port();
+      } while (!primary_.listen(primary.get_rpc_address()));
+      co_return;
+    });
+  }
+  ~BulkGateTest() override { environment_->stop(); }
+
+  Executor& start_scan_pool() {
+    gate_ = run_synchronously(
+        loop_, [&]() -> Task<std::shared_ptr<BulkGate>> { co_return BulkGate::start_gate(cluster_, config_); });
+    return gate_->create_thread_pool("scan", 1, Priority::kForeground, BulkClass::kScan);
+  }
+
+  // The length of the pause that follows 2 ms of work.
+  Duration measure_pause(Executor& pool) {
+    return run_synchronously(loop_, [&] {
+      return run_blocking(pool, [] {
+        std::this_thread::sleep_for(2ms);
+        const TimePoint start_time = get_monotonic_time();
+        pace_bulk_thread();
+        return Duration(get_monotonic_time() - start_time);
+      });
+    });
+  }
+
+  ClusterConfig cluster_;
+  NodeConfig config_{.name = "scan-1", .role = Role::kScanWorker};
+  std::unique_ptr<SystemEnvironment> environment_ = SystemEnvironment::create();
+  EventLoop& loop_ = environment_->create_event_loop("test", Priority::kForeground);
+  RpcServer primary_;
+  std::shared_ptr<BulkGate> gate_;
+  std::atomic<int> scan_report_count_ = 0;
+  std::atomic<bool> is_standby_ = false;
+};
+
+// Each loop ends as soon as its condition holds; the test's timeout reports a gate that never reaches it.
+TEST_F(BulkGateTest, AppliesTheDutyCycleAndDropsItWithoutAPrimary) {
+  Executor& pool = start_scan_pool();
+  while (scan_report_count_ < 2 || measure_pause(pool) < 60ms) measure_pause(pool);
+  is_standby_ = true;
+  while (measure_pause(pool) > 10ms) continue;
+}
+
+TEST_F(BulkGateTest, DisabledGateHasForegroundPriorityAndSendsNoReport) {
+  config_.settings.disable_isolation = 1;
+  Executor& pool = start_scan_pool();
+  EXPECT_EQ(gate_->get_priority(), Priority::kForeground);
+  for (int i = 0; i < 20; ++i) measure_pause(pool);
+  EXPECT_EQ(scan_report_count_, 0);
+}
+
+TEST_F(BulkGateTest, PausesInProportionToTheRunningTimeWithoutWaits) {
+  BulkClassState state{.duty_cycle = 0.25, .report_surge = [] {}};
+  const Duration elapsed = run_synchronously(loop_, [&]() -> Task<Duration> {
+    const TimePoint start_time = get_monotonic_time();
+    run_paced_job(state, start_time, [&] {
+      std::this_thread::sleep_for(10ms);
+      const BulkThreadWait wait;
+      EXPECT_EQ(state.active_thread_count, 0);
+      std::this_thread::sleep_for(50ms);
+    });
+    co_return get_monotonic_time() - start_time;
+  });
+  const Duration running_time(state.running_nanoseconds);
+  const Duration paused_time(state.paused_nanoseconds);
+  EXPECT_GE(running_time, 10ms);
+  EXPECT_GE(paused_time + 1us, 3 * running_time);
+  EXPECT_LE(running_time + paused_time, elapsed - 50ms);
+}
+
+}  // namespace
+}  // namespace sidedb
