@@ -4,7 +4,7 @@
 //   apply loop                    the log, and every change of the replicas
 //   flush, checkpoint and urgent compaction pools
 //   repair loop, repair pool      file copies between page servers
-//   bulk loop, scan pool, load pool   scans and uploads, at idle priority
+//   bulk loop, scan, load pools   scans and uploads, at idle priority
 //   compaction pool               compaction and scrubbing, at idle priority
 //
 // The repair, scan, load and compaction pools go through the bulk gate.

@@ -17,9 +17,10 @@ constexpr double kMaximumDecrease = 0.2;
 // The weight that the unloaded samples keep in each tick.
 constexpr double kUnloadedDecay = 0.97;
 constexpr double kLoadedDecay = 0.997;
-// After this many loaded ticks, the budget drops to its minimum to measure the unloaded latency again.
+// Loaded ticks between two probes. The shorter period applies at the minimum budget, which may mean a stale target.
 constexpr uint64_t kProbePeriodTicks = 200;
-constexpr uint64_t kProbeTicks = 5;
+constexpr uint64_t kMinimumProbePeriodTicks = 20;
+constexpr uint64_t kProbeTicks = 4;
 constexpr uint64_t kIdleTicks = 20;
 
 Duration find_tail_latency(const std::vector<double>& weights) {
@@ -35,28 +36,32 @@ Duration find_tail_latency(const std::vector<double>& weights) {
 
 double BulkBudget::get_thread_count() const {
   if (ticks_without_samples_ >= kIdleTicks) return INFINITY;
-  return is_probing() ? kMinimumThreadCount : thread_count_;
+  return remaining_probe_ticks_ > 0 ? 0 : thread_count_;
 }
 
-bool BulkBudget::is_probing() const { return ticks_since_probe_ >= kProbePeriodTicks; }
+bool BulkBudget::is_probe_due() const {
+  if (ticks_without_samples_ > 0 || loaded_tick_count_ == 0) return false;
+  if (std::ranges::none_of(signals_, [](const Signal& signal) { return signal.target > 0s; })) return true;
+  return loaded_tick_count_ >= (thread_count_ > kMinimumThreadCount ? kProbePeriodTicks : kMinimumProbePeriodTicks);
+}
 
 void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, double demand) {
+  const bool is_probing = remaining_probe_ticks_ > 0;
   // Nodes learn of a probe during its first tick.
-  const bool is_unloaded =
-      std::min(demand, get_thread_count()) <= kMinimumThreadCount && ticks_since_probe_ != kProbePeriodTicks;
+  const bool is_unloaded = demand <= kMinimumThreadCount || (is_probing && remaining_probe_ticks_ < kProbeTicks);
+  loaded_tick_count_ = is_unloaded ? 0 : loaded_tick_count_ + 1;
   ++ticks_without_samples_;
   double excess_ratio = 0;
   for (size_t i = 0; i < signals_.size(); ++i) {
     excess_ratio = std::max(excess_ratio, add_samples(signals_[i], cumulative_counts[i], is_unloaded));
   }
 
-  const bool has_target = std::ranges::any_of(signals_, [](const Signal& signal) { return signal.target > 0s; });
-  if (is_probing()) {
-    if (++ticks_since_probe_ > kProbePeriodTicks + kProbeTicks) ticks_since_probe_ = 0;
-  } else if (!has_target && ticks_without_samples_ == 0) {
-    ticks_since_probe_ = kProbePeriodTicks;
-  } else {
-    ticks_since_probe_ = is_unloaded ? 0 : ticks_since_probe_ + 1;
+  if (is_probing) {
+    --remaining_probe_ticks_;
+  } else if (is_probe_due()) {
+    remaining_probe_ticks_ = kProbeTicks;
+    is_in_slow_start_ |= thread_count_ == kMinimumThreadCount;
+  } else if (!is_unloaded) {
     adjust_thread_count(excess_ratio, demand);
   }
 }
@@ -84,8 +89,6 @@ double BulkBudget::add_samples(Signal& signal, const LatencyCounts& cumulative_c
 
 void BulkBudget::adjust_thread_count(double excess_ratio, double demand) {
   if (excess_ratio > 1) {
-    // Bulk work below the minimum is not the cause.
-    if (demand <= kMinimumThreadCount) return;
     is_in_slow_start_ = false;
     const double decrease = std::min(kGain * (excess_ratio - 1), kMaximumDecrease);
     thread_count_ = std::max(thread_count_ * std::exp(-decrease), kMinimumThreadCount);

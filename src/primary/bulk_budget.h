@@ -21,7 +21,8 @@ class BulkBudget {
   // bulk threads that had a job, on the machine with the most.
   void run_tick(const std::vector<LatencyCounts>& cumulative_counts, double demand);
 
-  // How many bulk threads may run on one machine, on average. Infinite while there are no transactions.
+  // How many bulk threads may run on one machine, on average. Infinite while there are no transactions, and zero
+  // during a probe, which measures the unloaded latency.
   double get_thread_count() const;
   // Zero until the signal has been measured without bulk work.
   Duration get_latency_target(size_t signal) const { return signals_[signal].target; }
@@ -36,14 +37,15 @@ class BulkBudget {
   // Returns the number of samples above the target, over the number that a p99 allows.
   double add_samples(Signal& signal, const LatencyCounts& cumulative_counts, bool is_unloaded);
   void adjust_thread_count(double excess_ratio, double demand);
-  bool is_probing() const;
+  bool is_probe_due() const;
 
   std::vector<Signal> signals_;
   double target_ratio_;
   double thread_count_ = 2;
   bool is_in_slow_start_ = true;
   uint64_t ticks_without_samples_ = UINT32_MAX;
-  uint64_t ticks_since_probe_ = 0;
+  uint64_t loaded_tick_count_ = 0;  // since the last unloaded tick
+  uint64_t remaining_probe_ticks_ = 0;
 };
 
 }  // namespace sidedb

@@ -18,6 +18,7 @@ constexpr size_t kCommitSignal = 1;
 }  // namespace
 
 BulkClassValues compute_duty_cycles(const BulkClassValues& demands, double thread_count) {
+  if (thread_count == 0) return {};
   std::array<size_t, kBulkClassCount> order{};
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t index) { return demands[index] / kClassWeights[index]; });

@@ -55,13 +55,16 @@ Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node) {
     const ReportBulkUsage report{node, take_usage(report_time - previous_time, is_surge)};
     // A total timeout of zero makes one attempt; the next report goes to the next candidate.
     const Result<std::vector<double>> duty_cycles = co_await primary.call(report, kReportTimeout, 0s);
-    if (duty_cycles && duty_cycles->size() == kBulkClassCount) {
-      answer_time = get_monotonic_time();
-      apply_duty_cycles(*duty_cycles, report.classes);
-    } else if (get_monotonic_time() - answer_time > kDutyCycleLifetime) {
+    const bool is_answered = duty_cycles && duty_cycles->size() == kBulkClassCount;
+    if (is_answered) answer_time = get_monotonic_time();
+    // An idle gate does not report, so it must not keep a duty cycle of zero.
+    const bool is_idle = !has_demand(report.classes);
+    if (is_idle || get_monotonic_time() - answer_time > kDutyCycleLifetime) {
       apply_duty_cycles(std::vector<double>(kBulkClassCount, 1), report.classes);
+    } else if (is_answered) {
+      apply_duty_cycles(*duty_cycles, report.classes);
     }
-    interval = has_demand(report.classes) ? kReportInterval : kIdleReportInterval;
+    interval = is_idle ? kIdleReportInterval : kReportInterval;
     if (is_surge) interval = kSurgeReportInterval;
   }
 }
@@ -82,7 +85,7 @@ std::vector<BulkUsage> BulkGate::take_usage(Duration interval, bool is_surge) {
 
 void BulkGate::apply_duty_cycles(const std::vector<double>& duty_cycles, const std::vector<BulkUsage>& usage) {
   for (size_t i = 0; i < kBulkClassCount; ++i) {
-    const double duty_cycle = duty_cycles[i] >= kMinimumDutyCycle ? std::min(duty_cycles[i], 1.0) : kMinimumDutyCycle;
+    const double duty_cycle = duty_cycles[i] > 0 ? std::clamp(duty_cycles[i], kMinimumDutyCycle, 1.0) : 0;
     classes_[i].duty_cycle = duty_cycle;
     classes_[i].expected_nanoseconds = static_cast<int64_t>(usage[i].demand * duty_cycle * kReportInterval.count());
   }

@@ -17,7 +17,7 @@ constexpr auto kBulkClassNames = std::to_array<std::string_view>({"repair", "com
 constexpr size_t kBulkClassCount = kBulkClassNames.size();
 
 // A duty cycle is the fraction of the time in which a thread that has a job may run it. The minimum keeps requests
-// within their timeouts.
+// within their timeouts. Zero is allowed too, for the moments in which the primary measures its unloaded latency.
 constexpr double kMinimumDutyCycle = 1.0 / 32;
 
 // One class on one node, since its previous report.

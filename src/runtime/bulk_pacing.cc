@@ -1,6 +1,7 @@
 #include "runtime/bulk_pacing.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace sidedb {
 namespace {
@@ -33,10 +34,11 @@ void add_running_time(PacedJob& job) {
 
 void pause_after_running(PacedJob& job, double running_nanoseconds) {
   while (running_nanoseconds > 0) {
-    const double pause_ratio = 1 / job.state.duty_cycle - 1;
-    if (pause_ratio <= 0) return;
-    const double required_nanoseconds = running_nanoseconds * pause_ratio;
-    const Duration sleep = std::min(Duration(static_cast<int64_t>(required_nanoseconds)), kMaximumSleep);
+    const double duty_cycle = job.state.duty_cycle;
+    if (duty_cycle == 1) return;
+    const double pause_ratio = duty_cycle > 0 ? 1 / duty_cycle - 1 : INFINITY;
+    const Duration sleep(
+        static_cast<int64_t>(std::min<double>(running_nanoseconds * pause_ratio, kMaximumSleep.count())));
     get_environment().sleep_thread(sleep);
     const TimePoint start_time = std::exchange(job.slice_start_time, get_monotonic_time());
     job.state.paused_nanoseconds += Duration(job.slice_start_time - start_time).count();

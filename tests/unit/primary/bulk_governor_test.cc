@@ -77,6 +77,7 @@ TEST(BulkGovernorTest, DividesTheBudgetByWeightAndPassesOnUnusedShares) {
   EXPECT_EQ(compute_duty_cycles({0, 8, 8, 8}, 7), (BulkClassValues{1, 0.5, 0.25, 0.125}));
   EXPECT_EQ(compute_duty_cycles({0, 1, 8, 8}, 7), (BulkClassValues{1, 1, 0.5, 0.25}));
   EXPECT_EQ(compute_duty_cycles({1, 2, 3, 4}, INFINITY), (BulkClassValues{1, 1, 1, 1}));
+  EXPECT_EQ(compute_duty_cycles({0, 2, 3, 4}, 0), BulkClassValues{});
   EXPECT_EQ(compute_duty_cycles({0, 0, 0, 1000}, 1)[3], kMinimumDutyCycle);
 }
 
