@@ -18,6 +18,8 @@ export UBSAN_OPTIONS ?= print_stacktrace=1
 ifeq ($(SANITIZER),thread)
 # ThreadSanitizer cannot see DuckDB hand a task to another thread, so each query stays on one.
 export SIDEDB_TEST_SETTINGS := scan_worker.thread_count=1
+# With one thread, DuckDB exceeds this test's memory limit.
+PYTEST_ARGUMENTS ?= -k 'not test_query_spills_within_the_memory_limit'
 # The simulator has one thread.
 CTEST_ARGUMENTS ?= --exclude-regex 'Simulation|Seed'
 endif

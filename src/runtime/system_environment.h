@@ -32,6 +32,8 @@ T run_synchronously(EventLoop& loop, Function make_task) {
       promise.set_value(co_await make_task());
     }
   });
+  // ThreadSanitizer runs a signal handler only when its thread next calls into libc, which an untimed wait never does.
+  while (future.wait_for(100ms) != std::future_status::ready) continue;
   return future.get();
 }
 

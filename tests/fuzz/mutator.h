@@ -55,7 +55,7 @@ class Mutator {
       mutate_field(pointee);
       value = std::make_shared<decltype(pointee)>(std::move(pointee));
     } else if constexpr (kIsInstance<T, std::variant>) {
-      std::visit([this](auto& alternative) { mutate_field(alternative); }, value);
+      std::visit([this](auto& alternative) { this->mutate_field(alternative); }, value);
     } else if constexpr (kIsInstance<T, std::pair>) {
       draw_integer(2) == 0 ? mutate_field(value.first) : mutate_field(value.second);
     } else if constexpr (std::is_aggregate_v<T>) {
