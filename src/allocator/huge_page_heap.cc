@@ -76,6 +76,10 @@ void* allocate_heap_block(size_t size) {
   return block;
 }
 
+void disable_huge_pages() {
+  if (get_arena() != nullptr) madvise(get_arena(), kArenaBytes, MADV_NOHUGEPAGE);
+}
+
 void start_heap_prefaulting() {
   if (get_arena() == nullptr) return;
   mi_option_set(mi_option_purge_delay, kPurgeDelayMilliseconds);

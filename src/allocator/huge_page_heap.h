@@ -12,4 +12,8 @@ void* allocate_heap_block(size_t size);
 // that access a few pages ahead of the allocations, and freed pages stay mapped for a minute. Call it at most once.
 void start_heap_prefaulting();
 
+// For a process that allocates in bursts and frees the memory in between: later first accesses map ordinary pages.
+// With huge pages a refresh took twice the CPU time; see journal/shared-symbols.md.
+void disable_huge_pages();
+
 }  // namespace sidedb
