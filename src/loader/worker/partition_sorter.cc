@@ -17,6 +17,8 @@ constexpr size_t kCacheLineBytes = 64;
 // For entries that add_entries() has validated, whose size is therefore not needed.
 ByteReader make_entry_reader(const char* entry) { return ByteReader({entry, std::numeric_limits<uint32_t>::max()}); }
 
+std::string_view read_entry_key(const char* entry) { return make_entry_reader(entry).read_length_prefixed(); }
+
 }  // namespace
 
 PartitionSorter::PartitionSorter(SpillDirectory& directory, uint64_t budget_bytes)
@@ -59,12 +61,26 @@ Result<const ShuffleEntry*> PartitionSorter::read_next() {
   return &current_run_->entry;
 }
 
+// Keys such as URLs would otherwise all have the same KeyPrefix.
+void PartitionSorter::skip_common_prefix() {
+  if (items_.empty() ||
+      std::ranges::any_of(items_, [&](const SortItem& item) { return item.prefix.high != items_[0].prefix.high; })) {
+    return;
+  }
+  std::string_view common_prefix = read_entry_key(items_[0].entry);
+  for (const SortItem& item : items_) {
+    const std::string_view key = read_entry_key(item.entry);
+    if (key.starts_with(common_prefix)) continue;
+    common_prefix = {common_prefix.begin(), std::ranges::mismatch(common_prefix, key).in1};
+  }
+  for (SortItem& item : items_) item.prefix = KeyPrefix(read_entry_key(item.entry).substr(common_prefix.size()));
+}
+
 void PartitionSorter::sort_items() {
+  skip_common_prefix();
   boost::sort::pdqsort_branchless(items_.begin(), items_.end(), [](const SortItem& left, const SortItem& right) {
-    if (left.prefix == right.prefix) [[unlikely]] {
-      return make_entry_reader(left.entry).read_length_prefixed() <
-             make_entry_reader(right.entry).read_length_prefixed();
-    }
+    if (left.prefix == right.prefix) [[unlikely]]
+      return read_entry_key(left.entry) < read_entry_key(right.entry);
     return left.prefix < right.prefix;
   });
 }

@@ -32,6 +32,7 @@ class PartitionSorter {
     ShuffleEntry entry;
   };
 
+  void skip_common_prefix();
   void sort_items();
   const ShuffleEntry* read_next_item();
   Status spill_run();

@@ -45,7 +45,8 @@ TEST_P(PartitionSorterTest, ReturnsEveryEntryInKeyOrder) {
     std::string entries;
     for (int i = 0; i < 200; ++i) {
       // Keys of zero bytes differ only in their length, and long ones only after their prefix.
-      const std::string key = std::string(1 + random() % 24, '\0') + std::string(random() % 3, 'a' + random() % 26);
+      const std::string key =
+          std::string(1 + block / 5 + random() % 24, '\0') + std::string(random() % 3, 'a' + random() % 26);
       expected_entries.emplace_back(key, std::string(random() % 200, 'r') + std::to_string(random()));
       append_shuffle_entry(entries, {key, expected_entries.back().second});
     }
