@@ -52,8 +52,10 @@ class KeyChunk {
   // The first row whose key is at least key, or the row count.
   size_t find_row(std::string_view key) const;
 
-  // Not null if all keys have 8 bytes: their load_key_word() values.
-  const PackedIntegers* get_word_keys() const { return key_bytes_ == sizeof(int64_t) ? words_.data() : nullptr; }
+  // Zero unless all keys have one size.
+  size_t get_key_bytes() const { return key_bytes_; }
+  // For keys of one size: the load_key_word() values of their 8-byte words, the last of which is padded with zeros.
+  std::span<const PackedIntegers> get_words() const { return words_; }
 
  private:
   VersionHeader get_distinct_header(size_t code, const std::optional<VersionStamp>& load_stamp) const;

@@ -4,11 +4,20 @@
 #include <memory_resource>
 #include <numeric>
 
+#include "storage/segment_metadata.h"
+
 namespace sidedb {
 namespace {
 
-// The best visible version of each key in one source. Key is int64_t if all keys of the merge have 8 bytes, and
-// std::string_view otherwise.
+// Orders 16-byte keys, such as uuids or pairs of integers, as their bytes.
+using DoubleWord = __int128;
+
+DoubleWord combine_words(int64_t high, int64_t low) {
+  return DoubleWord{high} * (DoubleWord{1} << 64) + get_sort_prefix(low);
+}
+
+// The best visible version of each key in one source. Key is int64_t or DoubleWord if all keys of the merge have its
+// size, and std::string_view otherwise.
 template <typename Key>
 class Candidates {
  public:
@@ -21,6 +30,9 @@ class Candidates {
     for (const auto& [key, version] : source.entries) {
       if constexpr (std::is_same_v<Key, int64_t>) {
         add_candidate(load_key_word(key.data()), count_, version->kind);
+      } else if constexpr (std::is_same_v<Key, DoubleWord>) {
+        add_candidate(combine_words(load_key_word(key.data()), load_key_word(key.data() + sizeof(int64_t))), count_,
+                      version->kind);
       } else {
         add_candidate(key, count_, version->kind);
       }
@@ -37,7 +49,7 @@ class Candidates {
       other_index = other.find_key(keys_[index], other_index);
       if (other_index == other.count_) return;
       if (other.keys_[other_index] != keys_[index]) continue;
-      deselect_loser(index, other, other_index);
+      deselect_loser(index, other, other_index++);
     }
   }
 
@@ -65,7 +77,12 @@ class Candidates {
     // The page's keys are decoded in place, then compacted.
     Key* const page_keys = &keys_[count_];
     if constexpr (std::is_same_v<Key, int64_t>) {
-      page.keys.get_word_keys()->decode_values({nullptr, page.end_row}, page_keys);
+      page.keys.get_words()[0].decode_values({nullptr, page.end_row}, page_keys);
+    } else if constexpr (std::is_same_v<Key, DoubleWord>) {
+      const std::span<const PackedIntegers> words = page.keys.get_words();
+      for (size_t row = page.begin_row; row < page.end_row; ++row) {
+        page_keys[row] = combine_words(words[0].get_value(row), words[1].get_value(row));
+      }
     } else {
       KeyBuffer buffer;
       for (size_t row = page.begin_row; row < page.end_row; ++row) {
@@ -103,7 +120,12 @@ class Candidates {
   // The first index from begin on whose key is at least key.
   size_t find_key(Key key, size_t begin) const {
     constexpr size_t kWindow = 8;
-    if constexpr (std::is_same_v<Key, int64_t>) {
+    if constexpr (std::is_same_v<Key, std::string_view>) {
+      // Comparisons are costly, and in runs of similar size the result is near.
+      for (const size_t end = std::min(count_, begin + kWindow / 2); begin < end; ++begin) {
+        if (keys_[begin] >= key) return begin;
+      }
+    } else {
       if (begin + kWindow <= count_ && keys_[begin + kWindow - 1] >= key) {
         size_t less_count = 0;  // counted without branches, which would be mispredicted
 #pragma GCC unroll 8
@@ -149,15 +171,19 @@ bool try_merge_dense_keys(std::span<Candidates<int64_t>> candidates) {
   // Per key: 1 + the index of the best version's source, and its index in that source. Zero if there is none yet.
   const uint64_t last_slot = get_slot(maximum);
   std::vector<uint32_t> winners(last_slot + 1);
-  for (uint32_t source = candidates.size(); source-- > 0;) {
-    const std::span<const int64_t> keys = candidates[source].get_keys();
-    for (uint32_t index = 0; index < keys.size(); ++index) {
-      uint32_t& winner = winners[std::min(get_slot(keys[index]), last_slot)];  // a damaged page may be unsorted
-      if (winner == 0 || candidates[source].deselect_loser(index, candidates[(winner >> kIndexBits) - 1],
-                                                           winner % (1 << kIndexBits))) {
-        winner = (source + 1) << kIndexBits | index;
-      }
+  const auto visit_keys = [&](uint32_t source, auto is_winner) {
+    for (uint32_t index = 0; const int64_t key : candidates[source].get_keys()) {
+      uint32_t& winner = winners[std::min(get_slot(key), last_slot)];  // a damaged page may be unsorted
+      if (is_winner(index, winner)) winner = (source + 1) << kIndexBits | index;
+      ++index;
     }
+  };
+  visit_keys(candidates.size() - 1, [](uint32_t, uint32_t) { return true; });
+  for (uint32_t source = candidates.size() - 1; source-- > 0;) {
+    visit_keys(source, [&](uint32_t index, uint32_t winner) {
+      return winner == 0 || candidates[source].deselect_loser(index, candidates[(winner >> kIndexBits) - 1],
+                                                              winner % (1 << kIndexBits));
+    });
   }
   return true;
 }
@@ -181,16 +207,21 @@ void merge_sources(std::span<MergeSource> sources, Lsn lsn) {
   }
 }
 
-bool has_only_word_keys(const MergeSource& source) {
-  return std::ranges::all_of(source.pages, [](const auto& page) { return page.keys.get_word_keys() != nullptr; }) &&
-         std::ranges::all_of(source.entries, [](const auto& entry) { return entry.key.size() == sizeof(int64_t); });
+bool have_keys_of_size(std::span<const MergeSource> sources, size_t key_bytes) {
+  return std::ranges::all_of(sources, [&](const MergeSource& source) {
+    return std::ranges::all_of(source.pages,
+                               [&](const auto& page) { return page.keys.get_key_bytes() == key_bytes; }) &&
+           std::ranges::all_of(source.entries, [&](const auto& entry) { return entry.key.size() == key_bytes; });
+  });
 }
 
 }  // namespace
 
 void select_winning_rows(std::span<MergeSource> sources, Lsn lsn) {
-  if (std::ranges::all_of(sources, has_only_word_keys)) {
+  if (have_keys_of_size(sources, sizeof(int64_t))) {
     merge_sources<int64_t>(sources, lsn);
+  } else if (have_keys_of_size(sources, sizeof(DoubleWord))) {
+    merge_sources<DoubleWord>(sources, lsn);
   } else {
     merge_sources<std::string_view>(sources, lsn);
   }

@@ -10,7 +10,7 @@ namespace {
 constexpr int kStepCount = 120;
 constexpr uint32_t kColumnCount = 8;
 
-enum class KeyShape : uint8_t { kInteger, kThreeWords, kText, kMixed };
+enum class KeyShape : uint8_t { kInteger, kTwoWords, kThreeWords, kText, kMixed };
 
 struct Shard {
   ShardView view;  // memtables.front() is `active`
@@ -19,7 +19,7 @@ struct Shard {
 
 class StorageModelTest : public StorageTest, public testing::WithParamInterface<int> {
  public:
-  StorageModelTest() : random_(GetParam()), key_shape_(static_cast<KeyShape>(GetParam() % 4)) {
+  StorageModelTest() : random_(GetParam()), key_shape_(static_cast<KeyShape>(GetParam() % 5)) {
     key_count_ = std::array{12, 300, 4000}[GetParam() / 4 % 3];
     options.target_page_bytes = std::array{64, 200, 1024, 32 << 10}[draw_below(4)];
     options.target_segment_bytes = std::array{8 << 10, 64 << 10, 1 << 20}[draw_below(3)];
@@ -73,6 +73,8 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
     switch (key_shape_) {
       case KeyShape::kInteger:
         return make_integer_key((uint64_t{1} << 63) - key_count_ / 2 + number);
+      case KeyShape::kTwoWords:
+        return make_integer_key(number / 9 * 0x9e3779b97f4a7c15) + make_integer_key(number * 0xc2b2ae3d27d4eb4f);
       case KeyShape::kThreeWords:
         return make_integer_key(number / 9) + make_integer_key(number * number << 40) + make_integer_key(number);
       case KeyShape::kText:
