@@ -119,10 +119,16 @@ bool can_encode_groups(const duckdb::LogicalAggregate& aggregate) {
     return call->template Cast<duckdb::BoundAggregateExpression>().IsDistinct();
   };
   const auto lacks_group = [&](const duckdb::GroupingSet& set) { return set.size() != groups.size(); };
+  // An integer column is often an identifier, and with too many groups sort keys are slower than separate columns.
+  const auto is_identifier = [](const auto& group) {
+    return group->type == duckdb::ExpressionType::BOUND_COLUMN_REF &&
+           (group->return_type == LogicalType::INTEGER || group->return_type == LogicalType::BIGINT);
+  };
   // DuckDB hashes integers as quickly as they are interned.
-  return std::ranges::any_of(groups, is_text) && groups.size() <= GroupInterner::kMaximumColumnCount &&
-         std::ranges::all_of(groups, is_supported) && aggregate.grouping_functions.empty() &&
-         aggregate.grouping_sets.size() <= 1 && std::ranges::none_of(aggregate.grouping_sets, lacks_group) &&
+  return std::ranges::any_of(groups, is_text) && std::ranges::none_of(groups, is_identifier) &&
+         groups.size() <= GroupInterner::kMaximumColumnCount && std::ranges::all_of(groups, is_supported) &&
+         aggregate.grouping_functions.empty() && aggregate.grouping_sets.size() <= 1 &&
+         std::ranges::none_of(aggregate.grouping_sets, lacks_group) &&
          std::ranges::none_of(aggregate.expressions, is_distinct);
 }
 

@@ -15,6 +15,22 @@ constexpr size_t kShortStringHashBits = 11;
 constexpr size_t kNumberBits = 16;
 static_assert(GroupInterner::kMaximumGroupCount + STANDARD_VECTOR_SIZE < size_t{1} << kNumberBits);
 
+// As GetData(), but without a branch on the size, which would be mispredicted.
+const char* get_string_data(const duckdb::string_t& value) {
+  const char* const sources[] = {value.GetPrefix(),
+                                 load_fixed<const char*>(value.GetPrefix() + duckdb::string_t::PREFIX_BYTES)};
+  return sources[!value.IsInlined()];
+}
+
+// The strings of a join's build side are scattered over its hash table. This short loop overlaps their cache misses.
+void prefetch_strings(const duckdb::UnifiedVectorFormat& format, size_t row_count) {
+  if (!format.sel->IsSet()) return;
+  const auto* const values = reinterpret_cast<const duckdb::string_t*>(format.data);
+  const duckdb::sel_t* const indexes = format.sel->data();
+  for (size_t row = 0; row < row_count; ++row) __builtin_prefetch(&values[indexes[row]]);
+  for (size_t row = 0; row < row_count; ++row) __builtin_prefetch(get_string_data(values[indexes[row]]));
+}
+
 }  // namespace
 
 uint32_t IntegerInterner::add_value(uint64_t value) {
@@ -41,12 +57,10 @@ uint32_t ValueInterner::intern_string(std::string_view value) {
   return entry->second;
 }
 
-// Without a branch on the size, which would be mispredicted. DuckDB pads a short string with zeros to 12 bytes.
+// DuckDB pads a short string with zeros to 12 bytes.
 [[gnu::always_inline]] inline uint32_t ValueInterner::intern_value(const duckdb::string_t& value) {
   const uint32_t size = value.GetSize();
-  const char* const sources[] = {value.GetPrefix(),
-                                 load_fixed<const char*>(value.GetPrefix() + duckdb::string_t::PREFIX_BYTES)};
-  const char* const data = sources[!value.IsInlined()];
+  const char* const data = get_string_data(value);
   if (size > sizeof(ShortString::words)) return intern_string({data, size});
   const uint32_t last_offset = std::max(size, 8u) - 8;
   const auto load_word = [&](uint32_t offset) { return load_fixed<uint64_t>(data + std::min(offset, last_offset)); };
@@ -74,6 +88,7 @@ void ValueInterner::intern_rows(duckdb::Vector& vector, std::span<uint32_t> numb
     return format.validity.RowIsValid(index) ? intern_value(reinterpret_cast<const Value*>(format.data)[index]) : 0;
   };
   if (!has_known_dictionary) {
+    if constexpr (std::is_same_v<Value, duckdb::string_t>) prefetch_strings(format, numbers.size());
     for (size_t row = 0; row < numbers.size(); ++row) numbers[row] = intern_entry(format.sel->get_index(row));
     return;
   }
