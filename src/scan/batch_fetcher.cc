@@ -79,7 +79,7 @@ Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSche
   uint64_t row_count = 0;
   for (size_t block = 0; block < batch->get_block_count(); ++block) row_count += batch->get_row_count(block);
   context.metrics.scanned_rows += row_count;
-  scheduled.dictionaries = batch->get_dictionaries();
+  if (row_count > 0) scheduled.dictionaries = batch->get_dictionaries();
   schedule.return_range(std::move(scheduled), std::move(response.resume_key), response.shared_key);
   co_return batch;
 }

@@ -1,5 +1,6 @@
 // scan_range(): plans a batch, reads its stripes, merges their keys and writes the selected pages.
 #include "storage/key_merge.h"
+#include "storage/page_filter.h"
 #include "storage/scan_batch_writer.h"
 #include "storage/scan_plan.h"
 
@@ -9,19 +10,24 @@ namespace {
 // A stripe whose chunks were read.
 struct LoadedStripe {
   const PlannedStripe* plan;
-  // The requested columns unless it is skipped, then the keys if it needs a merge.
+  // The requested columns unless all pages are excluded, then the keys if it needs a merge.
   std::vector<StripeColumnPointer> columns;
   size_t begin_page = 0;  // the pages that may overlap the batch's key range
   size_t end_page = 0;
-  size_t first_position = 0;  // of begin_page in MergeSource::selection
+  size_t first_position = 0;         // of begin_page in MergeSource::selection
+  std::vector<bool> excluded_pages;  // by the column bounds; empty if the plan skips the stripe
 };
 
 Result<LoadedStripe> load_stripe(const PlannedStripe& plan, const KeyRange& range, const ScanRequest& request,
                                  StripeReads& reads) {
   const Segment& segment = *plan.segment;
-  std::vector<ColumnId> columns = plan.is_skipped ? std::vector<ColumnId>() : request.columns;
-  if (plan.needs_merge) columns.push_back(kKeyColumn);
   LoadedStripe stripe{&plan, {}, segment.get_first_page(plan.stripe), segment.get_first_page(plan.stripe + 1)};
+  if (!plan.is_skipped) {
+    SIDEDB_ASSIGN(stripe.excluded_pages, find_excluded_pages(segment, plan.stripe, request.bounds));
+  }
+  std::vector<ColumnId> columns;
+  if (std::ranges::count(stripe.excluded_pages, false) > 0) columns = request.columns;
+  if (plan.needs_merge) columns.push_back(kKeyColumn);
   SIDEDB_ASSIGN(stripe.columns, segment.read_stripe_columns(plan.stripe, columns, reads));
   if (plan.first_key < range.begin) stripe.begin_page = segment.find_page(range.begin);
   if (!range.is_before_end(plan.last_key)) stripe.end_page = segment.find_page(range.end) + 1;
@@ -70,7 +76,9 @@ void write_stripe(const LoadedStripe& stripe, const MergeSource& source, ScanBat
     if (stripe.plan->needs_merge)
       selection = std::span(source.selection).subspan(position, segment.get_page_row_count(page));
     position += selection.size();
-    writer.append_page(segment, page, page - segment.get_first_page(stripe.plan->stripe), stripe.columns, selection);
+    const size_t page_in_stripe = page - segment.get_first_page(stripe.plan->stripe);
+    if (!stripe.excluded_pages[page_in_stripe])
+      writer.append_page(segment, page, page_in_stripe, stripe.columns, selection);
   }
 }
 

@@ -247,7 +247,7 @@ Result<std::vector<StripeColumnPointer>> Segment::read_stripe_columns(size_t str
   std::vector<StripeColumnPointer> result(columns.size());
   const auto find_all_columns = [&] {
     for (size_t i = 0; i < columns.size(); ++i) {
-      if (result[i] == nullptr) result[i] = cache_.stripe_columns.find_value(make_column_key(stripe, columns[i]));
+      if (result[i] == nullptr) result[i] = find_cached_column(stripe, columns[i]);
     }
     return std::ranges::count(result, nullptr) == 0;
   };

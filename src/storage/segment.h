@@ -85,6 +85,10 @@ class Segment {
   Result<std::vector<StripeColumnPointer>> read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
                                                                StripeReads& reads) const;
 
+  StripeColumnPointer find_cached_column(size_t stripe, ColumnId column) const {
+    return cache_.stripe_columns.find_value(make_column_key(stripe, column));
+  }
+
   Error make_corruption_error(std::string_view description) const;
   Error make_chunk_error(size_t page, ColumnId column) const {
     return make_corruption_error(fmt::format("column {} of page {} is invalid", column, page));

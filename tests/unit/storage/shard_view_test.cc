@@ -143,6 +143,23 @@ TEST_F(ShardViewTest, ConcurrentScansReadEachStripeOnceAndPrefetchNarrowColumns)
   EXPECT_TRUE(scan_column(ColumnId(3)));
 }
 
+TEST_F(ShardViewTest, BoundsOnACachedColumnExcludePagesAndTheirOtherColumns) {
+  std::vector<KeyedVersion> versions(50'000);
+  for (uint64_t i = 0; i < versions.size(); ++i) {
+    const auto scattered = static_cast<int64_t>(i * 7919 % versions.size());
+    versions[i] = make_row_version(i, make_stamp(1),
+                                   make_row({Cell::make_integer(scattered), Cell::make_bytes(make_address(i))}));
+  }
+  const ShardView view{{}, {}, {build_run(versions)}};
+  ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(1)}}));
+  const uint64_t table_bytes = cache->scan_read_bytes.exchange(0);
+  const ColumnBounds bounds{ColumnId(1), int64_t{25'000}, int64_t{25'000}};
+  const std::vector<std::string> rows = *scan_all_rows(view, {{}, kLatest, {ColumnId(1), ColumnId(2)}, {bounds}});
+  EXPECT_THAT(rows, testing::Contains(versions[25'000].version.row));
+  EXPECT_LE(rows.size(), kMaximumPageRows);
+  EXPECT_LT(cache->scan_read_bytes, table_bytes / 2);
+}
+
 TEST_F(ShardViewTest, KnownDictionariesAreSharedAndNotSentAgain) {
   std::vector<KeyedVersion> versions(100);
   for (uint64_t i = 0; i < versions.size(); ++i) {
