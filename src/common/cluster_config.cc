@@ -118,7 +118,12 @@ Status assign_setting(Settings& settings, std::string_view name, int64_t value) 
     return make_error(ErrorCode::kConfigFileError, "unknown setting \"{}\"; the settings are {}", name,
                       fmt::join(kSettingNames, ", "));
   }
-  if (value <= 0) return make_error(ErrorCode::kConfigFileError, "setting {} must be a positive integer", name);
+  bool is_valid = false;
+  const Settings defaults;
+  boost::pfr::for_each_field(defaults, [&](uint64_t default_value, size_t index) {
+    if (index == setting_index) is_valid = value > 0 || (value == 0 && default_value == 0);
+  });
+  if (!is_valid) return make_error(ErrorCode::kConfigFileError, "setting {} must be a positive integer", name);
   boost::pfr::for_each_field(settings, [&](uint64_t& field, size_t index) {
     if (index == setting_index) field = value;
   });
