@@ -49,7 +49,7 @@ struct Executors {
         load_pool(gate->create_thread_pool("load", settings.thread_count, gate->get_priority(), BulkClass::kLoad)),
         compaction_pool(gate->create_thread_pool("compact", compaction_thread_count, gate->get_priority(),
                                                  BulkClass::kCompaction)) {
-    for (size_t i = 0; i < std::max<size_t>(1, settings.thread_count / 3); ++i) {
+    for (size_t i = 0; i < std::max<size_t>(1, settings.thread_count / 2); ++i) {
       read_loops.push_back(&environment.create_event_loop("read", Priority::kForeground));
     }
   }
