@@ -9,7 +9,8 @@ constexpr uint64_t kTargetShardBytes = uint64_t{256} << 10;
 constexpr uint64_t kMinimumShardCount = 16;
 constexpr uint64_t kMaximumShardCount = uint64_t{1} << 18;
 constexpr size_t kTypicalEntryBytes = 600;
-constexpr size_t kRowOverheadBytes = 64;  // the shared_ptr control block and the string
+constexpr size_t kAllocatorOverheadDivisor = 8;  // size classes and the hash table
+constexpr size_t kRowOverheadBytes = 64;         // the shared_ptr control block and the string
 
 size_t measure_row(const RowPointer& row) { return row ? row->capacity() + kRowOverheadBytes : 0; }
 
@@ -62,8 +63,9 @@ uint64_t RowCache::get_size_bytes() const {
 }
 
 void RowCache::Shard::update_entry(CacheEntry& entry) {
-  set_charge(entry,
-             sizeof(CacheEntry) + entry.key.size() + measure_row(entry.version.row) + measure_row(entry.staged_row));
+  const size_t bytes =
+      sizeof(CacheEntry) + entry.key.size() + measure_row(entry.version.row) + measure_row(entry.staged_row);
+  set_charge(entry, bytes + bytes / kAllocatorOverheadDivisor);
   if (entry.is_pinned()) return;
   auto& queue = entry.is_protected ? protected_queue : probation_queue;
   if (entry.valid_lsn && entry.charged_bytes <= capacity_bytes) {
