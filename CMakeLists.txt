@@ -26,6 +26,9 @@ if(SIDEDB_SANITIZER)
   # Bounds checks for string_view, span and vector, whose overruns often stay inside one allocation.
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${SIDEDB_SANITIZER})
+else()
+  # Removes the assertions of Abseil and Boost, some of which visit a whole hash table. SIDEDB_CHECK stays.
+  add_compile_definitions(NDEBUG)
 endif()
 
 include(cmake/dependencies.cmake)
