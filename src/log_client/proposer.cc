@@ -5,9 +5,9 @@ namespace {
 
 // Per follower. Records that arrive while every follower has this many requests pending form the next entry together.
 constexpr size_t kMaximumPendingRequests = 8;
-// A request costs the primary and a log node about 100 us of CPU whatever its size, and a log node cannot sync more
-// often.
-constexpr Duration kMinimumSendInterval = 300us;
+// While earlier entries await their commit, new ones are sent at most this often. A request costs the primary and a log
+// node about 100 us of CPU whatever its size, and each commit wakes every SQL loop.
+constexpr Duration kMinimumSendInterval = 600us;
 // A new commit LSN waits this long for entries that can carry it.
 constexpr Duration kCommitAnnouncementDelay = 1ms;
 constexpr size_t kRequestBytes = size_t{1} << 20;
@@ -54,6 +54,8 @@ Lsn Proposer::get_first_retained_lsn() const {
 }
 
 void Proposer::schedule_send() {
+  if (is_stopped_) return;
+  if (commit_watermark_.get_lsn() >= retained_end_lsn_ && take_new_entries()) return send_retained_entries();
   const bool has_unsent_entries = std::ranges::any_of(followers_, [this](const Follower& follower) {
     return follower.is_streaming && follower.next_lsn < get_end_lsn();
   });
@@ -66,22 +68,36 @@ void Proposer::schedule_send() {
 
 void Proposer::start_send_timer(TimePoint send_time) {
   if (send_timer_ && send_timer_->first <= send_time) return;
-  if (send_timer_) loop_.cancel_timer(*send_timer_);
+  cancel_send_timer();
   send_timer_ = loop_.start_timer(send_time, [self = shared_from_this()] { self->send_to_all_followers(); });
 }
 
-void Proposer::send_to_all_followers() {
+void Proposer::cancel_send_timer() {
   if (send_timer_) loop_.cancel_timer(*std::exchange(send_timer_, std::nullopt));
+}
+
+void Proposer::send_to_all_followers() {
+  cancel_send_timer();
   const bool can_send = std::ranges::any_of(followers_, [](const Follower& follower) {
     return follower.is_streaming && follower.pending_request_count < kMaximumPendingRequests;
   });
   if (is_stopped_ || !can_send) return;
-  for (LogEntry& entry : append_buffer_.take_entries()) {
-    last_entry_time_ = get_monotonic_time();
-    start_send_timer(last_entry_time_ + kMinimumSendInterval);
-    retained_end_lsn_ = entry.get_end().lsn;
-    retained_entries_.add_entry(std::make_shared<LogEntry>(std::move(entry)));
-  }
+  take_new_entries();
+  send_retained_entries();
+}
+
+bool Proposer::take_new_entries() {
+  std::vector<LogEntry> entries = append_buffer_.take_entries();
+  if (entries.empty()) return false;
+  retained_end_lsn_ = entries.back().get_end().lsn;
+  for (LogEntry& entry : entries) retained_entries_.add_entry(std::make_shared<LogEntry>(std::move(entry)));
+  last_entry_time_ = get_monotonic_time();
+  cancel_send_timer();
+  start_send_timer(last_entry_time_ + kMinimumSendInterval);
+  return true;
+}
+
+void Proposer::send_retained_entries() {
   for (size_t index = 0; index < followers_.size(); ++index) send_entries(index);
   while (retained_entries_.get_memory_bytes() > retention_bytes_ &&
          retained_entries_.get_first_entry().get_end().lsn <= commit_watermark_.get_lsn()) {

@@ -40,7 +40,11 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   Lsn get_first_retained_lsn() const;
   void schedule_send();
   void start_send_timer(TimePoint send_time);
+  void cancel_send_timer();
   void send_to_all_followers();
+  // Moves the append buffer to retained_entries_. Returns false if it was empty.
+  bool take_new_entries();
+  void send_retained_entries();
   void send_entries(size_t node_index);
   Task<> send_request(std::shared_ptr<Proposer> self, size_t node_index, AppendEntries request);
   Task<> send_heartbeats(std::shared_ptr<Proposer> self, size_t node_index);
