@@ -41,7 +41,7 @@ find_violation_in_simulation() {
   make -C "$output_directory/clone" compile TARGETS=cluster_simulation_test >"$output_directory/$1.build.log" || return
   ! "$output_directory/clone/build/release/bin/cluster_simulation_test" --gtest_filter='Seed/*' --gtest_fail_fast \
     >"$log" 2>&1 || return
-  echo "seed $(grep --count '^\[ RUN' "$log"): $(grep --max-count=1 --extended-regexp 'Actual:|critical' "$log")"
+  echo "seed $(($(grep --count '^\[ *OK' "$log") + 1)): $(grep --max-count=1 --extended-regexp 'Actual:|critical' "$log")"
 }
 
 git clone --quiet "$repository" "$output_directory/clone"
