@@ -135,6 +135,15 @@ std::string_view SymbolEncoder::encode_string(std::string_view value) {
   return {reinterpret_cast<const char*>(codes_.data()), reinterpret_cast<const char*>(end)};
 }
 
+void SymbolEncoder::encode_strings(std::span<std::string_view> values) {
+  code_counts_.resize(values.size());
+  encode_values(values, code_counts_);
+  const char* position = reinterpret_cast<const char*>(codes_.data());
+  for (size_t i = 0; i < values.size(); position += values[i++].size()) {
+    values[i] = {position, code_counts_[i] * sizeof(uint16_t)};
+  }
+}
+
 void pack_symbol_codes(std::vector<uint16_t>& codes, std::string& packed_codes) {
   const size_t size = (codes.size() * kSymbolCodeBits + 7) / 8;
   packed_codes.resize(size + sizeof(uint32_t));

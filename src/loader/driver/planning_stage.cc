@@ -79,8 +79,7 @@ Task<Status> add_split_sample(LoadContext& context, size_t split_index, uint64_t
 
 // Empty after a failure, which only makes a later compaction encode the load's strings again.
 Task<CodedColumns> read_current_symbols(ClusterClients& clients, MapId table) {
-  const CatalogPointer catalog = clients.get_cached_catalog();
-  const ShardMap* map = catalog->find_map(table);
+  const ShardMap* map = clients.get_cached_catalog()->find_map(table);
   if (map == nullptr) co_return {};
   const Result<const NodeConfig*> server = clients.get_cluster().get_node(map->shards.front().replicas.front());
   if (!server) co_return {};

@@ -72,6 +72,31 @@ TEST_F(MapTaskTest, NumbersRecordsFromTheSequenceRange) {
   EXPECT_THAT(list_rows(map_split(split).blocks[0]), ElementsAre("(id)=(10) at 1", "(id)=(7) at 2"));
 }
 
+TEST_F(MapTaskTest, CodesTheRowsButNotTheKeysAndReportsAnErrorInALaterBatch) {
+  constexpr size_t kRecordCount = 10'000;
+  std::string csv = "id,name\n";
+  for (size_t i = 0; i < kRecordCount; ++i) csv += fmt::format("{0},street {0}\n", i);
+  const InputSplit split = make_split(csv + "x,invalid\n");
+  const std::string_view symbols[] = {"street "};
+  const StoredDictionary dictionary{table->columns[1].id, Dictionary::serialize_entries({}, symbols)};
+  const CodedColumns coded_columns = *parse_shared_symbols({&dictionary, 1});
+  SplitText text = *read_split(*open_file(split.file->path), split.range);
+  RecordEncoder encoder(split.layout, text);
+  encoder.set_coded_columns(coded_columns);
+  std::vector<Cell> cells(table->columns.size());
+  for (size_t i = 0; i < kRecordCount; ++i) {
+    ASSERT_TRUE(!encoder.is_at_end() && encoder.encode_next_record());
+    ASSERT_THAT(encoder.get_keys()[1], HasSubstr(fmt::format("street {}", i)));
+    ASSERT_TRUE(TableCodec(*table).decode_row(encoder.get_row(), cells));
+    const CodedString name(cells[1].bytes);
+    ASSERT_EQ(name.get_code_count(), 1 + std::to_string(i).size());
+    ASSERT_EQ(name.load_code(name.end - 1), '0' + i % 10);
+  }
+  ASSERT_FALSE(encoder.is_at_end());
+  EXPECT_FALSE(encoder.encode_next_record());
+  EXPECT_EQ(encoder.get_line_offset(), kRecordCount + 1);
+}
+
 TEST_F(MapTaskTest, NamesTheLineColumnAndValueOfAnError) {
   EXPECT_THAT(get_record_error("id,name\n1,\"a\nb\"\nx7,c\n"), HasSubstr("3: column \"id\", value \"x7\""));
   EXPECT_THAT(get_record_error("id,name\n1,\n"), HasSubstr("1: column \"name\", value NULL"));
