@@ -13,7 +13,7 @@ void* allocate_heap_block(size_t size);
 void start_heap_prefaulting();
 
 // For a process that allocates in bursts and frees the memory in between: later first accesses map ordinary pages.
-// With huge pages a refresh took twice the CPU time; see journal/shared-symbols.md.
+// With huge pages a refresh took up to twice the CPU time; see journal/shared-symbols.md.
 void disable_huge_pages();
 
 }  // namespace sidedb

@@ -60,7 +60,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   const Settings& settings = config->settings;
   if (settings.core_count > 0) SIDEDB_TRY(restrict_current_thread(settings.first_core, settings.core_count));
   if (serves_transactions(config->role)) start_heap_prefaulting();
-  if (config->role == Role::kLoader) disable_huge_pages();
+  if (config->role == Role::kLoader || config->role == Role::kScanWorker) disable_huge_pages();
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_for_free_ports(*config); }));

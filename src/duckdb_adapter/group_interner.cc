@@ -17,8 +17,8 @@ static_assert(GroupInterner::kMaximumGroupCount + STANDARD_VECTOR_SIZE < size_t{
 
 // As GetData(), but without a branch on the size, which would be mispredicted.
 const char* get_string_data(const duckdb::string_t& value) {
-  const char* const sources[] = {value.GetPrefix(),
-                                 load_fixed<const char*>(value.GetPrefix() + duckdb::string_t::PREFIX_BYTES)};
+  const auto heap_address = load_fixed<uintptr_t>(value.GetPrefix() + duckdb::string_t::PREFIX_BYTES);
+  const char* const sources[] = {value.GetPrefix(), std::bit_cast<const char*>(heap_address)};
   return sources[!value.IsInlined()];
 }
 
