@@ -1,0 +1,74 @@
+# Fuzzing and sanitizers
+
+The problem: coroutines make lifetime bugs easy, four roles are multi-threaded, and every decoder sits behind a
+checksum, so random damage tests only the checksum. All runs below shared a 32-core machine with a load average of 55
+to 160, so their durations say little.
+
+## Libraries without instrumentation
+
+| Attempt | Result |
+| --- | --- |
+| `-U__SANITIZE_ADDRESS__`, so that Abseil's headers neither poison slots nor change their layout | Failed, and cost a whole build: GCC 14 also has `__has_feature`, which cannot be undefined under `-Werror`. The primary crashed in a hash table iterator. |
+| `NDEBUG_SANITIZER` and `allow_user_poisoning=0` | Chosen. |
+| TSan with 4 DuckDB threads | 16 reports in one small booking night, all in the scan worker. Those that I read are hand-offs through DuckDB's lock-free task queue, whose atomics TSan cannot see. |
+| `called_from_lib:libduckdb.so` | Every scan worker reported an unlock of an unlocked mutex, probably because DuckDB unlocks in a tail call. |
+| `race:libduckdb.so` | Not tried: it would also hide races in our callbacks. |
+| Scan workers with `thread_count=1`, and no suppression | Chosen. No report. The parallel part of a scan inside DuckDB stays unchecked. |
+
+UBSan's null checks remain off for all files, since Abseil's tables are in common headers; I did not try to narrow that.
+
+Under TSan `sidedb load` ignored SIGINT: TSan defers a handler until its thread calls into libc, and the main thread
+was in an untimed futex wait. `run_synchronously()` now wakes every 100 ms.
+
+## The mutator
+
+Coverage-guided fuzzing (libFuzzer) was only reasoned about: it needs Clang and a stored corpus, and a failure does not
+replay from a seed. Instead one seeded mutator walks the same C++ types as the serializer, so each mutation of a
+message or footer is well-formed and reaches the code behind the parser.
+
+Random RPC requests would name no existing load, shard or LSN. The test therefore records a simulated cluster's own
+traffic and sends variations of it while the loads are still open. Three of four seeds leave out votes, appends and
+heartbeats, because I expect a forged term to stop the log and so shield the other roles; I did not measure that.
+
+The SQL fuzzer is in Python, against real processes, because the scan endpoint does not run in the simulator.
+
+## Findings
+
+| Found by | Defect |
+| --- | --- |
+| Catalog fuzzer | Signed overflow in `RecordTime`. |
+| Segment fuzzer | A column size in a valid footer made a scan reserve 35 TB. A cell kind outside a chunk's mask decoded as a kind that the mask denied. |
+| RPC fuzzer | A table whose key names a missing column aborted a loader. Reading that code showed a null table too. |
+| Log file fuzzer | An entry with a valid checksum and a wrong boundary made the record scanner read past it. |
+| ASan in the simulator | The test's load driver was destroyed before its coroutines. |
+| Cluster tests under ASan | `status` once showed a shard as under-replicated after a publish. The likely cause, a split or move between its two reads, is fixed; I did not reproduce it. |
+| Limit tests | On the scan endpoint, 70,000 columns or a 4 GB value wrapped a protocol field. A scan of 70 values of 16 MiB ran out of memory, because a chunk copied up to 2,048 of them. |
+
+I expected use-after-free in coroutines and races in the primary. Neither sanitizer reported one in the product.
+
+Not fixed:
+
+- With one thread and 100 MB, DuckDB fails a `DISTINCT` over 10 million rows with 53200 instead of spilling. With the
+  default 256 MiB it succeeds.
+- After 70 rows of 16 MiB were read by key in one statement and then scanned, a page server's peak memory was 3.9 GB
+  with 256 MiB of `memory_bytes`. `ReadRows` does not bound its response by bytes.
+- A frame header makes its receiver allocate the declared payload, up to 1 GiB, before any of it arrives.
+- Under TSan, the primary lost its 1 s lease in the test of 16 MiB values, which therefore uses 5 s.
+
+## Runs
+
+The suites ran as their own commands, not through `make test`, and with the bulk threads of the test clusters raised to
+normal priority, without which they hardly advanced on that machine.
+
+| Commit | Sanitizer | Run | Result |
+| --- | --- | --- | --- |
+| About c1073de | ASan, UBSan | All 568 Python tests | No report; 2 failures, the `status` defect and a test's race with SIGSTOP |
+| About 96d3e89 | ASan, UBSan | 517 C++ tests, with 12 cluster seeds. The storage and log simulation suites were stopped after 93 and 124 tests | No report |
+| About 96d3e89 | ASan, UBSan | Fuzz seeds: storage 340, catalog 80, CSV 106, RPC about 115, log files about 40 | The log file and load driver defects |
+| About c1073de | None | SQL fuzz seeds: 40 on the primary, 18 of statements on the scan endpoint | Nothing |
+| About c1073de | TSan | 408 Python tests, without most of `tests/sql` | 5 failures: SIGINT (3), the spill and the lease. Reports only in DuckDB, from the README test, which keeps the default `thread_count` |
+| d757c1f and the SIGINT fix | TSan | A booking night of 40,000 rows; 62 tests of pgbench, loads, sessions, large values and random faults | No report, no failure |
+| d757c1f and the SIGINT fix | ASan, UBSan | 4 seeds of each C++ fuzz test; 203 SQL and scan tests | No report, no failure |
+
+The C++ unit tests have not been run under TSan. The seed that found the log file defect no longer replays, because the
+simulated workload has changed, so that fix is checked only by reading.
