@@ -15,7 +15,9 @@ Error make_closed_error() {
 }  // namespace
 
 MessageChannel::MessageChannel(std::unique_ptr<Stream> stream, size_t maximum_message_bytes)
-    : stream_(std::move(stream)), maximum_message_bytes_(maximum_message_bytes), input_buffer_(kInputBufferBytes) {}
+    : stream_(std::move(stream)),
+      maximum_message_bytes_(maximum_message_bytes),
+      input_buffer_(kInitialInputBufferBytes) {}
 
 Task<Status> MessageChannel::read_input() {
   if (unread_input_.size() >= kMessageHeaderBytes) {
@@ -37,6 +39,8 @@ Task<Status> MessageChannel::read_input() {
     SIDEDB_CO_ASSIGN(size, co_await stream_->read_some(space));
   }
   unread_input_ = {input_buffer_.data(), unread_input_.size() + size};
+  if (size == space.size() && input_buffer_.size() < kInputBufferBytes)
+    prepare_input_space(kInputBufferBytes - unread_input_.size());
   co_return Ok{};
 }
 
@@ -73,7 +77,7 @@ void MessageChannel::start_background_read() {
 }
 
 Task<Ok> MessageChannel::read_in_background() {
-  std::vector<char> buffer(kInputBufferBytes);
+  std::vector<char> buffer(std::min(input_buffer_.size(), kInputBufferBytes));
   if (const Result<size_t> size = co_await stream_->read_some(buffer)) {
     background_input_.append(buffer.data(), *size);
   } else {

@@ -31,6 +31,8 @@ class MessageChannel {
   Task<> wait_for_background_tasks();
 
  private:
+  // The input buffer grows from the first size to the second once a read has filled it.
+  static constexpr size_t kInitialInputBufferBytes = 2 << 10;
   static constexpr size_t kInputBufferBytes = 16 << 10;
   static constexpr size_t kOutputBufferBytes = 64 << 10;
 

@@ -20,6 +20,7 @@ Error make_unknown_name_error(std::string_view name) {
 }  // namespace
 
 SessionSettings::SessionSettings(std::span<const SettingDefinition> endpoint_definitions) {
+  entries_.reserve(endpoint_definitions.size() + get_common_setting_definitions().size());
   for (const auto definitions : {endpoint_definitions, get_common_setting_definitions()}) {
     for (const SettingDefinition& definition : definitions) {
       if (find_entry(definition.name) != nullptr) continue;
