@@ -31,7 +31,7 @@ struct CursorOptions {
   Lsn minimum_lsn;
   Lsn maximum_lsn = Lsn::get_maximum();
   ProgressCallback on_stripe_read;
-  PageLoader load_page = read_segment_page;  // for PageAccess::kCached
+  PageLoader load_page = read_segment_page;    // for PageAccess::kCached
   std::span<const CodedColumn> coded_columns;  // for kDecoded
 };
 
