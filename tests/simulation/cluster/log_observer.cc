@@ -39,10 +39,11 @@ void record_catalog_changes(Workload& workload, const LogBatch& batch) {
   workload.catalog = *workload.catalog->apply(changes, batch.end_lsn);
 }
 
-Task<> watch_truncation(Workload& workload, const ClusterConfig& cluster) {
-  const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
+// Its requests also reveal reader's half-open connections. Nothing retains the log for the observer, so after a power
+// loss it must reconnect before the next primary truncates.
+Task<> watch_truncation(Workload& workload, LogReader& reader) {
   for (;; co_await sleep_for(200ms)) {
-    const auto checkpoint = co_await reader->read_checkpoint(1s);
+    const auto checkpoint = co_await reader.read_checkpoint(1s);
     if (!checkpoint || checkpoint->first <= workload.log_start_lsn) continue;
     workload.log_start_lsn = checkpoint->first;
     workload.event_counts.add_event(ProtocolEvent::kTruncation);
@@ -52,9 +53,9 @@ Task<> watch_truncation(Workload& workload, const ClusterConfig& cluster) {
 }  // namespace
 
 Task<> run_log_observer(Workload& workload, const ClusterConfig& cluster) {
-  spawn(watch_truncation(workload, cluster));
   History& history = workload.history;
   const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
+  spawn(watch_truncation(workload, *reader));
   reader->set_filter({{kEventMap, {}}});
   std::set<int64_t> event_ids;
   for (;;) {
