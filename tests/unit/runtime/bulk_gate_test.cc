@@ -17,9 +17,10 @@ class BulkGateTest : public testing::Test {
  protected:
   BulkGateTest() {
     primary_.add_handler<ReportBulkUsage>([this](ReportBulkUsage report) -> Task<Result<std::vector<double>>> {
-      if (report.classes.at(kScanIndex).demand > 0) ++scan_report_count_;
+      const bool has_demand = report.classes.at(kScanIndex).demand > 0;
+      ++(has_demand ? scan_report_count_ : idle_report_count_);
       if (is_standby_) co_return Error{ErrorCode::kNotPrimary, "standby"};
-      co_return std::vector<double>{1, 1, 1, kMinimumDutyCycle};
+      co_return std::vector<double>{1, 1, 1, has_demand ? kMinimumDutyCycle : 0};
     });
     run_synchronously(loop_, [&]() -> Task<> {
       NodeConfig& primary = cluster_.nodes.emplace_back();
@@ -56,6 +57,7 @@ class BulkGateTest : public testing::Test {
   RpcServer primary_;
   std::shared_ptr<BulkGate> gate_;
   std::atomic<int> scan_report_count_ = 0;
+  std::atomic<int> idle_report_count_ = 0;
   std::atomic<bool> is_standby_ = false;
 };
 
@@ -65,6 +67,15 @@ TEST_F(BulkGateTest, AppliesTheDutyCycleAndDropsItWithoutAPrimary) {
   while (scan_report_count_ < 2 || measure_pause(pool) < 60ms) measure_pause(pool);
   is_standby_ = true;
   while (measure_pause(pool) > 10ms) continue;
+}
+
+TEST_F(BulkGateTest, RunsAJobAfterBecomingIdleDuringASuspension) {
+  Executor& pool = start_scan_pool();
+  while (scan_report_count_ == 0) measure_pause(pool);
+  do {
+    std::this_thread::sleep_for(50ms);
+  } while (idle_report_count_ == 0);
+  measure_pause(pool);
 }
 
 TEST_F(BulkGateTest, DisabledGateHasForegroundPriorityAndSendsNoReport) {
