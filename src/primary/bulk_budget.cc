@@ -7,21 +7,27 @@
 namespace sidedb {
 namespace {
 
-constexpr double kTailFraction = 0.01;
+// The 95th percentile: a single stall moves the 99th of a few seconds too much.
+constexpr double kTailFraction = 0.05;
 // At low transaction rates, one slow sample is not evidence of interference.
 constexpr double kMinimumAllowedSamples = 0.5;
 // The change of the budget's logarithm in a tick without a slow sample, and the limit of a decrease.
-constexpr double kGain = 0.05;
-constexpr double kSlowStartGain = 0.25;
+constexpr double kGain = 0.1;
+constexpr double kSlowStartGain = 0.4;
 constexpr double kMaximumDecrease = 0.2;
 // The weight that the unloaded samples keep in each tick.
 constexpr double kUnloadedDecay = 0.97;
 constexpr double kLoadedDecay = 0.997;
+constexpr double kNegligibleWeight = 1e-6;
 // Loaded ticks between two probes. The shorter period applies at the minimum budget, which may mean a stale target.
 constexpr uint64_t kProbePeriodTicks = 200;
 constexpr uint64_t kMinimumProbePeriodTicks = 20;
 constexpr uint64_t kProbeTicks = 4;
 constexpr uint64_t kIdleTicks = 20;
+// Bulk work delays transactions before it is reported, so the ticks just before it do not count as unloaded.
+constexpr size_t kConfirmationTicks = 5;
+// Slow start ends after this many ticks in a row above the target.
+constexpr uint64_t kSlowStartExcessTicks = 2;
 
 Duration find_tail_latency(const std::vector<double>& weights) {
   double tail_weight = kTailFraction * std::accumulate(weights.begin(), weights.end(), 0.0);
@@ -30,6 +36,18 @@ Duration find_tail_latency(const std::vector<double>& weights) {
     if (tail_weight < 0) return LatencyHistogram::get_upper_bound(bucket);
   }
   return {};
+}
+
+// The number of samples above target, over the number that the percentile allows.
+double compute_excess_ratio(const LatencyCounts& counts, Duration target) {
+  if (target == 0s) return 0;
+  uint64_t sample_count = 0;
+  uint64_t slow_count = 0;
+  for (size_t bucket = 0; bucket < counts.size(); ++bucket) {
+    sample_count += counts[bucket];
+    if (counts[bucket] > 0 && LatencyHistogram::get_upper_bound(bucket) > target) slow_count += counts[bucket];
+  }
+  return slow_count / std::max(kTailFraction * sample_count, kMinimumAllowedSamples);
 }
 
 }  // namespace
@@ -50,10 +68,20 @@ void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, d
   // Nodes learn of a probe during its first tick.
   const bool is_unloaded = demand <= kMinimumThreadCount || (is_probing && remaining_probe_ticks_ < kProbeTicks);
   loaded_tick_count_ = is_unloaded ? 0 : loaded_tick_count_ + 1;
+  unloaded_tick_count_ = is_unloaded ? unloaded_tick_count_ + 1 : 0;
+  // The next bulk work may be of another kind.
+  if (unloaded_tick_count_ == kIdleTicks) is_in_slow_start_ = true;
   ++ticks_without_samples_;
   double excess_ratio = 0;
   for (size_t i = 0; i < signals_.size(); ++i) {
-    excess_ratio = std::max(excess_ratio, add_samples(signals_[i], cumulative_counts[i], is_unloaded));
+    Signal& signal = signals_[i];
+    LatencyCounts counts = cumulative_counts[i];
+    signal.previous_counts.resize(counts.size());
+    std::ranges::transform(counts, signal.previous_counts, counts.begin(), std::minus());
+    signal.previous_counts = cumulative_counts[i];
+    if (std::ranges::any_of(counts, std::identity())) ticks_without_samples_ = 0;
+    excess_ratio = std::max(excess_ratio, compute_excess_ratio(counts, signal.target));
+    update_target(signal, std::move(counts), is_unloaded);
   }
 
   if (is_probing) {
@@ -66,30 +94,25 @@ void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, d
   }
 }
 
-double BulkBudget::add_samples(Signal& signal, const LatencyCounts& cumulative_counts, bool is_unloaded) {
-  signal.previous_counts.resize(cumulative_counts.size());
-  signal.unloaded_weights.resize(cumulative_counts.size());
-  uint64_t sample_count = 0;
-  uint64_t slow_count = 0;
-  for (size_t bucket = 0; bucket < cumulative_counts.size(); ++bucket) {
-    const uint64_t count = cumulative_counts[bucket] - signal.previous_counts[bucket];
-    sample_count += count;
-    if (signal.target > 0s && count > 0 && LatencyHistogram::get_upper_bound(bucket) > signal.target) {
-      slow_count += count;
-    }
-    double& weight = signal.unloaded_weights[bucket];
-    weight = is_unloaded ? weight * kUnloadedDecay + count : weight * kLoadedDecay;
-    if (weight < 1e-6) weight = 0;
+void BulkBudget::update_target(Signal& signal, LatencyCounts counts, bool is_unloaded) const {
+  signal.unloaded_weights.resize(counts.size());
+  for (double& weight : signal.unloaded_weights) {
+    weight = weight < kNegligibleWeight ? 0 : weight * (is_unloaded ? kUnloadedDecay : kLoadedDecay);
   }
-  signal.previous_counts = cumulative_counts;
+  if (!is_unloaded) return signal.unconfirmed_counts.clear();
+  signal.unconfirmed_counts.push_back(std::move(counts));
+  const size_t confirmation_ticks = remaining_probe_ticks_ > 0 ? 0 : kConfirmationTicks;
+  for (; signal.unconfirmed_counts.size() > confirmation_ticks; signal.unconfirmed_counts.pop_front()) {
+    std::ranges::transform(signal.unloaded_weights, signal.unconfirmed_counts.front(), signal.unloaded_weights.begin(),
+                           std::plus());
+  }
   signal.target = std::chrono::duration_cast<Duration>(find_tail_latency(signal.unloaded_weights) * target_ratio_);
-  if (sample_count > 0) ticks_without_samples_ = 0;
-  return slow_count / std::max(kTailFraction * sample_count, kMinimumAllowedSamples);
 }
 
 void BulkBudget::adjust_thread_count(double excess_ratio, double demand) {
+  excess_tick_count_ = excess_ratio > 1 ? excess_tick_count_ + 1 : 0;
+  if (excess_tick_count_ >= kSlowStartExcessTicks) is_in_slow_start_ = false;
   if (excess_ratio > 1) {
-    is_in_slow_start_ = false;
     const double decrease = std::min(kGain * (excess_ratio - 1), kMaximumDecrease);
     thread_count_ = std::max(thread_count_ * std::exp(-decrease), kMinimumThreadCount);
   } else if (demand > get_thread_count()) {

@@ -2,6 +2,7 @@
 // journal/isolation.md has the reasons for its rules.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "primary/metrics.h"
@@ -13,7 +14,7 @@ class BulkBudget {
   static constexpr Duration kTickInterval = 100ms;
   static constexpr double kMinimumThreadCount = 0.5;
 
-  // target_percent: the accepted p99 of each signal, relative to its p99 without bulk work.
+  // target_percent: the accepted 95th percentile of each signal, relative to the one without bulk work.
   BulkBudget(size_t signal_count, uint64_t target_percent)
       : signals_(signal_count), target_ratio_(target_percent / 100.0) {}
 
@@ -30,12 +31,12 @@ class BulkBudget {
  private:
   struct Signal {
     LatencyCounts previous_counts;
-    std::vector<double> unloaded_weights;  // by bucket; older samples weigh less
+    std::vector<double> unloaded_weights;          // by bucket; older samples weigh less
+    std::deque<LatencyCounts> unconfirmed_counts;  // of the latest unloaded ticks
     Duration target{};
   };
 
-  // Returns the number of samples above the target, over the number that a p99 allows.
-  double add_samples(Signal& signal, const LatencyCounts& cumulative_counts, bool is_unloaded);
+  void update_target(Signal& signal, LatencyCounts counts, bool is_unloaded) const;
   void adjust_thread_count(double excess_ratio, double demand);
   bool is_probe_due() const;
 
@@ -44,7 +45,11 @@ class BulkBudget {
   double thread_count_ = 2;
   bool is_in_slow_start_ = true;
   uint64_t ticks_without_samples_ = UINT32_MAX;
-  uint64_t loaded_tick_count_ = 0;  // since the last unloaded tick
+  // Each counts consecutive ticks.
+  uint64_t loaded_tick_count_ = 0;
+  uint64_t unloaded_tick_count_ = 0;
+  uint64_t excess_tick_count_ = 0;
+
   uint64_t remaining_probe_ticks_ = 0;
 };
 

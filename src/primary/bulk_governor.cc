@@ -8,7 +8,7 @@ namespace sidedb {
 namespace {
 
 // Repair restores durability, and reads get slower until compaction has run.
-constexpr BulkClassValues kClassWeights = {8, 4, 2, 1};
+constexpr BulkClassValues kClassWeights = {4, 2, 1, 1};
 constexpr Duration kReportLifetime = 1s;
 constexpr double kQueueDelayDecay = 0.9;
 constexpr double kMaximumDemand = 1e6;

@@ -8,6 +8,8 @@ namespace {
 
 // The running time between two pauses. A shorter one would spend more on sleeping and waking.
 constexpr Duration kMinimumSlice = 1ms;
+// A longer slice probably includes time in which the process or its disk was stopped.
+constexpr Duration kMaximumSlice = 50ms;
 // A paused thread notices a greater duty cycle after this long.
 constexpr Duration kMaximumSleep = 20ms;
 constexpr Duration kMinimumSurge = 3ms;
@@ -24,7 +26,7 @@ void add_running_time(PacedJob& job) {
   BulkClassState& state = job.state;
   const TimePoint start_time = std::exchange(job.slice_start_time, get_monotonic_time());
   const int64_t nanoseconds = Duration(job.slice_start_time - start_time).count();
-  state.unpaced_nanoseconds += nanoseconds;
+  state.unpaced_nanoseconds += std::min(nanoseconds, kMaximumSlice.count());
   const int64_t previous_total = state.running_nanoseconds.fetch_add(nanoseconds);
   const int64_t surge_total = kMinimumSurge.count() + 2 * state.expected_nanoseconds;
   // With nothing expected the gate's loop may be idle, so it is also woken once the total has passed the threshold.

@@ -9,7 +9,8 @@
 namespace sidedb {
 
 // Accounts for the calling thread's time since its previous call, and sleeps as long as the duty cycle requires. File
-// reads and writes call it; a long computation calls it about every millisecond. The caller holds no lock.
+// reads and writes call it; a long computation calls it about every millisecond. A thread that waits for a lock
+// of the caller must use BulkThreadWait, or its own pause would grow with the caller's.
 void pace_bulk_thread();
 // For loops that spend up to a few microseconds on a row.
 constexpr size_t kRowsPerPacingCall = 256;

@@ -1,6 +1,7 @@
 #include "storage/segment.h"
 
 #include "common/serialization.h"
+#include "runtime/bulk_pacing.h"
 #include "storage/chunk_checksum.h"
 #include "storage/page.h"
 
@@ -252,7 +253,11 @@ Result<std::vector<StripeColumnPointer>> Segment::read_stripe_columns(size_t str
     return std::ranges::count(result, nullptr) == 0;
   };
   if (find_all_columns()) return result;
-  const std::lock_guard lock(cache_.get_stripe_mutex(id_, stripe));
+  std::unique_lock lock(cache_.get_stripe_mutex(id_, stripe), std::defer_lock);
+  {
+    const BulkThreadWait wait;  // the holder may be paused
+    lock.lock();
+  }
   if (find_all_columns()) return result;
   reads.has_read_disk = true;
   SIDEDB_TRY(extract_columns(stripe, columns, reads.prefetched_columns, result));

@@ -67,6 +67,15 @@ TEST_F(BulkBudgetTest, MeasuresTheUnloadedLatencyWhenBulkWorkStartedFirst) {
   EXPECT_NEAR(run_ticks(400, 200) / capacity_, 1.25, 0.15);
 }
 
+TEST_F(BulkBudgetTest, IgnoresTheInterferenceBeforeTheFirstReport) {
+  run_ticks(50, 0);
+  const Duration target = budget_.get_latency_target(0);
+  unloaded_latency_ = 10ms;
+  run_ticks(4, 0);
+  run_ticks(1, 200);
+  EXPECT_LT(budget_.get_latency_target(0), target * 1.1);
+}
+
 TEST_F(BulkBudgetTest, DoesNotGrowWhileItLimitsNothing) {
   run_ticks(50, 0);
   run_ticks(150, 4);
@@ -74,8 +83,8 @@ TEST_F(BulkBudgetTest, DoesNotGrowWhileItLimitsNothing) {
 }
 
 TEST(BulkGovernorTest, DividesTheBudgetByWeightAndPassesOnUnusedShares) {
-  EXPECT_EQ(compute_duty_cycles({0, 8, 8, 8}, 7), (BulkClassValues{1, 0.5, 0.25, 0.125}));
-  EXPECT_EQ(compute_duty_cycles({0, 1, 8, 8}, 7), (BulkClassValues{1, 1, 0.5, 0.25}));
+  EXPECT_EQ(compute_duty_cycles({16, 16, 16, 8}, 8), (BulkClassValues{0.25, 0.125, 0.0625, 0.125}));
+  EXPECT_EQ(compute_duty_cycles({0, 1, 8, 16}, 9), (BulkClassValues{1, 1, 0.5, 0.25}));
   EXPECT_EQ(compute_duty_cycles({1, 2, 3, 4}, INFINITY), (BulkClassValues{1, 1, 1, 1}));
   EXPECT_EQ(compute_duty_cycles({0, 2, 3, 4}, 0), BulkClassValues{});
   EXPECT_EQ(compute_duty_cycles({0, 0, 0, 1000}, 1)[3], kMinimumDutyCycle);

@@ -101,7 +101,7 @@ TEST_F(BulkGateTest, PausesInProportionToTheRunningTimeWithoutWaits) {
   const Duration running_time(state.running_nanoseconds);
   const Duration paused_time(state.paused_nanoseconds);
   EXPECT_GE(running_time, 10ms);
-  EXPECT_GE(paused_time + 1us, 3 * running_time);
+  EXPECT_GE(paused_time + 1us, 3 * 10ms);
   EXPECT_LE(running_time + paused_time, elapsed - 50ms);
 }
 
