@@ -39,6 +39,7 @@ class BulkBudget {
   void update_target(Signal& signal, LatencyCounts counts, bool is_unloaded) const;
   void adjust_thread_count(double excess_ratio, double demand);
   bool is_probe_due() const;
+  bool is_near_minimum() const { return thread_count_ < 2 * kMinimumThreadCount; }
 
   std::vector<Signal> signals_;
   double target_ratio_;
