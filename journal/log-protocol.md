@@ -32,7 +32,7 @@ of a vote that the node has forgotten.
 
 **Readers hedge and probe.** A poll goes to the next node after 20 ms. Short polls would detect a paused node as fast,
 but an idle cluster of 100 readers would make 5,000 requests/s. Hedging misses a node that answers promptly but lags, so
-a busy reader also asks another node for its commit LSN every 40 ms. Nodes space a reader's batches by 1–5 ms.
+a busy reader also asks another node for its commit LSN every 40 ms. Nodes space a reader's batches by 5 ms.
 
 ## Measurements
 

@@ -54,7 +54,7 @@ nothing, and the rates of the last two rows were limited by the other work.
 | Range reads narrow their range per partition (second 2 and 6) | 37, 41 | 125,000, 131,000 | 9 MiB | 70 |
 
 - **Linking mimalloc did nothing.** The profile showed glibc's `_int_malloc`: conda-forge's library exports neither
-  `malloc` nor `operator new`. Executables now compile `mimalloc-new-delete.h`.
+  `malloc` nor `operator new`. Executables now define the operators (`src/allocator`).
 - **Garbage collection fell behind** under `std::mutex`. 14% of all samples were in `futex`, the one collecting thread
   slept on most contended partitions, and the trees grew, which made every critical section longer.
 - **Range reads** were 21% of the samples, because each of 8 partitions returned its full limit for a customer with many

@@ -13,8 +13,8 @@ struct Settings {
   uint64_t memory_bytes = uint64_t{256} << 20;
   uint64_t replica_count = 2;
   // The node runs only on these cores, unless core_count is 0. A primary with thread_count to thread_count + 2 cores
-  // gives each loop its own. That raises its capacity by a tenth or more (journal/transaction-path.md), but is off
-  // because it helps only if other nodes are kept off these cores.
+  // gives each loop its own. Use it to confine a role on a shared machine. It is off because it gained no capacity
+  // beyond the noise (journal/transaction-path.md).
   uint64_t first_core = 0;
   uint64_t core_count = 0;
   // 1 runs bulk work at normal priority and without a budget, which makes it faster and transactions much slower. Off
