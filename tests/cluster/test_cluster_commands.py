@@ -49,3 +49,19 @@ def test_a_bad_cluster_file_names_the_cause(cluster, tmp_path, old, new, message
     result = run_program(SIDEDB, "status", "--cluster", path, check=False)
     assert result.returncode == 1
     assert message in result.stderr
+
+
+def test_status_shows_the_demand_of_a_running_scan(cluster):
+    def get_scan_class():
+        return next(row for row in cluster.get_status()["bulk_classes"] if row["class"] == "scan")
+
+    with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        primary.execute("CREATE TABLE gated (id bigint PRIMARY KEY)")
+        primary.execute("INSERT INTO gated VALUES " + ", ".join(f"({key})" for key in range(1000)))
+
+        def run_query_and_check_demand():
+            scan.execute("SELECT sum(a.id * b.id % 7) FROM gated a, gated b")
+            return get_scan_class()["demand_threads"] > 0
+
+        wait_until(run_query_and_check_demand, "the primary has the scan worker's report")
+    assert "BUDGET_THREADS" in cluster.run_command("status").stdout
