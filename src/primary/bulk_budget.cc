@@ -16,12 +16,11 @@ constexpr double kGain = 0.1;
 constexpr double kSlowStartGain = 0.4;
 constexpr double kMaximumDecrease = 0.2;
 // The weight that the unloaded samples keep in each tick.
-constexpr double kUnloadedDecay = 0.97;
-constexpr double kLoadedDecay = 0.997;
-constexpr double kStaleDecay = 0.8;
+constexpr double kWeightDecay = 0.97;
 constexpr double kNegligibleWeight = 1e-6;
-// Loaded ticks between two probes. The shorter period applies near the minimum budget, which may mean a stale target.
-constexpr uint64_t kProbePeriodTicks = 200;
+// Loaded ticks between two probes. The shorter period applies without a target, and near the minimum budget, which may
+// mean a stale one.
+constexpr uint64_t kProbePeriodTicks = 50;
 constexpr uint64_t kMinimumProbePeriodTicks = 20;
 constexpr uint64_t kProbeTicks = 4;
 constexpr uint64_t kIdleTicks = 20;
@@ -59,9 +58,9 @@ double BulkBudget::get_thread_count() const {
 }
 
 bool BulkBudget::is_probe_due() const {
-  if (ticks_without_samples_ > 0 || loaded_tick_count_ == 0) return false;
-  if (std::ranges::none_of(signals_, [](const Signal& signal) { return signal.target > 0s; })) return true;
-  return loaded_tick_count_ >= (is_near_minimum() ? kMinimumProbePeriodTicks : kProbePeriodTicks);
+  if (ticks_without_samples_ > 0) return false;
+  const bool has_target = std::ranges::any_of(signals_, [](const Signal& signal) { return signal.target > 0s; });
+  return loaded_tick_count_ >= (is_near_minimum() || !has_target ? kMinimumProbePeriodTicks : kProbePeriodTicks);
 }
 
 void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, double demand) {
@@ -97,9 +96,7 @@ void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, d
 
 void BulkBudget::update_target(Signal& signal, LatencyCounts counts, bool is_unloaded) const {
   signal.unloaded_weights.resize(counts.size());
-  double decay = is_unloaded ? kUnloadedDecay : kLoadedDecay;
-  if (remaining_probe_ticks_ > 0 && is_near_minimum()) decay = kStaleDecay;
-  for (double& weight : signal.unloaded_weights) weight = weight < kNegligibleWeight ? 0 : weight * decay;
+  for (double& weight : signal.unloaded_weights) weight = weight < kNegligibleWeight ? 0 : weight * kWeightDecay;
   if (!is_unloaded) return signal.unconfirmed_counts.clear();
   signal.unconfirmed_counts.push_back(std::move(counts));
   const size_t confirmation_ticks = remaining_probe_ticks_ > 0 ? 0 : kConfirmationTicks;

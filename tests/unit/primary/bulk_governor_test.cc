@@ -76,6 +76,12 @@ TEST_F(BulkBudgetTest, IgnoresTheInterferenceBeforeTheFirstReport) {
   EXPECT_LT(budget_.get_latency_target(0), target * 1.1);
 }
 
+TEST_F(BulkBudgetTest, LeavesMostOfTheTimeToBulkWorkBesideOneTransactionPerSecond) {
+  double total_usage = 0;
+  for (int second = 0; second < 100; ++second) total_usage += run_ticks(1, 8, 1) + 9 * run_ticks(9, 8, 0);
+  EXPECT_GT(total_usage / 1000, 0.75 * 8);
+}
+
 TEST_F(BulkBudgetTest, DoesNotGrowWhileItLimitsNothing) {
   run_ticks(50, 0);
   run_ticks(150, 4);
