@@ -69,7 +69,7 @@ compaction of earlier ones gave 68,000-98,000. Bulk threads have idle priority, 
 **The target is missed by about a third.** Text is compressed twice: LZ4 for the shuffle (18% of a loader's time) and
 FSST for pages (15%). First touches of fresh memory cost up to 1.5 µs a row in short loads. The next step is to train
 FSST tables on the key sample and encode in the map task, which would remove LZ4 and shrink the shuffle to about the
-stored size. It needs a segment builder that accepts encoded values, and has not been tried.
+stored size. It needs a segment builder that accepts encoded values; `shared-symbols.md` reports the result.
 
 No measurable gain: copying cells field by field and inlining the SIMD search (2,720-3,010 ns a row before, 2,800-2,990
 after), although the profile showed a store-forwarding stall; and mimalloc's large pages.

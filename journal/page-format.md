@@ -65,4 +65,4 @@ The scan cache began as plain LRU with three quarters of `cache_bytes`, sized fo
 per row that left 16 bytes per row for the 19 of the narrow columns, and LRU has no hits at all on a cyclic scan that is
 larger than the cache. Now scans get seven eighths, and a full cache admits a column only in place of one that has been
 unused for longer than the newcomer's own reuse interval. In the unit test, a cycle of 113% of the capacity went from 0
-to more than 75% hits. It has not been measured with concurrent queries.
+to more than 75% hits. For concurrent queries, see `shared-scans.md`.

@@ -55,6 +55,8 @@ its own loop and sleeps.
 
 ## What the profiles leave
 
+`scan-cpu.md` continues from this list.
+
 - Page servers: 31% of their time in queries 1 and 5 is `memmove`. A batch is copied when it is built, serialized and
   framed.
 - Query 4: 45% hashes the joined `trade_lane` strings. Aggregating by `voyage_id` before the join would avoid it.

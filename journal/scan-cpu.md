@@ -1,0 +1,53 @@
+# The CPU of scans
+
+**Problem.** The six-query mix should cost 50 ns a row, page servers included, and at most 1.3 times that right after a
+refresh. It cost 68 and 93. Reading 8 bytes a row and decoding them takes about 12 ns (`docs/storage-format.md`); the rest
+was DuckDB's grouping (a fifth), copies, checksums and disk reads.
+
+Figures are CPU ns a row on 8-core AMD EPYC virtual machines, with the set-up of `shared-scans.md`. The same binary varied
+by up to 40% within minutes, so small changes are given as shares of a profile.
+
+## Grouping
+
+DuckDB 1.4 skips hashing when it groups by one dictionary vector. An optimizer rule now numbers the groups itself and hands
+DuckDB such a vector, with several columns combined into a sort key.
+
+| Worker only | Query 1 | Query 2 | Query 4 | Query 6 |
+| --- | --- | --- | --- | --- |
+| Before | 45 | 47 | 67 | 14 |
+| Strings interned in `absl::flat_hash_map`, integer groups too | 33 | 43 | 78 | 22 |
+| Short strings compared as four words; integer groups left to DuckDB | 30 | 38 | 62 | 15 |
+| Strings prefetched | 31 | 41 | 43 | 15 |
+
+The rows after the first include the AVX2 changes below. The guess for query 4 was mispredicted string comparisons. It was
+cache misses: the join's 100,000 strings are scattered over its hash table.
+
+Beyond 19,999 groups the rule only costs. `GROUP BY customer_id, status` went from 102 to 270 ms on 2 million rows, so the
+rule leaves out groupings with an `integer` or `bigint` column, which restored 94 ms. Several text columns with that many
+groups still pay for sort keys; that case was not measured.
+
+## Smaller changes
+
+| Change | Gain |
+| --- | --- |
+| XXH3 with AVX2 | From 3.8% of the profile to 1.7% |
+| Bit unpacking with AVX2 | From at least 6.7% to 5-6%: little, probably because it is the first to touch a batch's bytes |
+| Large RPC payloads queued without a copy, and received without zeroing | From 2.4% to 1.4% |
+| Dense integer keys merged through an array, and stamps decoded per page | In the booking night, from 2.3% of the machine to 1.4% at equal scanned rows |
+| 16-byte keys merged as integers | Page servers, two wholly overlapping runs of uuid keys: from 68-117 ns to 38 |
+| Linear search first for text keys | None: 102-122 ns before, 110 after |
+
+## Result
+
+Alternating runs of 12 analysts on two machines; medians and ranges:
+
+| State | Before | After |
+| --- | --- | --- |
+| One run, loaded or compacted (8 runs) | 64 (49-77) | 51 (43-67) |
+| After a refresh, before compaction (4 runs) | 95 (70-108) | 70 (63-88) |
+
+That is 19.5 million rows per CPU-second, about the target. **The ratio after a refresh is 1.37, and misses 1.3.** A fifth
+more bytes are sent, the worker decodes through row selections, and merging keys costs the page server 4-7 ns. Caching each
+stripe's selection per set of runs would remove the merge until the next flush; it was not built.
+
+A full export of `shipments` takes 3.8-5 µs a row on the worker, on one thread, and was not changed. `SELECT 1` takes 2-4 ms.
