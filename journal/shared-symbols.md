@@ -41,8 +41,8 @@ Alternating runs, in µs a row:
 
 | Case | Before | After |
 | --- | --- | --- |
-| Initial load, 40 loaders | 9.2-11.5 | 6.8-8.7 |
-| Refresh, 40 loaders | 8.1-13.4 | 7.4-10.3 |
+| Initial load, 40 loaders | 6.5-11.5 | 6.8-9.2 |
+| Refresh, 40 loaders | 8.1-14.1 | 7.4-10.3 |
 | Refresh, 40 loaders, at once after the initial load | 7.1, 10.1, 7.5 | 9.5, 11.5, 11.3 |
 | Refresh, 8 loaders | 8.2, 8.2, 6.9 | 6.6, 7.1, 7.2 |
 | Compaction | 3.3-4.0 | 1.4-2.1 |
