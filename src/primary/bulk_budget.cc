@@ -9,12 +9,15 @@ namespace {
 
 // The 95th percentile: a single stall moves the 99th of a few seconds too much.
 constexpr double kTailFraction = 0.05;
+// Rare long stalls, as on a rate-limited disk, miss that percentile. The 99th has a looser target of its own.
+constexpr double kOutlierFraction = 0.01;
+constexpr int kMinimumOutlierFactor = 2;
 // At low transaction rates, one slow sample is not evidence of interference.
 constexpr double kMinimumAllowedSamples = 0.5;
 // The change of the budget's logarithm in a tick without a slow sample, and the limit of a decrease.
 constexpr double kGain = 0.1;
 constexpr double kSlowStartGain = 0.4;
-constexpr double kMaximumDecrease = 0.2;
+constexpr double kMaximumDecrease = 0.4;
 // The weight that the unloaded samples keep in each tick.
 constexpr double kWeightDecay = 0.97;
 constexpr double kNegligibleWeight = 1e-6;
@@ -29,8 +32,8 @@ constexpr size_t kConfirmationTicks = 5;
 // Slow start ends after this many ticks in a row above the target.
 constexpr uint64_t kSlowStartExcessTicks = 2;
 
-Duration find_tail_latency(const std::vector<double>& weights) {
-  double tail_weight = kTailFraction * std::accumulate(weights.begin(), weights.end(), 0.0);
+Duration find_tail_latency(const std::vector<double>& weights, double tail_fraction) {
+  double tail_weight = tail_fraction * std::accumulate(weights.begin(), weights.end(), 0.0);
   for (size_t bucket = weights.size(); bucket-- > 0;) {
     tail_weight -= weights[bucket];
     if (tail_weight < 0) return LatencyHistogram::get_upper_bound(bucket);
@@ -39,7 +42,7 @@ Duration find_tail_latency(const std::vector<double>& weights) {
 }
 
 // The number of samples above target, over the number that the percentile allows.
-double compute_excess_ratio(const LatencyCounts& counts, Duration target) {
+double compute_excess_ratio(const LatencyCounts& counts, Duration target, double tail_fraction) {
   if (target == 0s) return 0;
   uint64_t sample_count = 0;
   uint64_t slow_count = 0;
@@ -47,7 +50,7 @@ double compute_excess_ratio(const LatencyCounts& counts, Duration target) {
     sample_count += counts[bucket];
     if (counts[bucket] > 0 && LatencyHistogram::get_upper_bound(bucket) > target) slow_count += counts[bucket];
   }
-  return slow_count / std::max(kTailFraction * sample_count, kMinimumAllowedSamples);
+  return slow_count / std::max(tail_fraction * sample_count, kMinimumAllowedSamples);
 }
 
 }  // namespace
@@ -80,7 +83,8 @@ void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, d
     std::ranges::transform(counts, signal.previous_counts, counts.begin(), std::minus());
     signal.previous_counts = cumulative_counts[i];
     if (std::ranges::any_of(counts, std::identity())) ticks_without_samples_ = 0;
-    excess_ratio = std::max(excess_ratio, compute_excess_ratio(counts, signal.target));
+    excess_ratio = std::max({excess_ratio, compute_excess_ratio(counts, signal.target, kTailFraction),
+                             compute_excess_ratio(counts, signal.outlier_target, kOutlierFraction)});
     update_target(signal, std::move(counts), is_unloaded);
   }
 
@@ -104,7 +108,12 @@ void BulkBudget::update_target(Signal& signal, LatencyCounts counts, bool is_unl
     std::ranges::transform(signal.unloaded_weights, signal.unconfirmed_counts.front(), signal.unloaded_weights.begin(),
                            std::plus());
   }
-  signal.target = std::chrono::duration_cast<Duration>(find_tail_latency(signal.unloaded_weights) * target_ratio_);
+  const auto compute_target = [&](double tail_fraction) {
+    return std::chrono::duration_cast<Duration>(find_tail_latency(signal.unloaded_weights, tail_fraction) *
+                                                target_ratio_);
+  };
+  signal.target = compute_target(kTailFraction);
+  signal.outlier_target = std::max(compute_target(kOutlierFraction), kMinimumOutlierFactor * signal.target);
 }
 
 void BulkBudget::adjust_thread_count(double excess_ratio, double demand) {

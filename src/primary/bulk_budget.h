@@ -34,6 +34,7 @@ class BulkBudget {
     std::vector<double> unloaded_weights;          // by bucket; older samples weigh less
     std::deque<LatencyCounts> unconfirmed_counts;  // of the latest unloaded ticks
     Duration target{};
+    Duration outlier_target{};
   };
 
   void update_target(Signal& signal, LatencyCounts counts, bool is_unloaded) const;
