@@ -66,9 +66,9 @@ faster meanwhile, so throughput compares only with the "off" row of the same gro
 | Lock waits not accounted, scans weigh as much as loads | 5 | 1.1–3.8 | 1.1–3.3 | 37–70 | 4.9–18 |
 | The same with `latency_target_percent` 150 | 5 | 1.5–2.9 | 1.7–2.7 | 41–62 | 7.7–19 |
 | Suspension every 5 s, target 125 | 10 | 1.2–3.1 | 1.2–2.1 | 37–72 | 4.5–9.4 |
-| A second, looser target for p99, and faster decreases (final) | 8 | 1.3–2.8 | 1.3–2.7 | 28–57 | 3.9–9.7 |
+| A second, looser target for p99, and faster decreases (final) | 9 | 1.3–2.8 | 1.3–2.7 | 28–57 | 3.9–9.7 |
 
-The final medians are 1.9 for both ratios, with 52% of the unisolated load rate and 16% of the scan rate. The worst 10 s
+The final medians are 1.8 and 2.0 (commit), with 54% of the unisolated load rate and 16% of the scan rate. The worst 10 s
 were 1.6 to 4.4 times idle, and the seconds around publishes 0.9 to 5.4 times. The last step made no resolvable
 difference here; it stays for the capped disk below. Other conditions, one step before the final one unless stated:
 
