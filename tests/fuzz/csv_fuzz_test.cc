@@ -60,7 +60,8 @@ class CsvFuzzTest : public testing::Test, public FuzzTest {
       if (range.begin == range.end) continue;
       SIDEDB_TRY(sample_split(*file, {request.split, 3}));
       SIDEDB_ASSIGN(SplitText split_text, read_split(*file, range));
-      const MapResult result = run_map_task(request, std::move(split_text)).result;
+      SIDEDB_ASSIGN(const MapOutput output, run_map_task(request, std::move(split_text)));
+      const MapResult& result = output.result;
       if (result.record_error) return result.record_error->error;
       record_count += result.record_count;
       range.starts_in_quotes = result.summary.starts_in_quotes != result.summary.has_odd_quote_count;

@@ -86,7 +86,9 @@ SimulatedProcess::SimulatedProcess(EventQueue& events, const SchedulingCondition
                                    std::function<void(ProcessEnd)> on_end)
     : events_(events), conditions_(conditions), host_(host), on_end_(std::move(on_end)) {
   file_system_ = disk.create_file_system([this] {
-    if (power_loss_countdown_ > 0 && --power_loss_countdown_ == 0) end_from_inside(ProcessEnd::kPowerLoss);
+    const bool loses_power = power_loss_countdown_ == 1;
+    if (power_loss_countdown_ > 0) --power_loss_countdown_;
+    if (loses_power) end_from_inside(ProcessEnd::kPowerLoss);
     return is_running_;
   });
   network_ = network.create_network(host, [this] { return can_send_; });
