@@ -30,7 +30,10 @@ Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote r
     if (!vote.is_granted) continue;
     count.latest_position = std::max(count.latest_position, vote.position);
     voters[response->node_index] = std::move(vote.state);
-    if (select_quorum_members(voters).size() >= get_majority(voters.size())) co_return count;
+    // A node that has not finished its first start counts as one that has lost its disk. If the first term began
+    // without it, one real loss would leave too few intact nodes to rebuild either.
+    const size_t required_count = count.highest_term ? get_majority(voters.size()) : voters.size();
+    if (select_quorum_members(voters).size() >= required_count) co_return count;
   }
   co_return std::nullopt;
 }

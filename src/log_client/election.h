@@ -27,7 +27,7 @@ class Candidate {
     LogPosition latest_position;
   };
 
-  // Returns nullopt unless a majority grants request.
+  // Returns nullopt unless a majority grants request, or every node if none has seen a term.
   Task<std::optional<VoteCount>> collect_votes(RequestVote request, Duration timeout);
 
   const ClusterConfig& cluster_;

@@ -155,5 +155,19 @@ TEST_P(LogRecoveryTest, FullDisksStopCommitsUntilTheLogIsTruncated) {
   for (size_t index = 0; index < 3; ++index) EXPECT_TRUE(cluster.get_log_node(index).is_running());
 }
 
+// A node that has not finished its first start cannot be told from one that has lost its disk, so it does not help to
+// rebuild a peer.
+TEST(LogFirstStartTest, OneLostDiskIsRebuiltWhereverAPeersFirstStartWasInterrupted) {
+  for (uint64_t operation_count = 1; operation_count <= 40 && !HasFailure(); ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    LogCluster cluster(operation_count);
+    cluster.get_log_node(2).cut_power_after_disk_operations(operation_count);
+    cluster.run_for(2s);
+    cluster.get_log_node(0).cut_power();
+    cluster.get_log_node(0).get_disk().restore_image({});
+    cluster.heal_and_verify();
+  }
+}
+
 }  // namespace
 }  // namespace sidedb

@@ -185,7 +185,7 @@ class FaultInjector {
   // Other nodes of the role may be down, as long as their disks have all the data and the cluster still counts them.
   bool may_lose_data(Role role) const {
     if (unrepaired_roles_.contains(role)) return false;
-    if (role == Role::kLogNode) return lost_role_ != role;
+    if (role == Role::kLogNode) return lost_role_ != role && !workload_.history.log.empty();
     // An eviction gives up a copy, so none may be about to happen.
     const uint64_t retained_bytes = workload_.history.observed_lsn.value - workload_.log_start_lsn.value;
     return role != Role::kPageServer || (workload_.catalog->count_under_replicated_shards() == 0 &&
@@ -254,8 +254,7 @@ class FaultInjector {
   EventQueue& events_;
   Workload& workload_;
   std::map<Role, std::string> corrupted_nodes_;
-  // That have lost data since the last state of full redundancy. A new log node is like one with an empty disk.
-  std::set<Role> unrepaired_roles_{Role::kLogNode};
+  std::set<Role> unrepaired_roles_;  // that have lost data since the last state of full redundancy
   std::optional<Role> lost_role_;
   size_t fault_count_ = 0;
 };
