@@ -42,7 +42,6 @@ class TransactionClient {
     }
     if (!co_await session_.wait_until_durable()) co_return false;
 
-    std::ranges::move(std::exchange(index_violations_, {}), std::back_inserter(history_.violations));
     if (!status && !is_permitted_error(status.get_error().code, is_repeatable_read)) {
       history_.violations.push_back(fmt::format("transaction {} failed: {}", index_, status.get_error()));
     }
@@ -158,10 +157,11 @@ class TransactionClient {
   Task<Status> check_index_entry(TableKey key, int64_t value) {
     const KeyRange range = make_prefix_range(EncodedRow(key.key, value).index_key);
     SIDEDB_CO_ASSIGN(const auto entries, co_await read_range(get_index_map(key.table), range));
-    if (entries.size() != 1) {
-      index_violations_.push_back(fmt::format("at {} ms, table {} key {} has {} index entries for value {}",
+    if (entries.size() == 1) co_return Ok{};
+    // A deposed primary may read anything. The result of a statement reaches its client once this wait succeeds.
+    SIDEDB_CO_TRY(co_await session_.wait_until_durable());
+    history_.violations.push_back(fmt::format("at {} ms, table {} key {} has {} index entries for value {}",
                                               events_.get_time() / 1ms, key.table, key.key, entries.size(), value));
-    }
     co_return Ok{};
   }
 
@@ -203,8 +203,6 @@ class TransactionClient {
   EventQueue& events_;
   History& history_;
   EngineSession& session_;
-  // Like any result, they reach the client only after wait_until_durable(): a deposed primary may read anything.
-  std::vector<std::string> index_violations_;
   size_t index_ = 0;                                                  // of the open transaction
   std::array<std::shared_ptr<const Table>, kEventTable + 1> tables_;  // as the open transaction has locked them
 };
