@@ -270,3 +270,22 @@ def test_an_index_lookup_may_omit_a_row_that_keep_newer_may_have_replaced():
     for since, expected_rules in (Position(15, 3, 3.1), []), (None, ["missing row"]):
         loads = [make_load(load_id, "keep-newer", [0], 10, 11, 30, since)] if since else []
         assert list_rules(SLOW_UPDATE, *loads, lookup) == expected_rules
+
+
+@pytest.mark.parametrize(
+    "records",
+    [
+        pytest.param([make_transaction(2, make_write(0, INITIAL, 4))], id="commit after --since"),
+        pytest.param([make_load(2, "replace", [0], 4, 5, 20)], id="publish after --since"),
+        pytest.param([SLOW_UPDATE, make_transaction(4, make_read(0, 2, 13))], id="read after the publish"),
+        pytest.param([SLOW_UPDATE, make_transaction(4, make_write(0, 2, 13))], id="write after the publish"),
+    ],
+)
+def test_an_index_lookup_returns_a_row_that_keep_newer_has_certainly_skipped(records):
+    category = compute_expected_contents(0, 2)[0]
+    load_id = next(writer for writer in range(10, 99) if compute_expected_contents(0, writer)[0] != category)
+    load = make_load(load_id, "keep-newer", [0], 10, 11, 30, Position(15, 3, 3.1))
+    for value, expected_rules in (2, []), (None, ["missing row"]):
+        assert list_rules(*records, load, make_transaction(3, make_read(0, value, 12, category=category))) == (
+            expected_rules
+        )

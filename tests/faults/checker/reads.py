@@ -10,14 +10,15 @@ def matches_statement(statement, row_id, value):
     return value is not None and statement.category in (None, compute_expected_contents(row_id, value)[0])
 
 
-def may_have_undecided_version(statement, snapshot, row_id, row, possible_indexes):
-    """True if an index lookup may have omitted the row because of a keep-newer version that nobody returned."""
-    return statement.category is not None and any(
-        writer.event.start <= snapshot.end
-        and writer.event.end >= row.earliest_commit_times[possible_indexes.start]
-        and not matches_statement(statement, row_id, writer.id)
-        for writer in row.undecided_loads
+def may_omit_version(statement, snapshot, row_id, row, index):
+    """True if statement does not return the version at index, or a keep-newer version that may have replaced it."""
+    undecided_values = (
+        writer.id
+        for writer in row.undecided_loads.get(index, ())
+        if writer.event.start <= snapshot.end and (snapshot.lsn is None or writer.event.lsn <= snapshot.lsn)
     )
+    values = row.versions[index].value, *undecided_values
+    return not all(matches_statement(statement, row_id, value) for value in values)
 
 
 class ReadChecker:
@@ -82,9 +83,7 @@ class ReadChecker:
         row = self.histories.get((statement.table, row_id), UNWRITTEN_ROW)
         possible_indexes = row.find_possible_indexes(snapshot.start, snapshot.end)
         if value is None:
-            if may_have_undecided_version(statement, snapshot, row_id, row, possible_indexes):
-                return
-            indexes = [i for i in possible_indexes if not matches_statement(statement, row_id, row.versions[i].value)]
+            indexes = [i for i in possible_indexes if may_omit_version(statement, snapshot, row_id, row, i)]
         elif value in row.indexes:
             indexes = [row.indexes[value]]
         else:

@@ -27,8 +27,8 @@ class RowHistory:
 
     def __init__(self, versions):
         self.versions = versions
-        # The keep-newer loads that may or may not have changed the row. No statement returned their versions.
-        self.undecided_loads = []
+        # By index, the keep-newer loads that may have replaced that version, although no statement returned theirs.
+        self.undecided_loads = {}
         self.indexes = {version.value: index for index, version in enumerate(versions)}
         events = [version.writer.event for version in versions]
         self.earliest_commit_times = list(itertools.accumulate((event.start for event in events), max))
@@ -57,20 +57,36 @@ def must_take_effect(writer, loads, writes):
     )
 
 
+def may_replace_version(writer, previous):
+    """True if the conflict policy of the load writer may allow it to replace the Version previous."""
+    if writer.load.policy == "fail":
+        return previous.value is None
+    if writer.since_event and previous.writer.load:
+        return get_precedence_lsn(previous.writer) <= get_precedence_lsn(writer)
+    return not writer.since_event or previous.writer.event.start <= writer.since_event.end
+
+
 def append_load_version(row_name, versions, writer, violations):
     previous = versions[-1]
-    description = f"{row_name}: {writer.event} replaced the version of {previous.writer.event}"
-    if writer.load.policy == "fail" and previous.value is not None:
+    if not may_replace_version(writer, previous):
+        description = f"{row_name}: {writer.event} replaced the version of {previous.writer.event}"
         violations.append(Violation("conflict policy", description))
-    elif writer.since_event and previous.writer.load:
-        if get_precedence_lsn(previous.writer) > get_precedence_lsn(writer):
-            violations.append(Violation("conflict policy", description))
-    elif writer.since_event and previous is not INITIAL_VERSION:
-        if previous.writer.event.start > writer.since_event.end:
-            violations.append(Violation("conflict policy", description))
-        else:
-            previous.writer.event.add_successor(writer.since_event, f"keep-newer replaced {row_name}")
+    elif writer.since_event and not previous.writer.load and previous is not INITIAL_VERSION:
+        previous.writer.event.add_successor(writer.since_event, f"keep-newer replaced {row_name}")
     versions.append(Version(writer, writer.id))
+
+
+def may_have_replaced_unobserved(writer, previous, following, last_read_time):
+    """True if the version of the keep-newer load writer, which no statement returned, may be between the Versions
+    previous and following (None at the end). last_read_time is the latest start of a read that returned previous."""
+    lsn, version = writer.event.lsn, Version(writer, writer.id)
+    # A transaction would have returned the version that it replaced.
+    if following and not (
+        following.writer.load and following.writer.event.lsn > lsn and may_replace_version(following.writer, version)
+    ):
+        return False
+    is_later = not previous.writer.load or previous.writer.event.lsn < lsn
+    return is_later and last_read_time <= writer.event.end and may_replace_version(writer, previous)
 
 
 def order_versions(row_name, writes, loads, violations):
@@ -96,10 +112,12 @@ def order_versions(row_name, writes, loads, violations):
 def build_row_histories(transactions, writers, violations):
     """Returns the RowHistory of every row that was written, by (table, id)."""
     writes = collections.defaultdict(list)
-    observed_versions = set()
+    last_read_times = {}  # by (table, id, value) of each returned version
     for transaction in transactions:
         for statement in transaction.statements:
-            observed_versions.update((statement.table, row_id, value) for row_id, value, _ in statement.rows)
+            start = (transaction.pinned_position or transaction.statements[0]).start
+            for version_key in ((statement.table, row_id, value) for row_id, value, _ in statement.rows):
+                last_read_times[version_key] = max(start, last_read_times.get(version_key, start))
             if transaction.id in writers and statement.has_written():
                 writes[statement.table, statement.first_id].append((statement, writers[transaction.id]))
     loads = collections.defaultdict(list)
@@ -113,10 +131,14 @@ def build_row_histories(transactions, writers, violations):
         row_writes = sorted(writes[key], key=lambda write: write[0].end)
         effective_loads, undecided_loads = [], []
         for writer in loads[key]:
-            is_effective = (*key, writer.id) in observed_versions or must_take_effect(writer, loads[key], row_writes)
+            is_effective = (*key, writer.id) in last_read_times or must_take_effect(writer, loads[key], row_writes)
             (effective_loads if is_effective else undecided_loads).append(writer)
-        histories[key] = order_versions(f"{key[0]}[{key[1]}]", row_writes, effective_loads, violations)
-        histories[key].undecided_loads = undecided_loads
+        row = histories[key] = order_versions(f"{key[0]}[{key[1]}]", row_writes, effective_loads, violations)
+        for writer in undecided_loads:
+            for index, (previous, following) in enumerate(itertools.pairwise([*row.versions, None])):
+                last_read_time = last_read_times.get((*key, previous.value), -math.inf)
+                if may_have_replaced_unobserved(writer, previous, following, last_read_time):
+                    row.undecided_loads.setdefault(index, []).append(writer)
     return histories
 
 
