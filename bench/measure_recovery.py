@@ -56,9 +56,11 @@ def measure_loader_losses(cluster: Cluster) -> dict[str, float]:
 
     published_files = list_page_files()
     load = start_load(cluster, "copied")
+    # staged_bytes can exceed 0 before a load-* file is listed.
+    wait_until(lambda: list_page_files() - published_files, "an uploaded file exists")
+    assert load.poll() is None
     load.kill()
     kill_time = time.monotonic()
-    assert list_page_files() - published_files
     wait_until(lambda: cluster.get_status()["staged_bytes"] == 0 and list_page_files() <= published_files, "clean-up")
     figures = {"killed_load_collected_seconds": round(time.monotonic() - kill_time, 1)}
 
