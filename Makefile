@@ -15,6 +15,7 @@ export CCACHE_NOHASHDIR := true
 # Abseil's headers poison hash table slots that its library, which is built without sanitizers, does not unpoison.
 export ASAN_OPTIONS ?= allow_user_poisoning=0
 export UBSAN_OPTIONS ?= print_stacktrace=1
+export SIDEDB_SANITIZER := $(SANITIZER)
 ifeq ($(SANITIZER),thread)
 # ThreadSanitizer cannot see DuckDB hand a task to another thread, so each query stays on one.
 export SIDEDB_TEST_SETTINGS := scan_worker.thread_count=1

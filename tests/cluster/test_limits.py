@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import os
 import random
 import resource
 
@@ -29,7 +30,9 @@ def assert_no_process_ended(cluster):
 
 
 def test_largest_values_survive_loads_flushes_compactions_and_restarts(create_cluster, tmp_path):
-    cluster = create_cluster(settings=["flush_interval_ms=500", "minimum_history_ms=500", "primary_lease_ms=5000"])
+    # Under ThreadSanitizer, handling these values takes the primary longer than the default lease.
+    lease_settings = ["primary_lease_ms=5000"] if os.environ.get("SIDEDB_SANITIZER") == "thread" else []
+    cluster = create_cluster(settings=["flush_interval_ms=500", "minimum_history_ms=500", *lease_settings])
     expected = {}
 
     def create_document(document_id):
