@@ -48,6 +48,26 @@ alternating runs of 3 s. The machine (AMD EPYC, 32 cores) had a load average abo
 | Simple, literals extracted | 150, 148, 137 |
 | Prepared | 97, 105, 88 |
 
+## Row identity under READ COMMITTED
+
+Versions belong to keys, so a statement that waited for a row took whatever its key held afterwards. If the row had got
+another key, the update was lost; if the key had been deleted and inserted again, a row outside the snapshot was updated.
+The options were only reasoned about.
+
+- A forwarding key in the tombstone changes the storage format, and a later insert at the key hides it.
+- Restarting the statement with a new snapshot finds the row, but also rows that PostgreSQL would not see, and a
+  `SELECT FOR UPDATE` may already have sent rows.
+- `40001` breaks the promise that READ COMMITTED does not fail that way.
+- An in-memory list of each commit's deletions and key changes (chosen, `RowRelocations`). Only statements in progress
+  need it, so it is dropped at the oldest snapshot and never logged. Without such a commit since the snapshot, a row
+  lock pays two atomic loads.
+
+## Errors in constant expressions
+
+PostgreSQL folds constants while it plans, with the parameter values. Plans here are shared, and literals become
+parameters, so a plan lists the expressions that contain an operation on constants and each execution folds those first.
+The casts of a single-row `INSERT` are exempt, because the row is evaluated first anyway.
+
 ## Wrong guesses
 
 - `ON CONFLICT DO NOTHING` first skipped any visible row without locking it. Under `REPEATABLE READ`, PostgreSQL

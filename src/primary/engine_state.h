@@ -7,6 +7,7 @@
 #include "primary/page_server_health.h"
 #include "primary/rows/range_reader.h"
 #include "primary/rows/row_access.h"
+#include "primary/rows/row_relocations.h"
 #include "primary/sequence_allocator.h"
 
 namespace sidedb {
@@ -28,6 +29,7 @@ struct SharedState {
   TableLocks table_locks{owners, wait_graph};
   Sequencer sequencer;
   RowCache cache;
+  RowRelocations relocations;
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
   std::atomic<uint64_t> hidden_key_count = 0;

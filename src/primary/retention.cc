@@ -87,6 +87,7 @@ Retention::Retention(SharedState& shared, LoopState& loop, ConflictCheckers& che
       term_start_lsn_(shared.log.get_initial_catalog()->lsn) {
   spawn(watch_page_servers());
   spawn(drop_recent_versions());
+  spawn(drop_relocations());
 }
 
 Task<> Retention::watch_page_servers() {
@@ -157,6 +158,14 @@ Task<> Retention::drop_recent_versions() {
       return sequencer.get_recent_version_bytes() > shared_.settings.memory_bytes ? commit_lsn : unneeded_lsn;
     };
     while (sequencer.drop_commits_until(get_limit(), kCommitsPerDrop) > 0) co_await yield_to_loop();
+  }
+}
+
+Task<> Retention::drop_relocations() {
+  const uint64_t limit_bytes = shared_.settings.memory_bytes / 4;
+  for (;; co_await sleep_for(kProgressInterval)) {
+    const Lsn oldest_snapshot = compute_oldest_snapshot();
+    while (shared_.relocations.drop_relocations(oldest_snapshot, limit_bytes)) co_await yield_to_loop();
   }
 }
 

@@ -92,6 +92,7 @@ Status Session::append_commit_record() {
     return lsn.get_error();
   }
   transaction_.observe_lsn(*lsn);
+  if (relocations_) shared_.relocations.add_commit(*relocations_, *lsn);
   loop_.metrics.committed_transactions.add();
   if (!changes.empty()) shared_.sequences.discard_outdated_ranges(changes);
   return Ok{};
@@ -103,6 +104,7 @@ void Session::end_transaction() {
   owner_.end_transaction();
   catalog_.end_transaction();
   transaction_.writes = nullptr;
+  relocations_ = nullptr;
   if (transaction_.row_locks.capacity() > kMaximumRetainedRowLocks) transaction_.row_locks.shrink_to_fit();
   snapshot_ = Lsn();
   if (!std::exchange(is_in_transaction_, false)) return;
@@ -176,7 +178,7 @@ Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, Lock
   SIDEDB_CO_ASSIGN(VisibleVersion newest, co_await loop_.rows.lock_version(transaction_, *state, key, policy));
   if (write != nullptr) co_return write->row;
   transaction_.observe_lsn(newest.stamp.visibility);
-  if (isolation_level_ == IsolationLevel::kReadCommitted || ignore_snapshot || newest.stamp.is_visible_at(snapshot_)) {
+  if (isolation_level_ != IsolationLevel::kRepeatableRead || ignore_snapshot || newest.stamp.is_visible_at(snapshot_)) {
     co_return std::move(newest.row);
   }
   if (!newest.row) {
@@ -192,6 +194,19 @@ Status Session::write_row(MapId map, std::string_view key, RowPointer row) {
   SIDEDB_ASSIGN(MapState* const state, catalog_.find_map(map));
   if (!transaction_.writes) transaction_.writes = std::make_shared<WriteSet>();
   return transaction_.writes->add_write(*state, key, std::move(row));
+}
+
+void Session::record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) {
+  if (!relocations_) relocations_ = std::make_unique<TransactionRelocations>();
+  relocations_->add_relocation(map, old_key, new_key);
+}
+
+Result<std::optional<RowRelocation>> Session::find_relocation(MapId map, std::string_view key, Lsn lsn) {
+  if (isolation_level_ == IsolationLevel::kRepeatableRead) return std::nullopt;
+  Result<std::optional<RowRelocation>> relocation =
+      shared_.relocations.find_relocation(map, key, lsn ? lsn : snapshot_);
+  if (relocation && *relocation) transaction_.observe_lsn((*relocation)->commit_lsn);
+  return relocation;
 }
 
 Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {

@@ -34,6 +34,8 @@ class Session final : public EngineSession {
   Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
                                     bool ignore_snapshot) override;
   Status write_row(MapId map, std::string_view key, RowPointer row) override;
+  void record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) override;
+  Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) override;
 
   Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) override;
   Task<Status> set_sequence_value(SequenceId sequence, int64_t value, bool is_called) override;
@@ -53,6 +55,7 @@ class Session final : public EngineSession {
   TransactionState transaction_;
   LockOwner& owner_;
   SessionCatalog catalog_;
+  std::unique_ptr<TransactionRelocations> relocations_;  // null before the transaction's first
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   Lsn snapshot_;
   bool is_in_transaction_ = false;

@@ -10,7 +10,7 @@
 
 namespace sidedb {
 
-enum class IsolationLevel : uint8_t { kReadCommitted, kRepeatableRead };
+enum class IsolationLevel : uint8_t { kReadCommitted, kRepeatableRead, kReadUncommitted /* runs as the first */ };
 enum class LockWaitPolicy : uint8_t { kWait, kFail /* kLockNotAvailable at once */ };
 // Statements that use a table hold kShared until their transaction ends; DDL holds kExclusive.
 enum class TableLockMode : uint8_t { kShared, kExclusive };
@@ -26,6 +26,12 @@ struct KeyedRow {
 struct RowBatch {
   std::vector<KeyedRow> rows;         // in the requested direction; may be empty although remaining is set
   std::optional<KeyRange> remaining;  // the part of the range still to be read
+};
+
+// A commit that deleted a row or changed its key.
+struct RowRelocation {
+  std::optional<std::string> new_key;  // nullopt if the row was deleted
+  Lsn commit_lsn;
 };
 
 // One SQL connection's access to the engine: at most one transaction at a time, and one pending call. It belongs to the
@@ -79,6 +85,11 @@ class EngineSession {
   // Writes row, or a tombstone if it is null. For a table's map key is locked; an index entry is covered by the lock on
   // its row. kProgramLimitExceeded if the transaction outgrows one log record.
   virtual Status write_row(MapId map, std::string_view key, RowPointer row) = 0;
+  // Declares that the transaction's writes move the row at old_key to new_key, or delete it.
+  virtual void record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) = 0;
+  // The first commit that relocated the row that key had at lsn, or at the snapshot if lsn is zero. nullopt is final
+  // only while key is locked. Under kRepeatableRead there is none, because lock_row() refuses such a row.
+  virtual Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) = 0;
 
   // ---- Not transactional ----
 

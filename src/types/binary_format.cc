@@ -84,7 +84,7 @@ Result<Value> parse_fixed_size_value(TypeId type, std::string_view bytes) {
 }  // namespace
 
 Result<Value> parse_binary_value(TypeId type, std::string_view bytes) {
-  if (const int16_t size = get_type_size(type); size > 0) {
+  if (const int16_t size = get_type_size(type); size > 0 && !is_result_only_type(type)) {
     if (bytes.size() != static_cast<size_t>(size)) return make_binary_error(type);
     return parse_fixed_size_value(type, bytes);
   }
@@ -102,7 +102,7 @@ Result<Value> parse_binary_value(TypeId type, std::string_view bytes) {
 }
 
 Status check_binary_format_support(TypeId type) {
-  if (is_supported_type(type)) return Ok{};
+  if (is_supported_type(type) || is_result_only_type(type)) return Ok{};
   return make_error(ErrorCode::kFeatureNotSupported, "the binary format of type {} is not supported",
                     format_type_name(type));
 }

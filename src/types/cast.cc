@@ -14,6 +14,8 @@ constexpr std::array kPromotionOrder = {TypeId::kSmallint, TypeId::kInteger,   T
                                         TypeId::kDate,     TypeId::kTimestamp, TypeId::kTimestampTz};
 
 std::optional<CastContext> find_minimum_context(TypeId source, TypeId target) {
+  if (source == TypeId::kName && (target == TypeId::kVarchar || target == TypeId::kChar))
+    return CastContext::kAssignment;
   if (source == target || source == TypeId::kUnknown || (is_string_type(source) && is_string_type(target)))
     return CastContext::kImplicit;
   if ((is_number_type(source) && is_number_type(target)) || (is_datetime_type(source) && is_datetime_type(target))) {
@@ -101,6 +103,9 @@ Value convert_to_string(TypeId source, Value value, TimeZone time_zone) {
 // The types differ, and a cast between them exists.
 Result<Value> convert_value(TypeId source, TypeId target, Value value, TimeZone time_zone) {
   if (source == TypeId::kUnknown) return parse_text_value(target, value.get_string(), time_zone);
+  if (target == TypeId::kName) {
+    return parse_text_value(target, convert_to_string(source, std::move(value), time_zone).get_string());
+  }
   if (is_string_type(target)) return convert_to_string(source, std::move(value), time_zone);
   if (is_string_type(source)) return parse_text_value(target, value.get_string(), time_zone);
   if (source == TypeId::kJsonb) return convert_jsonb_scalar(target, value.get_string());

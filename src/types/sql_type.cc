@@ -32,6 +32,8 @@ constexpr auto kTypeDescriptors = std::to_array<TypeDescriptor>({
     {TypeId::kBytea, "bytea", "bytea", "", -1},
     {TypeId::kJsonb, "jsonb", "jsonb", "", -1},
     {TypeId::kInterval, "interval", "interval", "", 16},
+    {TypeId::kName, "name", "name", "", 64},
+    {TypeId::kVoid, "void", "void", "", 4},
     {TypeId::kUnknown, "unknown", "unknown", "", -2},
 });
 
@@ -40,7 +42,7 @@ constexpr auto kUnsupportedTypeNames = std::to_array<std::string_view>(
      "int8range", "json",     "jsonpath", "line", "lseg",   "macaddr",   "macaddr8", "money",
      "name",      "numrange", "oid",      "path", "pg_lsn", "point",     "polygon",  "record",
      "regclass",  "regproc",  "regtype",  "tid",  "time",   "timetz",    "tsquery",  "tsrange",
-     "tstzrange", "tsvector", "varbit",   "xid",  "xml"});
+     "tstzrange", "tsvector", "varbit",   "void", "xid",    "xml"});
 
 constexpr int32_t kMaximumStringLength = 10 << 20;
 constexpr int32_t kMaximumNumericPrecision = 1000;
@@ -88,10 +90,11 @@ Result<SqlType> resolve_modifier(const TypeDescriptor& type, std::span<const int
 
 }  // namespace
 
-bool is_supported_type(TypeId id) { return find_descriptor(id) != nullptr; }
+bool is_supported_type(TypeId id) { return find_descriptor(id) != nullptr && !is_result_only_type(id); }
 
 Result<SqlType> resolve_type_name(std::string_view name, std::span<const int32_t> arguments) {
   for (const TypeDescriptor& type : kTypeDescriptors) {
+    if (is_result_only_type(type.id)) continue;
     if (name == type.sql_name || name == type.catalog_name || (!name.empty() && name == type.alias)) {
       return resolve_modifier(type, arguments);
     }

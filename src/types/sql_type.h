@@ -14,6 +14,7 @@ enum class TypeId : uint32_t {
   kUnspecified = 0,
   kBoolean = 16,
   kBytea = 17,
+  kName = 19,  // only of expressions, like kVoid
   kBigint = 20,
   kSmallint = 21,
   kInteger = 23,
@@ -28,6 +29,7 @@ enum class TypeId : uint32_t {
   kTimestampTz = 1184,
   kInterval = 1186,
   kNumeric = 1700,
+  kVoid = 2278,
   kUuid = 2950,
   kJsonb = 3802,
 };
@@ -48,11 +50,13 @@ constexpr bool is_integer_type(TypeId id) {
 constexpr bool is_float_type(TypeId id) { return id == TypeId::kReal || id == TypeId::kDouble; }
 constexpr bool is_number_type(TypeId id) { return is_integer_type(id) || is_float_type(id) || id == TypeId::kNumeric; }
 constexpr bool is_string_type(TypeId id) {
-  return id == TypeId::kText || id == TypeId::kVarchar || id == TypeId::kChar;
+  return id == TypeId::kText || id == TypeId::kVarchar || id == TypeId::kChar || id == TypeId::kName;
 }
 constexpr bool is_timestamp_type(TypeId id) { return id == TypeId::kTimestamp || id == TypeId::kTimestampTz; }
 constexpr bool is_datetime_type(TypeId id) { return id == TypeId::kDate || is_timestamp_type(id); }
-// False for kUnspecified and for an OID that is not an enumerator.
+// Such a type can be that of a result, but not of a column or a parameter.
+constexpr bool is_result_only_type(TypeId id) { return id == TypeId::kName || id == TypeId::kVoid; }
+// False for kUnspecified, a result-only type, and an OID that is not an enumerator.
 bool is_supported_type(TypeId id);
 
 // The modifier of a string or numeric type includes the size of PostgreSQL's length header.

@@ -15,6 +15,14 @@ Result<Value> make_value(Result<T> result, Value (*make)(Parameter)) {
   return make(*std::move(result));
 }
 
+// The longest prefix of whole characters that fits a name, which ends with a NUL in PostgreSQL.
+std::string_view truncate_name(std::string_view text) {
+  const size_t limit_bytes = get_type_size(TypeId::kName) - 1;
+  std::string_view prefix = get_character_prefix(text, limit_bytes);
+  while (prefix.size() > limit_bytes) prefix = get_character_prefix(prefix, count_characters(prefix) - 1);
+  return prefix;
+}
+
 }  // namespace
 
 Status parse_string_value(TypeId type, std::string_view text, std::string& bytes) {
@@ -23,7 +31,7 @@ Status parse_string_value(TypeId type, std::string_view text, std::string& bytes
   SIDEDB_TRY(validate_utf8(text));
   if (type == TypeId::kBytea) return parse_bytea(text, bytes);
   SIDEDB_TRY(check_value_size(text.size()));
-  bytes = text;
+  bytes = type == TypeId::kName ? truncate_name(text) : type == TypeId::kVoid ? "" : text;
   return Ok{};
 }
 

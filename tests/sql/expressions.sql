@@ -107,3 +107,14 @@ SET TIME ZONE 'Europe/Oslo';
 SELECT timestamptz '2024-03-30 12:00' + interval '1 day', timestamptz '2024-03-30 12:00' + interval '24 hours', date_trunc('day', timestamptz '2024-03-31 12:00'), timestamptz '2024-01-01 23:30+00'::date;
 SET TIME ZONE 'UTC';
 SELECT timestamptz '2024-03-30 12:00' + interval '1 day', timestamptz '2024-03-30 12:00' + interval '24 hours', date_trunc('day', timestamptz '2024-03-31 12:00'), timestamptz '2024-01-01 23:30+00'::date;
+
+-- The types name and void.
+SELECT current_user, session_user, current_catalog, current_database(), coalesce(current_user, 'x'), nullif(current_user, 'x') WHERE false;
+SELECT current_schema, current_schema() = 'public', current_schema IN ('a', 'public'), upper(current_schema), current_schema || '.', length(current_schema), current_schema::char(3), current_schema LIKE 'p%', max(current_schema);
+SELECT coalesce(nullif(current_schema, 'public'), repeat('ä', 40)), coalesce('a'::text, current_schema), coalesce('a'::varchar, current_schema), greatest(current_schema, 'q');
+SELECT pg_sleep(0), pg_sleep(0) IS NULL, pg_sleep(0)::text, pg_sleep(NULL), CASE WHEN true THEN pg_sleep(0) END;
+SELECT pg_sleep(0) = ''; -- error 42883
+SELECT length(pg_sleep(0)); -- error 42883
+SELECT DISTINCT pg_sleep(0); -- error 42883
+SELECT pg_sleep(0) ORDER BY 1; -- error 42883
+SELECT greatest(pg_sleep(0), pg_sleep(0)); -- error 42883

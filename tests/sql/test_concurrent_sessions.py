@@ -59,6 +59,18 @@ def test_read_committed_sees_each_commit_but_nothing_uncommitted(connect):
         ("UPDATE cells SET value = 25 WHERE id = 2", [(1, 11), (2, 26)]),
         ("UPDATE cells SET value = 99 WHERE id = 2", [(1, 11), (2, 99)]),
         ("DELETE FROM cells WHERE id = 2", [(1, 11)]),
+        ("DELETE FROM cells WHERE id = 2; INSERT INTO cells VALUES (2, 30)", [(1, 11), (2, 30)]),
+        ("UPDATE cells SET id = 5 WHERE id = 2", [(1, 11), (5, 21)]),
+        ("UPDATE cells SET id = 5, value = 99 WHERE id = 2", [(1, 11), (5, 99)]),
+        ("UPDATE cells SET id = 5 WHERE id = 2; UPDATE cells SET id = 6 WHERE id = 5", [(1, 11), (6, 21)]),
+        ("UPDATE cells SET id = 5 WHERE id = 2; UPDATE cells SET id = 2 WHERE id = 5", [(1, 11), (2, 21)]),
+        ("UPDATE cells SET id = 5 WHERE id = 2; INSERT INTO cells VALUES (2, 30)", [(1, 11), (2, 30), (5, 21)]),
+        ("UPDATE cells SET id = 5 WHERE id = 2; DELETE FROM cells WHERE id = 5", [(1, 11)]),
+        (
+            "UPDATE cells SET id = 5 WHERE id = 2; INSERT INTO cells VALUES (2, 30);"
+            "UPDATE cells SET id = 6 WHERE id = 2",
+            [(1, 11), (5, 21), (6, 30)],
+        ),
     ],
 )
 def test_read_committed_update_rechecks_the_newest_row(connect, executor, concurrent_change, expected_cells):
@@ -68,6 +80,26 @@ def test_read_committed_update_rechecks_the_newest_row(connect, executor, concur
     holder.execute("COMMIT")
     pending.result()
     assert read_cells(holder) == expected_cells
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_rows"),
+    [
+        ("UPDATE cells SET value = value + 1 RETURNING *", [(1, 11), (2, 21), (4, 41), (7, 31)]),
+        ("DELETE FROM cells WHERE id < 7 RETURNING *", [(1, 10), (2, 20), (4, 40)]),
+        ("SELECT * FROM cells FOR UPDATE", [(1, 10), (2, 20), (4, 40), (7, 30)]),
+    ],
+)
+def test_read_committed_follows_rows_through_several_commits(connect, executor, statement, expected_rows):
+    holder, writer = connect(), connect()
+    writer.execute("INSERT INTO cells VALUES (3, 30), (5, 40)")
+    holder.execute("BEGIN; SELECT * FROM cells WHERE id = 2 FOR UPDATE")
+    _, pending = start_blocked_statement(connect, executor, statement)
+    for old_id, new_id in [(3, 6), (5, 3), (6, 7), (3, 4)]:
+        writer.execute("UPDATE cells SET id = %s WHERE id = %s", [new_id, old_id])
+    writer.execute("INSERT INTO cells VALUES (3, 0); SELECT pg_sleep(0.2)")
+    holder.execute("COMMIT")
+    assert sorted(pending.result().fetchall()) == expected_rows
 
 
 @pytest.mark.parametrize(

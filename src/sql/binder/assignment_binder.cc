@@ -74,6 +74,7 @@ Result<RowAssignments> bind_assignments(BindContext& context, const Scope& scope
     SIDEDB_ASSIGN(value, coerce_to_column(context, value, column));
     assignments.changes_keys |= is_key_column(table, column.id);
   }
+  for (const ExpressionPointer& value : assignments.column_values) context.add_constant_check(value);
   return assignments;
 }
 

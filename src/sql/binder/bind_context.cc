@@ -75,6 +75,10 @@ ExpressionPointer BindContext::bind_sequence(const Sequence& sequence) {
   return make_constant({TypeId::kBigint}, Value::make_integer(sequence.id.value));
 }
 
+void BindContext::add_constant_check(const ExpressionPointer& expression) {
+  if (expression && expression->has_constant_operation) plan_.constant_checks.push_back(expression);
+}
+
 Result<ExpressionPointer> BindContext::assign_type(const Expression& untyped, TypeId type) {
   if (untyped.kind == ExpressionKind::kConstant) {
     if (untyped.constant.is_null()) return make_constant({type}, Value());

@@ -31,6 +31,9 @@ class BindContext {
   Result<ExpressionPointer> bind_parameter(int32_t number);
   // The sequence's id as a bigint constant.
   ExpressionPointer bind_sequence(const Sequence& sequence);
+  // Makes every execution report the errors of the constant parts of expression, which may be null. Call it with whole
+  // expressions, in the order in which PostgreSQL's planner simplifies them.
+  void add_constant_check(const ExpressionPointer& expression);
 
   // kCannotCoerce if cast_context has no such cast. Only an explicit cast removes a modifier.
   Result<ExpressionPointer> coerce_expression(ExpressionPointer expression, SqlType target,

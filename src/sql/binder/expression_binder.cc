@@ -23,12 +23,12 @@ constexpr ValueFunction kValueFunctions[] = {
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N, "now", TypeId::kTimestampTz},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP, "now", TypeId::kTimestamp},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N, "now", TypeId::kTimestamp},
-    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_ROLE, "current_user", TypeId::kText},
-    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER, "current_user", TypeId::kText},
-    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_USER, "current_user", TypeId::kText},
-    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_SESSION_USER, "current_user", TypeId::kText},
-    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_CATALOG, "current_database", TypeId::kText},
-    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_SCHEMA, "current_schema", TypeId::kText},
+    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_ROLE, "current_user", TypeId::kName},
+    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER, "current_user", TypeId::kName},
+    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_USER, "current_user", TypeId::kName},
+    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_SESSION_USER, "current_user", TypeId::kName},
+    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_CATALOG, "current_database", TypeId::kName},
+    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_SCHEMA, "current_schema", TypeId::kName},
 };
 
 Result<ExpressionPointer> bind_constant(const ParseNode& node) {
@@ -228,6 +228,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_greatest_or_least(const PgQuery
   const std::string_view name = expression.op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? kGreatestFunction : kLeastFunction;
   SIDEDB_ASSIGN(ExpressionList arguments, bind_expressions(SIDEDB_NODE_LIST(expression, args)));
   SIDEDB_ASSIGN(const SqlType type, context_.coerce_to_common_type(arguments, name));
+  SIDEDB_TRY(check_comparable_type(type.id));
   return context_.coerce_expression(make_builtin_call(name, std::move(arguments)), type);
 }
 

@@ -22,6 +22,7 @@ class InsertBinder {
   Result<PlanNodePointer> bind_statement() {
     SIDEDB_TRY(bind_column_list());
     PlanNodePointer input = make_single_row_node();
+    bool is_single_row = true;
     if (statement_.select_stmt == nullptr) {
       SIDEDB_TRY(add_row({}));
     } else if (const PgQuery__SelectStmt& source = *statement_.select_stmt->select_stmt; source.n_values_lists > 0) {
@@ -32,8 +33,11 @@ class InsertBinder {
       for (const Target& target : query.targets) values.push_back(target.expression);
       SIDEDB_TRY(add_row(values));
       input = make_sort_node(std::move(query.root), {});
+      is_single_row = false;
     }
+    add_constant_checks(is_single_row && rows_.size() == 1);
     SIDEDB_ASSIGN(ConflictClause conflict_clause, bind_conflict_clause());
+    context_.add_constant_check(conflict_clause.predicate);
     return make_insert_node(std::move(input), target_, std::move(rows_), std::move(conflict_clause));
   }
 
@@ -95,6 +99,15 @@ class InsertBinder {
     }
     if (!key.empty()) context_.get_plan().add_key_prefetch(table_.id, std::move(key));
     return Ok{};
+  }
+
+  // A single row is evaluated before any other work, so its casts of parameters need no second evaluation.
+  void add_constant_checks(bool is_single_row) {
+    for (const ExpressionList& row : rows_) {
+      for (const ExpressionPointer& value : row) {
+        if (!is_single_row || !is_operation_on_constants(*value)) context_.add_constant_check(value);
+      }
+    }
   }
 
   // The primary key is the only constraint that a row can conflict with.

@@ -79,7 +79,8 @@ Result<ExpressionPointer> ExpressionBinder::bind_in_list(std::string_view operat
   const bool is_negated = operator_name != "=";
   if (items.size() > 1 && std::ranges::none_of(items, &Expression::reads_slots) &&
       select_common_type(list_expression_types(operands), "IN")) {
-    SIDEDB_TRY(context_.coerce_to_common_type(operands, "IN"));
+    SIDEDB_ASSIGN(const SqlType type, context_.coerce_to_common_type(operands, "IN"));
+    SIDEDB_TRY(check_comparable_type(type.id));
     ExpressionPointer is_member =
         make_expression({.kind = ExpressionKind::kIn, .type = {TypeId::kBoolean}, .arguments = std::move(operands)});
     return is_negated ? make_builtin_call(kNotFunction, {is_member}) : is_member;
@@ -115,11 +116,12 @@ Result<ExpressionPointer> ExpressionBinder::bind_distinctness(ExpressionList ope
 Result<ExpressionPointer> ExpressionBinder::bind_nullif(ExpressionList operands) {
   const ExpressionPointer original = operands[0];
   SIDEDB_TRY(resolve_call("=", operands, CallSyntax::kOperator));
-  // PostgreSQL compares integers, or dates and timestamps, of different types without converting the first.
+  // PostgreSQL compares integers, dates and timestamps, or a name and text, without converting the first.
   const auto have_category = [&](bool (*has_category)(TypeId)) {
     return has_category(original->type.id) && has_category(operands[1]->type.id);
   };
-  const bool keeps_type = have_category(is_integer_type) || have_category(is_datetime_type);
+  const bool keeps_type =
+      have_category(is_integer_type) || have_category(is_datetime_type) || original->type.id == TypeId::kName;
   return bind_with_operand(
       keeps_type ? original : operands[0], [&](const ExpressionPointer& value) -> Result<ExpressionPointer> {
         SIDEDB_ASSIGN(ExpressionPointer is_equal, make_resolved_call("=", {value, operands[1]}));
@@ -162,6 +164,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_aggregate_call(const PgQuery__F
     return make_error(ErrorCode::kWrongObjectType, "{}(*) must be used to call a parameterless aggregate", name);
   }
   AggregateCall aggregate{function, arguments.empty() ? nullptr : arguments[0], call.agg_distinct != 0};
+  if (aggregate.is_distinct) SIDEDB_TRY(check_comparable_type(aggregate.argument->type.id));
   if (const TypeId state_type = function->aggregate->state_type; state_type != kAnyType) {
     SIDEDB_ASSIGN(aggregate.argument, context_.coerce_expression(aggregate.argument, {state_type}));
   }

@@ -41,6 +41,7 @@ class SelectBinder {
     SIDEDB_TRY(check_distinct_clause());
     SIDEDB_TRY(bind_locking_clauses());
     if (is_aggregated()) SIDEDB_TRY(check_grouping());
+    add_constant_checks();
     return build_plan();
   }
 
@@ -105,6 +106,7 @@ class SelectBinder {
     SIDEDB_ASSIGN(ExpressionPointer key,
                   target != nullptr ? target->expression : ExpressionBinder(context_, scope).bind_expression(node));
     SIDEDB_ASSIGN(key, context_.resolve_unknown_type(key));
+    SIDEDB_TRY(check_comparable_type(key->type.id));
     if (target != nullptr) target->expression = key;
     const size_t slot = key->kind == ExpressionKind::kSlot ? key->index : context_.allocate_slots();
     clause.keys.push_back({slot, key->type.id});
@@ -164,6 +166,7 @@ class SelectBinder {
     if (statement_.distinct_clause[0]->node_case != PG_QUERY__NODE__NODE__NOT_SET) {
       return make_unsupported_error("DISTINCT ON");
     }
+    for (const Target& target : targets_) SIDEDB_TRY(check_comparable_type(target.expression->type.id));
     for (const ExpressionPointer& key : ordering_.expressions) {
       const auto is_key = [&](const Target& target) { return are_expressions_equal(*target.expression, *key); };
       if (std::ranges::any_of(targets_, is_key)) continue;
@@ -230,6 +233,15 @@ class SelectBinder {
                         reference_->name, reference_->table->columns[*column_index].name);
     }
     return Ok{};
+  }
+
+  void add_constant_checks() {
+    for (const Target& target : targets_) context_.add_constant_check(target.expression);
+    for (const AggregateCall& call : aggregate_calls_) context_.add_constant_check(call.argument);
+    for (const KeyClause* clause : {&ordering_, &grouping_}) {
+      for (const Projection& projection : clause->projections) context_.add_constant_check(projection.expression);
+    }
+    for (const auto& clause : {predicate_, having_predicate_, offset_, limit_}) context_.add_constant_check(clause);
   }
 
   TableScan plan_input(AccessRequest request) {

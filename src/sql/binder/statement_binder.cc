@@ -26,9 +26,12 @@ Status plan_select(BindContext& context, const PgQuery__SelectStmt& statement) {
 }
 
 Status finish_modification(BindContext& context, std::string_view command_tag, PlanNodePointer root,
-                           TableReference& target, ParseNodeList returning_list) {
+                           TableReference& target, ParseNodeList returning_list,
+                           const ExpressionPointer& predicate = nullptr) {
   SIDEDB_ASSIGN(std::vector<Target> targets, bind_target_list(context, {"RETURNING", {&target}}, returning_list));
   SIDEDB_TRY(resolve_target_types(context, targets));
+  for (const Target& returned : targets) context.add_constant_check(returned.expression);
+  context.add_constant_check(predicate);
   Plan& plan = context.get_plan();
   plan.command_tag = command_tag;
   plan.writing_command = command_tag.substr(0, command_tag.find(' '));
@@ -38,9 +41,7 @@ Status finish_modification(BindContext& context, std::string_view command_tag, P
 }
 
 // Locks all matching rows before it produces the first, so that no row that the statement writes is found again.
-Result<PlanNodePointer> plan_locked_rows(BindContext& context, TableReference& target, const ParseNode* where_clause) {
-  SIDEDB_ASSIGN(ExpressionPointer predicate,
-                ExpressionBinder(context, {"WHERE", {&target}}).bind_predicate(where_clause));
+PlanNodePointer plan_locked_rows(BindContext& context, TableReference& target, const ExpressionPointer& predicate) {
   TableScan scan = plan_table_scan(context, target, {predicate});
   PlanNodePointer root = make_lock_node(std::move(scan.root), target, predicate, LockConflictAction::kWait);
   if (scan.is_single_key) return root;
@@ -59,19 +60,23 @@ Status plan_insert(BindContext& context, const PgQuery__InsertStmt& statement) {
 Status plan_update(BindContext& context, const PgQuery__UpdateStmt& statement) {
   SIDEDB_TRY(check_supported_fields(statement.base, {"relation", "target_list", "where_clause", "returning_list"}));
   SIDEDB_ASSIGN(TableReference* const target, context.add_table_reference(*statement.relation));
-  SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(context, *target, statement.where_clause));
+  SIDEDB_ASSIGN(const ExpressionPointer predicate,
+                ExpressionBinder(context, {"WHERE", {target}}).bind_predicate(statement.where_clause));
+  PlanNodePointer input = plan_locked_rows(context, *target, predicate);
   SIDEDB_ASSIGN(RowAssignments assignments, bind_assignments(context, {"UPDATE", {target}}, *target->table,
                                                              SIDEDB_NODE_LIST(statement, target_list)));
   return finish_modification(context, "UPDATE", make_update_node(std::move(input), *target, std::move(assignments)),
-                             *target, SIDEDB_NODE_LIST(statement, returning_list));
+                             *target, SIDEDB_NODE_LIST(statement, returning_list), predicate);
 }
 
 Status plan_delete(BindContext& context, const PgQuery__DeleteStmt& statement) {
   SIDEDB_TRY(check_supported_fields(statement.base, {"relation", "where_clause", "returning_list"}));
   SIDEDB_ASSIGN(TableReference* const target, context.add_table_reference(*statement.relation));
-  SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(context, *target, statement.where_clause));
+  SIDEDB_ASSIGN(const ExpressionPointer predicate,
+                ExpressionBinder(context, {"WHERE", {target}}).bind_predicate(statement.where_clause));
+  PlanNodePointer input = plan_locked_rows(context, *target, predicate);
   return finish_modification(context, "DELETE", make_delete_node(std::move(input), *target), *target,
-                             SIDEDB_NODE_LIST(statement, returning_list));
+                             SIDEDB_NODE_LIST(statement, returning_list), predicate);
 }
 
 Status fill_plan(BindContext& context, const ParseNode& statement) {

@@ -21,6 +21,7 @@ struct Plan {
   std::vector<TypeId> parameter_types;
   std::vector<KeyPrefetch> key_prefetches;
   std::vector<size_t> prefetch_parameters;  // the indexes of the parameters that key_prefetches read
+  ExpressionList constant_checks;           // for check_constant_subexpressions(), before the first row
 
   std::string_view command_tag;      // without the row count
   std::string_view writing_command;  // what a read-only transaction refuses; empty if the plan only reads

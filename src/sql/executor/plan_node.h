@@ -62,7 +62,8 @@ PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<SortKey> 
                                     std::vector<AggregateCall> calls);
 // limit and offset are bigint expressions, or null.
 PlanNodePointer make_limit_node(PlanNodePointer input, ExpressionPointer limit, ExpressionPointer offset);
-// Locks each row and continues with its newest version, if that exists and still satisfies predicate (may be null).
+// Locks each row and continues with its newest version, which may have another key, if that exists and still satisfies
+// predicate (may be null).
 PlanNodePointer make_lock_node(PlanNodePointer input, const TableReference& reference, ExpressionPointer predicate,
                                LockConflictAction conflict_action);
 

@@ -108,20 +108,33 @@ class LockNode : public PlanNode {
   Task<Result<Flow>> lock_and_consume_row(ExecutionContext& context, RowConsumer consume_row) const {
     const KeyedRow& current = context.frame.rows[reference_.row_index];
     const MapId map = reference_.table->id;
-    Result<RowPointer> newest = RowPointer();
-    if (conflict_action_ == LockConflictAction::kWait) {
-      const LockTimeoutScope timeout(*context.session);
-      newest = co_await context.get_engine().lock_row(map, current.key, LockWaitPolicy::kWait, false);
-    } else {
-      newest = co_await context.get_engine().lock_row(map, current.key, LockWaitPolicy::kFail, false);
+    EngineSession& engine = context.get_engine();
+    std::string_view key = current.key;
+    RowRelocation last_relocation;
+    RowPointer newest;
+    // Follows the row until it is still at a key whose lock has been acquired.
+    for (bool is_locked = false;;) {
+      SIDEDB_CO_ASSIGN(auto relocation, engine.find_relocation(map, key, last_relocation.commit_lsn));
+      if (relocation) {
+        if (!relocation->new_key) co_return Flow::kContinue;
+        last_relocation = *std::move(relocation);
+        key = *last_relocation.new_key;
+        is_locked = false;
+        continue;
+      }
+      if (std::exchange(is_locked, true)) break;
+      std::optional<LockTimeoutScope> timeout;
+      if (conflict_action_ == LockConflictAction::kWait) timeout.emplace(*context.session);
+      const LockWaitPolicy policy = timeout ? LockWaitPolicy::kWait : LockWaitPolicy::kFail;
+      Result<RowPointer> locked_row = co_await engine.lock_row(map, key, policy, false);
+      if (conflict_action_ == LockConflictAction::kSkip && locked_row.has_error(ErrorCode::kLockNotAvailable)) {
+        co_return Flow::kContinue;
+      }
+      SIDEDB_CO_ASSIGN(newest, std::move(locked_row));
     }
-    if (conflict_action_ == LockConflictAction::kSkip && newest.has_error(ErrorCode::kLockNotAvailable)) {
-      co_return Flow::kContinue;
-    }
-    SIDEDB_CO_TRY(newest);
-    if (!*newest) co_return Flow::kContinue;
-    if (*newest != current.row && **newest != *current.row) {
-      SIDEDB_CO_TRY(reference_.load_row(context.frame, {current.key, *std::move(newest)}));
+    if (!newest) co_return Flow::kContinue;
+    if (newest != current.row && *newest != *current.row) {
+      SIDEDB_CO_TRY(reference_.load_row(context.frame, {std::string(key), std::move(newest)}));
       if (predicate_) {
         SIDEDB_CO_ASSIGN(const Value condition, co_await evaluate_expression(*predicate_, context));
         if (!is_true(condition)) co_return Flow::kContinue;

@@ -87,7 +87,11 @@ Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const Ro
 
 Status TableWriter::replace_row(const KeyedRow& old_row, const KeyedRow& new_row) {
   EngineSession& engine = context_.get_engine();
-  if (old_row.row && old_row.key != new_row.key) SIDEDB_TRY(engine.write_row(table_.id, old_row.key, nullptr));
+  if (old_row.row && old_row.key != new_row.key) {
+    SIDEDB_TRY(engine.write_row(table_.id, old_row.key, nullptr));
+    engine.record_relocation(table_.id, old_row.key,
+                             new_row.row ? std::optional<std::string_view>(new_row.key) : std::nullopt);
+  }
   if (new_row.row) SIDEDB_TRY(engine.write_row(table_.id, new_row.key, new_row.row));
   if (table_.indexes.empty()) return Ok{};
   CellList old_cells;

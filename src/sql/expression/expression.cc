@@ -8,6 +8,14 @@
 namespace sidedb {
 namespace {
 
+bool is_foldable(const Expression& expression) {
+  return !expression.arguments.empty() && expression.volatility == Volatility::kImmutable &&
+         std::ranges::all_of(expression.arguments,
+                             [](const auto& argument) { return argument->kind == ExpressionKind::kConstant; });
+}
+
+}  // namespace
+
 Volatility get_own_volatility(const Expression& expression) {
   if (expression.kind == ExpressionKind::kCall) return expression.function->get_volatility();
   const bool depends_on_time_zone =
@@ -16,13 +24,10 @@ Volatility get_own_volatility(const Expression& expression) {
   return depends_on_time_zone ? Volatility::kStable : Volatility::kImmutable;
 }
 
-bool is_foldable(const Expression& expression) {
-  return !expression.arguments.empty() && expression.volatility == Volatility::kImmutable &&
-         std::ranges::all_of(expression.arguments,
-                             [](const auto& argument) { return argument->kind == ExpressionKind::kConstant; });
+bool is_operation_on_constants(const Expression& expression) {
+  return !expression.arguments.empty() && expression.volatility == Volatility::kImmutable && !expression.reads_slots &&
+         std::ranges::all_of(expression.arguments, [](const auto& argument) { return argument->arguments.empty(); });
 }
-
-}  // namespace
 
 ExpressionPointer make_expression(Expression expression) {
   expression.volatility = get_own_volatility(expression);
@@ -34,10 +39,12 @@ ExpressionPointer make_expression(Expression expression) {
     expression.reads_slots |= argument->reads_slots;
     expression.reads_parameters |= argument->reads_parameters;
     expression.is_asynchronous |= argument->is_asynchronous;
+    expression.has_constant_operation |= argument->has_constant_operation;
     expression.node_count = std::min(expression.node_count + argument->node_count, kMaximumExpressionNodes + 1);
   }
+  expression.has_constant_operation |= is_operation_on_constants(expression);
   if (is_foldable(expression)) {
-    // An error is left to execution, which may never reach this node.
+    // An error is left to check_constant_subexpressions(), because this node may be unreachable.
     ExecutionContext context;
     Result<Value> value = evaluate_synchronously(expression, context);
     if (value) return make_constant(expression.type, *std::move(value));

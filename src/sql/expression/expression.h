@@ -44,10 +44,16 @@ struct Expression {
   bool reads_slots = false;
   bool reads_parameters = false;
   bool is_asynchronous = false;
-  size_t node_count = 1;  // a shared node counts once per use; saturates above kMaximumExpressionNodes
+  bool has_constant_operation = false;  // see is_operation_on_constants()
+  size_t node_count = 1;                // a shared node counts once per use; saturates above kMaximumExpressionNodes
 };
 
 constexpr size_t kMaximumExpressionNodes = 4'000'000;
+
+// Of the node alone, without its arguments.
+Volatility get_own_volatility(const Expression& expression);
+// True for an immutable node whose arguments are all constants or parameters.
+bool is_operation_on_constants(const Expression& expression);
 
 // Derives the subtree properties, and replaces an immutable node with constant arguments by its value.
 ExpressionPointer make_expression(Expression expression);

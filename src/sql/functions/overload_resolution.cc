@@ -108,6 +108,11 @@ Result<const Function*> resolve_overload(std::string_view name, std::span<const 
   return function;
 }
 
+Status check_comparable_type(TypeId type) {
+  if (type != TypeId::kVoid) return Ok{};
+  return Error{ErrorCode::kUndefinedFunction, "could not identify a comparison operator for type void"};
+}
+
 Result<TypeId> select_common_type(std::span<const TypeId> types, std::string_view construct) {
   TypeId common_type = TypeId::kUnknown;
   for (const TypeId type : types) {

@@ -14,4 +14,7 @@ Result<const Function*> resolve_overload(std::string_view name, std::span<const 
 // The type of a CASE, COALESCE or similar construct whose branches have the given types.
 Result<TypeId> select_common_type(std::span<const TypeId> types, std::string_view construct);
 
+// kUndefinedFunction if values of type cannot be sorted or grouped.
+Status check_comparable_type(TypeId type);
+
 }  // namespace sidedb

@@ -82,7 +82,7 @@ Result<Value> assign_setting_value(const FunctionCall& call) {
   return get_setting_value(call);
 }
 
-// The result is empty text, which is also how PostgreSQL prints its void result.
+// A void value is the empty string.
 Task<Result<Value>> sleep_for_seconds(FunctionCall call) {
   const TimePoint start_time = get_monotonic_time();
   const std::chrono::duration<double> duration(call.get_float(0));
@@ -107,16 +107,16 @@ void register_session_functions(FunctionRegistry& registry) {
   registry.add_function({"gen_random_uuid", {}, kUuid, generate_random_uuid, kVolatile});
   registry.add_function({"version", {}, kText, get_version, kStable});
   registry.add_function({"sidedb_current_lsn", {}, kBigint, get_current_lsn, kVolatile});
-  registry.add_function({"current_user", {}, kText, get_user_name, kStable});
-  registry.add_function({"current_database", {}, kText, get_database_name, kStable});
-  registry.add_function({"current_schema", {}, kText, get_schema_name, kStable});
+  registry.add_function({"current_user", {}, kName, get_user_name, kStable});
+  registry.add_function({"current_database", {}, kName, get_database_name, kStable});
+  registry.add_function({"current_schema", {}, kName, get_schema_name, kStable});
   registry.add_function({"pg_backend_pid", {}, kInteger, get_process_id, kStable});
   registry.add_function({"pg_is_in_recovery", {}, kBoolean, is_in_recovery, kStable});
   registry.add_function({"current_setting", {kText}, kText, get_setting_value, kStable});
   registry.add_function({"current_setting", {kText, kBoolean}, kText, get_setting_value, kStable});
   registry.add_function(
       {"set_config", {kText, kText, kBoolean}, kText, assign_setting_value, kVolatile | Function::kAcceptsNull});
-  registry.add_function({"pg_sleep", {kDouble}, kText, nullptr, kVolatile, sleep_for_seconds});
+  registry.add_function({"pg_sleep", {kDouble}, kVoid, nullptr, kVolatile, sleep_for_seconds});
 }
 
 }  // namespace sidedb

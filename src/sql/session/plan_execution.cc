@@ -2,6 +2,7 @@
 
 #include "pgwire/result_limits.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/expression/constant_folding.h"
 
 namespace sidedb {
 namespace {
@@ -63,16 +64,19 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
   auto& statement = static_cast<SqlStatement&>(*portal.statement);
   const int64_t start_timestamp = get_current_timestamp();
   SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(session, statement));
+  const std::span<const Value> parameters = portal.parameters.empty() ? statement.literal_values : portal.parameters;
+  ExecutionContext context{.session = &session, .parameters = parameters, .statement_timestamp = start_timestamp};
+  for (const ExpressionPointer& expression : plan->constant_checks) {
+    SIDEDB_CO_TRY(check_constant_subexpressions(*expression, context));
+  }
   if (!plan->writing_command.empty()) SIDEDB_CO_TRY(session.check_writable(plan->writing_command));
   session.begin_statement();
   if (const MapId newest_index = get_newest_usable_index(session.transaction);
       plan->newest_scanned_index > newest_index) {
     SIDEDB_CO_ASSIGN(plan, plan_again(session, statement, newest_index));
   }
-  const std::span<const Value> parameters = portal.parameters.empty() ? statement.literal_values : portal.parameters;
   if (plan->key_prefetches.size() > 1) plan->prefetch_keys(session.engine, parameters);
 
-  ExecutionContext context{.session = &session, .parameters = parameters, .statement_timestamp = start_timestamp};
   context.frame.slots.resize(plan->slot_count);
   context.frame.rows.resize(plan->table_references.size());
   if (plan->returns_rows && writer.get_remaining_row_count() != kAllRows) {

@@ -1,6 +1,5 @@
 #include "sql/session/setting_statements.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 namespace sidedb {
@@ -9,8 +8,12 @@ namespace {
 constexpr std::string_view kIsolationSetting = "transaction_isolation";
 constexpr std::string_view kReadOnlySetting = "transaction_read_only";
 
+// In the order of IsolationLevel.
+constexpr std::array<std::string_view, 3> kIsolationLevelNames = {"read committed", "repeatable read",
+                                                                  "read uncommitted"};
+
 std::string format_isolation_level(IsolationLevel level) {
-  return level == IsolationLevel::kRepeatableRead ? "repeatable read" : "read committed";
+  return std::string(kIsolationLevelNames[static_cast<size_t>(level)]);
 }
 
 Status set_transaction_option(TransactionOptions& options, std::string_view name, std::string_view value) {
@@ -18,13 +21,7 @@ Status set_transaction_option(TransactionOptions& options, std::string_view name
     SIDEDB_ASSIGN(const std::string state, validate_boolean_setting(name, value));
     options.is_read_only = state == "on";
   } else if (name == kIsolationSetting) {
-    const std::string level = absl::AsciiStrToLower(value);
-    if (level == "serializable") return make_unsupported_error("isolation level SERIALIZABLE");
-    if (level != "repeatable read" && level != "read committed" && level != "read uncommitted") {
-      return make_error(ErrorCode::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")", name, value);
-    }
-    options.isolation_level =
-        level == "repeatable read" ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted;
+    SIDEDB_ASSIGN(options.isolation_level, parse_isolation_level(value));
   }
   // The third option, DEFERRABLE, affects only SERIALIZABLE transactions.
   return Ok{};
@@ -51,6 +48,17 @@ Status set_session_characteristics(ParseNodeList nodes, SessionSettings& setting
 }
 
 }  // namespace
+
+Result<IsolationLevel> parse_isolation_level(std::string_view text) {
+  const auto* found = std::ranges::find_if(kIsolationLevelNames,
+                                           [&](std::string_view name) { return absl::EqualsIgnoreCase(name, text); });
+  if (found == kIsolationLevelNames.end()) {
+    if (absl::EqualsIgnoreCase(text, "serializable")) return make_unsupported_error("isolation level SERIALIZABLE");
+    return make_error(ErrorCode::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")", kIsolationSetting,
+                      text);
+  }
+  return static_cast<IsolationLevel>(found - kIsolationLevelNames.begin());
+}
 
 Result<TransactionOptions> read_transaction_options(ParseNodeList nodes) {
   TransactionOptions options;

@@ -13,6 +13,9 @@ struct TransactionOptions {
   std::optional<bool> is_read_only;
 };
 
+// text is a level's name, in any case. SERIALIZABLE is kFeatureNotSupported.
+Result<IsolationLevel> parse_isolation_level(std::string_view text);
+
 // The options of BEGIN or START TRANSACTION. SERIALIZABLE is kFeatureNotSupported.
 Result<TransactionOptions> read_transaction_options(ParseNodeList nodes);
 

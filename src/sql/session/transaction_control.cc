@@ -27,9 +27,8 @@ void TransactionControl::begin_implicit_transaction() {
   if (state_ != State::kIdle) return;
   state_ = State::kImplicit;
   const SessionSettings& settings = connection_.get_settings();
-  const bool is_repeatable_read = settings.get_default_isolation() == std::string_view("repeatable read");
-  properties_ = {is_repeatable_read ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted,
-                 settings.is_default_read_only(), get_current_timestamp()};
+  properties_ = {*parse_isolation_level(settings.get_default_isolation()), settings.is_default_read_only(),
+                 get_current_timestamp()};
   backend_.begin_transaction();
 }
 

@@ -37,6 +37,29 @@ TEST(RetentionTest, StoppedServerHoldsTheLogUntilItIsEvictedBesideACompleteRepli
       {.log_retention_limit_bytes = 100'000});
 }
 
+TEST(RetentionTest, RelocationsAreKeptForOpenStatementsUpToTheMemoryLimit) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        const auto delete_rows = [&](int first_key, int end_key) -> Task<> {
+          const SessionPointer writer = fixture.begin_session();
+          for (int key = first_key; key < end_key; ++key) {
+            co_await write_text(*writer, std::to_string(key), "");
+            writer->record_relocation(kFirstTable, std::to_string(key), std::nullopt);
+          }
+          co_await commit_durably(*writer);
+          co_await sleep_for(1s);
+        };
+        const SessionPointer reader = fixture.begin_session();
+        co_await delete_rows(0, 10);
+        EXPECT_TRUE(reader->find_relocation(kFirstTable, "0", Lsn())->has_value());
+        co_await delete_rows(10, 200);
+        EXPECT_EQ(get_error_code(reader->find_relocation(kFirstTable, "0", Lsn())), ErrorCode::kSerializationFailure);
+        reader->begin_statement();
+        EXPECT_FALSE(reader->find_relocation(kFirstTable, "0", Lsn())->has_value());
+      },
+      {.memory_bytes = 100'000});
+}
+
 TEST(RetentionTest, LastReplicasAreNeverEvicted) {
   simulate_engine(
       [](EngineFixture& fixture) -> Task<> {

@@ -76,6 +76,13 @@ class MemoryEngine final : public EngineSession {
     return Ok{};
   }
 
+  // No other transaction runs concurrently.
+  void record_relocation(MapId /*map*/, std::string_view /*old_key*/,
+                         std::optional<std::string_view> /*new_key*/) override {}
+  Result<std::optional<RowRelocation>> find_relocation(MapId /*map*/, std::string_view /*key*/, Lsn /*lsn*/) override {
+    return std::nullopt;
+  }
+
   Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) override {
     int64_t& next_value = database_.next_sequence_values[sequence];
     co_return std::exchange(next_value, next_value + get_increment(sequence));

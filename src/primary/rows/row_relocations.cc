@@ -1,0 +1,65 @@
+#include "primary/rows/row_relocations.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kRelocationOverheadBytes = 192;
+constexpr size_t kRelocationsPerDrop = 256;
+
+uint64_t measure_relocation(std::string_view old_key, const std::optional<std::string>& new_key) {
+  return kRelocationOverheadBytes + 2 * old_key.size() + (new_key ? new_key->size() : 0);
+}
+
+}  // namespace
+
+void TransactionRelocations::add_relocation(MapId map, std::string_view old_key,
+                                            std::optional<std::string_view> new_key) {
+  MapKey origin(map, old_key);
+  if (auto earlier = original_keys_.extract(origin)) {
+    origin.second = std::move(earlier.mapped());
+  } else if (new_keys_.contains(origin)) {
+    return;  // The key's original row has left, so this transaction inserted the current one.
+  }
+  if (new_key) original_keys_[MapKey(map, *new_key)] = origin.second;
+  new_keys_[std::move(origin)] = new_key;
+}
+
+void RowRelocations::add_commit(const TransactionRelocations& relocations, Lsn commit_lsn) {
+  for (const auto& [origin, new_key] : relocations.get_new_keys()) {
+    const std::scoped_lock lock(mutex_);
+    new_keys_.emplace(insertion_order_.emplace_back(origin.first, origin.second, commit_lsn), new_key);
+    size_bytes_ += measure_relocation(origin.second, new_key);
+    last_commit_lsn_ = std::max(last_commit_lsn_.load(), commit_lsn);
+  }
+}
+
+Result<std::optional<RowRelocation>> RowRelocations::find_relocation(MapId map, std::string_view key, Lsn lsn) const {
+  if (last_commit_lsn_.load() <= lsn) return std::nullopt;
+  const Origin origin(map, key, lsn);
+  const std::scoped_lock lock(mutex_);
+  if (lsn < dropped_lsn_) {
+    return Error{ErrorCode::kSerializationFailure,
+                 "could not serialize access: the deletions and key updates since the statement began exceed a quarter "
+                 "of the primary's memory_bytes"};
+  }
+  const auto found = new_keys_.upper_bound(origin);
+  if (found == new_keys_.end()) return std::nullopt;
+  const auto& [found_map, found_key, commit_lsn] = found->first;
+  if (found_map != map || found_key != key) return std::nullopt;
+  return std::optional(RowRelocation{found->second, commit_lsn});
+}
+
+bool RowRelocations::drop_relocations(Lsn oldest_snapshot, uint64_t limit_bytes) {
+  const std::scoped_lock lock(mutex_);
+  size_t dropped_count = 0;
+  for (; dropped_count < kRelocationsPerDrop && !insertion_order_.empty(); ++dropped_count) {
+    const auto& [map, key, commit_lsn] = insertion_order_.front();
+    if (commit_lsn > oldest_snapshot && size_bytes_ <= limit_bytes) break;
+    dropped_lsn_ = std::max(dropped_lsn_, commit_lsn);
+    size_bytes_ -= measure_relocation(key, new_keys_.extract(insertion_order_.front()).mapped());
+    insertion_order_.pop_front();
+  }
+  return dropped_count > 0;
+}
+
+}  // namespace sidedb

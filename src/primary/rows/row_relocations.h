@@ -1,0 +1,53 @@
+// Row identity across commits. Versions belong to keys, but a READ COMMITTED statement must find the row that its
+// snapshot saw: under another key if that was updated, and not at all if it was deleted, even if the key has a row
+// again. Only statements in progress need this, so it is neither logged nor kept across terms.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <atomic>
+#include <deque>
+
+#include "primary/locks/spinning_mutex.h"
+#include "sql/engine.h"
+
+namespace sidedb {
+
+// The net effect of one transaction on the keys of rows. It belongs to its session.
+class TransactionRelocations {
+ public:
+  using MapKey = std::pair<MapId, std::string>;
+  // From the key that a row had before the transaction to its key now, or to nullopt if it is deleted.
+  using NewKeys = absl::btree_map<MapKey, std::optional<std::string>>;
+
+  void add_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key);
+  const NewKeys& get_new_keys() const { return new_keys_; }
+
+ private:
+  NewKeys new_keys_;
+  absl::btree_map<MapKey, std::string> original_keys_;  // the inverse of new_keys_
+};
+
+// The relocations of recent commits. Thread-safe.
+class RowRelocations {
+ public:
+  // Call it before the transaction releases its row locks.
+  void add_commit(const TransactionRelocations& relocations, Lsn commit_lsn);
+  // The first commit after lsn that removed a row from key. kSerializationFailure if it may have been dropped.
+  Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) const;
+  // Drops a batch of the relocations that are at or before oldest_snapshot, or that exceed limit_bytes. Returns false
+  // if there was none.
+  bool drop_relocations(Lsn oldest_snapshot, uint64_t limit_bytes);
+
+ private:
+  using Origin = std::tuple<MapId, std::string, Lsn>;
+
+  std::atomic<Lsn> last_commit_lsn_;
+  mutable SpinningMutex mutex_;
+  absl::btree_map<Origin, std::optional<std::string>> new_keys_;
+  std::deque<Origin> insertion_order_;
+  uint64_t size_bytes_ = 0;
+  Lsn dropped_lsn_;
+};
+
+}  // namespace sidedb
