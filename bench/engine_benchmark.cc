@@ -99,7 +99,9 @@ class DelayPageClient final : public PageClient {
     co_return std::map<NodeName, Result<ServerProgress>>{{"page", ServerProgress{lsn, lsn}}};
   }
 
-  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(Duration) override { abort_process("unused"); }
+  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(GetServerReport, Duration) override {
+    abort_process("unused");
+  }
   Task<Result<ScanResponse>> scan_range(ScanRange) override { abort_process("unused"); }
   Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict) override { abort_process("unused"); }
   Task<Result<CatalogPointer>> read_catalog_at(Lsn) override { abort_process("unused"); }

@@ -57,12 +57,41 @@ four 256 KiB parts in flight. The effect on transaction latency has not been mea
 ## Corrupt pages
 
 Refusing all reads of a replica with one corrupt page would make a shard unavailable as soon as both replicas have one.
-So a *damaged* replica answers every read whose checksums pass and refuses the others, and the client fails over. If
-both replicas are damaged in different pages, every row stays readable by key, but neither can be the source of a copy and
-neither compacts. Merging the two page by page is not implemented.
+So a *damaged* replica answers every read whose checksums pass and refuses the others, and the client fails over. If a
+peer is complete, the repair is the ordinary copy. If all are damaged, there were three options:
+
+| Option | Result |
+| --- | --- |
+| Replace the corrupt page by the peer's | Rejected: replicas compact independently, so they share only loaded files |
+| Take the union of all readable versions | Rejected: if the corrupt page held a tombstone that the peer has collected, the deleted row returns |
+| **Copy only the key ranges of the corrupt pages** | Chosen |
+
+The page index gives those ranges. The peer writes its versions in them to new files, reading only the pages that overlap.
+The receiver removes the ranges from all its runs, so for each key the argument of the whole copy holds unchanged. Both
+sides copy page by page instead of merging: the merge cursor reads whole stripes and one page ahead, so it would fail
+beside a corrupt page. The unit is the page's key range, which in a small run can span most of a shard; a repair is all
+or nothing, so one overlap blocks it. If no page in the shard's range is corrupt (a footer, a sibling's page in a shared
+file, a transient read error), the replica rewrites the file without a peer.
 
 Files of an old disk, or of a corrupt checkpoint, may be the last copy of something. They are kept until the server has
 caught up and all its replicas are complete, at the cost of holding both copies for that time.
+
+## Eviction beside an undetected corrupt page
+
+An eviction discards a copy and the log that could bring it up to date. If the remaining replica had a corrupt page that
+nothing had read, those rows were lost.
+
+| Option | Result |
+| --- | --- |
+| Require a recent pass of the scrubber | Rejected: at 8 MB/s a pass over 100 GB takes 3.5 hours |
+| The evicted server keeps its files as a repair source | Rejected: without the log they are stale, and nobody can tell which keys of a corrupt page have changed since |
+| **The survivor verifies the shard's files on request** | Chosen |
+
+The primary lists the shards in its report requests, and evicts each one whose report says that it passed within the last
+2 s. Neither side stores anything, so a failover only repeats work. The verification is not paced by sleeps, because the
+log grows meanwhile. If it fails, the log is kept beyond its limit: we prefer stopping commits to discarding the last copy
+of committed rows. Moves and replacements needed no change, since a replica is dropped only for one that has verified each
+file that it copied; `SilentServerIsNotReplacedByACopyOfACorruptPage` checks that.
 
 ## Compaction and history
 

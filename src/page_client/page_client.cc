@@ -97,8 +97,9 @@ class RoutingPageClient final : public PageClient {
     return call_all_servers(lease, timeout);
   }
 
-  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(Duration timeout) override {
-    return call_all_servers(GetServerReport{}, timeout);
+  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(GetServerReport request,
+                                                                     Duration timeout) override {
+    return call_all_servers(std::move(request), timeout);
   }
 
  private:

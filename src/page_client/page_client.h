@@ -36,7 +36,8 @@ class PageClient {
   // Renews holder's lease on every page server and returns the progress of those that answer within timeout.
   virtual Task<std::map<NodeName, Result<ServerProgress>>> renew_read_lease(RenewReadLease lease, Duration timeout) = 0;
   // The same for every page server's report.
-  virtual Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(Duration timeout) = 0;
+  virtual Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(GetServerReport request,
+                                                                             Duration timeout) = 0;
 };
 
 }  // namespace sidedb

@@ -103,9 +103,7 @@ std::optional<Compactor::Compaction> Compactor::pick_next_compaction(CompactionC
 
 Task<Status> Compactor::run_compaction(const Compaction& compaction, Executor& pool) {
   const auto merge_runs = [&]() -> Result<SortedRun> {
-    // Leaves the space that flushes need.
-    SIDEDB_TRY(directory_.check_free_space(estimate_view_size(compaction.inputs).size_bytes +
-                                           store_.get_config().settings.memory_bytes));
+    SIDEDB_TRY(directory_.check_space_for_rewrite(estimate_view_size(compaction.inputs).size_bytes));
     return directory_.write_run(compaction.inputs, compaction.others, compaction.horizons);
   };
   SIDEDB_CO_ASSIGN(SortedRun output, co_await run_blocking(pool, merge_runs));

@@ -74,11 +74,15 @@ Result<SegmentPointer> DataDirectory::open_segment(std::string_view file_name) {
 
 Result<SortedRun> DataDirectory::write_run(const ShardView& inputs, const ShardView& others,
                                            const RetentionHorizons& horizons) {
+  return write_segments([&](SegmentBuilder& builder) { return merge_versions(inputs, others, horizons, builder); });
+}
+
+Result<SortedRun> DataDirectory::write_segments(absl::FunctionRef<Status(SegmentBuilder&)> append_versions) {
   std::vector<std::string> file_names;
   Result<SortedRun> result = [&]() -> Result<SortedRun> {
     SegmentFileSink sink(file_system_, [&] { return get_path(file_names.emplace_back(make_run_file_name())); });
     SegmentBuilder builder(sink);
-    SIDEDB_TRY(merge_versions(inputs, others, horizons, builder));
+    SIDEDB_TRY(append_versions(builder));
     SortedRun run;
     for (const std::string& file_name : file_names) {
       SIDEDB_ASSIGN(run.segments.emplace_back(), open_segment(file_name));

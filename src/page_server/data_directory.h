@@ -45,13 +45,20 @@ class DataDirectory {
   std::string make_temporary_file_name() { return fmt::format("{:016x}.tmp", environment_.draw_random()); }
 
   Result<SegmentPointer> open_segment(std::string_view file_name);
-  // Writes the output of merge_versions(). The files are synced, but their directory is not. A failure leaves no file.
+  // Writes what append_versions appends to the builder, which it must finish. The files are synced, but their directory
+  // is not. A failure leaves no file.
+  Result<SortedRun> write_segments(absl::FunctionRef<Status(SegmentBuilder&)> append_versions);
+  // As write_segments(), for the output of merge_versions().
   Result<SortedRun> write_run(const ShardView& inputs, const ShardView& others, const RetentionHorizons& horizons);
   // Tries every file, and returns the last error.
   Status remove_files(const std::vector<std::string>& file_names);
   Status sync_segment_directory() { return file_system_.sync_directory(segment_directory_); }
   // kDiskFull if fewer than required_bytes are free.
   Status check_free_space(uint64_t required_bytes);
+  // kDiskFull if writing size_bytes would use the space that flushes need.
+  Status check_space_for_rewrite(uint64_t size_bytes) {
+    return check_free_space(size_bytes + config_.settings.memory_bytes);
+  }
 
  private:
   Status check_identity();

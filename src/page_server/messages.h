@@ -88,8 +88,9 @@ struct ReplicaReport {
   ShardId shard;
   bool is_complete = false;  // it serves reads, and durably holds everything that the retained log cannot restore
   uint64_t size_bytes = 0;
-  uint64_t row_count = 0;  // an estimate: it counts versions
-  std::string middle_key;  // divides the bytes about evenly; empty if the replica is too small to tell
+  uint64_t row_count = 0;    // an estimate: it counts versions
+  std::string middle_key;    // divides the bytes about evenly; empty if the replica is too small to tell
+  bool is_verified = false;  // it is in shards_to_verify and complete, and all its files have just passed verification
 };
 
 struct ServerReport {
@@ -97,11 +98,13 @@ struct ServerReport {
   std::vector<ReplicaReport> replicas;
 };
 
-// Waits briefly until minimum_lsn is applied.
+// Waits briefly until minimum_lsn is applied. The verification of shards_to_verify runs in the background, so the
+// caller repeats the request until their replicas are verified.
 struct GetServerReport {
   static constexpr std::string_view kMethod = "page_server.get_server_report";
   using Response = ServerReport;
   Lsn minimum_lsn;
+  std::vector<ShardId> shards_to_verify;  // ascending
 };
 
 // The shared symbols of the server's largest segment of map, for a load to reuse. Empty if it has none.

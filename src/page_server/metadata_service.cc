@@ -32,8 +32,10 @@ Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport re
     const bool is_complete = replica->state == ReplicaState::kComplete && checkpointer_.is_caught_up() &&
                              checkpointer_.is_durable(replica->required_checkpoint) &&
                              !lacks_sealed_load(*view->catalog, *replica);
+    const bool is_verified = is_complete && std::ranges::binary_search(request.shards_to_verify, replica->shard) &&
+                             verifier_.poll_verification(replica->shard);
     report.replicas.push_back({replica->map, replica->shard, is_complete, size.size_bytes, size.row_count,
-                               estimate_middle_key(replica->contents)});
+                               estimate_middle_key(replica->contents), is_verified});
   }
   co_return report;
 }

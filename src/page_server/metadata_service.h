@@ -4,14 +4,19 @@
 #include "page_server/checkpointer.h"
 #include "page_server/messages.h"
 #include "page_server/prepared_loads.h"
+#include "page_server/replica_verifier.h"
 
 namespace sidedb {
 
 // Belongs to the apply loop.
 class MetadataService {
  public:
-  MetadataService(ReplicaStore& store, const Checkpointer& checkpointer, const PreparedLoads& prepared_loads)
-      : store_(store), checkpointer_(checkpointer), prepared_loads_(prepared_loads) {}
+  MetadataService(ReplicaStore& store, const Checkpointer& checkpointer, const PreparedLoads& prepared_loads,
+                  Executor& verification_pool)
+      : store_(store),
+        checkpointer_(checkpointer),
+        prepared_loads_(prepared_loads),
+        verifier_(store, verification_pool) {}
 
   Task<Result<ServerProgress>> renew_read_lease(RenewReadLease request);
   Task<Result<std::optional<CatalogPointer>>> get_catalog_at(GetCatalogAt request);
@@ -26,6 +31,7 @@ class MetadataService {
   ReplicaStore& store_;
   const Checkpointer& checkpointer_;
   const PreparedLoads& prepared_loads_;
+  ReplicaVerifier verifier_;
 };
 
 }  // namespace sidedb

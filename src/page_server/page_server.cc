@@ -4,10 +4,11 @@
 //   apply loop                    the log, and every change of the replicas
 //   flush, checkpoint and urgent compaction pools
 //   repair loop, repair pool      file copies between page servers
+//   salvage pool                  verification before an eviction, and repairs by key range
 //   bulk loop, scan, load pools   scans and uploads, at idle priority
 //   compaction pool               compaction and scrubbing, at idle priority
 //
-// The repair, scan, load and compaction pools go through the bulk gate.
+// The repair, salvage, scan, load and compaction pools go through the bulk gate.
 #include "page_server/page_server.h"
 
 #include "page_server/compactor.h"
@@ -30,6 +31,8 @@ constexpr Duration kCacheBalanceInterval = 20ms;
 constexpr size_t kFlushThreadCount = 2;
 // The second thread transfers parts while the first verifies a file.
 constexpr size_t kRepairThreadCount = 2;
+// The second thread lets a peer's export overtake this server's own repair.
+constexpr size_t kSalvageThreadCount = 2;
 
 struct Executors {
   Executors(Environment& environment, std::shared_ptr<BulkGate> started_gate, const Settings& settings)
@@ -45,6 +48,8 @@ struct Executors {
         probe_pool(environment.create_thread_pool("probe", 1, Priority::kForeground)),
         repair_pool(
             gate->create_thread_pool("repair-work", kRepairThreadCount, Priority::kForeground, BulkClass::kRepair)),
+        salvage_pool(
+            gate->create_thread_pool("salvage", kSalvageThreadCount, Priority::kForeground, BulkClass::kRepair)),
         scan_pool(gate->create_thread_pool("scan", settings.thread_count, gate->get_priority(), BulkClass::kScan)),
         load_pool(gate->create_thread_pool("load", settings.thread_count, gate->get_priority(), BulkClass::kLoad)),
         compaction_pool(gate->create_thread_pool("compact", compaction_thread_count, gate->get_priority(),
@@ -66,6 +71,7 @@ struct Executors {
   Executor& urgent_compaction_pool;
   Executor& probe_pool;
   Executor& repair_pool;
+  Executor& salvage_pool;
   Executor& scan_pool;
   Executor& load_pool;
   Executor& compaction_pool;
@@ -131,13 +137,13 @@ class PageServer : public Node {
         flusher_(store_, *directory_, checkpointer_, executors.flush_pool),
         compactor_(store_, *directory_, checkpointer_),
         transfer_(*directory_, executors.repair_loop, executors.repair_pool),
-        exporter_(store_, checkpointer_, flusher_),
-        copier_(cluster, store_, *directory_, checkpointer_, transfer_, executors.load_pool),
+        exporter_(store_, *directory_, checkpointer_, flusher_, executors.salvage_pool),
+        copier_(cluster, store_, *directory_, checkpointer_, transfer_, executors.salvage_pool),
         staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
                  executors.load_pool),
         row_service_(store_, prepared_loads_, executors.range_pool),
         scan_service_(store_, prepared_loads_, executors.scan_pool, executors.probe_pool),
-        metadata_service_(store_, checkpointer_, prepared_loads_) {}
+        metadata_service_(store_, checkpointer_, prepared_loads_, executors.salvage_pool) {}
 
   Status recover_staged_files(const std::vector<std::string>& file_names) { return staging_.recover_files(file_names); }
 
@@ -210,6 +216,7 @@ class PageServer : public Node {
         {"stored_bytes", compute_stored_bytes(*view)},
         {"replica_count", view->replicas.size()},
         {"incomplete_replicas", view->count_incomplete_replicas()},
+        {"range_repairs", copier_.get_range_repair_count()},
         {"compactions", compactor_.get_finished_count()},
         {"pending_compactions", pending.total_count},
         {"pending_load_compactions", pending.load_count},

@@ -2,12 +2,13 @@
 #pragma once
 
 #include "page_server/server_checkpoint.h"
+#include "storage/segment_salvage.h"
 
 namespace sidedb {
 
 // ---- On the RPC address ----
 
-// The runs of a complete replica. They hold every load published up to lsn, every mutation up to the requested
+// The runs of a replica. They hold every load published up to lsn, every mutation up to the requested
 // flushed_lsn, and nothing after lsn.
 struct ReplicaExport {
   uint64_t export_id = 0;
@@ -17,13 +18,14 @@ struct ReplicaExport {
 };
 
 // Flushes the replica if necessary, and keeps its files until ReleaseExport or a timeout. kWrongServer unless the
-// replica is complete.
+// replica is complete, or is damaged only outside the requested ranges.
 struct ExportReplica {
   static constexpr std::string_view kMethod = "page_server.export_replica";
   using Response = ReplicaExport;
   ShardId shard;
   Lsn minimum_lsn;
-  Lsn flushed_lsn;  // at most minimum_lsn
+  Lsn flushed_lsn;   // at most minimum_lsn
+  KeyRanges ranges;  // unless it is empty, the runs are new files with only the keys in these ranges
 };
 
 struct ReleaseExport {

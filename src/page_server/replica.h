@@ -11,7 +11,7 @@ namespace sidedb {
 enum class ReplicaState : uint8_t {
   kComplete,
   kIncomplete,  // lacks data: refuses reads, and copies the shard from a peer
-  kDamaged,     // has a corrupt file: answers the reads that pass their checksums, and copies the shard from a peer
+  kDamaged,     // has a corrupt file: answers the reads that pass their checksums, and repairs itself from a peer
 };
 
 // Stored: see common/serialization.h before changing it.

@@ -8,21 +8,35 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kRequestTimeout = 10s;
+// The peer may have to rewrite the whole shard.
+constexpr Duration kRangeExportTimeout = 60s;
+// A repair by key range reads the whole replica, so it follows only every so many failed copies.
+constexpr uint64_t kMaximumAttemptsPerRepair = 32;
 constexpr Duration kMinimumRetryDelay = 5ms;
 constexpr Duration kMaximumRetryDelay = 1s;
 
 bool needs_copy(const Replica& replica) { return replica.state != ReplicaState::kComplete && !replica.drop_lsn; }
 
+// The state and runs of replica. Its memtables must be freed when they are flushed.
+Replica copy_without_memtables(const Replica& replica) {
+  return {replica, {replica.contents.range, {}, replica.contents.runs}};
+}
+
+// True if source has the contents of run, in the exported key ranges.
+bool is_superseded(const RunPointer& run, const Replica& initial, const ReplicaExport& source) {
+  return initial.has_run(run) || (run->load_stamp && run->load_stamp->visibility <= source.lsn);
+}
+
 }  // namespace
 
 ReplicaCopier::ReplicaCopier(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory,
-                             Checkpointer& checkpointer, FileTransfer& transfer, Executor& bulk_pool)
+                             Checkpointer& checkpointer, FileTransfer& transfer, Executor& pool)
     : cluster_(cluster),
       store_(store),
       directory_(directory),
       checkpointer_(checkpointer),
       transfer_(transfer),
-      bulk_pool_(bulk_pool) {
+      pool_(pool) {
   store.add_listener(view_notifier_);
 }
 
@@ -38,16 +52,17 @@ Task<> ReplicaCopier::restore_replicas() {
 Task<> ReplicaCopier::restore_replica(ShardId shard) {
   FetchedSegments fetched;
   Duration retry_delay = kMinimumRetryDelay;
-  for (uint64_t attempt = 1; ReplicaPointer replica = find_incomplete_replica(shard); ++attempt) {
+  for (uint64_t attempt = 1; const ReplicaPointer replica = find_incomplete_replica(shard); ++attempt) {
     const std::vector<const NodeConfig*> peers = list_peers(*replica);
     Status status = make_error(ErrorCode::kUnavailable, "no other page server has the shard");
     if (!peers.empty()) {
-      status = co_await copy_replica(std::move(replica), *peers[(shard.value + attempt) % peers.size()], fetched);
+      status = co_await copy_replica(*replica, *peers[(shard.value + attempt) % peers.size()], fetched);
     }
     if (status) break;
-    if (std::has_single_bit(attempt)) {
+    if (std::has_single_bit(attempt) || attempt % kMaximumAttemptsPerRepair == 0) {
       spdlog::info("attempt {} to copy shard {} failed: {}", attempt, shard, status.get_error());
-      co_await verify_damaged_file(shard);
+      status = co_await repair_replica(shard, fetched);
+      if (!status) spdlog::warn("cannot repair the corrupt key ranges of shard {}: {}", shard, status.get_error());
     }
     co_await sleep_for(retry_delay);
     retry_delay = std::min(2 * retry_delay, kMaximumRetryDelay);
@@ -59,7 +74,7 @@ Task<> ReplicaCopier::restore_replica(ShardId shard) {
 ReplicaPointer ReplicaCopier::find_incomplete_replica(ShardId shard) const {
   const ServerViewPointer view = store_.get_view();
   const Replica* replica = view->find_replica(shard);
-  return replica && needs_copy(*replica) ? std::make_shared<Replica>(*replica) : nullptr;
+  return replica && needs_copy(*replica) ? std::make_shared<Replica>(copy_without_memtables(*replica)) : nullptr;
 }
 
 std::vector<const NodeConfig*> ReplicaCopier::list_peers(const Replica& replica) const {
@@ -76,12 +91,74 @@ std::vector<const NodeConfig*> ReplicaCopier::list_peers(const Replica& replica)
   return peers;
 }
 
-Task<Status> ReplicaCopier::copy_replica(ReplicaPointer replica, const NodeConfig& peer, FetchedSegments& fetched) {
-  Replica initial{*replica, {.runs = replica->contents.runs}};
-  replica.reset();  // its memtables must be freed when they are flushed
+Task<Status> ReplicaCopier::copy_replica(const Replica& initial, const NodeConfig& peer, FetchedSegments& fetched) {
+  SIDEDB_CO_ASSIGN(const ReplicaExport source, co_await fetch_export(initial, peer, {}, fetched));
+  SIDEDB_CO_ASSIGN(Replica replica, get_target_replica(initial, source));
+  std::erase_if(replica.contents.runs, [&](const RunPointer& run) { return is_superseded(run, initial, source); });
+  install_runs(std::move(replica), source, fetched);
+  spdlog::info("copied shard {} from {} at LSN {}", initial.shard, peer.name, source.lsn);
+  co_return Ok{};
+}
+
+Task<Status> ReplicaCopier::repair_replica(ShardId shard, FetchedSegments& fetched) {
+  const ReplicaPointer initial = find_incomplete_replica(shard);
+  if (!initial || initial->state != ReplicaState::kDamaged) co_return Ok{};
+  const std::vector<const NodeConfig*> peers = list_peers(*initial);
+  const ReplicaDamage damage = co_await run_blocking(pool_, [&] { return find_damage(initial->contents); });
+  if (damage.corrupt_ranges.empty()) {
+    const ReplicaExport empty_source{.lsn = initial->missing_publish_lsn};  // an earlier copy has brought that load
+    co_return co_await replace_corrupt_ranges(*initial, damage, empty_source, fetched);
+  }
+  Error last_error = make_error(ErrorCode::kUnavailable, "no other page server has the shard");
+  for (const NodeConfig* peer : peers) {
+    const Result<ReplicaExport> source = co_await fetch_export(*initial, *peer, damage.corrupt_ranges, fetched);
+    if (!source) {
+      last_error = source.get_error();
+      continue;
+    }
+    SIDEDB_CO_TRY(co_await replace_corrupt_ranges(*initial, damage, *source, fetched));
+    ++range_repair_count_;
+    spdlog::info("copied {} key ranges of shard {} from {}", damage.corrupt_ranges.size(), shard, peer->name);
+    co_return Ok{};
+  }
+  co_return last_error;
+}
+
+Task<Status> ReplicaCopier::replace_corrupt_ranges(const Replica& initial, const ReplicaDamage& damage,
+                                                   const ReplicaExport& source, const FetchedSegments& fetched) {
+  const auto is_replaced = [&](const RunPointer& run) { return is_superseded(run, initial, source); };
+  std::vector<RunPointer> old_runs;
+  {
+    SIDEDB_CO_ASSIGN(const Replica replica, get_target_replica(initial, source));
+    std::ranges::copy_if(replica.contents.runs, std::back_inserter(old_runs), is_replaced);
+  }
+  const KeyRanges intact_ranges = subtract_ranges(initial.contents.range, damage.corrupt_ranges);
+  const auto needs_rewrite = [&](const SegmentPointer& segment) {
+    return std::ranges::count(damage.corrupt_segments, segment) > 0 ||
+           overlaps_any_range(segment->get_summary().range, damage.corrupt_ranges);
+  };
+  const auto rewrite_old_runs = [&] { return rewrite_runs(directory_, old_runs, intact_ranges, needs_rewrite); };
+  SIDEDB_CO_ASSIGN(const std::vector<SortedRun> new_runs, co_await run_blocking(pool_, rewrite_old_runs));
+  for (const SortedRun& run : new_runs) checkpointer_.track_run(run);
+
+  SIDEDB_CO_ASSIGN(Replica replica, get_target_replica(initial, source));
+  if (replica.state != ReplicaState::kDamaged) {
+    co_return make_error(ErrorCode::kPreconditionFailed, "shard {} missed a load during its repair", initial.shard);
+  }
+  std::erase_if(replica.contents.runs, is_replaced);
+  for (const SortedRun& run : new_runs) {
+    if (!run.segments.empty()) replica.contents.runs.push_back(std::make_shared<SortedRun>(run));
+  }
+  install_runs(std::move(replica), source, fetched);
+  co_return Ok{};
+}
+
+Task<Result<ReplicaExport>> ReplicaCopier::fetch_export(const Replica& initial, const NodeConfig& peer,
+                                                        KeyRanges ranges, FetchedSegments& fetched) {
   RpcChannel& channel = channels_.get_channel(peer.get_rpc_address());
-  const ExportReplica request{initial.shard, store_.get_catalog_position(), initial.flushed_lsn};
-  SIDEDB_CO_ASSIGN(const ReplicaExport source, co_await channel.call(request, kRequestTimeout));
+  const Duration timeout = ranges.empty() ? kRequestTimeout : kRangeExportTimeout;
+  const ExportReplica request{initial.shard, store_.get_catalog_position(), initial.flushed_lsn, std::move(ranges)};
+  SIDEDB_CO_ASSIGN(const ReplicaExport source, co_await channel.call(request, timeout));
   const Status status = co_await fetch_runs(peer, source, fetched);
   ReleaseExport release{source.export_id};
   if (status.has_error(ErrorCode::kDataCorrupted)) release.corrupt_file_name = status.get_error().detail;
@@ -90,9 +167,7 @@ Task<Status> ReplicaCopier::copy_replica(ReplicaPointer replica, const NodeConfi
 
   // From here on, every publish in the peer's runs has been applied and cannot be adopted a second time.
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(source.lsn, kRequestTimeout));
-  SIDEDB_CO_TRY(install_runs(initial, source, fetched));
-  spdlog::info("copied shard {} from {} at LSN {}", initial.shard, peer.name, source.lsn);
-  co_return Ok{};
+  co_return source;
 }
 
 Task<Status> ReplicaCopier::fetch_runs(const NodeConfig& peer, const ReplicaExport& source, FetchedSegments& fetched) {
@@ -117,16 +192,17 @@ Task<Status> ReplicaCopier::fetch_runs(const NodeConfig& peer, const ReplicaExpo
   co_return Ok{};
 }
 
-Status ReplicaCopier::install_runs(const Replica& initial, const ReplicaExport& source,
-                                   const FetchedSegments& fetched) {
-  const ReplicaPointer current = find_incomplete_replica(initial.shard);
-  if (!current || current->start_lsn != initial.start_lsn || current->missing_publish_lsn > source.lsn) {
+Result<Replica> ReplicaCopier::get_target_replica(const Replica& initial, const ReplicaExport& source) const {
+  const ServerViewPointer view = store_.get_view();
+  const Replica* current = view->find_replica(initial.shard);
+  if (!current || !needs_copy(*current) || current->start_lsn != initial.start_lsn ||
+      current->missing_publish_lsn > source.lsn) {
     return make_error(ErrorCode::kPreconditionFailed, "shard {} changed during its copy", initial.shard);
   }
-  Replica replica = *current;
-  std::erase_if(replica.contents.runs, [&](const RunPointer& run) {
-    return initial.has_run(run) || (run->load_stamp && run->load_stamp->visibility <= source.lsn);
-  });
+  return *current;
+}
+
+void ReplicaCopier::install_runs(Replica replica, const ReplicaExport& source, const FetchedSegments& fetched) {
   for (const StoredRun& stored_run : source.runs) {
     auto run = std::make_shared<SortedRun>(SortedRun{.load_stamp = stored_run.load_stamp});
     for (const StoredSegment& segment : stored_run.segments) run->segments.push_back(fetched.at(segment.file_name));
@@ -137,20 +213,6 @@ Status ReplicaCopier::install_runs(const Replica& initial, const ReplicaExport& 
   replica.history_horizon = std::max(replica.history_horizon, source.history_horizon);
   replica.required_checkpoint = checkpointer_.request_checkpoint();
   store_.replace_replica(std::move(replica));
-  return Ok{};
-}
-
-Task<> ReplicaCopier::verify_damaged_file(ShardId shard) {
-  ReplicaPointer replica = find_incomplete_replica(shard);
-  if (!replica || replica->state != ReplicaState::kDamaged) co_return;
-  const SegmentPointer segment = replica->find_segment(replica->damaged_file_name);
-  if (!segment) co_return;
-  if (!co_await run_blocking(bulk_pool_, [&] { return segment->verify_contents(); })) co_return;
-  replica = find_incomplete_replica(shard);
-  if (!replica || replica->state != ReplicaState::kDamaged) co_return;
-  Replica verified = *replica;
-  verified.state = ReplicaState::kComplete;
-  store_.replace_replica(std::move(verified));
 }
 
 }  // namespace sidedb

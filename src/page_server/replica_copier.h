@@ -3,10 +3,15 @@
 // The replica keeps applying the log. The peer's runs replace exactly the runs that the replica had when it asked for
 // them, and cover at least the log up to the replica's flushed_lsn of that moment. What the replica keeps is therefore
 // a gapless suffix of the log. It may repeat versions of the peer's runs, which reads and merges tolerate.
+//
+// If no peer is complete, a damaged replica does the same for only the key ranges of its corrupt pages, which a peer
+// that is damaged elsewhere can export. It removes those ranges from all its own runs, because the peer may have
+// collected a tombstone together with a version that one of them still holds.
 #pragma once
 
 #include "page_server/checkpointer.h"
 #include "page_server/file_transfer.h"
+#include "page_server/run_salvage.h"
 
 namespace sidedb {
 
@@ -14,10 +19,12 @@ namespace sidedb {
 class ReplicaCopier {
  public:
   ReplicaCopier(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer,
-                FileTransfer& transfer, Executor& bulk_pool);
+                FileTransfer& transfer, Executor& pool);
 
   // Never returns.
   Task<> restore_replicas();
+  // The repairs that took only the corrupt key ranges from a peer.
+  uint64_t get_range_repair_count() const { return range_repair_count_; }
 
  private:
   // The verified local copies, by the file name on the peer. They outlast a failed attempt, so the next one resumes.
@@ -25,25 +32,34 @@ class ReplicaCopier {
 
   // Retries until the replica is complete or gone.
   Task<> restore_replica(ShardId shard);
-  // Null if the shard needs no copy.
+  // The replica without its memtables. Null if the shard needs no copy.
   ReplicaPointer find_incomplete_replica(ShardId shard) const;
   std::vector<const NodeConfig*> list_peers(const Replica& replica) const;
-  Task<Status> copy_replica(ReplicaPointer replica, const NodeConfig& peer, FetchedSegments& fetched);
+  Task<Status> copy_replica(const Replica& initial, const NodeConfig& peer, FetchedSegments& fetched);
+  // Does nothing unless the replica is damaged. It needs no peer if no page in the shard's range is corrupt.
+  Task<Status> repair_replica(ShardId shard, FetchedSegments& fetched);
+  Task<Status> replace_corrupt_ranges(const Replica& initial, const ReplicaDamage& damage, const ReplicaExport& source,
+                                      const FetchedSegments& fetched);
+  // In these functions, initial holds the replica's state and runs from before the export. Empty ranges select the
+  // whole shard. The export's LSN is applied when fetch_export() returns.
+  Task<Result<ReplicaExport>> fetch_export(const Replica& initial, const NodeConfig& peer, KeyRanges ranges,
+                                           FetchedSegments& fetched);
   Task<Status> fetch_runs(const NodeConfig& peer, const ReplicaExport& source, FetchedSegments& fetched);
-  // initial holds the replica's state from before the export.
-  Status install_runs(const Replica& initial, const ReplicaExport& source, const FetchedSegments& fetched);
-  // Makes a damaged replica complete again if its damaged file passes verification, as after a transient read error.
-  Task<> verify_damaged_file(ShardId shard);
+  // The current replica. kPreconditionFailed if source cannot complete it.
+  Result<Replica> get_target_replica(const Replica& initial, const ReplicaExport& source) const;
+  // Adds the runs of source to replica, and makes it complete.
+  void install_runs(Replica replica, const ReplicaExport& source, const FetchedSegments& fetched);
 
   const ClusterConfig& cluster_;
   ReplicaStore& store_;
   DataDirectory& directory_;
   Checkpointer& checkpointer_;
   FileTransfer& transfer_;
-  Executor& bulk_pool_;
+  Executor& pool_;
   RpcChannelPool channels_;
   Notifier view_notifier_;
   std::set<ShardId> active_shards_;
+  uint64_t range_repair_count_ = 0;
 };
 
 }  // namespace sidedb

@@ -18,6 +18,12 @@ std::map<std::string, std::weak_ptr<const Segment>> list_segments(const ServerVi
 
 }  // namespace
 
+Task<bool> scrub_segment(ReplicaStore& store, Executor& pool, const Segment& segment) {
+  const Status status = co_await run_blocking(pool, [&] { return segment.verify_contents(); });
+  if (!status) store.report_damaged_file(get_file_name(segment), status.get_error().message);
+  co_return status.is_ok();
+}
+
 Task<> scrub_segments(ReplicaStore& store, Executor& pool) {
   for (;;) {
     co_await sleep_for(std::chrono::milliseconds(store.get_config().settings.scrub_interval_ms));
@@ -25,8 +31,7 @@ Task<> scrub_segments(ReplicaStore& store, Executor& pool) {
     for (const auto& [file_name, weak_segment] : segments) {
       SegmentPointer segment = weak_segment.lock();
       if (!segment) continue;
-      const Status status = co_await run_blocking(pool, [&] { return segment->verify_contents(); });
-      if (!status) store.report_damaged_file(file_name, status.get_error().message);
+      co_await scrub_segment(store, pool, *segment);
       const std::chrono::milliseconds pause(segment->get_summary().size_bytes / kScrubBytesPerMillisecond);
       segment.reset();
       co_await sleep_for(pause);

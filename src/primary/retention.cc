@@ -48,8 +48,21 @@ Lsn compute_truncation_lsn(const Catalog& catalog, const PageServerStates& serve
   return truncation_lsn;
 }
 
-// Changes that remove lagging_servers from the shards. A replica stays unless another one keeps up and reports that it
-// is complete, because it might be the only copy that is left. An old disk proves that only after the last publish.
+// In ascending order.
+std::vector<ShardId> list_shards_with_replica(const Catalog& catalog, const std::set<NodeName>& servers) {
+  std::vector<ShardId> shards;
+  for (const auto& [id, map] : catalog.maps) {
+    for (const Shard& shard : map->shards) {
+      if (std::ranges::find_first_of(shard.replicas, servers) != shard.replicas.end()) shards.push_back(shard.id);
+    }
+  }
+  std::ranges::sort(shards);
+  return shards;
+}
+
+// Changes that remove lagging_servers from the shards. A replica stays unless another one keeps up, is complete and has
+// verified its files, because it might have the only intact copy of a page. An old disk proves that it is complete only
+// after the last publish.
 std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set<NodeName>& lagging_servers,
                                           const std::map<NodeName, Result<ServerReport>>& reports) {
   const auto is_lagging = [&](const NodeName& server) { return lagging_servers.contains(server); };
@@ -59,7 +72,7 @@ std::vector<CatalogChange> plan_evictions(const Catalog& catalog, const std::set
     for (const ReplicaReport& replica : report->replicas) {
       const ShardMap* map = catalog.find_map(replica.map);
       const Shard* shard = map != nullptr ? map->find_shard(replica.shard) : nullptr;
-      if (replica.is_complete && shard != nullptr && shard->has_replica(server) &&
+      if (replica.is_verified && shard != nullptr && shard->has_replica(server) &&
           report->progress.applied_lsn >= std::max(shard->version, map->last_publish_lsn)) {
         safe_shards.insert(shard->id);
       }
@@ -140,7 +153,8 @@ Task<> Retention::evict_lagging_servers(const Catalog& catalog, const PageServer
     if (commit_lsn.value > flushed_lsn.value + shared_.settings.log_retention_limit_bytes)
       lagging_servers.insert(server);
   }
-  const auto reports = co_await loop_.page_client->read_server_reports(kProgressTimeout);
+  const GetServerReport request{.shards_to_verify = list_shards_with_replica(catalog, lagging_servers)};
+  const auto reports = co_await loop_.page_client->read_server_reports(request, kProgressTimeout);
   const std::vector<CatalogChange> changes = plan_evictions(catalog, lagging_servers, reports);
   // If a shard has changed meanwhile, the next round plans again.
   if (changes.empty() || !shared_.sequencer.append_changes(changes)) co_return;

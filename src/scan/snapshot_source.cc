@@ -79,7 +79,7 @@ Task<> SnapshotSource::refresh_row_counts(const Catalog& catalog) {
     return std::max(map.second->placement_lsn, map.second->last_publish_lsn) > row_count_lsn_;
   });
   if (!has_changed && get_monotonic_time() < row_count_expiry_) co_return;
-  const auto reports = co_await page_client_->read_server_reports(kReportTimeout);
+  const auto reports = co_await page_client_->read_server_reports({}, kReportTimeout);
   row_count_expiry_ = get_monotonic_time() + kRowCountLifetime;
   row_count_lsn_ = catalog.lsn;
   std::map<ShardId, uint64_t> row_counts;

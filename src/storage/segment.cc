@@ -142,11 +142,10 @@ void Segment::count_page_read(const FileBytes& bytes) const {
   cache_.page_read_bytes.fetch_add(bytes.buffer->get_view().size(), std::memory_order_relaxed);
 }
 
-Result<PagePointer> Segment::read_uncached_page(size_t page) const {
+Result<std::shared_ptr<Page>> Segment::read_uncached_page(size_t page) const {
   SIDEDB_ASSIGN(const FileBytes bytes, read_bytes(get_page_offset(page), get_page_offset(page + 1)));
   count_page_read(bytes);
-  SIDEDB_ASSIGN(PagePointer result, parse_page(bytes, page));
-  return result;
+  return parse_page(bytes, page);
 }
 
 // Caches a copy, because the whole blocks around a page are a quarter larger.

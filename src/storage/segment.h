@@ -78,7 +78,7 @@ class Segment {
   PagePointer find_cached_page(size_t page) const;
   Task<Result<PagePointer>> fetch_page(size_t page) const;
   // These two bypass the cache.
-  Result<PagePointer> read_uncached_page(size_t page) const;
+  Result<std::shared_ptr<Page>> read_uncached_page(size_t page) const;
   Result<std::vector<std::shared_ptr<Page>>> read_stripe_pages(size_t stripe) const;
   // Uses PageCache::stripe_columns, and reads the disk at most once; concurrent calls share that read. The result is
   // parallel to columns.

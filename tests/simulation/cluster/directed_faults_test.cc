@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/simulated_cluster.h"
+#include "simulation/cluster/stored_pages.h"
 
 namespace sidedb {
 namespace {
@@ -21,6 +22,7 @@ class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
       shape.node_counts[Role::kStandby] = standby_count;
       shape.settings.replica_count = 2;
       shape.settings.log_retention_limit_bytes = kLogRetentionLimitBytes;
+      if (adjust_settings_) adjust_settings_(shape.settings);
     });
     ASSERT_TRUE(cluster_->wait_for_event(kPublish, kEventTimeout));
   }
@@ -63,6 +65,35 @@ class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
     return poll_until([&] { return cluster_->find_degradation().empty(); }, timeout);
   }
 
+  // Corrupts the oldest page of the event table on server, which no client reads, while its peer is down and has not
+  // been evicted yet. Expects that the peer stays a replica.
+  void expect_no_removal_beside_corrupt_page(const NodeName& server, const NodeName& peer) {
+    get_machine(server).kill();  // a running server may have replaced the files of its checkpoint
+    const std::vector<StoredPage> pages = list_stored_pages(get_machine(server));
+    const auto page = std::ranges::find(pages, kEventMap, &StoredPage::map);
+    ASSERT_NE(page, pages.end());
+    corrupt_page(get_machine(server), *page);
+    get_machine(server).start();
+    cluster_->wait_for_retained_log(1.25, kEventTimeout);
+    get_simulation().run_for(5s);
+    EXPECT_TRUE(get_event_shard().has_replica(peer));
+    get_machine(peer).start();
+    EXPECT_TRUE(wait_for_full_redundancy(kEventTimeout));
+  }
+
+  // Starts a cluster without scrubbing and splits, and runs it until the event table has a few runs.
+  void start_cluster_without_scrubbing(size_t page_server_count) {
+    adjust_settings_ = [](Settings& settings) {
+      settings.scrub_interval_ms = 3'600'000;
+      settings.minimum_shard_bytes = 1 << 20;
+    };
+    start_cluster(page_server_count);
+    get_simulation().run_for(20s);
+  }
+
+  Shard get_event_shard() { return cluster_->get_workload().catalog->find_map(kEventMap)->shards.front(); }
+
+  std::function<void(Settings&)> adjust_settings_;
   std::optional<SimulatedCluster> cluster_;
 };
 
@@ -149,6 +180,44 @@ TEST_P(DirectedFaultsTest, DeadPageServerWithoutASpareStopsNeitherCommitsNorTrun
   const Workload& workload = cluster_->get_workload();
   const Lsn expected_start_lsn(workload.history.observed_lsn.value + 2 * kLogRetentionLimitBytes);
   EXPECT_TRUE(get_simulation().run_until([&] { return workload.log_start_lsn > expected_start_lsn; }, 120s));
+}
+
+TEST_P(DirectedFaultsTest, LaggingReplicaIsNotEvictedBesideAnUndetectedCorruptPage) {
+  start_cluster_without_scrubbing(2);
+  get_machine("page_server-1").cut_power();
+  ASSERT_TRUE(cluster_->wait_for_retained_log(0.75, kEventTimeout));
+  expect_no_removal_beside_corrupt_page("page_server-2", "page_server-1");
+}
+
+TEST_P(DirectedFaultsTest, SilentServerIsNotReplacedByACopyOfACorruptPage) {
+  start_cluster_without_scrubbing(3);
+  const std::vector<NodeName> replicas = get_event_shard().replicas;
+  get_machine(replicas[0]).cut_power();
+  expect_no_removal_beside_corrupt_page(replicas[1], replicas[0]);
+}
+
+TEST_P(DirectedFaultsTest, ReplicasWithCorruptPagesOfDifferentKeysRepairEachOther) {
+  adjust_settings_ = [](Settings& settings) { settings.scrub_interval_ms = 2000; };
+  start_cluster(2);
+  SimulatedMachine& left = get_machine("page_server-1");
+  SimulatedMachine& right = get_machine("page_server-2");
+  const auto count_repairs = [&] {
+    uint64_t repair_count = 0;
+    for (const auto& [name, status] : cluster_->summarize().statuses)
+      repair_count += status->get_metric("range_repairs");
+    return repair_count;
+  };
+  // A compaction may replace a corrupt file before anything reads it, so a round may need no repair by key range.
+  for (int round = 0; round < 10 && count_repairs() < 2; ++round) {
+    ASSERT_TRUE(poll_until([&] { return !list_disjoint_page_pairs(left, right).empty(); }, kEventTimeout));
+    const auto pairs = list_disjoint_page_pairs(left, right);
+    const auto& [left_page, right_page] = pairs[get_simulation().get_events().draw_integer(pairs.size())];
+    corrupt_page(left, left_page);
+    corrupt_page(right, right_page);
+    get_simulation().run_for(2ms * cluster_->get_settings().scrub_interval_ms);
+    ASSERT_TRUE(wait_for_full_redundancy(kEventTimeout));
+  }
+  EXPECT_GE(count_repairs(), 2);
 }
 
 TEST_P(DirectedFaultsTest, PageServersAreLostOneAfterAnotherAtPublishes) {

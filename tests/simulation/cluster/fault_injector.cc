@@ -3,10 +3,15 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "simulation/cluster/stored_pages.h"
+
 namespace sidedb {
 namespace {
 
 constexpr Duration kEventTimeout = 1500ms;
+constexpr Duration kLagTimeout = 15s;
+// The workload does not write more.
+constexpr uint64_t kReachableLogBytes = 1 << 20;
 constexpr std::array kSensitiveEvents = {
     ProtocolEvent::kAcknowledgment, ProtocolEvent::kAcknowledgment, ProtocolEvent::kSeal,
     ProtocolEvent::kPublishRequest, ProtocolEvent::kPublish,        ProtocolEvent::kPublish,
@@ -34,6 +39,8 @@ class FaultInjector {
         lose_data();
       } else if (events_.draw_chance(0.08)) {
         lose_machine();
+      } else if (events_.draw_chance(0.06)) {
+        corrupt_pages();
       } else {
         wait_for_sensitive_moment();
         inject_transient_fault(draw_element(cluster_.list_machines()));
@@ -187,15 +194,19 @@ class FaultInjector {
     if (unrepaired_roles_.contains(role)) return false;
     if (role == Role::kLogNode) return lost_role_ != role && !workload_.history.log.empty();
     // An eviction gives up a copy, so none may be about to happen.
-    const uint64_t retained_bytes = workload_.history.observed_lsn.value - workload_.log_start_lsn.value;
-    return role != Role::kPageServer || (workload_.catalog->count_under_replicated_shards() == 0 &&
-                                         retained_bytes < cluster_.get_settings().log_retention_limit_bytes * 3 / 4);
+    return role != Role::kPageServer ||
+           (workload_.catalog->count_under_replicated_shards() == 0 && is_eviction_distant());
+  }
+
+  bool is_eviction_distant() const {
+    return workload_.get_retained_log_bytes() < cluster_.get_settings().log_retention_limit_bytes * 3 / 4;
   }
 
   void lose_data() {
     check_repairs();
     const Role role = events_.draw_chance(0.5) ? Role::kLogNode : Role::kPageServer;
     // A corrupt byte can stay unnoticed, so no other node of the role may lose data afterwards.
+    if (role == Role::kPageServer && has_corrupted_two_servers_) return;
     const std::string name = corrupted_nodes_.contains(role) ? corrupted_nodes_[role] : draw_node(role);
     SimulatedMachine& machine = simulation_.get_machine(name);
     const uint64_t kind = events_.draw_integer(5);
@@ -209,6 +220,47 @@ class FaultInjector {
                                                       : cluster_.get_settings().replica_count == 3;
     if (tolerates_two && events_.draw_chance(0.5)) replace_disk(simulation_.get_machine(draw_node(role)), role, {});
     if (events_.draw_chance(0.4)) cut_all_power();
+  }
+
+  // Aims at pages that are in use, on page servers that have lost no data before.
+  void corrupt_pages() {
+    check_repairs();
+    if (corrupted_nodes_.contains(Role::kPageServer) || !may_lose_data(Role::kPageServer)) return;
+    if (workload_.catalog->maps.empty()) return;
+    const std::vector<NodeName> replicas = draw_element(draw_element(workload_.catalog->maps).second->shards).replicas;
+    SimulatedMachine& first = simulation_.get_machine(replicas.front());
+    SimulatedMachine& second = simulation_.get_machine(replicas.back());
+    if (cluster_.get_settings().log_retention_limit_bytes < kReachableLogBytes && events_.draw_chance(0.5)) {
+      return corrupt_page_before_eviction(first, second);
+    }
+    const auto pairs = list_disjoint_page_pairs(first, second);
+    if (pairs.empty()) return;
+    const auto& [first_page, second_page] = draw_element(pairs);
+    ++fault_count_;
+    corrupt_page(first, first_page);
+    corrupt_page(second, second_page);
+    corrupted_nodes_[Role::kPageServer] = first.get_name();
+    has_corrupted_two_servers_ = true;
+  }
+
+  // Keeps lagging_server down until the log exceeds its limit, and corrupts a page of survivor shortly before that.
+  void corrupt_page_before_eviction(SimulatedMachine& lagging_server, SimulatedMachine& survivor) {
+    end_transient_faults();
+    count_fault("long power loss of", lagging_server.get_name());
+    lagging_server.cut_power();
+    cluster_.wait_for_retained_log(0.6, kLagTimeout);
+    const std::vector<StoredPage> pages = list_stored_pages(survivor);
+    if (!pages.empty() && may_lose_data(Role::kPageServer)) {
+      const StoredPage& page = draw_element(pages);
+      corrupt_page(survivor, page);
+      corrupted_nodes_[Role::kPageServer] = survivor.get_name();
+      const bool exceeds_limit = cluster_.wait_for_retained_log(1.25, kLagTimeout);
+      const ClusterSummary summary = cluster_.summarize();
+      const auto& status = summary.statuses.at(survivor.get_name());
+      workload_.event_counts.add_event(ProtocolEvent::kEvictionRefusedForCorruption,
+                                       exceeds_limit && status && status->get_metric("incomplete_replicas") > 0);
+    }
+    restore_later(lagging_server);
   }
 
   void corrupt_byte(SimulatedMachine& machine, Role role) {
@@ -256,6 +308,7 @@ class FaultInjector {
   std::map<Role, std::string> corrupted_nodes_;
   std::set<Role> unrepaired_roles_;  // that have lost data since the last state of full redundancy
   std::optional<Role> lost_role_;
+  bool has_corrupted_two_servers_ = false;  // then no page server may lose more data
   size_t fault_count_ = 0;
 };
 

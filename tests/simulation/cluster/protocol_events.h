@@ -18,7 +18,8 @@ BOOST_DEFINE_ENUM_CLASS(ProtocolEvent,
                         kFailover, kSeal, kRepeatedSeal, kPublish, kSplit, kJoin, kPromotion, kEviction,
                         kLoadAbortedByDdl, kDroppedTable, kTruncation,
                         // Seen in the nodes' statuses.
-                        kCompaction, kLogNodeRebuild, kPageServerRebuild, kRecoveryWithoutLostMachine)
+                        kCompaction, kLogNodeRebuild, kPageServerRebuild, kRecoveryWithoutLostMachine, kRangeRepair,
+                        kEvictionRefusedForCorruption)
 
 class ProtocolEventCounts {
  public:

@@ -27,7 +27,7 @@ Settings draw_settings(EventQueue& events) {
   settings.read_lease_ms = 3000;
   settings.minimum_history_ms = draw_from({200, 2000});
   settings.flush_interval_ms = draw_from({1000, 5000});
-  settings.scrub_interval_ms = 5000;
+  settings.scrub_interval_ms = draw_from({5000, 60'000});
   settings.reserved_disk_bytes = 1 << 20;
   settings.load_lease_ms = 4000;
   settings.page_server_timeout_ms = draw_from({1500, 6000});
@@ -140,6 +140,12 @@ bool SimulatedCluster::wait_for_event(ProtocolEvent event, Duration timeout) {
   return simulation_->run_until([&] { return workload_.event_counts.get_count(event) > count; }, timeout);
 }
 
+bool SimulatedCluster::wait_for_retained_log(double limit_fraction, Duration timeout) {
+  const auto expected_bytes =
+      static_cast<uint64_t>(limit_fraction * static_cast<double>(get_settings().log_retention_limit_bytes));
+  return simulation_->run_until([&] { return workload_.get_retained_log_bytes() >= expected_bytes; }, timeout);
+}
+
 ClusterSummary SimulatedCluster::summarize() {
   ClusterConfig remaining_cluster = config_;
   std::erase_if(remaining_cluster.nodes,
@@ -175,6 +181,7 @@ std::string SimulatedCluster::find_garbage() {
   }
   for (const auto& [name, status] : summary.statuses) {
     workload_.event_counts.add_event(ProtocolEvent::kCompaction, status->get_metric("compactions"));
+    workload_.event_counts.add_event(ProtocolEvent::kRangeRepair, status->get_metric("range_repairs"));
   }
   return "";
 }

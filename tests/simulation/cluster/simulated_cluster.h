@@ -32,6 +32,9 @@ class SimulatedCluster {
   void restore_machine(const std::string& name);
   // Runs the simulation until event occurs next. Returns false after timeout.
   bool wait_for_event(ProtocolEvent event, Duration timeout);
+  // Runs the simulation until the retained log reaches limit_fraction of log_retention_limit_bytes. Returns false after
+  // timeout.
+  bool wait_for_retained_log(double limit_fraction, Duration timeout);
 
   // Runs the simulation while it asks the nodes.
   ClusterSummary summarize();

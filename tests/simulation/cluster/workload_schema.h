@@ -28,6 +28,10 @@ struct Workload {
   // As far as the observer has seen.
   CatalogPointer catalog = std::make_shared<Catalog>();
   Lsn log_start_lsn;
+
+  uint64_t get_retained_log_bytes() const {
+    return std::max(history.observed_lsn, log_start_lsn).value - log_start_lsn.value;
+  }
 };
 
 inline std::string get_table_name(size_t table) { return fmt::format("table_{}", table); }

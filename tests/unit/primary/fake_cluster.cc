@@ -81,7 +81,8 @@ class FakeCluster::Client final : public PageClient {
     co_return responses;
   }
 
-  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(Duration timeout) override {
+  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(GetServerReport request,
+                                                                     Duration timeout) override {
     std::map<NodeName, Result<ServerReport>> reports;
     const auto responses = co_await renew_read_lease({.lsn = cluster_.read_lease_lsn}, timeout);
     const CatalogPointer catalog = cluster_.get_catalog();
@@ -90,7 +91,11 @@ class FakeCluster::Client final : public PageClient {
       ServerReport report{*progress};
       for (const auto& [id, map] : catalog->maps) {
         const Shard& shard = map->shards[0];
-        if (shard.has_replica(server)) report.replicas.push_back({id, shard.id, cluster_.are_replicas_complete});
+        if (!shard.has_replica(server)) continue;
+        const bool is_complete = cluster_.are_replicas_complete;
+        const bool is_verified = is_complete && std::ranges::binary_search(request.shards_to_verify, shard.id);
+        report.replicas.push_back(
+            {.map = id, .shard = shard.id, .is_complete = is_complete, .is_verified = is_verified});
       }
       reports.emplace(server, std::move(report));
     }

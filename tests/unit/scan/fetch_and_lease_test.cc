@@ -19,7 +19,8 @@ class FakePageClient : public PageClient {
     abort_process("unexpected call");
   }
   Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad /*request*/) override { abort_process("unexpected call"); }
-  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(Duration /*timeout*/) override {
+  Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(GetServerReport /*request*/,
+                                                                     Duration /*timeout*/) override {
     abort_process("unexpected call");
   }
   Task<Result<CatalogPointer>> read_catalog_at(Lsn /*lsn*/) override { abort_process("unexpected call"); }
