@@ -30,6 +30,12 @@ drops a member of which another knows a later one; that covers votes and acknowl
 the loss. A live primary counts as a source of evidence but does not shorten the grace period, because it cannot know
 of a vote that the node has forgotten.
 
+**A scrubber, and repair by restart.** Retained entries may go unread for as long as a page server is down, which is
+when they matter most. A node therefore rereads its extents, one per 64 ms. Rewriting a damaged entry in place would break
+the rule that no acknowledged block is written twice, so the repair is the existing one: restart, and copy the log from that
+entry on. Scrubbers that start together also find damage together, and if all nodes drop their logs at once, none can
+supply the rest. So a node shows its damage in its state for 2 s first, and yields to a damaged node with a lower index.
+
 **Readers hedge and probe.** A poll goes to the next node after 20 ms. Short polls would detect a paused node as fast,
 but an idle cluster of 100 readers would make 5,000 requests/s. Hedging misses a node that answers promptly but lags, so
 a busy reader also asks another node for its commit LSN every 40 ms. Nodes space a reader's batches by 5 ms.

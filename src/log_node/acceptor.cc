@@ -75,7 +75,8 @@ LogNodeState Acceptor::get_state() const {
           .flushed = positions.flushed,
           .committed = positions.committed,
           .incarnations = record_.incarnations,
-          .acknowledgments = record_.acknowledgments};
+          .acknowledgments = record_.acknowledgments,
+          .has_damaged_entry = store_.has_damaged_entry()};
 }
 
 bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_expiration_time_; }

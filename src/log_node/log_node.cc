@@ -2,6 +2,7 @@
 
 #include "log_node/catalog_follower.h"
 #include "log_node/disk_validator.h"
+#include "log_node/log_scrubber.h"
 #include "log_node/peer_synchronizer.h"
 #include "log_node/subscription_table.h"
 
@@ -42,6 +43,7 @@ class LogNode : public Node {
     spawn(store_.run_maintenance([this] { return acceptor_.get_state().is_intact; }));
     synchronizer_.start_polling();
     spawn_on(*read_loops.front(), [this] { return catalog_follower_.follow_log(); });
+    spawn_on(*read_loops.back(), [this] { return scrub_log(store_, config_.settings); });
     co_return Ok{};
   }
 

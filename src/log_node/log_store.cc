@@ -15,6 +15,10 @@ bool is_well_formed(const LogEntry& entry) {
          (entry.ends_record() || entry.boundary_lsn <= entry.start_lsn);
 }
 
+Error make_truncation_error(Lsn from_lsn, Lsn start_lsn) {
+  return make_error(ErrorCode::kLogTruncated, "LSN {} is before the log's start at {}", from_lsn, start_lsn);
+}
+
 }  // namespace
 
 LogStore::LogStore(LogDirectory& directory, const Settings& settings)
@@ -189,13 +193,10 @@ void LogStore::advance_commit(LogPosition committed) {
 }
 
 Task<Result<LogEntries>> LogStore::read_entries(Lsn from_lsn, size_t maximum_bytes) {
-  const auto make_truncation_error = [from_lsn](Lsn start_lsn) {
-    return make_error(ErrorCode::kLogTruncated, "LSN {} is before the log's start at {}", from_lsn, start_lsn);
-  };
   LogExtent extent;
   {
     const std::scoped_lock lock(mutex_);
-    if (from_lsn < checkpoint_.position.lsn) co_return make_truncation_error(checkpoint_.position.lsn);
+    if (from_lsn < checkpoint_.position.lsn) co_return make_truncation_error(from_lsn, checkpoint_.position.lsn);
     const Lsn cache_lsn = cache_.get_entry_count() > 0 ? cache_.get_first_entry().start_lsn : history_.get_end().lsn;
     if (from_lsn >= cache_lsn) co_return cache_.list_entries(from_lsn, maximum_bytes);
     const LogExtent* found_extent = extents_.find_extent(from_lsn);
@@ -203,10 +204,28 @@ Task<Result<LogEntries>> LogStore::read_entries(Lsn from_lsn, size_t maximum_byt
     extent = *found_extent;
     extent.end_lsn = std::min(extent.end_lsn, cache_lsn);
   }
+  co_return co_await read_stored_entries(std::move(extent), from_lsn);
+}
+
+Task<std::optional<Lsn>> LogStore::verify_extent(Lsn lsn) {
+  LogExtent extent;
+  {
+    const std::scoped_lock lock(mutex_);
+    lsn = std::max(lsn, checkpoint_.position.lsn);
+    const LogExtent* found_extent = extents_.find_extent(lsn);
+    if (!found_extent) co_return std::nullopt;
+    extent = *found_extent;
+  }
+  std::ignore = co_await read_stored_entries(extent, lsn);
+  co_return extent.end_lsn;
+}
+
+Task<Result<LogEntries>> LogStore::read_stored_entries(LogExtent extent, Lsn from_lsn) {
   auto entries = co_await run_blocking(read_pool_, [&] { return read_extent(extent, from_lsn); });
   if (entries) co_return entries;
   // The file may have been recycled during the read.
-  if (const Lsn start_lsn = get_positions().start.lsn; from_lsn < start_lsn) co_return make_truncation_error(start_lsn);
+  if (const Lsn start_lsn = get_positions().start.lsn; from_lsn < start_lsn)
+    co_return make_truncation_error(from_lsn, start_lsn);
   if (!has_damaged_entry_.exchange(true)) spdlog::error("cannot read the log: {}", entries.get_error());
   co_return entries;
 }

@@ -38,7 +38,7 @@ class LogStore {
   TermHistory get_history() const;
   LogCheckpoint get_checkpoint() const;
   LsnWatermark& get_commit_watermark() { return commit_watermark_; }
-  // True once a read has found a damaged entry.
+  // True once a read or verify_extent() has found a damaged entry.
   bool has_damaged_entry() const { return has_damaged_entry_; }
 
   // Appends the entries that the log lacks, truncating it first where it differs. Returns false at an entry that is
@@ -51,6 +51,9 @@ class LogStore {
 
   // At least one entry that ends after from_lsn, unless the log ends there. kLogTruncated before the log's start.
   Task<Result<LogEntries>> read_entries(Lsn from_lsn, size_t maximum_bytes);
+  // Reads the extent at lsn, or at the log's start if that is later, from the disk even if it is in memory. Returns the
+  // extent's end, or nullopt if the log on disk ends before it.
+  Task<std::optional<Lsn>> verify_extent(Lsn lsn);
 
   // A position at or before limit_lsn at which a checkpoint would make a file obsolete.
   std::optional<LogPosition> find_checkpoint_position(Lsn limit_lsn) const;
@@ -67,6 +70,8 @@ class LogStore {
   void finish_write(const LogDirectory::WriteLocation& location);
 
   void write_batch();
+  // As read_extent(), on read_pool_. It records damage.
+  Task<Result<LogEntries>> read_stored_entries(LogExtent extent, Lsn from_lsn);
 
   LogDirectory& directory_;
   const size_t cache_limit_bytes_;

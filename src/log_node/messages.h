@@ -25,6 +25,7 @@ struct LogNodeState {
   // The latest known incarnation of each node, by index. A node takes a greater one every time it starts.
   std::vector<uint64_t> incarnations;
   LogAcknowledgments acknowledgments;
+  bool has_damaged_entry = false;  // the node will restart to repair it
 
   uint64_t get_incarnation(size_t node_index) const {
     return node_index < incarnations.size() ? incarnations[node_index] : 0;

@@ -8,6 +8,8 @@ constexpr Duration kStateTimeout = 1s;
 constexpr Duration kFetchTimeout = 2s;
 // Paces the copying to the disk. The store's own limit applies if the flush takes longer.
 constexpr Duration kFlushTimeout = 100ms;
+// Within it, every peer learns that this node has a damaged entry, or considers it missing.
+constexpr Duration kRepairDelay = 2 * kStateTimeout;
 
 }  // namespace
 
@@ -66,8 +68,13 @@ void PeerSynchronizer::derive_commit_position() {
 }
 
 // Recovery drops the log from the damaged entry on and copies it again, so the restart waits until no peer is missing.
+// If all nodes dropped their logs at once, none could supply the rest, so damaged nodes restart in index order.
 void PeerSynchronizer::restart_if_damaged() {
-  if (store_.has_damaged_entry() && select_quorum_members(states_).size() == states_.size()) {
+  if (!store_.has_damaged_entry()) return;
+  if (!repair_time_) repair_time_ = get_monotonic_time() + kRepairDelay;
+  if (get_monotonic_time() < *repair_time_ || select_quorum_members(states_).size() < states_.size()) return;
+  if (std::ranges::none_of(std::span(states_).first(node_index_),
+                           [](const auto& state) { return state->has_damaged_entry; })) {
     get_environment().restart_node("the log has a damaged entry, which recovery repairs from peers");
   }
 }

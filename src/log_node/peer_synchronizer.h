@@ -31,6 +31,7 @@ class PeerSynchronizer {
   std::vector<Notifier> poll_requests_;
   LogNodeStates states_;
   Semaphore fetch_mutex_{1};
+  std::optional<TimePoint> repair_time_;  // the earliest restart because of a damaged entry
 };
 
 }  // namespace sidedb

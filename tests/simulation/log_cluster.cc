@@ -158,6 +158,7 @@ LogCluster::LogCluster(uint64_t seed, const LogClusterOptions& options)
     config.nodes.push_back({.name = name, .role = role, .host = name, .port = 1000, .data_directory = "/data"});
     config.nodes.back().settings.log_file_bytes = options.log_file_bytes;
     config.nodes.back().settings.log_recovery_grace_ms = options.log_recovery_grace_ms;
+    config.nodes.back().settings.scrub_interval_ms = options.scrub_interval_ms;
   };
   for (size_t index = 0; index < options.log_node_count; ++index)
     add_config(fmt::format("log-{}", index), Role::kLogNode);

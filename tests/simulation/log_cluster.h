@@ -15,6 +15,7 @@ struct LogClusterOptions {
   size_t reader_count = 2;  // the first selects everything; the others select one key range each
   uint64_t log_file_bytes = uint64_t{128} << 10;
   uint64_t log_recovery_grace_ms = Settings().log_recovery_grace_ms;
+  uint64_t scrub_interval_ms = Settings().scrub_interval_ms;
 };
 
 // The workload's parameters, which a test may change at any time.

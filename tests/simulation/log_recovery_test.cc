@@ -1,5 +1,4 @@
 // Log nodes that lag, or whose disks are lost, old, damaged, failing or full. Durations are virtual time.
-#include "runtime/file_system.h"
 #include "simulation/log_test_fixture.h"
 
 namespace sidedb {
@@ -118,13 +117,62 @@ TEST_P(LogRecoveryTest, PowerLossAtAnyStepOfATruncationRevivesNoEntry) {
   }
 }
 
+// Corrupts the first entry of the node's log file with file_index.
+void corrupt_entry(SimulatedMachine& log_node, int file_index) {
+  const SimulatedDisk::Image image = log_node.get_disk().copy_image();
+  log_node.get_disk().corrupt_byte(std::next(image.lower_bound("/data/log-"), file_index)->first, 50);
+}
+
+TEST_P(LogRecoveryTest, ScrubbersRepairEntriesThatNobodyReadsOneNodeAtATime) {
+  LogCluster& cluster = start_cluster({.scrub_interval_ms = 10'000});
+  cluster.workload.is_truncating = false;
+  cluster.run_for(6s);
+  const LogNodeState initial_state = *cluster.get_state(2);
+  // The partition postpones the repairs until every scrubber has found its entry.
+  for (int index = 0; index < 3; ++index) {
+    cluster.block_links(cluster.get_log_node(index), cluster.get_log_node((index + 1) % 3));
+    corrupt_entry(cluster.get_log_node(index), 2 + 4 * index);
+  }
+  cluster.run_for(10s);
+  heal_network();
+  for (int round = 0; round < 50; ++round) {
+    cluster.run_for(100ms);
+    ASSERT_TRUE(cluster.wait_for_commit(1s));
+  }
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(cluster.wait_until_active(index));
+    EXPECT_GT(cluster.get_state(index)->get_incarnation(index), initial_state.get_incarnation(index));
+    EXPECT_FALSE(cluster.get_state(index)->has_damaged_entry);
+  }
+}
+
+TEST_P(LogRecoveryTest, ReaderGetsADamagedEntryFromAnotherNode) {
+  LogCluster& cluster = start_cluster();
+  cluster.workload.is_truncating = false;
+  cluster.run_for(15s);            // until the first files are no longer in memory
+  cluster.get_log_node(2).kill();  // prevents the repair
+  for (int i = 0; i < 6; ++i) corrupt_entry(cluster.get_log_node(i % 2), 2 + 4 * i);
+  const Lsn end_lsn = cluster.checker.get_acknowledged_lsn();
+  const auto read_log = [&](LogReader& reader) -> Task<Result<Lsn>> {
+    reader.set_filter({{MapId(1), {}}});
+    SIDEDB_CO_ASSIGN(const auto checkpoint, co_await reader.read_checkpoint(1s));
+    Lsn lsn = checkpoint.first;
+    for (const TimePoint deadline = get_monotonic_time() + 1s; lsn < end_lsn && get_monotonic_time() < deadline;) {
+      SIDEDB_CO_ASSIGN(const LogBatch batch, co_await reader.read_batch(lsn));
+      lsn = batch.end_lsn;
+    }
+    co_return lsn;
+  };
+  // Each reader starts at a random node.
+  for (int round = 0; round < 10; ++round) EXPECT_GE(*cluster.run_reader(read_log), end_lsn);
+  EXPECT_TRUE(cluster.get_state(0)->has_damaged_entry && cluster.get_state(1)->has_damaged_entry);
+}
+
 TEST_P(LogRecoveryTest, DamagedEntryIsRepairedFromPeers) {
   LogCluster& cluster = start_cluster();
   cluster.workload.is_truncating = false;
   cluster.run_for(6s);
-  SimulatedDisk& disk = cluster.get_log_node(0).get_disk();
-  const SimulatedDisk::Image image = disk.copy_image();
-  disk.corrupt_byte(std::next(image.lower_bound("/data/log-"), 2)->first, 2 * kBlockSize + 50);
+  corrupt_entry(cluster.get_log_node(0), 2);
   const uint64_t incarnation = cluster.get_state(0)->get_incarnation(0);
   // The verification reads every node's whole log, and succeeds only after the repair.
   cluster.heal_and_verify();

@@ -1,52 +1,9 @@
-// Shard copies, and lost, old, corrupt and full disks.
-#include <gmock/gmock.h>
-
+// Shard copies, and lost, old and full disks.
 #include "page_server/data_directory.h"
-#include "unit/page_server/page_server_cluster.h"
+#include "unit/page_server/recovery_fixture.h"
 
 namespace sidedb {
 namespace {
-
-class PageServerRecoveryTest : public testing::Test, public PageServerCluster {
- protected:
-  explicit PageServerRecoveryTest(const Settings& settings = make_test_settings()) : PageServerCluster(1, settings) {}
-
-  // Fills keys 0 to 1999 from the log and from a load, and drops the log.
-  void fill_table_and_truncate_log() {
-    write_rows(0, 1200);
-    const TestLoad load = begin_load(1200, 800);
-    stage_load(load);
-    publish_load(load);
-    ASSERT_TRUE(wait_until_flushed(kServerA) && wait_until_flushed(kServerB));
-    simulation.run_for(5s);
-    truncate_log({kServerA, kServerB});
-  }
-
-  // Corrupts a byte, by default of the first page, in server's file whose name ends with suffix.
-  void corrupt_file(const NodeName& server, std::string_view suffix, uint64_t offset = 1000) {
-    const std::vector<std::string> paths = list_files(server, suffix);
-    ASSERT_EQ(paths.size(), 1);
-    get_machine(server).get_disk().corrupt_byte(paths[0], offset);
-  }
-
-  SegmentPointer open_segment(const NodeName& server, const std::string& path) {
-    const auto file_system = get_machine(server).get_disk().create_file_system([] { return false; });
-    return *Segment::open_file(*file_system, path, cache_);
-  }
-
-  void corrupt_page(const NodeName& server, const std::string& path, size_t page) {
-    get_machine(server).get_disk().corrupt_byte(path, open_segment(server, path)->get_page_offset(page));
-  }
-
-  bool wait_until_verified(const NodeName& server) {
-    const GetServerReport request{.shards_to_verify = {get_shard(kTable, 0).id, get_shard(kIndex, 0).id}};
-    return wait_until(
-        [&] { return std::ranges::all_of(call(server, request)->replicas, &ReplicaReport::is_verified); });
-  }
-
- private:
-  PageCache cache_{0};
-};
 
 TEST_F(PageServerRecoveryTest, JoiningReplicaCopiesPinnedHistoryAndTheOldOneIsRemoved) {
   fill_table_and_truncate_log();
@@ -159,100 +116,6 @@ TEST_F(PageServerRecoveryTest, ReplicaWithoutThePublishedObjectsCopiesThem) {
   expect_model_contents(kServerB);
 }
 
-TEST_F(PageServerRecoveryTest, ReadOfACorruptPageStartsARepair) {
-  fill_table_and_truncate_log();
-  corrupt_file(kServerA, "-0-0-0.segment");
-  EXPECT_TRUE(read_row(kServerA, 1200, log.get_end_lsn()).has_error(ErrorCode::kWrongServer));
-  expect_model_contents(kServerA);
-}
-
-TEST_F(PageServerRecoveryTest, ReplicasWithDifferentCorruptPagesServeEveryRowAndRepairEachOther) {
-  fill_table_and_truncate_log();
-  simulation.get_network().block_link(kServerA, kServerB);
-  simulation.get_network().block_link(kServerB, kServerA);
-  corrupt_file(kServerA, "-0-0-0.segment");
-  corrupt_file(kServerB, "-1-0-0.segment");
-  const Lsn lsn = log.get_end_lsn();
-  EXPECT_TRUE(read_row(kServerA, 1200, lsn).has_error(ErrorCode::kWrongServer));
-  EXPECT_TRUE(read_row(kServerB, 1600, lsn).has_error(ErrorCode::kWrongServer));
-  simulation.run_for(30s);
-  EXPECT_EQ(read_row(kServerA, 1600, lsn)->version, get_expected_version(kTable, make_key(1600), lsn));
-  EXPECT_EQ(read_row(kServerB, 1200, lsn)->version, get_expected_version(kTable, make_key(1200), lsn));
-
-  write_rows(1190, 20, VersionKind::kTombstone);
-  write_rows(1590, 20);
-  simulation.get_network().heal();
-  ASSERT_TRUE(wait_until_complete(kServerA) && wait_until_complete(kServerB));
-  EXPECT_GT(get_metric(kServerA, "range_repairs") + get_metric(kServerB, "range_repairs"), 0);
-  for (const NodeName& server : {kServerA, kServerB}) {
-    restart_server(server);
-    expect_model_contents(server);
-  }
-}
-
-TEST_F(PageServerRecoveryTest, AdjacentCorruptPagesOfOneLoadedFileAreRepaired) {
-  fill_table_and_truncate_log();
-  corrupt_file(kServerA, "-0-0-0.segment");
-  corrupt_page(kServerB, list_files(kServerB, "-0-0-0.segment").at(0), 1);
-  EXPECT_TRUE(read_row(kServerA, 1200, log.get_end_lsn()).has_error(ErrorCode::kWrongServer));
-  ASSERT_TRUE(
-      wait_until([&] { return get_metric(kServerA, "range_repairs") + get_metric(kServerB, "range_repairs") > 0; }));
-  expect_model_contents(kServerA);
-  expect_model_contents(kServerB);
-}
-
-TEST_F(PageServerRecoveryTest, RepairOfACorruptTombstoneThatThePeerHasCollectedRevivesNoKey) {
-  fill_table_and_truncate_log();
-  const auto read_index_key = [&](const NodeName& server, uint64_t key_number) {
-    const Lsn lsn = log.get_end_lsn();
-    return call(server, ReadRows{{{kIndex, make_key(key_number), {lsn, lsn}}}})->at(0);
-  };
-  // The lease stops only kServerA from collecting the deleted index entries.
-  const RenewReadLease lease{1, log.get_end_lsn()};
-  ASSERT_TRUE(call(kServerA, lease));
-  const std::vector<std::string> old_paths = list_files(kServerA, ".segment");
-  const Lsn deletion_lsn = write_rows(1200, 700, VersionKind::kTombstone);
-  ASSERT_TRUE(wait_until([&] {
-    return call(kServerA, lease) && get_metric(kServerA, "flushed_lsn") >= deletion_lsn.value &&
-           !read_index_key(kServerB, 1200).version.stamp.precedence;
-  }));
-
-  for (const std::string& path : list_files(kServerA, ".segment")) {
-    if (std::ranges::count(old_paths, path) == 0) corrupt_page(kServerA, path, 0);
-  }
-  for (const std::string& path : list_files(kServerB, ".segment")) {
-    if (open_segment(kServerB, path)->get_summary().range.contains(make_key(0))) corrupt_page(kServerB, path, 0);
-  }
-  ASSERT_TRUE(wait_until_verified(kServerA) && wait_until_verified(kServerB));
-  EXPECT_GT(get_metric(kServerA, "range_repairs"), 0);
-  expect_model_contents(kServerA);
-  expect_model_contents(kServerB);
-}
-
-TEST_F(PageServerRecoveryTest, PageThatIsCorruptOnBothReplicasFailsOnlyTheReadsOfItsKeys) {
-  fill_table_and_truncate_log();
-  const Lsn lsn = log.get_end_lsn();
-  for (const NodeName& server : {kServerA, kServerB}) corrupt_file(server, "-0-0-0.segment");
-  for (int round = 0; round < 2; ++round, simulation.run_for(60s)) {
-    for (const NodeName& server : {kServerA, kServerB}) {
-      EXPECT_THAT(read_row(server, 1200, lsn).get_error().message, testing::HasSubstr("-0-0-0.segment is corrupt"));
-      EXPECT_EQ(read_row(server, 1599, lsn)->version, get_expected_version(kTable, make_key(1599), lsn));
-    }
-  }
-  EXPECT_FALSE(is_complete(kServerA));
-}
-
-TEST_F(PageServerRecoveryTest, CorruptFooterOfAnOpenFileIsRepairedWithoutAPeer) {
-  fill_table_and_truncate_log();
-  get_machine(kServerB).kill();
-  const std::string path = list_files(kServerA, "-0-0-0.segment").at(0);
-  corrupt_file(kServerA, "-0-0-0.segment", get_machine(kServerA).get_disk().get_used_bytes(path) - 1);
-  ASSERT_TRUE(wait_until_verified(kServerA));
-  ASSERT_TRUE(wait_until([&] { return list_files(kServerA, "-0-0-0.segment").empty(); }));
-  restart_server(kServerA);
-  expect_model_contents(kServerA);
-}
-
 TEST_F(PageServerRecoveryTest, RestartRepairsCorruptMetadataOrAMissingSegment) {
   fill_table_and_truncate_log();
   SimulatedDisk::Image image = get_machine(kServerA).get_disk().copy_image();
@@ -306,25 +169,6 @@ TEST_F(PageServerRecoveryTest, FullDiskRefusesUploadsFirstAndRecovers) {
   disk.set_capacity(uint64_t{1} << 30);
   EXPECT_TRUE(wait_until_flushed(kServerA));
   EXPECT_TRUE(upload_objects(kServerA, load));
-  expect_model_contents(kServerA);
-}
-
-class PageServerScrubTest : public PageServerRecoveryTest {
- protected:
-  PageServerScrubTest() : PageServerRecoveryTest(make_settings()) {}
-
-  static Settings make_settings() {
-    Settings settings = make_test_settings();
-    settings.scrub_interval_ms = 1000;
-    return settings;
-  }
-};
-
-TEST_F(PageServerScrubTest, RepairsAPageThatNobodyReads) {
-  fill_table_and_truncate_log();
-  corrupt_file(kServerA, "-0-0-0.segment");
-  ASSERT_TRUE(wait_until([&] { return list_files(kServerA, "-0-0-0.segment").empty(); }));
-  get_machine(kServerB).kill();
   expect_model_contents(kServerA);
 }
 

@@ -1,0 +1,160 @@
+// Detection and repair of corrupt pages.
+#include <gmock/gmock.h>
+
+#include "storage/segment.h"
+#include "unit/page_server/recovery_fixture.h"
+
+namespace sidedb {
+namespace {
+
+class PageServerCorruptionTest : public PageServerRecoveryTest {
+ protected:
+  using PageServerRecoveryTest::PageServerRecoveryTest;
+
+  // Corrupts a byte, by default of the first page, in server's file whose name ends with suffix.
+  void corrupt_file(const NodeName& server, std::string_view suffix, uint64_t offset = 1000) {
+    const std::vector<std::string> paths = list_files(server, suffix);
+    ASSERT_EQ(paths.size(), 1);
+    get_machine(server).get_disk().corrupt_byte(paths[0], offset);
+  }
+
+  SegmentPointer open_segment(const NodeName& server, const std::string& path) {
+    const auto file_system = get_machine(server).get_disk().create_file_system([] { return false; });
+    return *Segment::open_file(*file_system, path, cache_);
+  }
+
+  void corrupt_page(const NodeName& server, const std::string& path, size_t page) {
+    get_machine(server).get_disk().corrupt_byte(path, open_segment(server, path)->get_page_offset(page));
+  }
+
+  void block_peer_links() {
+    simulation.get_network().block_link(kServerA, kServerB);
+    simulation.get_network().block_link(kServerB, kServerA);
+  }
+
+  bool wait_until_verified(const NodeName& server) {
+    const GetServerReport request{.shards_to_verify = {get_shard(kTable, 0).id, get_shard(kIndex, 0).id}};
+    return wait_until(
+        [&] { return std::ranges::all_of(call(server, request)->replicas, &ReplicaReport::is_verified); });
+  }
+
+ private:
+  PageCache cache_{0};
+};
+
+TEST_F(PageServerCorruptionTest, ReadOfACorruptPageStartsARepair) {
+  fill_table_and_truncate_log();
+  corrupt_file(kServerA, "-0-0-0.segment");
+  EXPECT_TRUE(read_row(kServerA, 1200, log.get_end_lsn()).has_error(ErrorCode::kWrongServer));
+  expect_model_contents(kServerA);
+}
+
+TEST_F(PageServerCorruptionTest, ReplicasWithDifferentCorruptPagesServeEveryRowAndRepairEachOther) {
+  fill_table_and_truncate_log();
+  block_peer_links();
+  corrupt_file(kServerA, "-0-0-0.segment");
+  corrupt_file(kServerB, "-1-0-0.segment");
+  const Lsn lsn = log.get_end_lsn();
+  EXPECT_TRUE(read_row(kServerA, 1200, lsn).has_error(ErrorCode::kWrongServer));
+  EXPECT_TRUE(read_row(kServerB, 1600, lsn).has_error(ErrorCode::kWrongServer));
+  simulation.run_for(30s);
+  EXPECT_EQ(read_row(kServerA, 1600, lsn)->version, get_expected_version(kTable, make_key(1600), lsn));
+  EXPECT_EQ(read_row(kServerB, 1200, lsn)->version, get_expected_version(kTable, make_key(1200), lsn));
+
+  write_rows(1190, 20, VersionKind::kTombstone);
+  write_rows(1590, 20);
+  simulation.get_network().heal();
+  ASSERT_TRUE(wait_until_complete(kServerA) && wait_until_complete(kServerB));
+  EXPECT_GT(get_metric(kServerA, "range_repairs") + get_metric(kServerB, "range_repairs"), 0);
+  for (const NodeName& server : {kServerA, kServerB}) {
+    restart_server(server);
+    expect_model_contents(server);
+  }
+}
+
+TEST_F(PageServerCorruptionTest, AdjacentCorruptPagesOfOneLoadedFileAreRepaired) {
+  fill_table_and_truncate_log();
+  corrupt_file(kServerA, "-0-0-0.segment");
+  corrupt_page(kServerB, list_files(kServerB, "-0-0-0.segment").at(0), 1);
+  EXPECT_TRUE(read_row(kServerA, 1200, log.get_end_lsn()).has_error(ErrorCode::kWrongServer));
+  ASSERT_TRUE(
+      wait_until([&] { return get_metric(kServerA, "range_repairs") + get_metric(kServerB, "range_repairs") > 0; }));
+  expect_model_contents(kServerA);
+  expect_model_contents(kServerB);
+}
+
+TEST_F(PageServerCorruptionTest, RepairOfACorruptTombstoneThatThePeerHasCollectedRevivesNoKey) {
+  fill_table_and_truncate_log();
+  const auto read_index_key = [&](const NodeName& server, uint64_t key_number) {
+    const Lsn lsn = log.get_end_lsn();
+    return call(server, ReadRows{{{kIndex, make_key(key_number), {lsn, lsn}}}})->at(0);
+  };
+  // A damaged replica does not compact, so only kServerB collects the index entries of the load's third object.
+  block_peer_links();
+  corrupt_page(kServerA, list_files(kServerA, "-3-0-0.segment").at(0), 0);
+  ASSERT_TRUE(read_index_key(kServerA, 1600).error);
+  const std::vector<std::string> old_paths = list_files(kServerA, ".segment");
+  write_rows(1200, 700, VersionKind::kTombstone);
+  ASSERT_TRUE(wait_until_flushed(kServerA));
+  ASSERT_TRUE(wait_until([&] { return !read_index_key(kServerB, 1200).version.stamp.precedence; }));
+
+  for (const std::string& path : list_files(kServerA, ".segment")) {
+    const bool is_tombstone_run = open_segment(kServerA, path)->get_summary().range.begin == make_key(1200);
+    if (is_tombstone_run && std::ranges::count(old_paths, path) == 0) corrupt_page(kServerA, path, 0);
+  }
+  for (const std::string& path : list_files(kServerB, ".segment")) {
+    if (open_segment(kServerB, path)->get_summary().range.contains(make_key(0))) corrupt_page(kServerB, path, 0);
+  }
+  simulation.get_network().heal();
+  restart_server(kServerA);
+  ASSERT_TRUE(wait_until_verified(kServerA) && wait_until_verified(kServerB));
+  EXPECT_GT(get_metric(kServerA, "range_repairs"), 0);
+  expect_model_contents(kServerA);
+  expect_model_contents(kServerB);
+}
+
+TEST_F(PageServerCorruptionTest, PageThatIsCorruptOnBothReplicasFailsOnlyTheReadsOfItsKeys) {
+  fill_table_and_truncate_log();
+  const Lsn lsn = log.get_end_lsn();
+  for (const NodeName& server : {kServerA, kServerB}) corrupt_file(server, "-0-0-0.segment");
+  for (int round = 0; round < 2; ++round, simulation.run_for(60s)) {
+    for (const NodeName& server : {kServerA, kServerB}) {
+      EXPECT_THAT(read_row(server, 1200, lsn).get_error().message, testing::HasSubstr("-0-0-0.segment is corrupt"));
+      EXPECT_EQ(read_row(server, 1599, lsn)->version, get_expected_version(kTable, make_key(1599), lsn));
+    }
+  }
+  EXPECT_FALSE(is_complete(kServerA));
+}
+
+TEST_F(PageServerCorruptionTest, CorruptFooterOfAnOpenFileIsRepairedWithoutAPeer) {
+  fill_table_and_truncate_log();
+  get_machine(kServerB).kill();
+  const std::string path = list_files(kServerA, "-0-0-0.segment").at(0);
+  corrupt_file(kServerA, "-0-0-0.segment", get_machine(kServerA).get_disk().get_used_bytes(path) - 1);
+  ASSERT_TRUE(wait_until_verified(kServerA));
+  ASSERT_TRUE(wait_until([&] { return list_files(kServerA, "-0-0-0.segment").empty(); }));
+  restart_server(kServerA);
+  expect_model_contents(kServerA);
+}
+
+class PageServerScrubTest : public PageServerCorruptionTest {
+ protected:
+  PageServerScrubTest() : PageServerCorruptionTest(make_settings()) {}
+
+  static Settings make_settings() {
+    Settings settings = make_test_settings();
+    settings.scrub_interval_ms = 1000;
+    return settings;
+  }
+};
+
+TEST_F(PageServerScrubTest, RepairsAPageThatNobodyReads) {
+  fill_table_and_truncate_log();
+  corrupt_file(kServerA, "-0-0-0.segment");
+  ASSERT_TRUE(wait_until([&] { return list_files(kServerA, "-0-0-0.segment").empty(); }));
+  get_machine(kServerB).kill();
+  expect_model_contents(kServerA);
+}
+
+}  // namespace
+}  // namespace sidedb
