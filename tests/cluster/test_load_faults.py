@@ -88,6 +88,17 @@ def test_map_output_beyond_the_memory_budget_is_spilled(cluster, rows):
     wait_until_collected(cluster)
 
 
+def test_a_load_that_cannot_spill_fails_with_a_retryable_error(create_cluster, rows):
+    cluster = create_cluster("--scan-workers=1", settings=[*SETTINGS, f"loader.reserved_disk_bytes={1 << 60}"])
+    write_csv(cluster.import_directory / "items.csv", rows)
+    with cluster.connect_primary() as connection:
+        create_items_table(connection, "items")
+    with start_load(cluster, *list_load_arguments(cluster)) as load:
+        assert "reserved_disk_bytes" in wait_for_load(load, expected_exit_code=75)
+    check_rows(cluster, [])
+    wait_until_collected(cluster)
+
+
 @pytest.mark.parametrize("options", [[], ["--on-workers"]], ids=["streamed", "on_workers"])
 def test_a_load_survives_killed_and_restarted_loaders(cluster, rows, options):
     with start_load_until_mapped(cluster, *options) as (load, resume_load):

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from support.cluster import run_psql, wait_until
-from support.loading import get_load_state, run_load, start_load, wait_for_load
+from support.loading import get_load_state, run_load, start_load, wait_for_load, write_csv
 
 from faults.injector.nodes import flip_byte, has_byte
 from faults.scenario import (
@@ -127,3 +127,14 @@ def test_damaged_uploads_are_repaired_from_the_other_replica(create_cluster):
     wait_for_recovery(cluster)
     cluster.kill_node("page-2")
     assert_rows(cluster, NEW_ROWS)
+
+
+def test_sequence_values_of_a_load_are_not_repeated_after_a_restart(create_cluster):
+    cluster = create_cluster("--loaders=1", "--scan-workers=1")
+    run_psql(cluster.primary_url, "-c", "CREATE TABLE events (id bigserial PRIMARY KEY, name text)")
+    run_load(cluster, "--table=events", write_csv(cluster.import_directory / "a.csv", [["a"]] * 50_000, ["name"]))
+    cluster.stop()
+    cluster.start()
+    with cluster.connect_primary() as connection:
+        (last_loaded_id,) = connection.execute("SELECT max(id) FROM events").fetchone()
+        assert connection.execute("SELECT nextval('events_id_seq')").fetchone()[0] > last_loaded_id >= 50_000

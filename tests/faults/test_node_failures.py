@@ -135,6 +135,23 @@ def test_a_page_server_that_cannot_catch_up_returns_no_stale_row(create_cluster,
     assert_rows(cluster, NEW_ROWS)
 
 
+def test_reads_fail_after_both_replicas_have_lost_their_disks(create_cluster):
+    cluster = start_loaded_cluster(create_cluster, "--page-servers=2")
+    for name in ("page-1", "page-2"):
+        destroy_node(cluster, name)
+    commit_lsn = cluster.get_status()["commit_lsn"]
+    for name in ("page-1", "page-2"):
+        cluster.start_node(name)
+    wait_until(
+        lambda: all(node["metrics"].get("applied_lsn", 0) >= commit_lsn for node in cluster.list_nodes("page_server")),
+        "the page servers have replayed the log",
+    )
+    for url in (cluster.primary_url, cluster.scan_url):
+        with contextlib.closing(SqlConnection(url, timeout=3)) as connection, pytest.raises(SqlError):
+            connection.execute_query("SELECT count(*) FROM items")
+    assert cluster.get_status()["under_replicated_shards"] > 0
+
+
 def test_a_paused_page_server_neither_stops_commits_nor_retains_the_log(create_cluster):
     settings = ["log_retention_limit_bytes=1048576", "log_file_bytes=262144", "page_server_timeout_ms=3600000"]
     cluster = start_loaded_cluster(create_cluster, settings=settings)

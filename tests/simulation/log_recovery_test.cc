@@ -217,5 +217,17 @@ TEST(LogFirstStartTest, OneLostDiskIsRebuiltWhereverAPeersFirstStartWasInterrupt
   }
 }
 
+TEST(LogMajorityLossTest, NoCommitFollowsTheLossOfTwoOfThreeDisks) {
+  LogCluster cluster(1);
+  ASSERT_TRUE(cluster.wait_for_commit());
+  cluster.get_log_node(2).kill();
+  cluster.run_for(1s);
+  for (SimulatedMachine* machine : cluster.list_machines()) machine->cut_power();
+  for (const size_t index : {0, 1}) cluster.get_log_node(index).get_disk().restore_image({});
+  for (SimulatedMachine* machine : cluster.list_machines()) machine->start();
+  EXPECT_FALSE(cluster.wait_for_commit());
+  for (const size_t index : {0, 1}) EXPECT_TRUE(cluster.get_state(index)->is_recovering);
+}
+
 }  // namespace
 }  // namespace sidedb

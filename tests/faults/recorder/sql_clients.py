@@ -8,8 +8,8 @@ from faults.recorder.statements import COMMIT_TABLE, ROW_COLUMNS, TABLES, build_
 from faults.recorder.workload import HOT_ROW_IDS
 
 WRITE_KIND_WEIGHTS = {"update": 10, "upsert": 4, "delete": 2, "insert": 1, "lock": 1}
-# Any other error of a COMMIT leaves the outcome unknown.
-ROLLBACK_SQLSTATES = ("40001", "40P01")
+# None is a connection error. Any other error of a COMMIT says that the transaction was rolled back.
+UNKNOWN_OUTCOME_SQLSTATES = (None, "08007")
 
 
 def run_statements(workload, connection, transaction, statements, columns=ROW_COLUMNS):
@@ -36,7 +36,7 @@ def commit_transaction(workload, connection, transaction):
     try:
         connection.execute_query("COMMIT")
     except SqlError as error:
-        transaction.outcome = "aborted" if error.sqlstate in ROLLBACK_SQLSTATES else "unknown"
+        transaction.outcome = "unknown" if error.sqlstate in UNKNOWN_OUTCOME_SQLSTATES else "aborted"
         raise
     transaction.outcome, transaction.commit_end = "committed", workload.get_time()
     if transaction.sequence_value is not None:
