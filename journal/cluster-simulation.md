@@ -56,9 +56,22 @@ random workload practically never has. A directed test finds it with 8 of 8 seed
 ## Bugs in the simulation
 
 - A missing index entry was reported on a deposed primary, whose result no client receives (2 of 2,900 seeds).
-- A log node's disk was erased while another had not finished its first start: two empty disks (1 of 2,200).
+- A log node's disk was erased while another had not finished its first start: two empty disks (1 of 2,200). This was
+  a wrong diagnosis; see below.
 - After a power loss the observer needed 1 s to reconnect, and the log was truncated past it (1 of 3,400). It now sends
   a request every 200 ms. That changed the runs, so the failing one could not be replayed with the fix.
+
+A second review checked these three changes:
+
+| Change | Verdict | Evidence |
+| --- | --- | --- |
+| No disk loss during a first start | **The product was at fault.** Two active nodes acknowledged commits while the third had not finished its first start. After one erased disk, two nodes each waited for two intact peers, for good. The first election now needs every log node, and the injector is as it was | `LogFirstStartTest` cuts the power at each disk operation of a first start, and failed at the 22nd |
+| Index violations only if a client would receive them | The test was wrong: SQL sends nothing before the same wait. But the replacement waited for the end of the transaction, whereas a client receives each statement's result. It now waits at the statement | With "cache not invalidated", 40 seeds had 26 wrong lookups, and each variant reported all 26 |
+| The observer's request every 200 ms | The test was wrong, since nothing retains the log for the observer. No check changed. The requests hide the reader's own detection of half-open connections, which has a directed test | Without that detection, `ResumesSoonAfterAllLogNodesLosePowerDuringItsPolls` fails 3 of 3 seeds |
+
+Simulated clocks drift by 0.5%, although leases are documented to tolerate a difference of 12%. In one experiment with
+every clock 5.5% fast or slow, 40 seeds of the log's election and random tests passed (440 tests); 26 failed once the
+lease's margin was removed.
 
 ## Coverage
 

@@ -53,7 +53,15 @@ Not fixed:
 - After 70 rows of 16 MiB were read by key in one statement and then scanned, a page server's peak memory was 3.9 GB
   with 256 MiB of `memory_bytes`. `ReadRows` does not bound its response by bytes.
 - A frame header makes its receiver allocate the declared payload, up to 1 GiB, before any of it arrives.
-- Under TSan, the primary lost its 1 s lease in the test of 16 MiB values, which therefore uses 5 s.
+- Under TSan, the primary lost its 1 s lease in the test of 16 MiB values, which therefore uses 5 s under TSan.
+
+A second review checked the three concessions to TSan:
+
+| Concession | Verdict |
+| --- | --- |
+| The 5 s lease | Weaker than needed: it applied to every build, so nothing checked that 16 MiB values keep the default lease. It now applies only under TSan. With 1 s the release build passed 5 of 5 runs, at a load average of about 50 on 32 cores. |
+| The deselected spill test | Sound. With one thread it fails in the release build too, with the error above and no wrong answer. The release and ASan builds still run it. |
+| One thread per scan worker | Sound for the other builds, which it does not affect. It leaves a gap: no race detector sees our scan callbacks run in parallel. The review did not repeat the TSan runs. |
 
 ## Runs
 

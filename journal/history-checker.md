@@ -78,6 +78,34 @@ Four clients ran about 500 single-row updates per second on a 64 KiB primary cac
 times per fault. After SIGKILL of the primary, commits resumed in 1.02-1.04 s. SIGKILL or SIGSTOP of a log node or a page
 server failed no transaction; the slowest took 14-50 ms, against 29-35 ms without a fault.
 
+## Second review
+
+A second review checked the two changes that were made to the checker after a failed run.
+
+**Omissions because of `keep-newer`: the test was wrong, but its replacement was weaker.** The false alarm is real: the
+old checker rejects a valid hand-made history. But the replacement called a load undecided even if it had certainly
+skipped the row, which is the case in which index maintenance is most likely to be wrong. It accepted four hand-made
+histories that the old checker rejects. Now the version must fit between two known ones: the policy allows it, no
+transaction replaced the earlier one, and no later read returned that. The omission keeps its ordering edges.
+
+To compare the three, each of the 83,636 rows that index lookups returned in three real histories was omitted in turn:
+
+| Checker | Undecided versions | Omissions that the rule for one row accepts |
+| --- | --- | --- |
+| Original | 0 | 3,495 |
+| First replacement | 15,553 | 6,902 |
+| Now | 98 | 3,496 |
+
+**The shuffled list of rounds: as strict.** It changes no rule and no fault. The share of outage rounds fell from 40% to
+29%, and that of data loss rose from 28% to 36%. A run now ends only after a whole list.
+
+The review also found that any error of a `COMMIT` but two counted as an unknown outcome. The promise allows that only
+for a connection error and `08007`, so any other error now requires that the transaction left nothing.
+
+**`pg_sleep` in the gateway's failover test: the test was wrong, and its replacement is as strict.** SIGSTOP is
+asynchronous: a `SELECT 1` sent right after it was answered in 123 of 300 attempts. With a gateway that never closes the
+connection to a replaced primary, the new test does not pass: it was still blocked after 30 s.
+
 ## What failed
 
 - The checker had one false alarm. It left out a `keep-newer` version that may have been skipped and that nobody returned.
