@@ -83,7 +83,7 @@ def record_with_faults(output_directory, seed, duration, fault_count, uses_names
             nodes = stack.enter_context(run_local_nodes(cluster, seed, uses_namespaces))
             recorder = Recorder(workload, cluster, output_directory / "input", seed)
             recorder.create_tables()
-            injector = Injector(workload, nodes, seed)
+            injector = Injector(recorder, nodes, seed)
             with recorder.run_clients():
                 while workload.get_time() < duration or injector.fault_count < fault_count:
                     injector.run_rounds()

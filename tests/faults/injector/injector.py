@@ -28,8 +28,8 @@ DATA_FAULT_KINDS = ("empty directory", "old directory", "flipped byte")
 
 
 class Injector:
-    def __init__(self, workload, nodes, seed):
-        self.workload, self.nodes = workload, nodes
+    def __init__(self, recorder, nodes, seed):
+        self.recorder, self.workload, self.nodes = recorder, recorder.workload, nodes
         self.generator = random.Random(f"{seed}/injector")
         self.fault_count = 0
         self.flipped_segment_bytes = []
@@ -160,9 +160,11 @@ class Injector:
     def lose_longest_log(self):
         """Only one log node receives the primary's last records. Then the primary dies and that node loses its disk."""
         lost_name, *other_names = (self.take_node("log_node") for _ in self.nodes.list_names("log_node"))
+        # The round tests nothing unless clients send commits during the pause. They may still be reconnecting.
+        self.recorder.wait_for_commits(100)
         for name in other_names:
             self.start_fault("pause", name, self.nodes.keep_paused(name))
-        self.sleep_randomly(0.5)
+        time.sleep(self.generator.uniform(0.2, 0.5))
         # Killing the paused nodes discards what their sockets have received.
         killed_names = [self.take_node("primary"), lost_name, *other_names]
         self.start_fault("empty directory", lost_name, self.nodes.keep_killed(killed_names))
