@@ -102,6 +102,12 @@ To compare the three, each of the 83,636 rows that index lookups returned in thr
 The review also found that any error of a `COMMIT` but two counted as an unknown outcome. The promise allows that only
 for a connection error and `08007`, so any other error now requires that the transaction left nothing.
 
+The planted acknowledgment after one copy was no longer reported as a lost commit with seeds 1 to 4, for two reasons. In
+3 of 5 rounds that lose the longest log, no client committed during the pause; the round now waits for commits first,
+and the next 3 had 57 to 74. And the patch also advanced the commit LSN of log nodes, so page servers were ahead of the
+shortened log and no primary started. It now changes only the acknowledgment. Seed 1 then finds each of the five planted
+bugs by its own rule; the simulation finds this one with seed 12.
+
 **`pg_sleep` in the gateway's failover test: the test was wrong, and its replacement is as strict.** SIGSTOP is
 asynchronous: a `SELECT 1` sent right after it was answered in 123 of 300 attempts. With a gateway that never closes the
 connection to a replaced primary, the new test does not pass: it was still blocked after 30 s.
