@@ -5,6 +5,8 @@ Two problems: analysts expect PostgreSQL's answers character for character, and 
 
 ## PostgreSQL's semantics on DuckDB
 
+`scan-translator.md` describes the design that replaced this one.
+
 | Option | Verdict |
 | --- | --- |
 | Set DuckDB's compatibility options and document the rest | `avg` and numeric division would be `DOUBLE`, so query 2 could not match. Not built |

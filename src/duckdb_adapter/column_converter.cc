@@ -47,7 +47,7 @@ void copy_dictionary_rows(ConvertedDictionary& dictionary, const uint32_t* codes
 ColumnConverter::ColumnConverter(SqlType type)
     : type_(type),
       logical_type_(get_logical_type(type)),
-      is_plain_string_(logical_type_.InternalType() == PhysicalType::VARCHAR && type.id != TypeId::kNumeric) {}
+      is_plain_string_(logical_type_.InternalType() == PhysicalType::VARCHAR && !logical_type_.HasAlias()) {}
 
 void ColumnConverter::convert_cells(DecodedColumn& cells, size_t row_count, duckdb::Vector& vector, size_t offset,
                                     StringOwnership ownership) const {

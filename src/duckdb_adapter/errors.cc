@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include "sql/parser/parse_nodes.h"
+
 namespace sidedb {
 namespace {
 
@@ -15,33 +17,16 @@ struct ErrorRule {
 
 // The first match applies.
 constexpr ErrorRule kErrorRules[] = {
-    {ExceptionType::PARSER, "", ErrorCode::kFeatureNotSupported},  // PostgreSQL's parser has accepted the text
+    {ExceptionType::PARSER, "expression depth", ErrorCode::kStatementTooComplex},
+    {ExceptionType::BINDER, "recursion depth", ErrorCode::kStatementTooComplex},
+    // The translator has checked the statement, so these are DuckDB's limitations.
+    {ExceptionType::PARSER, "", ErrorCode::kFeatureNotSupported},
+    {ExceptionType::BINDER, "", ErrorCode::kFeatureNotSupported},
     {ExceptionType::NOT_IMPLEMENTED, "", ErrorCode::kFeatureNotSupported},
-    {ExceptionType::CATALOG, "Function with name", ErrorCode::kUndefinedFunction},
-    {ExceptionType::CATALOG, "Table with name", ErrorCode::kUndefinedTable},
-    {ExceptionType::CATALOG, "", ErrorCode::kUndefinedObject},
-    {ExceptionType::BINDER, "Referenced column", ErrorCode::kUndefinedColumn},
-    {ExceptionType::BINDER, "does not have a column named", ErrorCode::kUndefinedColumn},
-    {ExceptionType::BINDER, "Referenced table", ErrorCode::kUndefinedTable},
-    {ExceptionType::BINDER, "Ambiguous reference", ErrorCode::kAmbiguousColumn},
-    {ExceptionType::BINDER, "No function matches", ErrorCode::kUndefinedFunction},
-    {ExceptionType::BINDER, "Cannot compare values", ErrorCode::kUndefinedFunction},
-    {ExceptionType::BINDER, "Could not choose a best candidate", ErrorCode::kAmbiguousFunction},
-    {ExceptionType::BINDER, "Cannot mix values", ErrorCode::kDatatypeMismatch},
-    {ExceptionType::BINDER, "GROUP BY", ErrorCode::kGroupingError},
-    {ExceptionType::BINDER, "aggregate", ErrorCode::kGroupingError},
-    {ExceptionType::BINDER, "", ErrorCode::kSyntaxError},
-    {ExceptionType::CONVERSION, "Unimplemented type for cast", ErrorCode::kCannotCoerce},
     {ExceptionType::CONVERSION, "out of range", ErrorCode::kNumericValueOutOfRange},
-    {ExceptionType::CONVERSION, "Could not cast value", ErrorCode::kNumericValueOutOfRange},
-    {ExceptionType::CONVERSION, "", ErrorCode::kInvalidTextRepresentation},
     {ExceptionType::OUT_OF_RANGE, "", ErrorCode::kNumericValueOutOfRange},
     {ExceptionType::INVALID_INPUT, "More than one row", ErrorCode::kCardinalityViolation},
-    {ExceptionType::INVALID_INPUT, "", ErrorCode::kInvalidParameterValue},
-    {ExceptionType::SYNTAX, "", ErrorCode::kInvalidEscapeSequence},
     {ExceptionType::OUT_OF_MEMORY, "", ErrorCode::kOutOfMemory},
-    {ExceptionType::PERMISSION, "", ErrorCode::kInsufficientPrivilege},
-    {ExceptionType::AUTOLOAD, "", ErrorCode::kFeatureNotSupported},
     {ExceptionType::INTERRUPT, "", ErrorCode::kQueryCanceled},
     {ExceptionType::IO, "", ErrorCode::kIoError},
 };
@@ -58,6 +43,8 @@ void throw_error(const Error& error) {
       {{kSqlstateKey, format_sqlstate(error.code)}, {kDetailKey, error.detail}, {kHintKey, error.hint}});
 }
 
+void throw_unsupported_error(std::string_view feature) { throw_error(make_unsupported_error(feature)); }
+
 Error convert_error(const duckdb::ErrorData& error) {
   const std::string& message = error.RawMessage();
   if (const auto& fields = error.ExtraInfo(); fields.contains(kSqlstateKey)) {
@@ -72,7 +59,8 @@ Error convert_error(const duckdb::ErrorData& error) {
     // The rest of DuckDB's message recommends settings that cannot be changed here.
     return {code, message.substr(0, line_end), {}, "Raise memory_bytes of the scan workers."};
   }
-  return {code, message.substr(0, line_end), line_end == std::string::npos ? "" : message.substr(line_end + 1)};
+  // Later lines quote the translated statement.
+  return {code, message.substr(0, line_end)};
 }
 
 }  // namespace sidedb

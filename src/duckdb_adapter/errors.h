@@ -8,6 +8,8 @@
 namespace sidedb {
 
 [[noreturn]] void throw_error(const Error& error);
+// kFeatureNotSupported.
+[[noreturn]] void throw_unsupported_error(std::string_view feature);
 
 template <typename T>
 T get_or_throw(Result<T> result) {

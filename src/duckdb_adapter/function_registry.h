@@ -1,7 +1,7 @@
-// Replaces the casts and functions whose DuckDB semantics differ from PostgreSQL's.
+// The functions, aggregates and optimizer rules that are added to DuckDB, and the names by which translated queries
+// call them.
 #pragma once
 
-#include <duckdb/catalog/catalog_entry/scalar_function_catalog_entry.hpp>
 #include <duckdb/execution/expression_executor_state.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
 
@@ -10,41 +10,28 @@
 
 namespace sidedb {
 
-// sidedb_apply_modifier(value, modifier) rounds, pads or truncates as an explicit cast does.
-constexpr const char* kApplyModifierFunction = "sidedb_apply_modifier";
-// sidedb_normalize(value) is equal for exactly those values that compare as equal.
-constexpr const char* kNormalizeFunction = "sidedb_normalize";
+// Followed by an operator's symbol or an aggregate's name, it names the variant with PostgreSQL's errors and rounding.
+constexpr std::string_view kFunctionPrefix = "sidedb_";
+// sidedb_evaluate(index, arguments...) runs a routine of the query.
+constexpr const char* kRoutineFunction = "sidedb_evaluate";
+// Their results are equal for exactly those values that are equal in SQL, and have the same order.
+constexpr const char* kNumericKeyFunction = "sidedb_numeric_key";
+constexpr const char* kIntervalKeyFunction = "sidedb_interval_key";
+constexpr const char* kTrimPaddingFunction = "sidedb_trim_padding";
+// The same without the order.
+constexpr const char* kJsonbKeyFunction = "sidedb_jsonb_key";
+constexpr const char* kAddDaysFunction = "sidedb_add_days";
+constexpr const char* kSubtractDaysFunction = "sidedb_subtract_days";
+constexpr const char* kTruncateToMonthFunction = "sidedb_truncate_to_month";
 
 // DuckDB's core functions must have been loaded.
-void register_casts(duckdb::ExtensionLoader& loader);
+void register_key_functions(duckdb::ExtensionLoader& loader);
+void register_routine_function(duckdb::ExtensionLoader& loader);
 void register_number_functions(duckdb::ExtensionLoader& loader);
 void register_sum_aggregates(duckdb::ExtensionLoader& loader);
+void register_statistical_aggregates(duckdb::ExtensionLoader& loader);
 void register_datetime_functions(duckdb::ExtensionLoader& loader);
-void register_shared_functions(duckdb::ExtensionLoader& loader);
-void register_jsonb_operators(duckdb::ExtensionLoader& loader);
 void register_dense_join_rule(duckdb::ExtensionLoader& loader);
 void register_group_dictionary_rule(duckdb::ExtensionLoader& loader);
-
-// A function that is computed row by row, as Result<Value> compute(std::span<const Value>, TimeZone).
-template <typename Function>
-duckdb::ScalarFunction make_row_function(const char* name, duckdb::vector<duckdb::LogicalType> argument_types,
-                                         const duckdb::LogicalType& result_type, Function compute) {
-  duckdb::ScalarFunction function(
-      name, std::move(argument_types), result_type,
-      [compute](duckdb::DataChunk& input, duckdb::ExpressionState& state, duckdb::Vector& result) {
-        const TimeZone time_zone = QueryState::get_request(state.GetContext()).text_options.time_zone;
-        evaluate_rows(input.data, input.size(), result,
-                      [&](std::span<const Value> arguments) { return compute(arguments, time_zone); });
-      });
-  duckdb::BaseScalarFunction::SetReturnsError(function);
-  return function;
-}
-
-// Adds overload to the existing function of its name, in place of one with the same argument types.
-inline void replace_overload(duckdb::ExtensionLoader& loader, duckdb::ScalarFunction overload) {
-  auto& overloads = loader.GetFunction(overload.name).functions.functions;
-  std::erase_if(overloads, [&](const duckdb::ScalarFunction& other) { return other.arguments == overload.arguments; });
-  overloads.push_back(std::move(overload));
-}
 
 }  // namespace sidedb

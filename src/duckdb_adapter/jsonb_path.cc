@@ -56,4 +56,21 @@ std::optional<std::string> convert_jsonb_to_text(std::string_view document) {
   return nlohmann::json::parse(document).get<std::string>();
 }
 
+std::string normalize_jsonb_numbers(std::string_view document) {
+  std::string result;
+  bool is_in_string = false;
+  for (size_t i = 0; i < document.size(); ++i) {
+    if (document[i] == '.' && !is_in_string) {
+      const std::string_view fraction = document.substr(i, document.find_first_not_of("0123456789", i + 1) - i);
+      result += fraction.substr(0, fraction.find_last_not_of(".0") + 1);
+      i += fraction.size() - 1;
+      continue;
+    }
+    if (document[i] == '"') is_in_string = !is_in_string;
+    if (document[i] == '\\') result += document[i++];
+    result += document[i];
+  }
+  return result;
+}
+
 }  // namespace sidedb

@@ -15,4 +15,7 @@ std::optional<std::string_view> find_jsonb_element(std::string_view document, in
 // A string without its quotes and escapes, nullopt for null, and any other document as it is.
 std::optional<std::string> convert_jsonb_to_text(std::string_view document);
 
+// Removes the trailing zeros of fractions, so that equal documents have equal texts.
+std::string normalize_jsonb_numbers(std::string_view document);
+
 }  // namespace sidedb

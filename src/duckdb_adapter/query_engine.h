@@ -1,7 +1,7 @@
 // Runs read-only queries in embedded DuckDB, with PostgreSQL's types and semantics.
 //
-// Other libraries include only this header, table_source.h and query_translator.h, which are free of DuckDB's. Inside
-// this library, code that DuckDB calls reports errors by exception; none leaves through this interface.
+// Other libraries include only this header and table_source.h, which are free of DuckDB's. Inside this library, code
+// reports errors by exception; none leaves through this interface.
 #pragma once
 
 #include <map>
@@ -9,25 +9,25 @@
 
 #include "duckdb_adapter/table_source.h"
 #include "pgwire/backend_messages.h"
+#include "sql/parser/parse_tree.h"
 
 namespace sidedb {
 
-struct TypedValue {
-  TypeId type = TypeId::kUnspecified;
-  Value value;
-};
+// Anything but SELECT and EXPLAIN SELECT is kReadOnlySqlTransaction if it writes, and kFeatureNotSupported otherwise.
+Status check_is_query(const ParseNode& statement);
 
 struct QueryRequest {
-  std::string sql;  // a result of translate_query()
+  std::shared_ptr<const ParseTree> tree;  // of one statement, which passes check_is_query()
   std::shared_ptr<const TableSource> tables;
   TextOptions text_options;
   // The results of functions without arguments that depend on the session, such as now().
-  std::map<std::string, TypedValue> session_functions;
+  std::map<std::string_view, Value> session_functions;
 };
 
 struct QueryDescription {
   std::vector<TypeId> parameter_types;
   std::vector<ResultColumn> columns;
+  size_t table_reference_count = 0;
 };
 
 struct EncodedRows {

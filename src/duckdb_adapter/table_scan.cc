@@ -1,13 +1,6 @@
 #include "duckdb_adapter/table_scan.h"
 
-#include <duckdb/main/config.hpp>
-#include <duckdb/parser/expression/constant_expression.hpp>
-#include <duckdb/parser/expression/function_expression.hpp>
-#include <duckdb/parser/tableref/table_function_ref.hpp>
-#include <duckdb/planner/expression/bound_columnref_expression.hpp>
-#include <duckdb/planner/operator/logical_aggregate.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
-#include <duckdb/planner/operator/logical_projection.hpp>
 #include <numeric>
 
 #include "duckdb_adapter/column_filter.h"
@@ -21,7 +14,6 @@ namespace sidedb {
 namespace {
 
 using duckdb::ClientContext;
-using duckdb::LogicalOperatorType;
 
 // How soon a thread that waits for a batch notices an interrupt.
 constexpr Duration kInterruptPollInterval = 20ms;
@@ -209,60 +201,18 @@ duckdb::TableFunction make_scan_function() {
     fields["Table"] = input.bind_data->Cast<TableBinding>().table->name;
     return fields;
   };
-  function.pushdown_expression = [](ClientContext&, const duckdb::LogicalGet&, duckdb::Expression&) { return true; };
+  // A filter in the scan also sees the dictionary entries of deleted rows, and rows that another filter would remove.
+  function.pushdown_expression = [](ClientContext&, const duckdb::LogicalGet&, duckdb::Expression& filter) {
+    return !filter.CanThrow();
+  };
   function.projection_pushdown = true;
   function.filter_pushdown = true;
   function.filter_prune = true;
   return function;
 }
 
-duckdb::unique_ptr<duckdb::TableRef> resolve_table(ClientContext& /*context*/, duckdb::ReplacementScanInput& input,
-                                                   duckdb::optional_ptr<duckdb::ReplacementScanData> /*data*/) {
-  duckdb::vector<duckdb::unique_ptr<duckdb::ParsedExpression>> arguments;
-  arguments.push_back(duckdb::make_uniq<duckdb::ConstantExpression>(duckdb::Value(input.table_name)));
-  auto reference = duckdb::make_uniq<duckdb::TableFunctionRef>();
-  reference->function = duckdb::make_uniq<duckdb::FunctionExpression>(kTableScanFunction, std::move(arguments));
-  return reference;
-}
-
-// The expression of a projection or grouping that defines binding, or null.
-const duckdb::Expression* find_definition(duckdb::LogicalOperator& plan, duckdb::ColumnBinding binding) {
-  if (plan.type == LogicalOperatorType::LOGICAL_PROJECTION &&
-      plan.Cast<duckdb::LogicalProjection>().table_index == binding.table_index) {
-    return plan.expressions[binding.column_index].get();
-  }
-  if (plan.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY &&
-      plan.Cast<duckdb::LogicalAggregate>().group_index == binding.table_index) {
-    return plan.Cast<duckdb::LogicalAggregate>().groups[binding.column_index].get();
-  }
-  return nullptr;
-}
-
 }  // namespace
 
-void register_table_scan(duckdb::ExtensionLoader& loader) {
-  loader.RegisterFunction(make_scan_function());
-  auto& resolvers = duckdb::DBConfig::GetConfig(loader.GetDatabaseInstance()).replacement_scans;
-  resolvers.clear();
-  resolvers.emplace_back(resolve_table);
-}
-
-std::optional<SqlType> find_declared_type(duckdb::LogicalOperator& plan, duckdb::ColumnBinding binding) {
-  if (plan.type == LogicalOperatorType::LOGICAL_GET) {
-    const auto& get = plan.Cast<duckdb::LogicalGet>();
-    if (get.table_index != binding.table_index || get.function.name != kTableScanFunction) return std::nullopt;
-    const duckdb::ColumnIndex& column = get.GetColumnIds()[binding.column_index];
-    if (column.IsVirtualColumn()) return std::nullopt;
-    return get.bind_data->Cast<TableBinding>().table->columns[column.GetPrimaryIndex()].type;
-  }
-  if (const duckdb::Expression* definition = find_definition(plan, binding)) {
-    if (definition->type != duckdb::ExpressionType::BOUND_COLUMN_REF) return std::nullopt;
-    binding = definition->Cast<duckdb::BoundColumnRefExpression>().binding;
-  }
-  for (const auto& child : plan.children) {
-    if (const std::optional<SqlType> type = find_declared_type(*child, binding)) return type;
-  }
-  return std::nullopt;
-}
+void register_table_scan(duckdb::ExtensionLoader& loader) { loader.RegisterFunction(make_scan_function()); }
 
 }  // namespace sidedb

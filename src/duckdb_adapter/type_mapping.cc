@@ -1,6 +1,6 @@
 #include "duckdb_adapter/type_mapping.h"
 
-#include <deque>
+#include <cstring>
 
 #include "duckdb_adapter/errors.h"
 #include "types/big_endian.h"
@@ -14,29 +14,29 @@ using duckdb::LogicalTypeId;
 using duckdb::PhysicalType;
 
 constexpr KeyPartFormat kNumericKeyFormat{SqlType{TypeId::kNumeric}};
-// DuckDB flips this bit of a UUID's first half, so that signed order is byte order.
-constexpr uint64_t kUuidSignBit = uint64_t{1} << 63;
+// Flipping it makes signed order the byte order. DuckDB does so in the first half of a UUID.
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
-struct TypePair {
-  TypeId sql_type;
-  LogicalTypeId logical_type;
-};
+constexpr size_t kIntervalKeyBytes = 16;
+constexpr int64_t kDaysPerMonth = 30;
 
-// Each direction takes the first match.
-constexpr TypePair kTypePairs[] = {
-    {TypeId::kBoolean, LogicalTypeId::BOOLEAN},     {TypeId::kSmallint, LogicalTypeId::SMALLINT},
-    {TypeId::kInteger, LogicalTypeId::INTEGER},     {TypeId::kBigint, LogicalTypeId::BIGINT},
-    {TypeId::kReal, LogicalTypeId::FLOAT},          {TypeId::kDouble, LogicalTypeId::DOUBLE},
-    {TypeId::kText, LogicalTypeId::VARCHAR},        {TypeId::kVarchar, LogicalTypeId::VARCHAR},
-    {TypeId::kUnknown, LogicalTypeId::VARCHAR},     {TypeId::kBytea, LogicalTypeId::BLOB},
-    {TypeId::kUuid, LogicalTypeId::UUID},           {TypeId::kDate, LogicalTypeId::DATE},
-    {TypeId::kTimestamp, LogicalTypeId::TIMESTAMP}, {TypeId::kTimestampTz, LogicalTypeId::TIMESTAMP_TZ},
-    {TypeId::kInterval, LogicalTypeId::INTERVAL},   {TypeId::kNumeric, LogicalTypeId::DECIMAL},
-    {TypeId::kNumeric, LogicalTypeId::HUGEINT},     {TypeId::kNumeric, LogicalTypeId::UBIGINT},
-    {TypeId::kSmallint, LogicalTypeId::TINYINT},    {TypeId::kSmallint, LogicalTypeId::UTINYINT},
-    {TypeId::kInteger, LogicalTypeId::USMALLINT},   {TypeId::kBigint, LogicalTypeId::UINTEGER},
-    {TypeId::kText, LogicalTypeId::SQLNULL},        {TypeId::kText, LogicalTypeId::STRING_LITERAL},
-};
+constexpr std::pair<TypeId, LogicalTypeId> kPlainTypes[] = {{TypeId::kBoolean, LogicalTypeId::BOOLEAN},
+                                                            {TypeId::kSmallint, LogicalTypeId::SMALLINT},
+                                                            {TypeId::kInteger, LogicalTypeId::INTEGER},
+                                                            {TypeId::kBigint, LogicalTypeId::BIGINT},
+                                                            {TypeId::kReal, LogicalTypeId::FLOAT},
+                                                            {TypeId::kDouble, LogicalTypeId::DOUBLE},
+                                                            {TypeId::kText, LogicalTypeId::VARCHAR},
+                                                            {TypeId::kVarchar, LogicalTypeId::VARCHAR},
+                                                            {TypeId::kChar, LogicalTypeId::VARCHAR},
+                                                            {TypeId::kJsonb, LogicalTypeId::VARCHAR},
+                                                            {TypeId::kName, LogicalTypeId::VARCHAR},
+                                                            {TypeId::kUnknown, LogicalTypeId::VARCHAR},
+                                                            {TypeId::kBytea, LogicalTypeId::BLOB},
+                                                            {TypeId::kUuid, LogicalTypeId::UUID},
+                                                            {TypeId::kDate, LogicalTypeId::DATE},
+                                                            {TypeId::kTimestamp, LogicalTypeId::TIMESTAMP},
+                                                            {TypeId::kTimestampTz, LogicalTypeId::TIMESTAMP_TZ}};
 
 LogicalType make_aliased_type(LogicalTypeId id, const char* alias) {
   LogicalType type(id);
@@ -106,6 +106,15 @@ void write_exact_numeric(duckdb::Vector& vector, size_t row, const Numeric& nume
   write_string(vector, row, bytes.append(text));
 }
 
+void write_interval(duckdb::Vector& vector, size_t row, const Interval& interval) {
+  const Int128 length =
+      Int128{interval.months * kDaysPerMonth + interval.days} * kMicrosecondsPerDay + interval.microseconds;
+  std::string bytes;
+  append_big_endian<uint64_t>(bytes, static_cast<uint64_t>(length >> 64) ^ kSignBit);
+  append_big_endian<uint64_t>(bytes, static_cast<uint64_t>(length));
+  write_string(vector, row, bytes.append(reinterpret_cast<const char*>(&interval), sizeof interval));
+}
+
 }  // namespace
 
 const LogicalType& get_exact_numeric_type() {
@@ -113,38 +122,30 @@ const LogicalType& get_exact_numeric_type() {
   return type;
 }
 
-const LogicalType& get_padded_text_type() {
-  static const LogicalType type = make_aliased_type(LogicalTypeId::VARCHAR, "character");
+const LogicalType& get_interval_type() {
+  static const LogicalType type = make_aliased_type(LogicalTypeId::BLOB, "sidedb_interval");
   return type;
 }
 
 LogicalType get_logical_type(SqlType type) {
   if (is_scaled_numeric(type)) return LogicalType::DECIMAL(get_numeric_precision(type), get_numeric_scale(type));
   if (type.id == TypeId::kNumeric) return get_exact_numeric_type();
-  if (type.id == TypeId::kChar) return get_padded_text_type();
-  if (type.id == TypeId::kJsonb) return LogicalType::JSON();
-  const auto* pair = std::ranges::find(kTypePairs, type.id, &TypePair::sql_type);
-  if (pair == std::end(kTypePairs)) {
+  if (type.id == TypeId::kInterval) return get_interval_type();
+  const auto* pair = std::ranges::find(kPlainTypes, type.id, &std::pair<TypeId, LogicalTypeId>::first);
+  if (pair == std::end(kPlainTypes)) {
     throw_error(make_error(ErrorCode::kFeatureNotSupported, "the type with OID {} is not supported",
                            static_cast<uint32_t>(type.id)));
   }
-  return pair->logical_type;
+  return pair->second;
 }
 
-TypeId get_sql_type(const LogicalType& type) {
-  if (type == get_exact_numeric_type()) return TypeId::kNumeric;
-  if (type == get_padded_text_type()) return TypeId::kChar;
-  if (type.IsJSONType()) return TypeId::kJsonb;
-  const auto* pair = std::ranges::find(kTypePairs, type.id(), &TypePair::logical_type);
-  if (pair == std::end(kTypePairs)) {
-    throw_error(make_error(ErrorCode::kFeatureNotSupported, "a value of type {} is not supported", type.ToString()));
-  }
-  return pair->sql_type;
-}
-
-bool is_readable_type(const LogicalType& type) {
-  return type.id() == LogicalTypeId::DECIMAL || type.id() == LogicalTypeId::HUGEINT ||
-         type.id() == get_logical_type({get_sql_type(type)}).id();
+void check_vector_type(const LogicalType& actual, const LogicalType& expected) {
+  const bool are_decimals = actual.id() == LogicalTypeId::DECIMAL && expected.id() == LogicalTypeId::DECIMAL;
+  if (are_decimals ? duckdb::DecimalType::GetScale(actual) == duckdb::DecimalType::GetScale(expected)
+                   : actual == expected)
+    return;
+  throw_error(make_error(ErrorCode::kInternalError, "a vector has type {}, expected {}", actual.ToString(),
+                         expected.ToString()));
 }
 
 int64_t convert_stored_timestamp(int64_t timestamp) {
@@ -163,7 +164,16 @@ Numeric decode_exact_numeric(std::string_view exact_numeric) {
   return get_or_throw(Numeric::parse_text(exact_numeric.substr(get_numeric_key(exact_numeric).size())));
 }
 
-ValueReader::ValueReader(duckdb::Vector& vector, size_t row_count) : type_(vector.GetType()) {
+std::string_view get_interval_key(std::string_view interval) { return interval.substr(0, kIntervalKeyBytes); }
+
+Interval decode_interval(std::string_view interval) {
+  Interval fields;
+  std::memcpy(&fields, interval.data() + kIntervalKeyBytes, sizeof fields);
+  return fields;
+}
+
+ValueReader::ValueReader(duckdb::Vector& vector, size_t row_count)
+    : type_(vector.GetType()), is_interval_(type_ == get_interval_type()) {
   vector.ToUnifiedFormat(row_count, format_);
 }
 
@@ -194,24 +204,19 @@ Value ValueReader::read_value(size_t row) const {
       return Value::make_float(get_element<double>(index));
     case LogicalTypeId::DECIMAL:
       return Value::make_numeric(Numeric(read_integer(index), duckdb::DecimalType::GetScale(type_)));
-    case LogicalTypeId::HUGEINT:
-      return Value::make_numeric(Numeric(read_integer(index)));
     case LogicalTypeId::DATE:
       return Value::make_integer(read_date(get_element<int32_t>(index)));
     case LogicalTypeId::TIMESTAMP:
     case LogicalTypeId::TIMESTAMP_TZ:
       return Value::make_integer(read_timestamp(get_element<int64_t>(index)));
-    case LogicalTypeId::INTERVAL: {
-      const auto& interval = get_element<duckdb::interval_t>(index);
-      return Value::make_interval({interval.months, interval.days, interval.micros});
-    }
     case LogicalTypeId::UUID: {
       std::string bytes;
-      append_big_endian<uint64_t>(bytes, get_element<duckdb::hugeint_t>(index).upper ^ kUuidSignBit);
+      append_big_endian<uint64_t>(bytes, get_element<duckdb::hugeint_t>(index).upper ^ kSignBit);
       append_big_endian<uint64_t>(bytes, get_element<duckdb::hugeint_t>(index).lower);
       return Value::make_string(std::move(bytes));
     }
     case LogicalTypeId::BLOB:
+      if (is_interval_) return Value::make_interval(decode_interval(get_view(get_element<duckdb::string_t>(index))));
       if (type_.HasAlias())
         return Value::make_numeric(decode_exact_numeric(get_view(get_element<duckdb::string_t>(index))));
       [[fallthrough]];
@@ -236,16 +241,13 @@ void write_value(duckdb::Vector& vector, size_t row, const Value& value) {
     case LogicalTypeId::TIMESTAMP:
     case LogicalTypeId::TIMESTAMP_TZ:
       return set_element(vector, row, convert_stored_timestamp(value.get_integer()));
-    case LogicalTypeId::INTERVAL: {
-      const Interval& interval = value.get_interval();
-      return set_element(vector, row, duckdb::interval_t{interval.months, interval.days, interval.microseconds});
-    }
     case LogicalTypeId::UUID: {
       const char* bytes = value.get_string().data();
-      const auto upper = static_cast<int64_t>(load_big_endian<uint64_t>(bytes) ^ kUuidSignBit);
+      const auto upper = static_cast<int64_t>(load_big_endian<uint64_t>(bytes) ^ kSignBit);
       return set_element(vector, row, duckdb::hugeint_t(upper, load_big_endian<uint64_t>(bytes + sizeof upper)));
     }
     case LogicalTypeId::BLOB:
+      if (vector.GetType() == get_interval_type()) return write_interval(vector, row, value.get_interval());
       if (vector.GetType().HasAlias()) return write_exact_numeric(vector, row, value.get_numeric());
       [[fallthrough]];
     case LogicalTypeId::VARCHAR:
@@ -255,32 +257,9 @@ void write_value(duckdb::Vector& vector, size_t row, const Value& value) {
   }
 }
 
-duckdb::Value convert_to_duckdb_value(SqlType type, const Value& value) {
-  duckdb::Vector vector(get_logical_type(type), 1);
-  write_value(vector, 0, value);
-  return vector.GetValue(0);
-}
-
 Value convert_from_duckdb_value(const duckdb::Value& value) {
   duckdb::Vector vector(value);
   return ValueReader(vector, 1).read_value(0);
-}
-
-void evaluate_rows(std::span<duckdb::Vector> inputs, size_t row_count, duckdb::Vector& result, RowFunction function) {
-  const bool is_constant = std::ranges::all_of(
-      inputs, [](const duckdb::Vector& input) { return input.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR; });
-  if (is_constant) row_count = 1;
-  std::deque<ValueReader> readers;
-  for (duckdb::Vector& input : inputs) readers.emplace_back(input, row_count);
-  result.SetVectorType(duckdb::VectorType::FLAT_VECTOR);
-  duckdb::FlatVector::Validity(result).Reset();
-  std::vector<Value> arguments(inputs.size());
-  for (size_t row = 0; row < row_count; ++row) {
-    for (size_t i = 0; i < inputs.size(); ++i) arguments[i] = readers[i].read_value(row);
-    const bool has_null = std::ranges::any_of(arguments, &Value::is_null);
-    write_value(result, row, has_null ? Value() : get_or_throw(function(arguments)));
-  }
-  if (is_constant) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
 }
 
 }  // namespace sidedb

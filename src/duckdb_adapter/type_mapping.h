@@ -1,15 +1,16 @@
 // The DuckDB representation of each SQL type, and the conversion of single values.
 //
 //   numeric(p <= 18, s)   DECIMAL(p, s)
-//   any other numeric     the exact numeric type: a BLOB of the value's key encoding followed by its text. Bytewise
-//                         order is numeric order, and comparisons use only the key, so 1.0 equals 1.00.
-//   char(n)               the padded text type: a VARCHAR that loses its trailing spaces in comparisons and casts
-//   jsonb                 JSON, in canonical form
+//   any other numeric     the exact numeric type: a BLOB of the value's key encoding followed by its text
+//   interval              a BLOB of its length as a key, followed by its fields. DuckDB's own type compares
+//   differently,
+//                         and its optimizer would take '1 day' and '24 hours' for the same value.
+//   char(n)               VARCHAR, padded
+//   jsonb                 VARCHAR, in canonical form
 //
+// The bytewise order of the two BLOBs is the order of their values, and equal values have equal keys.
 // The other types map to their namesakes; DuckDB counts dates and timestamps from 1970.
 #pragma once
-
-#include <absl/functional/function_ref.h>
 
 #include <duckdb/common/types/vector.hpp>
 #include <optional>
@@ -19,14 +20,12 @@
 namespace sidedb {
 
 const duckdb::LogicalType& get_exact_numeric_type();
-const duckdb::LogicalType& get_padded_text_type();
+const duckdb::LogicalType& get_interval_type();
 
 // Throws kFeatureNotSupported for a type that SideDB does not have.
 duckdb::LogicalType get_logical_type(SqlType type);
-// The closest SQL type, without a modifier. Throws kFeatureNotSupported for lists, structs and the like.
-TypeId get_sql_type(const duckdb::LogicalType& type);
-// True if ValueReader accepts type. Any other is first cast to get_logical_type(get_sql_type(type)).
-bool is_readable_type(const duckdb::LogicalType& type);
+// Throws kInternalError if DuckDB has derived another type than the translator. The widths of DECIMALs may differ.
+void check_vector_type(const duckdb::LogicalType& actual, const duckdb::LogicalType& expected);
 
 // Stored dates and timestamps in DuckDB's form.
 inline int32_t convert_stored_date(int64_t date) {
@@ -46,6 +45,8 @@ inline std::string_view get_view(const duckdb::string_t& string) { return {strin
 // The key part of an exact numeric.
 std::string_view get_numeric_key(std::string_view exact_numeric);
 Numeric decode_exact_numeric(std::string_view exact_numeric);
+std::string_view get_interval_key(std::string_view interval);
+Interval decode_interval(std::string_view interval);
 
 // Reads the first row_count rows of a vector, which must outlive it.
 class ValueReader {
@@ -62,17 +63,13 @@ class ValueReader {
   Int128 read_integer(size_t index) const;
 
   const duckdb::LogicalType& type_;
+  bool is_interval_;
   duckdb::UnifiedVectorFormat format_;
 };
 
 // vector is flat, has a type that get_logical_type() returns or any DECIMAL, and is not yet NULL at row.
 void write_value(duckdb::Vector& vector, size_t row, const Value& value);
 
-duckdb::Value convert_to_duckdb_value(SqlType type, const Value& value);
 Value convert_from_duckdb_value(const duckdb::Value& value);
-
-// Computes result row by row, from the values of inputs. A row with a NULL input is NULL.
-using RowFunction = absl::FunctionRef<Result<Value>(std::span<const Value>)>;
-void evaluate_rows(std::span<duckdb::Vector> inputs, size_t row_count, duckdb::Vector& result, RowFunction function);
 
 }  // namespace sidedb

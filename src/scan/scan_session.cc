@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include "duckdb_adapter/query_translator.h"
 #include "scan/running_query.h"
 #include "sql/session/base_session.h"
 
@@ -13,7 +12,7 @@ constexpr std::string_view kSnapshotSetting = "sidedb.snapshot_lsn";
 constexpr Duration kLsnPollInterval = 20ms;
 
 struct ScanStatement : ParsedStatement {
-  TranslatedQuery query;
+  size_t table_reference_count = 0;
   uint64_t schema_version = 0;  // of the last catalog under which the query had `columns`
 };
 
@@ -33,11 +32,12 @@ class ScanSession final : public BaseSession {
     auto statement = std::make_shared<ScanStatement>();
     SIDEDB_CO_TRY(parse_statement(sql, parameter_types, *statement));
     if (statement->is_empty || is_session_statement(statement->get_node())) co_return statement;
-    SIDEDB_CO_ASSIGN(statement->query, translate_query(std::string(sql), *statement->tree));
+    SIDEDB_CO_TRY(check_is_query(statement->get_node()));
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
     SIDEDB_CO_ASSIGN(QueryDescription description, co_await describe_query(*statement, snapshot));
     statement->parameter_types = std::move(description.parameter_types);
     statement->columns = std::move(description.columns);
+    statement->table_reference_count = description.table_reference_count;
     statement->returns_rows = true;
     statement->schema_version = snapshot->get_catalog().schema_version;
     co_return statement;
@@ -88,7 +88,7 @@ class ScanSession final : public BaseSession {
       statement.schema_version = catalog.schema_version;
     }
     // Only the order of joins depends on the estimates.
-    if (statement.query.table_reference_count > 1) co_await services_.snapshots.refresh_row_counts(catalog);
+    if (statement.table_reference_count > 1) co_await services_.snapshots.refresh_row_counts(catalog);
     std::unique_ptr<RunningQuery> query = create_query(statement, snapshot);
     SIDEDB_CO_TRY(co_await run_query_call(
         *query, [&](Query& running) { return running.start(statement.parameter_types, parameters); }));
@@ -102,29 +102,27 @@ class ScanSession final : public BaseSession {
   }
 
   std::unique_ptr<RunningQuery> create_query(const ScanStatement& statement, SnapshotPointer snapshot) {
-    QueryRequest request{statement.query.sql, snapshot, get_connection().get_settings().get_text_options(),
+    QueryRequest request{statement.tree, snapshot, get_connection().get_settings().get_text_options(),
                          list_session_functions(snapshot->get_lsn())};
     return std::make_unique<RunningQuery>(services_.engine.create_query(std::move(request)), services_.query_pool,
                                           services_.metrics);
   }
 
-  std::map<std::string, TypedValue> list_session_functions(Lsn lsn) {
+  std::map<std::string_view, Value> list_session_functions(Lsn lsn) {
     SessionContext& connection = get_connection();
-    const auto make_text = [](std::string text) {
-      return TypedValue{TypeId::kText, Value::make_string(std::move(text))};
-    };
-    const TypedValue transaction_time{TypeId::kTimestampTz, Value::make_integer(get_transaction().start_timestamp)};
+    const Value transaction_time = Value::make_integer(get_transaction().start_timestamp);
     const std::string server_version = connection.get_settings().get_setting("server_version")->value;
-    return {{"sidedb_snapshot_lsn", {TypeId::kBigint, Value::make_integer(static_cast<int64_t>(lsn.value))}},
-            {"now", transaction_time},
-            {"transaction_timestamp", transaction_time},
-            {"statement_timestamp", {TypeId::kTimestampTz, Value::make_integer(get_current_timestamp())}},
-            {"version", make_text(fmt::format("PostgreSQL {} compatible, SideDB scan worker", server_version))},
-            {kCurrentUserFunction, make_text(connection.get_startup_request().user)},
-            {"current_database", make_text(connection.get_startup_request().database)},
-            {"current_schema", make_text("public")},
-            {"pg_backend_pid", {TypeId::kInteger, Value::make_integer(connection.get_process_id())}},
-            {"pg_is_in_recovery", {TypeId::kBoolean, Value::make_boolean(true)}}};
+    return {
+        {"sidedb_snapshot_lsn", Value::make_integer(static_cast<int64_t>(lsn.value))},
+        {"now", transaction_time},
+        {"transaction_timestamp", transaction_time},
+        {"statement_timestamp", Value::make_integer(get_current_timestamp())},
+        {"version", Value::make_string(fmt::format("PostgreSQL {} compatible, SideDB scan worker", server_version))},
+        {"current_user", Value::make_string(connection.get_startup_request().user)},
+        {"current_database", Value::make_string(connection.get_startup_request().database)},
+        {"current_schema", Value::make_string("public")},
+        {"pg_backend_pid", Value::make_integer(connection.get_process_id())},
+        {"pg_is_in_recovery", Value::make_boolean(true)}};
   }
 
   // The position of the next statement: the one that the session set, the transaction's, or the latest.

@@ -1,6 +1,7 @@
 """Snapshots, streaming, cancellation and the read-only guarantee of the scan endpoint."""
 
 import concurrent.futures
+import re
 import socket
 import struct
 
@@ -151,7 +152,7 @@ def test_explain_shows_pushed_filter(primary, scan):
     for options in ("", "ANALYZE"):
         plan = "\n".join(line for (line,) in scan.execute(f"EXPLAIN {options} SELECT id FROM counters WHERE value > 5"))
         assert "counters" in plan
-        assert "value>5" in plan
+        assert re.search(r"value#\d+>5", plan)
 
 
 def test_metrics_count_scans(cluster, primary, scan):

@@ -78,9 +78,36 @@ TABLE_QUERIES = [
     "SELECT count FROM (SELECT count(*) FROM {table} UNION ALL SELECT 1) counts",
     "SELECT flag, grouping(flag)::bigint, sum(cents) FROM {table} GROUP BY ROLLUP (flag)",
     "SELECT 1 / (id - 3) FROM {table}",
+    "SELECT 1 / 0 FROM {table} WHERE id > 9",
     "SELECT missing FROM {table}",
     "SELECT id, count(*) FROM {table}",
     "SELECT (SELECT id FROM {table})",
+    "SELECT id, CASE WHEN flag THEN cents ELSE 0 END, coalesce(cents, tiny, 0), greatest(cents, 5) FROM {table}",
+    "SELECT id, sum(CASE WHEN flag THEN cents WHEN id = 2 THEN tiny ELSE 0 END) FROM {table} GROUP BY id",
+    "SELECT cents FROM {table} UNION ALL SELECT tiny FROM {table} UNION ALL VALUES (0), (0.000)",
+    "SELECT count(*) FROM (SELECT exact FROM {table} UNION SELECT 1.500) t",
+    "SELECT exact FROM {table} WHERE id = 2 INTERSECT SELECT exact FROM {table} WHERE id = 3",
+    "SELECT padded FROM {table} EXCEPT SELECT 'ab'::char(3)",
+    "SELECT exact * 0 = 0 FROM (SELECT exact FROM {table} WHERE id IN (2, 3) EXCEPT ALL SELECT 1.5000) t",
+    "SELECT stddev(cents), variance(id), var_pop(huge), stddev_pop(big), stddev(exact) FROM {table}",
+    "SELECT stddev(single), var_pop(id::float8), corr(id, small), regr_intercept(id, tiny) FROM {table} WHERE id <> 2",
+    "SELECT sqrt(abs(cents)), cents ^ 2, power(abs(tiny), 0.5), exp(tiny), ln(id + 0.5), log(id + 1.0) FROM {table}",
+    "SELECT single * id, single + cents, single / 3::real, single = 0.1, sum(single) OVER (ORDER BY id) FROM {table}",
+    "SELECT wide * wide FROM {table}",
+    "SELECT cents::numeric(18,8) + cents::numeric(18,8) FROM {table}",
+    "SELECT extract(year FROM day), date_part('week', day) FROM {table} WHERE id <> 3",
+    "SELECT word ILIKE '%Ü%', word ~* 'Ü', word ~* 'LONG.*ü', word ~ '\\ypie', padded ~ 'b$' FROM {table}",
+    "SELECT regexp_replace(word, '[a-e]+', '<\\&>', 'gi'), substring(word FROM '(\\d+)%') FROM {table}",
+    "SELECT padded LIKE 'ab', padded LIKE 'ab _', padded = 'ab '::text, padded = code FROM {table}",
+    "SELECT (small, flag) = (7, true), (flag, id) < (true, 4), (id, small) IN ((3, 7), (5, 7)) FROM {table}",
+    "SELECT id, (id, small) NOT IN (SELECT id, 7 FROM {table}), id = ANY (ARRAY[1, 2]) FROM {table}",
+    "SELECT id, document > '[]', concat(flag, wide, padded), code, coalesce(code, 'x'), NULL FROM {table}",
+    "SELECT id FROM {table} WHERE span = '1 month -31 days' OR span IN (SELECT interval '2 days -12 hours')",
+    "SELECT id FROM {table} WHERE id <> 3 AND 6 / (id - 3) > 0",
+    "SELECT id = 3 OR 6 / (id - 3) > 0 FROM {table}",
+    "SELECT DISTINCT ON (small) small, id FROM {table} ORDER BY small, id DESC",
+    "SELECT mode() WITHIN GROUP (ORDER BY small), string_agg(DISTINCT code, '|' ORDER BY code DESC) FROM {table}",
+    "SELECT id FROM {table} WHERE word = id",
     *(f"SELECT id FROM {{table}} ORDER BY {column} DESC, id" for column in COLUMN_LITERALS),
     *(
         f"SELECT id FROM {{table}} WHERE {column} {operator} {literal}"
@@ -100,10 +127,14 @@ EXPRESSIONS = [
     "date '2024-01-01', timestamp(0) with time zone '2024-01-01 10:00:00.6+02', interval '90 minutes' / 4",
     "CAST('abc' AS character varying(2)) || '', double precision '1.5', '\\x01ff'::bytea, '{\"b\":1,\"a\":2}'::jsonb",
     "trim('  a '), substring('abcdef' FROM 2 FOR 3), position('c' IN 'abc'), 'a' || 1, 1 IS DISTINCT FROM 2",
-    "current_date = now()::date, current_timestamp = now(), current_user::text",
+    "current_date = now()::date, current_timestamp = now(), current_user, current_schema() || ''",
     '1 AS pivot, 2 AS "Quoted ""name"""',
     "sum(i)::bigint, percentile_disc(0.5) WITHIN GROUP (ORDER BY i)::int FROM generate_series(1, 10) i",
-    "* FROM missing_table",
+    "* FROM missing_table", "1 = '1'::text", 'a, "A" FROM (SELECT 1 AS a, 2 AS "A") t',
+    "* FROM generate_series(1, 3) i, generate_series(i, 2, 0.5) n, generate_series(3::bigint, 1, -2)",
+    "* FROM generate_series(date '2024-01-31', date '2024-04-01', interval '1 month')",
+    "date '1998-12-01' - interval '90' day, age(timestamp '2024-03-01', timestamp '2023-01-31 12:00')",
+    "* FROM (WITH RECURSIVE r (n, x) AS (VALUES (1, 0.5) UNION ALL SELECT n + 1, x * x FROM r WHERE n < 4) TABLE r) t",
     "substring('abcdef', -1, 3), substr('abcdef', -2), upper('äßa'), lpad('a', 3), btrim('xax', 'x')",
     "strpos('ab', 'b'), length('äb')",
     "percentile_cont(0.5) WITHIN GROUP (ORDER BY i::numeric(5,0)) FROM generate_series(1, 10) i",
@@ -146,7 +177,7 @@ def assert_same_outcome(connections, run_statement, *arguments):
     actual, expected = (run_statement(connection, *arguments) for connection in connections)
     assert actual.sqlstate == expected.sqlstate, (actual.message, expected.message)
     assert actual.rows == expected.rows
-    assert [column[:2] for column in actual.columns] == [column[:2] for column in expected.columns]
+    assert actual.columns == expected.columns
     assert actual.parameter_types == expected.parameter_types
     assert actual.command_tag == expected.command_tag
 
@@ -165,11 +196,6 @@ def test_expression(connections, expression):
 @pytest.mark.parametrize(("query", "parameters"), PARAMETER_QUERIES)
 def test_inferred_parameters(connections, query, parameters):
     assert_same_outcome(connections, run_prepared_statement, query, parameters)
-
-
-def test_declared_modifiers_are_reported(connections):
-    actual, expected = (run_simple_query(connection, "SELECT * FROM stored").columns for connection in connections)
-    assert actual == expected
 
 
 def test_binary_parameters_and_results(connections):
@@ -200,5 +226,8 @@ def test_unsupported_value_or_function_is_refused(cluster, connections):
         "SELECT format('%s', 1)",
         "SELECT 7 // 2",
         "SELECT date_trunc('century', now())",
+        "SELECT document FROM stored ORDER BY document",
+        "SELECT extract(year FROM day) FROM stored",
+        r"SELECT 'aa' ~ '(a)\1'",
     ):
         assert run_simple_query(connections[0], query).sqlstate == "0A000", query

@@ -69,6 +69,15 @@ Result<ExpressionPointer> BindContext::bind_parameter(int32_t number) {
   return make_expression({.kind = ExpressionKind::kParameter, .type = {type}, .index = index});
 }
 
+Status BindContext::check_parameter_types() const {
+  const auto untyped = std::ranges::find(plan_.parameter_types, TypeId::kUnknown);
+  if (untyped != plan_.parameter_types.end()) {
+    return make_error(ErrorCode::kIndeterminateDatatype, "could not determine data type of parameter ${}",
+                      untyped - plan_.parameter_types.begin() + 1);
+  }
+  return Ok{};
+}
+
 ExpressionPointer BindContext::bind_sequence(const Sequence& sequence) {
   const std::pair dependency(sequence.id, sequence.name);
   if (std::ranges::count(plan_.sequences, dependency) == 0) plan_.sequences.push_back(dependency);

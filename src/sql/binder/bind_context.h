@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sql/executor/plan.h"
+#include "sql/functions/function.h"
 #include "sql/parser/parse_nodes.h"
 
 namespace sidedb {
@@ -11,6 +12,7 @@ struct BindOptions {
   // Those that the client declared; kUnspecified ones are inferred. nullopt: parameters are not allowed.
   std::optional<std::span<const TypeId>> parameter_types;
   MapId newest_usable_index = MapId::get_maximum();
+  const FunctionRegistry* functions = &FunctionRegistry::get_instance();
 };
 
 // Fills a plan, which must outlive it, as must the catalog.
@@ -29,6 +31,8 @@ class BindContext {
   ExpressionPointer bind_column(TableReference& reference, size_t column_index);
   // A parameter whose type is not known yet has type kUnknown until it is coerced.
   Result<ExpressionPointer> bind_parameter(int32_t number);
+  // kIndeterminateDatatype if a parameter still has no type.
+  Status check_parameter_types() const;
   // The sequence's id as a bigint constant.
   ExpressionPointer bind_sequence(const Sequence& sequence);
   // Makes every execution report the errors of the constant parts of expression, which may be null. Call it with whole

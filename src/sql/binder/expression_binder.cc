@@ -46,6 +46,8 @@ Result<ExpressionPointer> bind_constant(const ParseNode& node) {
 
 }  // namespace
 
+bool is_system_column_name(std::string_view name) { return std::ranges::count(kSystemColumnNames, name) > 0; }
+
 ExpressionPointer make_builtin_call(std::string_view name, ExpressionList arguments) {
   return make_call(FunctionRegistry::get_instance().get_function(name), std::move(arguments));
 }
@@ -139,7 +141,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_column_reference(const PgQuery_
   if (std::ranges::count(references, name, &TableReference::name) > 0) {
     return make_unsupported_error("a whole-row reference");
   }
-  if (!references.empty() && std::ranges::count(kSystemColumnNames, name) > 0) {
+  if (!references.empty() && is_system_column_name(name)) {
     return make_unsupported_error(fmt::format("system column \"{}\"", name));
   }
   if (scope_.clause_name == "DEFAULT") return make_unsupported_error("a column reference in a DEFAULT expression");

@@ -16,6 +16,7 @@ struct Scope {
 class ExpressionBinder {
  public:
   ExpressionBinder(BindContext& context, Scope scope) : context_(context), scope_(std::move(scope)) {}
+  virtual ~ExpressionBinder() = default;
 
   // The result has type kUnknown for an untyped literal or parameter.
   Result<ExpressionPointer> bind_expression(const ParseNode& node);
@@ -23,11 +24,19 @@ class ExpressionBinder {
   Result<ExpressionPointer> bind_predicate(const ParseNode* node);
   // The tables of the scope that the qualifier of a column name or of * selects.
   Result<std::vector<TableReference*>> resolve_qualifier(const PgQuery__ColumnRef& column) const;
+  Result<ExpressionPointer> make_resolved_call(std::string_view name, ExpressionList arguments,
+                                               CallSyntax syntax = CallSyntax::kOperator);
 
- private:
-  Result<ExpressionPointer> bind_node(const ParseNode& node);
+ protected:
+  // The scan endpoint overrides it for columns, subqueries, aggregates and window functions.
+  virtual Result<ExpressionPointer> bind_node(const ParseNode& node);
   Result<ExpressionList> bind_expressions(ParseNodeList nodes);
   Result<ExpressionPointer> bind_condition(const ParseNode& node, std::string_view construct);
+  Result<ExpressionPointer> bind_distinctness(ExpressionList operands);
+  // Chooses the overload and coerces arguments to its parameter types.
+  Result<const Function*> resolve_call(std::string_view name, ExpressionList& arguments, CallSyntax syntax);
+
+ private:
   Result<ExpressionPointer> bind_column_reference(const PgQuery__ColumnRef& column);
   Result<ExpressionPointer> bind_cast(const PgQuery__TypeCast& cast);
   Result<ExpressionPointer> bind_logical_operator(const PgQuery__BoolExpr& expression);
@@ -45,20 +54,16 @@ class ExpressionBinder {
   Result<ExpressionPointer> bind_operator(const PgQuery__AExpr& expression);
   Result<ExpressionPointer> bind_in_list(std::string_view operator_name, ExpressionList operands);
   Result<ExpressionPointer> bind_between(PgQuery__AExprKind kind, const ExpressionList& operands);
-  Result<ExpressionPointer> bind_distinctness(ExpressionList operands);
   Result<ExpressionPointer> bind_nullif(ExpressionList operands);
   Result<ExpressionPointer> bind_function_call(const PgQuery__FuncCall& call);
   Result<ExpressionPointer> bind_aggregate_call(const PgQuery__FuncCall& call, std::string_view name);
   Result<ExpressionPointer> bind_sequence_argument(const ParseNode& node);
-  // Chooses the overload and coerces arguments to its parameter types.
-  Result<const Function*> resolve_call(std::string_view name, ExpressionList& arguments, CallSyntax syntax);
-  Result<ExpressionPointer> make_resolved_call(std::string_view name, ExpressionList arguments,
-                                               CallSyntax syntax = CallSyntax::kOperator);
 
   BindContext& context_;
   Scope scope_;
 };
 
+bool is_system_column_name(std::string_view name);
 // Calls a function that has one overload, with arguments of its types.
 ExpressionPointer make_builtin_call(std::string_view name, ExpressionList arguments);
 

@@ -20,7 +20,8 @@ bool is_null_literal(const ExpressionPointer& expression) {
 
 Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, ExpressionList& arguments,
                                                        CallSyntax syntax) {
-  SIDEDB_ASSIGN(const Function* function, resolve_overload(name, list_expression_types(arguments), syntax));
+  SIDEDB_ASSIGN(const Function* function,
+                resolve_overload(*context_.get_options().functions, name, list_expression_types(arguments), syntax));
   for (size_t i = 0; i < arguments.size(); ++i) {
     ExpressionPointer& argument = arguments[i];
     const TypeId type = function->get_parameter_type(i);

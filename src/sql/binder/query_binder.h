@@ -27,6 +27,11 @@ Result<std::vector<Target>> bind_target_list(BindContext& context, const Scope& 
 // Makes untyped targets text.
 Status resolve_target_types(BindContext& context, std::span<Target> targets);
 
+// The target that a key denotes by its position or its name, or null. GROUP BY prefers a column of the input.
+Result<Target*> find_key_target(std::span<Target> targets, const ParseNode& node, std::string_view clause_name,
+                                absl::FunctionRef<bool(std::string_view)> is_preferred_column);
+bool are_nulls_first(const PgQuery__SortBy& sort_by);
+
 // Computes targets into consecutive slots.
 BoundQuery project_targets(BindContext& context, PlanNodePointer input, std::vector<Target> targets);
 

@@ -71,34 +71,10 @@ class SelectBinder {
     return Ok{};
   }
 
-  // The target that a key denotes by its position or its name, or null. GROUP BY prefers a column of the table.
   Result<Target*> find_target(const ParseNode& node, std::string_view clause_name) {
-    if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {
-      if (node.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
-        return make_error(ErrorCode::kSyntaxError, "non-integer constant in {}", clause_name);
-      }
-      const int32_t position = node.a_const->ival->ival;
-      if (position >= 1 && position <= std::ssize(targets_)) return &targets_[position - 1];
-      return make_error(ErrorCode::kInvalidColumnReference, "{} position {} is not in select list", clause_name,
-                        position);
-    }
-    if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF || node.column_ref->n_fields != 1 ||
-        node.column_ref->fields[0]->node_case != PG_QUERY__NODE__NODE_STRING) {
-      return nullptr;
-    }
-    const std::string_view name = get_string(*node.column_ref->fields[0]);
-    if (clause_name == "GROUP BY" && reference_ != nullptr && reference_->table->find_column(name) != nullptr) {
-      return nullptr;
-    }
-    Target* match = nullptr;
-    for (Target& target : targets_) {
-      if (target.name != name) continue;
-      if (match != nullptr && !are_expressions_equal(*match->expression, *target.expression)) {
-        return make_error(ErrorCode::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause_name, name);
-      }
-      match = &target;
-    }
-    return match;
+    return find_key_target(targets_, node, clause_name, [&](std::string_view name) {
+      return clause_name == "GROUP BY" && reference_ != nullptr && reference_->table->find_column(name) != nullptr;
+    });
   }
 
   Status add_key(KeyClause& clause, const ParseNode& node, const Scope& scope) {
@@ -146,9 +122,7 @@ class SelectBinder {
     SIDEDB_TRY(add_key(ordering_, *sort_by.node, make_scope("ORDER BY", true)));
     SortKey& key = ordering_.keys.back();
     key.is_descending = sort_by.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
-    key.are_nulls_first = sort_by.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
-                              ? key.is_descending
-                              : sort_by.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
+    key.are_nulls_first = are_nulls_first(sort_by);
     return Ok{};
   }
 

@@ -100,11 +100,7 @@ Result<std::shared_ptr<const Plan>> plan_statement(const ParseNode& statement, c
   auto plan = std::make_shared<Plan>();
   BindContext context(catalog, options, *plan);
   SIDEDB_TRY(fill_plan(context, statement));
-  const auto untyped = std::ranges::find(plan->parameter_types, TypeId::kUnknown);
-  if (untyped != plan->parameter_types.end()) {
-    return make_error(ErrorCode::kIndeterminateDatatype, "could not determine data type of parameter ${}",
-                      untyped - plan->parameter_types.begin() + 1);
-  }
+  SIDEDB_TRY(context.check_parameter_types());
   return plan;
 }
 

@@ -34,8 +34,8 @@ LockTimeoutScope::~LockTimeoutScope() {
   if (has_expired_ && !session_.interruption) session_.engine.clear_interrupt();
 }
 
-TimeZone ExecutionContext::get_time_zone() const {
-  return session == nullptr ? TimeZone() : session->connection.get_settings().get_time_zone();
+const TextOptions& ExecutionContext::get_text_options() const {
+  return session == nullptr ? sessionless_text_options : session->connection.get_settings().get_text_options();
 }
 
 Status ExecutionContext::count_examined_rows(uint64_t row_count) {

@@ -62,15 +62,17 @@ struct RowFrame {
 
 // The state of one execution of a statement.
 struct ExecutionContext {
-  SessionState* session = nullptr;  // null only for immutable expressions
+  SessionState* session = nullptr;  // null only for expressions that need at most the text options
   std::span<const Value> parameters;
   int64_t statement_timestamp = 0;
   RowFrame frame;
   uint64_t examined_row_count = 0;
   uint64_t buffered_bytes = 0;
+  TextOptions sessionless_text_options;  // used if session is null
 
   EngineSession& get_engine() const { return session->engine; }
-  TimeZone get_time_zone() const;
+  const TextOptions& get_text_options() const;
+  TimeZone get_time_zone() const { return get_text_options().time_zone; }
   // Counts rows against Settings::statement_row_budget.
   Status count_examined_rows(uint64_t row_count);
   // Counts memory that is held until the statement ends against Settings::memory_bytes.

@@ -19,16 +19,6 @@ Result<Value> make_checked_integer(TypeId type, Int128 value) {
   return Value::make_integer(static_cast<int64_t>(value));
 }
 
-// Rounds value to type. An infinite or zero result is an error unless the operands explain it.
-Result<Value> make_checked_float(TypeId type, double value, bool is_infinity_valid, bool is_zero_valid) {
-  const double result = type == kReal ? static_cast<float>(value) : value;
-  if (std::isinf(result) && !is_infinity_valid) {
-    return Error{ErrorCode::kNumericValueOutOfRange, "value out of range: overflow"};
-  }
-  if (result == 0 && !is_zero_valid) return Error{ErrorCode::kNumericValueOutOfRange, "value out of range: underflow"};
-  return Value::make_float(result);
-}
-
 bool has_infinite_operand(const Value& left, const Value& right) {
   return std::isinf(left.get_float()) || std::isinf(right.get_float());
 }
@@ -153,6 +143,15 @@ void register_basic_operators(FunctionRegistry& registry, TypeId left, TypeId ri
 }
 
 }  // namespace
+
+Result<Value> make_checked_float(TypeId type, double value, bool is_infinity_valid, bool is_zero_valid) {
+  const double result = type == kReal ? static_cast<float>(value) : value;
+  if (std::isinf(result) && !is_infinity_valid) {
+    return Error{ErrorCode::kNumericValueOutOfRange, "value out of range: overflow"};
+  }
+  if (result == 0 && !is_zero_valid) return Error{ErrorCode::kNumericValueOutOfRange, "value out of range: underflow"};
+  return Value::make_float(result);
+}
 
 Result<Value> add_values(TypeId type, const Value& left, const Value& right) {
   if (is_integer_type(type)) return make_checked_integer(type, Int128{left.get_integer()} + right.get_integer());

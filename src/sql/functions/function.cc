@@ -19,6 +19,12 @@ const FunctionRegistry& FunctionRegistry::get_instance() {
   return instance;
 }
 
+void FunctionRegistry::add_function(Function function) {
+  std::deque<Function>& overloads = overloads_[function.name];
+  std::erase_if(overloads, [&](const Function& other) { return other.parameter_types == function.parameter_types; });
+  overloads.push_back(std::move(function));
+}
+
 const std::deque<Function>* FunctionRegistry::find_overloads(std::string_view name) const {
   const auto found = overloads_.find(name);
   return found == overloads_.end() ? nullptr : &found->second;

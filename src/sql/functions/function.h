@@ -64,7 +64,8 @@ class FunctionRegistry {
  public:
   static const FunctionRegistry& get_instance();
 
-  void add_function(Function function) { overloads_[function.name].push_back(std::move(function)); }
+  // Replaces an overload with the same parameter types.
+  void add_function(Function function);
   // Null for an unknown name.
   const std::deque<Function>* find_overloads(std::string_view name) const;
   // For a function that has one overload.
@@ -107,6 +108,10 @@ inline Result<Value> wrap_result(Result<Interval> result) {
   if (!result) return result.get_error();
   return Value::make_interval(*result);
 }
+
+// Rounds value to type, which is real or double precision. An infinite or zero result is an error unless the operands
+// explain it.
+Result<Value> make_checked_float(TypeId type, double value, bool is_infinity_valid, bool is_zero_valid);
 
 // The sum of two values of a number type or of interval.
 Result<Value> add_values(TypeId type, const Value& left, const Value& right);

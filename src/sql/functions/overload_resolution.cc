@@ -89,10 +89,10 @@ std::string format_signature(std::string_view name, std::span<const TypeId> type
 
 }  // namespace
 
-Result<const Function*> resolve_overload(std::string_view name, std::span<const TypeId> argument_types,
-                                         CallSyntax syntax) {
+Result<const Function*> resolve_overload(const FunctionRegistry& registry, std::string_view name,
+                                         std::span<const TypeId> argument_types, CallSyntax syntax) {
   const auto describe_call = [&] { return format_signature(name, argument_types, syntax); };
-  const std::deque<Function>* overloads = FunctionRegistry::get_instance().find_overloads(name);
+  const std::deque<Function>* overloads = registry.find_overloads(name);
   if (overloads == nullptr) return make_unsupported_error(describe_call());
   Candidates candidates;
   for (const Function& overload : *overloads) {

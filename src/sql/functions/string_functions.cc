@@ -57,7 +57,7 @@ Result<Value> concatenate_operands(const FunctionCall& call) {
 
 // Joins the text forms of the arguments from first_index on, skipping NULL.
 Result<Value> join_arguments(const FunctionCall& call, size_t first_index, std::string_view separator) {
-  const TextOptions& options = call.context.session->connection.get_settings().get_text_options();
+  const TextOptions& options = call.context.get_text_options();
   std::string result;
   std::string_view pending_separator;
   for (size_t i = first_index; i < call.arguments.size(); ++i) {

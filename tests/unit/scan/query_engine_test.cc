@@ -4,7 +4,6 @@
 #include <future>
 #include <random>
 
-#include "duckdb_adapter/query_translator.h"
 #include "pgwire/message_io.h"
 #include "types/key_encoding.h"
 #include "unit/storage/storage_fixture.h"
@@ -101,7 +100,7 @@ class QueryEngineTest : public StorageTest {
   }
 
   std::unique_ptr<Query> create_query(const std::string& sql) const {
-    return engine->create_query({translate_query(sql, **ParseTree::parse(sql))->sql, source});
+    return engine->create_query({*ParseTree::parse(sql), source});
   }
 
   // The first column of the result, sorted, fetched row_limit rows at a time.
@@ -234,11 +233,18 @@ TEST_F(QueryEngineTest, InterruptEndsTheWaitForBatches) {
   EXPECT_TRUE(rows.get().has_error(ErrorCode::kAdminShutdown));
 }
 
-// The translator refuses these first; the engine must not depend on that.
-TEST_F(QueryEngineTest, EngineRefusesUntranslatedStatements) {
-  for (const char* sql : {"CREATE VIEW items AS SELECT 1", "SET threads = 1", "EXPLAIN ANALYZE CREATE TABLE t (a int)",
-                          "SELECT 1; SELECT 2", "FROM query('SELECT 1')", "FROM duckdb_settings()"}) {
-    EXPECT_TRUE(engine->create_query({sql, source})->start({}, {}).has_error(ErrorCode::kFeatureNotSupported)) << sql;
+TEST_F(QueryEngineTest, ChecksNestedQueries) {
+  const auto describe_query = [&](const std::string& sql) { return create_query(sql)->describe({}); };
+  EXPECT_EQ(
+      describe_query("SELECT (SELECT 1 FROM items) FROM items a JOIN public.items USING (id)")->table_reference_count,
+      3);
+  for (const char* sql : {"CREATE VIEW items AS SELECT 1", "EXPLAIN ANALYZE DELETE FROM items",
+                          "SELECT 1 UNION (SELECT 1 FROM items FOR SHARE)"}) {
+    EXPECT_TRUE(describe_query(sql).has_error(ErrorCode::kReadOnlySqlTransaction)) << sql;
+  }
+  for (const char* sql : {"SELECT sum(id) OVER (ORDER BY getenv('X')) FROM items", "SELECT * FROM duckdb_settings()",
+                          "SELECT 1 WHERE EXISTS (TABLE pg_catalog.pg_class)"}) {
+    EXPECT_TRUE(describe_query(sql).has_error(ErrorCode::kFeatureNotSupported)) << sql;
   }
 }
 

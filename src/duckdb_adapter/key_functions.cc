@@ -1,0 +1,43 @@
+// The keys by which DuckDB compares, groups and sorts the types whose equal values can have different bytes.
+#include <duckdb/common/vector_operations/unary_executor.hpp>
+
+#include "duckdb_adapter/function_registry.h"
+#include "duckdb_adapter/jsonb_path.h"
+#include "types/utf8.h"
+
+namespace sidedb {
+namespace {
+
+using duckdb::LogicalType;
+using duckdb::string_t;
+
+template <std::string_view (*GetPrefix)(std::string_view)>
+void extract_prefixes(duckdb::DataChunk& input, duckdb::ExpressionState& /*state*/, duckdb::Vector& result) {
+  duckdb::UnaryExecutor::Execute<string_t, string_t>(input.data[0], result, input.size(), [](const string_t& string) {
+    const std::string_view prefix = GetPrefix(get_view(string));
+    return string_t(prefix.data(), prefix.size());
+  });
+  duckdb::StringVector::AddHeapReference(result, input.data[0]);
+}
+
+void compute_jsonb_keys(duckdb::DataChunk& input, duckdb::ExpressionState& /*state*/, duckdb::Vector& result) {
+  duckdb::UnaryExecutor::Execute<string_t, string_t>(
+      input.data[0], result, input.size(), [&](const string_t& document) {
+        return duckdb::StringVector::AddString(result, normalize_jsonb_numbers(get_view(document)));
+      });
+}
+
+}  // namespace
+
+void register_key_functions(duckdb::ExtensionLoader& loader) {
+  using duckdb::ScalarFunction;
+  const LogicalType text = LogicalType::VARCHAR;
+  loader.RegisterFunction(ScalarFunction(kNumericKeyFunction, {get_exact_numeric_type()}, LogicalType::BLOB,
+                                         extract_prefixes<get_numeric_key>));
+  loader.RegisterFunction(ScalarFunction(kIntervalKeyFunction, {get_interval_type()}, LogicalType::BLOB,
+                                         extract_prefixes<get_interval_key>));
+  loader.RegisterFunction(ScalarFunction(kTrimPaddingFunction, {text}, text, extract_prefixes<strip_trailing_spaces>));
+  loader.RegisterFunction(ScalarFunction(kJsonbKeyFunction, {text}, text, compute_jsonb_keys));
+}
+
+}  // namespace sidedb

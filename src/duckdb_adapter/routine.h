@@ -1,0 +1,17 @@
+// An operation that DuckDB lacks or defines differently. The primary's evaluator computes it row by row.
+#pragma once
+
+#include <duckdb/common/types.hpp>
+
+#include "sql/expression/expression.h"
+
+namespace sidedb {
+
+struct Routine {
+  ExpressionPointer expression;  // slot i is argument i
+  std::vector<duckdb::LogicalType> argument_types;
+  duckdb::LogicalType result_type;
+  bool can_fail = true;  // if so, DuckDB evaluates it only for the rows that reach it
+};
+
+}  // namespace sidedb

@@ -1,0 +1,212 @@
+// Aggregates of floating-point numbers and intervals. For the same input order they round and overflow as in
+// PostgreSQL, which accumulates deviations by the algorithm of Youngs and Cramer.
+#include <cmath>
+#include <duckdb/function/aggregate_function.hpp>
+
+#include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/function_registry.h"
+#include "sql/functions/function.h"
+
+namespace sidedb {
+namespace {
+
+using duckdb::AggregateFunction;
+using duckdb::LogicalType;
+
+template <typename T>
+T add_floats(T left, T right) {
+  const T sum = left + right;
+  if (std::isinf(sum))
+    get_or_throw(make_checked_float(TypeId::kDouble, sum, std::isinf(left) || std::isinf(right), true));
+  return sum;
+}
+
+template <typename T>
+struct FloatSum {
+  int64_t count = 0;
+  T sum = -0.0;  // the identity of addition
+
+  void add_row(T value) { add_state({1, value}); }
+  void add_state(const FloatSum& other) {
+    count += other.count;
+    sum = add_floats(sum, other.sum);
+  }
+  Value compute_sum() const { return Value::make_float(sum); }
+};
+
+struct IntervalSum {
+  int64_t count = 0;
+  Interval sum;
+
+  void add_row(const duckdb::string_t& value) { add_state({1, decode_interval(get_view(value))}); }
+  void add_state(const IntervalSum& other) {
+    count += other.count;
+    sum = get_or_throw(add_intervals(sum, other.sum));
+  }
+  Value compute_sum() const { return Value::make_interval(sum); }
+};
+
+// Adds term to a sum of products of deviations, which is NaN once an input is not finite.
+void add_deviation(double& sum, double term, bool are_inputs_finite) {
+  sum = are_inputs_finite ? sum + term : NAN;
+  if (std::isinf(sum)) get_or_throw(make_checked_float(TypeId::kDouble, sum, false, true));
+}
+
+struct Moments {
+  double count = 0;
+  double sum = 0;
+  double squares = 0;  // of the deviations from the mean
+
+  // Adds value to count and sum. Returns its deviation from the new mean, times count.
+  double add_to_sum(double value) {
+    sum = add_floats(sum, value);
+    return value * ++count - sum;
+  }
+  void add_row(double value) {
+    const double deviation = add_to_sum(value);
+    add_deviation(squares, count > 1 ? deviation * deviation / (count * (count - 1)) : 0, std::isfinite(sum));
+  }
+  // Both counts are positive, here and in add_state().
+  double subtract_mean(const Moments& other) const { return sum / count - other.sum / other.count; }
+  void add_state(const Moments& other) {
+    const double difference = subtract_mean(other);
+    const double term = count * other.count * difference * difference / (count + other.count);
+    count += other.count;
+    sum = add_floats(sum, other.sum);
+    squares += other.squares;
+    add_deviation(squares, term, std::isfinite(sum));
+  }
+
+  Value compute_average() const { return Value::make_float(sum / count); }
+  template <bool kIsSample, bool kTakesRoot>
+  Value compute_variance() const {
+    if (kIsSample && count == 1) return {};
+    const double variance = squares / (kIsSample ? count - 1 : count);
+    return Value::make_float(kTakesRoot ? std::sqrt(variance) : variance);
+  }
+};
+
+struct JointMoments {
+  double count = 0;
+  Moments x;
+  Moments y;
+  double products = 0;  // of the deviations from the means
+
+  void add_row(double y_value, double x_value) {
+    const double x_deviation = x.add_to_sum(x_value);
+    const double y_deviation = y.add_to_sum(y_value);
+    const double weight = ++count > 1 ? 1 / (count * (count - 1)) : 0;
+    add_deviation(x.squares, x_deviation * x_deviation * weight, std::isfinite(x.sum));
+    add_deviation(y.squares, y_deviation * y_deviation * weight, std::isfinite(y.sum));
+    add_deviation(products, x_deviation * y_deviation * weight, std::isfinite(x.sum) && std::isfinite(y.sum));
+  }
+  void add_state(const JointMoments& other) {
+    const double term =
+        count * other.count * x.subtract_mean(other.x) * y.subtract_mean(other.y) / (count + other.count);
+    count += other.count;
+    x.add_state(other.x);
+    y.add_state(other.y);
+    products += other.products;
+    add_deviation(products, term, std::isfinite(x.sum) && std::isfinite(y.sum));
+  }
+
+  template <bool kIsSample>
+  Value compute_covariance() const {
+    return kIsSample && count == 1 ? Value() : Value::make_float(products / (kIsSample ? count - 1 : count));
+  }
+  Value compute_correlation() const {
+    if (x.squares == 0 || y.squares == 0) return {};
+    return Value::make_float(products / std::sqrt(x.squares * y.squares));
+  }
+  Value compute_slope() const { return x.squares == 0 ? Value() : Value::make_float(products / x.squares); }
+  Value compute_intercept() const {
+    return x.squares == 0 ? Value() : Value::make_float((y.sum - x.sum * products / x.squares) / count);
+  }
+};
+
+template <typename State, typename... Inputs, size_t... kIndexes>
+void add_rows(duckdb::Vector inputs[], duckdb::Vector& states, size_t row_count,
+              std::index_sequence<kIndexes...> /*indexes*/) {
+  duckdb::UnifiedVectorFormat state_format;
+  states.ToUnifiedFormat(row_count, state_format);
+  std::array<duckdb::UnifiedVectorFormat, sizeof...(Inputs)> formats;
+  (inputs[kIndexes].ToUnifiedFormat(row_count, formats[kIndexes]), ...);
+  for (size_t row = 0; row < row_count; ++row) {
+    if (!(formats[kIndexes].validity.RowIsValid(formats[kIndexes].sel->get_index(row)) && ...)) continue;
+    State& state = *reinterpret_cast<State* const*>(state_format.data)[state_format.sel->get_index(row)];
+    state.add_row(reinterpret_cast<const Inputs*>(formats[kIndexes].data)[formats[kIndexes].sel->get_index(row)]...);
+  }
+}
+
+template <typename State>
+void combine_states(duckdb::Vector& sources, duckdb::Vector& targets, duckdb::AggregateInputData& /*data*/,
+                    duckdb::idx_t state_count) {
+  for (size_t i = 0; i < state_count; ++i) {
+    const State& source = *duckdb::FlatVector::GetData<State*>(sources)[i];
+    State& target = *duckdb::FlatVector::GetData<State*>(targets)[i];
+    if (target.count == 0) {
+      target = source;
+    } else if (source.count != 0) {
+      target.add_state(source);
+    }
+  }
+}
+
+template <typename State, Value (State::*kCompute)() const>
+void finalize_states(duckdb::Vector& states, duckdb::AggregateInputData& /*data*/, duckdb::Vector& result,
+                     duckdb::idx_t state_count, duckdb::idx_t offset) {
+  const bool is_constant = states.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR;
+  result.SetVectorType(duckdb::VectorType::FLAT_VECTOR);
+  for (size_t i = 0; i < (is_constant ? 1 : state_count); ++i) {
+    const State& state = *reinterpret_cast<const State* const*>(states.GetData())[i];
+    write_value(result, is_constant ? 0 : offset + i, state.count == 0 ? Value() : (state.*kCompute)());
+  }
+  if (is_constant) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
+}
+
+// The arguments and the result have type.
+template <typename State, Value (State::*kCompute)() const, typename... Inputs>
+AggregateFunction make_aggregate(std::string_view name, const LogicalType& type = LogicalType::DOUBLE) {
+  return AggregateFunction(
+      fmt::format("{}{}", kFunctionPrefix, name), duckdb::vector<LogicalType>(sizeof...(Inputs), type), type,
+      AggregateFunction::StateSize<State>,
+      [](const AggregateFunction&, duckdb::data_ptr_t state) { new (state) State(); },
+      [](duckdb::Vector inputs[], duckdb::AggregateInputData&, duckdb::idx_t, duckdb::Vector& states,
+         duckdb::idx_t row_count) {
+        add_rows<State, Inputs...>(inputs, states, row_count, std::index_sequence_for<Inputs...>());
+      },
+      combine_states<State>, finalize_states<State, kCompute>, duckdb::FunctionNullHandling::DEFAULT_NULL_HANDLING);
+}
+
+template <Value (Moments::*kCompute)() const>
+void register_unary_aggregate(duckdb::ExtensionLoader& loader, std::string_view name) {
+  loader.RegisterFunction(make_aggregate<Moments, kCompute, double>(name));
+}
+
+template <Value (JointMoments::*kCompute)() const>
+void register_binary_aggregate(duckdb::ExtensionLoader& loader, std::string_view name) {
+  loader.RegisterFunction(make_aggregate<JointMoments, kCompute, double, double>(name));
+}
+
+}  // namespace
+
+void register_statistical_aggregates(duckdb::ExtensionLoader& loader) {
+  duckdb::AggregateFunctionSet sums(fmt::format("{}sum", kFunctionPrefix));
+  sums.AddFunction(make_aggregate<FloatSum<float>, &FloatSum<float>::compute_sum, float>("sum", LogicalType::FLOAT));
+  sums.AddFunction(make_aggregate<FloatSum<double>, &FloatSum<double>::compute_sum, double>("sum"));
+  sums.AddFunction(
+      make_aggregate<IntervalSum, &IntervalSum::compute_sum, duckdb::string_t>("sum", get_interval_type()));
+  loader.RegisterFunction(std::move(sums));
+  register_unary_aggregate<&Moments::compute_average>(loader, "avg");
+  register_unary_aggregate<&Moments::compute_variance<false, false>>(loader, "var_pop");
+  register_unary_aggregate<&Moments::compute_variance<true, false>>(loader, "var_samp");
+  register_unary_aggregate<&Moments::compute_variance<false, true>>(loader, "stddev_pop");
+  register_unary_aggregate<&Moments::compute_variance<true, true>>(loader, "stddev_samp");
+  register_binary_aggregate<&JointMoments::compute_covariance<false>>(loader, "covar_pop");
+  register_binary_aggregate<&JointMoments::compute_covariance<true>>(loader, "covar_samp");
+  register_binary_aggregate<&JointMoments::compute_correlation>(loader, "corr");
+  register_binary_aggregate<&JointMoments::compute_slope>(loader, "regr_slope");
+  register_binary_aggregate<&JointMoments::compute_intercept>(loader, "regr_intercept");
+}
+
+}  // namespace sidedb

@@ -1,0 +1,272 @@
+#include "duckdb_adapter/translation/expression_writer.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/args.h>
+
+#include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/function_registry.h"
+#include "sql/expression/evaluator.h"
+#include "sql/functions/function.h"
+
+namespace sidedb {
+namespace {
+
+using enum TypeId;
+
+// Some constructs repeat their operands, so nesting them grows the text exponentially.
+constexpr size_t kMaximumFragmentBytes = size_t{16} << 20;
+// The functions whose errors queries avoid with a preceding condition, as in x <> 0 AND y / x > 1.
+constexpr std::string_view kPartialFunctions[] = {"/", "%", "mod", "sqrt", "ln", "log", "log10"};
+// Filters with these can be evaluated in the table scan, on dictionaries.
+constexpr std::string_view kTotalFunctions[] = {"lower", "upper",  "length",   "char_length", "left",
+                                                "right", "strpos", "position", "starts_with", "btrim",
+                                                "ltrim", "rtrim",  "->",       "->>"};
+
+VectorType choose_constant_type(TypeId id, const Value& value) {
+  if (id != kNumeric || value.is_null() || value.get_numeric().is_nan()) return {id};
+  const int32_t scale = value.get_numeric().get_scale();
+  const int32_t precision = std::max(std::max(value.get_numeric().get_significant_digits().exponent, 0) + scale, 1);
+  return precision <= kMaximumShortDecimalPrecision ? VectorType{id, precision, scale} : VectorType{id};
+}
+
+bool needs_guard(const ExpressionPointer& expression) {
+  const ExpressionList& arguments = expression->arguments;
+  const bool is_partial =
+      expression->kind == ExpressionKind::kCast
+          ? is_string_type(arguments[0]->type.id) && !is_string_type(expression->type.id)
+          : expression->function != nullptr && std::ranges::count(kPartialFunctions, expression->function->name) != 0;
+  return (is_partial && arguments.back()->reads_slots) || std::ranges::any_of(arguments, needs_guard);
+}
+
+bool can_fail(const Expression& expression) {
+  if (expression.kind != ExpressionKind::kCall) return true;
+  if (expression.function->name.find("~~") == std::string_view::npos)
+    return std::ranges::count(kTotalFunctions, expression.function->name) == 0;
+  const Expression& pattern = *expression.arguments[1];
+  return pattern.kind != ExpressionKind::kConstant || pattern.constant.get_string().ends_with('\\');
+}
+
+std::string write_equality_key(const Fragment& fragment) {
+  const TypeId id = fragment.type.id;
+  if (id == kNumeric && !fragment.type.is_decimal()) return fmt::format("{}({})", kNumericKeyFunction, fragment.sql);
+  if (id == kInterval) return fmt::format("{}({})", kIntervalKeyFunction, fragment.sql);
+  if (id == kChar) return fmt::format("{}({})", kTrimPaddingFunction, fragment.sql);
+  if (id == kJsonb) return fmt::format("{}({})", kJsonbKeyFunction, fragment.sql);
+  return fragment.sql;
+}
+
+}  // namespace
+
+VectorType VectorType::convert_from(SqlType type) {
+  if (is_scaled_numeric(type)) return {type.id, get_numeric_precision(type), get_numeric_scale(type)};
+  return {type.id, type.id == kChar && type.modifier >= 0 ? get_string_length(type) : 0};
+}
+
+duckdb::LogicalType VectorType::get_logical_type() const {
+  return is_decimal() ? duckdb::LogicalType::DECIMAL(precision, scale) : sidedb::get_logical_type({id});
+}
+
+Fragment write_native_cast(std::string_view sql, VectorType type) {
+  return {fmt::format("CAST({} AS {})", sql, type.get_logical_type().ToString()), type};
+}
+
+bool needs_grouping_key(VectorType type) {
+  return type.precision == 0 && (type.id == kNumeric || type.id == kInterval || type.id == kChar || type.id == kJsonb);
+}
+
+std::string write_grouping_key(const Fragment& fragment) {
+  return needs_grouping_key(fragment.type) ? write_equality_key(fragment) : fragment.sql;
+}
+
+std::string write_partition_key(const Fragment& fragment) {
+  // DuckDB restores a sorted column from its key, in which -0 is 0. The sum is another expression than the column.
+  return is_float_type(fragment.type.id) ? fmt::format("({} + 0)", fragment.sql) : write_grouping_key(fragment);
+}
+
+std::string write_sort_key(const Fragment& fragment) {
+  if (fragment.type.id == kJsonb) throw_unsupported_error("ordering by jsonb in a scan");
+  return fragment.type.id == kChar ? write_equality_key(fragment) : write_partition_key(fragment);
+}
+
+std::string join_fragments(std::span<const Fragment> fragments) {
+  return absl::StrJoin(fragments, ", ", [](std::string* output, const Fragment& fragment) { *output += fragment.sql; });
+}
+
+std::optional<Value> evaluate_constant(const Expression& expression, std::string_view description) {
+  if (expression.reads_slots || expression.volatility != Volatility::kImmutable) {
+    throw_unsupported_error(fmt::format("{} that is not a constant", description));
+  }
+  if (expression.reads_parameters) return std::nullopt;
+  ExecutionContext context;
+  return get_or_throw(evaluate_synchronously(expression, context));
+}
+
+size_t ExpressionWriter::add_slot(SlotDefinition definition) {
+  const auto are_equal = [](const auto& left, const auto& right) {
+    return left->type == right->type && are_expressions_equal(*left, *right);
+  };
+  for (auto [entry, end] = slots_by_text_.equal_range(definition.fragment.sql); entry != end; ++entry) {
+    if (std::ranges::equal(slots_[entry->second].arguments, definition.arguments, are_equal)) return entry->second;
+  }
+  const SlotDefinition& added = slots_.emplace_back(std::move(definition));
+  if (added.kind != SlotKind::kColumn) slots_by_text_.emplace(added.fragment.sql, slots_.size() - 1);
+  return slots_.size() - 1;
+}
+
+Fragment ExpressionWriter::write_expression(const Expression& expression) {
+  Fragment fragment = write_node(expression);
+  if (fragment.sql.size() > kMaximumFragmentBytes) {
+    throw_error(make_error(ErrorCode::kStatementTooComplex, "a translated expression exceeds the limit of {} bytes",
+                           kMaximumFragmentBytes));
+  }
+  return fragment;
+}
+
+std::string ExpressionWriter::write_predicate(const ExpressionPointer& predicate) {
+  std::vector<std::string> conjuncts;
+  for (const ExpressionPointer& conjunct : split_conjuncts(predicate)) {
+    const SlotDefinition* slot = conjunct->kind == ExpressionKind::kSlot ? &slots_[conjunct->index] : nullptr;
+    const bool has_cheaper_form = slot != nullptr && !slot->predicate_sql.empty();
+    conjuncts.push_back((has_cheaper_form ? write_slot(*slot, slot->predicate_sql) : write_expression(*conjunct)).sql);
+  }
+  return conjuncts.empty() ? "true" : absl::StrJoin(conjuncts, " AND ");
+}
+
+Fragment ExpressionWriter::write_constant(VectorType type, const Value& value) {
+  const bool is_integer = !value.is_null() && (is_integer_type(type.id) || type.id == kBoolean);
+  // DuckDB's optimizer folds a routine without inputs.
+  Fragment fragment = is_integer ? write_native_cast(std::to_string(value.get_integer()), type)
+                                 : add_routine(make_constant({type.id}, value), {}, type, false);
+  fragment.is_null = value.is_null();
+  return fragment;
+}
+
+Fragment ExpressionWriter::convert_fragment(Fragment fragment, VectorType target) {
+  if (fragment.type.get_logical_type() == target.get_logical_type())
+    return {std::move(fragment.sql), target, fragment.is_null};
+  if (fragment.is_null) return write_constant(target, Value());
+  if (target.id != kNumeric || target.is_decimal()) return write_native_cast(fragment.sql, target);
+  return add_routine(make_slot_reference({kNumeric}, 0), {&fragment, 1}, target, false);
+}
+
+VectorType ExpressionWriter::unify_fragments(std::span<Fragment> fragments, ScaleUse scale_use) {
+  const auto first_value = std::ranges::find(fragments, false, &Fragment::is_null);
+  VectorType common = (first_value == fragments.end() ? fragments.front() : *first_value).type;
+  for (const Fragment& fragment : fragments) {
+    const VectorType type = fragment.type;
+    if (fragment.is_null || type == common) continue;
+    const int32_t scale = std::max(type.scale, common.scale);
+    const int32_t precision = std::max(type.precision - type.scale, common.precision - common.scale) + scale;
+    const bool is_decimal = type.is_decimal() && common.is_decimal() && precision <= kMaximumDecimalPrecision &&
+                            (scale_use == ScaleUse::kIgnored || type.scale == common.scale);
+    common = is_decimal ? VectorType{kNumeric, precision, scale} : VectorType{type.id == kDouble ? kDouble : common.id};
+  }
+  for (Fragment& fragment : fragments) fragment = convert_fragment(std::move(fragment), common);
+  return common;
+}
+
+std::vector<std::string> ExpressionWriter::write_comparison_keys(std::vector<Fragment> operands) {
+  unify_fragments(operands, ScaleUse::kIgnored);
+  std::vector<std::string> keys;
+  std::ranges::transform(operands, std::back_inserter(keys), write_equality_key);
+  return keys;
+}
+
+std::vector<Fragment> ExpressionWriter::write_arguments(const ExpressionList& arguments) {
+  std::vector<Fragment> fragments;
+  for (const ExpressionPointer& argument : arguments) fragments.push_back(write_expression(*argument));
+  return fragments;
+}
+
+Fragment ExpressionWriter::write_slot(const SlotDefinition& definition, std::string_view format) {
+  if (definition.arguments.empty()) return {std::string(format), definition.fragment.type};
+  fmt::dynamic_format_arg_store<fmt::format_context> arguments;
+  for (const Fragment& argument : write_arguments(definition.arguments)) arguments.push_back(argument.sql);
+  return {fmt::vformat(format, arguments), definition.fragment.type};
+}
+
+Fragment ExpressionWriter::write_node(const Expression& expression) {
+  const TypeId type = expression.type.id;
+  switch (expression.kind) {
+    case ExpressionKind::kConstant:
+    case ExpressionKind::kParameter:  // the statement is only being described
+      return write_constant(choose_constant_type(type, expression.constant), expression.constant);
+    case ExpressionKind::kSlot: {
+      Fragment fragment = write_slot(slots_[expression.index], slots_[expression.index].fragment.sql);
+      // The binder widens an integer slot without a cast.
+      return is_integer_type(type) ? convert_fragment(std::move(fragment), {type}) : fragment;
+    }
+    case ExpressionKind::kCast:
+      return write_cast(expression);
+    case ExpressionKind::kCall:
+      return write_call(expression);
+    case ExpressionKind::kAnd:
+    case ExpressionKind::kOr:
+      return write_logical_operator(expression);
+    case ExpressionKind::kCoalesce: {
+      std::vector<Fragment> arguments = write_arguments(expression.arguments);
+      const VectorType common = unify_fragments(arguments, ScaleUse::kPreserved);
+      return {fmt::format("COALESCE({})", join_fragments(arguments)), common};
+    }
+    case ExpressionKind::kCase:
+      return write_case(expression);
+    case ExpressionKind::kIn: {
+      const std::vector<std::string> keys = write_comparison_keys(write_arguments(expression.arguments));
+      return {fmt::format("({} IN ({}))", keys[0], absl::StrJoin(keys.begin() + 1, keys.end(), ", ")), {kBoolean}};
+    }
+    default:
+      throw_unsupported_error("a volatile operand of CASE or NULLIF in a scan");
+  }
+}
+
+// DuckDB evaluates every operand, unless a CASE prevents it.
+Fragment ExpressionWriter::write_logical_operator(const Expression& expression) {
+  const bool is_conjunction = expression.kind == ExpressionKind::kAnd;
+  const bool is_guarded = expression.volatility != Volatility::kVolatile &&
+                          std::ranges::any_of(std::span(expression.arguments).subspan(1), needs_guard);
+  std::vector<std::string> operands;
+  std::string guards;
+  for (Fragment& operand : write_arguments(expression.arguments)) {
+    if (is_guarded)
+      guards += fmt::format("WHEN {}{} THEN {} ", is_conjunction ? "NOT " : "", operand.sql, !is_conjunction);
+    operands.push_back(std::move(operand.sql));
+  }
+  const std::string sql = absl::StrJoin(operands, is_conjunction ? " AND " : " OR ");
+  return {is_guarded ? fmt::format("CASE {}ELSE {} END", guards, sql) : fmt::format("({})", sql), {kBoolean}};
+}
+
+Fragment ExpressionWriter::write_case(const Expression& expression) {
+  const ExpressionList& arguments = expression.arguments;
+  std::vector<Fragment> results;
+  for (size_t i = 1; i < arguments.size(); i += 2) results.push_back(write_expression(*arguments[i]));
+  results.push_back(write_expression(*arguments.back()));
+  const VectorType type = unify_fragments(results, ScaleUse::kPreserved);
+  std::string branches;
+  for (size_t i = 0; i + 1 < results.size(); ++i) {
+    branches += fmt::format("WHEN {} THEN {} ", write_expression(*arguments[2 * i]).sql, results[i].sql);
+  }
+  return {fmt::format("CASE {}ELSE {} END", branches, results.back().sql), type};
+}
+
+Fragment ExpressionWriter::add_routine(ExpressionPointer expression, std::span<const Fragment> inputs, VectorType type,
+                                       bool can_fail) {
+  Routine& routine = routines_.emplace_back(Routine{std::move(expression), {}, type.get_logical_type(), can_fail});
+  for (const Fragment& input : inputs) routine.argument_types.push_back(input.type.get_logical_type());
+  return {fmt::format("{}({}{}{})", kRoutineFunction, routines_.size() - 1, inputs.empty() ? "" : ", ",
+                      join_fragments(inputs)),
+          type};
+}
+
+Fragment ExpressionWriter::write_routine(const Expression& expression, std::span<const Fragment> arguments,
+                                         VectorType type) {
+  Expression node = expression;
+  std::vector<Fragment> inputs;
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    if (node.arguments[i]->kind == ExpressionKind::kConstant) continue;
+    node.arguments[i] = make_slot_reference(node.arguments[i]->type, inputs.size());
+    inputs.push_back(arguments[i]);
+  }
+  return add_routine(std::make_shared<Expression>(std::move(node)), inputs, type, can_fail(expression));
+}
+
+}  // namespace sidedb

@@ -1,0 +1,187 @@
+#include "duckdb_adapter/translation/grouping.h"
+
+#include <absl/strings/str_join.h>
+
+#include "duckdb_adapter/errors.h"
+
+namespace sidedb {
+namespace {
+
+// PostgreSQL's limit.
+constexpr size_t kMaximumGroupingSetCount = 4096;
+
+void check_set_count(size_t set_count) {
+  if (set_count <= kMaximumGroupingSetCount) return;
+  throw_error(make_error(ErrorCode::kStatementTooComplex, "too many grouping sets present (maximum {})",
+                         kMaximumGroupingSetCount));
+}
+
+// The union of each left set with each right set.
+std::vector<std::set<size_t>> multiply_sets(const std::vector<std::set<size_t>>& left,
+                                            const std::vector<std::set<size_t>>& right) {
+  check_set_count(left.size() * right.size());
+  std::vector<std::set<size_t>> unions;
+  for (const std::set<size_t>& left_set : left) {
+    for (const std::set<size_t>& right_set : right)
+      unions.emplace_back(left_set).insert(right_set.begin(), right_set.end());
+  }
+  return unions;
+}
+
+}  // namespace
+
+void Grouping::bind_keys(const PgQuery__SelectStmt& select, KeyBinder bind_key) {
+  for (const ParseNode* node : SIDEDB_NODE_LIST(select, group_clause))
+    sets_ = multiply_sets(sets_, expand_item(*node, bind_key));
+  if (select.group_distinct != 0) {
+    std::ranges::sort(sets_);
+    sets_.erase(std::unique(sets_.begin(), sets_.end()), sets_.end());
+  }
+  for (size_t key = 0; key < keys_.size(); ++key) {
+    const auto has_same_text = [&](const Key& other) {
+      return write_grouping_key(other.value) == write_grouping_key(keys_[key].value);
+    };
+    if (!is_in_every_set(key) &&
+        (!keys_[key].expression->reads_slots || std::ranges::count_if(keys_, has_same_text) > 1)) {
+      throw_unsupported_error("a constant, or a key and a cast of it, in grouping sets");
+    }
+  }
+}
+
+std::vector<Grouping::KeySet> Grouping::expand_item(const ParseNode& node, KeyBinder bind_key) {
+  std::vector<KeySet> sets(1);
+  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR &&
+      node.row_expr->row_format == PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST) {
+    for (const ParseNode* item : SIDEDB_NODE_LIST(*node.row_expr, args))
+      sets = multiply_sets(sets, expand_item(*item, bind_key));
+    return sets;
+  }
+  if (node.node_case != PG_QUERY__NODE__NODE_GROUPING_SET) return {{add_key(bind_key(node))}};
+  const PgQuery__GroupingSetKind kind = node.grouping_set->kind;
+  if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_SETS) sets.clear();
+  for (const ParseNode* item : SIDEDB_NODE_LIST(*node.grouping_set, content)) {
+    std::vector<KeySet> added_sets = expand_item(*item, bind_key);
+    if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_ROLLUP) added_sets = multiply_sets({sets.back()}, added_sets);
+    if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_CUBE) added_sets = multiply_sets(sets, added_sets);
+    sets.insert(sets.end(), added_sets.begin(), added_sets.end());
+    check_set_count(sets.size());
+  }
+  return sets;
+}
+
+size_t Grouping::add_key(ExpressionPointer expression) {
+  if (const std::optional<size_t> key = find_key(*expression)) return *key;
+  ExpressionWriter& writer = context_.writer;
+  const bool is_column =
+      expression->kind == ExpressionKind::kSlot && writer.get_slot(expression->index).kind == SlotKind::kColumn;
+  // A column keeps its name and type, because the text of correlated subqueries already refers to it.
+  const Fragment value = is_column ? writer.get_slot(expression->index).fragment : writer.write_expression(*expression);
+  if (expression->volatility == Volatility::kVolatile && needs_grouping_key(value.type))
+    throw_unsupported_error("grouping by this volatile expression");
+  keys_.push_back(
+      {expression, value, is_column ? expression : context_.add_column("key", expression->type, value.type)});
+  return keys_.size() - 1;
+}
+
+std::optional<size_t> Grouping::find_key(const Expression& expression) const {
+  const auto key = std::ranges::find_if(
+      keys_, [&](const Key& other) { return are_expressions_equal(*other.expression, expression); });
+  return key == keys_.end() ? std::nullopt : std::optional<size_t>(key - keys_.begin());
+}
+
+bool Grouping::is_in_every_set(size_t key) const {
+  return std::ranges::all_of(sets_, [&](const KeySet& set) { return set.contains(key); });
+}
+
+ExpressionPointer Grouping::substitute_keys(const ExpressionPointer& expression) {
+  if (!expression || (!expression->reads_slots && expression->volatility != Volatility::kVolatile)) return expression;
+  if (const std::optional<size_t> key = find_key(*expression))
+    return make_slot_reference(expression->type, keys_[*key].column->index);
+  if (expression->kind == ExpressionKind::kSlot) return substitute_slot(expression);
+  Expression node = *expression;
+  for (ExpressionPointer& argument : node.arguments) argument = substitute_keys(argument);
+  return make_expression(std::move(node));
+}
+
+ExpressionPointer Grouping::substitute_slot(const ExpressionPointer& reference) {
+  const size_t slot = reference->index;
+  ExpressionWriter& writer = context_.writer;
+  SlotDefinition definition = writer.get_slot(slot);
+  if (definition.kind == SlotKind::kColumn) {
+    if (slot >= first_slot_) add_dependent_column(slot);
+    return reference;
+  }
+  if (definition.kind == SlotKind::kSubquery || definition.kind == SlotKind::kWindow) {
+    for (ExpressionPointer& argument : definition.arguments) argument = substitute_keys(argument);
+    for (const ExpressionPointer& column : definition.correlated_columns) substitute_keys(column);
+    return make_slot_reference(reference->type, writer.add_slot(std::move(definition)));
+  }
+  if (!substituted_slots_.contains(slot)) {
+    const VectorType type = definition.fragment.type;
+    aggregates_.push_back(definition.kind == SlotKind::kGrouping
+                              ? write_grouping_function(definition.arguments)
+                              : writer.write_expression(*make_slot_reference({type.id}, slot)));
+    aggregate_columns_.push_back({"", context_.add_column("aggregate", {type.id}, type)});
+    substituted_slots_[slot] = aggregate_columns_.back().expression->index;
+  }
+  return make_slot_reference(reference->type, substituted_slots_[slot]);
+}
+
+// A table's other columns have one value per primary key, so they can be keys too.
+void Grouping::add_dependent_column(size_t slot) {
+  const SlotDefinition& column = context_.writer.get_slot(slot);
+  const auto is_grouped = [&](size_t key_slot) {
+    const std::optional<size_t> key = find_key(*make_slot_reference({}, key_slot));
+    return key && is_in_every_set(*key);
+  };
+  if (!column.primary_key_slots.empty() && std::ranges::all_of(column.primary_key_slots, is_grouped)) {
+    const size_t key = add_key(make_slot_reference({column.fragment.type.id}, slot));
+    for (KeySet& set : sets_) set.insert(key);
+    return;
+  }
+  // Two texts of a subquery have different slots, and so do not compare as equal.
+  if (std::ranges::any_of(
+          keys_, [&](const Key& key) { return context_.contains_slot(*key.expression, SlotKind::kSubquery); })) {
+    throw_unsupported_error("an ungrouped column beside a subquery in GROUP BY");
+  }
+  const std::string& name = column.fragment.sql;
+  throw_error(make_error(ErrorCode::kGroupingError,
+                         "column {}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                         name.substr(0, name.rfind('#'))));
+}
+
+Fragment Grouping::write_grouping_function(const ExpressionList& arguments) const {
+  std::vector<std::string> keys;
+  for (const ExpressionPointer& argument : arguments) {
+    const std::optional<size_t> key = find_key(*argument);
+    if (!key) throw_error({ErrorCode::kGroupingError, "arguments to GROUPING must be grouping expressions"});
+    keys.push_back(write_grouping_key(keys_[*key].value));
+  }
+  return write_native_cast(fmt::format("GROUPING({})", absl::StrJoin(keys, ", ")), {TypeId::kInteger});
+}
+
+std::string Grouping::write_relation(std::string_view input) {
+  std::vector<Target> columns;
+  std::vector<Fragment> values;
+  for (size_t key = 0; key < keys_.size(); ++key) {
+    columns.push_back({"", keys_[key].column});
+    Fragment& value = values.emplace_back(keys_[key].value);
+    if (!needs_grouping_key(value.type)) continue;
+    const std::string member = fmt::format("first({})", value.sql);
+    value.sql = is_in_every_set(key)
+                    ? member
+                    : fmt::format("CASE WHEN GROUPING({}) = 0 THEN {} END", write_grouping_key(value), member);
+  }
+  columns.insert(columns.end(), aggregate_columns_.begin(), aggregate_columns_.end());
+  values.insert(values.end(), aggregates_.begin(), aggregates_.end());
+  const auto append_key = [&](std::string* output, size_t key) { *output += write_grouping_key(keys_[key].value); };
+  const auto append_set = [&](std::string* output, const KeySet& set) {
+    *output += "(" + absl::StrJoin(set, ", ", append_key) + ")";
+  };
+  return context_.write_alias(
+      fmt::format("(SELECT {} FROM {} GROUP BY GROUPING SETS ({}))",
+                  values.empty() ? "count(*)" : join_fragments(values), input, absl::StrJoin(sets_, ", ", append_set)),
+      columns);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,131 @@
+#include "duckdb_adapter/translation/scan_binder.h"
+
+#include <absl/strings/numbers.h>
+
+#include "duckdb_adapter/errors.h"
+#include "sql/parser/column_name.h"
+
+namespace sidedb {
+namespace {
+
+// The type modifiers of INTERVAL '1' YEAR and the like.
+constexpr std::pair<int32_t, std::string_view> kIntervalFields[] = {
+    {1 << 2, "year"}, {1 << 1, "month"}, {1 << 3, "day"}, {1 << 10, "hour"}, {1 << 11, "minute"}, {1 << 12, "second"}};
+
+const RangeVariable* find_range(const QueryScope* scope, std::string_view name) {
+  for (; scope != nullptr; scope = scope->parent) {
+    if (scope->input == nullptr) continue;
+    const auto range = std::ranges::find(scope->input->ranges, name, &RangeVariable::name);
+    if (range != scope->input->ranges.end()) return &*range;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+const Target* find_column(std::span<const Target> columns, std::string_view name) {
+  if (std::ranges::count(columns, name, &Target::name) > 1) {
+    throw_error(make_error(ErrorCode::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name));
+  }
+  const auto column = std::ranges::find(columns, name, &Target::name);
+  return column == columns.end() ? nullptr : &*column;
+}
+
+ExpressionPointer ScanBinder::bind_value(const ParseNode& node) { return get_or_throw(bind_expression(node)); }
+
+ExpressionPointer ScanBinder::bind_filter(const ParseNode* node, std::string_view clause_name) {
+  return node == nullptr ? nullptr : get_or_throw(bind_condition(*node, clause_name));
+}
+
+ExpressionPointer ScanBinder::make_operation(std::string_view name, ExpressionList arguments, CallSyntax syntax) {
+  return get_or_throw(make_resolved_call(name, std::move(arguments), syntax));
+}
+
+ExpressionPointer ScanBinder::coerce_value(ExpressionPointer value, TypeId type) {
+  return get_or_throw(context_.binding.coerce_expression(std::move(value), {type}));
+}
+
+Result<ExpressionPointer> ScanBinder::bind_node(const ParseNode& node) {
+  if (ExpressionPointer expression = bind_scan_node(node)) return expression;
+  return ExpressionBinder::bind_node(node);
+}
+
+ExpressionPointer ScanBinder::bind_scan_node(const ParseNode& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_COLUMN_REF:
+      if (is_star(node)) throw_unsupported_error("a whole-row reference");
+      return bind_column(*node.column_ref);
+    case PG_QUERY__NODE__NODE_PARAM_REF:
+      return bind_parameter_value(node.param_ref->number);
+    case PG_QUERY__NODE__NODE_TYPE_CAST:
+      return bind_interval_literal(*node.type_cast);
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      if (node.a_expr->rexpr->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR)
+        return bind_array_comparison(*node.a_expr);
+      return bind_row_operator(*node.a_expr);
+    case PG_QUERY__NODE__NODE_SUB_LINK:
+      return bind_subquery(*node.sub_link);
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return bind_call(*node.func_call);
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return bind_grouping_function(*node.grouping_func);
+    default:
+      return nullptr;
+  }
+}
+
+const RangeVariable& ScanBinder::resolve_range(const PgQuery__ColumnRef& column) const {
+  const std::string_view name =
+      get_or_throw(get_relation_name(SIDEDB_NODE_LIST(column, fields).first(column.n_fields - 1)));
+  if (const RangeVariable* range = find_range(&scope_, name)) return *range;
+  throw_error(make_error(ErrorCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name));
+}
+
+std::vector<Target> ScanBinder::expand_star(const PgQuery__ColumnRef& star) {
+  const std::vector<Target>& columns = star.n_fields == 1 ? scope_.input->columns : resolve_range(star).columns;
+  for (const Target& column : columns) context_.referenced_columns.push_back(column.expression);
+  return columns;
+}
+
+ExpressionPointer ScanBinder::bind_column(const PgQuery__ColumnRef& column) {
+  const std::string_view name = get_string(*SIDEDB_NODE_LIST(column, fields).back());
+  const bool is_qualified = column.n_fields > 1;
+  const Target* target = is_qualified ? find_column(resolve_range(column).columns, name) : nullptr;
+  for (const QueryScope* scope = &scope_; !is_qualified && target == nullptr && scope != nullptr;
+       scope = scope->parent) {
+    if (scope->input != nullptr) target = find_column(scope->input->columns, name);
+  }
+  if (target != nullptr) return context_.referenced_columns.emplace_back(target->expression);
+  if (!is_qualified && find_range(&scope_, name) != nullptr) throw_unsupported_error("a whole-row reference");
+  if (is_system_column_name(name)) throw_unsupported_error(fmt::format("system column \"{}\"", name));
+  throw_error(make_error(ErrorCode::kUndefinedColumn, "column \"{}\" does not exist", name));
+}
+
+// As constants, parameters are pushed into scans and can be arguments that must be constant.
+ExpressionPointer ScanBinder::bind_parameter_value(int32_t number) {
+  ExpressionPointer parameter = get_or_throw(context_.binding.bind_parameter(number));
+  if (parameter->index >= context_.parameter_values.size()) return parameter;
+  return make_constant(parameter->type, context_.parameter_values[parameter->index]);
+}
+
+// The primary has no interval type with fields, but analysts write INTERVAL '90' DAY.
+ExpressionPointer ScanBinder::bind_interval_literal(const PgQuery__TypeCast& cast) {
+  const PgQuery__TypeName& type = *cast.type_name;
+  if (type.n_typmods != 1 || type.n_array_bounds != 0 ||
+      get_string(*SIDEDB_NODE_LIST(type, names).back()) != "interval")
+    return nullptr;
+  const Result<std::string> modifier = get_constant_text(*type.typmods[0]);
+  const Result<std::string> literal = get_constant_text(*cast.arg);
+  int32_t count = 0;
+  if (!modifier || !literal || cast.arg->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL ||
+      !absl::SimpleAtoi(*literal, &count))
+    return nullptr;
+  for (const auto& [mask, unit] : kIntervalFields) {
+    if (*modifier != std::to_string(mask)) continue;
+    return make_constant({TypeId::kInterval, mask << 16 | 0xffff},
+                         get_or_throw(parse_text_value(TypeId::kInterval, fmt::format("{} {}", count, unit))));
+  }
+  return nullptr;
+}
+
+}  // namespace sidedb

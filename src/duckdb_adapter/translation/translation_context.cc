@@ -1,0 +1,104 @@
+#include "duckdb_adapter/translation/translation_context.h"
+
+#include <absl/strings/ascii.h>
+
+#include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/functions/scan_functions.h"
+
+namespace sidedb {
+
+TranslationContext::TranslationContext(const QueryRequest& request, std::span<const TypeId> parameter_types,
+                                       std::span<const Value> values)
+    : catalog(request.tables->get_catalog()),
+      parameter_values(values),
+      binding(catalog,
+              {.time_zone = request.text_options.time_zone,
+               .parameter_types = parameter_types,
+               .functions = &get_scan_functions()},
+              plan),
+      writer(request) {}
+
+ExpressionPointer TranslationContext::add_column(std::string_view name, SqlType type, VectorType vector_type,
+                                                 std::vector<size_t> primary_key_slots) {
+  std::string prefix(name);
+  std::erase_if(prefix, [](char character) { return !absl::ascii_isalnum(character) && character != '_'; });
+  const Fragment fragment{fmt::format("\"{}#{}\"", prefix, writer.get_slot_count()), vector_type};
+  return make_slot_reference(
+      type, writer.add_slot({.fragment = fragment, .primary_key_slots = std::move(primary_key_slots)}));
+}
+
+std::string TranslationContext::write_alias(std::string_view source, std::span<const Target> columns) {
+  std::vector<Fragment> names;
+  for (const Target& column : columns) names.push_back(writer.get_slot(column.expression->index).fragment);
+  const std::string alias = fmt::format("{} AS {}", source, generate_name("t"));
+  return names.empty() ? alias : fmt::format("{}({})", alias, join_fragments(names));
+}
+
+Relation TranslationContext::make_relation(std::string_view source, std::span<const OutputColumn> columns) {
+  Relation relation;
+  for (const OutputColumn& column : columns)
+    relation.columns.push_back({column.name, add_column(column.name, column.type, column.vector_type)});
+  relation.sql = write_alias(source, relation.columns);
+  return relation;
+}
+
+Subquery TranslationContext::project_targets(std::span<const Target> targets, std::string_view input) {
+  Subquery query;
+  std::vector<Fragment> fragments;
+  for (const auto& [name, expression] : targets) {
+    fragments.push_back(writer.write_expression(*expression));
+    query.columns.push_back({name, expression->type, fragments.back().type,
+                             expression->type.id == TypeId::kUnknown ? expression : nullptr});
+  }
+  query.sql = fmt::format("SELECT {} FROM {}", targets.empty() ? "true" : join_fragments(fragments), input);
+  return query;
+}
+
+void TranslationContext::visit_slots(const Expression& expression, absl::FunctionRef<void(size_t)> visit) const {
+  for (const ExpressionPointer& argument : expression.arguments) visit_slots(*argument, visit);
+  if (expression.kind != ExpressionKind::kSlot) return;
+  visit(expression.index);
+  const SlotDefinition& definition = writer.get_slot(expression.index);
+  for (const ExpressionPointer& argument : definition.arguments) visit_slots(*argument, visit);
+  for (const ExpressionPointer& column : definition.correlated_columns) visit_slots(*column, visit);
+}
+
+bool TranslationContext::contains_slot(const Expression& expression, SlotKind kind) const {
+  bool is_found = false;
+  visit_slots(expression, [&](size_t slot) { is_found |= writer.get_slot(slot).kind == kind; });
+  return is_found;
+}
+
+bool TranslationContext::contains_aggregate(const Expression& expression) const {
+  return contains_slot(expression, SlotKind::kAggregate) || contains_slot(expression, SlotKind::kGrouping);
+}
+
+void TranslationContext::check_no_window(const Expression& expression, std::string_view clause_name) const {
+  if (!contains_slot(expression, SlotKind::kWindow)) return;
+  throw_error(make_error(kWindowingError, "window functions are not allowed in {}", clause_name));
+}
+
+void TranslationContext::check_no_aggregate(const Expression& expression, std::string_view clause_name) const {
+  check_no_window(expression, clause_name);
+  if (!contains_aggregate(expression)) return;
+  throw_error(make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}", clause_name));
+}
+
+Fragment SlotBuilder::add_argument(ExpressionPointer argument) {
+  argument = get_or_throw(context_.binding.resolve_unknown_type(std::move(argument)));
+  arguments_.push_back(argument);
+  return {fmt::format("{{{}}}", arguments_.size() - 1), context_.writer.write_expression(*argument).type};
+}
+
+ExpressionPointer SlotBuilder::add_slot(SlotDefinition definition, SqlType type) const {
+  definition.arguments = arguments_;
+  return make_slot_reference(type, context_.writer.add_slot(std::move(definition)));
+}
+
+std::string write_sort_direction(const PgQuery__SortBy& sort_by) {
+  get_or_throw(check_supported_fields(sort_by.base, {"node", "sortby_dir", "sortby_nulls"}));
+  const bool is_descending = sort_by.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+  return fmt::format(" {} NULLS {}", is_descending ? "DESC" : "ASC", are_nulls_first(sort_by) ? "FIRST" : "LAST");
+}
+
+}  // namespace sidedb

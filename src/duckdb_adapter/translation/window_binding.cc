@@ -1,0 +1,165 @@
+// The methods of ScanBinder for window functions and their frames.
+#include <absl/strings/str_join.h>
+
+#include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/translation/scan_binder.h"
+
+namespace sidedb {
+namespace {
+
+using enum TypeId;
+
+// PostgreSQL's FRAMEOPTION bits. The bit of a frame's end is twice that of its start.
+constexpr int32_t kExplicitFrame = 0x1;
+constexpr int32_t kRangeMode = 0x2;
+constexpr int32_t kRowsMode = 0x4;
+constexpr std::pair<int32_t, std::string_view> kFrameStarts[] = {{0x20, "UNBOUNDED PRECEDING"},
+                                                                 {0x80, "UNBOUNDED FOLLOWING"},
+                                                                 {0x200, "CURRENT ROW"},
+                                                                 {0x800, " PRECEDING"},
+                                                                 {0x2000, " FOLLOWING"}};
+constexpr std::pair<int32_t, std::string_view> kExclusions[] = {
+    {0x8000, " EXCLUDE CURRENT ROW"}, {0x10000, " EXCLUDE GROUP"}, {0x20000, " EXCLUDE TIES"}};
+// Adding it to a row number cannot overflow.
+constexpr int64_t kMaximumRowOffset = int64_t{1} << 60;
+
+std::string_view find_frame_text(std::span<const std::pair<int32_t, std::string_view>> options, int32_t bits) {
+  const auto option = std::ranges::find_if(options, [&](const auto& entry) { return (entry.first & bits) != 0; });
+  return option == options.end() ? "" : option->second;
+}
+
+// Applies OVER name and OVER (name ...). Only the earlier definitions are visible to a named one.
+PgQuery__WindowDef resolve_window(PgQuery__WindowDef window, ParseNodeList definitions, bool is_definition) {
+  const bool is_reference = !is_definition && *window.name != '\0';
+  const std::string_view name = is_reference ? window.name : window.refname;
+  if (name.empty()) return window;
+  const auto has_name = [&](const ParseNode* node) { return node->window_def->name == name; };
+  const auto found = std::ranges::find_if(definitions, has_name);
+  if (found == definitions.end())
+    throw_error(make_error(ErrorCode::kUndefinedObject, "window \"{}\" does not exist", name));
+  if (std::ranges::count_if(definitions, has_name) > 1)
+    throw_error(make_error(kWindowingError, "window \"{}\" is already defined", name));
+  const PgQuery__WindowDef base = resolve_window(*(*found)->window_def, {definitions.begin(), found}, true);
+  if (is_reference) return base;
+  if (window.n_partition_clause != 0 || (window.n_order_clause != 0 && base.n_order_clause != 0) ||
+      (base.frame_options & kExplicitFrame) != 0) {
+    throw_error(
+        make_error(kWindowingError, "cannot override the PARTITION BY, ORDER BY or frame of window \"{}\"", name));
+  }
+  window.partition_clause = base.partition_clause;
+  window.n_partition_clause = base.n_partition_clause;
+  if (window.n_order_clause == 0) {
+    window.order_clause = base.order_clause;
+    window.n_order_clause = base.n_order_clause;
+  }
+  return window;
+}
+
+// Converts sort_key to a type in which DuckDB's arithmetic is exact. Returns nullopt if there is none.
+std::optional<std::string> write_range_offset(const Value& offset, Fragment& sort_key, bool is_in_utc) {
+  const TypeId type = sort_key.type.id;
+  if (is_integer_type(type)) {
+    sort_key.sql = fmt::format("CAST({} AS HUGEINT)", sort_key.sql);
+    if (offset.get_integer() >= 0) return fmt::format("CAST({} AS HUGEINT)", offset.get_integer());
+  } else if (sort_key.type.is_decimal() && sort_key.type.precision <= kMaximumShortDecimalPrecision) {
+    const Numeric& number = offset.get_numeric();
+    const VectorType wide_type{kNumeric, kMaximumDecimalPrecision, sort_key.type.scale};
+    sort_key.sql = write_native_cast(sort_key.sql, wide_type).sql;
+    if (number.get_sign() >= 0 && number.get_scale() <= wide_type.scale && number.get_scaled_integer(wide_type.scale)) {
+      return write_native_cast(fmt::format("'{}'", format_value(kNumeric, offset)), wide_type).sql;
+    }
+  } else if (is_datetime_type(type)) {
+    const auto [months, days, microseconds] = offset.get_interval();
+    sort_key.sql = write_native_cast(sort_key.sql, {kTimestamp}).sql;
+    if (months == 0 && days >= 0 && microseconds >= 0 && (type != kTimestampTz || is_in_utc || days == 0)) {
+      return fmt::format("(to_days({}) + to_microseconds({}))", days, microseconds);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string ScanBinder::bind_frame_offset(const ParseNode& node, int32_t frame_options, Fragment* sort_key) {
+  const bool is_range = (frame_options & kRangeMode) != 0;
+  if (is_range && sort_key == nullptr)
+    throw_error({kWindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column"});
+  const TypeId key_type = is_range ? sort_key->type.id : kBigint;
+  const TypeId type = is_integer_type(key_type) ? kBigint : is_datetime_type(key_type) ? kInterval : key_type;
+  const ExpressionPointer expression = bind_value(node);
+  if (is_cast_allowed(expression->type.id, type, CastContext::kImplicit)) {
+    const std::optional<Value> offset = evaluate_constant(*coerce_value(expression, type), "a frame offset");
+    if (!offset) return "0";
+    if (!offset->is_null() && !is_range && offset->get_integer() >= 0)
+      return std::to_string(std::min(offset->get_integer(), kMaximumRowOffset));
+    if (const auto sql = !offset->is_null() && is_range
+                             ? write_range_offset(*offset, *sort_key, context_.writer.is_in_utc())
+                             : std::nullopt)
+      return *sql;
+  }
+  throw_unsupported_error(fmt::format("this frame offset for a key of type {}", format_type_name(key_type)));
+}
+
+std::string ScanBinder::bind_window(const PgQuery__WindowDef& reference, SlotBuilder& builder) {
+  const PgQuery__WindowDef window = resolve_window(reference, scope_.windows, false);
+  // Without definitions in scope, a window function in a key cannot refer back to its own window.
+  const QueryScope key_scope{.parent = scope_.parent, .input = scope_.input, .first_slot = scope_.first_slot};
+  const auto bind_key = [&](const ParseNode& node) {
+    const ExpressionPointer key = ScanBinder(context_, key_scope).bind_value(node);
+    context_.check_no_window(*key, "window definitions");
+    return builder.add_argument(key);
+  };
+  std::vector<std::string> partition_keys;
+  for (const ParseNode* node : SIDEDB_NODE_LIST(window, partition_clause))
+    partition_keys.push_back(write_partition_key(bind_key(*node)));
+  std::vector<Fragment> sort_keys;
+  for (const ParseNode* node : SIDEDB_NODE_LIST(window, order_clause))
+    sort_keys.push_back(bind_key(*node->sort_by->node));
+  const int32_t options = window.frame_options;
+  const char* mode = (options & kRangeMode) != 0 ? "RANGE" : (options & kRowsMode) != 0 ? "ROWS" : "GROUPS";
+  if (sort_keys.empty() && (options & (kRangeMode | kRowsMode)) == 0)
+    throw_error({kWindowingError, "GROUPS mode requires an ORDER BY clause"});
+  const auto write_bound = [&](const ParseNode* offset, int32_t bits) {
+    const std::string offset_sql =
+        offset == nullptr
+            ? ""
+            : ScanBinder(context_, key_scope)
+                  .bind_frame_offset(*offset, options, sort_keys.size() == 1 ? sort_keys.data() : nullptr);
+    return offset_sql + std::string(find_frame_text(kFrameStarts, bits));
+  };
+  const std::string start = write_bound(window.start_offset, options);
+  const std::string end = write_bound(window.end_offset, options >> 1);
+  for (size_t i = 0; i < sort_keys.size(); ++i)
+    sort_keys[i].sql = write_sort_key(sort_keys[i]) + write_sort_direction(*window.order_clause[i]->sort_by);
+  return fmt::format("{}{}{}{} {} BETWEEN {} AND {}{}", partition_keys.empty() ? "" : "PARTITION BY ",
+                     absl::StrJoin(partition_keys, ", "), sort_keys.empty() ? "" : " ORDER BY ",
+                     join_fragments(sort_keys), mode, start, end, find_frame_text(kExclusions, options));
+}
+
+ExpressionPointer ScanBinder::make_window_function(std::string_view name, ExpressionList arguments,
+                                                   CallClauses clauses) {
+  const TypeId declared_type = get_or_throw(resolve_call(name, arguments, CallSyntax::kFunction))->result_type;
+  const SqlType type{declared_type == kAnyType ? arguments[0]->type.id : declared_type};
+  if (arguments.size() == 3) {  // the default of lag or lead, whose scale may differ from the value's
+    return make_expression(
+        {.kind = ExpressionKind::kCase,
+         .type = type,
+         .arguments = {
+             make_window_function(name, {make_constant({kBoolean}, Value::make_boolean(true)), arguments[1]}, clauses),
+             make_window_function(name, {arguments[0], arguments[1]}, clauses), arguments[2]}});
+  }
+  if (name == "ntile" || arguments.size() == 2) {
+    const std::optional<Value> count = evaluate_constant(*arguments.back(), fmt::format("a count of {}", name));
+    if (count && (count->is_null() || (count->get_integer() <= 0 && name != "lag" && name != "lead"))) {
+      throw_unsupported_error(fmt::format("{} with a count that is NULL or not positive", name));
+    }
+  }
+  std::vector<Fragment> inputs;
+  for (const ExpressionPointer& argument : arguments) inputs.push_back(clauses.builder.add_argument(argument));
+  const std::string sql = fmt::format("{}({}){}", name, join_fragments(inputs), clauses.sql);
+  return clauses.builder.add_slot({SlotKind::kWindow, declared_type == kAnyType ? Fragment{sql, inputs[0].type}
+                                                                                : write_native_cast(sql, {type.id})},
+                                  type);
+}
+
+}  // namespace sidedb
