@@ -1,7 +1,5 @@
 // Replaces operator new and operator delete with the heap of huge_page_heap.h, behind a per-thread cache of
 // recently freed blocks. See journal/transaction-path.md. The standard library's array and nothrow forms call these.
-#include <mimalloc.h>
-
 #include <array>
 #include <new>
 
@@ -46,17 +44,17 @@ void* operator new(size_t size) {
 void operator delete(void* block, size_t size) noexcept {
   using namespace sidedb;
   if (size == 0 || size > kMaximumCachedBlockBytes || block == nullptr || Executor::current == nullptr) {
-    return mi_free(block);
+    return free_heap_block(block);
   }
   size = round_up_to_size_class(size);
   FreeList& list = free_lists[size / kSizeClassBytes];
-  if (list.size_bytes >= kCachedBytesPerSizeClass) return mi_free(block);
+  if (list.size_bytes >= kCachedBytesPerSizeClass) return free_heap_block(block);
   list.size_bytes += size;
   list.first = new (block) FreeList::Block{list.first};
 }
 
-void operator delete(void* block) noexcept { mi_free(block); }
+void operator delete(void* block) noexcept { sidedb::free_heap_block(block); }
 void* operator new(size_t size, std::align_val_t alignment) {
-  return mi_new_aligned(size, static_cast<size_t>(alignment));
+  return sidedb::allocate_aligned_heap_block(size, static_cast<size_t>(alignment));
 }
-void operator delete(void* block, std::align_val_t /*alignment*/) noexcept { mi_free(block); }
+void operator delete(void* block, std::align_val_t /*alignment*/) noexcept { sidedb::free_heap_block(block); }

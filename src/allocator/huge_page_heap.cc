@@ -1,5 +1,6 @@
 #include "allocator/huge_page_heap.h"
 
+#include <malloc.h>
 #include <mimalloc.h>
 #include <pthread.h>
 #include <sys/mman.h>
@@ -11,6 +12,8 @@
 #include <bitset>
 #include <thread>
 
+#include "allocator/buffer_pool.h"
+
 namespace sidedb {
 namespace {
 
@@ -18,22 +21,27 @@ constexpr size_t kHugePageBytes = size_t{2} << 20;
 // 15 GiB of address space. A larger heap continues on ordinary pages.
 constexpr size_t kArenaPageCount = 7680;
 constexpr size_t kArenaBytes = kArenaPageCount * kHugePageBytes;
+constexpr size_t kKibibyte = 1024;
+constexpr size_t kMappedBytes = kArenaBytes + BufferPool::kRegionBytes + kHugePageBytes;
 constexpr size_t kPrefaultedPageCount = 3;
+constexpr int kMinimumPurgeKibibytes = 64;
 constexpr int kPurgeDelayMilliseconds = 60'000;
 
 constinit std::array<std::atomic<bool>, kArenaPageCount> is_page_used{};
 constinit std::atomic<uint32_t> used_page_count = 0;
+constinit BufferPool buffer_pool;
 
 // mimalloc does not ask for transparent huge pages itself, and Linux's default is to give them only on request.
 char* create_arena() {
-  constexpr size_t kKibibyte = 1024;
   mi_option_set_default(mi_option_minimal_purge_size, kHugePageBytes / kKibibyte);
   void* const arena =
-      mmap(nullptr, kArenaBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+      mmap(nullptr, kMappedBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (arena == MAP_FAILED) return nullptr;
-  madvise(arena, kArenaBytes, MADV_HUGEPAGE);
+  madvise(arena, kMappedBytes, MADV_HUGEPAGE);
   mi_manage_os_memory(arena, kArenaBytes, /*is_committed=*/true, /*is_pinned=*/false, /*is_zero=*/true,
                       /*numa_node=*/-1);
+  char* const arena_end = static_cast<char*>(arena) + kArenaBytes;
+  buffer_pool.set_region(arena_end + kHugePageBytes - std::bit_cast<uintptr_t>(arena_end) % kHugePageBytes);
   return static_cast<char*>(arena);
 }
 
@@ -62,10 +70,16 @@ void prefault_pages() {
   }
 }
 
+void* try_allocate_buffer(size_t size) {
+  return BufferPool::is_pooled_size(size) && get_arena() != nullptr ? buffer_pool.allocate_buffer(size) : nullptr;
+}
+
 }  // namespace
 
 void* allocate_heap_block(size_t size) {
   const auto arena_address = std::bit_cast<uintptr_t>(get_arena());
+  if (void* const buffer = try_allocate_buffer(size)) [[unlikely]]
+    return buffer;
   void* const block = mi_new(size);
   const size_t page = (std::bit_cast<uintptr_t>(block) - arena_address) / kHugePageBytes;
   if (page < kArenaPageCount && !is_page_used[page].load(std::memory_order_relaxed)) [[unlikely]] {
@@ -76,8 +90,26 @@ void* allocate_heap_block(size_t size) {
   return block;
 }
 
+void* allocate_aligned_heap_block(size_t size, size_t alignment) {
+  void* const buffer = alignment <= BufferPool::kUnitBytes ? try_allocate_buffer(size) : nullptr;
+  return buffer != nullptr ? buffer : mi_new_aligned(size, alignment);
+}
+
+void free_heap_block(void* block) {
+  if (buffer_pool.contains_address(block)) [[unlikely]]
+    return buffer_pool.free_buffer(block);
+  mi_free(block);
+}
+
+void release_free_heap_pages() {
+  mi_collect(/*force=*/true);
+  buffer_pool.release_free_pages();
+  malloc_trim(0);  // DuckDB and the C libraries use malloc()
+}
+
 void disable_huge_pages() {
-  if (get_arena() != nullptr) madvise(get_arena(), kArenaBytes, MADV_NOHUGEPAGE);
+  mi_option_set(mi_option_minimal_purge_size, kMinimumPurgeKibibytes);
+  if (get_arena() != nullptr) madvise(get_arena(), kMappedBytes, MADV_NOHUGEPAGE);
 }
 
 void start_heap_prefaulting() {

@@ -5,8 +5,12 @@
 
 namespace sidedb {
 
-// The result is freed with mi_free().
 void* allocate_heap_block(size_t size);
+void* allocate_aligned_heap_block(size_t size, size_t alignment);
+// block may be null.
+void free_heap_block(void* block);
+// Returns free pages to the operating system. Blocks. For one thread at a time.
+void release_free_heap_pages();
 
 // The first access to a huge page can stall its thread for milliseconds. After this call, a thread of its own makes
 // that access a few pages ahead of the allocations, and freed pages stay mapped for a minute. Call it at most once.

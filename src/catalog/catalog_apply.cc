@@ -9,6 +9,8 @@
 namespace sidedb {
 namespace {
 
+constexpr size_t kMaximumOpenLoads = 128;
+
 constexpr int64_t kTombstoneRetentionMicroseconds = std::chrono::microseconds(std::chrono::hours(48)).count();
 
 bool loads_table(const OpenLoad& load, MapId table) { return std::ranges::count(load.begin.tables, table) > 0; }
@@ -170,6 +172,10 @@ class ChangeApplier {
       if (!catalog_.find_table(table)) {
         return make_error(ErrorCode::kUndefinedTable, "table with id {} does not exist", table);
       }
+    }
+    if (catalog_.open_loads.size() >= kMaximumOpenLoads) {
+      return make_error(ErrorCode::kInsufficientResources, "{} loads are open, which is the maximum",
+                        kMaximumOpenLoads);
     }
     OpenLoad load{LoadId(catalog_.lsn.value), change};
     if (!change.since_lsn) load.begin.since_lsn = catalog_.lsn;

@@ -29,10 +29,11 @@ Settings choose_settings(Role role, size_t node_count) {
   if (role == Role::kPrimary || role == Role::kStandby) {
     settings.thread_count = std::clamp<uint64_t>(core_count / 4, 1, 8);
     settings.cache_bytes = share_memory(32, 64, 4096);
+    settings.memory_bytes = share_memory(64, 256, 1024);
   } else if (role == Role::kPageServer) {
     settings.thread_count = std::clamp<uint64_t>(core_count / node_count, 2, 8);
     settings.cache_bytes = share_memory(32, 32, 1024);
-    settings.memory_bytes = share_memory(32, 64, 256);
+    settings.memory_bytes = share_memory(16, 128, 512);
   } else if (role == Role::kLoader || role == Role::kScanWorker) {
     settings.thread_count = std::clamp<uint64_t>(core_count / node_count, 1, 16);
     settings.memory_bytes = share_memory(5, 64, 4096);

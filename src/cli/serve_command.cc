@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "allocator/heap_trimming.h"
 #include "allocator/huge_page_heap.h"
 #include "cli/node_process.h"
 #include "controller/controller.h"
@@ -54,6 +55,12 @@ bool serves_transactions(Role role) {
   return role == Role::kPrimary || role == Role::kStandby || role == Role::kLogNode || role == Role::kPageServer;
 }
 
+uint64_t get_memory_budget(const NodeConfig& config) {
+  const bool has_cache =
+      config.role == Role::kPrimary || config.role == Role::kStandby || config.role == Role::kPageServer;
+  return config.settings.memory_bytes + (has_cache ? config.settings.cache_bytes : 0);
+}
+
 Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   SIDEDB_ASSIGN(const NodeConfig* config, cluster.get_node(name));
   SIDEDB_TRY(lock_data_directory(*config));
@@ -61,6 +68,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   if (settings.core_count > 0) SIDEDB_TRY(restrict_current_thread(settings.first_core, settings.core_count));
   if (serves_transactions(config->role)) start_heap_prefaulting();
   if (config->role == Role::kLoader || config->role == Role::kScanWorker) disable_huge_pages();
+  start_heap_trimming(get_memory_budget(*config));
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_for_free_ports(*config); }));

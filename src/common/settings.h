@@ -9,7 +9,7 @@ struct Settings {
   // All roles.
   uint64_t thread_count = 2;  // event loops of a primary; bulk threads of a page server, loader or scan worker
   uint64_t cache_bytes = uint64_t{256} << 20;  // row cache of a primary; page cache of a page server
-  // Recent versions of a primary; memtables of a page server; working memory of a loader or scan worker.
+  // All other memory of a primary, page server, loader or scan worker; docs/operations.md has the shares.
   uint64_t memory_bytes = uint64_t{256} << 20;
   uint64_t replica_count = 2;
   // The node runs only on these cores, unless core_count is 0. A primary with thread_count to thread_count + 2 cores
@@ -40,6 +40,9 @@ struct Settings {
   uint64_t flush_interval_ms = 10'000;               // memtables are flushed at least this often
   uint64_t scrub_interval_ms = 60'000;               // the pause between two passes of the scrubber
   uint64_t reserved_disk_bytes = uint64_t{1} << 30;  // uploads are refused while less disk space is free
+
+  // Scan workers.
+  uint64_t scan_queue_timeout_ms = 60'000;  // a statement that waits this long for a thread is refused
 
   // Controller.
   uint64_t load_lease_ms = 10'000;

@@ -11,7 +11,6 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kIoThreadCount = 2;
-constexpr size_t kMaximumQueuedTaskCount = 64;
 constexpr Duration kCollectionInterval = 3s;
 
 // Except for the status handler, everything runs on bulk_loop_ and the two pools.
@@ -73,9 +72,10 @@ class Loader : public Node {
 
   Task<Result<MapResult>> map_split(MapSplit request) {
     SIDEDB_CO_TRY(check_map_request(request));
-    SIDEDB_CO_TRY(check_queue_length());
     const uint64_t input_bytes = request.split.range.end - request.split.range.begin;
-    const Semaphore::Permit memory = co_await resources_.working_memory.acquire(input_bytes * kMapBytesPerInputByte);
+    SIDEDB_CO_ASSIGN(const Semaphore::Permit memory,
+                     co_await resources_.admit_task(request.load, request.text ? input_bytes : 0,
+                                                    input_bytes * kMapBytesPerInputByte));
     SIDEDB_CO_ASSIGN(MapOutput output, co_await run_blocking(resources_.compute_pool, [&]() -> Result<MapOutput> {
                        if (request.text) return run_map_task(request, *std::move(request.text));
                        SIDEDB_ASSIGN(const auto file,
@@ -92,17 +92,10 @@ class Loader : public Node {
   }
 
   Task<Result<BuildResult>> build_partition(BuildPartition request) {
-    SIDEDB_CO_TRY(check_queue_length());
     const std::shared_ptr<RpcChannelPool> channels = track_load(request.load);
     SIDEDB_CO_ASSIGN(BuildResult result, co_await run_build_task(resources_, *channels, std::move(request)));
     built_segment_count_ += result.objects.size();
     co_return result;
-  }
-
-  Status check_queue_length() const {
-    if (resources_.working_memory.get_waiter_count() < kMaximumQueuedTaskCount) return Ok{};
-    return make_error(ErrorCode::kInsufficientResources, "{} has {} queued tasks", config_.name,
-                      kMaximumQueuedTaskCount);
   }
 
   // Returns the load's connections to other loaders and to page servers.

@@ -13,10 +13,10 @@ constexpr uint64_t kSortBytesPerEntry = 24;
 constexpr uint64_t kMapBytesPerInputByte = 3;
 
 struct MemoryBudget {
-  // The remaining eighth is for messages and for segments that are being uploaded.
   explicit MemoryBudget(const Settings& settings)
       : shuffle_bytes(settings.memory_bytes / 8 * 3),
         working_bytes(settings.memory_bytes / 2),
+        queue_bytes(settings.memory_bytes / 8),
         task_bytes(working_bytes / std::max<uint64_t>(settings.thread_count, 1)) {}
 
   // A build task holds its entries, and the segment that it builds from them.
@@ -29,6 +29,7 @@ struct MemoryBudget {
 
   uint64_t shuffle_bytes;  // map outputs beyond it are spilled
   uint64_t working_bytes;  // shared by the running tasks
+  uint64_t queue_bytes;    // the requests of the tasks that wait for working_bytes
   uint64_t task_bytes;     // one thread's share of working_bytes
 };
 

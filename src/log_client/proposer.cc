@@ -24,7 +24,7 @@ Proposer::Proposer(const ClusterConfig& cluster, const Settings& settings, Elect
       loop_(get_current_loop()),
       election_(election),
       lease_duration_(settings.primary_lease_ms * 1ms),
-      retention_bytes_(settings.log_file_bytes / 2),
+      retention_bytes_(std::min(settings.log_file_bytes / 2, settings.memory_bytes / 16)),
       append_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
       heartbeat_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
       followers_(append_channels_.size(), {.next_lsn = election.start.lsn, .response_time = get_monotonic_time()}),

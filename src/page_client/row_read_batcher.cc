@@ -3,7 +3,7 @@
 namespace sidedb {
 namespace {
 
-// A response waits for its slowest read, and must fit in one message even if every row has the maximum value size.
+// A response waits for its slowest read.
 constexpr size_t kMaximumReadsPerBatch = 24;
 constexpr size_t kTypicalReadsPerBatch = 6;
 

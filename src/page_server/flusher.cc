@@ -9,8 +9,10 @@ namespace {
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kFlushedPollInterval = 20ms;
 constexpr Duration kRetryDelay = 1s;
-// The memtables are measured after this fraction of memory_bytes has been applied.
+// The memtables are measured after this fraction of their limit has been applied.
 constexpr uint64_t kMemoryCheckDivisor = 128;
+
+uint64_t get_memtable_limit(const Settings& settings) { return settings.memory_bytes / 2; }
 
 }  // namespace
 
@@ -56,7 +58,7 @@ ShardId Flusher::pick_replica() const {
                         store_.get_applied_lsn().value - memtable.get_first_lsn().value > log_limit_bytes;
     if (is_due && (!due || replica->flushed_lsn < due->flushed_lsn)) due = replica.get();
   }
-  if (largest && compute_memtable_bytes() > settings_.memory_bytes / 2) return largest->shard;
+  if (largest && compute_memtable_bytes() > get_memtable_limit(settings_) / 2) return largest->shard;
   return due ? due->shard : ShardId();
 }
 
@@ -102,10 +104,10 @@ Task<> Flusher::flush_until(Lsn lsn) {
 
 Task<> Flusher::wait_for_memory(uint64_t added_bytes) {
   unchecked_bytes_ += added_bytes;
-  if (unchecked_bytes_ <= settings_.memory_bytes / kMemoryCheckDivisor) co_return;
+  if (unchecked_bytes_ <= get_memtable_limit(settings_) / kMemoryCheckDivisor) co_return;
   unchecked_bytes_ = 0;
   work_notifier_.notify();
-  while (compute_memtable_bytes() > settings_.memory_bytes) co_await memory_notifier_.wait_for(kPollInterval);
+  while (compute_memtable_bytes() > get_memtable_limit(settings_)) co_await memory_notifier_.wait_for(kPollInterval);
 }
 
 uint64_t Flusher::compute_memtable_bytes() const {

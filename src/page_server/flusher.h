@@ -17,7 +17,7 @@ class Flusher {
   Task<Status> flush_replica(ShardId shard);
   // Returns once a restart needs only the log after lsn, which has been applied.
   Task<> flush_until(Lsn lsn);
-  // Accounts for added_bytes of applied mutations, and returns once the memtables fit in memory_bytes.
+  // Accounts for added_bytes of applied mutations, and returns once the memtables fit in half of memory_bytes.
   Task<> wait_for_memory(uint64_t added_bytes);
 
   // Includes frozen memtables.

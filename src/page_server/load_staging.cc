@@ -1,6 +1,5 @@
 #include "page_server/load_staging.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 namespace sidedb {
@@ -10,7 +9,7 @@ constexpr Duration kApplyTimeout = 5s;
 constexpr Duration kCollectionInterval = 200ms;
 // How long RowRead::staged_load keeps working after the publish.
 constexpr Duration kPublishedRetention = 5s;
-constexpr uint64_t kMaximumQueuedParts = 2048;
+constexpr uint64_t kMinimumQueuedPartBytes = 16 * kUploadPartBytes;
 
 Status validate_manifest(const LoadManifest& manifest) {
   const LoadObject* previous = nullptr;
@@ -44,7 +43,8 @@ LoadStaging::LoadStaging(const ClusterConfig& cluster, ReplicaStore& store, Data
       transfer_(transfer),
       apply_loop_(apply_loop),
       pool_(pool),
-      pool_slots_(store.get_config().settings.thread_count) {}
+      pool_slots_(store.get_config().settings.thread_count),
+      queued_parts_(std::max(store.get_config().settings.memory_bytes / 8, kMinimumQueuedPartBytes)) {}
 
 Status LoadStaging::recover_files(const std::vector<std::string>& file_names) {
   std::vector<LoadManifest> manifests;
@@ -79,12 +79,13 @@ Status LoadStaging::recover_file(const std::string& file_name, std::vector<LoadM
 }
 
 Task<Status> LoadStaging::upload_part(UploadPart request) {
-  if (queued_part_count_ >= kMaximumQueuedParts) {
-    co_return make_error(ErrorCode::kInsufficientResources, "page server {} has {} upload parts queued",
-                         store_.get_config().name, queued_part_count_);
+  const MemoryQuota::Reservation memory =
+      queued_parts_.try_reserve_bytes(request.load.value, std::max(request.bytes.size(), kBlockSize));
+  if (!memory) {
+    co_return make_error(ErrorCode::kInsufficientResources,
+                         "the queued uploads of page server {} fill their share of memory_bytes",
+                         store_.get_config().name);
   }
-  ++queued_part_count_;
-  const absl::Cleanup dequeue_part = [this] { --queued_part_count_; };
   SIDEDB_CO_ASSIGN(const StagedLoadPointer staged, co_await get_open_load(request.load, Lsn()));
   Upload& upload = get_or_create_upload(*staged, request.name);
   const Semaphore::Permit upload_permit = co_await upload.mutex.acquire();

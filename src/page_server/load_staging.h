@@ -6,6 +6,7 @@
 #include "page_server/file_transfer.h"
 #include "page_server/messages.h"
 #include "page_server/prepared_loads.h"
+#include "runtime/memory_quota.h"
 
 namespace sidedb {
 
@@ -68,7 +69,7 @@ class LoadStaging {
   EventLoop& apply_loop_;
   Executor& pool_;
   Semaphore pool_slots_;  // keeps the pool's queue short, so that scans get their share
-  uint64_t queued_part_count_ = 0;
+  MemoryQuota queued_parts_;
   std::map<LoadId, StagedLoadPointer> loads_;
   std::atomic<uint64_t> staged_bytes_ = 0;
 };

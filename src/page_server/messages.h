@@ -38,6 +38,8 @@ struct RowReadResult {
   std::optional<RowVersion> staged_version;  // without a stamp; nullopt if staged_load does not have the key
 };
 
+// A response ends with the row that reaches 1 MiB. The other reads fail with kInsufficientResources, as do those that
+// need a large page; repeat each of them in a request of its own.
 struct ReadRows {
   static constexpr std::string_view kMethod = "page_server.read_rows";
   using Response = std::vector<RowReadResult>;
@@ -127,7 +129,8 @@ struct ScanRange {
 };
 
 // Writes part part_index of an object. The response is the credit for another part: an uploader keeps a small, fixed
-// number in flight. kLoadAborted if the load is not open; kDiskFull if it would use the space kept for transactions.
+// number in flight. kLoadAborted if the load is not open; kDiskFull if it would use the space kept for transactions;
+// kInsufficientResources if the load's share of the server's queue is full, after which the part can be sent again.
 struct UploadPart {
   static constexpr std::string_view kMethod = "page_server.upload_part";
   using Response = Ok;

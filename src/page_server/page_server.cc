@@ -21,12 +21,14 @@
 #include "page_server/scan_service.h"
 #include "page_server/scrubber.h"
 #include "runtime/bulk_gate.h"
+#include "runtime/memory_pressure.h"
 
 namespace sidedb {
 namespace {
 
 constexpr size_t kRangeThreadCount = 4;
 constexpr Duration kCacheBalanceInterval = 20ms;
+constexpr Duration kCacheResizeInterval = 100ms;
 // The second thread lets an export's flush overtake a large one.
 constexpr size_t kFlushThreadCount = 2;
 // The second thread transfers parts while the first verifies a file.
@@ -154,6 +156,7 @@ class PageServer : public Node {
     SIDEDB_TRY(repair_server_.listen(config_.get_repair_address(), {&executors_.repair_loop}));
     executors_.apply_loop.post(
         [this, create_log_reader = std::move(create_log_reader)] { start_apply_tasks(create_log_reader()); });
+    spawn_on(executors_.bulk_loop, [this] { return resize_cache(); });
     spawn_on(executors_.bulk_loop, [this] { return staging_.collect_closed_loads(); });
     return Ok{};
   }
@@ -192,6 +195,13 @@ class PageServer : public Node {
       spawn(compactor_.run_worker(CompactionClass::kBulk, executors_.compaction_pool));
     }
     spawn(scrub_segments(store_, executors_.compaction_pool));
+  }
+
+  Task<> resize_cache() {
+    for (;; co_await sleep_for(kCacheResizeInterval)) {
+      directory_->get_page_cache().set_capacity(
+          compute_cache_capacity(config_.settings, get_environment().get_resident_bytes()));
+    }
   }
 
   Task<> balance_cache() {

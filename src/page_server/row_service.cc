@@ -2,13 +2,12 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "storage/page_fetcher.h"
-
 namespace sidedb {
 namespace {
 
 constexpr Duration kApplyTimeout = 200ms;
 constexpr uint64_t kMaximumQueuedReads = 65'536;
+constexpr size_t kTargetResponseBytes = 1 << 20;
 // A range read within these limits takes less time than handing it to another thread.
 constexpr RangeLimits kShortRangeLimits{.row_count = 32, .size_bytes = 64 << 10, .examined_key_count = 256};
 
@@ -16,6 +15,10 @@ Lsn get_required_lsn(const ReadPosition& position) { return std::min(position.no
 
 Result<const ShardView*> get_contents(const ReadSnapshot& snapshot, const RowRead& read) {
   return snapshot.get_contents(read.map, read.key, read.position.lsn, get_required_lsn(read.position));
+}
+
+size_t count_row_bytes(const RowReadResult& result) {
+  return result.version.row.size() + (result.staged_version ? result.staged_version->row.size() : 0);
 }
 
 }  // namespace
@@ -36,9 +39,17 @@ Task<Result<std::vector<RowReadResult>>> RowService::read_rows(ReadRows request)
   const ReadSnapshot snapshot(store_);
   std::vector<RowReadResult> results(read_count);
   size_t remaining_count = read_count;
+  size_t response_bytes = 0;
   const Future<> all_finished;
   const auto answer_read = [&](size_t index) -> Task<> {
-    Result<RowReadResult> result = co_await read_version(snapshot, request.reads[index]);
+    Result<RowReadResult> result = Error{ErrorCode::kInsufficientResources};
+    if (response_bytes < kTargetResponseBytes) {
+      result = co_await read_version(snapshot, request.reads[index], /*is_batched=*/read_count > 1);
+    }
+    if (response_bytes >= kTargetResponseBytes) {
+      result = make_error(ErrorCode::kInsufficientResources, "the response already has {} bytes", response_bytes);
+    }
+    if (result) response_bytes += count_row_bytes(*result);
     results[index] = result ? *std::move(result) : RowReadResult{store_.report_read_error(result.get_error())};
     if (--remaining_count == 0) all_finished.set_value({});
   };
@@ -47,7 +58,8 @@ Task<Result<std::vector<RowReadResult>>> RowService::read_rows(ReadRows request)
   co_return results;
 }
 
-Task<Result<RowReadResult>> RowService::read_version(const ReadSnapshot& snapshot, const RowRead& read) const {
+Task<Result<RowReadResult>> RowService::read_version(const ReadSnapshot& snapshot, const RowRead& read,
+                                                     bool is_batched) {
   RowReadResult result;
   SIDEDB_CO_ASSIGN(const ShardView* contents, get_contents(snapshot, read));
   if (read.staged_load) {
@@ -55,14 +67,14 @@ Task<Result<RowReadResult>> RowService::read_version(const ReadSnapshot& snapsho
     SIDEDB_CO_ASSIGN(RunPointer run,
                      prepared_loads_.make_staged_run(snapshot.get_catalog(), read.staged_load, read.map, key_range));
     const ShardView staged_view{key_range, {}, {std::move(run)}};
-    SIDEDB_CO_ASSIGN(result.staged_version, co_await read_with_page_fetches([&](PageLoader load_page) {
-                       return read_staged_row(staged_view, read.key, load_page);
-                     }));
+    const auto read_staged = [&](PageLoader load_page) { return read_staged_row(staged_view, read.key, load_page); };
+    SIDEDB_CO_ASSIGN(result.staged_version, co_await page_fetcher_.run_read(read_staged, is_batched));
     if (read.is_staged_only) co_return result;
   }
-  SIDEDB_CO_ASSIGN(result.version, co_await read_with_page_fetches([&](PageLoader load_page) {
-                     return read_row(*contents, read.key, read.position.lsn, load_page);
-                   }));
+  const auto read_stored = [&](PageLoader load_page) {
+    return read_row(*contents, read.key, read.position.lsn, load_page);
+  };
+  SIDEDB_CO_ASSIGN(result.version, co_await page_fetcher_.run_read(read_stored, is_batched));
   co_return result;
 }
 
@@ -89,7 +101,7 @@ Task<Result<RangeReadResult>> RowService::read_range(ReadRange request) {
     return sidedb::read_range(*contents, request.range, lsn, direction, limits, load_page);
   };
   Task<Result<RangeRows>> read =
-      is_short ? read_with_page_fetches(read_rows) : run_blocking(pool_, [&] { return read_rows(read_segment_page); });
+      is_short ? page_fetcher_.run_read(read_rows) : run_blocking(pool_, [&] { return read_rows(read_segment_page); });
   Result<RangeRows> rows = co_await read;
   if (!rows) co_return store_.report_read_error(rows.get_error());
   co_return RangeReadResult{std::move(rows->rows), std::move(rows->remaining)};

@@ -5,6 +5,7 @@
 #include "page_server/messages.h"
 #include "page_server/prepared_loads.h"
 #include "page_server/read_snapshot.h"
+#include "storage/page_fetcher.h"
 
 namespace sidedb {
 
@@ -21,11 +22,12 @@ class RowService {
 
  private:
   Status check_queue_length() const;
-  Task<Result<RowReadResult>> read_version(const ReadSnapshot& snapshot, const RowRead& read) const;
+  Task<Result<RowReadResult>> read_version(const ReadSnapshot& snapshot, const RowRead& read, bool is_batched);
 
   ReplicaStore& store_;
   const PreparedLoads& prepared_loads_;
   Executor& pool_;
+  PageFetcher page_fetcher_;
   std::atomic<uint64_t> queued_read_count_ = 0;
   std::atomic<uint64_t> row_read_count_ = 0;
 };

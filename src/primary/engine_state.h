@@ -9,6 +9,7 @@
 #include "primary/rows/row_access.h"
 #include "primary/rows/row_relocations.h"
 #include "primary/sequence_allocator.h"
+#include "runtime/memory_quota.h"
 
 namespace sidedb {
 
@@ -30,9 +31,11 @@ struct SharedState {
   Sequencer sequencer;
   RowCache cache;
   RowRelocations relocations;
+  MemoryQuota transaction_memory{settings.memory_bytes};  // the writes and row locks of large open transactions
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
   std::atomic<uint64_t> hidden_key_count = 0;
+  std::atomic<bool> has_dropped_unapplied_versions = false;  // no load may begin until page servers have caught up
 };
 
 // Belongs to one event loop, except that any thread may read metrics.

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/memory_pressure.h"
+
 namespace sidedb {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr Duration kProgressInterval = 50ms;
 constexpr Duration kProgressTimeout = 500ms;
 constexpr Duration kEvictionInterval = 500ms;
 constexpr Duration kDropInterval = 10ms;
+constexpr Duration kCacheResizeInterval = 200ms;
 constexpr size_t kCommitsPerDrop = 64;
 
 std::set<NodeName> list_servers_with_shards(const Catalog& catalog) {
@@ -100,6 +103,7 @@ Retention::Retention(SharedState& shared, LoopState& loop, ConflictCheckers& che
       term_start_lsn_(shared.log.get_initial_catalog()->lsn) {
   spawn(watch_page_servers());
   spawn(drop_recent_versions());
+  spawn(resize_row_cache());
   spawn(drop_relocations());
 }
 
@@ -162,6 +166,13 @@ Task<> Retention::evict_lagging_servers(const Catalog& catalog, const PageServer
                fmt::join(lagging_servers, ", "), changes.size());
 }
 
+Task<> Retention::resize_row_cache() {
+  for (uint64_t current_bytes = shared_.settings.cache_bytes;; co_await sleep_for(kCacheResizeInterval)) {
+    const uint64_t capacity_bytes = compute_cache_capacity(shared_.settings, get_environment().get_resident_bytes());
+    if (std::exchange(current_bytes, capacity_bytes) != capacity_bytes) shared_.cache.set_capacity(capacity_bytes);
+  }
+}
+
 Task<> Retention::drop_recent_versions() {
   Sequencer& sequencer = shared_.sequencer;
   for (;; co_await sleep_for(kDropInterval)) {
@@ -169,9 +180,10 @@ Task<> Retention::drop_recent_versions() {
     const Lsn unneeded_lsn = std::min({commit_lsn, applied_lsn_, checkers_.advance_checkers()});
     // Beyond the memory limit, reads wait for the page servers' replay instead.
     const auto get_limit = [&] {
-      return sequencer.get_recent_version_bytes() > shared_.settings.memory_bytes ? commit_lsn : unneeded_lsn;
+      return sequencer.get_recent_version_bytes() > shared_.settings.memory_bytes / 4 ? commit_lsn : unneeded_lsn;
     };
     while (sequencer.drop_commits_until(get_limit(), kCommitsPerDrop) > 0) co_await yield_to_loop();
+    shared_.has_dropped_unapplied_versions = sequencer.get_dropped_lsn() > applied_lsn_;
   }
 }
 

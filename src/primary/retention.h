@@ -14,6 +14,7 @@ class Retention {
  private:
   Task<> watch_page_servers();
   Task<> drop_recent_versions();
+  Task<> resize_row_cache();
   Task<> drop_relocations();
   Task<> renew_read_lease();
   Lsn compute_oldest_snapshot() const;

@@ -10,6 +10,9 @@ constexpr uint64_t kMaximumUndurableBytes = uint64_t{64} << 20;
 constexpr size_t kMaximumRetainedBufferBytes = size_t{1} << 20;
 constexpr size_t kMaximumRetainedRowLocks = 1024;
 constexpr size_t kMaximumTimedCommits = 4096;
+// A transaction reserves its memory in these steps, and nothing for the first.
+constexpr uint64_t kReservationStepBytes = uint64_t{64} << 10;
+constexpr uint64_t kRowLockBytes = sizeof(CacheEntry) + 2 * sizeof(TransactionState::RowLock);
 // A hidden key is the term followed by a counter of this width.
 constexpr int kHiddenKeyCounterBits = 40;
 
@@ -56,10 +59,26 @@ Task<Status> Session::commit() {
 
 void Session::rollback() { end_transaction(); }
 
+Status Session::reserve_transaction_memory() {
+  const uint64_t size_bytes = transaction_.row_locks.size() * kRowLockBytes +
+                              (transaction_.writes ? transaction_.writes->estimate_memory_bytes() : 0);
+  if (size_bytes <= reserved_bytes_ + kReservationStepBytes) return Ok{};
+  // As one reservation, which is granted at any size if no other transaction has one.
+  memory_.reset();
+  memory_ = shared_.transaction_memory.try_reserve_bytes(owner_.get_transaction().value, size_bytes);
+  reserved_bytes_ = memory_ ? size_bytes : 0;
+  if (memory_) return Ok{};
+  Error error = make_error(ErrorCode::kOutOfMemory,
+                           "open transactions exceed memory_bytes ({}) of the primary; this one holds {} bytes",
+                           shared_.settings.memory_bytes, size_bytes);
+  error.hint = "Retry it later, use smaller transactions, or use \"sidedb load\".";
+  return error;
+}
+
 bool Session::is_log_backlogged() const {
   const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
   return shared_.sequencer.get_visible_lsn().value > commit_lsn.value + kMaximumUndurableBytes ||
-         shared_.sequencer.get_recent_version_bytes() > 2 * shared_.settings.memory_bytes;
+         shared_.sequencer.get_recent_version_bytes() > shared_.settings.memory_bytes / 2;
 }
 
 Task<Status> Session::wait_for_log_backlog() {
@@ -105,6 +124,8 @@ void Session::end_transaction() {
   catalog_.end_transaction();
   transaction_.writes = nullptr;
   relocations_ = nullptr;
+  memory_.reset();
+  reserved_bytes_ = 0;
   if (transaction_.row_locks.capacity() > kMaximumRetainedRowLocks) transaction_.row_locks.shrink_to_fit();
   snapshot_ = Lsn();
   if (!std::exchange(is_in_transaction_, false)) return;
@@ -175,6 +196,7 @@ Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, Lock
   SIDEDB_CO_ASSIGN(MapState* const state, catalog_.find_map(map));
   const RecentVersion* write = transaction_.find_write(map, key);
   if (write != nullptr && !state->is_index()) co_return write->row;
+  SIDEDB_CO_TRY(reserve_transaction_memory());
   SIDEDB_CO_ASSIGN(VisibleVersion newest, co_await loop_.rows.lock_version(transaction_, *state, key, policy));
   if (write != nullptr) co_return write->row;
   transaction_.observe_lsn(newest.stamp.visibility);
@@ -193,7 +215,8 @@ Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, Lock
 Status Session::write_row(MapId map, std::string_view key, RowPointer row) {
   SIDEDB_ASSIGN(MapState* const state, catalog_.find_map(map));
   if (!transaction_.writes) transaction_.writes = std::make_shared<WriteSet>();
-  return transaction_.writes->add_write(*state, key, std::move(row));
+  SIDEDB_TRY(transaction_.writes->add_write(*state, key, std::move(row)));
+  return reserve_transaction_memory();
 }
 
 void Session::record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) {

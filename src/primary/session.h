@@ -45,6 +45,8 @@ class Session final : public EngineSession {
  private:
   // Fails if the session is interrupted or the map cannot be read at the snapshot.
   Result<MapState*> find_map_for_read(MapId id);
+  // kOutOfMemory if the writes and row locks of the transaction do not fit beside those of the others.
+  Status reserve_transaction_memory();
   bool is_log_backlogged() const;
   Task<Status> wait_for_log_backlog();
   Status append_commit_record();
@@ -58,6 +60,8 @@ class Session final : public EngineSession {
   std::unique_ptr<TransactionRelocations> relocations_;  // null before the transaction's first
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   Lsn snapshot_;
+  MemoryQuota::Reservation memory_;
+  uint64_t reserved_bytes_ = 0;
   bool is_in_transaction_ = false;
   bool has_exclusive_locks_ = false;
   std::optional<TimePoint> request_start_time_;  // of the first statement whose reply has not been sent

@@ -48,6 +48,12 @@ struct TransactionEngine::Components {
       co_return make_error(ErrorCode::kFeatureNotSupported, "{} does not accept DDL or StartTerm changes",
                            ProposeChange::kMethod);
     }
+    if (std::holds_alternative<BeginLoad>(request.change) && shared.has_dropped_unapplied_versions) {
+      co_return make_error(ErrorCode::kInsufficientResources,
+                           "the primary is short of memory: the writes that page servers have not applied exceed a "
+                           "quarter of memory_bytes ({})",
+                           shared.settings.memory_bytes);
+    }
     if (const auto* reservation = std::get_if<ReserveSequenceValues>(&request.change)) {
       co_return shared.sequences.reserve_values(*reservation);
     }

@@ -94,6 +94,8 @@ class Environment {
   virtual FileSystem& get_file_system() = 0;
   virtual Network& get_network() = 0;
   virtual ProcessUsage get_process_usage() = 0;
+  // The anonymous resident memory of the process; 0 in the simulator.
+  virtual uint64_t get_resident_bytes() { return 0; }
   // Returns freed heap memory to the operating system, which the allocator does not do in an idle process. Blocks.
   virtual void release_free_memory() {}
   // Ends this node after an unrecoverable local failure, such as a failed fsync. In the simulator the call returns,

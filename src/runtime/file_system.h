@@ -5,8 +5,8 @@
 // sync_directory(). A missing file is kUndefinedFile, a full disk kDiskFull, any other failure kIoError.
 #pragma once
 
-#include <cstdlib>
 #include <memory>
+#include <new>
 #include <span>
 #include <string>
 #include <vector>
@@ -28,14 +28,14 @@ class AlignedBuffer {
   AlignedBuffer() = default;
   // size is rounded up to a multiple of kBlockSize.
   explicit AlignedBuffer(size_t size)
-      : size_(round_up_to_block(size)), data_(static_cast<char*>(std::aligned_alloc(kBlockSize, size_))) {}
+      : size_(round_up_to_block(size)), data_(static_cast<char*>(operator new(size_, std::align_val_t{kBlockSize}))) {}
 
   std::span<char> get_span() const { return {data_.get(), size_}; }
   std::string_view get_view() const { return {data_.get(), size_}; }
 
  private:
   struct Deleter {
-    void operator()(char* data) const { std::free(data); }
+    void operator()(char* data) const { operator delete(data, std::align_val_t{kBlockSize}); }
   };
   size_t size_ = 0;
   std::unique_ptr<char, Deleter> data_;

@@ -12,6 +12,9 @@ constexpr uint16_t kFrameMagic = 0xdb51;
 constexpr uint8_t kRpcFormatVersion = 1;
 constexpr size_t kCongestionBytes = size_t{64} << 20;
 constexpr size_t kMaximumCopiedPayloadBytes = size_t{128} << 10;
+// A payload's buffer grows with the bytes received, not with the size that its header declares.
+constexpr size_t kInitialPayloadBytes = size_t{2} << 20;
+constexpr size_t kPayloadGrowthFactor = 8;
 constexpr size_t kRetainedOutputBytes = size_t{64} << 10;
 
 struct FrameHeader {
@@ -117,8 +120,13 @@ Task<Result<Frame>> FrameConnection::read_frame() {
                          kRpcFormatVersion);
   }
   Frame frame{header.call_id, header.method_id, header.is_error != 0};
-  absl::StringResizeAndOverwrite(frame.payload, header.payload_size, [](char*, size_t size) { return size; });
-  SIDEDB_CO_TRY(co_await read_exactly(frame.payload));
+  while (frame.payload.size() < header.payload_size) {
+    const size_t received_size = frame.payload.size();
+    const size_t maximum_size = std::max(kInitialPayloadBytes, received_size * kPayloadGrowthFactor);
+    absl::StringResizeAndOverwrite(frame.payload, std::min<size_t>(header.payload_size, maximum_size),
+                                   [](char*, size_t size) { return size; });
+    SIDEDB_CO_TRY(co_await read_exactly(std::span(frame.payload).subspan(received_size)));
+  }
   if (header.checksum != compute_frame_checksum(frame)) {
     co_return make_error(ErrorCode::kProtocolViolation, "an RPC message of {} bytes has a wrong checksum",
                          header.payload_size);

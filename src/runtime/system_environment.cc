@@ -15,6 +15,7 @@
 
 #include "runtime/asio_event_loop.h"
 #include "runtime/core_affinity.h"
+#include "runtime/memory_pressure.h"
 #include "runtime/node.h"
 
 namespace sidedb {
@@ -153,6 +154,7 @@ class AsioEnvironment final : public SystemEnvironment {
             usage.ru_oublock * kSectorBytes, count_sent_bytes()};
   }
 
+  uint64_t get_resident_bytes() override { return read_anonymous_resident_bytes(); }
   void release_free_memory() override { mi_collect(/*force=*/true); }
 
   void terminate_node(std::string_view reason) override {

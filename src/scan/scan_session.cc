@@ -161,8 +161,20 @@ class ScanSession final : public BaseSession {
     co_return result;
   }
 
+  // kInsufficientResources after the queue timeout.
+  static Task<Result<Semaphore::Permit>> wait_for_thread(Semaphore& threads, Duration timeout) {
+    // A permit that arrives after the timeout is released with the future.
+    std::optional<Semaphore::Permit> thread = co_await start_task(threads.acquire()).wait_for(timeout);
+    if (thread) co_return *std::move(thread);
+    co_return make_error(ErrorCode::kInsufficientResources,
+                         "the scan worker is busy: the statement waited scan_queue_timeout_ms ({}) for a thread",
+                         timeout / 1ms);
+  }
+
   template <typename Function>
   Task<std::invoke_result_t<Function, Query&>> run_query_call(RunningQuery& query, Function function) {
+    SIDEDB_CO_ASSIGN(const Semaphore::Permit thread,
+                     co_await run_interruptibly(wait_for_thread(services_.query_threads, services_.queue_timeout)));
     if (interruption_) co_return *interruption_;
     wake_waiter_ = [&query](const Error& error) { query.interrupt(error); };
     auto result = co_await query.run_call(std::move(function));

@@ -3,6 +3,7 @@
 
 #include "duckdb_adapter/query_engine.h"
 #include "pgwire/session_handler.h"
+#include "runtime/synchronization.h"
 #include "scan/snapshot_source.h"
 
 namespace sidedb {
@@ -11,7 +12,9 @@ namespace sidedb {
 struct ScanServices {
   SnapshotSource& snapshots;
   QueryEngine& engine;
-  Executor& query_pool;  // for all blocking calls of queries
+  Executor& query_pool;      // for all blocking calls of queries
+  Semaphore& query_threads;  // one unit for each thread of query_pool
+  Duration queue_timeout;    // the longest wait for one
   ScanMetrics& metrics;
 };
 

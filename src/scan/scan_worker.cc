@@ -60,7 +60,9 @@ class ScanWorker final : public Node {
     const std::vector<const NodeConfig*> workers = cluster_.list_nodes(Role::kScanWorker);
     const auto worker_index = std::ranges::find(workers, config_.name, &NodeConfig::name) - workers.begin();
     return {.create_handler = [this](SessionContext& context) -> Task<Result<std::unique_ptr<SessionHandler>>> {
-              co_return create_scan_session({*snapshots_, *engine_, query_pool_, metrics_}, context);
+              co_return create_scan_session({*snapshots_, *engine_, query_pool_, query_threads_,
+                                             config_.settings.scan_queue_timeout_ms * 1ms, metrics_},
+                                            context);
             },
             .setting_definitions = list_scan_settings(),
             .first_process_id = static_cast<uint32_t>(1 + worker_index * kMaximumConnections),
@@ -72,6 +74,7 @@ class ScanWorker final : public Node {
   std::shared_ptr<BulkGate> gate_;
   EventLoop& session_loop_;
   Executor& query_pool_;
+  Semaphore query_threads_{kMaximumRunningQueries};
   ScanMetrics metrics_;
   ReadLease lease_;
   std::unique_ptr<PageClient> lease_client_;

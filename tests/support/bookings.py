@@ -10,6 +10,7 @@ def run_pgbench(url, *options):
     scripts = [f"--file={WORKLOAD_DIRECTORY}/{name}.pgbench@{weight}" for name, weight in SCRIPT_WEIGHTS.items()]
     output = run_program("pgbench", "--no-vacuum", f"--define=table_rows={TABLE_ROWS}", *scripts, *options, url).stdout
     assert "number of failed transactions: 0 (0.000%)" in output
+    return output
 
 
 def load_tables(cluster):

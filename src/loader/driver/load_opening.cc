@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kLabelPollInterval = 200ms;
 constexpr Duration kCatalogPollInterval = 1s;
+constexpr Duration kAdmissionTimeout = 5s;
 constexpr uint64_t kRenewalsPerLease = 5;
 
 Result<LoadResult> check_published_input(const PublishedLoad& published, const std::string& label,
@@ -45,6 +46,7 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
   const LoadOptions& options = context.options;
   SIDEDB_CO_ASSIGN(const auto files, co_await list_input_files(cluster, context.resources.file_pool, options));
   const uint64_t driver_token = get_environment().draw_random();
+  const TimePoint admission_deadline = get_monotonic_time() + kAdmissionTimeout;
 
   while (true) {
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await clients.read_latest_catalog());
@@ -72,6 +74,11 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
     }
     BeginLoad begin{options.label, context.plan.list_tables(), options.policy, options.since_lsn, driver_token};
     const Result<ProposalResult> result = co_await clients.propose_change(std::move(begin));
+    if (result.has_error(ErrorCode::kInsufficientResources) && get_monotonic_time() < admission_deadline) {
+      context.progress.delay_reason = result.get_error().message;
+      co_await sleep_for(kLabelPollInterval);
+      continue;
+    }
     // After these two errors the catalog shows whose label it is; a repeated proposal may have met its own first.
     if (!result.has_error(ErrorCode::kObjectInUse) && !result.has_error(ErrorCode::kDuplicateObject)) {
       SIDEDB_CO_TRY(result);

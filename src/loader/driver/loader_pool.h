@@ -40,6 +40,8 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
     auto response = loaders_[loader.index].task_channel->call(std::exchange(request, {}), timeout);
     auto result = co_await response;
     if (!result && is_loader_failure(result.get_error().code)) report_failure(loader);
+    // The caller keeps its slot meanwhile, so that the next task is not refused as well.
+    if (result.has_error(ErrorCode::kInsufficientResources)) co_await sleep_for(100ms);
     co_return result;
   }
 

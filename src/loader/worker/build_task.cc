@@ -9,6 +9,7 @@
 namespace sidedb {
 namespace {
 
+constexpr size_t kMaximumQueuedTaskCount = 64;
 constexpr size_t kConcurrentFetchCount = 8;
 // A busy source may be slow, so the timeout is long, and health checks tell it from one that is paused or cut off.
 constexpr Duration kFetchTimeout = 60s;
@@ -55,7 +56,9 @@ class BuildTask {
     builder_.set_coded_columns(std::move(coded_columns));
     const uint64_t sort_bytes = std::min(request_.size.entry_bytes + request_.size.entry_count * kSortBytesPerEntry,
                                          resources_.budget.get_maximum_sort_bytes());
-    Semaphore::Permit memory = co_await resources_.working_memory.acquire(MemoryBudget::get_build_bytes(sort_bytes));
+    SIDEDB_CO_ASSIGN(
+        Semaphore::Permit memory,
+        co_await resources_.admit_task(request_.load, /*input_bytes=*/0, MemoryBudget::get_build_bytes(sort_bytes)));
     sorter_.emplace(resources_.spill_directory, sort_bytes);
     SIDEDB_CO_TRY(co_await fetch_entries());
     if (!result_.failed_sources.empty()) co_return std::move(result_);
@@ -176,6 +179,16 @@ class BuildTask {
 };
 
 }  // namespace
+
+Task<Result<Semaphore::Permit>> TaskResources::admit_task(LoadId load, uint64_t input_bytes, uint64_t working_bytes) {
+  const MemoryQuota::Reservation queue_slot = queued_tasks.try_reserve_bytes(
+      load.value, std::max(input_bytes, budget.queue_bytes / kMaximumQueuedTaskCount + 1));
+  if (!queue_slot) {
+    co_return make_error(ErrorCode::kInsufficientResources,
+                         "the queued tasks of a loader fill their share of memory_bytes");
+  }
+  co_return co_await working_memory.acquire(working_bytes);
+}
 
 Task<Result<BuildResult>> run_build_task(TaskResources& resources, RpcChannelPool& channels, BuildPartition request) {
   BuildTask task(resources, channels, std::move(request));

@@ -4,6 +4,7 @@
 #include "loader/memory_budget.h"
 #include "loader/messages.h"
 #include "loader/worker/spill_file.h"
+#include "runtime/memory_quota.h"
 #include "runtime/rpc.h"
 #include "runtime/synchronization.h"
 
@@ -16,6 +17,11 @@ struct TaskResources {
   Executor& compute_pool;
   SpillDirectory spill_directory;
   Semaphore working_memory{budget.working_bytes};
+  MemoryQuota queued_tasks{budget.queue_bytes};
+
+  // Waits for working_bytes of working_memory, for a task whose request holds input_bytes of text.
+  // kInsufficientResources if the load's share of the queue is full.
+  Task<Result<Semaphore::Permit>> admit_task(LoadId load, uint64_t input_bytes, uint64_t working_bytes);
 };
 
 Task<Result<BuildResult>> run_build_task(TaskResources& resources, RpcChannelPool& channels, BuildPartition request);

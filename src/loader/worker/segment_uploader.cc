@@ -11,6 +11,17 @@ namespace {
 constexpr size_t kPartsInFlight = 2;
 // Page servers pace uploads, so a part may wait behind those of every other loader.
 constexpr Duration kUploadTimeout = 15s;
+constexpr Duration kMaximumRetryDelay = 200ms;
+
+// Repeats the part while the server's queue is full.
+Task<Status> upload_part(RpcChannel& channel, UploadPart request) {
+  const TimePoint deadline = get_monotonic_time() + kUploadTimeout;
+  for (Duration delay = 5ms;; delay = std::min(2 * delay, kMaximumRetryDelay)) {
+    Status status = co_await channel.call(request, kUploadTimeout);
+    if (!status.has_error(ErrorCode::kInsufficientResources) || get_monotonic_time() >= deadline) co_return status;
+    co_await sleep_for(delay);
+  }
+}
 
 Task<Status> upload_to_server(const ClusterConfig& cluster, RpcChannelPool& channels, LoadId load,
                               const BuiltSegment& segment, NodeName server) {
@@ -18,16 +29,20 @@ Task<Status> upload_to_server(const ClusterConfig& cluster, RpcChannelPool& chan
   RpcChannel& channel = channels.get_channel(node->get_bulk_address());
 
   std::deque<Future<Status>> responses;
-  for (uint32_t part_index = 0; part_index < segment.parts.size() || !responses.empty();) {
-    if (part_index < segment.parts.size() && responses.size() < kPartsInFlight) {
-      const UploadPart request{load, segment.object.name, part_index, segment.parts[part_index]};
-      responses.push_back(start_task(channel.call(request, kUploadTimeout)));
+  Status status = Ok{};
+  // The parts in flight use channel, so they are awaited after a failure too.
+  for (uint32_t part_index = 0; (status && part_index < segment.parts.size()) || !responses.empty();) {
+    if (status && part_index < segment.parts.size() && responses.size() < kPartsInFlight) {
+      responses.push_back(
+          start_task(upload_part(channel, {load, segment.object.name, part_index, segment.parts[part_index]})));
       ++part_index;
     } else {
-      SIDEDB_CO_TRY(co_await responses.front());
+      const Status part_status = co_await responses.front();
+      if (status) status = part_status;
       responses.pop_front();
     }
   }
+  SIDEDB_CO_TRY(status);
   co_return co_await channel.call(FinishUpload{load, segment.object}, kUploadTimeout);
 }
 

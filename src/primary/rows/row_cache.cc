@@ -43,6 +43,13 @@ RowCache::RowCache(uint64_t capacity_bytes)
   }
 }
 
+void RowCache::set_capacity(uint64_t capacity_bytes) {
+  for (Shard& shard : shards_) {
+    const std::scoped_lock lock(shard.mutex);
+    shard.capacity_bytes = capacity_bytes / shards_.size();
+  }
+}
+
 RowCache::EntryGuard RowCache::access_key(MapId map, std::string_view key) {
   const uint64_t hash = compute_checksum(key, map.value);
   return {get_shard(hash), map, key, hash};

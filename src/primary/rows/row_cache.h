@@ -38,6 +38,9 @@ class RowCache {
 
   explicit RowCache(uint64_t capacity_bytes);
 
+  // A shard evicts entries at its next access.
+  void set_capacity(uint64_t capacity_bytes);
+
   // Creates an empty entry if there is none.
   EntryGuard access_key(MapId map, std::string_view key);
   // entry is pinned.

@@ -85,6 +85,15 @@ TEST_F(CatalogTest, APublishInvalidatesOnlySealsThatDependOnAConflictCheck) {
   EXPECT_TRUE(apply(replacing));
 }
 
+TEST_F(CatalogTest, OpenLoadsAreLimited) {
+  LoadId load;
+  for (int i = 0; i < 128; ++i) load = begin_load(std::to_string(i));
+  const BeginLoad next{"next", {kTable}, ConflictPolicy::kReplace};
+  EXPECT_TRUE(apply(next).has_error(ErrorCode::kInsufficientResources));
+  ASSERT_TRUE(apply(AbortLoad{load}));
+  EXPECT_TRUE(apply(next));
+}
+
 TEST_F(CatalogTest, ASchemaChangeAbortsOpenLoads) {
   const PublishLoad publish = seal_load(begin_load("night"));
   ASSERT_TRUE(apply(PutTable{{.id = kTable, .name = "rates"}}));

@@ -32,6 +32,23 @@ TEST_F(PageServerLoadTest, RowsBecomeVisibleAtThePublishLsn) {
   EXPECT_TRUE(wait_until_unstaged(kServerB));
 }
 
+TEST_F(PageServerLoadTest, FullUploadQueueRefusesItsLoadButNotAnother) {
+  const TestLoad first = begin_load(0, 100);
+  const TestLoad second = begin_load(100, 100);
+  const std::vector<Status> statuses =
+      simulation.run_task(simulation.add_machine("loader"), [&]() -> Task<std::vector<Status>> {
+        RpcChannel channel(config.find_node(kServerA)->get_bulk_address());
+        std::vector<Task<Status>> calls;
+        for (int i = 0; i <= 2000; ++i) calls.push_back(channel.call(make_part(i < 2000 ? first : second, 0), 30s));
+        co_return co_await wait_for_all(std::move(calls));
+      });
+  EXPECT_TRUE(statuses.front());
+  EXPECT_TRUE(std::ranges::any_of(
+      statuses, [](const Status& status) { return status.has_error(ErrorCode::kInsufficientResources); }));
+  EXPECT_TRUE(statuses.back());
+  EXPECT_TRUE(upload_objects(kServerA, first));
+}
+
 TEST_F(PageServerLoadTest, KeepNewerLoadLosesToLaterWritesAndDeletes) {
   write_rows(0, 100);
   const TestLoad load = begin_load(0, 100, ConflictPolicy::kKeepNewer);

@@ -1,4 +1,7 @@
 // Log apply, reads at an LSN, flushes, compaction and history.
+#include <random>
+
+#include "common/row.h"
 #include "unit/page_server/page_server_cluster.h"
 
 namespace sidedb {
@@ -24,6 +27,33 @@ TEST_F(PageServerReadTest, ReadsTheStateAtEachLsn) {
     expect_model_contents(kServerA, lsn);
   }
   EXPECT_TRUE(read_row(kServerC, 0, deleted_lsn).has_error(ErrorCode::kWrongServer));
+}
+
+TEST_F(PageServerReadTest, LargeRowsAreRefusedInABatchAndServedAlone) {
+  std::string row;
+  std::string value(600 << 10, '\0');
+  std::ranges::generate(value, [generator = std::mt19937(1)]() mutable { return static_cast<char>(generator()); });
+  RowWriter(row).append_cell(ColumnId(1), Cell::make_bytes(value));
+  const std::vector<std::string> keys = {"a", "b", "c", "d"};
+  std::vector<Mutation> mutations;
+  mutations.reserve(keys.size());
+  for (const std::string& key : keys) mutations.push_back({kTable, VersionKind::kRow, key, row});
+  const Lsn lsn = *log.append_record({}, mutations);
+  ReadRows batch;
+  for (const std::string& key : keys) batch.reads.push_back({kTable, key, {lsn, lsn}});
+
+  const auto count_served_rows = [&](const ReadRows& request) {
+    const auto results = call(kServerA, request);
+    return std::ranges::count_if(*results, [&](const RowReadResult& result) {
+      EXPECT_TRUE(result.error ? result.error->code == ErrorCode::kInsufficientResources : result.version.row == row);
+      return !result.error;
+    });
+  };
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  EXPECT_LE(count_served_rows(batch), 2);
+  ASSERT_TRUE(wait_until_flushed(kServerA));
+  EXPECT_EQ(count_served_rows(batch), 0);
+  for (const RowRead& read : batch.reads) EXPECT_EQ(count_served_rows({{read}}), 1);
 }
 
 TEST_F(PageServerReadTest, InvertedRangeHasNoRows) {

@@ -48,7 +48,10 @@ Task<> EngineFixture::wait_until_versions_dropped() {
 
 Task<LoadId> EngineFixture::begin_load(ConflictPolicy policy, std::vector<MapId> tables) {
   const BeginLoad begin{fmt::format("load-{}", ++load_count_), std::move(tables), policy};
-  co_return LoadId((co_await propose_change(begin))->lsn.value);
+  for (;; co_await sleep_for(10ms)) {
+    const Result<ProposalResult> result = co_await propose_change(begin);
+    if (!result.has_error(ErrorCode::kInsufficientResources)) co_return LoadId(result->lsn.value);
+  }
 }
 
 Task<PublishLoad> EngineFixture::seal_load(LoadId load, LoadRows rows, bool has_key_bounds) {

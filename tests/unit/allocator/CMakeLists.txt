@@ -1,0 +1,1 @@
+sidedb_add_test(allocator sidedb_allocator)
