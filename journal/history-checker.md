@@ -49,6 +49,11 @@ The runs had 415,037 completed transactions on the primary, 711 unknown outcomes
 per second and cluster, so a race that needs the full booking rate is unlikely to show. Earlier runs, with about 2,600
 faults, found the following.
 
+A second campaign followed the speed work (asynchronous reads, hedging, the bulk gate, shared scans, the allocator): 33
+runs with new seeds and `--faults 60`, 21 of them with `--namespaces`, on three builds from 9582c62 to just after
+f23380b. It had **2,418 faults, no violation and no stall**, with 520,413 completed transactions on the primary, 27,116
+scans and 6,232 published loads.
+
 ## Bugs found
 
 | Symptom | Cause | Fix |
