@@ -52,6 +52,8 @@ random workload practically never has. A directed test finds it with 8 of 8 seed
 | A leased scan failed if a shard moved and its table was then dropped | Random seeds | The scan asks all servers |
 | An evicted server with a full disk was chosen as the destination again and again, so loads stalled beside a healthy spare | Review; a directed test | A server that cannot flush gets no shards |
 | A replica could be evicted beside an old disk that had not replayed the last publish | Review only | The survivor must have applied it |
+| **Data loss.** A replica was evicted beside a corrupt page that nothing had read | Review; without the fix a directed test fails 4 of 8 seeds, and 1 of 200 random seeds fails | The survivor verifies its files first |
+| Replicas with different corrupt pages never recovered | Review; without the fix 18 of 200 random seeds fail | Repair by key range |
 
 ## Bugs in the simulation
 
@@ -60,6 +62,9 @@ random workload practically never has. A directed test finds it with 8 of 8 seed
   a wrong diagnosis; see below.
 - After a power loss the observer needed 1 s to reconnect, and the log was truncated past it (1 of 3,400). It now sends
   a request every 200 ms. That changed the runs, so the failing one could not be replayed with the fix.
+- That was not enough: a request to a host without power is lost, and the next followed only after its 1 s timeout (1 of
+  4,500). The observer now repeats an unanswered request every 30 ms. With that enabled only after its last power loss, the
+  failing seed passes.
 
 A second review checked these three changes:
 
@@ -87,7 +92,10 @@ lease's margin was removed.
 | Log node rebuilt | 109 | Repeated seal | 48 |
 | Collected history | 83 | Eviction | 4 |
 
-## Limits
+## Aimed corruption
 
-An eviction gives up a copy. If the remaining one has a corrupt page that neither a read nor the scrubber has found yet,
-those rows are lost. The injector can produce this, but no seed has so far.
+A random byte rarely hits a page that matters, and only one server was ever corrupted. Two faults now read the servers'
+checkpoints and page indexes. One corrupts pages with disjoint key ranges on two replicas of a shard. The other keeps a
+replica down until the log passes its limit, and corrupts a page of the survivor shortly before. Half the seeds scrub too
+rarely to find the damage first. Of 2,400 seeds, all of which passed, 261 had a repair by key range, 77 a damaged
+survivor with the log beyond its limit, and 112 an eviction.

@@ -134,11 +134,12 @@ TEST_P(LogRecoveryTest, ScrubbersRepairEntriesThatNobodyReadsOneNodeAtATime) {
     corrupt_entry(cluster.get_log_node(index), 2 + 4 * index);
   }
   cluster.run_for(10s);
+  // After a common pause, all nodes poll their peers at the same time.
+  for (size_t index = 0; index < 3; ++index) cluster.get_log_node(index).pause();
   heal_network();
-  for (int round = 0; round < 50; ++round) {
-    cluster.run_for(100ms);
-    ASSERT_TRUE(cluster.wait_for_commit(1s));
-  }
+  cluster.run_for(2s);
+  for (size_t index = 0; index < 3; ++index) cluster.get_log_node(index).resume();
+  cluster.run_for(5s);
   for (size_t index = 0; index < 3; ++index) {
     ASSERT_TRUE(cluster.wait_until_active(index));
     EXPECT_GT(cluster.get_state(index)->get_incarnation(index), initial_state.get_incarnation(index));

@@ -39,7 +39,7 @@ class FaultInjector {
         lose_data();
       } else if (events_.draw_chance(0.08)) {
         lose_machine();
-      } else if (events_.draw_chance(0.06)) {
+      } else if (events_.draw_chance(0.1)) {
         corrupt_pages();
       } else {
         wait_for_sensitive_moment();
@@ -230,7 +230,7 @@ class FaultInjector {
     const std::vector<NodeName> replicas = draw_element(draw_element(workload_.catalog->maps).second->shards).replicas;
     SimulatedMachine& first = simulation_.get_machine(replicas.front());
     SimulatedMachine& second = simulation_.get_machine(replicas.back());
-    if (cluster_.get_settings().log_retention_limit_bytes < kReachableLogBytes && events_.draw_chance(0.5)) {
+    if (cluster_.get_settings().log_retention_limit_bytes < kReachableLogBytes && events_.draw_chance(0.8)) {
       return corrupt_page_before_eviction(first, second);
     }
     const auto pairs = list_disjoint_page_pairs(first, second);

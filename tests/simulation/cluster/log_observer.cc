@@ -1,5 +1,6 @@
 #include "catalog/log_record.h"
 #include "log_client/log_reader.h"
+#include "runtime/synchronization.h"
 #include "simulation/cluster/clients.h"
 
 namespace sidedb {
@@ -43,7 +44,10 @@ void record_catalog_changes(Workload& workload, const LogBatch& batch) {
 // loss it must reconnect before the next primary truncates.
 Task<> watch_truncation(Workload& workload, LogReader& reader) {
   for (;; co_await sleep_for(200ms)) {
-    const auto checkpoint = co_await reader.read_checkpoint(1s);
+    const auto response = start_task(reader.read_checkpoint(1s));
+    // A request to a host without power is lost, and only a later one draws the reset.
+    while (!co_await response.wait_for(30ms)) start_task(reader.read_checkpoint(1s));
+    const auto checkpoint = co_await response;
     if (!checkpoint || checkpoint->first <= workload.log_start_lsn) continue;
     workload.log_start_lsn = checkpoint->first;
     workload.event_counts.add_event(ProtocolEvent::kTruncation);
