@@ -50,9 +50,6 @@ Not fixed:
 
 - With one thread and 100 MB, DuckDB fails a `DISTINCT` over 10 million rows with 53200 instead of spilling. With the
   default 256 MiB it succeeds.
-- After 70 rows of 16 MiB were read by key in one statement and then scanned, a page server's peak memory was 3.9 GB
-  with 256 MiB of `memory_bytes`. `ReadRows` does not bound its response by bytes.
-- A frame header makes its receiver allocate the declared payload, up to 1 GiB, before any of it arrives.
 - Under TSan, the primary lost its 1 s lease in the test of 16 MiB values, which therefore uses 5 s under TSan.
 
 A second review checked the three concessions to TSan:

@@ -88,7 +88,5 @@ Most of those runs had page caches of half the data. The "before" and "after" of
 - The SQL loops take 63–89 µs. A quarter is the kernel, a tenth is DRAM misses in the row cache, and the rest is flat. Contention
   between 8 loops was not measured. Link-time optimization was not tried.
 - A single session commits in 0.8–1.1 ms, as before: the hand-offs are still there.
-- Resident memory exceeds the budgets. A primary with a full 1,005 MiB cache, `memory_bytes` of 256 MiB and 5,000 busy
-  connections had 1,510 MiB; an idle connection takes 16 KiB. Page servers with budgets of 181 and 256 MiB had 550–770 MiB.
-  Huge pages, prefaulting and the delayed purge added 20–100 MiB to a log node.
+- Huge pages, prefaulting and the delayed purge added 20–100 MiB to a log node. For the other roles, see `memory-bounds.md`.
 - With 5,000 closed-loop connections, a loop's backlog exceeds the longest hedge delay, and disk reads double.

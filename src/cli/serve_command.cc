@@ -55,10 +55,12 @@ bool serves_transactions(Role role) {
   return role == Role::kPrimary || role == Role::kStandby || role == Role::kLogNode || role == Role::kPageServer;
 }
 
-uint64_t get_memory_budget(const NodeConfig& config) {
+uint64_t get_heap_limit(const NodeConfig& config) {
+  // A loader uses all of memory_bytes in bursts. Without this margin it would fault the same pages in again and again.
+  constexpr uint64_t kRetainedFreeBytes = uint64_t{48} << 20;
   const bool has_cache =
       config.role == Role::kPrimary || config.role == Role::kStandby || config.role == Role::kPageServer;
-  return config.settings.memory_bytes + (has_cache ? config.settings.cache_bytes : 0);
+  return config.settings.memory_bytes + (has_cache ? config.settings.cache_bytes : kRetainedFreeBytes);
 }
 
 Status serve_node(const ClusterConfig& cluster, const std::string& name) {
@@ -68,7 +70,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   if (settings.core_count > 0) SIDEDB_TRY(restrict_current_thread(settings.first_core, settings.core_count));
   if (serves_transactions(config->role)) start_heap_prefaulting();
   if (config->role == Role::kLoader || config->role == Role::kScanWorker) disable_huge_pages();
-  start_heap_trimming(get_memory_budget(*config));
+  start_heap_trimming(get_heap_limit(*config));
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_for_free_ports(*config); }));

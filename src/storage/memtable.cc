@@ -1,5 +1,7 @@
 #include "storage/memtable.h"
 
+#include <bit>
+
 #include "common/bytes.h"
 #include "common/check.h"
 
@@ -8,6 +10,7 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kInitialSlotCount = 4;
+constexpr uint64_t kMaximumBlockBytes = 256 << 10;
 
 }  // namespace
 
@@ -53,7 +56,13 @@ void Memtable::index_node(Node* node, uint64_t hash) {
 void* Memtable::allocate_bytes(size_t size) {
   size = (size + alignof(Node) - 1) / alignof(Node) * alignof(Node);
   memory_bytes_.store(get_memory_bytes() + size, std::memory_order_relaxed);
-  return arena_.allocate(size, alignof(Node));
+  const auto add_block = [&](size_t block_size) {
+    return std::span(blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_size)).get(), block_size);
+  };
+  if (size > kMaximumBlockBytes / 8) return add_block(size).data();
+  if (size > free_space_.size())
+    free_space_ = add_block(std::min(std::bit_ceil(get_memory_bytes()), kMaximumBlockBytes));
+  return std::exchange(free_space_, free_space_.subspan(size)).data();
 }
 
 std::string_view Memtable::copy_bytes(std::string_view bytes) {

@@ -3,8 +3,8 @@
 
 #include <atomic>
 #include <memory>
-#include <memory_resource>
 #include <span>
+#include <vector>
 
 #include "common/version.h"
 
@@ -83,7 +83,9 @@ class Memtable {
   template <typename Predicate>
   Node* find_first_not(Predicate is_before, Node** predecessors) const;
 
-  std::pmr::monotonic_buffer_resource arena_;
+  // Not a monotonic_buffer_resource, whose blocks grow without bound and leave up to a third of the memory unused.
+  std::vector<std::unique_ptr<char[]>> blocks_;
+  std::span<char> free_space_;  // of one of blocks_
   std::atomic<uint64_t> memory_bytes_{0};
   std::atomic<uint64_t> version_count_{0};
   std::atomic<Lsn> first_lsn_;
