@@ -124,7 +124,9 @@ struct ScanRange {
   using Response = ScanResponse;
   MapId map;
   ScanRequest request;
-  bool is_first = false;       // of its scan on this server
+  // If not empty: what the scan has yet to read on this server, starting with request.range. The server then returns a
+  // batch from anywhere in one of these ranges, and prefers cached keys.
+  std::vector<KeyRange> unread_ranges;
   uint32_t replica_index = 0;  // for PageClient: the element of Shard::replicas to ask first
 };
 

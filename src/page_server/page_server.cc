@@ -29,6 +29,7 @@ namespace {
 constexpr size_t kRangeThreadCount = 4;
 constexpr Duration kCacheBalanceInterval = 20ms;
 constexpr Duration kCacheResizeInterval = 100ms;
+constexpr Duration kCacheCollectionInterval = 1s;
 // The second thread lets an export's flush overtake a large one.
 constexpr size_t kFlushThreadCount = 2;
 // The second thread transfers parts while the first verifies a file.
@@ -198,9 +199,11 @@ class PageServer : public Node {
   }
 
   Task<> resize_cache() {
-    for (;; co_await sleep_for(kCacheResizeInterval)) {
-      directory_->get_page_cache().set_capacity(
-          compute_cache_capacity(config_.settings, get_environment().get_resident_bytes()));
+    PageCache& cache = directory_->get_page_cache();
+    for (uint64_t count = 1;; ++count) {
+      if (count % (kCacheCollectionInterval / kCacheResizeInterval) == 0) cache.stripe_columns.collect_entries();
+      cache.set_capacity(compute_cache_capacity(config_.settings, get_environment().get_resident_bytes()));
+      co_await sleep_for(kCacheResizeInterval);
     }
   }
 
@@ -236,6 +239,7 @@ class PageServer : public Node {
         {"disk_read_bytes", file_system.get_read_bytes()},
         {"disk_written_bytes", file_system.get_written_bytes()},
         {"row_reads", row_service_.get_row_read_count()},
+        {"scan_read_bytes", cache.scan_read_bytes},
         {"scan_sent_bytes", scan_service_.get_sent_bytes()},
     };
     co_return status;

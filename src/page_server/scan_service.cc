@@ -1,5 +1,7 @@
 #include "page_server/scan_service.h"
 
+#include "storage/cached_ranges.h"
+
 namespace sidedb {
 namespace {
 
@@ -10,37 +12,56 @@ constexpr uint32_t kMaximumTargetBytes = 8 << 20;
 
 }  // namespace
 
-Task<Result<Semaphore::Permit>> ScanService::admit_request(Lsn lsn) {
+Task<Status> ScanService::admit_request(Lsn lsn) {
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(lsn, kApplyTimeout));
-  if (pool_slots_.get_waiter_count() >= kMaximumQueuedRequests) {
+  if (pool_slots_.get_waiter_count() + disk_slot_.get_waiter_count() >= kMaximumQueuedRequests) {
     co_return make_error(ErrorCode::kInsufficientResources, "page server {} has {} scans queued",
                          store_.get_config().name, kMaximumQueuedRequests);
   }
-  co_return co_await pool_slots_.acquire();
+  co_return Ok{};
+}
+
+Result<ScanService::BatchSource> ScanService::choose_batch_source(const ScanRange& scan) const {
+  const ScanRequest& request = scan.request;
+  const ReadSnapshot snapshot(store_);
+  SIDEDB_ASSIGN(const ShardView* contents,
+                snapshot.get_contents(scan.map, request.range.begin, request.lsn, request.lsn));
+  for (const KeyRange& range : scan.unread_ranges) {
+    const Result<const ShardView*> view = snapshot.get_contents(scan.map, range.begin, request.lsn, request.lsn);
+    if (!view || range.is_empty()) continue;
+    if (auto cached_range = find_cached_range(**view, request, intersect_ranges(range, (*view)->range))) {
+      return BatchSource{**view, range, std::move(cached_range)};
+    }
+  }
+  return BatchSource{*contents, request.range};
 }
 
 Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
   ScanRequest& request = scan.request;
   request.target_bytes = std::min(request.target_bytes, kMaximumTargetBytes);
-  SIDEDB_CO_ASSIGN(const Semaphore::Permit permit, co_await admit_request(request.lsn));
-  const ReadSnapshot snapshot(store_);
-  SIDEDB_CO_ASSIGN(const ShardView* contents,
-                   snapshot.get_contents(scan.map, request.range.begin, request.lsn, request.lsn));
-  StripeReads reads{history_.record_request(scan.map, request.columns, get_monotonic_time())};
-  Result<ScanResponse> response =
-      co_await run_blocking(pool_, [&] { return sidedb::scan_range(*contents, request, reads); });
-  if (!response) co_return store_.report_read_error(response.get_error());
-  if (scan.is_first) {
-    response->shared_key = history_.find_shared_key(scan.map, request.columns);
-  } else if (reads.has_read_disk) {
-    history_.record_disk_read(scan.map, request.columns, request.range.begin);
+  SIDEDB_CO_TRY(co_await admit_request(request.lsn));
+  SIDEDB_CO_ASSIGN(BatchSource source, choose_batch_source(scan));
+  const std::vector<ColumnId> recent_columns = history_.record_request(scan.map, request.columns, get_monotonic_time());
+  Semaphore::Permit disk_slot;
+  if (!source.cached_range) {
+    source = {};  // compaction may replace its files during the wait
+    disk_slot = co_await disk_slot_.acquire();
+    SIDEDB_CO_ASSIGN(source, choose_batch_source(scan));
+    if (source.cached_range) disk_slot.reset();
   }
+  request.range = source.cached_range.value_or(source.range);
+  const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
+  Result<ScanResponse> response =
+      co_await run_blocking(pool_, [&] { return sidedb::scan_range(source.contents, request, recent_columns); });
+  if (!response) co_return store_.report_read_error(response.get_error());
+  if (response->resume_key.empty() && request.range.end != source.range.end) response->resume_key = request.range.end;
   sent_bytes_ += response->batch.size();
   co_return response;
 }
 
 Task<Result<std::optional<KeyedVersion>>> ScanService::find_load_conflict(FindLoadConflict request) {
-  SIDEDB_CO_ASSIGN(const Semaphore::Permit permit, co_await admit_request(request.lsn));
+  SIDEDB_CO_TRY(co_await admit_request(request.lsn));
+  const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
   const ReadSnapshot snapshot(store_);
   // The shard may have been split since the caller read the shard map.
   for (KeyRange remaining = request.range; !remaining.is_empty();) {

@@ -26,8 +26,16 @@ class ScanService {
   uint64_t get_sent_bytes() const { return sent_bytes_; }
 
  private:
-  // Waits until lsn is applied and it is the request's turn on the pool.
-  Task<Result<Semaphore::Permit>> admit_request(Lsn lsn);
+  // Where the next batch of a scan begins.
+  struct BatchSource {
+    ShardView contents;
+    KeyRange range;                        // the request's range or one of its unread ranges
+    std::optional<KeyRange> cached_range;  // a part of range; nullopt if the batch needs the disk
+  };
+
+  // Waits until lsn is applied. Refuses the request if too many are queued.
+  Task<Status> admit_request(Lsn lsn);
+  Result<BatchSource> choose_batch_source(const ScanRange& scan) const;
 
   ReplicaStore& store_;
   const PreparedLoads& prepared_loads_;
@@ -35,6 +43,8 @@ class ScanService {
   // One foreground thread: probes use the page cache, whose locks an idle-priority thread must not hold.
   Executor& probe_pool_;
   Semaphore pool_slots_;  // keeps the pool's queue short, so that uploads get their share
+  // One batch reads the disk at a time. The others wait here, without a thread, and then mostly find their keys cached.
+  Semaphore disk_slot_{1};
   ScanHistory history_;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };

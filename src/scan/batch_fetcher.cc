@@ -9,13 +9,17 @@
 namespace sidedb {
 namespace {
 
-constexpr size_t kBatchesPerShard = 2;
+constexpr size_t kBatchesPerServer = 2;
+// Bounds a page server's search for cached keys.
+constexpr size_t kMaximumOfferedRanges = 64;
 
 // Shared by the fetching coroutines and the readers.
 class BatchQueue {
  public:
   BatchQueue(ScanSchedule schedule, size_t capacity)
-      : capacity_(capacity), schedule_(std::move(schedule)), has_last_batch_(schedule_.is_finished()) {}
+      : capacity_(capacity),
+        schedule_(std::move(schedule)),
+        has_last_batch_(schedule_.get_unfinished_server_count() == 0) {}
 
   // For the loop only.
   ScanSchedule& get_schedule() { return schedule_; }
@@ -25,7 +29,7 @@ class BatchQueue {
     {
       const std::scoped_lock lock(mutex_);
       if (!error_) batches_.emplace_back(std::move(batch), std::move(slot));
-      has_last_batch_ = schedule_.is_finished();
+      has_last_batch_ = schedule_.get_unfinished_server_count() == 0;
     }
     changed_.notify_all();
   }
@@ -68,29 +72,33 @@ class BatchQueue {
 };
 
 Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSchedule& schedule, ScanRange& scan,
-                                           ScheduledRange scheduled) {
-  scan.request.range = scheduled.range;
-  scan.request.known_dictionaries = list_dictionary_ids(scheduled.dictionaries);
-  scan.replica_index = scheduled.replica_index;
-  scan.is_first = scheduled.is_first;
+                                           ServerScan server) {
+  scan.request.range = server.ranges.front().range;
+  scan.request.known_dictionaries = list_dictionary_ids(server.dictionaries);
+  scan.replica_index = server.ranges.front().replica_index;
+  scan.unread_ranges.clear();
+  for (size_t i = 0; i < std::min(server.ranges.size(), kMaximumOfferedRanges); ++i) {
+    scan.unread_ranges.push_back(server.ranges[i].range);
+  }
   SIDEDB_CO_ASSIGN(ScanResponse response, co_await context.page_client.scan_range(scan));
   context.metrics.received_bytes += response.batch.size();
-  SIDEDB_CO_ASSIGN(ScanBatchPointer batch, ScanBatch::parse_bytes(std::move(response.batch), scheduled.dictionaries));
+  SIDEDB_CO_ASSIGN(ScanBatchPointer batch, ScanBatch::parse_bytes(std::move(response.batch), server.dictionaries));
   uint64_t row_count = 0;
   for (size_t block = 0; block < batch->get_block_count(); ++block) row_count += batch->get_row_count(block);
   context.metrics.scanned_rows += row_count;
-  if (row_count > 0) scheduled.dictionaries = batch->get_dictionaries();
-  schedule.return_range(std::move(scheduled), std::move(response.resume_key), response.shared_key);
+  if (row_count > 0) server.dictionaries = batch->get_dictionaries();
+  SIDEDB_CO_TRY(server.remove_keys(response.begin_key, response.resume_key));
+  schedule.return_server(std::move(server));
   co_return batch;
 }
 
-// Ends when the other fetchers have taken all ranges that are left.
+// Ends when the other fetchers have taken all servers that are left.
 Task<> fetch_batches(FetchContext context, std::shared_ptr<BatchQueue> queue, ScanRange scan) {
   while (true) {
     Semaphore::Permit slot = co_await queue->reserve_slot();
-    std::optional<ScheduledRange> scheduled = queue->get_schedule().take_range();
-    if (!scheduled || queue->has_failed()) break;
-    Result<ScanBatchPointer> batch = co_await fetch_batch(context, queue->get_schedule(), scan, *std::move(scheduled));
+    std::optional<ServerScan> server = queue->get_schedule().take_server();
+    if (!server || queue->has_failed()) break;
+    Result<ScanBatchPointer> batch = co_await fetch_batch(context, queue->get_schedule(), scan, *std::move(server));
     if (batch) {
       queue->add_batch(*std::move(batch), std::move(slot));
     } else {
@@ -119,8 +127,8 @@ Error describe_read_failure(Error error) {
 
 std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards, ScanRange scan) {
   ScanSchedule schedule(shards, scan.request.range, context.loop.get_environment().draw_random());
-  const size_t fetcher_count = std::min(schedule.get_unfinished_range_count(), context.concurrent_shard_count);
-  auto queue = std::make_shared<BatchQueue>(std::move(schedule), context.concurrent_shard_count * kBatchesPerShard);
+  const size_t fetcher_count = std::min(schedule.get_unfinished_server_count(), context.concurrent_server_count);
+  auto queue = std::make_shared<BatchQueue>(std::move(schedule), context.concurrent_server_count * kBatchesPerServer);
   for (size_t i = 0; i < fetcher_count; ++i) {
     spawn_on(context.loop, [context, queue, scan] { return fetch_batches(context, queue, scan); });
   }

@@ -12,13 +12,13 @@ struct FetchContext {
   EventLoop& loop;  // page_client's
   PageClient& page_client;
   ScanMetrics& metrics;
-  size_t concurrent_shard_count = 1;  // per scan
+  size_t concurrent_server_count = 1;  // per scan
 };
 
 // A PageClient's error as an analyst sees it. It keeps its code.
 Error describe_read_failure(Error error);
 
-// Thread-safe. At most two batches per concurrent shard are requested and not yet taken.
+// Thread-safe. At most two batches per concurrent server are requested and not yet taken.
 std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards, ScanRange scan);
 
 }  // namespace sidedb

@@ -59,55 +59,47 @@ class ReplicaAssignment {
 
 }  // namespace
 
-ScanSchedule::ScanSchedule(const ShardMap& shards, const KeyRange& range, uint64_t first_server)
-    : next_server_(first_server) {
+Status ServerScan::remove_keys(const std::string& begin_key, const std::string& resume_key) {
+  const auto found =
+      std::ranges::find_if(ranges, [&](const UnreadRange& other) { return other.range.contains(begin_key); });
+  if (found == ranges.end() ||
+      (!resume_key.empty() && (resume_key <= begin_key || !found->range.contains(resume_key)))) {
+    return make_error(ErrorCode::kProtocolViolation, "the batch from key {:?} to {:?} was not requested", begin_key,
+                      resume_key);
+  }
+  std::ranges::rotate(ranges, found);
+  if (const UnreadRange& first = ranges.front(); first.range.begin != begin_key) {
+    ranges.push_back({{first.range.begin, begin_key}, first.replica_index});
+  }
+  ranges.front().range.begin = resume_key;
+  if (resume_key.empty()) ranges.pop_front();
+  return Ok{};
+}
+
+ScanSchedule::ScanSchedule(const ShardMap& shards, const KeyRange& range, uint64_t first_server) {
   if (range.is_empty()) return;
   const ReplicaAssignment assignment(shards.shards);
   std::map<std::string_view, size_t> server_indexes;
   for (const Shard& shard : shards.find_overlapping_shards(range)) {
     const uint32_t replica_index = assignment.get_replica_index(shard);
-    const auto [entry, is_new] = server_indexes.try_emplace(shard.replicas[replica_index], servers_.size());
-    if (is_new) servers_.emplace_back();
-    servers_[entry->second].ranges.push_back({intersect_ranges(shard.range, range), replica_index, entry->second});
-    ++unfinished_range_count_;
+    const auto [entry, is_new] = server_indexes.try_emplace(shard.replicas[replica_index], idle_servers_.size());
+    if (is_new) idle_servers_.emplace_back();
+    idle_servers_[entry->second].ranges.push_back({intersect_ranges(shard.range, range), replica_index});
   }
-  next_server_ %= servers_.size();
+  std::ranges::rotate(idle_servers_, idle_servers_.begin() + first_server % idle_servers_.size());
 }
 
-std::optional<ScheduledRange> ScanSchedule::take_range() {
-  for (size_t i = 0; i < servers_.size(); ++i) {
-    Server& server = servers_[next_server_++ % servers_.size()];
-    if (server.ranges.empty()) continue;
-    ScheduledRange scheduled = std::move(server.ranges.front());
-    server.ranges.pop_front();
-    scheduled.is_first = !std::exchange(server.is_started, true);
-    scheduled.dictionaries = server.dictionaries;
-    return scheduled;
-  }
-  return std::nullopt;
+std::optional<ServerScan> ScanSchedule::take_server() {
+  if (idle_servers_.empty()) return std::nullopt;
+  ServerScan server = std::move(idle_servers_.front());
+  idle_servers_.pop_front();
+  ++taken_server_count_;
+  return server;
 }
 
-void ScanSchedule::return_range(ScheduledRange scheduled, std::string resume_key, std::string_view shared_key) {
-  Server& server = servers_[scheduled.server_index];
-  server.dictionaries = std::exchange(scheduled.dictionaries, {});
-  if (resume_key.empty()) {
-    --unfinished_range_count_;
-  } else {
-    scheduled.range.begin = std::move(resume_key);
-    server.ranges.push_front(std::move(scheduled));
-  }
-  if (!shared_key.empty()) rotate_ranges(server.ranges, shared_key);
-}
-
-void ScanSchedule::rotate_ranges(std::deque<ScheduledRange>& ranges, std::string_view first_key) {
-  const auto first =
-      std::ranges::find_if(ranges, [&](const ScheduledRange& other) { return other.range.contains(first_key); });
-  if (first == ranges.end()) return;
-  std::ranges::rotate(ranges, first);
-  if (ranges.front().range.begin == first_key) return;
-  ranges.push_back(ranges.front());
-  ranges.back().range.end = ranges.front().range.begin = first_key;
-  ++unfinished_range_count_;
+void ScanSchedule::return_server(ServerScan server) {
+  --taken_server_count_;
+  if (!server.ranges.empty()) idle_servers_.push_back(std::move(server));
 }
 
 }  // namespace sidedb

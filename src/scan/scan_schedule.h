@@ -9,42 +9,36 @@
 namespace sidedb {
 
 // A part of one shard that is still to be read.
-struct ScheduledRange {
+struct UnreadRange {
   KeyRange range;
   uint32_t replica_index = 0;  // in Shard::replicas
-  size_t server_index = 0;
-  bool is_first = false;       // of this scan on its server
-  DictionaryMap dictionaries;  // of the server's previous batch
+};
+
+// The part of a scan that one page server serves.
+struct ServerScan {
+  // Removes the keys of a batch, which are a part of one range; an empty resume_key is that range's end. The cycle
+  // continues after them. kProtocolViolation if they are not unread.
+  Status remove_keys(const std::string& begin_key, const std::string& resume_key);
+
+  std::deque<UnreadRange> ranges;  // in cyclic key order, from the end of the previous batch
+  DictionaryMap dictionaries;      // of the previous batch
 };
 
 // All scans of a table read a shard from the same replica, take one batch from each page server in turn, and cycle
-// through a server's shards in key order. So they load the servers evenly, and scans that are at one position stay
-// together and share disk reads. Not thread-safe.
+// through a server's shards in key order. So they load the servers evenly and share their caches. Not thread-safe.
 class ScanSchedule {
  public:
   // first_server is any number; it selects the server of the first batch.
   ScanSchedule(const ShardMap& shards, const KeyRange& range, uint64_t first_server);
 
-  // Returns nullopt if every unfinished range is taken.
-  std::optional<ScheduledRange> take_range();
-  // Takes back a range after one batch, which ended at resume_key (empty: at the end of the range). If shared_key is
-  // in an unread range of the same server, that server's cycle continues there.
-  void return_range(ScheduledRange scheduled, std::string resume_key, std::string_view shared_key);
-  bool is_finished() const { return unfinished_range_count_ == 0; }
-  size_t get_unfinished_range_count() const { return unfinished_range_count_; }
+  // Takes the next server for one batch. Returns nullopt if every unfinished server is taken.
+  std::optional<ServerScan> take_server();
+  void return_server(ServerScan server);
+  size_t get_unfinished_server_count() const { return idle_servers_.size() + taken_server_count_; }
 
  private:
-  struct Server {
-    std::deque<ScheduledRange> ranges;
-    DictionaryMap dictionaries;
-    bool is_started = false;
-  };
-
-  void rotate_ranges(std::deque<ScheduledRange>& ranges, std::string_view first_key);
-
-  std::vector<Server> servers_;
-  size_t next_server_;
-  size_t unfinished_range_count_ = 0;
+  std::deque<ServerScan> idle_servers_;
+  size_t taken_server_count_ = 0;
 };
 
 }  // namespace sidedb

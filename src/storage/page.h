@@ -29,6 +29,8 @@ class Page {
                                                    std::shared_ptr<const void> owner);
 
   const KeyChunk& get_keys() const { return keys_; }
+  // False for the pages of an index.
+  bool has_columns() const { return !columns_.empty(); }
   size_t get_memory_bytes() const;
 
   // Decodes one row by random access, into the format of common/row.h.

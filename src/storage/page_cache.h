@@ -5,28 +5,34 @@
 #include <atomic>
 #include <memory>
 
-#include "storage/lru_cache.h"
+#include "storage/column_cache.h"
 
 namespace sidedb {
 
 class Page;
-struct StripeColumn;
 
 // Thread-safe. Point and range reads use only `pages`, scans only `stripe_columns`, and compaction and verification
-// neither. The two have separate budgets and locks, so bulk threads cannot evict or delay foreground reads.
+// neither. The two have separate locks, so bulk threads cannot delay foreground reads. Index pages have high priority,
+// and scans leave room for them.
 struct PageCache {
-  static constexpr uint64_t kPageShareDivisor = 8;
+  // Scans leave this fraction to table pages, whose misses are too scattered to gain much from more.
+  static constexpr uint64_t kTablePageShareDivisor = 32;
+  // They leave at most this fraction to index pages.
+  static constexpr uint64_t kIndexPageShareDivisor = 3;
 
   PageCache(uint64_t page_bytes, uint64_t scan_bytes)
       : pages(page_bytes), stripe_columns(scan_bytes), total_bytes(page_bytes + scan_bytes) {}
-  explicit PageCache(uint64_t capacity_bytes)
-      : PageCache(capacity_bytes / kPageShareDivisor, capacity_bytes - capacity_bytes / kPageShareDivisor) {}
+  explicit PageCache(uint64_t capacity_bytes) : PageCache(capacity_bytes, 0) {
+    set_capacity(capacity_bytes);
+    pages.set_capacity(capacity_bytes / kTablePageShareDivisor);
+  }
 
-  // Resizes both parts in proportion. It takes the locks of `stripe_columns`, so
-  // it is for a bulk thread.
+  // Gives `stripe_columns` what the index pages leave of capacity_bytes. It takes the lock of `stripe_columns`, so it
+  // is for a bulk thread, which calls it periodically.
   void set_capacity(uint64_t capacity_bytes) {
-    if (total_bytes.exchange(capacity_bytes) == capacity_bytes) return;
-    stripe_columns.set_capacity(capacity_bytes - capacity_bytes / kPageShareDivisor);
+    total_bytes = capacity_bytes;
+    const uint64_t index_bytes = std::min(pages.get_high_priority_bytes(), capacity_bytes / kIndexPageShareDivisor);
+    stripe_columns.set_capacity(capacity_bytes - index_bytes - capacity_bytes / kTablePageShareDivisor);
   }
 
   // Lets `pages` use the part of the budget of `stripe_columns` that is free, and evicts pages where scans have taken
@@ -42,7 +48,7 @@ struct PageCache {
   }
 
   LruCache<Page> pages;
-  LruCache<StripeColumn> stripe_columns;
+  ColumnCache stripe_columns;
   std::atomic<uint64_t> total_bytes;
   std::array<std::mutex, 256> stripe_mutexes;
   std::atomic<uint64_t> next_segment_id{1};

@@ -9,8 +9,6 @@ namespace {
 constexpr uint64_t kMaximumBatchRows = 128 << 10;
 constexpr uint64_t kMaximumBatchDiskBytes = 32 << 20;
 constexpr uint64_t kMaximumBatchBytes = 64 << 20;
-// A skipped stripe costs at most the decoding of its keys, so it counts as this fraction of another.
-constexpr uint64_t kSkippedStripeDiscount = 8;
 
 class BatchBudget {
  public:
@@ -64,8 +62,7 @@ PlannedStripe describe_stripe(size_t run_index, const Segment& segment, size_t s
   const StripeMetadata& metadata = segment.get_metadata().stripes[stripe];
   PlannedStripe result{run_index, &segment, stripe, metadata.first_key,
                        segment.get_metadata().pages[metadata.end_page - 1].last_key};
-  result.is_skipped =
-      std::ranges::any_of(request.bounds, [&](const auto& bounds) { return is_outside_bounds(metadata, bounds); });
+  result.is_skipped = is_stripe_skipped(metadata, request.bounds);
   if (result.is_skipped) return result;
   for (const ColumnId column : request.columns) {
     if (const auto* statistics = find_column_entry(metadata.columns, column))
@@ -77,20 +74,16 @@ PlannedStripe describe_stripe(size_t run_index, const Segment& segment, size_t s
 // Adds the stripes of a run in the plan's range, and shortens the range if they alone exhaust a budget.
 void add_run_stripes(const SortedRun& run, size_t run_index, const ScanRequest& request, ScanPlan& plan) {
   BatchBudget budget(request);
-  for (const SegmentPointer& segment : run.find_segments(plan.range)) {
-    if (!run.has_visible_version(*segment, request.lsn)) continue;
-    for (size_t index = segment->find_stripe_of_page(segment->find_page(plan.range.begin));
-         index < segment->get_metadata().stripes.size(); ++index) {
-      const PlannedStripe stripe = describe_stripe(run_index, *segment, index, request);
-      if (!plan.range.is_before_end(stripe.first_key)) return;
-      if (budget.is_exhausted() && stripe.first_key > plan.range.begin) {
-        plan.range.end = stripe.first_key;
-        return;
-      }
-      budget.add_stripe(stripe);
-      plan.stripes.push_back(stripe);
+  visit_stripes(run, plan.range, request.lsn, [&](const Segment& segment, size_t index) {
+    const PlannedStripe stripe = describe_stripe(run_index, segment, index, request);
+    if (budget.is_exhausted() && stripe.first_key > plan.range.begin) {
+      plan.range.end = stripe.first_key;
+      return false;
     }
-  }
+    budget.add_stripe(stripe);
+    plan.stripes.push_back(stripe);
+    return true;
+  });
 }
 
 // Shortens the range to where the stripes of all runs, which are sorted by first key, exhaust the budget.
@@ -142,6 +135,21 @@ void mark_merged_stripes(const ShardView& view, Lsn lsn, ScanPlan& plan) {
 }
 
 }  // namespace
+
+bool is_stripe_skipped(const StripeMetadata& stripe, std::span<const ColumnBounds> bounds) {
+  return std::ranges::any_of(bounds, [&](const ColumnBounds& element) { return is_outside_bounds(stripe, element); });
+}
+
+void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn, StripeVisitor visit) {
+  for (const SegmentPointer& segment : run.find_segments(range)) {
+    if (!run.has_visible_version(*segment, lsn)) continue;
+    const std::vector<StripeMetadata>& stripes = segment->get_metadata().stripes;
+    for (size_t index = segment->find_stripe_of_page(segment->find_page(range.begin)); index < stripes.size();
+         ++index) {
+      if (!range.is_before_end(stripes[index].first_key) || !visit(*segment, index)) return;
+    }
+  }
+}
 
 ScanPlan plan_scan(const ShardView& view, const ScanRequest& request) {
   ScanPlan plan{intersect_ranges(view.range, request.range)};

@@ -5,6 +5,9 @@
 
 namespace sidedb {
 
+// A skipped stripe costs at most the decoding of its keys, so it counts as this fraction of another.
+constexpr uint64_t kSkippedStripeDiscount = 8;
+
 struct PlannedStripe {
   size_t run_index = 0;
   const Segment* segment = nullptr;
@@ -32,6 +35,14 @@ struct ScanPlan {
 inline bool are_all_rows_visible(const SortedRun& run, const StripeMetadata& stripe, Lsn lsn) {
   return stripe.has_only_live_rows && (run.load_stamp || stripe.maximum_visibility <= lsn);
 }
+
+// Whether the stripe's statistics prove that none of its rows is within all bounds.
+bool is_stripe_skipped(const StripeMetadata& stripe, std::span<const ColumnBounds> bounds);
+
+// Takes a segment and the index of one of its stripes. Returns false to stop.
+using StripeVisitor = absl::FunctionRef<bool(const Segment&, size_t)>;
+// Visits in key order the stripes that overlap range, in the segments that have a version visible at lsn.
+void visit_stripes(const SortedRun& run, const KeyRange& range, Lsn lsn, StripeVisitor visit);
 
 // The plan points into view. Its range starts at the request's, and is not empty unless the request's is.
 ScanPlan plan_scan(const ShardView& view, const ScanRequest& request);

@@ -19,7 +19,7 @@ struct LoadedStripe {
 };
 
 Result<LoadedStripe> load_stripe(const PlannedStripe& plan, const KeyRange& range, const ScanRequest& request,
-                                 StripeReads& reads) {
+                                 std::span<const ColumnId> prefetched_columns) {
   const Segment& segment = *plan.segment;
   LoadedStripe stripe{&plan, {}, segment.get_first_page(plan.stripe), segment.get_first_page(plan.stripe + 1)};
   if (!plan.is_skipped) {
@@ -28,7 +28,7 @@ Result<LoadedStripe> load_stripe(const PlannedStripe& plan, const KeyRange& rang
   std::vector<ColumnId> columns;
   if (std::ranges::count(stripe.excluded_pages, false) > 0) columns = request.columns;
   if (plan.needs_merge) columns.push_back(kKeyColumn);
-  SIDEDB_ASSIGN(stripe.columns, segment.read_stripe_columns(plan.stripe, columns, reads));
+  SIDEDB_ASSIGN(stripe.columns, segment.read_stripe_columns(plan.stripe, columns, prefetched_columns));
   if (plan.first_key < range.begin) stripe.begin_page = segment.find_page(range.begin);
   if (!range.is_before_end(plan.last_key)) stripe.end_page = segment.find_page(range.end) + 1;
   return stripe;
@@ -84,7 +84,8 @@ void write_stripe(const LoadedStripe& stripe, const MergeSource& source, ScanBat
 
 }  // namespace
 
-Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& request, StripeReads& reads) {
+Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& request,
+                                std::span<const ColumnId> prefetched_columns) {
   if (std::ranges::count(request.columns, kKeyColumn) > 0) {
     return make_error(ErrorCode::kInvalidParameterValue, "scan request names column id 0; column ids start at 1");
   }
@@ -93,7 +94,7 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
   std::vector<MergeSource> sources(view.runs.size());
   uint64_t expected_bytes = 0;
   for (const PlannedStripe& planned : plan.stripes) {
-    SIDEDB_ASSIGN(stripes.emplace_back(), load_stripe(planned, plan.range, request, reads));
+    SIDEDB_ASSIGN(stripes.emplace_back(), load_stripe(planned, plan.range, request, prefetched_columns));
     expected_bytes += planned.column_bytes;
     if (!planned.needs_merge) continue;
     SIDEDB_TRY(add_merge_pages(stripes.back(), *view.runs[planned.run_index], plan.range, request.lsn,
@@ -113,7 +114,8 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
     }
   }
   SIDEDB_TRY(writer.append_rows(memtable_rows));
-  return ScanResponse{writer.finish_batch(), plan.range.end == request.range.end ? std::string() : plan.range.end};
+  return ScanResponse{writer.finish_batch(), request.range.begin,
+                      plan.range.end == request.range.end ? std::string() : plan.range.end};
 }
 
 }  // namespace sidedb

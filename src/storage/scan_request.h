@@ -30,11 +30,11 @@ struct ScanRequest {
   std::vector<uint64_t> known_dictionaries;
 };
 
-// Every row that exists at the LSN in [range.begin, resume_key), each once, in no particular order.
+// Every row that exists at the LSN in [begin_key, resume_key), each once, in no particular order.
 struct ScanResponse {
   std::string batch;       // encoded column chunks and row selections; see storage/scan_batch.h
-  std::string resume_key;  // empty: the batch reaches range.end
-  std::string shared_key;  // for a scan's first request: where another scan is reading its columns from disk, or empty
+  std::string begin_key;   // range.begin, unless the page server chose the range: see ScanRange::unread_ranges
+  std::string resume_key;  // empty: the batch reaches the end of the range
 };
 
 }  // namespace sidedb

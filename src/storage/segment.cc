@@ -154,7 +154,7 @@ Result<PagePointer> Segment::cache_page(const FileBytes& bytes, size_t page) con
   const auto copy = std::make_shared<const std::string>(get_page_bytes(bytes, page));
   SIDEDB_ASSIGN(PagePointer result, Page::parse_bytes(*this, page, *copy, copy));
   cache_.pages.insert_value({id_, static_cast<uint32_t>(page)}, result, result->get_memory_bytes(),
-                            CachePriority::kLow);
+                            result->has_columns() ? CachePriority::kLow : CachePriority::kHigh);
   return result;
 }
 
@@ -190,16 +190,21 @@ struct Segment::StripePage {
   std::vector<ChunkLocation> directory;
 };
 
+size_t Segment::count_column_bytes(std::span<const StripePage> pages, ColumnId column) {
+  size_t size_bytes = 0;
+  for (const StripePage& page : pages) {
+    if (const ChunkLocation* location = find_column_entry(page.directory, column)) size_bytes += location->size;
+  }
+  return size_bytes;
+}
+
 uint64_t Segment::get_narrow_column_bytes(size_t stripe) const {
   return (get_first_row(get_first_page(stripe + 1)) - get_first_row(get_first_page(stripe))) * kNarrowColumnBytesPerRow;
 }
 
 Result<StripeColumnPointer> Segment::cache_column(size_t stripe, ColumnId column,
                                                   std::span<const StripePage> pages) const {
-  size_t size_bytes = 0;
-  for (const StripePage& page : pages) {
-    if (const ChunkLocation* location = find_column_entry(page.directory, column)) size_bytes += location->size;
-  }
+  const size_t size_bytes = count_column_bytes(pages, column);
   auto result = std::make_shared<StripeColumn>();
   result->bytes.reserve(size_bytes);
   result->end_offsets.reserve(pages.size());
@@ -211,9 +216,9 @@ Result<StripeColumnPointer> Segment::cache_column(size_t stripe, ColumnId column
     }
     result->end_offsets.push_back(result->bytes.size());
   }
-  cache_.stripe_columns.insert_value(
-      make_column_key(stripe, column), result, sizeof(StripeColumn) + size_bytes + pages.size() * sizeof(uint32_t),
-      size_bytes <= get_narrow_column_bytes(stripe) ? CachePriority::kHigh : CachePriority::kLow);
+  cache_.stripe_columns.insert_column(
+      {id_, static_cast<uint32_t>(stripe), column.value}, result,
+      size_bytes <= get_narrow_column_bytes(stripe) ? CachePriority::kHigh : CachePriority::kLow, lifetime_);
   return StripeColumnPointer(std::move(result));
 }
 
@@ -232,25 +237,26 @@ Status Segment::extract_columns(size_t stripe, std::span<const ColumnId> columns
     if (output[i] != nullptr) continue;
     SIDEDB_ASSIGN(output[i], cache_column(stripe, columns[i], pages));
   }
-  for (const ColumnId column : prefetched_columns) {
-    const ColumnStatistics* statistics = find_column_entry(metadata_.stripes[stripe].columns, column);
-    if (statistics != nullptr && statistics->size_bytes <= get_narrow_column_bytes(stripe) &&
-        !cache_.stripe_columns.contains_key(make_column_key(stripe, column))) {
-      SIDEDB_TRY(cache_column(stripe, column, pages));
-    }
-  }
-  return Ok{};
+  const auto prefetch_column = [&](ColumnId column) -> Status {
+    if (count_column_bytes(pages, column) > get_narrow_column_bytes(stripe)) return Ok{};
+    if (!has_cached_columns(stripe, {&column, 1})) SIDEDB_TRY(cache_column(stripe, column, pages));
+    return Ok{};
+  };
+  for (const ColumnId column : prefetched_columns) SIDEDB_TRY(prefetch_column(column));
+  // A later flush or load may overlap the stripe, and scans then need its keys.
+  return prefetch_column(kKeyColumn);
 }
 
-Result<std::vector<StripeColumnPointer>> Segment::read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
-                                                                      StripeReads& reads) const {
+StripeColumnPointer Segment::find_cached_column(size_t stripe, ColumnId column) const {
+  StripeColumnPointer result;
+  cache_.stripe_columns.find_columns(id_, stripe, {&column, 1}, {&result, 1});
+  return result;
+}
+
+Result<std::vector<StripeColumnPointer>> Segment::read_stripe_columns(
+    size_t stripe, std::span<const ColumnId> columns, std::span<const ColumnId> prefetched_columns) const {
   std::vector<StripeColumnPointer> result(columns.size());
-  const auto find_all_columns = [&] {
-    for (size_t i = 0; i < columns.size(); ++i) {
-      if (result[i] == nullptr) result[i] = find_cached_column(stripe, columns[i]);
-    }
-    return std::ranges::count(result, nullptr) == 0;
-  };
+  const auto find_all_columns = [&] { return cache_.stripe_columns.find_columns(id_, stripe, columns, result); };
   if (find_all_columns()) return result;
   std::unique_lock lock(cache_.get_stripe_mutex(id_, stripe), std::defer_lock);
   {
@@ -258,8 +264,7 @@ Result<std::vector<StripeColumnPointer>> Segment::read_stripe_columns(size_t str
     lock.lock();
   }
   if (find_all_columns()) return result;
-  reads.has_read_disk = true;
-  SIDEDB_TRY(extract_columns(stripe, columns, reads.prefetched_columns, result));
+  SIDEDB_TRY(extract_columns(stripe, columns, prefetched_columns, result));
   return result;
 }
 

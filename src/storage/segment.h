@@ -24,26 +24,6 @@ using PageLoader = absl::FunctionRef<Result<PagePointer>(const Segment&, size_t)
 // Long operations call it after about every 256 KiB of input, and stop with its error. It may block, to pace them.
 using ProgressCallback = std::function<Status()>;
 
-// The verified chunks of one column in the pages of one stripe.
-struct StripeColumn {
-  std::string bytes;
-  std::vector<uint32_t> end_offsets;  // one per page
-
-  // Empty if the column is absent from all rows of the page.
-  std::string_view get_chunk(size_t page_in_stripe) const {
-    const uint32_t begin = page_in_stripe == 0 ? 0 : end_offsets[page_in_stripe - 1];
-    return std::string_view(bytes).substr(begin, end_offsets[page_in_stripe] - begin);
-  }
-};
-using StripeColumnPointer = std::shared_ptr<const StripeColumn>;
-
-// The stripe reads of one scan batch.
-struct StripeReads {
-  // A disk read also caches the narrow ones of these columns, which other scans are likely to request.
-  std::vector<ColumnId> prefetched_columns;
-  bool has_read_disk = false;
-};
-
 // Thread-safe. It keeps the file open and its footer in memory, so it stays readable after the file is removed.
 // Damage is kDataCorrupted, with the file's path in Error::detail.
 class Segment {
@@ -81,12 +61,14 @@ class Segment {
   Result<std::shared_ptr<Page>> read_uncached_page(size_t page) const;
   Result<std::vector<std::shared_ptr<Page>>> read_stripe_pages(size_t stripe) const;
   // Uses PageCache::stripe_columns, and reads the disk at most once; concurrent calls share that read. The result is
-  // parallel to columns.
+  // parallel to columns. A disk read also caches the keys and the prefetched_columns, where they are narrow.
   Result<std::vector<StripeColumnPointer>> read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
-                                                               StripeReads& reads) const;
+                                                               std::span<const ColumnId> prefetched_columns) const;
 
-  StripeColumnPointer find_cached_column(size_t stripe, ColumnId column) const {
-    return cache_.stripe_columns.find_value(make_column_key(stripe, column));
+  // Null if the column is not cached.
+  StripeColumnPointer find_cached_column(size_t stripe, ColumnId column) const;
+  bool has_cached_columns(size_t stripe, std::span<const ColumnId> columns) const {
+    return cache_.stripe_columns.contains_columns(id_, stripe, columns);
   }
 
   Error make_corruption_error(std::string_view description) const;
@@ -107,9 +89,7 @@ class Segment {
   Result<FileBytes> read_stripe_bytes(size_t stripe) const;
   std::string_view get_page_bytes(const FileBytes& bytes, size_t page) const;
   Result<std::shared_ptr<Page>> parse_page(const FileBytes& bytes, size_t page) const;
-  CacheKey make_column_key(size_t stripe, ColumnId column) const {
-    return {id_, static_cast<uint32_t>(stripe), column.value};
-  }
+  static size_t count_column_bytes(std::span<const StripePage> pages, ColumnId column);
   uint64_t get_narrow_column_bytes(size_t stripe) const;
   Result<StripeColumnPointer> cache_column(size_t stripe, ColumnId column, std::span<const StripePage> pages) const;
   Status extract_columns(size_t stripe, std::span<const ColumnId> columns, std::span<const ColumnId> prefetched_columns,
@@ -119,6 +99,7 @@ class Segment {
   std::unique_ptr<File> file_;
   PageCache& cache_;
   uint64_t id_;
+  ColumnCache::SegmentLifetime lifetime_ = std::make_shared<bool>();
   uint64_t footer_hash_ = 0;
   SegmentSummary summary_;
   SegmentMetadata metadata_;

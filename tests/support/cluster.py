@@ -41,7 +41,8 @@ def run_psql(url, *arguments, **options):
 
 
 class Cluster:
-    def __init__(self, directory):
+    def __init__(self, directory, executable=SIDEDB):
+        self.executable = executable
         self.directory = Path(directory)
         self.cluster_file = self.directory / "cluster.toml"
         self.import_directory = self.directory / "import"
@@ -50,7 +51,7 @@ class Cluster:
         """Creates the cluster with `cluster up` options and [ROLE.]NAME=VALUE settings, or restarts it."""
         if not self.cluster_file.exists():
             options = [*options, *(f"--set={setting}" for setting in [*SMALL_SETTINGS, *settings])]
-        run_program(SIDEDB, "cluster", "up", "--dir", self.directory, *options)
+        run_program(self.executable, "cluster", "up", "--dir", self.directory, *options)
         status = self.get_status()
         self.primary_url = status["primary_url"]
         self.scan_url = status["scan_url"]
@@ -58,10 +59,10 @@ class Cluster:
     def stop(self):
         """Kills every process with SIGKILL."""
         if self.cluster_file.exists():
-            run_program(SIDEDB, "cluster", "down", "--dir", self.directory)
+            run_program(self.executable, "cluster", "down", "--dir", self.directory)
 
     def build_command(self, subcommand, *arguments):
-        return [str(SIDEDB), *subcommand.split(), "--cluster", str(self.cluster_file), *map(str, arguments)]
+        return [str(self.executable), *subcommand.split(), "--cluster", str(self.cluster_file), *map(str, arguments)]
 
     def run_command(self, subcommand, *arguments, **options):
         """Runs `sidedb SUBCOMMAND --cluster FILE ARGUMENTS`; options are those of run_program."""
@@ -84,7 +85,7 @@ class Cluster:
         wait_until(lambda: self.get_node(name)["pid"] is None, f"{name} has exited")
 
     def start_node(self, name):
-        run_program(SIDEDB, "cluster", "start", "--dir", self.directory, name)
+        run_program(self.executable, "cluster", "start", "--dir", self.directory, name)
 
     def connect_primary(self, **options):
         return psycopg.connect(self.primary_url, **{"autocommit": True, **options})

@@ -18,15 +18,10 @@ ShardMap make_shard_map(const std::vector<std::vector<NodeName>>& replicas) {
   return map;
 }
 
-// Reads each remaining range in one batch.
-std::vector<std::string> read_remaining_ranges(ScanSchedule& schedule) {
+std::vector<std::string> format_ranges(const ServerScan& server) {
   std::vector<std::string> ranges;
-  while (std::optional<ScheduledRange> scheduled = schedule.take_range()) {
-    ranges.push_back(scheduled->range.begin + "-" + scheduled->range.end);
-    EXPECT_FALSE(schedule.is_finished());
-    schedule.return_range(*std::move(scheduled), "", "");
-  }
-  EXPECT_TRUE(schedule.is_finished());
+  ranges.reserve(server.ranges.size());
+  for (const auto& [range, replica_index] : server.ranges) ranges.push_back(range.begin + "-" + range.end);
   return ranges;
 }
 
@@ -34,31 +29,37 @@ TEST(ScanScheduleTest, ServersGetEqualSharesAndAlternate) {
   const ShardMap map = make_shard_map({{"y", "z"}, {"y", "z"}, {"x", "z"}, {"x", "z"}, {"x", "y"}, {"x", "y"}});
   ScanSchedule schedule(map, {}, 0);
   std::string servers;
-  while (const std::optional<ScheduledRange> scheduled = schedule.take_range()) {
-    EXPECT_EQ(scheduled->is_first, servers.size() < 3);
-    servers += map.find_shard_for_key(scheduled->range.begin).replicas[scheduled->replica_index];
+  while (std::optional<ServerScan> server = schedule.take_server()) {
+    const UnreadRange first = server->ranges.front();
+    servers += map.find_shard_for_key(first.range.begin).replicas[first.replica_index];
+    ASSERT_TRUE(server->remove_keys(first.range.begin, ""));
+    EXPECT_GT(schedule.get_unfinished_server_count(), 0);
+    schedule.return_server(*std::move(server));
   }
+  EXPECT_EQ(schedule.get_unfinished_server_count(), 0);
   EXPECT_EQ(servers.substr(0, 3), servers.substr(3));
   EXPECT_THAT(servers.substr(3), testing::UnorderedElementsAre('x', 'y', 'z'));
 }
 
-TEST(ScanScheduleTest, ScanContinuesAtTheSharedKeyAndWrapsAround) {
-  ScanSchedule schedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {}, 0);
-  schedule.return_range(schedule.take_range().value(), "a1", "b5");
-  EXPECT_THAT(read_remaining_ranges(schedule), ElementsAre("b5-c", "c-", "a1-b", "b-b5"));
+TEST(ScanScheduleTest, ScanContinuesAfterTheBatchAndWrapsAround) {
+  ServerScan server = ScanSchedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {}, 0).take_server().value();
+  ASSERT_TRUE(server.remove_keys("", "a1"));
+  ASSERT_TRUE(server.remove_keys("b5", "b7"));
+  EXPECT_THAT(format_ranges(server), ElementsAre("b7-c", "c-", "a1-b", "b-b5"));
+  ASSERT_TRUE(server.remove_keys("c3", ""));
+  EXPECT_THAT(format_ranges(server), ElementsAre("a1-b", "b-b5", "b7-c", "c-c3"));
 }
 
-TEST(ScanScheduleTest, SharedKeyOutsideTheUnreadRangesIsIgnored) {
-  for (const std::string_view shared_key : {"a0", "a1", "c5"}) {
-    ScanSchedule schedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {"a", "c"}, 0);
-    schedule.return_range(schedule.take_range().value(), "a1", shared_key);
-    EXPECT_THAT(read_remaining_ranges(schedule), ElementsAre("a1-b", "b-c"));
+TEST(ScanScheduleTest, BatchOutsideTheUnreadRangesIsRefused) {
+  ServerScan server = ScanSchedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {"a1", "c"}, 0).take_server().value();
+  for (const KeyRange& batch : std::vector<KeyRange>{{"a0", "a2"}, {"c", ""}, {"a1", "b1"}, {"a2", "a2"}}) {
+    EXPECT_TRUE(server.remove_keys(batch.begin, batch.end).has_error(ErrorCode::kProtocolViolation));
   }
+  EXPECT_THAT(format_ranges(server), ElementsAre("a1-b", "b-c"));
 }
 
 TEST(ScanScheduleTest, EmptyRangeIsFinished) {
-  ScanSchedule schedule(make_shard_map({{"x"}}), {"b", "a"}, 7);
-  EXPECT_THAT(read_remaining_ranges(schedule), ElementsAre());
+  EXPECT_EQ(ScanSchedule(make_shard_map({{"x"}}), {"b", "a"}, 7).get_unfinished_server_count(), 0);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // What the model test cannot see: disk reads, skipping, dictionaries, estimates and concurrency.
 #include <thread>
 
+#include "storage/cached_ranges.h"
 #include "storage/scan_batch.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -105,42 +106,78 @@ TEST(LruCacheTest, EvictsTheLeastRecentlyUsedValue) {
   EXPECT_EQ(*cache.find_value({1, 99}), 99);
 }
 
-TEST(LruCacheTest, CyclicScanLargerThanTheCacheStillHitsAndStaleValuesAreReplaced) {
-  LruCache<int> cache(100'000);
-  const auto count_hits = [&](uint64_t segment_id) {
-    int hit_count = 0;
-    for (uint32_t i = 0; i < 100; ++i) {
-      if (cache.find_value({segment_id, i}) != nullptr) {
-        ++hit_count;
-      } else {
-        cache.insert_value({segment_id, i}, std::make_shared<int>(), 1000, CachePriority::kHigh);
-      }
-    }
-    return hit_count;
+TEST_F(ShardViewTest, IndexPagesStayCachedAgainstScansAndTablePages) {
+  constexpr uint64_t kCapacityBytes = 1 << 20;
+  cache = std::make_unique<PageCache>(kCapacityBytes);
+  std::vector<KeyedVersion> entries(50'000);
+  for (uint64_t i = 0; i < entries.size(); ++i) entries[i] = make_row_version(i * i, make_stamp(1), "");
+  const ShardView index{{}, {}, {build_run(entries)}};
+  const ShardView table{{}, {}, {build_load(0, 100'000, 1, 10)}};
+  const auto balance_cache = [&] {
+    cache->set_capacity(kCapacityBytes);
+    cache->lend_free_scan_budget();
   };
-  for (const uint64_t segment_id : {1, 2}) {
-    EXPECT_EQ(count_hits(segment_id), 0);
-    count_hits(segment_id);
-    for (int pass = 0; pass < 5; ++pass) EXPECT_GT(count_hits(segment_id), 75);
-    EXPECT_LE(cache.get_size_bytes(), 100'000);
-  }
+  balance_cache();
+  ASSERT_EQ(read_range(index, {}, kLatest, Direction::kForward, {})->rows.size(), entries.size());
+  ASSERT_GT(cache->pages.get_size_bytes(), kCapacityBytes / PageCache::kTablePageShareDivisor);
+  balance_cache();
+  ASSERT_TRUE(scan_all_rows(table, {{}, kLatest, {ColumnId(3)}}));
+  balance_cache();
+  for (uint64_t key = 0; key < 100'000; key += 100) ASSERT_TRUE(read_row(table, make_integer_key(key), kLatest));
+  const uint64_t read_count = cache->page_read_count;
+  ASSERT_TRUE(read_range(index, {}, kLatest, Direction::kForward, {}));
+  EXPECT_EQ(cache->page_read_count, read_count);
+}
+
+TEST_F(ShardViewTest, ColumnsOfDestroyedSegmentsAreCollected) {
+  ShardView view{{}, {}, {build_load(0, 10'000, 1, 10)}};
+  ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(1), ColumnId(3)}}));
+  cache->stripe_columns.collect_entries();
+  EXPECT_GT(cache->stripe_columns.get_size_bytes(), 0);
+  view = {};
+  cache->stripe_columns.collect_entries();
+  EXPECT_EQ(cache->stripe_columns.get_size_bytes(), 0);
+}
+
+TEST_F(ShardViewTest, UnusedNarrowColumnsLoseTheirPriority) {
+  cache = std::make_unique<PageCache>(1 << 20);
+  const ShardView view{{}, {}, {build_load(0, 100'000, 1, 10)}};
+  ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(1)}}));
+  for (uint32_t i = 0; i <= ColumnCache::kMaximumIdleCollections; ++i) cache->stripe_columns.collect_entries();
+  ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(3)}}));
+  EXPECT_EQ(find_cached_range(view, {{}, kLatest, {ColumnId(1)}}, {}), std::nullopt);
+}
+
+TEST_F(ShardViewTest, CachedRangeIsTheEndOfThePreviousPassAndNeedsNoDiskRead) {
+  cache = std::make_unique<PageCache>(4 << 20);
+  const ShardView view{{}, {}, {build_load(0, 300'000, 5, 20), build_load(0, 300'000, 1, 10)}};
+  ScanRequest request{{}, kLatest, {ColumnId(3)}, {}, 64 << 10};
+  EXPECT_EQ(find_cached_range(view, request, {}), std::nullopt);
+  ASSERT_TRUE(scan_all_rows(view, request));
+  request.range = find_cached_range(view, request, {}).value();
+  EXPECT_EQ(request.range.end, "");
+  EXPECT_EQ(find_cached_range(view, request, {"", request.range.begin}), std::nullopt);
+  cache->scan_read_bytes = 0;
+  EXPECT_GT(scan_all_rows(view, request)->size(), 10'000);
+  EXPECT_EQ(cache->scan_read_bytes, 0);
 }
 
 TEST_F(ShardViewTest, ConcurrentScansReadEachStripeOnceAndPrefetchNarrowColumns) {
   const ShardView view{{}, {}, {build_load(0, 100'000, 1, 10)}};
   const auto scan_column = [&](ColumnId column) {
-    StripeReads reads{{ColumnId(2)}};
-    EXPECT_TRUE(scan_range(view, {{}, kLatest, {column}}, reads));
-    return reads.has_read_disk;
+    EXPECT_TRUE(scan_range(view, {{}, kLatest, {column}}, std::array{ColumnId(2)}));
   };
   {
     std::vector<std::jthread> threads(8);
     for (std::jthread& thread : threads) thread = std::jthread(scan_column, ColumnId(1));
   }
   const size_t stripe_count = view.runs[0]->segments[0]->get_metadata().stripes.size();
-  EXPECT_EQ(cache->stripe_columns.get_miss_count(), 2 * stripe_count);
-  EXPECT_FALSE(scan_column(ColumnId(2)));
-  EXPECT_TRUE(scan_column(ColumnId(3)));
+  EXPECT_EQ(cache->stripe_columns.get_miss_count(), 3 * stripe_count);  // with the keys
+  cache->scan_read_bytes = 0;
+  scan_column(ColumnId(2));
+  EXPECT_EQ(cache->scan_read_bytes, 0);
+  scan_column(ColumnId(3));
+  EXPECT_GT(cache->scan_read_bytes, 0);
 }
 
 TEST_F(ShardViewTest, BoundsOnACachedColumnExcludePagesAndTheirOtherColumns) {

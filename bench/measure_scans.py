@@ -1,0 +1,318 @@
+"""Measures the scan endpoint of a new local cluster beside DuckDB on its own file, and compares every answer.
+
+Usage: python bench/measure_scans.py NEW_DIRECTORY [--table-rows N] [--executable FILE] [--set SETTING]...
+"""
+
+import argparse
+import math
+import os
+import re
+import shutil
+import statistics
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+import psycopg
+from duckdb_peer import DuckDb, Rows
+from run_night import PAGE_CACHE_BYTES_PER_ROW
+from support.cluster import SIDEDB, WORKLOAD_DIRECTORY, Cluster
+
+CORE_COUNT = len(os.sched_getaffinity(0))
+QUERY_THREAD_COUNT = 4
+ANALYST_COUNT = 40
+REPEAT_COUNT = 3
+ROWS_PER_LOAD = 10_000_000
+SHAPE = ["--page-servers=12", "--loaders=8", "--scan-workers=8"]
+# The long history keeps a refresh from being compacted, and the scrubber's reads would count as those of scans.
+SETTINGS = ["minimum_history_ms=3600000", "scrub_interval_ms=3600000", "loader.thread_count=4"]
+SETTINGS += [f"loader.memory_bytes={1 << 30}", f"scan_worker.memory_bytes={2 << 30}"]
+SETTINGS += [f"scan_worker.thread_count={QUERY_THREAD_COUNT}"]
+MIX = re.findall(r"^SELECT.*", (WORKLOAD_DIRECTORY / "analyst_queries.sql").read_text(), re.MULTILINE)
+# Its columns exceed the caches.
+WIDE_QUERY = """SELECT count(tracking_id), max(booking_reference), max(shipper_name), max(shipper_address),
+    max(consignee_name), max(consignee_address), max(commodity), max(notes) FROM shipments"""
+WIDE_COLUMNS = [f"c{index}" for index in range(199)]
+# Name: the columns after the key, shipments per row, the values of row i, and the query's select list.
+TABLE_SHAPES = {
+    "text_keys": ("k text PRIMARY KEY, v bigint", 10, "'order-' || hash(i), {v}", "count(*), sum(v)"),
+    "uuid_keys": ("k uuid PRIMARY KEY, v bigint", 10, "md5(i::text)::uuid, {v}", "count(*), sum(v)"),
+    "rows_16b": ("k bigint PRIMARY KEY, v bigint", 2, "i, {v}", "count(*), sum(v)"),
+    "rows_100kb": (
+        "k bigint PRIMARY KEY, v bigint, body text",
+        10_000,
+        "i, {v}, array_to_string([md5((i * 4000 + j)::text) FOR j IN range(3125)], '')",
+        "sum(v), count(*) FILTER (WHERE body LIKE '%abcde%')",
+    ),
+    "columns_200": (
+        "k bigint PRIMARY KEY, " + ", ".join(f"{name} integer" for name in WIDE_COLUMNS),
+        100,
+        "i, " + ", ".join(f"hash(i, {index}) % 1000" for index in range(len(WIDE_COLUMNS))),
+        ", ".join(f"sum({name})" for name in WIDE_COLUMNS[::10]),
+    ),
+}
+
+
+@dataclass
+class Cost:
+    cpu_seconds: float
+    wall_seconds: float
+    disk_bytes: int = 0
+
+
+def read_cpu_seconds(process_id: int) -> float:
+    return time.clock_gettime(~process_id << 3 | 2)  # Linux's clock_getcpuclockid()
+
+
+def are_values_equal(actual: str | None, expected: str | None) -> bool:
+    """DuckDB's avg is a double, and its date_trunc of a date is a date."""
+    if actual is None or expected is None or actual.removesuffix(" 00:00:00+00") == expected:
+        return (actual is None) == (expected is None)
+    is_fraction = all(re.fullmatch(r"\d+\.\d+", value) for value in (actual, expected))
+    return actual == expected or (is_fraction and math.isclose(float(actual), float(expected), rel_tol=1e-13))
+
+
+def take_median(measure: Callable[[], Cost]) -> Cost:
+    return sorted((measure() for _ in range(REPEAT_COUNT)), key=lambda cost: cost.cpu_seconds)[REPEAT_COUNT // 2]
+
+
+class Benchmark:
+    def __init__(self, cluster: Cluster, table_rows: int) -> None:
+        self.cluster = cluster
+        self.table_rows = table_rows
+        self.peer = DuckDb(cluster.directory / "import/peer.duckdb")
+        self.expected_rows: dict[str, Rows] = {}
+
+    def create_tables(self, schema: str) -> None:
+        with self.cluster.connect_primary() as connection:
+            connection.execute(schema)
+        self.peer.run_query(schema.replace("PRIMARY KEY", "").replace("bigserial", "bigint"))
+
+    def load_files(self, table: str, key: str | None = None) -> None:
+        """Loads and removes the CSV files of the import directory. With a key, they replace existing rows."""
+        self.peer.reopen(CORE_COUNT)
+        options = ["--on-conflict=replace"] if key else []
+        self.cluster.run_command("load", f"--table={table}", "--on-workers", *options, "*.csv")
+        source = f"'{self.cluster.import_directory}/*.csv' (HEADER, AUTO_DETECT false, ESCAPE '\"')"
+        if key:
+            self.peer.run_query(f"""CREATE TABLE added AS FROM {table} LIMIT 0; COPY added FROM {source};
+                DELETE FROM {table} WHERE {key} IN (SELECT {key} FROM added);
+                INSERT INTO {table} FROM added; DROP TABLE added""")
+        else:
+            self.peer.run_query(f"COPY {table} FROM {source}")
+        self.peer.reopen(QUERY_THREAD_COUNT)
+        for path in self.cluster.import_directory.glob("*.csv"):
+            path.unlink()
+
+    def generate_files(self, argument_lists: list[list[int | str]]) -> None:
+        def generate_file(index: int) -> None:
+            with open(self.cluster.import_directory / f"{index:04}.csv", "wb") as file:
+                arguments = map(str, argument_lists[index])
+                subprocess.run([self.cluster.executable, "bench", "generate", *arguments], stdout=file, check=True)
+
+        with ThreadPoolExecutor(CORE_COUNT) as pool:
+            list(pool.map(generate_file, range(len(argument_lists))))
+
+    def load_shipments(self) -> None:
+        schema = (WORKLOAD_DIRECTORY / "schema.sql").read_text()
+        self.create_tables("\n".join(re.findall(r"CREATE TABLE.*?;", schema, re.DOTALL)))
+        self.generate_files([["voyages"]])
+        self.load_files("voyages")
+        part_count = math.ceil(self.table_rows / ROWS_PER_LOAD) * CORE_COUNT
+        for first_part in range(0, part_count, CORE_COUNT):
+            parts = range(first_part, first_part + CORE_COUNT)
+            self.generate_files([["shipments", self.table_rows, 0, part, part_count] for part in parts])
+            self.load_files("shipments")
+
+    def empty_caches(self) -> None:
+        self.cluster.stop()
+        self.cluster.start()
+        with self.cluster.connect_scan() as connection:
+            connection.execute("SELECT count(*) FROM booking_events")
+
+    def measure_peer(self, sql: str) -> Cost:
+        cpu_start, start = time.process_time(), time.monotonic()
+        self.expected_rows[sql] = self.peer.run_query(sql)
+        return Cost(time.process_time() - cpu_start, time.monotonic() - start)
+
+    def measure_work(self, run_work: Callable[[], object]) -> Cost:
+        """Counts the CPU of page servers, scan workers and gateways."""
+
+        def list_nodes() -> list[dict]:
+            nodes = self.cluster.get_status()["nodes"]
+            return [node for node in nodes if node["role"] in ("page_server", "scan_worker", "gateway")]
+
+        def count_disk_bytes(nodes: list[dict]) -> int:
+            return sum(node["metrics"].get("disk_read_bytes", 0) for node in nodes)
+
+        nodes = list_nodes()
+        cpu_start, start = sum(read_cpu_seconds(node["pid"]) for node in nodes), time.monotonic()
+        run_work()
+        cost = Cost(sum(read_cpu_seconds(node["pid"]) for node in nodes) - cpu_start, time.monotonic() - start)
+        cost.disk_bytes = count_disk_bytes(list_nodes()) - count_disk_bytes(nodes)
+        return cost
+
+    def check_queries(self, connection: psycopg.Connection, queries: list[str]) -> None:
+        for sql in queries:
+            result, expected_rows = connection.execute(sql).pgresult, self.expected_rows[sql]
+            assert result.ntuples == len(expected_rows), f"{sql}: {result.ntuples} rows, expected {len(expected_rows)}"
+            for row, expected_row in enumerate(expected_rows):
+                for column, expected in enumerate(expected_row):
+                    actual = result.get_value(row, column)
+                    actual = None if actual is None else actual.decode()
+                    assert are_values_equal(actual, expected), f"{sql}: row {row} has {actual}, expected {expected}"
+
+    def measure_clients(self, query_lists: list[list[str]]) -> Cost:
+        connections = [self.cluster.connect_scan(prepare_threshold=None) for _ in query_lists]
+        with ThreadPoolExecutor(len(connections)) as pool:
+            cost = self.measure_work(lambda: list(pool.map(self.check_queries, connections, query_lists)))
+        for connection in connections:
+            connection.close()
+        return cost
+
+    def measure_query(self, sql: str) -> Cost:
+        return self.measure_clients([[sql]])
+
+    def print_mix(self, name: str, costs: list[Cost]) -> float:
+        """Returns the mean CPU nanoseconds per row."""
+        nanoseconds = [cost.cpu_seconds * 1e9 / self.table_rows for cost in costs]
+        mean = statistics.mean(nanoseconds)
+        wall_seconds = sum(cost.wall_seconds for cost in costs)
+        print(f"{name:<12}", *(f"{value:5.1f}" for value in nanoseconds), f"mean {mean:.1f}, {wall_seconds:.2f} s")
+        return mean
+
+    def measure_mix(self) -> float:
+        """Returns the warm CPU nanoseconds per row."""
+        costs: dict[str, list[Cost]] = {"DuckDB cold": [], "SideDB cold": [], "DuckDB warm": [], "SideDB warm": []}
+        for sql in MIX:
+            self.peer.reopen(QUERY_THREAD_COUNT)
+            self.empty_caches()
+            costs["DuckDB cold"].append(self.measure_peer(sql))
+            costs["SideDB cold"].append(self.measure_query(sql))
+            costs["DuckDB warm"].append(take_median(lambda sql=sql: self.measure_peer(sql)))
+            costs["SideDB warm"].append(take_median(lambda sql=sql: self.measure_query(sql)))
+        print(f"CPU ns per row of queries 1-6 on {self.table_rows} rows, and their total time")
+        means = {name: self.print_mix(name, query_costs) for name, query_costs in costs.items()}
+        for state in ("cold", "warm"):
+            pairs = zip(costs[f"SideDB {state}"], costs[f"DuckDB {state}"], strict=True)
+            worst_ratio = max(own.cpu_seconds / peer.cpu_seconds for own, peer in pairs)
+            speedup = means[f"DuckDB {state}"] / means[f"SideDB {state}"]
+            print(f"{state}: {speedup:.2f}x DuckDB's rows per CPU-second; worst query {worst_ratio:.2f}x its CPU")
+        return means["SideDB warm"]
+
+    def measure_analysts(self, name: str) -> None:
+        cost = self.measure_clients([MIX[index % 6 :] + MIX[: index % 6] for index in range(ANALYST_COUNT)])
+        row_count = ANALYST_COUNT * len(MIX) * self.table_rows
+        print(f"{ANALYST_COUNT} analysts, {name}: {row_count / cost.wall_seconds / 1e6:.0f}M rows/s", end=", ")
+        print(f"{cost.cpu_seconds * 1e9 / row_count:.1f} ns and {cost.disk_bytes / row_count:.2f} disk bytes per row")
+
+    def measure_sharing(self) -> None:
+        self.measure_peer(WIDE_QUERY)
+        self.empty_caches()
+        single = self.measure_query(WIDE_QUERY).disk_bytes
+        self.measure_analysts("one run")
+        shared = self.measure_clients([[WIDE_QUERY]] * ANALYST_COUNT).disk_bytes
+        print(f"{ANALYST_COUNT} wide scans: {shared / single:.2f}x the disk bytes of one", end=" ")
+        print(f"({single / self.table_rows:.0f} per row)")
+
+    def measure_refresh(self, compacted_nanoseconds: float) -> None:
+        self.generate_files([["shipments", self.table_rows, 1, part, CORE_COUNT] for part in range(CORE_COUNT)])
+        self.load_files("shipments", key="shipment_id")
+        costs = []
+        for sql in MIX:
+            self.measure_peer(sql)
+            self.empty_caches()
+            self.measure_query(sql)
+            costs.append(take_median(lambda sql=sql: self.measure_query(sql)))
+        print(f"{self.print_mix('Refreshed', costs) / compacted_nanoseconds:.2f}x the warm CPU after a refresh")
+        self.measure_analysts("refreshed")
+
+    def compare_query(self, name: str, sql: str) -> None:
+        """Prints CPU and elapsed milliseconds."""
+        peer, cold = take_median(lambda: self.measure_peer(sql)), self.measure_query(sql)
+        warm = take_median(lambda: self.measure_query(sql))
+        cells = (f"{cost.cpu_seconds * 1e3:.0f}/{cost.wall_seconds * 1e3:.0f}" for cost in (cold, warm, peer))
+        print(f"{name:<12}", *cells)
+
+    def measure_short_queries(self) -> None:
+        with self.cluster.connect_scan(prepare_threshold=None) as connection:
+            for name, sql in (
+                ("SELECT 1", "SELECT 1"),
+                ("by key", "SELECT price FROM shipments WHERE shipment_id = 7"),
+            ):
+                self.measure_peer(sql)
+                durations = []
+                for _ in range(51):
+                    start = time.monotonic()
+                    self.check_queries(connection, [sql])
+                    durations.append(time.monotonic() - start)
+                print(f"{name}: median {statistics.median(durations) * 1e3:.1f} ms", end="; ")
+
+    def measure_export(self) -> None:
+        row_count = min(self.table_rows, 2_000_000)
+        source = f"FROM shipments WHERE shipment_id <= {row_count}"
+        totals = []
+
+        def export_rows() -> None:
+            with self.cluster.connect_scan() as connection:
+                totals.append(connection.execute(f"SELECT * {source}").pgresult)
+
+        cost = self.measure_work(export_rows)
+        actual = [totals[0].ntuples, sum(int(totals[0].get_value(row, 1)) for row in range(totals[0].ntuples))]
+        expected = [int(value) for value in self.peer.run_query(f"SELECT count(*), sum(customer_id) {source}")[0]]
+        assert actual == expected, f"the export has row count and checksum {actual}, expected {expected}"
+        cpu, elapsed = (seconds * 1e6 / row_count for seconds in (cost.cpu_seconds, cost.wall_seconds))
+        print(f"export: {cpu:.2f} us of CPU and {elapsed:.2f} us elapsed per row")
+
+    def measure_table_shapes(self) -> None:
+        """Each table gets a refresh of a fifth of its rows, so scans merge keys."""
+        for table, (columns, shipments_per_row, values, select_list) in TABLE_SHAPES.items():
+            self.create_tables(f"CREATE TABLE {table} ({columns})")
+            names = ", ".join(column.split()[0] for column in columns.split(", "))
+            for step, key in ((1, None), (5, "k")):
+                rows = f"SELECT {values.format(v=f'hash(i, {step}) % 1000000')}"
+                rows += f" FROM range(0, {self.table_rows // shipments_per_row}, {step}) numbers(i)"
+                path = self.cluster.import_directory / "rows.csv"
+                self.peer.run_query(f"COPY (FROM ({rows}) generated({names})) TO '{path}'")
+                self.load_files(table, key)
+            self.compare_query(table, f"SELECT {select_list} FROM {table}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("directory", type=Path, help="keeps the node logs")
+    parser.add_argument("--executable", type=Path, default=SIDEDB)
+    parser.add_argument("--table-rows", type=int, default=50_000_000)
+    parser.add_argument("--base-port", type=int, default=10_000)
+    parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
+    arguments = parser.parse_args()
+    arguments.directory.mkdir(parents=True)
+    cluster = Cluster(arguments.directory.resolve(), arguments.executable.resolve())
+    cache_setting = f"page_server.cache_bytes={int(PAGE_CACHE_BYTES_PER_ROW * arguments.table_rows)}"
+    try:
+        cluster.start(*SHAPE, f"--base-port={arguments.base_port}", settings=[*SETTINGS, cache_setting, *arguments.set])
+        benchmark = Benchmark(cluster, arguments.table_rows)
+        benchmark.load_shipments()
+        warm_nanoseconds = benchmark.measure_mix()
+        benchmark.measure_sharing()
+        benchmark.measure_short_queries()
+        benchmark.measure_export()
+        benchmark.measure_refresh(warm_nanoseconds)
+        print("CPU/elapsed ms: first run, later runs, DuckDB warm")
+        columns = "shipment_id, price, commodity, consignee_address"
+        benchmark.compare_query("selective", f"SELECT {columns} FROM shipments WHERE customer_id = 4242 ORDER BY 1")
+        benchmark.measure_table_shapes()
+        print("All answers equal DuckDB's")
+    finally:
+        cluster.stop()
+        for name in ("data", "import"):
+            shutil.rmtree(cluster.directory / name, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    main()
