@@ -15,13 +15,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import psycopg
+from booking_driver import build_pgbench_command, read_transaction_log
 from support.cluster import SIDEDB, WORKLOAD_DIRECTORY, Cluster, run_program, run_psql, wait_until
 
 TABLE_ROWS = 4_000_000
 RATE = 10_000
 FILE_COUNT = 16
 WINDOW_SECONDS = 4
-SCRIPT_WEIGHTS = {"amend_booking": 70, "create_booking": 20, "list_bookings": 10}
 
 
 def generate_files(cluster: Cluster) -> None:
@@ -82,9 +82,10 @@ def measure_loader_losses(cluster: Cluster) -> dict[str, float]:
 @contextlib.contextmanager
 def run_bookings(cluster: Cluster, seconds: int) -> Iterator[subprocess.Popen]:
     """Leaves each transaction's latency, counted from its scheduled start, in latency.* files."""
-    scripts = [f"--file={WORKLOAD_DIRECTORY}/{name}.pgbench@{weight}" for name, weight in SCRIPT_WEIGHTS.items()]
-    options = f"-n -M prepared -c 128 -j 4 -R {RATE} -T {seconds} -D table_rows={TABLE_ROWS} -l".split()
-    command = ["pgbench", *options, f"--log-prefix={cluster.directory}/latency", *scripts, cluster.primary_url]
+    options = f"-c 128 -j 4 -R {RATE} -T {seconds} -l".split()
+    command = build_pgbench_command(
+        cluster.primary_url, TABLE_ROWS, *options, f"--log-prefix={cluster.directory}/latency"
+    )
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as bookings:
         time.sleep(2 * WINDOW_SECONDS)
         yield bookings
@@ -113,12 +114,10 @@ def measure_node_faults(cluster: Cluster) -> dict[str, float]:
         assert "number of failed transactions: 0 " in bookings.communicate()[0] and bookings.returncode == 0
 
     maximums = dict.fromkeys(start_times, 0.0)
-    for path in cluster.directory.glob("latency.*"):
-        for line in path.read_text().splitlines():
-            _, _, microseconds, _, end_seconds, end_microseconds, *_ = map(int, line.split())
-            start_time = end_seconds + (end_microseconds - microseconds) / 1e6
-            if labels := [label for label, window_start in start_times.items() if window_start <= start_time]:
-                maximums[labels[-1]] = max(maximums[labels[-1]], round(microseconds / 1e3, 1))
+    for end_time, microseconds in read_transaction_log(cluster.directory):
+        start_time = end_time - microseconds / 1e6
+        if labels := [label for label, window_start in start_times.items() if window_start <= start_time]:
+            maximums[labels[-1]] = max(maximums[labels[-1]], round(microseconds / 1e3, 1))
     return {f"{label}_max_ms": maximum for label, maximum in maximums.items()}
 
 

@@ -6,14 +6,14 @@ Usage: python bench/run_night.py NEW_DIRECTORY [--set SETTING]... [options of `s
 import argparse
 import json
 import os
-import shutil
 import subprocess
 from pathlib import Path
 from typing import Any
 
-REFERENCE_SHAPE = ["--page-servers=12", "--loaders=160", "--scan-workers=40"]
-# 22.5% of a row's 100 stored bytes, in 2 copies on 12 page servers.
-PAGE_CACHE_BYTES_PER_ROW = 3.75
+from local_cluster import format_page_cache_setting, run_local_cluster
+
+PAGE_SERVER_COUNT = 12
+REFERENCE_SHAPE = [f"--page-servers={PAGE_SERVER_COUNT}", "--loaders=160", "--scan-workers=40"]
 SUMMARY_KEYS = [
     ["achieved_rate", "failed_transactions", "failed_queries", "wrong_answers", "page_cache_percent"],
     ["p99_ratio", "commit_p99_ratio", "worst_window_p99_ms", "publish_second_p99_ms"],
@@ -41,26 +41,19 @@ def print_summary(figures: dict[str, Any]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("directory", type=Path, help="keeps the node logs, figures.json and report.html")
-    parser.add_argument("--executable", default="build/install/bin/sidedb")
+    parser.add_argument("--executable", type=Path, default="build/install/bin/sidedb")
     parser.add_argument("--table-rows", type=int, default=50_000_000)
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
     parser.add_argument("--first-client-core", type=int, default=0, help="keeps the clients off the lower cores")
     arguments, night_options = parser.parse_known_args()
     directory, executable = arguments.directory, arguments.executable
-    directory.mkdir(parents=True)
-    settings = [f"page_server.cache_bytes={int(PAGE_CACHE_BYTES_PER_ROW * arguments.table_rows)}", *arguments.set]
-    try:
-        up_options = [f"--dir={directory}", *REFERENCE_SHAPE, *(f"--set={setting}" for setting in settings)]
-        subprocess.run([executable, "cluster", "up", *up_options], check=True, stdout=subprocess.DEVNULL)
+    settings = [format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT), *arguments.set]
+    with run_local_cluster(executable, directory, REFERENCE_SHAPE, settings):
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[arguments.first_client_core :])
         night_options += [f"--cluster={directory}/cluster.toml", f"--table-rows={arguments.table_rows}"]
         night_options += [f"--report={directory}/report.html", "--json"]
         with open(directory / "figures.json", "wb") as file:
             subprocess.run([executable, "bench", "booking-night", *night_options], check=True, stdout=file)
-    finally:
-        subprocess.run([executable, "cluster", "down", f"--dir={directory}"], stdout=subprocess.DEVNULL)
-        for name in ("data", "import"):
-            shutil.rmtree(directory / name, ignore_errors=True)
     print_summary(json.loads((directory / "figures.json").read_text()))
 
 

@@ -18,16 +18,21 @@ class Postgres:
         return psycopg.connect(self.url, **{"autocommit": True, **options})
 
 
+def grant_directory_to_server(directory):
+    """Returns the command prefix under which PostgreSQL's programs can run and write to directory."""
+    if os.geteuid() != 0:
+        return []
+    # PostgreSQL refuses to run as root. The capability lets it execute binaries under a private directory.
+    shutil.chown(directory, "nobody")
+    user_options = ["--reuid=nobody", "--regid=nogroup", "--clear-groups"]
+    return ["setpriv", *user_options, "--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+
+
 @contextlib.contextmanager
 def run_postgres():
     """Yields a Postgres with the C collation and time zone UTC, on a Unix socket."""
     with tempfile.TemporaryDirectory(prefix="sidedb-postgres-") as directory:
-        prefix = []
-        if os.geteuid() == 0:
-            # PostgreSQL refuses to run as root. The capability lets it execute binaries under a private directory.
-            shutil.chown(directory, "nobody")
-            prefix = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
-            prefix += ["--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+        prefix = grant_directory_to_server(directory)
         data = f"--pgdata={directory}/data"
         run_program(*prefix, "initdb", data, "--no-sync", "--auth=trust", "-U", "sidedb", "-E", "UTF8", "--locale=C")
         options = f"-c listen_addresses= -c unix_socket_directories={directory} -c fsync=off -c timezone=UTC"

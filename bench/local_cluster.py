@@ -1,0 +1,46 @@
+"""A local cluster for a benchmark, driven through the command line of a given executable."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from booking_driver import run_program
+
+# 22.5% of a row's 100 stored bytes, in 2 copies.
+PAGE_CACHE_BYTES_PER_ROW = 45
+
+
+@dataclass
+class LocalCluster:
+    executable: Path
+    directory: Path
+
+    def run_command(self, subcommand: str, *arguments: object) -> str:
+        return run_program(self.executable, subcommand, f"--cluster={self.directory}/cluster.toml", *arguments)
+
+    def get_status(self) -> dict[str, Any]:
+        return json.loads(self.run_command("status", "--json"))
+
+
+def format_page_cache_setting(table_rows: int, page_server_count: int) -> str:
+    return f"page_server.cache_bytes={PAGE_CACHE_BYTES_PER_ROW * table_rows // page_server_count}"
+
+
+@contextlib.contextmanager
+def run_local_cluster(
+    executable: Path, directory: Path, options: list[str], settings: list[str]
+) -> Iterator[LocalCluster]:
+    """options and settings are those of `cluster up`. Afterwards directory keeps the node logs, but not the data."""
+    directory.mkdir(parents=True)
+    try:
+        run_program(executable, "cluster", "up", f"--dir={directory}", *options, *(f"--set={s}" for s in settings))
+        yield LocalCluster(executable, directory)
+    finally:
+        subprocess.run([executable, "cluster", "down", f"--dir={directory}"], stdout=subprocess.DEVNULL)
+        for name in ("data", "import"):
+            shutil.rmtree(directory / name, ignore_errors=True)
