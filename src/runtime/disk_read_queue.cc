@@ -23,15 +23,13 @@ struct DiskReadQueue::PendingRead : std::suspend_always {
   void await_suspend(std::coroutine_handle<> handle) { awaiter = handle; }
 };
 
-DiskReadQueue::DiskReadQueue(boost::asio::io_context& context) : completion_event_(context) {
-  const int event_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
-  if (event_descriptor < 0 || syscall(SYS_io_setup, kMaximumSubmittedReads, &kernel_queue_) < 0) {
+DiskReadQueue::DiskReadQueue() : completion_event_(FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))) {
+  if (completion_event_.get_number() < 0 || syscall(SYS_io_setup, kMaximumSubmittedReads, &kernel_queue_) < 0) {
     get_environment().terminate_node(
         fmt::format("cannot set up asynchronous disk reads: {}; check fs.aio-max-nr and the limit of open files",
                     std::generic_category().message(errno)));
   }
-  completion_event_.assign(event_descriptor);
-  wait_for_completions();
+  spawn(wait_for_completions());
 }
 
 DiskReadQueue::~DiskReadQueue() { syscall(SYS_io_destroy, kernel_queue_); }
@@ -45,7 +43,7 @@ Task<int64_t> DiskReadQueue::read(int descriptor, uint64_t offset, std::span<cha
   read.request.aio_nbytes = buffer.size();
   read.request.aio_offset = static_cast<int64_t>(offset);
   read.request.aio_flags = IOCB_FLAG_RESFD;
-  read.request.aio_resfd = completion_event_.native_handle();
+  read.request.aio_resfd = completion_event_.get_number();
   waiting_reads_.push_back(&read);
   if (!std::exchange(is_submission_posted_, true)) {
     get_current_loop().post([this] {
@@ -74,13 +72,13 @@ void DiskReadQueue::submit_reads() {
   }
 }
 
-void DiskReadQueue::wait_for_completions() {
-  completion_event_.async_read_some(boost::asio::buffer(&completion_count_, sizeof completion_count_),
-                                    [this](const boost::system::error_code& error, size_t /*size*/) {
-                                      if (error) return;
-                                      complete_reads();
-                                      wait_for_completions();
-                                    });
+Task<> DiskReadQueue::wait_for_completions() {
+  for (;;) {
+    co_await completion_event_.wait_until_readable();
+    if (completion_event_.get_number() < 0) co_return get_environment().terminate_node("cannot watch disk reads");
+    completion_event_.mark_drained();
+    complete_reads();
+  }
 }
 
 void DiskReadQueue::complete_reads() {

@@ -4,18 +4,18 @@
 
 #include <linux/aio_abi.h>
 
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <deque>
 #include <span>
 
 #include "runtime/task.h"
+#include "runtime/watched_descriptor.h"
 
 namespace sidedb {
 
 // Belongs to one event loop. The reads that start during one loop iteration are submitted in one system call.
 class DiskReadQueue {
  public:
-  explicit DiskReadQueue(boost::asio::io_context& context);
+  DiskReadQueue();
   DiskReadQueue(const DiskReadQueue&) = delete;
   // Waits for the submitted reads, but does not resume their awaiters.
   ~DiskReadQueue();
@@ -27,12 +27,11 @@ class DiskReadQueue {
   struct PendingRead;
 
   void submit_reads();
-  void wait_for_completions();
+  Task<> wait_for_completions();
   void complete_reads();
 
   aio_context_t kernel_queue_ = 0;
-  boost::asio::posix::stream_descriptor completion_event_;
-  uint64_t completion_count_ = 0;  // the buffer for reading completion_event_
+  WatchedDescriptor completion_event_;  // each completion is an edge, so it is never read
   std::deque<PendingRead*> waiting_reads_;
   size_t submitted_count_ = 0;
   bool is_submission_posted_ = false;

@@ -7,16 +7,16 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <boost/asio/executor_work_guard.hpp>
 #include <condition_variable>
 #include <deque>
 #include <fstream>
 #include <thread>
 
-#include "runtime/asio_event_loop.h"
 #include "runtime/core_affinity.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/memory_pressure.h"
 #include "runtime/node.h"
+#include "runtime/socket_network.h"
 
 namespace sidedb {
 namespace {
@@ -72,18 +72,15 @@ class ThreadPool final : public Executor {
   bool is_stopped_ = false;
 };
 
-class AsioEnvironment final : public SystemEnvironment {
+class LinuxEnvironment final : public SystemEnvironment {
  public:
-  ~AsioEnvironment() override { stop(); }
+  ~LinuxEnvironment() override { stop(); }
 
   EventLoop& create_event_loop(std::string_view name, Priority priority) override {
     const std::scoped_lock lock(mutex_);
-    AsioEventLoop& loop = loops_.emplace_back(*this);
+    EpollEventLoop& loop = loops_.emplace_back(*this);
     if (is_stopped_) return loop;
-    threads_.push_back(start_thread(loop, name, priority, [&loop] {
-      const auto work_guard = boost::asio::make_work_guard(loop.get_context());
-      loop.get_context().run();
-    }));
+    threads_.push_back(start_thread(loop, name, priority, [&loop] { loop.run(); }));
     return loop;
   }
 
@@ -117,11 +114,11 @@ class AsioEnvironment final : public SystemEnvironment {
       const std::scoped_lock lock(mutex_);
       is_stopped_ = true;
     }
-    for (AsioEventLoop& loop : loops_) loop.get_context().stop();
+    for (EpollEventLoop& loop : loops_) loop.stop();
     for (ThreadPool& pool : pools_) pool.stop();
     threads_.clear();
     Executor* const caller = Executor::current;
-    for (AsioEventLoop& loop : loops_) {
+    for (EpollEventLoop& loop : loops_) {
       Executor::current = &loop;
       loop.stop_disk_reads();
       loop.destroy_coroutines();
@@ -140,7 +137,7 @@ class AsioEnvironment final : public SystemEnvironment {
   }
 
   FileSystem& get_file_system() override { return get_system_file_system(); }
-  Network& get_network() override { return get_asio_network(); }
+  Network& get_network() override { return get_socket_network(); }
 
   ProcessUsage get_process_usage() override {
     constexpr uint64_t kSectorBytes = 512;
@@ -179,13 +176,13 @@ class AsioEnvironment final : public SystemEnvironment {
  private:
   std::mutex mutex_;
   bool is_stopped_ = false;
-  std::deque<AsioEventLoop> loops_;
+  std::deque<EpollEventLoop> loops_;
   std::deque<ThreadPool> pools_;
   std::vector<std::jthread> threads_;
 };
 
 }  // namespace
 
-std::unique_ptr<SystemEnvironment> SystemEnvironment::create() { return std::make_unique<AsioEnvironment>(); }
+std::unique_ptr<SystemEnvironment> SystemEnvironment::create() { return std::make_unique<LinuxEnvironment>(); }
 
 }  // namespace sidedb

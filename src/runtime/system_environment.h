@@ -1,4 +1,4 @@
-// The Environment of the operating system: Boost.Asio event loops, threads, POSIX files and TCP sockets.
+// The Environment of the operating system: epoll event loops, threads, POSIX files and TCP sockets.
 #pragma once
 
 #include <future>

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "runtime/asio_event_loop.h"
 #include "runtime/bulk_pacing.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/file_system.h"
 #include "runtime/system_environment.h"
 
@@ -48,7 +48,7 @@ class SystemFile final : public File {
   }
 
   Task<Result<size_t>> read_async(uint64_t offset, std::span<char> buffer) override {
-    DiskReadQueue& queue = static_cast<AsioEventLoop&>(get_current_loop()).get_disk_read_queue();
+    DiskReadQueue& queue = get_current_epoll_loop().get_disk_read_queue();
     const int64_t size = co_await queue.read(descriptor_, offset, buffer);
     if (size >= 0) co_return size;
     co_return check_file_operation({static_cast<int>(-size), std::generic_category()}, "read", path_).get_error();

@@ -8,6 +8,7 @@
 #include "common/bytes.h"
 #include "runtime/core_affinity.h"
 #include "runtime/file_system.h"
+#include "runtime/network.h"
 #include "runtime/synchronization.h"
 
 namespace sidedb {
@@ -61,6 +62,57 @@ TEST_F(SystemEnvironmentTest, AsynchronousReadReportsTheEndOfTheFileAndErrors) {
   EXPECT_EQ(*read_at(2 * kBlockSize), 0);
   EXPECT_TRUE(read_at(uint64_t{1} << 63).has_error(ErrorCode::kIoError));
   EXPECT_EQ(*read_at(0), 2 * kBlockSize);
+}
+
+struct StreamPair {
+  std::unique_ptr<Stream> client;
+  std::unique_ptr<Stream> server;
+};
+
+Task<StreamPair> connect_streams() {
+  Network& network = get_environment().get_network();
+  const std::unique_ptr<Listener> listener = *network.listen({"127.0.0.1", 0});
+  const Address address{"127.0.0.1", listener->get_port()};
+  StreamPair streams;
+  streams.client = *co_await network.connect(address, 60s);
+  streams.server = *co_await listener->accept(get_current_loop());
+  co_return streams;
+}
+
+TEST_F(SystemEnvironmentTest, ReportsAnEndOfStreamThatArrivedWithTheLastBytes) {
+  run_synchronously(loop_, []() -> Task<> {
+    const StreamPair streams = co_await connect_streams();
+    EXPECT_TRUE(co_await streams.client->write("last"));
+    streams.client->close();
+    std::array<char, 16> buffer;
+    EXPECT_EQ(*co_await streams.server->read_some(buffer), 4);
+    EXPECT_TRUE((co_await streams.server->read_some(buffer)).has_error(ErrorCode::kUnavailable));
+  });
+}
+
+TEST_F(SystemEnvironmentTest, ClosingAStreamFailsItsPendingReadAndWrite) {
+  run_synchronously(loop_, []() -> Task<> {
+    const StreamPair streams = co_await connect_streams();
+    const std::string unsendable_bytes(size_t{64} << 20, 'x');
+    std::array<char, 16> buffer;
+    const Future<Status> write = start_task(streams.client->write(unsendable_bytes));
+    const Future<Result<size_t>> read = start_task(streams.client->read_some(buffer));
+    EXPECT_FALSE(write.is_ready());
+    streams.client->close();
+    EXPECT_TRUE((co_await write).has_error(ErrorCode::kUnavailable));
+    EXPECT_TRUE((co_await read).has_error(ErrorCode::kUnavailable));
+  });
+}
+
+TEST_F(SystemEnvironmentTest, RunsTimersAndReadsWhileATaskKeepsYielding) {
+  run_synchronously(loop_, []() -> Task<> {
+    const StreamPair streams = co_await connect_streams();
+    std::array<char, 16> buffer;
+    const Future<Result<size_t>> read = start_task(streams.server->read_some(buffer));
+    get_current_loop().start_timer(get_monotonic_time() + 1ms, [&] { start_task(streams.client->write("x")); });
+    while (!read.is_ready()) co_await yield_to_loop();
+    EXPECT_EQ(*co_await read, 1);
+  });
 }
 
 TEST_F(SystemEnvironmentTest, NotifierKeepsOneNotification) {

@@ -1,0 +1,190 @@
+#include "runtime/socket_network.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <atomic>
+
+#include "runtime/future.h"
+#include "runtime/watched_descriptor.h"
+
+namespace sidedb {
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+
+// Threads use different counters, so that a write does not wait for a cache line of another core.
+struct alignas(64) SentByteCounter {
+  std::atomic<uint64_t> byte_count = 0;
+};
+constinit std::array<SentByteCounter, 64> sent_byte_counters;
+
+void add_sent_bytes(size_t byte_count) {
+  static constinit std::atomic<size_t> thread_count = 0;
+  thread_local const size_t index = thread_count++ % sent_byte_counters.size();
+  sent_byte_counters[index].byte_count.fetch_add(byte_count, std::memory_order_relaxed);
+}
+
+Error make_network_error(int error_number = errno) {
+  // The descriptor is invalid once this side has closed it.
+  return {ErrorCode::kUnavailable, std::generic_category().message(error_number == EBADF ? ECANCELED : error_number)};
+}
+
+// It fails only if the peer has already reset the connection, which the first read reports.
+void enable_option(int socket, int level, int option) {
+  const int value = 1;
+  setsockopt(socket, level, option, &value, sizeof value);
+}
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+
+  sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
+  FileDescriptor create_socket() const {
+    return FileDescriptor(socket(storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
+  }
+};
+
+// Blocks unless flags has AI_NUMERICHOST.
+Result<SocketAddress> resolve_address(const Address& address, int flags) {
+  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  const int error = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &results);
+  if (error != 0) return Error{ErrorCode::kUnavailable, gai_strerror(error)};
+  SocketAddress resolved{.size = results->ai_addrlen};
+  std::memcpy(&resolved.storage, results->ai_addr, resolved.size);
+  freeaddrinfo(results);
+  return resolved;
+}
+
+Task<Result<SocketAddress>> resolve_without_blocking(const Address& address) {
+  if (Result<SocketAddress> numeric = resolve_address(address, AI_NUMERICHOST)) co_return numeric;
+  thread_local Executor& resolver = get_environment().create_thread_pool("resolver", 1, Priority::kForeground);
+  co_return co_await run_blocking(resolver, [&] { return resolve_address(address, AI_ADDRCONFIG); });
+}
+
+class SocketStream final : public Stream {
+ public:
+  explicit SocketStream(FileDescriptor socket) : socket_(std::move(socket)) {
+    enable_option(socket_.get_number(), IPPROTO_TCP, TCP_NODELAY);
+    enable_option(socket_.get_number(), SOL_SOCKET, SO_KEEPALIVE);
+  }
+
+  Task<Status> connect(SocketAddress address, Duration timeout) {
+    if (::connect(socket_.get_number(), address.get_pointer(), address.size) == 0) co_return Ok{};
+    if (errno != EINPROGRESS) co_return make_network_error();
+    const auto timer = get_current_loop().start_timer(get_monotonic_time() + timeout, [this] { close(); });
+    co_await socket_.wait_until_writable();
+    get_current_loop().cancel_timer(timer);
+    int error_number = ETIMEDOUT;  // it stays if the timer has closed the socket
+    socklen_t size = sizeof error_number;
+    getsockopt(socket_.get_number(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    if (error_number != 0) co_return make_network_error(error_number);
+    co_return Ok{};
+  }
+
+  Task<Result<size_t>> read_some(std::span<char> buffer) override {
+    for (;; socket_.mark_blocked()) {
+      co_await socket_.wait_until_readable();
+      const ssize_t size = recv(socket_.get_number(), buffer.data(), buffer.size(), 0);
+      if (size == 0) co_return Error{ErrorCode::kUnavailable, "the peer has closed the connection"};
+      if (size < 0 && errno != EAGAIN) co_return make_network_error();
+      if (size < 0) continue;
+      if (std::cmp_less(size, buffer.size())) socket_.mark_drained();
+      co_return size;
+    }
+  }
+
+  Task<Status> write(std::string_view bytes) override {
+    add_sent_bytes(bytes.size());
+    for (;;) {
+      const ssize_t size = send(socket_.get_number(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+      if (size < 0 && errno != EAGAIN) co_return make_network_error();
+      if (size < 0) co_await socket_.wait_until_writable();
+      bytes.remove_prefix(std::max<ssize_t>(size, 0));
+      if (bytes.empty()) co_return Ok{};
+    }
+  }
+
+  void close() override { socket_.close(); }
+
+ private:
+  WatchedDescriptor socket_;
+};
+
+class SocketListener final : public Listener {
+ public:
+  explicit SocketListener(FileDescriptor socket) : socket_(std::move(socket)) {}
+
+  Task<Result<std::unique_ptr<Stream>>> accept(EventLoop& /*stream_loop*/) override {
+    for (;;) {
+      co_await socket_.wait_until_readable();
+      FileDescriptor accepted(accept4(socket_.get_number(), nullptr, nullptr, kSocketFlags));
+      if (accepted.is_open()) co_return std::make_unique<SocketStream>(std::move(accepted));
+      if (errno == EAGAIN) {
+        socket_.mark_blocked();
+      } else if (errno != ECONNABORTED) {
+        co_return make_network_error();
+      }
+    }
+  }
+
+  uint16_t get_port() const override {
+    sockaddr_in6 address{};  // an IPv4 address has its port at the same offset
+    socklen_t size = sizeof address;
+    getsockname(socket_.get_number(), reinterpret_cast<sockaddr*>(&address), &size);
+    return ntohs(address.sin6_port);
+  }
+
+ private:
+  WatchedDescriptor socket_;
+};
+
+Result<FileDescriptor> open_listening_socket(const Address& address) {
+  SIDEDB_ASSIGN(SocketAddress resolved, resolve_address(address, AI_ADDRCONFIG));
+  FileDescriptor socket = resolved.create_socket();
+  if (!socket.is_open()) return make_network_error();
+  enable_option(socket.get_number(), SOL_SOCKET, SO_REUSEADDR);
+  if (bind(socket.get_number(), resolved.get_pointer(), resolved.size) != 0 ||
+      listen(socket.get_number(), SOMAXCONN) != 0) {
+    return make_network_error();
+  }
+  return socket;
+}
+
+class SocketNetwork final : public Network {
+ public:
+  Result<std::unique_ptr<Listener>> listen(const Address& address) override {
+    Result<FileDescriptor> socket = open_listening_socket(address);
+    if (socket) return std::make_unique<SocketListener>(*std::move(socket));
+    return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, socket.get_error().message);
+  }
+
+  Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) override {
+    SIDEDB_CO_ASSIGN(const SocketAddress resolved, co_await resolve_without_blocking(address));
+    FileDescriptor socket = resolved.create_socket();
+    if (!socket.is_open()) co_return make_network_error();
+    auto stream = std::make_unique<SocketStream>(std::move(socket));
+    SIDEDB_CO_TRY(co_await stream->connect(resolved, timeout));
+    co_return std::move(stream);
+  }
+};
+
+}  // namespace
+
+uint64_t count_sent_bytes() {
+  uint64_t byte_count = 0;
+  for (const SentByteCounter& counter : sent_byte_counters) byte_count += counter.byte_count;
+  return byte_count;
+}
+
+Network& get_socket_network() {
+  static SocketNetwork network;
+  return network;
+}
+
+}  // namespace sidedb
