@@ -50,7 +50,7 @@ std::string find_missing_service(const ClusterConfig& cluster, const std::vector
                                [&](const NodeConfig* node) { return (*statuses.at(node->name)).*flag == value; });
   };
   if (!has_node(cluster.list_primary_candidates(), &NodeStatus::is_active, true)) return "no primary is elected";
-  for (const Role role : {Role::kPageServer, Role::kGateway}) {
+  for (const Role role : {Role::kPageServer, Role::kGateway, Role::kScanWorker}) {
     if (has_node(cluster.list_nodes(role), &NodeStatus::is_recovering, true)) {
       return fmt::format("a {} is recovering", format_role(role));
     }
