@@ -20,7 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 import psycopg
 from duckdb_peer import DuckDb, Rows
-from run_night import PAGE_CACHE_BYTES_PER_ROW
+from local_cluster import format_page_cache_setting
 from support.cluster import SIDEDB, WORKLOAD_DIRECTORY, Cluster
 
 CORE_COUNT = len(os.sched_getaffinity(0))
@@ -28,7 +28,8 @@ QUERY_THREAD_COUNT = 4
 ANALYST_COUNT = 40
 REPEAT_COUNT = 3
 ROWS_PER_LOAD = 10_000_000
-SHAPE = ["--page-servers=12", "--loaders=8", "--scan-workers=8"]
+PAGE_SERVER_COUNT = 12
+SHAPE = [f"--page-servers={PAGE_SERVER_COUNT}", "--loaders=8", "--scan-workers=8"]
 # The long history keeps a refresh from being compacted, and the scrubber's reads would count as those of scans.
 SETTINGS = ["minimum_history_ms=3600000", "scrub_interval_ms=3600000", "loader.thread_count=4"]
 SETTINGS += [f"loader.memory_bytes={1 << 30}", f"scan_worker.memory_bytes={2 << 30}"]
@@ -293,7 +294,7 @@ def main() -> None:
     arguments = parser.parse_args()
     arguments.directory.mkdir(parents=True)
     cluster = Cluster(arguments.directory.resolve(), arguments.executable.resolve())
-    cache_setting = f"page_server.cache_bytes={int(PAGE_CACHE_BYTES_PER_ROW * arguments.table_rows)}"
+    cache_setting = format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT)
     try:
         cluster.start(*SHAPE, f"--base-port={arguments.base_port}", settings=[*SETTINGS, cache_setting, *arguments.set])
         benchmark = Benchmark(cluster, arguments.table_rows)
