@@ -31,6 +31,9 @@ void compute_jsonb_keys(duckdb::DataChunk& input, duckdb::ExpressionState& /*sta
 
 void register_key_functions(duckdb::ExtensionLoader& loader) {
   using duckdb::ScalarFunction;
+  // DuckDB looks the names of types up when it copies a plan.
+  for (const LogicalType& type : {get_exact_numeric_type(), get_interval_type()})
+    loader.RegisterType(type.GetAlias(), type);
   const LogicalType text = LogicalType::VARCHAR;
   loader.RegisterFunction(ScalarFunction(kNumericKeyFunction, {get_exact_numeric_type()}, LogicalType::BLOB,
                                          extract_prefixes<get_numeric_key>));

@@ -3,6 +3,7 @@
 #include <duckdb/main/connection.hpp>
 #include <duckdb/main/extension_helper.hpp>
 
+#include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
 #include "duckdb_adapter/query.h"
@@ -10,9 +11,6 @@
 
 namespace sidedb {
 namespace {
-
-// The version of the headers. DuckDB's C++ interface has no stable ABI.
-constexpr std::string_view kDuckdbVersion = "v1.4.3";
 
 void configure_database(duckdb::DBConfig& config, const QueryEngineOptions& options) {
   config.options.maximum_threads = std::max<uint64_t>(options.thread_count, 1);
@@ -66,10 +64,7 @@ class DuckdbEngine final : public QueryEngine {
 }  // namespace
 
 Result<std::unique_ptr<QueryEngine>> QueryEngine::create(const QueryEngineOptions& options) {
-  if (duckdb::DuckDB::LibraryVersion() != kDuckdbVersion) {
-    return make_error(ErrorCode::kConfigFileError, "libduckdb has version {}, expected {}",
-                      duckdb::DuckDB::LibraryVersion(), kDuckdbVersion);
-  }
+  SIDEDB_TRY(check_duckdb_version());
   return catch_errors([&]() -> Result<std::unique_ptr<QueryEngine>> {
     duckdb::DBConfig config;
     configure_database(config, options);

@@ -118,7 +118,7 @@ void write_interval(duckdb::Vector& vector, size_t row, const Interval& interval
 }  // namespace
 
 const LogicalType& get_exact_numeric_type() {
-  static const LogicalType type = make_aliased_type(LogicalTypeId::BLOB, "numeric");
+  static const LogicalType type = make_aliased_type(LogicalTypeId::BLOB, "sidedb_numeric");
   return type;
 }
 

@@ -193,10 +193,14 @@ Result<int64_t> add_interval_to_timestamp(int64_t timestamp, const Interval& int
 
 Result<Interval> subtract_timestamps(int64_t left, int64_t right) {
   if (!is_finite_timestamp(left) || !is_finite_timestamp(right))
-    return make_error(ErrorCode::kDatetimeFieldOverflow, "cannot subtract infinite timestamps");
+    return left == right ? make_range_error("interval") : make_infinite_interval_error();
   int64_t difference = 0;
   if (__builtin_sub_overflow(left, right, &difference)) return make_range_error("interval");
   return make_checked_interval(0, difference / kMicrosecondsPerDay, difference % kMicrosecondsPerDay);
+}
+
+Error make_infinite_interval_error() {
+  return make_error(ErrorCode::kFeatureNotSupported, "infinite intervals are not supported");
 }
 
 Result<Interval> make_checked_interval(Int128 months, Int128 days, Int128 microseconds) {
@@ -216,6 +220,7 @@ Result<Interval> negate_interval(const Interval& interval) {
 }
 
 Result<Interval> multiply_interval(const Interval& interval, double factor) {
+  if (std::isinf(factor) && compare_intervals(interval, {}) != 0) return make_infinite_interval_error();
   return scale_interval(interval, [factor](double field) { return field * factor; });
 }
 

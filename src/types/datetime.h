@@ -78,6 +78,8 @@ Result<int64_t> subtract_dates(int64_t left, int64_t right);
 Result<int64_t> add_interval_to_timestamp(int64_t timestamp, const Interval& interval, TimeZone time_zone);
 Result<Interval> subtract_timestamps(int64_t left, int64_t right);
 
+// kFeatureNotSupported, for a result that is an infinite interval in PostgreSQL.
+Error make_infinite_interval_error();
 // kDatetimeFieldOverflow if a field does not fit.
 Result<Interval> make_checked_interval(Int128 months, Int128 days, Int128 microseconds);
 Result<Interval> add_intervals(const Interval& left, const Interval& right);

@@ -50,7 +50,7 @@ class IntervalParser {
 
   Result<Interval> parse_value() {
     if (absl::EndsWithIgnoreCase(cursor_.get_remaining(), "infinity")) {
-      return make_error(ErrorCode::kFeatureNotSupported, "infinite intervals are not supported");
+      return make_infinite_interval_error();
     }
     const bool is_valid = cursor_.consume_character('P') ? read_iso_fields() : read_fields();
     Result<Interval> interval = make_checked_interval(sign_ * months_, sign_ * days_, sign_ * microseconds_);

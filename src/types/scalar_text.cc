@@ -67,6 +67,18 @@ Result<double> parse_typed_float(TypeId type, std::string_view text) {
   return std::isnan(value) ? std::numeric_limits<double>::quiet_NaN() : double{value};
 }
 
+// True if text, in scientific notation, is exactly halfway between value and a neighbour. Such a text reads back as
+// value if ties go its way, but PostgreSQL never prints it: 1e23 is 9.999999999999999e+22.
+template <typename Float>
+bool is_rounding_tie(std::string_view text, Float value) {
+  for (const Float direction : {Float{0}, value * 2}) {
+    const long double midpoint = (static_cast<long double>(value) + std::nextafter(value, direction)) / 2;
+    const Result<Numeric> exact_midpoint = Numeric::parse_text(fmt::format("{:.1f}", midpoint));
+    if (exact_midpoint && *exact_midpoint == *Numeric::parse_text(text)) return true;
+  }
+  return false;
+}
+
 template <typename Float>
 void append_finite_float(std::string& output, Float value, int extra_float_digits) {
   constexpr int kDigitCount = std::numeric_limits<Float>::digits10;
@@ -81,6 +93,14 @@ void append_finite_float(std::string& output, Float value, int extra_float_digit
                                              magnitude < static_cast<Float>(get_power_of_ten(kDigitCount)));
     result = std::to_chars(buffer.begin(), buffer.end(), value,
                            is_fixed ? std::chars_format::fixed : std::chars_format::scientific);
+    // Below 2^digits, a midpoint has a fraction, and so more digits than the shortest text.
+    while (magnitude >= static_cast<Float>(uint64_t{1} << std::numeric_limits<Float>::digits) &&
+           is_rounding_tie({buffer.data(), result.ptr}, value)) {
+      const auto digit_count =
+          std::count_if(buffer.data(), std::find(buffer.data(), result.ptr, 'e'), absl::ascii_isdigit);
+      result = std::to_chars(buffer.begin(), buffer.end(), value, std::chars_format::scientific,
+                             static_cast<int>(digit_count));
+    }
   }
   output.append(buffer.data(), result.ptr);
 }

@@ -6,12 +6,8 @@ import uuid
 
 import pytest
 from support.cluster import run_psql
+from support.random_queries import COLUMNS
 from support.sql_results import run_prepared_statement, run_simple_query
-
-COLUMNS = """(
-  id int PRIMARY KEY, flag boolean, small smallint, big bigint, single real, wide double precision, cents numeric(12,2),
-  tiny numeric(3,1), huge numeric(40,10), exact numeric, word text, code varchar(5), padded char(4), bytes bytea,
-  token uuid, day date, stamp timestamp, instant timestamptz, span interval, document jsonb)"""
 
 ROWS = r"""
 (1, true, 32767, 9223372036854775807, 1.5, 1e300, 9999999999.99, 99.9, 123456789012345678901234567890.0123456789,
@@ -79,6 +75,10 @@ TABLE_QUERIES = [
     "SELECT flag, grouping(flag)::bigint, sum(cents) FROM {table} GROUP BY ROLLUP (flag)",
     "SELECT 1 / (id - 3) FROM {table}",
     "SELECT 1 / 0 FROM {table} WHERE id > 9",
+    "SELECT 1 FROM ((SELECT 1 FROM {table} ORDER BY id LIMIT 3) UNION ALL"
+    " (SELECT count(*) OVER (ORDER BY id) FROM {table} UNION ALL (SELECT 1 FROM {table} ORDER BY id))) t (n) WHERE n > 0",
+    "SELECT greatest(single, -1::real), stamp - stamp FROM {table} WHERE id <> 3",
+    "SELECT (SELECT max(id) FROM {table} b WHERE b.span = a.span) FROM {table} a",
     "SELECT missing FROM {table}",
     "SELECT id, count(*) FROM {table}",
     "SELECT (SELECT id FROM {table})",

@@ -1,4 +1,5 @@
 -- Literals and column names.
+SELECT 1e23::float8, -1e23::float8, 50331648::real, 9007199254740993e1::float8, 1.7976931348623157e308::float8, 3e38::real;
 SELECT 1, -1, 2147483648, -2147483648, 9223372036854775808, 1.50, 1e3, 'a', NULL, true;
 SELECT 1 AS one, 1::bigint, '1'::varchar(3), abs(-1)::text, CASE WHEN true THEN 1 END, CASE WHEN true THEN 1 ELSE abs(2) END;
 SELECT;

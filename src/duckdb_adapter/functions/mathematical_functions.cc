@@ -66,8 +66,8 @@ Result<Value> shift_bits(const FunctionCall& call) {
 Result<Value> compute_numeric_variance(const FunctionCall& call) {
   const int64_t count = call.get_integer(0);
   const int64_t degree_count = call.arguments[3].get_boolean() ? count - 1 : count;
-  if (call.get_numeric(1).is_nan()) return call.arguments[1];
   if (degree_count == 0) return Value();
+  if (call.get_numeric(1).is_nan()) return call.arguments[1];
   SIDEDB_ASSIGN(const Numeric squared_sum, multiply_numerics(call.get_numeric(1), call.get_numeric(1)));
   SIDEDB_ASSIGN(const Numeric weighted_squares, multiply_numerics(Numeric(count), call.get_numeric(2)));
   SIDEDB_ASSIGN(const Numeric dividend, subtract_numerics(weighted_squares, squared_sum));

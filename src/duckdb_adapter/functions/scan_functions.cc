@@ -93,8 +93,7 @@ Result<Value> test_finiteness(const FunctionCall& call) {
 Result<Value> compute_age(const FunctionCall& call) {
   const TimeZone time_zone = call.get_argument_type(0) == kTimestampTz ? call.context.get_time_zone() : TimeZone();
   const auto [earlier_time, later_time] = std::minmax({call.get_integer(0), call.get_integer(1)});
-  if (!is_finite_timestamp(earlier_time) || !is_finite_timestamp(later_time))
-    return make_unsupported_error("an infinite interval");
+  if (!is_finite_timestamp(earlier_time) || !is_finite_timestamp(later_time)) return make_infinite_interval_error();
   SIDEDB_ASSIGN(const int64_t earlier, convert_utc_to_local(earlier_time, time_zone));
   SIDEDB_ASSIGN(const int64_t later, convert_utc_to_local(later_time, time_zone));
   const absl::CivilDay earlier_day = convert_date_to_civil_day(convert_timestamp_to_date(earlier));

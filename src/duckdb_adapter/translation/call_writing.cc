@@ -115,7 +115,8 @@ OptionalFragment ExpressionWriter::write_comparison(const Expression& call, std:
   std::vector<Fragment> operands(arguments.begin(), arguments.end());
   if (name == kGreatestFunction || name == kLeastFunction) {
     const VectorType type = unify_fragments(operands, ScaleUse::kPreserved);
-    if (needs_grouping_key(type) || type.id == kChar) return std::nullopt;
+    // DuckDB would turn -0 into 0.
+    if (needs_grouping_key(type) || type.id == kChar || is_float_type(type.id)) return std::nullopt;
     return Fragment{fmt::format("{}({})", name, join_fragments(operands)), type};
   }
   if (!contains_name(kComparisonOperators, name) || (arguments[0].type.id == kJsonb && name != "="))

@@ -16,7 +16,7 @@ using enum TypeId;
 // Some constructs repeat their operands, so nesting them grows the text exponentially.
 constexpr size_t kMaximumFragmentBytes = size_t{16} << 20;
 // The functions whose errors queries avoid with a preceding condition, as in x <> 0 AND y / x > 1.
-constexpr std::string_view kPartialFunctions[] = {"/", "%", "mod", "sqrt", "ln", "log", "log10"};
+constexpr std::string_view kPartialFunctions[] = {"/", "%", "mod", "sqrt", "ln", "log", "log10", "^", "pow", "power"};
 // Filters with these can be evaluated in the table scan, on dictionaries.
 constexpr std::string_view kTotalFunctions[] = {"lower", "upper",  "length",   "char_length", "left",
                                                 "right", "strpos", "position", "starts_with", "btrim",
@@ -35,7 +35,11 @@ bool needs_guard(const ExpressionPointer& expression) {
       expression->kind == ExpressionKind::kCast
           ? is_string_type(arguments[0]->type.id) && !is_string_type(expression->type.id)
           : expression->function != nullptr && std::ranges::count(kPartialFunctions, expression->function->name) != 0;
-  return (is_partial && arguments.back()->reads_slots) || std::ranges::any_of(arguments, needs_guard);
+  // Only the divisor of a division matters.
+  const bool has_variable_operand =
+      is_partial && (arguments.back()->reads_slots || (expression->reads_slots && expression->function->name != "/" &&
+                                                       expression->function->name != "%"));
+  return has_variable_operand || std::ranges::any_of(arguments, needs_guard);
 }
 
 bool can_fail(const Expression& expression) {

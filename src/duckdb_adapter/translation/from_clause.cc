@@ -92,6 +92,7 @@ class FromTranslator {
       if (table == scope->common_tables.end()) continue;
       if (!table->definition) throw_unsupported_error(fmt::format("this reference to \"{}\" in WITH RECURSIVE", name));
       ++table->reference_count;
+      ++context_.union_count;
       return context_.make_relation(table->definition->sql, table->definition->columns);
     }
     if (!context_.catalog.find_table(name) &&

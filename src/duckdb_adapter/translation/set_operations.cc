@@ -85,16 +85,27 @@ std::pair<std::string, std::string> write_operands(TranslationContext& context, 
           fmt::format("SELECT {} FROM {}", lists[1], rows[1].second)};
 }
 
+// When DuckDB 1.4.3 streams a result in batch order, it numbers the branches of a union inside a right operand out of
+// order, and loses rows. It does not use that order if a branch has no batch numbers, as this empty one.
+std::string write_unordered_branch(TranslationContext& context, std::span<const OutputColumn> columns) {
+  std::vector<Fragment> nulls;
+  for (const OutputColumn& column : columns)
+    nulls.push_back(context.writer.write_constant(column.vector_type, Value()));
+  return fmt::format(" UNION ALL SELECT {} FROM generate_series(1, 0)", join_fragments(nulls));
+}
+
 Subquery combine_queries(TranslationContext& context, const PgQuery__SelectStmt& select, const Subquery& left,
                          const Subquery& right) {
   const bool is_union = select.op == PG_QUERY__SET_OPERATION__SETOP_UNION;
   const bool is_intersection = select.op == PG_QUERY__SET_OPERATION__SETOP_INTERSECT;
   const std::string_view keyword = is_union ? "UNION" : is_intersection ? "INTERSECT" : "EXCEPT";
+  ++context.union_count;
   Subquery query;
   for (const OutputColumn& column : left.columns) query.columns.push_back({column.name});
   const auto [left_sql, right_sql] = write_operands(context, left, right, query.columns, keyword);
   if (is_union || !needs_grouping_keys(query.columns)) {
     query.sql = fmt::format("{} {}{} {}", left_sql, keyword, is_union || select.all != 0 ? " ALL" : "", right_sql);
+    if (is_union && right.may_contain_union) query.sql += write_unordered_branch(context, query.columns);
     return is_union && select.all == 0 ? remove_duplicates(context, query) : query;
   }
   // Each left row is numbered among its equals, and compared with the count of equal right rows.
@@ -154,6 +165,26 @@ std::string define_common_table(TranslationContext& context, QueryScope& scope,
   return fmt::format("{} AS {}({})", name, is_materialized ? "MATERIALIZED " : "", query.sql);
 }
 
+Subquery translate_with_clause(TranslationContext& context, const QueryScope* parent, const PgQuery__SelectStmt& select,
+                               bool keeps_unknown_types) {
+  const ParseNodeList nodes = SIDEDB_NODE_LIST(*select.with_clause, ctes);
+  const bool is_recursive = select.with_clause->recursive != 0;
+  QueryScope scope{.parent = parent};
+  std::set<std::string_view> names;
+  for (const ParseNode* node : nodes) {
+    const char* name = node->common_table_expr->ctename;
+    if (!names.insert(name).second)
+      throw_error(make_error(ErrorCode::kDuplicateAlias, "WITH query name \"{}\" specified more than once", name));
+    if (is_recursive) scope.common_tables.push_back({name});
+  }
+  std::vector<std::string> definitions;
+  for (const ParseNode* node : nodes)
+    definitions.push_back(define_common_table(context, scope, *node->common_table_expr, is_recursive));
+  Subquery query = translate_query_block(context, &scope, select, keeps_unknown_types);
+  query.sql = fmt::format("WITH {} {}", absl::StrJoin(definitions, ", "), query.sql);
+  return query;
+}
+
 }  // namespace
 
 // Bytewise duplicates are removed first, by hashing. Unlike the aggregate first(), both steps can spill.
@@ -175,22 +206,10 @@ Subquery translate_row_combination(TranslationContext& context, const QueryScope
 
 Subquery translate_select(TranslationContext& context, const QueryScope* parent, const PgQuery__SelectStmt& select,
                           bool keeps_unknown_types) {
-  if (select.with_clause == nullptr) return translate_query_block(context, parent, select, keeps_unknown_types);
-  const ParseNodeList nodes = SIDEDB_NODE_LIST(*select.with_clause, ctes);
-  const bool is_recursive = select.with_clause->recursive != 0;
-  QueryScope scope{.parent = parent};
-  std::set<std::string_view> names;
-  for (const ParseNode* node : nodes) {
-    const char* name = node->common_table_expr->ctename;
-    if (!names.insert(name).second)
-      throw_error(make_error(ErrorCode::kDuplicateAlias, "WITH query name \"{}\" specified more than once", name));
-    if (is_recursive) scope.common_tables.push_back({name});
-  }
-  std::vector<std::string> definitions;
-  for (const ParseNode* node : nodes)
-    definitions.push_back(define_common_table(context, scope, *node->common_table_expr, is_recursive));
-  Subquery query = translate_query_block(context, &scope, select, keeps_unknown_types);
-  query.sql = fmt::format("WITH {} {}", absl::StrJoin(definitions, ", "), query.sql);
+  const size_t union_count = context.union_count;
+  Subquery query = (select.with_clause == nullptr ? translate_query_block : translate_with_clause)(
+      context, parent, select, keeps_unknown_types);
+  query.may_contain_union = context.union_count != union_count;
   return query;
 }
 

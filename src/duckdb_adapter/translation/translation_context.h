@@ -18,6 +18,7 @@ struct OutputColumn {
 struct Subquery {
   std::string sql;
   std::vector<OutputColumn> columns;
+  bool may_contain_union = false;
 };
 
 // A table, join or subquery under the name that qualifies its columns.
@@ -80,6 +81,7 @@ struct TranslationContext {
   ExpressionList referenced_columns;  // in the order in which names were resolved
   const PgQuery__SelectStmt* outermost_select = nullptr;
   size_t table_reference_count = 0;
+  size_t union_count = 0;  // of set operations, and of references to common tables, which may contain one
   size_t name_count = 0;
 };
 

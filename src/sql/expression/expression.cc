@@ -4,6 +4,7 @@
 
 #include "sql/expression/evaluator.h"
 #include "sql/functions/function.h"
+#include "types/text_format.h"
 
 namespace sidedb {
 namespace {
@@ -74,11 +75,13 @@ ExpressionPointer make_logical_expression(ExpressionKind kind, ExpressionList op
 bool are_expressions_equal(const Expression& left, const Expression& right) {
   if (left.kind != right.kind || left.index != right.index || left.function != right.function) return false;
   if (left.kind == ExpressionKind::kSlot) return true;  // the types differ at most by a cast that changes no value
-  if (left.type != right.type || left.node_count != right.node_count || left.constant != right.constant) return false;
-  if (left.type.id == TypeId::kNumeric && !left.constant.is_null() &&
-      left.constant.get_numeric().get_scale() != right.constant.get_numeric().get_scale()) {
+  if (left.type != right.type || left.node_count != right.node_count) return false;
+  // The text tells 1.0 from 1.00 and 0 from -0, and is the same for two NaNs.
+  const TypeId type = left.type.id;
+  if (type == TypeId::kNumeric || is_float_type(type)
+          ? format_value(type, left.constant) != format_value(type, right.constant)
+          : left.constant != right.constant)
     return false;
-  }
   return std::ranges::equal(left.arguments, right.arguments, [](const auto& first, const auto& second) {
     return are_expressions_equal(*first, *second);
   });

@@ -199,6 +199,16 @@ TEST_F(QueryEngineTest, GroupsMatchTheModelAcrossDictionaries) {
       expected);
 }
 
+// The empty grouping set gives the outer aggregate a constant vector of one row. See duckdb_library.cc.
+TEST_F(QueryEngineTest, ConstantKeyDoesNotDuplicateLaterGroups) {
+  add_run(1, 40);
+  const std::string sql =
+      "SELECT count(*) FROM (SELECT amount FROM items GROUP BY GROUPING SETS ((), (amount, category)) UNION SELECT "
+      "amount FROM items) t";
+  const Rows expected = *fetch_column(*create_query("SELECT count(DISTINCT amount) + 1 FROM items"));
+  for (int i = 0; i < 20; ++i) ASSERT_EQ(*fetch_column(*create_query(sql)), expected);
+}
+
 TEST_F(QueryEngineTest, RequestsOnlyTheNeededColumnsAndKeys) {
   ASSERT_TRUE(fetch_column(*create_query("SELECT category FROM items WHERE id > 5 AND id <= 9")));
   EXPECT_THAT(source->last_request.columns, testing::UnorderedElementsAre(ColumnId(1), ColumnId(3)));
