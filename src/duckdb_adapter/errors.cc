@@ -57,7 +57,11 @@ Error convert_error(const duckdb::ErrorData& error) {
   const size_t line_end = message.find('\n');
   if (code == ErrorCode::kOutOfMemory) {
     // The rest of DuckDB's message recommends settings that cannot be changed here.
-    return {code, message.substr(0, line_end), {}, "Raise memory_bytes of the scan workers."};
+    return {code,
+            message.substr(0, line_end),
+            {},
+            "Raise memory_bytes or lower thread_count of the scan workers: a grouping that spills needs up to 128 MiB "
+            "per thread."};
   }
   // Later lines quote the translated statement.
   return {code, message.substr(0, line_end)};

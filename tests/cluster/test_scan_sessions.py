@@ -138,6 +138,21 @@ def test_disconnect_ends_the_query(cluster):
     wait_until(lambda: sum_metric(cluster, "active_queries") == 0, "no query is active")
 
 
+def test_query_beyond_the_memory_limit_fails_alone(create_cluster):
+    cluster = create_cluster("--scan-workers=1", settings=["scan_worker.memory_bytes=100000000"])
+    rows = "SELECT i || ' is followed by enough text to exceed the memory limit' AS text FROM generate_series(1, {}) i"
+    with cluster.connect_scan() as scan, cluster.connect_scan() as other_session:
+        suspended_rows = other_session.cursor().stream(rows.format(1_000_000))
+        next(suspended_rows)
+        with pytest.raises(errors.OutOfMemory) as error:
+            scan.execute(f"SELECT count(*) FROM (SELECT DISTINCT * FROM ({rows.format(3_000_000)}) t) t")
+        assert "memory_bytes" in error.value.diag.message_hint
+        assert sum(1 for _ in suspended_rows) == 999_999
+        # A sort of the same rows spills.
+        numbered_rows = f"SELECT row_number() OVER (ORDER BY text) AS n FROM ({rows.format(3_000_000)}) t"
+        assert fetch_value(scan, f"SELECT max(n) FROM ({numbered_rows}) t") == 3_000_000
+
+
 def test_failed_block_refuses_queries(scan):
     scan.execute("BEGIN")
     with pytest.raises(errors.DivisionByZero):

@@ -6,6 +6,7 @@ import uuid
 
 import pytest
 from support.cluster import run_psql
+from support.postgres import load_query_result
 from support.random_queries import COLUMNS
 from support.sql_results import run_prepared_statement, run_simple_query
 
@@ -76,7 +77,8 @@ TABLE_QUERIES = [
     "SELECT 1 / (id - 3) FROM {table}",
     "SELECT 1 / 0 FROM {table} WHERE id > 9",
     "SELECT 1 FROM ((SELECT 1 FROM {table} ORDER BY id LIMIT 3) UNION ALL"
-    " (SELECT count(*) OVER (ORDER BY id) FROM {table} UNION ALL (SELECT 1 FROM {table} ORDER BY id))) t (n) WHERE n > 0",
+    " (SELECT count(*) OVER (ORDER BY id) FROM {table} UNION ALL (SELECT 1 FROM {table} ORDER BY id))) t (n)"
+    " WHERE n > 0",
     "SELECT greatest(single, -1::real), stamp - stamp FROM {table} WHERE id <> 3",
     "SELECT (SELECT max(id) FROM {table} b WHERE b.span = a.span) FROM {table} a",
     "SELECT missing FROM {table}",
@@ -157,7 +159,7 @@ PARAMETER_QUERIES = [
 
 
 @pytest.fixture(scope="module")
-def connections(cluster, postgres, tmp_path_factory):
+def connections(cluster, postgres):
     for url in (cluster.primary_url, postgres.url):
         run_psql(url, "-c", f"CREATE TABLE stored {COLUMNS}; CREATE TABLE loaded {COLUMNS}")
         run_psql(url, "-c", f"INSERT INTO stored VALUES {ROWS}")
@@ -165,9 +167,7 @@ def connections(cluster, postgres, tmp_path_factory):
     other_columns = ", ".join([*COLUMN_LITERALS, "document"])
     run_psql(postgres.url, "-c", "INSERT INTO loaded TABLE stored")
     repeated_rows = f"SELECT id + 5 * copy AS id, {other_columns} FROM stored, generate_series(0, 999) copy"
-    path = tmp_path_factory.mktemp("input") / "loaded.csv"
-    path.write_text(run_psql(postgres.url, "-c", f"COPY ({repeated_rows}) TO STDOUT CSV HEADER"))
-    cluster.run_command("load", "--table", "loaded", path)
+    load_query_result(cluster, postgres, "loaded", repeated_rows)
     run_psql(cluster.primary_url, "-c", "DELETE FROM loaded WHERE id > 5")
     with cluster.connect_scan() as scan, postgres.connect() as reference:
         yield scan, reference
@@ -227,6 +227,9 @@ def test_unsupported_value_or_function_is_refused(cluster, connections):
         "SELECT 7 // 2",
         "SELECT date_trunc('century', now())",
         "SELECT document FROM stored ORDER BY document",
+        "SELECT * FROM (SELECT 1)",
+        "SELECT (SELECT count(*) FROM stored b WHERE b.id = a.id + 9 GROUP BY ROLLUP (flag)) FROM stored a",
+        "WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT (SELECT n FROM t)) TABLE t",
         "SELECT extract(year FROM day) FROM stored",
         r"SELECT 'aa' ~ '(a)\1'",
     ):

@@ -1,6 +1,7 @@
 """The analysts' queries print under psql exactly what they print on PostgreSQL."""
 
 from support.cluster import WORKLOAD_DIRECTORY, run_psql
+from support.postgres import load_query_result
 
 ROW_COUNT = 60_000
 ANALYST_QUERIES = WORKLOAD_DIRECTORY / "analyst_queries.sql"
@@ -33,14 +34,6 @@ DELETE FROM shipments WHERE shipment_id BETWEEN 30000 AND 31000;
 UPDATE voyages SET booked_containers = booked_containers + 3 WHERE voyage_id <= 40;
 INSERT INTO booking_events (shipment_id, voyage_id, container_count) VALUES (1, 1, 5), (2, 2, 7);
 """
-
-
-def load_query_result(cluster, postgres, table, query, *options):
-    """Loads the rows that query returns on PostgreSQL into SideDB."""
-    path = cluster.directory / f"{table}.csv"
-    path.write_text(run_psql(postgres.url, "-c", f"COPY ({query}) TO STDOUT CSV HEADER"))
-    cluster.run_command("load", "--table", table, *options, path)
-    path.unlink()
 
 
 def assert_same_output(cluster, postgres):

@@ -11,6 +11,7 @@ import re
 
 import pytest
 from support.cluster import run_psql
+from support.postgres import load_query_result
 from support.random_queries import COLUMNS, TIME_ZONES, QueryGenerator
 from support.sql_results import run_simple_query
 
@@ -81,7 +82,7 @@ class Comparison:
 
 
 @pytest.fixture(scope="module", params=SEEDS)
-def seed(request, cluster, postgres, tmp_path_factory):
+def seed(request, cluster, postgres):
     """Fills a table in the page servers' memory and a loaded one."""
     generator = QueryGenerator(request.param, [])
     schema = f"DROP TABLE IF EXISTS stored, loaded; CREATE TABLE stored {COLUMNS}; CREATE TABLE loaded {COLUMNS}"
@@ -89,9 +90,7 @@ def seed(request, cluster, postgres, tmp_path_factory):
     for url in (cluster.primary_url, postgres.url):
         run_psql(url, "-c", schema, "-c", insert)
     run_psql(postgres.url, "-c", f"INSERT INTO loaded VALUES {generator.generate_rows(ROW_COUNT)}", "-c", "ANALYZE")
-    path = tmp_path_factory.mktemp("input") / "loaded.csv"
-    path.write_text(run_psql(postgres.url, "-c", "COPY loaded TO STDOUT CSV HEADER"))
-    cluster.run_command("load", "--table", "loaded", path)
+    load_query_result(cluster, postgres, "loaded", "TABLE loaded")
     return request.param
 
 

@@ -7,7 +7,7 @@ import tempfile
 
 import psycopg
 
-from support.cluster import run_program
+from support.cluster import run_program, run_psql
 
 
 class Postgres:
@@ -41,3 +41,11 @@ def run_postgres():
             yield Postgres(f"postgresql://sidedb@/postgres?host={directory}")
         finally:
             run_program(*prefix, "pg_ctl", "stop", data, "--mode=immediate")
+
+
+def load_query_result(cluster, postgres, table, query, *options):
+    """Loads the rows that query returns on PostgreSQL into SideDB."""
+    path = cluster.directory / f"{table}.csv"
+    path.write_text(run_psql(postgres.url, "-c", f"COPY ({query}) TO STDOUT CSV HEADER"))
+    cluster.run_command("load", "--table", table, *options, path)
+    path.unlink()

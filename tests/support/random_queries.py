@@ -68,8 +68,8 @@ TOTAL_TEMPLATES = {
     ],
     "integer": ["{integer} % 3", "{integer} / 2", "length({text}::text)", "{boolean}::int", "{integer} % 100 + 1"],
     "numeric": [
-        "{numeric} + {integer|numeric}", "{numeric} * {numeric}", "- {numeric}", "round({numeric}, 1)", "abs({numeric})",
-        "{integer}::numeric",
+        "{numeric} + {integer|numeric}", "{numeric} * {numeric}", "- {numeric}", "round({numeric}, 1)",
+        "abs({numeric})", "{integer}::numeric",
     ],
     "float": ["{integer|numeric}::float8", "- {float}"],
     "text": ["lower({text})", "{text} || {text}", "left({text}, {count})", "{integer|date|uuid}::text"],
@@ -83,7 +83,7 @@ PARTIAL_TEMPLATES = {
     "boolean": [
         "{text} {not} LIKE {like}", "{text} {not} ILIKE {like}", "{text} LIKE {text}", "{text} ~ {regex}",
         "{text} !~* {regex}", "isfinite({date|timestamp})", "starts_with({text}, {text})",
-        
+
     ],
     "integer": [
         *["{integer} {operator} {integer}"] * 3, "{integer} % {integer}", "- {integer}", "abs({integer})",
@@ -105,8 +105,9 @@ PARTIAL_TEMPLATES = {
     "text": [
         "{boolean|numeric|float|bytea|timestamp|interval|jsonb}::text", "{text|integer}::char(3)", "{text}::varchar(1)",
         "concat({boolean|float|timestamp}, {text}, {numeric})", "concat_ws({text}, {text}, {interval})",
-        "{text} || {integer|boolean|date}", "substr({text}, {count}, {count})", "right({text}, {count})", "upper({text})",
-        "trim({text})", "rpad({text}, {count}, {text})", "replace({text}, {text}, {text})", "md5({text|bytea})",
+        "{text} || {integer|boolean|date}", "substr({text}, {count}, {count})", "right({text}, {count})",
+        "upper({text})", "trim({text})",
+        "rpad({text}, {count}, {text})", "replace({text}, {text}, {text})", "md5({text|bytea})",
         "translate({text}, {text}, {text})", "split_part({text}, {text}, {count})", "substring({text} FROM {regex})",
         "regexp_replace({text}, {regex}, '<\\&>')", "regexp_replace({text}, {regex}, '', 'gi')", "{jsonb} ->> {count}",
     ],

@@ -92,6 +92,7 @@ class FromTranslator {
       if (table == scope->common_tables.end()) continue;
       if (!table->definition) throw_unsupported_error(fmt::format("this reference to \"{}\" in WITH RECURSIVE", name));
       ++table->reference_count;
+      if (table->is_recursive_term_open) ++context_.recursive_reference_count;
       ++context_.union_count;
       return context_.make_relation(table->definition->sql, table->definition->columns);
     }
@@ -113,12 +114,23 @@ class FromTranslator {
     return relation;
   }
 
+  Relation translate_operand(const ParseNode& node, const Relation& preceding_items, bool is_nullable) {
+    const size_t recursion_count = context_.recursive_reference_count;
+    Relation operand = translate_item(node, preceding_items);
+    if (is_nullable) context_.check_no_recursion(recursion_count, "the nullable side of an outer join");
+    return operand;
+  }
+
   Relation translate_join(const PgQuery__JoinExpr& join, const Relation& preceding_items) {
     if (join.join_using_alias != nullptr) throw_unsupported_error("an alias of USING");
-    Relation left = translate_item(*join.larg, preceding_items);
+    Relation left = translate_operand(
+        *join.larg, preceding_items,
+        join.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER && join.jointype != PG_QUERY__JOIN_TYPE__JOIN_LEFT);
     Relation lateral_items = preceding_items;
     append_names(lateral_items, left);
-    Relation right = translate_item(*join.rarg, lateral_items);
+    Relation right = translate_operand(
+        *join.rarg, lateral_items,
+        join.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER && join.jointype != PG_QUERY__JOIN_TYPE__JOIN_RIGHT);
     Relation result;
     const QueryScope scope{.parent = parent_, .input = &result};
     ScanBinder binder(context_, scope);

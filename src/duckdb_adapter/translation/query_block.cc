@@ -37,6 +37,8 @@ class QueryBlockTranslator {
     if (select_.larg != nullptr || select_.n_values_lists != 0) {
       input_ = context_.make_relation(translate_row_combination(context_, scope_.parent, select_));
       targets_ = input_.columns;
+      if (select_.op > PG_QUERY__SET_OPERATION__SETOP_UNION)
+        context_.check_no_recursion(recursion_count_, "INTERSECT or EXCEPT");
     } else {
       input_ = translate_from_clause(context_, scope_.parent, SIDEDB_NODE_LIST(select_, from_clause));
       bind_targets();
@@ -156,6 +158,11 @@ class QueryBlockTranslator {
     const auto has_aggregate = [&](const Target& target) { return context_.contains_aggregate(*target.expression); };
     if (select_.n_group_clause == 0 && !having_predicate && std::ranges::none_of(targets_, has_aggregate))
       return context_.project_targets(targets_, rows);
+    context_.check_no_recursion(recursion_count_, "a grouped query");
+    // DuckDB would omit the total for an outer row without matches.
+    if (grouping_.has_grand_total() && !context_.list_outer_columns(first_reference_, scope_.first_slot).empty()) {
+      throw_unsupported_error("ROLLUP, CUBE or an empty grouping set in a correlated subquery");
+    }
     for (Target& target : targets_) target.expression = grouping_.substitute_keys(target.expression);
     having_predicate = grouping_.substitute_keys(having_predicate);
     return context_.project_targets(targets_, grouping_.write_relation(rows) + write_filter(having_predicate));
@@ -187,6 +194,8 @@ class QueryBlockTranslator {
 
   TranslationContext& context_;
   const PgQuery__SelectStmt& select_;
+  const size_t first_reference_ = context_.referenced_columns.size();
+  const size_t recursion_count_ = context_.recursive_reference_count;
   Relation input_;
   const QueryScope scope_;
   ScanBinder binder_{context_, scope_};

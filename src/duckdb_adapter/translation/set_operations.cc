@@ -133,7 +133,10 @@ Subquery translate_recursive_union(TranslationContext& context, const QueryScope
   }
   rename_columns(std::span(recursion.columns), SIDEDB_NODE_LIST(expression, aliascolnames), table.name);
   table.definition = recursion;
+  table.is_recursive_term_open = true;
   const Subquery right = translate_select(context, &scope, *select.rarg, /*keeps_unknown_types=*/true);
+  table.is_recursive_term_open = false;
+  context.recursive_reference_count -= table.reference_count;
   if (table.reference_count == 0) return combine_queries(context, select, left, right);
   if (table.reference_count > 1) throw_unsupported_error("more than one recursive reference");
   if (select.all == 0 && needs_grouping_keys(recursion.columns))

@@ -91,15 +91,11 @@ ExpressionPointer ScanBinder::bind_array_comparison(const PgQuery__AExpr& expres
 ExpressionPointer ScanBinder::bind_subquery(const PgQuery__SubLink& link) {
   const size_t first_slot = context_.writer.get_slot_count();
   const size_t first_reference = context_.referenced_columns.size();
+  const size_t recursion_count = context_.recursive_reference_count;
   const Subquery query = translate_select(context_, &scope_, *link.subselect->select_stmt);
-  SlotDefinition definition{.kind = SlotKind::kSubquery};
-  for (const ExpressionPointer& column : std::span(context_.referenced_columns).subspan(first_reference)) {
-    context_.visit_slots(*column, [&](size_t slot) {
-      if (slot < first_slot)
-        definition.correlated_columns.push_back(
-            make_slot_reference({context_.writer.get_slot(slot).fragment.type.id}, slot));
-    });
-  }
+  context_.check_no_recursion(recursion_count, "a subquery");
+  SlotDefinition definition{.kind = SlotKind::kSubquery,
+                            .correlated_columns = context_.list_outer_columns(first_reference, first_slot)};
   switch (link.sub_link_type) {
     case PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK:
       definition.fragment = {fmt::format("EXISTS ({})", query.sql), {TypeId::kBoolean}};

@@ -63,6 +63,16 @@ void TranslationContext::visit_slots(const Expression& expression, absl::Functio
   for (const ExpressionPointer& column : definition.correlated_columns) visit_slots(*column, visit);
 }
 
+ExpressionList TranslationContext::list_outer_columns(size_t first_reference, size_t first_slot) const {
+  ExpressionList columns;
+  for (const ExpressionPointer& column : std::span(referenced_columns).subspan(first_reference)) {
+    visit_slots(*column, [&](size_t slot) {
+      if (slot < first_slot) columns.push_back(make_slot_reference({writer.get_slot(slot).fragment.type.id}, slot));
+    });
+  }
+  return columns;
+}
+
 bool TranslationContext::contains_slot(const Expression& expression, SlotKind kind) const {
   bool is_found = false;
   visit_slots(expression, [&](size_t slot) { is_found |= writer.get_slot(slot).kind == kind; });
@@ -82,6 +92,11 @@ void TranslationContext::check_no_aggregate(const Expression& expression, std::s
   check_no_window(expression, clause_name);
   if (!contains_aggregate(expression)) return;
   throw_error(make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}", clause_name));
+}
+
+void TranslationContext::check_no_recursion(size_t earlier_count, std::string_view construct) const {
+  if (recursive_reference_count != earlier_count)
+    throw_unsupported_error(fmt::format("a recursive reference in {}", construct));
 }
 
 Fragment SlotBuilder::add_argument(ExpressionPointer argument) {

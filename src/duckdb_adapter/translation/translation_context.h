@@ -37,6 +37,7 @@ struct Relation {
 struct CommonTable {
   std::string name;
   std::optional<Subquery> definition;  // its sql is the table's name in DuckDB; nullopt before it is translated
+  bool is_recursive_term_open = false;
   mutable size_t reference_count = 0;
 };
 
@@ -67,11 +68,17 @@ struct TranslationContext {
 
   // Calls visit for each slot of expression, and of the arguments and correlated columns of those slots.
   void visit_slots(const Expression& expression, absl::FunctionRef<void(size_t)> visit) const;
+  // The columns before first_slot that referenced_columns has from first_reference on.
+  ExpressionList list_outer_columns(size_t first_reference, size_t first_slot) const;
   bool contains_slot(const Expression& expression, SlotKind kind) const;
   bool contains_aggregate(const Expression& expression) const;
   void check_no_window(const Expression& expression, std::string_view clause_name) const;
   // Also refuses window functions.
   void check_no_aggregate(const Expression& expression, std::string_view clause_name) const;
+
+  // PostgreSQL forbids most references to a recursive query from construct. earlier_count is recursive_reference_count
+  // before construct was translated.
+  void check_no_recursion(size_t earlier_count, std::string_view construct) const;
 
   const Catalog& catalog;
   std::span<const Value> parameter_values;  // empty while the statement is only being described
@@ -81,7 +88,8 @@ struct TranslationContext {
   ExpressionList referenced_columns;  // in the order in which names were resolved
   const PgQuery__SelectStmt* outermost_select = nullptr;
   size_t table_reference_count = 0;
-  size_t union_count = 0;  // of set operations, and of references to common tables, which may contain one
+  size_t union_count = 0;                // of set operations, and of references to common tables, which may contain one
+  size_t recursive_reference_count = 0;  // to the recursive queries that are being translated
   size_t name_count = 0;
 };
 

@@ -12,8 +12,8 @@ namespace {
 
 // The SQL names of node types and of fields. Those not listed are reported under the parser's name for them.
 constexpr std::pair<std::string_view, std::string_view> kFeatureNames[] = {
-    {"A_ArrayExpr", "ARRAY"},
-    {"A_Indirection", "subscripting or field selection"},
+    {"AArrayExpr", "ARRAY"},
+    {"AIndirection", "subscripting or field selection"},
     {"CreateTableAsStmt", "CREATE TABLE AS"},
     {"CreateTrigStmt", "CREATE TRIGGER"},
     {"CollateClause", "COLLATE"},

@@ -16,6 +16,10 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::parse(std::string_view query
   SIDEDB_TRY(check_nesting_limit(text));
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
+  // Later versions of PostgreSQL's grammar allow it.
+  if (result.error != nullptr && std::string_view(result.error->message).ends_with("in FROM must have an alias")) {
+    return Error{ErrorCode::kFeatureNotSupported, "a subquery in FROM without an alias is not supported"};
+  }
   if (result.error != nullptr) return Error{ErrorCode::kSyntaxError, result.error->message};
   PgQuery__ParseResult* root = pg_query__parse_result__unpack(nullptr, result.parse_tree.len,
                                                               reinterpret_cast<const uint8_t*>(result.parse_tree.data));
