@@ -79,14 +79,18 @@ def measure_loader_losses(cluster: Cluster) -> dict[str, float]:
     return figures
 
 
-@contextlib.contextmanager
-def run_bookings(cluster: Cluster, seconds: int) -> Iterator[subprocess.Popen]:
+def start_bookings(cluster: Cluster, seconds: int) -> subprocess.Popen:
     """Leaves each transaction's latency, counted from its scheduled start, in latency.* files."""
     options = f"-c 128 -j 4 -R {RATE} -T {seconds} -l".split()
     command = build_pgbench_command(
         cluster.primary_url, TABLE_ROWS, *options, f"--log-prefix={cluster.directory}/latency"
     )
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as bookings:
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+
+
+@contextlib.contextmanager
+def run_bookings(cluster: Cluster, seconds: int) -> Iterator[subprocess.Popen]:
+    with start_bookings(cluster, seconds) as bookings:
         time.sleep(2 * WINDOW_SECONDS)
         yield bookings
 

@@ -34,7 +34,7 @@ the [cluster simulation](cluster-simulation.md) with random faults.
 | iceberg#3717 | A publish lands after its timeout | `DirectedFaultsTest.PublishThatOutlastsTheDriversTimeoutsAppliesAtMostOnce` |
 | paimon#3074 | A publish between mark and sweep | `PageServerLoadTest.LaggingServerKeepsTheObjectsUntilItAppliesThePublish`. Files are collected only after the log has closed their load |
 | phoenix#1265 | A load corrupts the index of a filled table | `test_index_matches_the_table_after_a_refresh`; simulation |
-| tarantool#4501 | Stale index entries accumulate | **Not met.** Results are right (`SqlSessionTest.StaleIndexEntriesAreSkippedUntilTheLimitIsMet`), but each row whose indexed value a load changes leaves an entry that only rebuilding the index removes |
+| tarantool#4501 | Stale index entries accumulate | Page servers sweep them ([index-sweep.md](index-sweep.md)): `tests/cluster/test_index_sweep.py`. Until then readers skip them: `SqlSessionTest.StaleIndexEntriesAreSkippedUntilTheLimitIsMet` |
 | HBASE-10958 | Recovery skips writes before a publish | `test_a_write_that_was_not_flushed_before_a_publish_survives_a_crash` |
 | neon#12026 | A load resumes with other settings | The simulation draws new split and partition sizes for each run of a label. `test_a_killed_driver_leaves_nothing_and_its_label_is_taken_over` |
 

@@ -72,4 +72,3 @@ target needs 80 µs. With 5,000 connections and a 1 GB cache limit the process u
 - A commit is built and installed without yielding, and its record is copied under the append mutex. A transaction of
   hundreds of megabytes stalls its loop, and all commits during the copy.
 - Index ranges are not cached, so every `list_bookings` reads from a page server.
-- A standby starts with an empty cache.

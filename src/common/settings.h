@@ -33,6 +33,7 @@ struct Settings {
   uint64_t latency_target_percent = 125;  // the accepted p95 during bulk work, relative to the unloaded one
   uint64_t publish_warmup_ms = 5'000;     // before a publish, cached keys are checked against the load for this long
   uint64_t publish_timeout_ms = 10'000;   // after it, a publish that transactions still block is kLockNotAvailable
+  uint64_t standby_key_bytes = uint64_t{64} << 20;  // for the keys that a standby fetches when it takes over
 
   // Page servers.
   uint64_t read_lease_ms = 10'000;
@@ -40,6 +41,7 @@ struct Settings {
   uint64_t flush_interval_ms = 10'000;               // memtables are flushed at least this often
   uint64_t scrub_interval_ms = 60'000;               // the pause between two passes of the scrubber
   uint64_t reserved_disk_bytes = uint64_t{1} << 30;  // uploads are refused while less disk space is free
+  uint64_t index_sweep_percent = 110;                // a loaded index is swept above this many entries per 100 rows
 
   // Scan workers.
   uint64_t scan_queue_timeout_ms = 60'000;  // a statement that waits this long for a thread is refused

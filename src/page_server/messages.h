@@ -93,6 +93,9 @@ struct ReplicaReport {
   uint64_t row_count = 0;    // an estimate: it counts versions
   std::string middle_key;    // divides the bytes about evenly; empty if the replica is too small to tell
   bool is_verified = false;  // it is in shards_to_verify and complete, and all its files have just passed verification
+  // From estimate_existing_row_bounds().
+  uint64_t minimum_existing_rows = 0;
+  uint64_t maximum_existing_rows = 0;
 };
 
 struct ServerReport {

@@ -34,8 +34,9 @@ Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport re
                              !lacks_sealed_load(*view->catalog, *replica);
     const bool is_verified = is_complete && std::ranges::binary_search(request.shards_to_verify, replica->shard) &&
                              verifier_.poll_verification(replica->shard);
+    const auto [minimum_rows, maximum_rows] = estimate_existing_row_bounds(replica->contents);
     report.replicas.push_back({replica->map, replica->shard, is_complete, size.size_bytes, size.row_count,
-                               estimate_middle_key(replica->contents), is_verified});
+                               estimate_middle_key(replica->contents), is_verified, minimum_rows, maximum_rows});
   }
   co_return report;
 }

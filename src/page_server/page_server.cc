@@ -3,15 +3,16 @@
 //   read loops, range pool        reads of transactions
 //   apply loop                    the log, and every change of the replicas
 //   flush, checkpoint and urgent compaction pools
-//   repair loop, repair pool      file copies between page servers
+//   repair loop, repair pool      file copies between page servers; the loop also makes the calls of index sweeps
 //   salvage pool                  verification before an eviction, and repairs by key range
 //   bulk loop, scan, load pools   scans and uploads, at idle priority
-//   compaction pool               compaction and scrubbing, at idle priority
+//   compaction and sweep pools    compaction, scrubbing and index sweeps, at idle priority
 //
-// The repair, salvage, scan, load and compaction pools go through the bulk gate.
+// The repair, salvage, scan, load, compaction and sweep pools go through the bulk gate.
 #include "page_server/page_server.h"
 
 #include "page_server/compactor.h"
+#include "page_server/index_sweeper.h"
 #include "page_server/load_staging.h"
 #include "page_server/log_applier.h"
 #include "page_server/metadata_service.h"
@@ -55,8 +56,9 @@ struct Executors {
             gate->create_thread_pool("salvage", kSalvageThreadCount, Priority::kForeground, BulkClass::kRepair)),
         scan_pool(gate->create_thread_pool("scan", settings.thread_count, gate->get_priority(), BulkClass::kScan)),
         load_pool(gate->create_thread_pool("load", settings.thread_count, gate->get_priority(), BulkClass::kLoad)),
-        compaction_pool(gate->create_thread_pool("compact", compaction_thread_count, gate->get_priority(),
-                                                 BulkClass::kCompaction)) {
+        compaction_pool(
+            gate->create_thread_pool("compact", compaction_thread_count, gate->get_priority(), BulkClass::kCompaction)),
+        sweep_pool(gate->create_thread_pool("sweep", 1, gate->get_priority(), BulkClass::kCompaction)) {
     for (size_t i = 0; i < std::max<size_t>(1, settings.thread_count / 2); ++i) {
       read_loops.push_back(&environment.create_event_loop("read", Priority::kForeground));
     }
@@ -78,6 +80,7 @@ struct Executors {
   Executor& scan_pool;
   Executor& load_pool;
   Executor& compaction_pool;
+  Executor& sweep_pool;
 };
 
 // The files that no replica uses.
@@ -114,6 +117,14 @@ uint64_t compute_stored_bytes(const ServerView& view) {
   return stored_bytes;
 }
 
+uint64_t count_index_versions(const ServerView& view) {
+  uint64_t version_count = 0;
+  for (const ReplicaPointer& replica : view.replicas) {
+    if (replica->is_index && !replica->drop_lsn) version_count += estimate_view_size(replica->contents).row_count;
+  }
+  return version_count;
+}
+
 // Registers a handler that runs on the loop of the request's connection.
 template <typename Service, typename Request, typename Response>
 void add_method(RpcServer& server, Service& service, Task<Response> (Service::*method)(Request)) {
@@ -139,6 +150,7 @@ class PageServer : public Node {
         checkpointer_(store_, *directory_, executors.checkpoint_pool, std::move(orphan_files)),
         flusher_(store_, *directory_, checkpointer_, executors.flush_pool),
         compactor_(store_, *directory_, checkpointer_),
+        sweeper_(cluster, store_, *directory_, checkpointer_, executors.apply_loop, executors.sweep_pool),
         transfer_(*directory_, executors.repair_loop, executors.repair_pool),
         exporter_(store_, *directory_, checkpointer_, flusher_, executors.salvage_pool),
         copier_(cluster, store_, *directory_, checkpointer_, transfer_, executors.salvage_pool),
@@ -159,6 +171,7 @@ class PageServer : public Node {
         [this, create_log_reader = std::move(create_log_reader)] { start_apply_tasks(create_log_reader()); });
     spawn_on(executors_.bulk_loop, [this] { return resize_cache(); });
     spawn_on(executors_.bulk_loop, [this] { return staging_.collect_closed_loads(); });
+    spawn_on(executors_.repair_loop, [this] { return sweeper_.sweep_indexes(); });
     return Ok{};
   }
 
@@ -233,6 +246,9 @@ class PageServer : public Node {
         {"compactions", compactor_.get_finished_count()},
         {"pending_compactions", pending.total_count},
         {"pending_load_compactions", pending.load_count},
+        {"index_sweeps", sweeper_.get_sweep_count()},
+        {"swept_index_entries", sweeper_.get_swept_entry_count()},
+        {"index_versions", count_index_versions(*view)},
         {"cache_capacity_bytes", config_.settings.cache_bytes},
         {"cache_hits", cache.pages.get_hit_count() + cache.stripe_columns.get_hit_count()},
         {"cache_misses", cache.pages.get_miss_count() + cache.stripe_columns.get_miss_count()},
@@ -253,6 +269,7 @@ class PageServer : public Node {
   Checkpointer checkpointer_;
   Flusher flusher_;
   Compactor compactor_;
+  IndexSweeper sweeper_;
   FileTransfer transfer_;
   ReplicaExporter exporter_;
   ReplicaCopier copier_;

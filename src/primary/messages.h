@@ -20,4 +20,22 @@ struct ProposeChange {
   Lsn controller_epoch;  // if set, the change is kPreconditionFailed unless this is the current epoch
 };
 
+struct HotKey {
+  MapId map;
+  std::string key;
+  uint8_t frequency = 0;  // as CacheEntry::frequency
+};
+
+struct HotKeySlice {
+  uint64_t slice_count = 0;
+  std::vector<HotKey> keys;
+};
+
+// The keys that several transactions have read, in one slice of the row cache.
+struct ListHotKeys {
+  static constexpr std::string_view kMethod = "primary.list_hot_keys";
+  using Response = HotKeySlice;
+  uint64_t slice_index = 0;  // modulo HotKeySlice::slice_count
+};
+
 }  // namespace sidedb

@@ -38,6 +38,7 @@ void LoopMetrics::add_to_metrics(MetricValues& metrics) const {
   metrics["range_page_reads"] += range_page_reads.get_value();
   metrics["lock_waits"] += lock_waits.get_value();
   metrics["publish_probes"] += publish_probes.get_value();
+  metrics["warmed_keys"] += warmed_keys.get_value();
   metrics["publish_delayed_transactions"] += publish_delayed_transactions.get_value();
   commit_latency.add_to_metrics("commit_latency_us_le_", metrics);
 }

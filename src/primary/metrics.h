@@ -55,6 +55,7 @@ struct LoopMetrics {
   Counter range_page_reads;
   Counter lock_waits;
   Counter publish_probes;
+  Counter warmed_keys;
   Counter publish_delayed_transactions;
   LatencyHistogram commit_latency;
   LatencyHistogram request_latency;  // from the first statement of a round trip until its replies may be sent

@@ -4,6 +4,7 @@
 
 #include "pgwire/wire_server.h"
 #include "primary/bulk_governor.h"
+#include "primary/hot_keys.h"
 #include "primary/transaction_engine.h"
 #include "runtime/rpc.h"
 #include "sql/sql_session.h"
@@ -26,6 +27,7 @@ class Primary final : public PrimaryNode {
         [this](ProposeChange request) { return propose_change(std::move(request)); });
     rpc_server_.add_handler<ReportBulkUsage>(
         [this](ReportBulkUsage report) { return accept_bulk_report(std::move(report)); });
+    rpc_server_.add_handler<ListHotKeys>([this](ListHotKeys request) { return list_hot_keys(request); });
     SIDEDB_TRY(rpc_server_.listen(config_.get_rpc_address()));
     spawn(become_primary());
     return Ok{};
@@ -46,6 +48,7 @@ class Primary final : public PrimaryNode {
     std::vector<NodeName> page_servers;
     for (const NodeConfig* server : cluster_.list_nodes(Role::kPageServer)) page_servers.push_back(server->name);
 
+    spawn(hot_keys_.follow_primary(cluster_, config_.settings.standby_key_bytes));
     log_ = co_await LogWriter::win_election(cluster_, config_);
     engine_.emplace(config_.settings, *log_, page_servers,
                     [this](RoutingCatalogSource source) { return PageClient::create(cluster_, std::move(source)); });
@@ -53,6 +56,7 @@ class Primary final : public PrimaryNode {
     if (!listener) co_return get_environment().terminate_node(listener.get_error().message);
     is_active_ = true;
     spawn(govern_bulk_work());
+    if (auto keys = hot_keys_.take_keys(); !keys.empty()) spawn(engine_->warm_cache(std::move(keys)));
     spdlog::info("serving SQL on {} as the primary of term {}", config_.get_sql_address(),
                  log_->get_initial_catalog()->term);
     co_await accept_connections(*std::move(listener), std::move(sql_loops), [this](std::unique_ptr<Stream> stream) {
@@ -76,10 +80,15 @@ class Primary final : public PrimaryNode {
     co_return governor_.accept_report(report, get_monotonic_time());
   }
 
+  Task<Result<HotKeySlice>> list_hot_keys(ListHotKeys request) const {
+    if (!is_active_) co_return make_standby_error();
+    co_return engine_->list_hot_keys(request);
+  }
+
   Error make_standby_error() const { return make_error(ErrorCode::kNotPrimary, "{} is a standby", config_.name); }
 
   Task<Result<NodeStatus>> get_status() const {
-    if (!is_active_) co_return NodeStatus{};
+    if (!is_active_) co_return NodeStatus{.metrics = {{"hot_keys", hot_keys_.get_key_count()}}};
     NodeStatus status{.is_active = log_->has_lease(), .metrics = engine_->get_metrics()};
     status.metrics["connections"] = wire_server_.get_connection_count();
     governor_.add_to_metrics(status.metrics);
@@ -94,6 +103,7 @@ class Primary final : public PrimaryNode {
   const ClusterConfig& cluster_;
   const NodeConfig& config_;
   BulkGovernor governor_;
+  HotKeyCopy hot_keys_;
   std::unique_ptr<LogWriter> log_;
   std::optional<TransactionEngine> engine_;
   std::atomic<bool> is_active_ = false;  // log_ and engine_ are set

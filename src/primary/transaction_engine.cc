@@ -1,5 +1,6 @@
 #include "primary/transaction_engine.h"
 
+#include "primary/hot_keys.h"
 #include "primary/publish/publisher.h"
 #include "primary/retention.h"
 #include "primary/session.h"
@@ -92,6 +93,14 @@ Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposeChange req
   const Status status = co_await components_->maintenance_loop.durability.wait_until_durable(observed_lsn);
   if (!status) co_return Error{ErrorCode::kUnavailable, status.get_error().message};
   co_return result;
+}
+
+Task<> TransactionEngine::warm_cache(std::vector<HotKey> keys) {
+  return sidedb::warm_cache(components_->shared, components_->maintenance_loop, std::move(keys));
+}
+
+HotKeySlice TransactionEngine::list_hot_keys(const ListHotKeys& request) const {
+  return sidedb::list_hot_keys(components_->shared.cache, request);
 }
 
 MetricValues TransactionEngine::get_metrics() const {

@@ -27,7 +27,9 @@ class TransactionEngine {
   std::unique_ptr<EngineSession> create_session();
   // For the maintenance loop.
   Task<Result<ProposalResult>> propose_change(ProposeChange request);
+  Task<> warm_cache(std::vector<HotKey> keys);
   // Thread-safe.
+  HotKeySlice list_hot_keys(const ListHotKeys& request) const;
   MetricValues get_metrics() const;
   ForegroundLatencies get_latencies() const;
 

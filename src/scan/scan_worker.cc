@@ -12,7 +12,6 @@ namespace {
 // Statements beyond this number wait for a thread. One that waits for its client holds none.
 constexpr size_t kMaximumRunningQueries = 16;
 constexpr uint32_t kMaximumConnections = 1000;
-constexpr int kRenewalsPerPeriod = 5;
 
 // Sessions, scans and DuckDB run on bulk threads. The creating loop keeps status and lease renewal.
 class ScanWorker final : public Node {
@@ -39,8 +38,7 @@ class ScanWorker final : public Node {
       snapshots_.emplace(cluster_, config_.settings, lease_, metrics_);
       co_return Ok{};
     });
-    const uint64_t period_ms = std::min(config_.settings.read_lease_ms, config_.settings.minimum_history_ms);
-    spawn(lease_.renew_periodically(*lease_client_, std::max<Duration>(period_ms * 1ms / kRenewalsPerPeriod, 10ms)));
+    spawn(lease_.renew_periodically(*lease_client_, config_.settings));
     spawn(accept_connections(std::move(listener), {&session_loop_},
                              std::bind_front(&WireServer::serve_connection, &wire_server_)));
     is_ready_ = true;

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "log_client/log_reader.h"
+#include "page_client/read_lease.h"
 #include "scan/batch_fetcher.h"
-#include "scan/read_lease.h"
 
 namespace sidedb {
 

@@ -29,4 +29,8 @@ struct CompactionPolicy {
 std::vector<size_t> pick_compaction(const ShardView& view, const RetentionHorizons& horizons,
                                     const CompactionPolicy& policy = {});
 
+// Bounds on the number of rows that exist in the view's runs, exact to within a page per run. The maximum also counts
+// the memtables. Compaction narrows them. Never blocks.
+std::pair<uint64_t, uint64_t> estimate_existing_row_bounds(const ShardView& view);
+
 }  // namespace sidedb

@@ -1,4 +1,4 @@
-// pick_compaction(). The reasons for its rules are in journal/compaction-policy.md.
+// pick_compaction(), whose reasons are in journal/compaction-policy.md, and the row bounds that share its estimates.
 #include <algorithm>
 
 #include "storage/compaction.h"
@@ -109,6 +109,25 @@ std::vector<size_t> pick_compaction(const ShardView& view, const RetentionHorizo
   }
   std::ranges::sort(picked);
   return picked;
+}
+
+std::pair<uint64_t, uint64_t> estimate_existing_row_bounds(const ShardView& view) {
+  double minimum = 0;
+  double maximum = 0;
+  for (const MemtablePointer& memtable : view.memtables) maximum += static_cast<double>(memtable->get_version_count());
+  for (const RunProfile& run : profile_runs(view)) {
+    minimum -= static_cast<double>(run.overlapping_row_count);
+    for (const SegmentPointer& segment : run.segments) {
+      const SegmentMetadata& metadata = segment->get_metadata();
+      const double fraction_in_range = static_cast<double>(estimate_run_size({{segment}}, view.range).row_count) /
+                                       static_cast<double>(segment->get_summary().row_count);
+      const auto tombstone_count = static_cast<double>(metadata.tombstone_count);
+      minimum += fraction_in_range * (static_cast<double>(metadata.key_count) - tombstone_count);
+      maximum += fraction_in_range * std::min(static_cast<double>(metadata.key_count),
+                                              static_cast<double>(segment->get_summary().row_count) - tombstone_count);
+    }
+  }
+  return {static_cast<uint64_t>(std::max(minimum, 0.0)), static_cast<uint64_t>(maximum)};
 }
 
 }  // namespace sidedb

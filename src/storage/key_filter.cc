@@ -7,7 +7,6 @@
 namespace sidedb {
 namespace {
 
-constexpr size_t kBloomBitsPerKey = 10;
 constexpr size_t kBloomBlockBits = 512;
 constexpr int kBloomProbeCount = 6;
 
@@ -29,7 +28,21 @@ std::array<uint64_t, kBloomProbeCount> find_bloom_bits(uint64_t fingerprint, siz
 bool get_bit(const std::string& bits, uint64_t index) { return (bits[index / 8] >> index % 8 & 1) != 0; }
 void set_bit(std::string& bits, uint64_t index) { bits[index / 8] |= static_cast<char>(1 << index % 8); }
 
+void add_fingerprint(std::string& bits, uint64_t fingerprint) {
+  for (const uint64_t bit : find_bloom_bits(fingerprint, bits.size())) set_bit(bits, bit);
+}
+
+uint64_t count_bloom_bits(uint64_t key_count) {
+  return (key_count * kBloomBitsPerKey / kBloomBlockBits + 1) * kBloomBlockBits;
+}
+
 }  // namespace
+
+KeyFilter KeyFilter::make_bloom_filter(uint64_t key_count) {
+  return {Type::kBloom, 0, std::string(count_bloom_bits(key_count) / 8, '\0')};
+}
+
+void KeyFilter::add_bloom_key(std::string_view key) { add_fingerprint(bits, compute_fingerprint(key)); }
 
 bool KeyFilter::may_contain(std::string_view key) const {
   if (type == Type::kBitmap) {
@@ -50,18 +63,15 @@ void KeyFilterBuilder::add_key(std::string_view key) {
 
 KeyFilter KeyFilterBuilder::build_filter() const {
   if (fingerprints_.empty()) return {};
-  const uint64_t bloom_bits = (fingerprints_.size() * kBloomBitsPerKey / kBloomBlockBits + 1) * kBloomBlockBits;
   const uint64_t word_extent = fingerprints_.back() - fingerprints_.front();
-  if (has_only_word_keys_ && word_extent < bloom_bits) {
+  if (has_only_word_keys_ && word_extent < count_bloom_bits(fingerprints_.size())) {
     if (word_extent + 1 == fingerprints_.size()) return {};  // consecutive keys: the segment's key range is exact
     KeyFilter filter{KeyFilter::Type::kBitmap, fingerprints_.front(), std::string(word_extent / 8 + 1, '\0')};
     for (const uint64_t word : fingerprints_) set_bit(filter.bits, word - filter.first_word);
     return filter;
   }
-  KeyFilter filter{KeyFilter::Type::kBloom, 0, std::string(bloom_bits / 8, '\0')};
-  for (const uint64_t fingerprint : fingerprints_) {
-    for (const uint64_t bit : find_bloom_bits(fingerprint, filter.bits.size())) set_bit(filter.bits, bit);
-  }
+  KeyFilter filter = KeyFilter::make_bloom_filter(fingerprints_.size());
+  for (const uint64_t fingerprint : fingerprints_) add_fingerprint(filter.bits, fingerprint);
   return filter;
 }
 

@@ -8,6 +8,8 @@
 
 namespace sidedb {
 
+constexpr size_t kBloomBitsPerKey = 10;
+
 struct KeyFilter {
   enum class Type : uint8_t {
     kNone,    // contains every key
@@ -20,6 +22,10 @@ struct KeyFilter {
   std::string bits;
 
   bool may_contain(std::string_view key) const;
+
+  // An empty filter of type kBloom for key_count keys, which add_bloom_key() adds in any order.
+  static KeyFilter make_bloom_filter(uint64_t key_count);
+  void add_bloom_key(std::string_view key);
 };
 
 class KeyFilterBuilder {

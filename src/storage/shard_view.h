@@ -15,7 +15,7 @@
 
 namespace sidedb {
 
-// The output of one flush, compaction or load.
+// The output of one flush, compaction, load or index sweep.
 struct SortedRun {
   std::vector<SegmentPointer> segments;    // ascending, with disjoint key ranges
   std::optional<VersionStamp> load_stamp;  // if set: the stamp of all versions, which have none of their own

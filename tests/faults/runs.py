@@ -36,6 +36,7 @@ def choose_settings(seed):
         "read_lease_ms=2000",
         "load_lease_ms=2000",
         "scrub_interval_ms=500",
+        "index_sweep_percent=1",
     ]
 
 

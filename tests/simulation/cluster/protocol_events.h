@@ -19,7 +19,7 @@ BOOST_DEFINE_ENUM_CLASS(ProtocolEvent,
                         kLoadAbortedByDdl, kDroppedTable, kTruncation,
                         // Seen in the nodes' statuses.
                         kCompaction, kLogNodeRebuild, kPageServerRebuild, kRecoveryWithoutLostMachine, kRangeRepair,
-                        kEvictionRefusedForCorruption)
+                        kEvictionRefusedForCorruption, kSweptIndexEntry, kWarmedKey)
 
 class ProtocolEventCounts {
  public:

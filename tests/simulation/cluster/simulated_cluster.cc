@@ -32,6 +32,7 @@ Settings draw_settings(EventQueue& events) {
   settings.load_lease_ms = 4000;
   settings.page_server_timeout_ms = draw_from({1500, 6000});
   settings.minimum_shard_bytes = draw_from({4 << 10, 16 << 10, 1 << 20});
+  settings.index_sweep_percent = draw_from({1, 1, 110});
   return settings;
 }
 
@@ -182,6 +183,8 @@ std::string SimulatedCluster::find_garbage() {
   for (const auto& [name, status] : summary.statuses) {
     workload_.event_counts.add_event(ProtocolEvent::kCompaction, status->get_metric("compactions"));
     workload_.event_counts.add_event(ProtocolEvent::kRangeRepair, status->get_metric("range_repairs"));
+    workload_.event_counts.add_event(ProtocolEvent::kSweptIndexEntry, status->get_metric("swept_index_entries"));
+    workload_.event_counts.add_event(ProtocolEvent::kWarmedKey, status->get_metric("warmed_keys"));
   }
   return "";
 }

@@ -1,9 +1,9 @@
 // Batch fetching and lease renewal against a fake PageClient.
 #include <gmock/gmock.h>
 
+#include "page_client/read_lease.h"
 #include "runtime/system_environment.h"
 #include "scan/batch_fetcher.h"
-#include "scan/read_lease.h"
 #include "storage/shard_view.h"
 
 namespace sidedb {
@@ -120,7 +120,8 @@ TEST_F(FetchAndLeaseTest, FailedRangeFailsTheScan) {
 
 TEST_F(FetchAndLeaseTest, LeaseFollowsTheOldestPinThatStillHasHistory) {
   page_client.history_start = Lsn(20);
-  spawn_on(loop, [&] { return lease.renew_periodically(page_client, 1h); });
+  static constexpr Settings kSettings{.read_lease_ms = 18'000'000, .minimum_history_ms = 18'000'000};
+  spawn_on(loop, [&] { return lease.renew_periodically(page_client, kSettings); });
   ReadLease::Pin middle_pin = lease.add_pin(Lsn(30));
   ReadLease::Pin newest_pin = lease.add_pin(Lsn(40));
   EXPECT_THAT(renew_leases(), testing::ElementsAre(Lsn(30)));

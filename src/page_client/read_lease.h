@@ -1,4 +1,4 @@
-// A scan worker's read lease: page servers keep the history at and after the oldest pinned position.
+// A node's read lease: page servers keep the history at and after the oldest pinned position.
 #pragma once
 
 #include <mutex>
@@ -24,9 +24,9 @@ class ReadLease {
   // Thread-safe. For a pin that is not recent.
   void request_renewal() { renewal_request_.notify(); }
 
-  // Renews the lease every interval while there are pins. It runs on page_client's loop, a foreground one, so that
-  // a worker that is short of CPU keeps its lease.
-  Task<> renew_periodically(PageClient& page_client, Duration interval);
+  // Renews the lease while there are pins. It runs on page_client's loop, a foreground one, so that
+  // a node that is short of CPU keeps its lease.
+  Task<> renew_periodically(PageClient& page_client, const Settings& settings);
 
  private:
   void remove_pin(Lsn lsn);

@@ -1,9 +1,11 @@
-#include "scan/read_lease.h"
+#include "page_client/read_lease.h"
 
 #include <algorithm>
 
 namespace sidedb {
 namespace {
+
+constexpr int kRenewalsPerPeriod = 5;
 
 // Renews at the oldest of pins. A server that has lost that history refuses, but must still keep it for the later
 // pins, so those get leases of their own, which are left to expire.
@@ -35,7 +37,9 @@ std::vector<Lsn> ReadLease::list_pins() {
   return pins;
 }
 
-Task<> ReadLease::renew_periodically(PageClient& page_client, Duration interval) {
+Task<> ReadLease::renew_periodically(PageClient& page_client, const Settings& settings) {
+  const uint64_t period_ms = std::min(settings.read_lease_ms, settings.minimum_history_ms);
+  const Duration interval = std::max<Duration>(period_ms * 1ms / kRenewalsPerPeriod, 10ms);
   const uint64_t holder = get_environment().draw_random();
   bool is_held = false;
   while (true) {

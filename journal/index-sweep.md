@@ -1,0 +1,84 @@
+# Sweeping stale index entries
+
+Code: `src/page_server/index_sweeper.cc`, `stale_entry_finder.cc`. Benchmark: `bench/measure_index_sweep.py`.
+
+## The problem
+
+A loader cannot know the row that it replaces, so each indexed value that a load changes leaves an entry. After ten
+refreshes of a fifth of the rows an index has three entries per row, and a lookup reads three rows for each that it
+returns. The sweep must never remove a needed entry, use neither the primary nor the log, and cost almost nothing when
+no indexed value changed.
+
+## Options
+
+Only the chosen ones were built.
+
+**How to remove an entry**
+
+- Deletes on the primary put a record per entry into the log.
+- A load of tombstones from a central job needs a publish, which wins against an entry that a transaction wrote again
+  after it was judged.
+- A filter inside compaction, which judges at the history horizon and drops the versions up to it. The table's servers
+  have horizons of their own and may have collected that position already. With a newer, leased position, the output
+  cannot be installed until the horizon has passed it, and a split or a copy in the meantime discards the work.
+- **Tombstones with the stamp of the position at which the entries were judged (chosen).** They are an ordinary run.
+  Compaction removes them together with the versions at or below that position, once the horizon has passed it.
+
+A tombstone at T for an entry that is stale at T is correct in any replica. Reads before T do not see it. If the row has
+that value at a later position, then a transaction or a load made it so after T, and both write the entry with their own
+LSN as its precedence; that includes a `keep-newer` load. So nothing coordinates a sweep with splits, moves, repairs or
+the other replica, and a crash loses only tombstones. An entry whose version is at exactly T is left, because equal
+stamps have no order.
+
+**How to judge**
+
+- A row read per entry: entries are not in the table's order, so each costs a page read.
+- Sorting the table's keys and merging them with the index is exact, but needs spill files and a shuffle.
+- **A Bloom filter of the keys that the rows imply (chosen).** One scan of the key and index columns serves all of a
+  server's replicas of the index. At 10 bits per entry, the default memory holds 53 million; beyond that the keys are
+  partitioned by hash. A false positive leaves a stale entry for the next sweep. If fewer entries pass the filter than
+  rows were added to it, the two sides encode keys differently or an entry is missing, and nothing is written.
+
+**When**
+
+- After every load: a table scan per server, even if nothing changed.
+- Exact counts need a merge of the key columns, which reads every overlapping stripe.
+- **Bounds from segment metadata (chosen).** A lower bound of the entries is compared with an upper bound of the rows, so
+  a compaction that has finished for the table but not for the index starts no sweep. A check is one report from each
+  server. The price is delay: both maps may hold 30% of uncompacted versions, so at worst there are 1.1 × 1.3 × 1.3 = 1.9
+  entries per row.
+
+## Measurements
+
+2 million narrow rows, 20 per indexed value, on 3 page servers; ten refreshes that each give a random fifth of the rows a
+new value; then 3,000 lookups of one value from one client. Three alternating runs, on 32 cores that other work kept at a
+load average of 30 to 70, so the latencies are noisy. Counts and bytes include both copies.
+
+| | With sweeps | Without |
+| --- | --- | --- |
+| Index versions | 4.00 million | 12.00 million |
+| Stored MB, table included | 28.9 | 59.0 |
+| Row reads per lookup | 19.9 | 58.3, 58.6, 58.4 |
+| Lookup median, ms | 1.06, 0.69, 1.44 | 1.36, 1.15, 2.12 |
+| Lookup p99, ms | 3.7, 3.2, 5.4 | 5.7, 5.8, 11.0 |
+| Page servers' CPU seconds, all 11 loads | 52.4, 52.1, 50.5 | 21.1, 19.2, 21.7 |
+
+The sweep threads used 23 to 24 of those seconds: 0.39 µs per table row and server, more than half of it in the filter's
+memory accesses. With the extra scans and compactions, a refresh in which every row changes the indexed value costs 7.8 µs
+more per refreshed row. A refresh that changes none starts no scan (`tests/cluster/test_index_sweep.py`).
+
+## How it is checked
+
+Two thirds of the cluster simulation's seeds and all of the history checker's runs sweep after nearly every load. Of three
+deliberate bugs, the simulation found a skipped block of the scan in 59 of 60 seeds, and tombstones that are visible to
+older snapshots in 6 of 60.
+
+**Wrong guess:** that it would also find the third, a stamp taken at the end of the sweep instead of its start. Its values
+are unique, so no stale entry ever becomes current again. `IndexSweepTest` does that throughout a sweep, and finds it.
+
+## Not done
+
+- Every server that holds a part of the index scans the whole table, so the cost grows with the number of servers.
+  Column bounds would help only if the indexed column follows the primary key.
+- Prefetching the filter's blocks.
+- A sweep that fails starts again from its first partition.

@@ -1,0 +1,58 @@
+// Removes the stale entries that loads leave in this server's index replicas. See journal/index-sweep.md.
+//
+// A sweep compares the index with its table at one leased LSN, and adds a run of tombstones with that LSN as their
+// stamp. Earlier reads do not see them, every later write of an entry supersedes them, and compaction removes the
+// hidden versions once the history horizon has passed them. A tombstone is thus valid in any replica of its key,
+// whatever splits, copies and compactions happen meanwhile, and losing one only leaves a stale entry.
+#pragma once
+
+#include <set>
+
+#include "page_client/read_lease.h"
+#include "page_server/checkpointer.h"
+#include "page_server/stale_entry_finder.h"
+
+namespace sidedb {
+
+// Belongs to the loop that calls sweep_indexes(): a foreground one, because it renews a lease. pool does the work.
+class IndexSweeper {
+ public:
+  IndexSweeper(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer,
+               EventLoop& apply_loop, Executor& pool)
+      : cluster_(cluster),
+        store_(store),
+        directory_(directory),
+        checkpointer_(checkpointer),
+        apply_loop_(apply_loop),
+        pool_(pool) {}
+
+  // Never returns.
+  Task<> sweep_indexes();
+
+  // Thread-safe.
+  uint64_t get_sweep_count() const { return sweep_count_; }
+  uint64_t get_swept_entry_count() const { return swept_entry_count_; }
+
+ private:
+  // The indexes that have a replica here which was not swept since their last load.
+  std::set<MapId> list_unswept_indexes(const ServerView& view);
+  Task<Status> sweep_index(MapId index);
+  Task<Status> sweep_partition(MapId index, KeyPartition partition);
+  Task<Status> scan_table(MapId table, Lsn lsn, StaleEntryFinder& finder);
+  // On the apply loop.
+  Task<Ok> install_tombstones(MapId index, const SortedRun& run);
+
+  const ClusterConfig& cluster_;
+  ReplicaStore& store_;
+  DataDirectory& directory_;
+  Checkpointer& checkpointer_;
+  EventLoop& apply_loop_;
+  Executor& pool_;
+  std::unique_ptr<PageClient> page_client_;
+  ReadLease lease_;
+  std::map<ShardId, Lsn> swept_publish_lsns_;  // the last load before each replica's last sweep
+  std::atomic<uint64_t> sweep_count_ = 0;
+  std::atomic<uint64_t> swept_entry_count_ = 0;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,89 @@
+// A sweep races with transactions that make stale entries current again.
+#include "types/table_codec.h"
+#include "unit/page_server/page_server_cluster.h"
+
+namespace sidedb {
+namespace {
+
+constexpr int64_t kRowCount = 8000;
+constexpr int64_t kStaleValue = 0;
+constexpr int64_t kInitialValue = 1;
+
+class IndexSweepTest : public testing::Test, public PageServerCluster {
+ protected:
+  struct EncodedRow {
+    std::string key;
+    std::string row;
+    std::string entry;
+  };
+
+  IndexSweepTest() { append_change(PutTable{table_}); }
+
+  EncodedRow encode_row(int64_t key, int64_t value) const {
+    const Cell cells[] = {Cell::make_integer(key), Cell::make_integer(value)};
+    EncodedRow encoded;
+    codec_.append_row(encoded.row, cells);
+    EXPECT_TRUE(codec_.append_primary_key(encoded.key, cells));
+    EXPECT_TRUE(codec_.append_index_key(encoded.entry, 0, cells, encoded.key));
+    return encoded;
+  }
+
+  // One record with the row, its entry, and a version of other_kind for the entry of other_value.
+  void write_row(int64_t key, int64_t value, int64_t other_value, VersionKind other_kind) {
+    const EncodedRow row = encode_row(key, value);
+    const EncodedRow other = encode_row(key, other_value);
+    ASSERT_TRUE(log.append_record({}, {{kTable, VersionKind::kRow, row.key, row.row},
+                                       {kIndex, VersionKind::kRow, row.entry, ""},
+                                       {kIndex, other_kind, other.entry, ""}}));
+  }
+
+  std::set<std::string> read_entries(const NodeName& server) {
+    std::set<std::string> entries;
+    for (std::optional<KeyRange> range = KeyRange{}; range;) {
+      const auto result = call(server, ReadRange{kIndex, *range, {log.get_end_lsn(), log.get_end_lsn()}});
+      for (const KeyedVersion& entry : result->rows) entries.insert(entry.key);
+      range = result->remaining;
+    }
+    return entries;
+  }
+
+ private:
+  const Table table_{
+      .id = kTable,
+      .name = "table",
+      .columns = {{ColumnId(1), "key", {TypeId::kBigint}, true}, {ColumnId(2), "value", {TypeId::kBigint}, true}},
+      .primary_key = {{ColumnId(1)}},
+      .indexes = {{kIndex, "index", {{ColumnId(2)}}}}};
+  const TableCodec codec_{table_};
+};
+
+TEST_F(IndexSweepTest, EntryThatIsWrittenAgainDuringOrAfterASweepIsKept) {
+  for (int64_t key = 0; key < kRowCount; ++key) write_row(key, kInitialValue, kStaleValue, VersionKind::kRow);
+  ASSERT_TRUE(wait_until([&] { return is_complete(kServerA) && get_metric(kServerA, "memtable_bytes") == 0; }));
+  simulation.run_for(10s);  // for compaction
+  const TestLoad load = begin_load(0, 0);
+  stage_load(load);
+  // A scan then lasts longer than a server takes to apply a write.
+  simulation.get_network().conditions.minimum_latency = 10ms;
+  simulation.get_network().conditions.maximum_latency = 20ms;
+  publish_load(load);
+
+  // The sweeps start within 500 ms, and these writes last 1 s.
+  constexpr int64_t kUpdatedCount = kRowCount / 4;
+  for (int64_t key = 0; key < kUpdatedCount; ++key) {
+    write_row(key, kStaleValue, kInitialValue, VersionKind::kTombstone);
+    simulation.run_for(500us);
+  }
+  for (const NodeName& server : {kServerA, kServerB}) {
+    EXPECT_EQ(get_metric(server, "index_sweeps"), 1);
+    ASSERT_TRUE(wait_until([&] { return is_complete(server) && get_metric(server, "pending_compactions") == 0; }));
+    const std::set<std::string> entries = read_entries(server);
+    for (int64_t key = 0; key < kRowCount; ++key) {
+      ASSERT_TRUE(entries.contains(encode_row(key, key < kUpdatedCount ? kStaleValue : kInitialValue).entry)) << key;
+    }
+    EXPECT_LT(entries.size(), kRowCount * 102 / 100);
+  }
+}
+
+}  // namespace
+}  // namespace sidedb
