@@ -65,7 +65,8 @@ load average of 30 to 70, so the latencies are noisy. Counts and bytes include b
 
 The sweep threads used 23 to 24 of those seconds: 0.39 µs per table row and server, more than half of it in the filter's
 memory accesses. With the extra scans and compactions, a refresh in which every row changes the indexed value costs 7.8 µs
-more per refreshed row. A refresh that changes none starts no scan (`tests/cluster/test_index_sweep.py`).
+more per refreshed row. A refresh that changes none starts no scan (`tests/cluster/test_index_sweep.py`); a booking night
+of 500,000 rows and three refreshes ended without a sweep.
 
 ## How it is checked
 

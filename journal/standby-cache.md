@@ -50,7 +50,18 @@ most are never read again.
 
 Before the failures the medians were 2 to 8 ms and the p99s 7 to 98 ms, so this is close to the noise. But second 2 is
 slower with the keys in both pairs, probably because a miss queues behind a whole batch on one server. Batches are
-therefore 64 keys now. That size was reasoned; it needs a measurement on a quiet machine.
+therefore 64 keys now.
+
+With that size, 1 million rows on tmpfs, 3,000 transactions/s and a load average of 50 to 65, the 31,000 to 38,000 keys
+were fetched within a second. The latencies still overlap, so they need a measurement on a quiet machine with real disks.
+
+| Three failovers each | With the keys | Without |
+| --- | --- | --- |
+| Misses per transaction, second 1 (0.7 to 0.8 before) | 1.30, 1.33, 1.27 | 2.21, 2.22, 2.21 |
+| The same, second 2 | 1.24, 1.14, 1.15 | 1.72, 1.76, 1.69 |
+| Median ms, second 1 | 24.3, 7.2, 12.9 | 13.4, 5.3, 7.7 |
+| p99 ms, second 1 | 211, 74, 122 | 63, 72, 118 |
+| p99 ms, second 2 | 26, 34, 23 | 33, 20, 24 |
 
 ## Not done
 
