@@ -24,6 +24,44 @@ keeps it vectorized.
 expressions or removes duplicate inputs of a correlated subquery. The two merging passes that had been disabled for this
 reason are enabled again.
 
+## What random comparison found
+
+`tests/sql/test_random_queries.py` draws expressions for both endpoints, and whole queries for scans. Queries use only
+operations that cannot fail, because the order of evaluation depends on the plan; expressions that fail are compared
+row by row.
+
+| Finding | Frequency | Remedy |
+| --- | --- | --- |
+| DuckDB returns a group twice: after a constant one-row chunk, a thread sends whole chunks to one partition | 1 of 6,400 queries, and then 0.5% of its runs; 96% for the reduced query | The method is replaced |
+| DuckDB's right semi join ignores inequalities for all but one row of a key | 1 of 20,000 queries | The method is replaced |
+| DuckDB's merge join takes `\x` and `\x00` for equal | 3 of 20,000 queries | bytea columns are ordered by a routine |
+| DuckDB loses rows when it streams a union inside a union's right operand, with sorted branches | 1 of 1,600 queries | An empty branch turns batch order off |
+| DuckDB omits the grand total of `ROLLUP` in a correlated subquery without matches | By hand | Refused |
+| `greatest` and `least` turn `-0` into `0` | Often | A routine |
+| Floating-point output chose a tie (`1e+23` for `9.999999999999999e+22`); NaN constants were unequal in `GROUP BY`; infinite intervals were overflows | Often | Fixed for both endpoints |
+
+The two methods are replaced by defining them in the executable (`duckdb_library.cc`). Avoiding the first bug in SQL
+would have needed a wrapper around every grouping key, including those that DuckDB adds for subqueries, and building
+DuckDB from patched sources would lengthen every first build. The version check keeps the patches with their release.
+
+Wrong guess: that the duplicate groups were a race in combining the threads' tables. Threads only decided which chunk
+came first. The first regression test passed without the patch, because its input was already partitioned by the same
+hash.
+
+Not fixed:
+
+- DuckDB evaluates a correlated subquery once per distinct input, and `0` equals `-0`.
+- An uncorrelated scalar subquery with several rows fails even in a `CASE` branch that no row reaches.
+- PostgreSQL removes a strict call with a NULL constant before it evaluates the other operand. The primary evaluates it,
+  and so may report its error: 2 of 12,800 expressions.
+
+## Spilling
+
+At 100 MB, `DISTINCT` over 2 million rows with strings failed with 53200 on 1, 2, 4 and 8 threads, while `DISTINCT ON`,
+which sorts, spilled. In DuckDB's source, a hash table that spills has 256 partitions per thread, and each pins a block of
+256 KiB and another for strings. Neither number is a setting. Sorting for every `DISTINCT` would slow the common case of
+few values (reasoned only), so the error stays and its hint names the need.
+
 ## Cost
 
 The six analyst queries have the same operators and pushed filters as before. 2 million rows, one worker thread, on a

@@ -1,6 +1,8 @@
 #include "duckdb_adapter/duckdb_library.h"
 
+#include <atomic>
 #include <duckdb/common/radix_partitioning.hpp>
+#include <duckdb/execution/join_hashtable.hpp>
 #include <duckdb/main/database.hpp>
 
 namespace sidedb {
@@ -14,8 +16,8 @@ Status check_duckdb_version() {
 
 }  // namespace sidedb
 
-// Replaces one virtual method of DuckDB 1.4.3: the dynamic linker prefers the executable's definition.
-//
+// The methods below replace those of DuckDB 1.4.3: the dynamic linker prefers the executable's definitions.
+
 // After a constant vector of hashes, the original leaves state.partition_indices marked as constant. Every later chunk
 // then goes to the partition of its first row, so an aggregate on several threads returns some groups twice.
 void duckdb::RadixPartitionedTupleData::ComputePartitionIndices(PartitionedTupleDataAppendState& state,
@@ -30,4 +32,24 @@ void duckdb::RadixPartitionedTupleData::ComputePartitionIndices(PartitionedTuple
   const idx_t shift = RadixPartitioning::Shift(radix_bits);
   for (idx_t i = 0; i < append_count; ++i)
     indexes[i] = (hashes[format.sel->get_index(append_sel.get_index(i))] & mask) >> shift;
+}
+
+// On a match, the original marks every build row with the same equality keys, even those that fail an inequality of the
+// join. A subquery such as x <> ANY (SELECT ... WHERE correlated) then keeps too many rows.
+void duckdb::JoinHashTable::ScanStructure::NextRightSemiOrAntiJoin(DataChunk& keys) {
+  auto* const rows = FlatVector::GetData<data_ptr_t>(pointers);
+  while (!PointersExhausted()) {
+    const idx_t match_count = ResolvePredicates(keys, chain_match_sel_vector, nullptr);
+    for (idx_t i = 0; i < match_count; ++i) {
+      data_ptr_t& row = rows[chain_match_sel_vector.get_index(i)];
+      const std::atomic_ref is_matched(row[ht.tuple_size]);
+      if (is_matched.load(std::memory_order_relaxed) == 0) {
+        is_matched.store(1, std::memory_order_relaxed);
+      } else if (ht.non_equality_predicates.empty()) {
+        row = ht.dead_end.get();  // the probe that marked this row marks the rest of its chain
+      }
+    }
+    AdvancePointers();
+  }
+  finished = true;
 }

@@ -81,6 +81,10 @@ TABLE_QUERIES = [
     " WHERE n > 0",
     "SELECT greatest(single, -1::real), stamp - stamp FROM {table} WHERE id <> 3",
     "SELECT (SELECT max(id) FROM {table} b WHERE b.span = a.span) FROM {table} a",
+    "WITH t AS (SELECT substr('\\x000000'::bytea, i % 5) AS b FROM generate_series(1, 40) i)"
+    " SELECT count(*) FROM t, t u WHERE t.b < u.b",
+    "SELECT i FROM (SELECT i, i / 9 AS k FROM generate_series(1, 20) i) t"
+    " WHERE i % 2 <> ANY (SELECT 1 FROM generate_series(1, 999) j WHERE j > k)",
     "SELECT missing FROM {table}",
     "SELECT id, count(*) FROM {table}",
     "SELECT (SELECT id FROM {table})",

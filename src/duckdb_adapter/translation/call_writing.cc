@@ -121,6 +121,9 @@ OptionalFragment ExpressionWriter::write_comparison(const Expression& call, std:
   }
   if (!contains_name(kComparisonOperators, name) || (arguments[0].type.id == kJsonb && name != "="))
     return std::nullopt;
+  // DuckDB's merge join ignores trailing zero bytes. The keys of numerics and intervals never differ only in those.
+  if (arguments[0].type.id == kBytea && name != "=" && std::ranges::all_of(call.arguments, &Expression::reads_slots))
+    return std::nullopt;
   const std::vector<std::string> keys = write_comparison_keys(std::move(operands));
   return Fragment{fmt::format("({} {} {})", keys[0], name, keys[1]), {kBoolean}};
 }

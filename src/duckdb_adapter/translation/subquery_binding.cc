@@ -128,8 +128,9 @@ ExpressionPointer ScanBinder::bind_quantified_comparison(const PgQuery__SubLink&
   ExpressionList right;
   for (const Target& column : relation.columns) right.push_back(column.expression);
   const ExpressionPointer comparison = compare_rows(symbol, left, right);
+  const bool has_native_order = right[0]->type.id != TypeId::kJsonb && right[0]->type.id != TypeId::kBytea;
   std::string sql;
-  if (left.size() == 1 && is_comparison(symbol) && right[0]->type.id != TypeId::kJsonb) {
+  if (left.size() == 1 && is_comparison(symbol) && has_native_order) {
     const std::vector<std::string> keys = writer.write_comparison_keys(
         {writer.write_expression(*comparison->arguments[0]), writer.write_expression(*comparison->arguments[1])});
     sql = fmt::format("({} {} {} (SELECT {} FROM {}))", keys[0], symbol, is_any ? "ANY" : "ALL", keys[1], relation.sql);
