@@ -37,6 +37,7 @@ row by row.
 | DuckDB's merge join takes `\x` and `\x00` for equal | 3 of 20,000 queries | bytea columns are ordered by a routine |
 | DuckDB loses rows when it streams a union inside a union's right operand, with sorted branches | 1 of 1,600 queries | An empty branch turns batch order off |
 | DuckDB omits the grand total of `ROLLUP` in a correlated subquery without matches | By hand | Refused |
+| DuckDB drops the type of `\|\|` if an operand folds to NULL, which was an internal error | 2 of 16,000 expressions | A cast |
 | `greatest` and `least` turn `-0` into `0` | Often | A routine |
 | Floating-point output chose a tie (`1e+23` for `9.999999999999999e+22`); NaN constants were unequal in `GROUP BY`; infinite intervals were overflows | Often | Fixed for both endpoints |
 

@@ -85,6 +85,7 @@ TABLE_QUERIES = [
     " SELECT count(*) FROM t, t u WHERE t.b < u.b",
     "SELECT i FROM (SELECT i, i / 9 AS k FROM generate_series(1, 20) i) t"
     " WHERE i % 2 <> ANY (SELECT 1 FROM generate_series(1, 999) j WHERE j > k)",
+    "SELECT word || substring('' FROM 'a'), -CASE WHEN now() IS NULL THEN 1.5 END FROM {table}",
     "SELECT missing FROM {table}",
     "SELECT id, count(*) FROM {table}",
     "SELECT (SELECT id FROM {table})",

@@ -51,7 +51,8 @@ Fragment write_datetime_cast(const Fragment& source, TypeId target) {
 OptionalFragment write_string_operator(const Expression& call, std::span<const Fragment> arguments) {
   const std::string_view name = call.function->name;
   if (name == "||" && call.function->parameter_types == std::vector{kText, kText}) {
-    return Fragment{fmt::format("({} || {})", arguments[0].sql, arguments[1].sql), {kText}};
+    // Without the cast, DuckDB loses the type if an operand folds to NULL.
+    return write_native_cast(fmt::format("{} || {}", arguments[0].sql, arguments[1].sql), {kText});
   }
   // DuckDB's LIKE has no default escape character.
   const std::string* pattern = name == "~~" || name == "!~~" ? find_constant_text(*call.arguments[1]) : nullptr;
@@ -133,7 +134,7 @@ OptionalFragment ExpressionWriter::write_arithmetic(const Expression& call, std:
   const VectorType type{call.type.id};
   if (arguments.size() == 1 && (name == "-" || name == "abs") &&
       (is_integer_type(type.id) || arguments[0].type.is_decimal())) {
-    return Fragment{fmt::format("\"{}\"({})", name, arguments[0].sql), arguments[0].type};
+    return write_native_cast(fmt::format("\"{}\"({})", name, arguments[0].sql), arguments[0].type);
   }
   if (arguments.size() != 2 || name.size() != 1 || std::string_view("+-*/%&|").find(name) == std::string_view::npos)
     return std::nullopt;
