@@ -3,7 +3,9 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <array>
 #include <atomic>
@@ -33,7 +35,7 @@ Error make_network_error(int error_number = errno) {
   return {ErrorCode::kUnavailable, std::generic_category().message(error_number == EBADF ? ECANCELED : error_number)};
 }
 
-// It fails only if the peer has already reset the connection, which the first read reports.
+// It fails only if the option does not apply to a Unix socket, or the peer has already reset the connection.
 void enable_option(int socket, int level, int option) {
   const int value = 1;
   setsockopt(socket, level, option, &value, sizeof value);
@@ -59,6 +61,19 @@ Result<SocketAddress> resolve_address(const Address& address, int flags) {
   std::memcpy(&resolved.storage, results->ai_addr, resolved.size);
   freeaddrinfo(results);
   return resolved;
+}
+
+// The Unix socket that stands in for an IPv4 loopback address. Its name is abstract, so like the port it belongs to the
+// network namespace and ends with its process. nullopt for any other address.
+std::optional<SocketAddress> find_local_alias(const SocketAddress& address) {
+  const auto& internet = reinterpret_cast<const sockaddr_in&>(address.storage);
+  const uint32_t host = ntohl(internet.sin_addr.s_addr);
+  if (internet.sin_family != AF_INET || host >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) return std::nullopt;
+  SocketAddress alias{{.ss_family = AF_UNIX}};
+  char* const path = reinterpret_cast<sockaddr_un&>(alias.storage).sun_path;
+  const char* const end = fmt::format_to(path + 1, "sidedb/{:08x}:{}", host, ntohs(internet.sin_port));
+  alias.size = offsetof(sockaddr_un, sun_path) + (end - path);
+  return alias;
 }
 
 Task<Result<SocketAddress>> resolve_without_blocking(const Address& address) {
@@ -116,61 +131,85 @@ class SocketStream final : public Stream {
   WatchedDescriptor socket_;
 };
 
-class SocketListener final : public Listener {
- public:
-  explicit SocketListener(FileDescriptor socket) : socket_(std::move(socket)) {}
-
-  Task<Result<std::unique_ptr<Stream>>> accept(EventLoop& /*stream_loop*/) override {
-    for (;;) {
-      co_await socket_.wait_until_readable();
-      FileDescriptor accepted(accept4(socket_.get_number(), nullptr, nullptr, kSocketFlags));
-      if (accepted.is_open()) co_return std::make_unique<SocketStream>(std::move(accepted));
-      if (errno == EAGAIN) {
-        socket_.mark_blocked();
-      } else if (errno != ECONNABORTED) {
-        co_return make_network_error();
-      }
-    }
-  }
-
-  uint16_t get_port() const override {
-    sockaddr_in6 address{};  // an IPv4 address has its port at the same offset
-    socklen_t size = sizeof address;
-    getsockname(socket_.get_number(), reinterpret_cast<sockaddr*>(&address), &size);
-    return ntohs(address.sin6_port);
-  }
-
- private:
-  WatchedDescriptor socket_;
-};
-
-Result<FileDescriptor> open_listening_socket(const Address& address) {
-  SIDEDB_ASSIGN(SocketAddress resolved, resolve_address(address, AI_ADDRCONFIG));
-  FileDescriptor socket = resolved.create_socket();
+// Sets address to the one that was bound.
+Result<FileDescriptor> open_listening_socket(SocketAddress& address) {
+  FileDescriptor socket = address.create_socket();
   if (!socket.is_open()) return make_network_error();
   enable_option(socket.get_number(), SOL_SOCKET, SO_REUSEADDR);
-  if (bind(socket.get_number(), resolved.get_pointer(), resolved.size) != 0 ||
+  if (bind(socket.get_number(), address.get_pointer(), address.size) != 0 ||
+      getsockname(socket.get_number(), address.get_pointer(), &address.size) != 0 ||
       listen(socket.get_number(), SOMAXCONN) != 0) {
     return make_network_error();
   }
   return socket;
 }
 
+class SocketListener final : public Listener {
+ public:
+  Status listen(const Address& address) {
+    SIDEDB_ASSIGN(SocketAddress bound, resolve_address(address, AI_ADDRCONFIG));
+    SIDEDB_TRY(add_socket(bound));
+    port_ = ntohs(reinterpret_cast<const sockaddr_in&>(bound.storage).sin_port);  // IPv6 has it at the same offset
+    std::optional<SocketAddress> alias = find_local_alias(bound);
+    return alias ? add_socket(*alias) : Ok{};
+  }
+
+  Task<Result<std::unique_ptr<Stream>>> accept(EventLoop& /*stream_loop*/) override {
+    for (;;) {
+      co_await socket_set_.wait_until_readable();
+      epoll_event event{};
+      const int ready_count = epoll_wait(socket_set_.get_number(), &event, 1, 0);  // it takes the sockets in turn
+      if (ready_count < 0) co_return make_network_error();
+      if (ready_count == 0) {
+        socket_set_.mark_blocked();
+        continue;
+      }
+      FileDescriptor accepted(accept4(event.data.fd, nullptr, nullptr, kSocketFlags));
+      if (accepted.is_open()) co_return std::make_unique<SocketStream>(std::move(accepted));
+      if (errno != EAGAIN && errno != ECONNABORTED) co_return make_network_error();
+    }
+  }
+
+  uint16_t get_port() const override { return port_; }
+
+ private:
+  Status add_socket(SocketAddress& address) {
+    SIDEDB_ASSIGN(FileDescriptor socket, open_listening_socket(address));
+    sockets_.push_back(std::move(socket));
+    epoll_event event{.events = EPOLLIN, .data = {.fd = sockets_.back().get_number()}};
+    if (epoll_ctl(socket_set_.get_number(), EPOLL_CTL_ADD, event.data.fd, &event) != 0) return make_network_error();
+    return Ok{};
+  }
+
+  std::vector<FileDescriptor> sockets_;
+  WatchedDescriptor socket_set_{FileDescriptor(epoll_create1(EPOLL_CLOEXEC))};  // readable if one of sockets_ is
+  uint16_t port_ = 0;
+};
+
+Task<Result<std::unique_ptr<Stream>>> connect_stream(SocketAddress address, Duration timeout) {
+  FileDescriptor socket = address.create_socket();
+  if (!socket.is_open()) co_return make_network_error();
+  auto stream = std::make_unique<SocketStream>(std::move(socket));
+  SIDEDB_CO_TRY(co_await stream->connect(address, timeout));
+  co_return std::move(stream);
+}
+
 class SocketNetwork final : public Network {
  public:
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
-    Result<FileDescriptor> socket = open_listening_socket(address);
-    if (socket) return std::make_unique<SocketListener>(*std::move(socket));
-    return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, socket.get_error().message);
+    auto listener = std::make_unique<SocketListener>();
+    const Status status = listener->listen(address);
+    if (status) return listener;
+    return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, status.get_error().message);
   }
 
   Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) override {
     SIDEDB_CO_ASSIGN(const SocketAddress resolved, co_await resolve_without_blocking(address));
-    FileDescriptor socket = resolved.create_socket();
-    if (!socket.is_open()) co_return make_network_error();
-    auto stream = std::make_unique<SocketStream>(std::move(socket));
-    SIDEDB_CO_TRY(co_await stream->connect(resolved, timeout));
-    co_return std::move(stream);
+    if (const std::optional<SocketAddress> alias = find_local_alias(resolved)) {
+      // It fails at once if the port belongs to another program, such as a tunnel.
+      if (auto stream = co_await connect_stream(*alias, timeout)) co_return std::move(stream);
+    }
+    co_return co_await connect_stream(resolved, timeout);
   }
 };
 

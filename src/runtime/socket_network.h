@@ -1,4 +1,5 @@
-// The network of SystemEnvironment. Internal to this library.
+// The network of SystemEnvironment: TCP, and between nodes on a loopback address Unix sockets, which cost far less CPU
+// per message. Internal to this library.
 #pragma once
 
 #include "runtime/network.h"

@@ -69,9 +69,9 @@ struct StreamPair {
   std::unique_ptr<Stream> server;
 };
 
-Task<StreamPair> connect_streams() {
+Task<StreamPair> connect_streams(std::string listening_host = "127.0.0.1") {
   Network& network = get_environment().get_network();
-  const std::unique_ptr<Listener> listener = *network.listen({"127.0.0.1", 0});
+  const std::unique_ptr<Listener> listener = *network.listen({listening_host, 0});
   const Address address{"127.0.0.1", listener->get_port()};
   StreamPair streams;
   streams.client = *co_await network.connect(address, 60s);
@@ -80,14 +80,16 @@ Task<StreamPair> connect_streams() {
 }
 
 TEST_F(SystemEnvironmentTest, ReportsAnEndOfStreamThatArrivedWithTheLastBytes) {
-  run_synchronously(loop_, []() -> Task<> {
-    const StreamPair streams = co_await connect_streams();
-    EXPECT_TRUE(co_await streams.client->write("last"));
-    streams.client->close();
-    std::array<char, 16> buffer;
-    EXPECT_EQ(*co_await streams.server->read_some(buffer), 4);
-    EXPECT_TRUE((co_await streams.server->read_some(buffer)).has_error(ErrorCode::kUnavailable));
-  });
+  // Only the first listener has a Unix socket, so the second connection falls back to TCP.
+  for (const char* host : {"127.0.0.1", "0.0.0.0"})
+    run_synchronously(loop_, [&]() -> Task<> {
+      const StreamPair streams = co_await connect_streams(host);
+      EXPECT_TRUE(co_await streams.client->write("last"));
+      streams.client->close();
+      std::array<char, 16> buffer;
+      EXPECT_EQ(*co_await streams.server->read_some(buffer), 4);
+      EXPECT_TRUE((co_await streams.server->read_some(buffer)).has_error(ErrorCode::kUnavailable));
+    });
 }
 
 TEST_F(SystemEnvironmentTest, ClosingAStreamFailsItsPendingReadAndWrite) {
