@@ -54,6 +54,9 @@ char* get_arena() {
 // mimalloc fills the arena in ascending order, at one position for each class of sizes.
 void prefault_pages() {
   pthread_setname_np(pthread_self(), "prefault");
+  // At normal priority, a page that takes milliseconds to clear would delay a thread that wakes on the same core.
+  const sched_param parameters{};
+  pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters);
   std::bitset<kArenaPageCount> is_page_prefaulted;
   for (;;) {
     const uint32_t known_page_count = used_page_count;
