@@ -18,7 +18,9 @@ from local_cluster import LocalCluster, format_page_cache_setting, run_local_clu
 
 ROWS_PER_BATCH = 10_000_000
 FILES_PER_BATCH = 32
-COMPACTION_TIMEOUT_SECONDS = 30
+COMPACTION_TIMEOUT_SECONDS = 20
+# A cached row takes about 750 bytes, so the row cache holds a fifth of the table.
+ROW_CACHE_BYTES_PER_ROW = 150
 MEASURED_ROLES = ["primary", "page_server", "log_node"]
 
 
@@ -29,8 +31,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--table-rows", type=int, default=50_000_000, help="rows of shipments")
     parser.add_argument("--page-servers", type=int, default=12, help="their caches hold 22.5%% of their data")
     parser.add_argument("--primary-cores", type=int, default=8, help="all but one run a SQL loop")
+    parser.add_argument("--base-port", type=int, default=0, help="0 picks a free range")
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
-    parser.add_argument("--warmup-seconds", type=int, default=60, help="closed-loop, before the measurements")
+    parser.add_argument("--warmup-seconds", type=int, default=70, help="closed-loop, before the measurements")
     parser.add_argument("--seconds", type=int, default=10, help="of each measurement")
     parser.add_argument("--clients", type=driver.parse_integers, default="256,512", help="of the closed-loop runs")
     parser.add_argument("--rates", type=driver.parse_integers, default="100000,80000,60000,30000", help="per second")
@@ -128,11 +131,12 @@ def main() -> None:
     primary_cores, other_cores = driver.split_cores(arguments.primary_cores)
     settings = [format_page_cache_setting(arguments.table_rows, arguments.page_servers)]
     settings += [f"primary.thread_count={max(1, len(primary_cores) - 1)}"]
+    settings += [f"primary.cache_bytes={ROW_CACHE_BYTES_PER_ROW * arguments.table_rows}"]
     has_core_settings = b"first_core" in arguments.executable.read_bytes()  # the baseline commit has none
     if has_core_settings:
         settings += [f"first_core={len(primary_cores)}", f"core_count={len(other_cores)}"]
         settings += ["primary.first_core=0", f"primary.core_count={len(primary_cores)}"]
-    options = [f"--page-servers={arguments.page_servers}"]
+    options = [f"--page-servers={arguments.page_servers}", f"--base-port={arguments.base_port}"]
     with run_local_cluster(arguments.executable, arguments.directory, options, settings + arguments.set) as cluster:
         os.sched_setaffinity(0, other_cores)
         nodes = cluster.get_status()["nodes"]
