@@ -130,16 +130,15 @@ class BookingClient {
     if (choice < 7) {
       const std::string read_key = draw_key(table_rows_, 16);
       const std::string updated_key = draw_key(table_rows_, 16);
-      session_->prefetch_row(kShipments, read_key);
-      session_->prefetch_row(kShipments, updated_key);
+      session_->prefetch_rows(std::array{RowKey{kShipments, read_key}, RowKey{kShipments, updated_key}});
       co_await begin_statement(kShipments);
       SIDEDB_CHECK(co_await session_->read_row(kShipments, read_key));
       co_await write_row(kShipments, updated_key, /*is_update=*/true);
     } else if (choice < 9) {
       const std::string key = encode_key(++last_id_);
       co_await write_row(kShipments, key, /*is_update=*/false);
-      SIDEDB_CHECK(session_->write_row(kShipmentsByCustomer, draw_key(table_rows_ / 200, 1) + key + key,
-                                       std::make_shared<std::string>()));
+      SIDEDB_CHECK(
+          session_->write_row(kShipmentsByCustomer, draw_key(table_rows_ / 200, 1) + key + key, RowPointer("")));
     } else {
       co_await begin_statement(kShipments);
       const KeyRange range = make_prefix_range(draw_key(table_rows_ / 200, 1));
@@ -170,7 +169,7 @@ class BookingClient {
     if (is_update) SIDEDB_CHECK(co_await session_->read_row(table, key));
     SIDEDB_CHECK(co_await session_->lock_row(table, key, LockWaitPolicy::kWait, !is_update));
     const size_t row_bytes = table == kShipments ? kShipmentBytes : kSmallRowBytes;
-    SIDEDB_CHECK(session_->write_row(table, key, std::make_shared<std::string>(row_bytes, 'y')));
+    SIDEDB_CHECK(session_->write_row(table, key, RowPointer(std::string(row_bytes, 'y'))));
   }
 
   const std::unique_ptr<EngineSession> session_;

@@ -47,7 +47,7 @@ inline WireFormat get_format(const FormatList& formats, size_t index) {
 struct BindMessage {
   std::string_view portal_name;
   std::string_view statement_name;
-  std::vector<RawParameter> parameters;
+  RawParameterList parameters;
   FormatList result_formats;
 };
 
@@ -64,7 +64,6 @@ struct ExecuteMessage {
 
 Result<std::string_view> decode_query(std::string_view body);
 Result<ParseMessage> decode_parse(std::string_view body);
-// Reuses the memory of message.
 Status decode_bind(std::string_view body, BindMessage& message);
 Result<TargetMessage> decode_target(std::string_view body);
 Result<ExecuteMessage> decode_execute(std::string_view body);

@@ -1,5 +1,6 @@
 #include "pgwire/portal_store.h"
 
+#include "common/memory_prefetch.h"
 #include "types/binary_format.h"
 
 namespace sidedb {
@@ -95,6 +96,12 @@ void PortalStore::close_portal(std::string_view name) {
   unnamed_portal_.portal.state.reset();
   unnamed_portal_.portal.parameters.clear();
   unnamed_portal_.portal.statement.reset();
+}
+
+void PortalStore::prefetch_contents() const {
+  prefetch_buffer(unnamed_portal_.portal.parameters);
+  prefetch_buffer(unnamed_portal_.result_formats);
+  prefetch_small_table(statements_);
 }
 
 void PortalStore::close_all_portals() {

@@ -35,6 +35,9 @@ class PortalStore {
   void close_portal(std::string_view name);
   void close_all_portals();
 
+  // Loads what a request uses into the processor's cache.
+  void prefetch_contents() const;
+
  private:
   Result<BoundPortal*> allocate_portal(std::string_view name);
 

@@ -1,5 +1,6 @@
 #include "pgwire/query_processor.h"
 
+#include "common/memory_prefetch.h"
 #include "pgwire/message_io.h"
 
 namespace sidedb {
@@ -16,6 +17,7 @@ constexpr char kPortalSuspended = 's';
 constexpr char kReadyForQuery = 'Z';
 
 constexpr size_t kMaximumPrefetchCount = 64;
+constexpr size_t kTypicalPipelineLength = 8;
 
 // The messages that ReadyForQuery answers.
 bool ends_request(FrontendType type) {
@@ -94,6 +96,7 @@ Task<> QueryProcessor::serve_messages() {
 }
 
 Task<Status> QueryProcessor::process_buffered_messages() {
+  prefetch_state();
   prefetch_pipeline();
   while (const std::optional<FrontendMessage> message = channel_.take_message()) {
     if (channel_.is_closed()) break;
@@ -192,9 +195,10 @@ Task<Status> QueryProcessor::process_parse(std::string_view body) {
 }
 
 Status QueryProcessor::process_bind(std::string_view body) {
-  SIDEDB_TRY(decode_bind(body, bind_message_));
-  SIDEDB_ASSIGN(const WireStatementPointer* statement, portals_.get_statement(bind_message_.statement_name));
-  SIDEDB_TRY(open_portal(bind_message_, *statement));
+  BindMessage message;
+  SIDEDB_TRY(decode_bind(body, message));
+  SIDEDB_ASSIGN(const WireStatementPointer* statement, portals_.get_statement(message.statement_name));
+  SIDEDB_TRY(open_portal(message, *statement));
   append_empty_message(channel_.get_output(), kBindComplete);
   return Ok{};
 }
@@ -275,6 +279,15 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
   co_return Ok{};
 }
 
+void QueryProcessor::prefetch_state() const {
+  prefetch_object(this);
+  prefetch_object(&settings_);
+  prefetch_object(&portals_);
+  prefetch_buffer(channel_.get_output());
+  handler_.prefetch_state();
+  portals_.prefetch_contents();
+}
+
 // Input is read only when no complete message is left, so each message is visited once.
 void QueryProcessor::prefetch_pipeline() {
   if (is_skipping_until_sync_) return;
@@ -286,14 +299,17 @@ void QueryProcessor::prefetch_pipeline() {
     if (message->type == FrontendType::kBind) bind_bodies.push_back(message->body);
   }
   if (bind_bodies.size() < 2) return;
+  absl::InlinedVector<PipelinedBind, kTypicalPipelineLength> binds;
   for (const std::string_view body : bind_bodies) {
-    if (!decode_bind(body, bind_message_)) return;
-    const Result<const WireStatementPointer*> pointer = portals_.get_statement(bind_message_.statement_name);
-    if (!pointer) return;
-    WireStatement& statement = ***pointer;
-    if (!statement.is_empty && statement.parameter_types.size() == bind_message_.parameters.size())
-      handler_.prefetch(statement, bind_message_.parameters);
+    BindMessage message;
+    if (!decode_bind(body, message)) break;
+    const Result<const WireStatementPointer*> pointer = portals_.get_statement(message.statement_name);
+    if (!pointer) break;
+    const WireStatement& statement = ***pointer;
+    if (!statement.is_empty && statement.parameter_types.size() == message.parameters.size())
+      binds.emplace_back(&statement, std::move(message.parameters));
   }
+  handler_.prefetch_pipeline(binds);
 }
 
 void QueryProcessor::report_error(const Error& error) {

@@ -39,6 +39,7 @@ class QueryProcessor {
   Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql, std::span<const TypeId> parameter_types);
   Result<BoundPortal*> open_portal(const BindMessage& message, const WireStatementPointer& statement);
   Task<Status> execute_portal(BoundPortal& bound, uint64_t row_limit, bool ends_implicit_transaction);
+  void prefetch_state() const;
   void prefetch_pipeline();
   void report_error(const Error& error);
   void append_ready_for_query();
@@ -48,7 +49,6 @@ class QueryProcessor {
   SessionSettings& settings_;
   PortalStore& portals_;
   StatementMonitor monitor_;
-  BindMessage bind_message_;  // reused for its memory
   uint64_t progress_count_ = 0;
   bool is_waiting_for_input_ = false;
   bool is_skipping_until_sync_ = false;

@@ -9,6 +9,8 @@
 // After any error, its own or the protocol's, the handler gets fail_transaction().
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "pgwire/backend_messages.h"
 #include "pgwire/session_settings.h"
 #include "pgwire/startup.h"
@@ -44,6 +46,13 @@ struct Portal {
 struct RawParameter {
   std::optional<std::string_view> bytes;  // nullopt: NULL
   WireFormat format = WireFormat::kText;
+};
+using RawParameterList = absl::InlinedVector<RawParameter, 8>;
+
+// The parameters match statement->parameter_types in number but are not validated.
+struct PipelinedBind {
+  const WireStatement* statement = nullptr;
+  RawParameterList parameters;
 };
 
 Result<Value> decode_parameter(TypeId type, const RawParameter& parameter, TimeZone time_zone);
@@ -117,9 +126,11 @@ class SessionHandler {
 
   // Awaited before every write to the socket. After an error the connection is closed and nothing more is sent.
   virtual Task<Status> wait_before_write() { co_return Ok{}; }
-  // A hint, given for each Bind message of a pipeline that has arrived, before the first of them is processed. The
-  // parameters match statement.parameter_types in number but are not validated.
-  virtual void prefetch(WireStatement& /*statement*/, std::span<const RawParameter> /*parameters*/) {}
+  // A hint that input has arrived. The session's memory has probably left the processor's cache since its last request,
+  // and loading all of it at once is several times faster than one miss after another.
+  virtual void prefetch_state() const {}
+  // A hint with the Bind messages of a pipeline that has arrived, before the first of them is processed.
+  virtual void prefetch_pipeline(std::span<const PipelinedBind> /*binds*/) {}
 };
 
 }  // namespace sidedb

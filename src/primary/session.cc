@@ -27,6 +27,14 @@ Session::Session(SharedState& shared, LoopState& loop)
 
 Session::~Session() { end_transaction(); }
 
+void Session::prefetch_state() const {
+  prefetch_object(this);
+  prefetch_object(&owner_);
+  prefetch_buffer(transaction_.row_locks);
+  prefetch_buffer(unconfirmed_commit_times_);
+  catalog_.prefetch_maps();
+}
+
 void Session::begin_transaction() {
   SIDEDB_CHECK(!is_in_transaction_);
   is_in_transaction_ = true;
@@ -186,8 +194,11 @@ Task<Result<RowBatch>> Session::read_range(MapId map, KeyRange range, Direction 
   co_return co_await loop_.ranges.read_range(transaction_, *state, std::move(range), direction, row_limit, snapshot_);
 }
 
-void Session::prefetch_row(MapId map, std::string_view key) {
-  if (const Result<MapState*> state = catalog_.find_map(map)) loop_.rows.prefetch_version(transaction_, **state, key);
+void Session::prefetch_rows(std::span<const RowKey> keys) {
+  shared_.cache.prefetch_entries(keys);
+  for (const auto& [map, key] : keys) {
+    if (const Result<MapState*> state = catalog_.find_map(map)) loop_.rows.prefetch_version(transaction_, **state, key);
+  }
 }
 
 Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, LockWaitPolicy policy,

@@ -14,6 +14,8 @@ class Session final : public EngineSession {
   Session(SharedState& shared, LoopState& loop);
   ~Session() override;
 
+  void prefetch_state() const override;
+
   void begin_transaction() override;
   void set_isolation_level(IsolationLevel level) override { isolation_level_ = level; }
   void begin_statement() override;
@@ -30,7 +32,7 @@ class Session final : public EngineSession {
 
   Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override;
   Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
-  void prefetch_row(MapId map, std::string_view key) override;
+  void prefetch_rows(std::span<const RowKey> keys) override;
   Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
                                     bool ignore_snapshot) override;
   Status write_row(MapId map, std::string_view key, RowPointer row) override;

@@ -18,6 +18,7 @@ class SessionCatalog {
   Lsn get_schema_lsn() const { return committed_.schema_lsn; }
   // The pointer is valid until end_transaction(). An unknown map is kUndefinedTable.
   Result<MapState*> find_map(MapId map);
+  void prefetch_maps() const { prefetch_small_table(maps_); }
 
   Status add_change(CatalogChange change);
   // The state of a sequence that the transaction has created or replaced, for the caller to advance; else null.

@@ -2,11 +2,14 @@
 // encoded rows; types, constraints and index maintenance belong to the SQL layer.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <span>
 
 #include "catalog/catalog.h"
 #include "runtime/task.h"
+#include "sql/row_pointer.h"
 
 namespace sidedb {
 
@@ -15,8 +18,11 @@ enum class LockWaitPolicy : uint8_t { kWait, kFail /* kLockNotAvailable at once 
 // Statements that use a table hold kShared until their transaction ends; DDL holds kExclusive.
 enum class TableLockMode : uint8_t { kShared, kExclusive };
 
-// An encoded row (common/row.h). Null means that the key has no row.
-using RowPointer = std::shared_ptr<const std::string>;
+struct RowKey {
+  MapId map;
+  std::string key;
+};
+using RowKeyList = absl::InlinedVector<RowKey, 10>;
 
 struct KeyedRow {
   std::string key;
@@ -39,6 +45,9 @@ struct RowRelocation {
 class EngineSession {
  public:
   virtual ~EngineSession() = default;
+
+  // As SessionHandler::prefetch_state().
+  virtual void prefetch_state() const {}
 
   // ---- Transactions ----
 
@@ -74,8 +83,8 @@ class EngineSession {
 
   virtual Task<Result<RowPointer>> read_row(MapId map, std::string_view key) = 0;
   virtual Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) = 0;
-  // Starts fetching a row that a later call will probably need. Callable outside a transaction too.
-  virtual void prefetch_row(MapId map, std::string_view key) = 0;
+  // Starts fetching rows that later calls will probably need. Callable outside a transaction too.
+  virtual void prefetch_rows(std::span<const RowKey> keys) = 0;
 
   // Locks key, whether or not it has a row, until the transaction ends, and returns its newest row. Under
   // kRepeatableRead a version after the snapshot is kSerializationFailure, unless ignore_snapshot is set (for

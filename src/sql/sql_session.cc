@@ -49,22 +49,35 @@ class SqlSession final : public BaseSession {
 
   Task<Status> wait_before_write() override { return engine_->wait_until_durable(); }
 
-  void prefetch(WireStatement& statement, std::span<const RawParameter> parameters) override {
-    const auto& sql_statement = static_cast<const SqlStatement&>(statement);
-    const Plan* plan = sql_statement.plan.get();
+  void prefetch_state() const override {
+    prefetch_object(this);
+    engine_->prefetch_state();
+    prefetch_buffer(state_.row_buffer);
+    prefetch_small_table(state_.current_sequence_values);
+  }
+
+  void prefetch_pipeline(std::span<const PipelinedBind> binds) override {
+    RowKeyList keys;
+    for (const PipelinedBind& bind : binds) append_prefetch_keys(bind, keys);
+    engine_->prefetch_rows(keys);
+  }
+
+ private:
+  void append_prefetch_keys(const PipelinedBind& bind, RowKeyList& keys) {
+    const auto& statement = static_cast<const SqlStatement&>(*bind.statement);
+    const Plan* plan = statement.plan.get();
     if (plan == nullptr || plan->key_prefetches.empty() || !plan->is_valid_for(*engine_->get_catalog())) return;
-    if (parameters.empty()) return plan->prefetch_keys(*engine_, sql_statement.literal_values);
-    absl::InlinedVector<Value, 8> values(parameters.size());
+    if (bind.parameters.empty()) return plan->append_prefetch_keys(statement.literal_values, keys);
+    absl::InlinedVector<Value, 8> values(bind.parameters.size());
     for (const size_t index : plan->prefetch_parameters) {
-      Result<Value> value = decode_parameter(plan->parameter_types[index], parameters[index],
+      Result<Value> value = decode_parameter(plan->parameter_types[index], bind.parameters[index],
                                              get_connection().get_settings().get_time_zone());
       if (!value) return;
       values[index] = *std::move(value);
     }
-    plan->prefetch_keys(*engine_, values);
+    plan->append_prefetch_keys(values, keys);
   }
 
- private:
   // Null unless the cache has a statement that suits this session's catalog and time zone.
   StatementPointer find_cached_statement(std::string_view sql, std::span<const TypeId> parameter_types) {
     StatementPointer statement = statement_cache_.find_statement(make_cache_key(sql, parameter_types));

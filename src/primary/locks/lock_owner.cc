@@ -19,7 +19,9 @@ bool LockOwner::add_shared_lock_if(MapId table, absl::FunctionRef<bool()> is_all
 
 LockOwner::TableList LockOwner::take_shared_locks() {
   const std::scoped_lock lock(mutex_);
-  return std::exchange(shared_tables_, {});
+  TableList tables = shared_tables_;
+  shared_tables_.clear();
+  return tables;
 }
 
 TransactionId LockOwner::find_shared_lock_holder(MapId table) const {

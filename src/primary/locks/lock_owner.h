@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include "primary/locks/spinning_mutex.h"
 #include "runtime/synchronization.h"
 
 namespace sidedb {
@@ -60,7 +61,7 @@ class LockOwner {
   std::atomic<bool> is_interrupted_ = false;
   Notifier notifier_;
 
-  mutable std::mutex mutex_;
+  mutable SpinningMutex mutex_;
   Error interrupt_error_;
   TableList shared_tables_;
 };

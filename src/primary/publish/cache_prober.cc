@@ -77,7 +77,7 @@ Task<bool> CacheProber::probe_in_bulk(std::vector<CachedKey> keys, TimePoint dea
     for (const std::string& key : requests[i].keys | std::views::drop((*response)->size())) {
       unanswered_keys.emplace_back(requests[i].map, key);
     }
-    store_results(requests[i], **std::move(response));
+    store_results(requests[i], **response);
   }
   if (unanswered_keys.empty()) co_return true;
   co_return co_await probe_in_bulk(std::move(unanswered_keys), deadline);
@@ -100,12 +100,12 @@ std::vector<ProbeLoad> CacheProber::build_requests(std::vector<CachedKey> keys) 
   return requests;
 }
 
-void CacheProber::store_results(const ProbeLoad& request, ProbeLoad::Response versions) {
+void CacheProber::store_results(const ProbeLoad& request, const ProbeLoad::Response& versions) {
   const MapState& table = *find_table(request.map);
   const bool needs_precedence = publish_.get_load().begin.policy == ConflictPolicy::kKeepNewer;
   const size_t count = std::min(versions.size(), request.keys.size());
   for (size_t i = 0; i < count; ++i) {
-    std::optional<RowPointer> loaded_row = convert_staged_version(std::move(versions[i]));
+    std::optional<RowPointer> loaded_row = convert_staged_version(versions[i]);
     const RowCache::EntryGuard entry = shared_.cache.access_key(request.map, request.keys[i]);
     // An absence without a precedence may be inferred, and hide a tombstone that wins against the loaded row.
     if (!entry->revalidate(table) || (loaded_row && needs_precedence && !entry->version.stamp.precedence)) continue;

@@ -29,7 +29,7 @@ class CacheProber {
   // Sends keys in bulk requests, which no transaction waits for. Returns false after a failure or at deadline.
   Task<bool> probe_in_bulk(std::vector<CachedKey> keys, TimePoint deadline);
   std::vector<ProbeLoad> build_requests(std::vector<CachedKey> keys) const;
-  void store_results(const ProbeLoad& request, ProbeLoad::Response versions);
+  void store_results(const ProbeLoad& request, const ProbeLoad::Response& versions);
   // Probes keys as misses do. A transaction that locks one of them shares its probe.
   Task<Status> probe_as_misses(std::vector<CachedKey> keys);
 

@@ -20,9 +20,10 @@ struct RowFetch {
 struct CacheEntry : boost::intrusive::list_base_hook<> {
   static constexpr uint8_t kMaximumFrequency = 15;
 
-  MapId map;
-  std::string key;
+  CacheEntry* next_in_bucket = nullptr;
   uint64_t hash = 0;
+  std::string key;
+  MapId map;
 
   // version is the winner at valid_lsn, and no transaction has written the key since, apart from lock_holder.
   VisibleVersion version;
@@ -45,6 +46,10 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   TransactionId last_reader;
 
   bool is_pinned() const { return lock_holder || fetch; }
+  // Takes effect when the entry's guard is destroyed.
+  void evict_unless_pinned() {
+    if (!is_pinned()) valid_lsn = Lsn();
+  }
   bool is_checked_against(const OpenLoad& load) const { return checked_seal_lsn == load.seal_lsn; }
   // Counts one access per transaction.
   void record_access(TransactionId transaction);

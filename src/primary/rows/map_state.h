@@ -21,6 +21,7 @@ class MapState : public std::enable_shared_from_this<MapState> {
       : id_(id),
         table_(table),
         created_lsn_(term_start_lsn ? Lsn(1) : Lsn::get_maximum()),
+        last_row_read_lsn_(term_start_lsn),
         recent_versions_(term_start_lsn) {}
 
   MapId get_id() const { return id_; }
@@ -29,7 +30,16 @@ class MapState : public std::enable_shared_from_this<MapState> {
   bool is_private() const { return get_created_lsn() == Lsn::get_maximum(); }
   // Page servers have nothing of the map before this position.
   Lsn get_created_lsn() const { return created_lsn_.load(std::memory_order_acquire); }
-  void set_created_lsn(Lsn lsn) { created_lsn_.store(lsn, std::memory_order_release); }
+  void set_created_lsn(Lsn lsn) {
+    last_row_read_lsn_ = lsn;
+    created_lsn_.store(lsn, std::memory_order_release);
+  }
+
+  // Rarely writes, so that the cache line stays shared between cores.
+  void record_row_read(Lsn snapshot) {
+    if (!has_row_read_within(kRecentReadLogBytes / 2, snapshot)) last_row_read_lsn_ = snapshot;
+  }
+  bool has_recent_row_read(Lsn lsn) const { return has_row_read_within(kRecentReadLogBytes, lsn); }
 
   RecentVersions& get_recent_versions() { return recent_versions_; }
   // Returns true for one caller at a time, which then calls end_greatest_key_read().
@@ -47,10 +57,17 @@ class MapState : public std::enable_shared_from_this<MapState> {
   void set_staged_publish(std::shared_ptr<StagedPublish> publish);
 
  private:
+  static constexpr uint64_t kRecentReadLogBytes = uint64_t{16} << 20;
+
+  bool has_row_read_within(uint64_t log_bytes, Lsn lsn) const {
+    return last_row_read_lsn_.load(std::memory_order_relaxed).value + log_bytes >= lsn.value;
+  }
+
   const MapId id_;
   const MapId table_;
   std::atomic<Lsn> created_lsn_;
   std::atomic<Lsn> publish_lsn_;
+  std::atomic<Lsn> last_row_read_lsn_;
   std::atomic<bool> has_staged_publish_ = false;
   std::atomic<bool> is_reading_greatest_key_ = false;
   RecentVersions recent_versions_;

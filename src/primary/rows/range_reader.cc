@@ -22,7 +22,7 @@ void merge_stored_rows(RangeReadResult stored, Direction direction, KeyRange& co
   if (stored.remaining && direction == Direction::kBackward) covered.begin = std::move(stored.remaining->end);
   for (auto& [key, version] : stored.rows) {
     // The zero stamp records no dependency: whatever a page server has is durable.
-    versions.try_emplace(std::move(key), VisibleVersion{std::make_shared<const std::string>(std::move(version.row))});
+    versions.try_emplace(std::move(key), VisibleVersion{RowPointer(version.row)});
   }
 }
 

@@ -7,6 +7,9 @@ namespace sidedb {
 namespace {
 
 constexpr Lsn kUnknownGreatestKey = Lsn::get_maximum();
+// A hash table that exceeds both shrinks.
+constexpr size_t kRetainedSlotCount = 4096;
+constexpr size_t kMaximumSlotsPerKey = 16;
 
 std::optional<VisibleVersion> find_visible_version(const RecentVersion* newest, Lsn snapshot) {
   for (const RecentVersion* version = newest; version != nullptr; version = version->older) {
@@ -17,6 +20,33 @@ std::optional<VisibleVersion> find_visible_version(const RecentVersion* newest, 
 }
 
 }  // namespace
+
+RecentVersion* RecentVersions::Partition::find_newest(std::string_view key) const {
+  const auto find_in = [&](const auto& versions) {
+    const auto found = versions.find(key);
+    return found == versions.end() ? nullptr : found->second;
+  };
+  return std::visit(find_in, newest_versions);
+}
+
+RecentVersion* RecentVersions::Partition::exchange_newest(std::string_view key, RecentVersion* version) {
+  return std::visit([&](auto& versions) { return std::exchange(versions[key], version); }, newest_versions);
+}
+
+void RecentVersions::Partition::erase_key(std::string_view key) {
+  std::visit([&](auto& versions) { versions.erase(key); }, newest_versions);
+  auto* const hashed = std::get_if<HashedVersions>(&newest_versions);
+  if (hashed != nullptr && hashed->capacity() > std::max(kRetainedSlotCount, kMaximumSlotsPerKey * hashed->size())) {
+    hashed->rehash(0);
+  }
+}
+
+const RecentVersions::OrderedVersions& RecentVersions::Partition::order_versions() {
+  if (const auto* hashed = std::get_if<HashedVersions>(&newest_versions)) {
+    newest_versions = OrderedVersions(hashed->begin(), hashed->end());
+  }
+  return std::get<OrderedVersions>(newest_versions);
+}
 
 RecentVersions::RecentVersions(Lsn base_lsn) {
   for (Partition& partition : partitions_) {
@@ -30,7 +60,7 @@ size_t RecentVersions::get_partition_index(std::string_view key) { return comput
 void RecentVersions::insert_version(std::string_view key, RecentVersion& version) {
   Partition& partition = partitions_[get_partition_index(key)];
   const std::scoped_lock lock(partition.mutex);
-  version.older = std::exchange(partition.newest_versions[key], &version);
+  version.older = partition.exchange_newest(key, &version);
   if (version.older != nullptr) version.older->newer = &version;
 }
 
@@ -43,9 +73,9 @@ void RecentVersions::remove_version(std::string_view key, RecentVersion& version
   if (version.newer != nullptr) {
     version.newer->older = version.older;
   } else if (version.older != nullptr) {
-    partition.newest_versions[key] = version.older;
+    partition.exchange_newest(key, version.older);
   } else {
-    partition.newest_versions.erase(key);
+    partition.erase_key(key);
   }
 }
 
@@ -54,8 +84,7 @@ RecentLookup RecentVersions::find_version(std::string_view key, Lsn snapshot) co
   const std::scoped_lock lock(partition.mutex);
   RecentLookup lookup{.is_greatest_key_unknown = partition.greatest_key_lsn == kUnknownGreatestKey,
                       .base_lsn = std::min(partition.base_lsn, snapshot)};
-  const auto newest = partition.newest_versions.find(key);
-  if (newest != partition.newest_versions.end()) lookup.version = find_visible_version(newest->second, snapshot);
+  lookup.version = find_visible_version(partition.find_newest(key), snapshot);
   if (lookup.version) {
     if (lookup.version->stamp.visibility <= partition.publish_lsn) lookup.version.reset();
   } else if (snapshot >= partition.greatest_key_lsn && key > partition.greatest_key) {
@@ -66,14 +95,14 @@ RecentLookup RecentVersions::find_version(std::string_view key, Lsn snapshot) co
 }
 
 Lsn RecentVersions::collect_versions(KeyRange& range, Direction direction, size_t limit, Lsn snapshot,
-                                     VersionsByKey& output) const {
+                                     VersionsByKey& output) {
   Lsn base_lsn;
-  for (const Partition& partition : partitions_) {
+  for (Partition& partition : partitions_) {
     const std::scoped_lock lock(partition.mutex);
     base_lsn = std::max(base_lsn, partition.base_lsn);
     // Narrowing the range to the keys found so far makes each partition cheaper than the one before.
     visit_range(output, range, direction, limit, [](const std::string&, const VisibleVersion&) {});
-    visit_range(partition.newest_versions, range, direction, limit,
+    visit_range(partition.order_versions(), range, direction, limit,
                 [&](const std::string& key, const RecentVersion* newest) {
                   std::optional<VisibleVersion> version = find_visible_version(newest, snapshot);
                   if (version && version->stamp.visibility > partition.publish_lsn) output[key] = *std::move(version);
@@ -83,9 +112,12 @@ Lsn RecentVersions::collect_versions(KeyRange& range, Direction direction, size_
 }
 
 Lsn RecentVersions::get_base_lsn(Lsn snapshot) const {
-  KeyRange all_keys;
-  VersionsByKey no_versions;
-  return collect_versions(all_keys, Direction::kForward, 0, snapshot, no_versions);
+  Lsn base_lsn;
+  for (const Partition& partition : partitions_) {
+    const std::scoped_lock lock(partition.mutex);
+    base_lsn = std::max(base_lsn, partition.base_lsn);
+  }
+  return std::min(base_lsn, snapshot);
 }
 
 void RecentVersions::set_greatest_key(std::string_view key, Lsn lsn) {

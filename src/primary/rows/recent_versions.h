@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <atomic>
@@ -55,7 +56,7 @@ class RecentVersions {
   RecentLookup find_version(std::string_view key, Lsn snapshot) const;
   // Adds the versions that are visible at snapshot to output, and returns the base LSN for the other keys of range. To
   // bound its work by limit it may truncate range; output may then hold keys beyond it.
-  Lsn collect_versions(KeyRange& range, Direction direction, size_t limit, Lsn snapshot, VersionsByKey& output) const;
+  Lsn collect_versions(KeyRange& range, Direction direction, size_t limit, Lsn snapshot, VersionsByKey& output);
   // The base LSN of the whole map.
   Lsn get_base_lsn(Lsn snapshot) const;
 
@@ -66,9 +67,13 @@ class RecentVersions {
   void apply_publish(Lsn publish_lsn, const std::string* key_upper_bound);
 
  private:
+  using HashedVersions = absl::flat_hash_map<std::string, RecentVersion*>;
+  using OrderedVersions = absl::btree_map<std::string, RecentVersion*>;
+
   struct alignas(64) Partition {
     mutable SpinningMutex mutex;
-    absl::btree_map<std::string, RecentVersion*> newest_versions;
+    // The newest version of each key. A hash table costs fewer cache misses, and serves until the first range read.
+    std::variant<HashedVersions, OrderedVersions> newest_versions;
     Lsn base_lsn;     // every version after it is here
     Lsn publish_lsn;  // versions up to it may have been superseded by a load
     // At snapshots from greatest_key_lsn on, a greater key has a row only if its version is here. The key grows when
@@ -76,6 +81,12 @@ class RecentVersions {
     std::string greatest_key;
     Lsn greatest_key_lsn;
 
+    // Null if there is none.
+    RecentVersion* find_newest(std::string_view key) const;
+    // Returns the previous newest version, or null.
+    RecentVersion* exchange_newest(std::string_view key, RecentVersion* version);
+    void erase_key(std::string_view key);
+    const OrderedVersions& order_versions();
     void raise_greatest_key(std::string_view key) {
       if (key > greatest_key) greatest_key = key;
     }

@@ -8,14 +8,6 @@ constexpr size_t kMaximumRowLocks = size_t{1} << 23;
 
 bool is_cached(const MapState& map) { return !map.is_index() && !map.is_private(); }
 
-void prefetch_memory(std::string_view row) {
-  constexpr size_t kCacheLineBytes = 64;
-  constexpr size_t kMaximumPrefetchedBytes = 512;
-  for (size_t offset = 0; offset < std::min(row.size(), kMaximumPrefetchedBytes); offset += kCacheLineBytes) {
-    __builtin_prefetch(&row[offset]);
-  }
-}
-
 void store_committed_write(CacheEntry& entry, const RecentVersion& write, Lsn commit_lsn) {
   // valid_lsn may have passed commit_lsn through a publish, but that load does not have a locked key.
   entry.set_version({write.row, {commit_lsn, commit_lsn}}, std::max(commit_lsn, entry.valid_lsn));
@@ -40,6 +32,7 @@ Task<Result<VisibleVersion>> RowAccess::read_version(TransactionState& transacti
 
 RowAccess::Attempt RowAccess::try_read(TransactionState& transaction, MapState& map, std::string_view key,
                                        Lsn snapshot) {
+  map.record_row_read(snapshot);
   const RowCache::EntryGuard entry = cache_.access_key(map.get_id(), key);
   entry->record_access(transaction.owner->get_transaction());
   // A holder that has committed may have a write that is visible but not yet in the entry.
@@ -54,8 +47,8 @@ void RowAccess::prefetch_version(TransactionState& transaction, MapState& map, s
   const RowCache::EntryGuard entry = cache_.access_key(map.get_id(), key);
   if (!fetcher_.resolve_locally(map, *entry)) {
     join_fetch(transaction, map, *entry, nullptr);
-  } else if (entry->version.row) {
-    prefetch_memory(*entry->version.row);
+  } else {
+    entry->version.row.prefetch_start();
   }
 }
 
@@ -153,8 +146,10 @@ void RowAccess::release_locks(TransactionState& transaction) {
     const RecentVersion* write =
         commit_lsn && is_cached(*map) ? transaction.find_write(map->get_id(), pinned_entry->key) : nullptr;
     const RowCache::EntryGuard entry = cache_.access_entry(*pinned_entry);
+    const bool is_unread_insert = write != nullptr && !entry->version.row && !map->has_recent_row_read(commit_lsn);
     if (write != nullptr) store_committed_write(*entry, *write, commit_lsn);
     entry->release_lock(owner);
+    if (is_unread_insert) entry->evict_unless_pinned();
   }
   for (const TransactionState::RowLock& lock : transaction.row_locks) {
     if (const auto publish = lock.map->get_staged_publish()) publish->remove_transaction(owner.get_transaction());

@@ -21,7 +21,8 @@ class RowAccess {
   // Locks key and returns its newest version, which neither a transaction nor a publish can then supersede.
   Task<Result<VisibleVersion>> lock_version(TransactionState& transaction, MapState& map, std::string_view key,
                                             LockWaitPolicy policy);
-  // Releases all row locks. If the transaction has committed, its writes replace the cached versions.
+  // Releases all row locks. If the transaction has committed, its writes replace the cached versions. Rows that it
+  // inserted into a table that nobody reads are not cached.
   void release_locks(TransactionState& transaction);
 
  private:

@@ -8,25 +8,28 @@ namespace {
 constexpr uint64_t kTargetShardBytes = uint64_t{256} << 10;
 constexpr uint64_t kMinimumShardCount = 16;
 constexpr uint64_t kMaximumShardCount = uint64_t{1} << 18;
-constexpr size_t kTypicalEntryBytes = 600;
-constexpr size_t kAllocatorOverheadDivisor = 8;  // size classes and the hash table
-constexpr size_t kRowOverheadBytes = 64;         // the shared_ptr control block and the string
+constexpr uint64_t kCapacityBytesPerBucket = 512;
+// Keeps the chains short when locked entries far exceed a small capacity.
+constexpr uint64_t kMinimumBucketCount = uint64_t{1} << 16;
+constexpr size_t kAllocatorOverheadDivisor = 8;  // size classes and the buckets
+// More concurrent misses than this do not overlap.
+constexpr size_t kMaximumPrefetchedEntries = 16;
 
-size_t measure_row(const RowPointer& row) { return row ? row->capacity() + kRowOverheadBytes : 0; }
+uint64_t hash_key(MapId map, std::string_view key) { return compute_checksum(key, map.value); }
+
+// visitor may destroy the entry.
+void visit_entries(std::span<const std::atomic<CacheEntry*>> buckets, absl::FunctionRef<void(CacheEntry&)> visitor) {
+  constexpr size_t kPrefetchDistance = 16;
+  for (size_t i = 0; i < buckets.size(); ++i) {
+    if (const CacheEntry* later = buckets[std::min(i + kPrefetchDistance, buckets.size() - 1)]) prefetch_object(later);
+    for (CacheEntry* next = buckets[i]; next != nullptr;) visitor(*std::exchange(next, next->next_in_bucket));
+  }
+}
 
 }  // namespace
 
 RowCache::EntryGuard::EntryGuard(Shard& shard, MapId map, std::string_view key, uint64_t hash)
-    : shard_(shard), lock_(shard.mutex) {
-  const auto create_entry = [&](const auto& construct) {
-    auto entry = std::make_unique<CacheEntry>();
-    entry->map = map;
-    entry->key = key;
-    entry->hash = hash;
-    construct(std::move(entry));
-  };
-  entry_ = shard.entries.lazy_emplace(EntryKey(map, key, hash), create_entry)->get();
-}
+    : shard_(shard), lock_(shard.mutex), entry_(shard.find_or_create_entry(map, key, hash)) {}
 
 RowCache::EntryGuard::EntryGuard(Shard& shard, CacheEntry& entry) : shard_(shard), lock_(shard.mutex), entry_(&entry) {}
 
@@ -36,11 +39,20 @@ RowCache::EntryGuard::~EntryGuard() {
 }
 
 RowCache::RowCache(uint64_t capacity_bytes)
-    : shards_(std::bit_floor(std::clamp(capacity_bytes / kTargetShardBytes, kMinimumShardCount, kMaximumShardCount))) {
-  for (Shard& shard : shards_) {
-    shard.capacity_bytes = capacity_bytes / shards_.size();
-    shard.entries.reserve(shard.capacity_bytes / kTypicalEntryBytes);  // a rehash would read every entry
+    : shards_(std::bit_floor(std::clamp(capacity_bytes / kTargetShardBytes, kMinimumShardCount, kMaximumShardCount))),
+      buckets_(std::max(std::bit_ceil(capacity_bytes / kCapacityBytesPerBucket), kMinimumBucketCount)) {
+  for (size_t i = 0; i < shards_.size(); ++i) {
+    shards_[i].buckets = std::span(buckets_).subspan(i * buckets_per_shard_, buckets_per_shard_);
   }
+  set_capacity(capacity_bytes);
+}
+
+RowCache::~RowCache() {
+  for (Shard& shard : shards_) {
+    shard.probation_queue.clear();
+    shard.protected_queue.clear();
+  }
+  visit_entries(buckets_, [](CacheEntry& entry) { delete &entry; });
 }
 
 void RowCache::set_capacity(uint64_t capacity_bytes) {
@@ -50,8 +62,22 @@ void RowCache::set_capacity(uint64_t capacity_bytes) {
   }
 }
 
+void RowCache::prefetch_entries(std::span<const RowKey> keys) const {
+  absl::InlinedVector<const Bucket*, kMaximumPrefetchedEntries> buckets;
+  for (const auto& [map, key] : keys.first(std::min(keys.size(), kMaximumPrefetchedEntries))) {
+    const uint64_t hash = hash_key(map, key);
+    const size_t shard_index = get_shard_index(hash);
+    prefetch_object(&shards_[shard_index]);
+    buckets.push_back(&buckets_[shard_index * buckets_per_shard_ + (hash & (buckets_per_shard_ - 1))]);
+    prefetch_object(buckets.back());
+  }
+  for (const Bucket* bucket : buckets) {
+    if (const CacheEntry* entry = bucket->load(std::memory_order_relaxed)) prefetch_object(entry);
+  }
+}
+
 RowCache::EntryGuard RowCache::access_key(MapId map, std::string_view key) {
-  const uint64_t hash = compute_checksum(key, map.value);
+  const uint64_t hash = hash_key(map, key);
   return {get_shard(hash), map, key, hash};
 }
 
@@ -60,7 +86,7 @@ RowCache::EntryGuard RowCache::access_entry(CacheEntry& entry) { return {get_sha
 void RowCache::visit_shard(size_t shard_index, absl::FunctionRef<void(CacheEntry&)> visitor) {
   Shard& shard = shards_[shard_index];
   const std::scoped_lock lock(shard.mutex);
-  for (const std::unique_ptr<CacheEntry>& entry : shard.entries) visitor(*entry);
+  visit_entries(shard.buckets, visitor);
 }
 
 uint64_t RowCache::get_size_bytes() const {
@@ -69,9 +95,20 @@ uint64_t RowCache::get_size_bytes() const {
   return size_bytes;
 }
 
+CacheEntry* RowCache::Shard::find_or_create_entry(MapId map, std::string_view key, uint64_t hash) const {
+  Bucket& bucket = get_bucket(hash);
+  CacheEntry* const first = bucket.load(std::memory_order_relaxed);
+  for (CacheEntry* entry = first; entry != nullptr; entry = entry->next_in_bucket) {
+    if (entry->hash == hash && entry->map == map && entry->key == key) return entry;
+  }
+  auto* const entry = new CacheEntry{{}, first, hash, std::string(key), map};
+  bucket.store(entry, std::memory_order_relaxed);
+  return entry;
+}
+
 void RowCache::Shard::update_entry(CacheEntry& entry) {
-  const size_t bytes =
-      sizeof(CacheEntry) + entry.key.size() + measure_row(entry.version.row) + measure_row(entry.staged_row);
+  const size_t bytes = sizeof(CacheEntry) + entry.key.size() + entry.version.row.get_memory_bytes() +
+                       entry.staged_row.get_memory_bytes();
   set_charge(entry, bytes + bytes / kAllocatorOverheadDivisor);
   if (entry.is_pinned()) return;
   auto& queue = entry.is_protected ? protected_queue : probation_queue;
@@ -92,7 +129,15 @@ void RowCache::Shard::set_charge(CacheEntry& entry, uint32_t bytes) {
 
 void RowCache::Shard::erase_entry(CacheEntry& entry) {
   set_charge(entry, 0);
-  entries.erase(entries.find(EntryKey(entry.map, entry.key, entry.hash)));
+  Bucket& bucket = get_bucket(entry.hash);
+  CacheEntry* previous = bucket.load(std::memory_order_relaxed);
+  if (previous == &entry) {
+    bucket.store(entry.next_in_bucket, std::memory_order_relaxed);
+  } else {
+    while (previous->next_in_bucket != &entry) previous = previous->next_in_bucket;
+    previous->next_in_bucket = entry.next_in_bucket;
+  }
+  delete &entry;
 }
 
 void RowCache::Shard::evict_entries() {

@@ -1,9 +1,7 @@
-// The bounded cache of table rows and absent keys. It is split into shards of a few hundred entries, so neither a
-// rehash nor a traversal holds a mutex for long. Locked entries and those with a pending miss are never evicted, and
+// The bounded cache of table rows and absent keys. It is split into shards of a few hundred entries, so no
+// traversal holds a mutex for long. Locked entries and those with a pending miss are never evicted, and
 // may exceed the capacity.
 #pragma once
-
-#include <absl/container/flat_hash_set.h>
 
 #include <boost/intrusive/list.hpp>
 
@@ -37,10 +35,13 @@ class RowCache {
   };
 
   explicit RowCache(uint64_t capacity_bytes);
+  ~RowCache();
 
   // A shard evicts entries at its next access.
   void set_capacity(uint64_t capacity_bytes);
 
+  // Loads what access_key() will read into the processor's cache, with the misses of all keys overlapping.
+  void prefetch_entries(std::span<const RowKey> keys) const;
   // Creates an empty entry if there is none.
   EntryGuard access_key(MapId map, std::string_view key);
   // entry is pinned.
@@ -52,46 +53,35 @@ class RowCache {
   uint64_t get_size_bytes() const;
 
  private:
-  struct EntryKey {
-    MapId map;
-    std::string_view key;
-    uint64_t hash = 0;
-
-    EntryKey(MapId key_map, std::string_view key_bytes, uint64_t key_hash)
-        : map(key_map), key(key_bytes), hash(key_hash) {}
-    EntryKey(const std::unique_ptr<CacheEntry>& entry) : EntryKey(entry->map, entry->key, entry->hash) {}
-  };
-  struct EntryHash {
-    using is_transparent = void;
-    size_t operator()(const EntryKey& entry) const { return entry.hash; }
-  };
-  struct EntryEquality {
-    using is_transparent = void;
-    bool operator()(const EntryKey& left, const EntryKey& right) const {
-      return left.map == right.map && left.key == right.key;
-    }
-  };
+  // The head of a chain of entries, which it owns. Guarded by its shard's mutex, except for prefetching.
+  using Bucket = std::atomic<CacheEntry*>;
 
   // A new entry is on probation, and is protected only if another transaction reads it there. Rows that are inserted or
   // read once therefore cannot displace the hot ones.
   struct alignas(64) Shard {
     SpinningMutex mutex;
-    absl::flat_hash_set<std::unique_ptr<CacheEntry>, EntryHash, EntryEquality> entries;
+    std::span<Bucket> buckets;  // a power of two
     boost::intrusive::list<CacheEntry> probation_queue;
     boost::intrusive::list<CacheEntry> protected_queue;
     uint64_t capacity_bytes = 0;
     uint64_t protected_bytes = 0;
     std::atomic<uint64_t> size_bytes = 0;
 
+    Bucket& get_bucket(uint64_t hash) const { return buckets[hash & (buckets.size() - 1)]; }
+    CacheEntry* find_or_create_entry(MapId map, std::string_view key, uint64_t hash) const;
     void update_entry(CacheEntry& entry);
     void set_charge(CacheEntry& entry, uint32_t bytes);
     void erase_entry(CacheEntry& entry);
     void evict_entries();
   };
 
-  Shard& get_shard(uint64_t hash) { return shards_[(hash >> 40) & (shards_.size() - 1)]; }
+  size_t get_shard_index(uint64_t hash) const { return (hash >> 40) & (shards_.size() - 1); }
+  Shard& get_shard(uint64_t hash) { return shards_[get_shard_index(hash)]; }
 
   std::vector<Shard> shards_;
+  // Of all shards, and never resized, so the address of a key's bucket follows from its hash alone.
+  std::vector<Bucket> buckets_;
+  const size_t buckets_per_shard_ = buckets_.size() / shards_.size();
 };
 
 }  // namespace sidedb

@@ -5,16 +5,16 @@ namespace {
 
 constexpr Duration kGreatestKeyRetryDelay = 1s;
 
-VisibleVersion convert_version(RowVersion version) {
+VisibleVersion convert_version(const RowVersion& version) {
   if (version.kind == VersionKind::kTombstone) return {nullptr, version.stamp};
-  return {std::make_shared<const std::string>(std::move(version.row)), version.stamp};
+  return {RowPointer(version.row), version.stamp};
 }
 
 }  // namespace
 
-std::optional<RowPointer> convert_staged_version(std::optional<RowVersion> version) {
+std::optional<RowPointer> convert_staged_version(const std::optional<RowVersion>& version) {
   if (!version) return std::nullopt;
-  return convert_version(*std::move(version)).row;
+  return convert_version(*version).row;
 }
 
 RecentLookup find_local_version(MapState& map, std::string_view key, Lsn snapshot) {
@@ -64,8 +64,9 @@ Task<Result<std::optional<VisibleVersion>>> RowFetcher::wait_for_fetch(std::shar
 }
 
 Task<Result<VisibleVersion>> RowFetcher::read_stored_version(MapId map, std::string key, Lsn snapshot, Lsn base_lsn) {
-  SIDEDB_CO_ASSIGN(RowReadResult result, co_await page_client_.read_row({map, std::move(key), {snapshot, base_lsn}}));
-  co_return convert_version(std::move(result.version));
+  SIDEDB_CO_ASSIGN(const RowReadResult result,
+                   co_await page_client_.read_row({map, std::move(key), {snapshot, base_lsn}}));
+  co_return convert_version(result.version);
 }
 
 Task<> RowFetcher::run_fetch(MapStatePointer map, CacheEntry* pinned_entry, bool has_version) {
@@ -88,10 +89,10 @@ Task<> RowFetcher::run_fetch(MapStatePointer map, CacheEntry* pinned_entry, bool
     entry->revalidate(*map);
     const bool is_recent = lookup.version && !lookup.is_inferred;
     if (!is_staged_only) {
-      entry->set_version(is_recent ? *std::move(lookup.version) : convert_version(std::move(response->version)), lsn);
+      entry->set_version(is_recent ? *std::move(lookup.version) : convert_version(response->version), lsn);
     }
     if (publish && publish->get_phase() != PublishPhase::kFinished) {
-      entry->set_load_check(publish->get_load().seal_lsn, convert_staged_version(std::move(response->staged_version)));
+      entry->set_load_check(publish->get_load().seal_lsn, convert_staged_version(response->staged_version));
     } else {
       entry->set_load_check(Lsn(), std::nullopt);
     }

@@ -42,7 +42,7 @@ class RowFetcher {
 };
 
 // The argument of CacheEntry::set_load_check() for a page server's answer.
-std::optional<RowPointer> convert_staged_version(std::optional<RowVersion> version);
+std::optional<RowPointer> convert_staged_version(const std::optional<RowVersion>& version);
 
 // RecentVersions::find_version(), which also finds the absence of key while page servers have nothing of map.
 RecentLookup find_local_version(MapState& map, std::string_view key, Lsn snapshot);

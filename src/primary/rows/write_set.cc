@@ -8,9 +8,9 @@ namespace {
 constexpr uint64_t kMaximumMutationHeaderBytes = 15;
 // Leaves room for the record's catalog changes.
 constexpr uint64_t kMaximumMutationBytes = kMaximumLogRecordBytes / 8 * 7;
-constexpr uint64_t kVersionOverheadBytes = 224;
+constexpr uint64_t kVersionOverheadBytes = 192;
 
-size_t get_row_size(const RowPointer& row) { return row ? row->size() : 0; }
+size_t get_row_size(const RowPointer& row) { return (*row).size(); }
 
 }  // namespace
 
@@ -24,7 +24,8 @@ Status WriteSet::add_write(MapState& map, std::string_view key, RowPointer row) 
     return error;
   }
   VersionMap* versions = find_map_writes(map.get_id());
-  if (versions == nullptr) versions = &maps_.emplace_back(MapWrites{map.shared_from_this()}).versions;
+  if (versions == nullptr)
+    versions = &maps_.emplace_back(MapWrites{map.shared_from_this(), VersionMap(&arena_)}).versions;
   const auto [write, is_new] = versions->try_emplace(std::string(key));
   if (is_new) {
     ++write_count_;

@@ -2,7 +2,9 @@
 // recent versions, immutable and shared, until they are dropped.
 #pragma once
 
+#include <array>
 #include <map>
+#include <memory_resource>
 
 #include "primary/rows/map_state.h"
 
@@ -10,7 +12,7 @@ namespace sidedb {
 
 class WriteSet {
  public:
-  using VersionMap = std::map<std::string, RecentVersion, std::less<>>;
+  using VersionMap = std::pmr::map<std::string, RecentVersion, std::less<>>;
   struct MapWrites {
     MapStatePointer map;
     VersionMap versions;
@@ -38,6 +40,9 @@ class WriteSet {
 
  private:
   std::atomic<Lsn> commit_lsn_;
+  // Holds the nodes of the first four writes, which another thread would otherwise free one by one.
+  std::array<std::byte, 416> initial_buffer_;
+  std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(), initial_buffer_.size()};
   absl::InlinedVector<MapWrites, 4> maps_;
   uint64_t write_count_ = 0;
   uint64_t payload_bytes_ = 0;

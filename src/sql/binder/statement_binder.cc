@@ -30,6 +30,7 @@ Status finish_modification(BindContext& context, std::string_view command_tag, P
                            const ExpressionPointer& predicate = nullptr) {
   SIDEDB_ASSIGN(std::vector<Target> targets, bind_target_list(context, {"RETURNING", {&target}}, returning_list));
   SIDEDB_TRY(resolve_target_types(context, targets));
+  target.returns_written_rows = !targets.empty();
   for (const Target& returned : targets) context.add_constant_check(returned.expression);
   context.add_constant_check(predicate);
   Plan& plan = context.get_plan();

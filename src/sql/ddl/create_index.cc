@@ -33,7 +33,7 @@ Task<Status> fill_index(SessionState& session, std::shared_ptr<const Table> tabl
     SIDEDB_CO_TRY(reference.decode_row(*row.row, cells));
     std::string key;
     SIDEDB_CO_TRY(reference.codec.append_index_key(key, table->indexes.size() - 1, cells, row.key));
-    SIDEDB_CO_TRY(session.engine.write_row(table->indexes.back().id, key, get_index_entry_row()));
+    SIDEDB_CO_TRY(session.engine.write_row(table->indexes.back().id, key, RowPointer("")));
     co_return Flow::kContinue;
   };
   const PlanNodePointer scan = make_scan_node(reference, {});

@@ -59,7 +59,7 @@ Status ExecutionContext::count_buffered_bytes(uint64_t byte_count) {
 Result<RowFrame> ExecutionContext::save_frame() {
   uint64_t byte_count = sizeof(RowFrame);
   for (const Value& value : frame.slots) byte_count += value.get_memory_bytes();
-  for (const KeyedRow& row : frame.rows) byte_count += row.key.size() + (row.row ? row.row->size() : 0);
+  for (const KeyedRow& row : frame.rows) byte_count += row.key.size() + row.row.get_memory_bytes();
   SIDEDB_TRY(count_buffered_bytes(byte_count));
   return frame;
 }

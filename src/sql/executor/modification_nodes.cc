@@ -83,7 +83,7 @@ class InsertNode : public PlanNode {
         if ((i + 1) % kRowsPerYield == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
         SIDEDB_CO_ASSIGN(KeyedRow row, co_await inserter.insert_row(rows_[i]));
         if (!row.row) continue;
-        SIDEDB_CO_TRY(target_.load_row(context.frame, std::move(row)));
+        SIDEDB_CO_TRY(target_.load_written_row(context.frame, std::move(row)));
         SIDEDB_CO_TRY(co_await consume_row());
       }
       co_return Flow::kContinue;
@@ -111,7 +111,7 @@ class ChangeNode : public PlanNode {
       const KeyedRow& old_row = context.frame.rows[target_.row_index];
       if (assignments_) {
         SIDEDB_CO_ASSIGN(KeyedRow new_row, co_await writer.update_row(old_row, *assignments_));
-        SIDEDB_CO_TRY(target_.load_row(context.frame, std::move(new_row)));
+        SIDEDB_CO_TRY(target_.load_written_row(context.frame, std::move(new_row)));
       } else {
         SIDEDB_CO_TRY(writer.delete_row(old_row));
       }

@@ -40,11 +40,11 @@ void Plan::add_key_prefetch(MapId table, std::vector<KeyEquality> equalities) {
   key_prefetches.push_back({table, std::move(equalities)});
 }
 
-void Plan::prefetch_keys(EngineSession& engine, std::span<const Value> parameters) const {
+void Plan::append_prefetch_keys(std::span<const Value> parameters, RowKeyList& output) const {
   ExecutionContext context{.parameters = parameters};
   for (const KeyPrefetch& prefetch : key_prefetches) {
-    const Result<KeyList> keys = compute_key_prefixes(prefetch.equalities, context);
-    if (keys && !keys->empty()) engine.prefetch_row(prefetch.table, keys->front());
+    Result<KeyList> keys = compute_key_prefixes(prefetch.equalities, context);
+    if (keys && !keys->empty()) output.push_back({prefetch.table, std::move(keys->front())});
   }
 }
 

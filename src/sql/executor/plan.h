@@ -34,8 +34,8 @@ struct Plan {
   bool is_valid_for(const Catalog& catalog) const;
   // Adds a prefetch if the equalities need no session, row or volatile function, and the plan's limit is not reached.
   void add_key_prefetch(MapId table, std::vector<KeyEquality> equalities);
-  // A hint: a key that fails to evaluate is skipped.
-  void prefetch_keys(EngineSession& engine, std::span<const Value> parameters) const;
+  // A key that fails to evaluate is skipped.
+  void append_prefetch_keys(std::span<const Value> parameters, RowKeyList& output) const;
 };
 
 }  // namespace sidedb

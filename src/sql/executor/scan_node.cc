@@ -1,5 +1,6 @@
 // Reads a table by primary keys, by ranges of its primary key, or through an index.
 #include <algorithm>
+#include <ranges>
 
 #include "sql/executor/plan_node.h"
 
@@ -32,8 +33,7 @@ class ScanNode : public PlanNode {
     for (size_t i = 0; i < keys.size(); ++i) {
       if (i % kMaximumBatchRows == 0) {
         if (i > 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
-        const size_t batch_end = std::min(keys.size(), i + kMaximumBatchRows);
-        for (size_t j = i + 1; j < batch_end; ++j) context.get_engine().prefetch_row(table_.id, keys[j]);
+        if (i + 1 < keys.size()) prefetch_first_batch(context, std::span(keys).subspan(i + 1));
       }
       SIDEDB_CO_TRY(context.count_examined_rows(1));
       SIDEDB_CO_ASSIGN(RowPointer row, co_await context.get_engine().read_row(table_.id, keys[i]));
@@ -43,6 +43,12 @@ class ScanNode : public PlanNode {
       if (flow == Flow::kStop) break;
     }
     co_return Ok{};
+  }
+
+  void prefetch_first_batch(ExecutionContext& context, std::span<const std::string> keys) const {
+    RowKeyList batch;
+    for (const std::string& key : keys | std::views::take(kMaximumBatchRows - 1)) batch.push_back({table_.id, key});
+    context.get_engine().prefetch_rows(batch);
   }
 
   Task<Status> read_ranges(ExecutionContext& context, uint64_t expected_row_count, RowConsumer consume_row) const {
@@ -83,10 +89,12 @@ class ScanNode : public PlanNode {
   }
 
   Status prefetch_indexed_rows(ExecutionContext& context, std::span<const KeyedRow> entries) const {
+    RowKeyList keys;
     for (const KeyedRow& entry : entries) {
       SIDEDB_ASSIGN(const auto key, reference_.codec.extract_primary_key(*search_.index_position, entry.key));
-      context.get_engine().prefetch_row(table_.id, key);
+      keys.push_back({table_.id, std::string(key)});
     }
+    context.get_engine().prefetch_rows(keys);
     return Ok{};
   }
 

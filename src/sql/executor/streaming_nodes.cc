@@ -133,7 +133,7 @@ class LockNode : public PlanNode {
       SIDEDB_CO_ASSIGN(newest, std::move(locked_row));
     }
     if (!newest) co_return Flow::kContinue;
-    if (newest != current.row && *newest != *current.row) {
+    if (newest != current.row) {
       SIDEDB_CO_TRY(reference_.load_row(context.frame, {std::string(key), std::move(newest)}));
       if (predicate_) {
         SIDEDB_CO_ASSIGN(const Value condition, co_await evaluate_expression(*predicate_, context));

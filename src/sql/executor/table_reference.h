@@ -20,7 +20,12 @@ struct TableReference {
   size_t row_index = 0;  // in RowFrame::rows
   TableCodec codec;
   std::vector<ColumnSlot> column_slots;  // in column order
+  bool returns_written_rows = false;     // the statement has RETURNING
 
+  // As load_row(), for a row that the statement has just written. Does nothing if no expression will read it.
+  Status load_written_row(RowFrame& frame, KeyedRow row) const {
+    return returns_written_rows ? load_row(frame, std::move(row)) : Ok{};
+  }
   // Makes row the current one in frame, decoding only the referenced columns.
   Status load_row(RowFrame& frame, KeyedRow row) const;
   // The cells view row.

@@ -5,15 +5,9 @@
 namespace sidedb {
 namespace {
 
-// A larger row takes the session's buffer with it.
 constexpr size_t kMaximumRetainedBufferBytes = size_t{16} << 10;
 
 }  // namespace
-
-RowPointer get_index_entry_row() {
-  static const std::string empty_row;
-  return {RowPointer(), &empty_row};
-}
 
 Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_values, std::string_view old_row) {
   if (!old_row.empty()) SIDEDB_CO_TRY(reference_.decode_row(old_row, cells_));
@@ -42,8 +36,9 @@ Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_val
                          R"(null value in column "{}" of relation "{}" violates not-null constraint)",
                          violated_column->name, table_.name);
   }
-  if (buffer.size() > kMaximumRetainedBufferBytes) co_return std::make_shared<const std::string>(std::move(buffer));
-  co_return std::make_shared<const std::string>(buffer);
+  RowPointer row(buffer);
+  if (buffer.size() > kMaximumRetainedBufferBytes) std::string().swap(buffer);
+  co_return row;
 }
 
 Result<std::string> TableWriter::compute_primary_key(std::string_view row) {
@@ -102,7 +97,7 @@ Status TableWriter::replace_row(const KeyedRow& old_row, const KeyedRow& new_row
     SIDEDB_ASSIGN(const std::string new_key, compute_index_key(i, new_row, cells_));
     if (old_key == new_key) continue;
     if (old_row.row) SIDEDB_TRY(engine.write_row(table_.indexes[i].id, old_key, nullptr));
-    if (new_row.row) SIDEDB_TRY(engine.write_row(table_.indexes[i].id, new_key, get_index_entry_row()));
+    if (new_row.row) SIDEDB_TRY(engine.write_row(table_.indexes[i].id, new_key, RowPointer("")));
   }
   return Ok{};
 }

@@ -44,7 +44,4 @@ class TableWriter {
   CellArena arena_;
 };
 
-// The row of every index entry. It has no owner, so copies touch no shared reference count.
-RowPointer get_index_entry_row();
-
 }  // namespace sidedb

@@ -38,6 +38,12 @@ MapId get_newest_usable_index(const TransactionProperties& transaction) {
   return keeps_snapshot ? MapId(*transaction.snapshot_object_id) : MapId::get_maximum();
 }
 
+void prefetch_plan_rows(const Plan& plan, std::span<const Value> parameters, EngineSession& engine) {
+  RowKeyList keys;
+  plan.append_prefetch_keys(parameters, keys);
+  engine.prefetch_rows(keys);
+}
+
 std::span<const Value> get_output_values(const Plan& plan, const ExecutionContext& context) {
   return std::span(context.frame.slots).subspan(plan.first_output_slot, plan.columns.size());
 }
@@ -75,7 +81,7 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
       plan->newest_scanned_index > newest_index) {
     SIDEDB_CO_ASSIGN(plan, plan_again(session, statement, newest_index));
   }
-  if (plan->key_prefetches.size() > 1) plan->prefetch_keys(session.engine, parameters);
+  if (plan->key_prefetches.size() > 1) prefetch_plan_rows(*plan, parameters, session.engine);
 
   context.frame.slots.resize(plan->slot_count);
   context.frame.rows.resize(plan->table_references.size());

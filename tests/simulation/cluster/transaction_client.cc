@@ -93,7 +93,7 @@ class TransactionClient {
       for (const KeyedRow& row : rows) {
         const auto [key, value] = decode_row(*row.row);
         record.locked_rows[{table, key}] = value;
-        SIDEDB_CO_TRY(session_.write_row(index, EncodedRow(key, value).index_key, std::make_shared<std::string>()));
+        SIDEDB_CO_TRY(session_.write_row(index, EncodedRow(key, value).index_key, RowPointer("")));
       }
     }
     co_await pause_sometimes();
@@ -184,8 +184,8 @@ class TransactionClient {
         SIDEDB_CO_TRY(session_.write_row(get_table_map(key.table), encode_key(key.key), nullptr));
       } else {
         const EncodedRow row(key.key, record.written_rows[key].emplace(++history_.last_value));
-        SIDEDB_CO_TRY(session_.write_row(get_table_map(key.table), row.key, std::make_shared<std::string>(row.row)));
-        SIDEDB_CO_TRY(session_.write_row(get_index_map(key.table), row.index_key, std::make_shared<std::string>()));
+        SIDEDB_CO_TRY(session_.write_row(get_table_map(key.table), row.key, RowPointer(row.row)));
+        SIDEDB_CO_TRY(session_.write_row(get_index_map(key.table), row.index_key, RowPointer("")));
       }
       co_await pause_sometimes();
     }
@@ -196,7 +196,7 @@ class TransactionClient {
     SIDEDB_CO_ASSIGN(const int64_t event_id, co_await session_.get_next_sequence_value(kEventSequence));
     const EncodedRow event(event_id, static_cast<int64_t>(index_));
     SIDEDB_CO_TRY(co_await session_.lock_row(get_table_map(kEventTable), event.key, LockWaitPolicy::kWait, true));
-    co_return session_.write_row(get_table_map(kEventTable), event.key, std::make_shared<std::string>(event.row));
+    co_return session_.write_row(get_table_map(kEventTable), event.key, RowPointer(event.row));
   }
 
   Workload& workload_;

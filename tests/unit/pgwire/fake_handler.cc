@@ -82,8 +82,10 @@ class FakeHandler final : public SessionHandler {
     co_return Ok{};
   }
 
-  void prefetch(WireStatement& /*statement*/, std::span<const RawParameter> parameters) override {
-    if (!parameters.empty()) event_log_.add_event(fmt::format("prefetch {}", parameters[0].bytes.value_or("null")));
+  void prefetch_pipeline(std::span<const PipelinedBind> binds) override {
+    for (const auto& [statement, parameters] : binds) {
+      if (!parameters.empty()) event_log_.add_event(fmt::format("prefetch {}", parameters[0].bytes.value_or("null")));
+    }
   }
 
  private:

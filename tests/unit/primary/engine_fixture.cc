@@ -105,13 +105,11 @@ Table make_table(MapId id, const std::vector<MapId>& indexes) {
   return table;
 }
 
-RowPointer make_row(std::string row) {
-  return row.empty() ? nullptr : std::make_shared<const std::string>(std::move(row));
-}
+RowPointer make_row(std::string_view row) { return row.empty() ? nullptr : RowPointer(row); }
 
 std::string describe_row(const Result<RowPointer>& row) {
   if (!row) return format_sqlstate(row.get_error().code);
-  return *row ? **row : "";
+  return std::string(**row);
 }
 
 Task<std::string> read_text(EngineSession& session, std::string key, MapId table) {
@@ -138,7 +136,7 @@ Task<std::vector<std::string>> read_whole_range(EngineSession& session, MapId ma
   for (std::optional<KeyRange> remaining = std::move(range); remaining;) {
     RowBatch batch = *co_await session.read_range(map, *remaining, direction, row_limit);
     EXPECT_LE(batch.rows.size(), row_limit);
-    for (const auto& [key, row] : batch.rows) rows.push_back(key + "=" + *row);
+    for (const auto& [key, row] : batch.rows) rows.push_back(fmt::format("{}={}", key, *row));
     remaining = std::move(batch.remaining);
   }
   co_return rows;

@@ -61,7 +61,7 @@ void run_engine_on_threads(const EngineScenario& scenario, const Settings& setti
 
 Table make_table(MapId id, const std::vector<MapId>& indexes = {});
 // An empty row is null.
-RowPointer make_row(std::string row);
+RowPointer make_row(std::string_view row);
 // The row, "" for no row, or the SQLSTATE of the error.
 std::string describe_row(const Result<RowPointer>& row);
 Task<std::string> read_text(EngineSession& session, std::string key, MapId table = kFirstTable);

@@ -44,7 +44,7 @@ class ModelClient {
     writes_.clear();
     locked_rows_.clear();
     is_repeatable_ = draw_below(3) == 0;
-    session_->prefetch_row(draw_table(), workload_.draw_key());
+    session_->prefetch_rows(std::array{RowKey{draw_table(), workload_.draw_key()}});
     session_->begin_transaction();
     session_->set_isolation_level(is_repeatable_ ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted);
     EXPECT_TRUE(co_await session_->lock_table(kFirstTable, TableLockMode::kShared));

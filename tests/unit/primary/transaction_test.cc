@@ -192,6 +192,25 @@ TEST(RowCacheTest, InsertedRowsDoNotDisplaceRowsThatAreReadRepeatedly) {
       {.cache_bytes = 32 << 10});
 }
 
+TEST(RowCacheTest, InsertedRowsAreCachedOnlyWhileTheirTableIsRead) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    const std::string large_row(size_t{20} << 20, 'x');
+    co_await fixture.commit_row("a", "1");
+    co_await fixture.commit_row("large", large_row, kSecondTable);
+    co_await fixture.commit_row("a", "updated");
+    co_await fixture.commit_row("b", "unread");
+    co_await fixture.wait_until_versions_dropped();
+    EXPECT_EQ(co_await fixture.read_newest("a"), "updated");
+    EXPECT_EQ(fixture.get_cluster().row_read_count, 0);
+    EXPECT_EQ(co_await fixture.read_newest("b"), "unread");
+    EXPECT_EQ(fixture.get_cluster().row_read_count, 1);
+    co_await fixture.commit_row("c", "read");
+    co_await fixture.wait_until_versions_dropped();
+    EXPECT_EQ(co_await fixture.read_newest("c"), "read");
+    EXPECT_EQ(fixture.get_cluster().row_read_count, 1);
+  });
+}
+
 TEST(RowLockTest, WaitersAreServedInOrderAndSeeTheNewestRow) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     const SessionPointer holder = fixture.begin_session();

@@ -62,7 +62,9 @@ class MemoryEngine final : public EngineSession {
     co_return batch;
   }
 
-  void prefetch_row(MapId /*map*/, std::string_view key) override { database_.prefetched_keys.emplace_back(key); }
+  void prefetch_rows(std::span<const RowKey> keys) override {
+    for (const RowKey& row : keys) database_.prefetched_keys.push_back(row.key);
+  }
 
   Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy /*policy*/,
                                     bool /*ignore_snapshot*/) override {

@@ -136,9 +136,9 @@ TEST_F(SqlSessionTest, IndexEntriesAreWrittenOnlyWhenTheirKeyChanges) {
 
 TEST_F(SqlSessionTest, PrefetchRequestsTheKeyThatExecutionReads) {
   Portal portal{prepare_statement("UPDATE bookings SET note = $1 WHERE id = $2 + 1")};
-  session_->prefetch(*portal.statement, std::vector<RawParameter>{{"a"}, {"not a number"}});
+  session_->prefetch_pipeline(std::array{PipelinedBind{portal.statement.get(), {{"a"}, {"not a number"}}}});
   EXPECT_THAT(database_.prefetched_keys, IsEmpty());
-  session_->prefetch(*portal.statement, std::vector<RawParameter>{{"a"}, {"6"}});
+  session_->prefetch_pipeline(std::array{PipelinedBind{portal.statement.get(), {{"a"}, {"6"}}}});
   portal.parameters = {Value::make_string("a"), Value::make_integer(6)};
   Rows rows;
   EXPECT_EQ(execute_portal(portal, rows)->row_count, 1);
