@@ -17,7 +17,7 @@ os.environ["PATH"] = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 DEFAULT_EXECUTABLE = REPOSITORY / "build/install/bin/sidedb"
-WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
+WORKLOAD_DIRECTORY = Path(__file__).resolve().parent / "workload"
 SCRIPT_WEIGHTS = {"amend_booking": 70, "create_booking": 20, "list_bookings": 10}
 # pgbench charges the opening of its connections to the first scheduled transactions.
 UNMEASURED_SECONDS = 2
