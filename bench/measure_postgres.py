@@ -35,13 +35,14 @@ checkpoint_timeout = 30min
 work_mem = 1GB
 temp_buffers = 2GB
 maintenance_work_mem = 1GB
+max_parallel_maintenance_workers = 7
 random_page_cost = 1.1
 jit = off
 track_activities = off
 update_process_title = off
 timezone = UTC
 """
-COMMIT_DELAYS_US = [100, 500]
+COMMIT_DELAYS_US = [200]
 
 
 class Replicas:
@@ -85,17 +86,18 @@ def load_tables(url: str, executable: Path, table_rows: int) -> None:
     # Free space in each page lets an update skip the indexes.
     driver.run_sql(url, "ALTER TABLE shipments SET (fillfactor = 90)", "ALTER TABLE voyages SET (fillfactor = 30)")
     driver.run_sql(url, "ALTER SEQUENCE booking_events_event_id_seq CACHE 100")
+    index_definition = driver.run_sql(url, "SELECT pg_get_indexdef('shipments_by_customer'::regclass)")
+    driver.run_sql(url, "DROP INDEX shipments_by_customer")
     copy_rows("voyages")
     start_time = time.monotonic()
     with ThreadPoolExecutor(COPY_STREAM_COUNT) as pool:
         parts = range(COPY_STREAM_COUNT)
         list(pool.map(lambda part: copy_rows("shipments", table_rows, 0, part, COPY_STREAM_COUNT), parts))
-    print(
-        f"initial COPY in {len(parts)} streams, no standby: {table_rows / (time.monotonic() - start_time):.0f} rows/s"
-    )
+    driver.run_sql(url, index_definition)
+    print(f"initial COPY and CREATE INDEX, no standby: {table_rows / (time.monotonic() - start_time):.0f} rows/s")
     driver.run_sql(url, "CREATE EXTENSION pg_prewarm")
     driver.run_sql(url, "SELECT pg_prewarm(oid) FROM pg_class WHERE relname ~ '^(shipments|voyages)'")
-    driver.run_sql(url, "VACUUM (FREEZE, ANALYZE) shipments, voyages", "CHECKPOINT")
+    driver.run_sql(url, "VACUUM (ANALYZE) shipments, voyages", "CHECKPOINT")
 
 
 def measure_transactions(replicas: Replicas, arguments: argparse.Namespace) -> None:
@@ -138,9 +140,9 @@ def run_measurements(replicas: Replicas, arguments: argparse.Namespace) -> None:
         servers.enter_context(replicas.run_server(0, primary_cores))
         print("PostgreSQL", driver.run_sql(replicas.url, "SHOW server_version"), f"with {arguments.table_rows} rows")
         load_tables(replicas.url, arguments.executable, arguments.table_rows)
-        for index in (1, 2):
-            backup_options = [f"--dbname={replicas.url}", "--write-recovery-conf", "--checkpoint=fast", "--no-manifest"]
-            replicas.run_tool("pg_basebackup", index, *backup_options, cores=other_cores)
+        options = [f"--dbname={replicas.url}", "--write-recovery-conf", "--checkpoint=fast", "--no-manifest"]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda index: replicas.run_tool("pg_basebackup", index, *options, cores=other_cores), (1, 2)))
         for index in (1, 2):
             servers.enter_context(replicas.run_server(index, other_cores))
         replicas.change_setting("synchronous_standby_names", "ANY 1 (*)")
@@ -158,8 +160,8 @@ def main() -> None:
     parser.add_argument("--table-rows", type=int, default=10_000_000, help="rows of shipments")
     parser.add_argument("--primary-cores", type=int, default=8, help="the standbys and clients use the others")
     parser.add_argument("--port", type=int, default=15700, help="the first of three")
-    parser.add_argument("--warmup-seconds", type=int, default=20, help="before the measurements")
-    parser.add_argument("--seconds", type=int, default=10, help="of each measurement")
+    parser.add_argument("--warmup-seconds", type=int, default=15, help="before the measurements")
+    parser.add_argument("--seconds", type=int, default=8, help="of each measurement")
     parser.add_argument("--clients", type=driver.parse_integers, default="32,64,128,256", help="closed-loop")
     arguments = parser.parse_args()
     directory = arguments.directory.resolve()
