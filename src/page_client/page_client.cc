@@ -30,6 +30,16 @@ bool is_transient(const Error& error) {
 uint64_t get_affinity(const Shard& shard, const auto& /*request*/) { return shard.id.value; }
 uint64_t get_affinity(const Shard& /*shard*/, const ScanRange& scan) { return scan.replica_index; }
 
+// Returns early if attempt_ended is notified.
+Task<> wait_until_hedge_starts(ReplicaSelector& selector, Notifier& attempt_ended) {
+  const TimePoint start_time = get_monotonic_time();
+  for (Duration delay = selector.get_hedge_delay();;) {
+    if (co_await attempt_ended.wait_for(delay)) co_return;
+    delay = get_monotonic_time() - start_time;
+    if (selector.try_start_hedge(1, delay)) co_return;
+  }
+}
+
 class RoutingPageClient final : public PageClient {
  public:
   RoutingPageClient(const ClusterConfig& cluster, RoutingCatalogSource catalog_source)
@@ -196,8 +206,11 @@ class RoutingPageClient final : public PageClient {
     servers = request_class.selector.order_servers(std::move(servers), affinity, get_monotonic_time());
     for (size_t i = 0; !attempts->is_decided() && (i < servers.size() || attempts->pending_count > 0); ++i) {
       if (i < servers.size()) spawn(run_attempt(request_class, servers[i], request, attempts));
-      co_await attempts->attempt_ended.wait_for(i + 1 < servers.size() ? request_class.selector.get_hedge_delay()
-                                                                       : request_class.attempt_timeout);
+      if (i + 1 < servers.size()) {
+        co_await wait_until_hedge_starts(request_class.selector, attempts->attempt_ended);
+      } else {
+        co_await attempts->attempt_ended.wait_for(request_class.attempt_timeout);
+      }
     }
     // An error is copied, because attempts that end later still examine it.
     if (!*attempts->best_result) co_return *attempts->best_result;

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kAvoidanceAfterFailure = 500ms;
 constexpr int kHedgeLatencyMultiple = 6;
 constexpr int kLatencySmoothingSamples = 64;
+constexpr double kHedgesPerRequest = 0.03;
+constexpr double kMaximumHedgeBurst = 48;
+constexpr Duration kUnconditionalHedgeDelay = 500ms;
 
 }  // namespace
 
@@ -34,7 +37,14 @@ Duration ReplicaSelector::get_hedge_delay() const {
   return std::clamp(kHedgeLatencyMultiple * mean_latency_, minimum_hedge_delay_, maximum_hedge_delay_);
 }
 
+bool ReplicaSelector::try_start_hedge(size_t request_count, Duration waited_time) {
+  if (hedge_debt_ >= kMaximumHedgeBurst) return waited_time >= kUnconditionalHedgeDelay;
+  hedge_debt_ += request_count;
+  return true;
+}
+
 void ReplicaSelector::record_start(const NodeName& server, TimePoint now) {
+  hedge_debt_ = std::max(0.0, hedge_debt_ - kHedgesPerRequest);
   ServerState& state = servers_[server];
   if (state.pending_count++ == 0) state.waiting_since = now;
 }

@@ -29,6 +29,10 @@ class ReplicaSelector {
 
   // A multiple of the mean latency, so that overload, which slows every request, does not double the load.
   Duration get_hedge_delay() const;
+  // Whether a request that has exceeded the hedge delay may be repeated now, as request_count requests. Hedges are a
+  // bounded share of all requests, because a backlog delays every request and hedges would add to it. A request that
+  // has waited very long is exempt.
+  bool try_start_hedge(size_t request_count, Duration waited_time);
 
   void record_start(const NodeName& server, TimePoint now);
   // has_failed: the server was unreachable or behind, so other requests would probably fail too.
@@ -46,6 +50,7 @@ class ReplicaSelector {
   Duration minimum_hedge_delay_;
   Duration maximum_hedge_delay_;
   Duration mean_latency_{};
+  double hedge_debt_ = 0;  // hedges add to it, and every request repays a fraction
   std::map<NodeName, ServerState> servers_;
 };
 

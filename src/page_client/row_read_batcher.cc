@@ -31,10 +31,16 @@ Task<> RowReadBatcher::send_batch(const NodeConfig& server, std::unique_ptr<Batc
   bool is_hedged = false;
   const TimePoint start_time = get_monotonic_time();
   selector_.record_start(server.name, start_time);
-  const auto hedge_timer = get_current_loop().start_timer(start_time + selector_.get_hedge_delay(), [&] {
-    is_hedged = true;
-    for (size_t i = 0; i < read_count; ++i) start_retry(i);
-  });
+  EventLoop::TimerId hedge_timer;
+  const auto start_hedge_timer = [&](const auto& self, TimePoint deadline) -> void {
+    hedge_timer = get_current_loop().start_timer(deadline, [&] {
+      const TimePoint now = get_monotonic_time();
+      is_hedged = selector_.try_start_hedge(read_count, now - start_time);
+      if (!is_hedged) return self(self, now + (now - start_time));
+      for (size_t i = 0; i < read_count; ++i) start_retry(i);
+    });
+  };
+  start_hedge_timer(start_hedge_timer, start_time + selector_.get_hedge_delay());
   Result<ReadRows::Response> response =
       co_await channels_.get_channel(server.get_rpc_address()).call(batch->request, timeout_);
   get_current_loop().cancel_timer(hedge_timer);

@@ -1,0 +1,1 @@
+sidedb_add_test(page_client sidedb_page_client)
