@@ -2,7 +2,6 @@
 
 #include "sql/binder/statement_binder.h"
 #include "sql/ddl/ddl_statements.h"
-#include "sql/parser/literal_extraction.h"
 #include "sql/session/plan_execution.h"
 
 namespace sidedb {
@@ -89,7 +88,7 @@ class SqlSession final : public BaseSession {
 
   // Null after any error, which preparing sql itself then reports or avoids.
   StatementPointer prepare_with_extracted_literals(std::string_view sql) {
-    const std::optional<ParameterizedQuery> query = extract_literals(sql);
+    const std::optional<ParameterizedQuery> query = statement_cache_.get_query_templates().parameterize_query(sql);
     if (!query) return nullptr;
     std::vector<TypeId> types;
     for (const Literal& literal : query->literals) types.push_back(literal.type);

@@ -7,6 +7,8 @@
 #include <memory>
 #include <string>
 
+#include "sql/parser/query_templates.h"
+
 namespace sidedb {
 
 struct SqlStatement;
@@ -20,6 +22,8 @@ class StatementCache {
   // Replaces any statement under key. A key too large to be worth keeping is ignored.
   void insert_statement(std::string_view key, std::shared_ptr<SqlStatement> statement);
 
+  QueryTemplates& get_query_templates() { return query_templates_; }
+
  private:
   struct Entry {
     std::string key;
@@ -29,6 +33,7 @@ class StatementCache {
   std::list<Entry> entries_;  // the most recently used first
   absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_key_;
   size_t key_bytes_ = 0;
+  QueryTemplates query_templates_;
 };
 
 }  // namespace sidedb

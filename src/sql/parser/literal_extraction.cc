@@ -10,8 +10,6 @@
 namespace sidedb {
 namespace {
 
-constexpr size_t kMaximumParameterizedQueryBytes = 4096;
-
 constexpr PgQuery__Token kOpeningParenthesis = PG_QUERY__TOKEN__ASCII_40;
 constexpr PgQuery__Token kMinus = PG_QUERY__TOKEN__ASCII_45;
 constexpr std::array kStatementKeywords = {PG_QUERY__TOKEN__SELECT, PG_QUERY__TOKEN__INSERT, PG_QUERY__TOKEN__UPDATE,
@@ -82,6 +80,8 @@ std::optional<ParameterizedQuery> extract_literals(std::string_view query) {
     const size_t begin = (*tokens)[i].begin;
     std::optional<Literal> literal = read_literal(query, *tokens, i);
     if (!literal) continue;
+    literal->begin = begin;
+    literal->end = (*tokens)[i].end;
     result.literals.push_back(*std::move(literal));
     fmt::format_to(std::back_inserter(result.text), "{} ${} ", query.substr(copied_size, begin - copied_size),
                    result.literals.size());

@@ -9,14 +9,22 @@
 
 namespace sidedb {
 
+constexpr size_t kMaximumParameterizedQueryBytes = 4096;
+
 struct Literal {
   TypeId type = TypeId::kUnknown;  // integer, bigint or numeric; unknown for a string
   std::string text;
+  size_t begin = 0;  // byte offsets in the query
+  size_t end = 0;
+
+  bool operator==(const Literal&) const = default;
 };
 
 struct ParameterizedQuery {
   std::string text;
   std::vector<Literal> literals;  // the values of $1, $2, ...
+
+  bool operator==(const ParameterizedQuery&) const = default;
 };
 
 // The type of a number literal.
