@@ -9,7 +9,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -85,10 +85,12 @@ def build_pgbench_command(url: str, table_rows: int, *options: str) -> list[str]
     ]
 
 
-def read_transaction_log(directory: Path) -> list[tuple[float, int]]:
+def read_transaction_log(directory: Path) -> Iterator[tuple[float, int]]:
     """Each transaction's end time, and its latency in microseconds from its scheduled start, from latency.* files."""
-    records = (line.split() for path in directory.glob("latency.*") for line in path.read_bytes().splitlines())
-    return [(int(fields[4]) + int(fields[5]) / 1e6, int(fields[2])) for fields in records]
+    for path in directory.glob("latency.*"):
+        with open(path, "rb") as file:
+            for fields in map(bytes.split, file):
+                yield int(fields[4]) + int(fields[5]) / 1e6, int(fields[2])
 
 
 def measure_bookings(
@@ -115,7 +117,7 @@ def measure_bookings(
         if pgbench.returncode != 0 or "number of failed transactions: 0 " not in output:
             raise RuntimeError(f"pgbench failed: {output[:1000]}")
         log = read_transaction_log(Path(directory))
-    latencies = sorted(latency for time_of_end, latency in log if start_time <= time_of_end < end_time)
+        latencies = sorted(latency for time_of_end, latency in log if start_time <= time_of_end < end_time)
     return Measurement(end_time - start_time, latencies, end_counters - start_counters)
 
 
