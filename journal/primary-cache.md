@@ -13,7 +13,8 @@ hour-long snapshot or a dead page server.
 Options that have no number were only reasoned about.
 
 **Two structures.** The row cache is a hash table with one entry per key: its newest version, its lock, its pending miss.
-Recent versions are B-trees, 8 per map, with every write that page servers may lack. A single ordered structure would put
+Recent versions are B-trees, 8 per map (hash tables until the first range read: `transaction-cpu.md`),
+with every write that page servers may lack. A single ordered structure would put
 a tree search on every hit; a single hash table cannot answer ranges. Because they are separate, any entry can be
 evicted at any time, and any durable version can be dropped at any time.
 

@@ -13,7 +13,7 @@ cores. The runtime is under every role, so it had to be fixed before any of them
 | Asio's `awaitable` everywhere | No coroutine code of our own | Asio's headers in every file; its executors and timers are hard to put under a seed |
 | Own `Task<T>` over an abstract `Environment`, Asio only behind it | Sequential code; two implementations of about 400 lines each | About 200 lines of coroutine machinery to maintain |
 
-We chose the third. Three decisions made it small:
+We chose the third, and later replaced Asio with direct calls of epoll (`transaction-cpu.md`). Three decisions made it small:
 
 - **Files are blocking, and run on thread pools.** Storage is plain synchronous code. In the simulator a job runs in one
   step after a random delay, and a power loss can be set to hit the n-th disk operation, so it still lands between a

@@ -79,14 +79,13 @@ Most of those runs had page caches of half the data. The "before" and "after" of
   a probe. Not built.
 - Not caching the rows of a table that is never read: 89 and 92 µs against 81 and 54 µs. No gain was visible; dropped.
 - 100 µs scheduler slices for foreground threads, and flushes at idle priority: no change of p99 beyond the noise.
-- The guess that Asio was a major cost was wrong: `post`, `epoll_wait` and all of `recv` were 6% of the SQL loops.
+- The guess that Asio was a major cost was wrong, though it was replaced later: `post`, `epoll_wait` and all of `recv` were 6% of the SQL loops.
 - The guess that the tail came from single long waits was wrong too. In a trace at 5,000/s, p99.9 was under 1.1 ms for the
   scheduling delays on the transaction path and for disk requests; a slow transaction probably adds up a dozen of them.
 
-## What remains
+## What remained
 
-- The SQL loops take 63–89 µs. A quarter is the kernel, a tenth is DRAM misses in the row cache, and the rest is flat. Contention
-  between 8 loops was not measured. Link-time optimization was not tried.
+- The SQL loops took 63–89 µs, and with 5,000 closed-loop connections hedges doubled the disk reads.
+  `transaction-cpu.md` continues from here.
 - A single session commits in 0.8–1.1 ms, as before: the hand-offs are still there.
 - Huge pages, prefaulting and the delayed purge added 20–100 MiB to a log node. For the other roles, see `memory-bounds.md`.
-- With 5,000 closed-loop connections, a loop's backlog exceeds the longest hedge delay, and disk reads double.

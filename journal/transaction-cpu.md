@@ -1,0 +1,94 @@
+# CPU, stalls and disk reads of a transaction
+
+## Problem
+
+At 100,000 transactions/s, seven SQL loops must stay well below 80% busy, so at 50 µs per transaction. After
+`transaction-path.md` they took 63–89 µs, and the profile was flat.
+
+## Method
+
+Two 8-core AMD EPYC virtual machines, 6 million rows, stock pgbench. Each version has a cluster of its own, and runs of 3 s
+alternate between them; figures are medians of five to seven runs. The primary has **one** loop, so that it is saturated.
+The hosts are noisy, and pgbench's own CPU per transaction moves with the noise, so the tables also give the ratio to it.
+Two clusters of one executable differed by 2–3% in that ratio, and by 15% in the page servers' CPU.
+
+## Roofline
+
+| Resource | Measured | Per transaction |
+| --- | --- | --- |
+| Dependent memory access | 5 ns within 512 KiB, 70–100 ns within 4 MiB, 300 ns with a TLB miss. Huge pages in the guest gain 0–30% | 50 µs of user time can be as few as 200 misses |
+| Loopback TCP, with the receiver's wake-up | | a third of the loop, 15–18 µs: the floor with one reply per transaction |
+| The disk, shared with the logs | 38,000 reads/s of 20 KiB | see below |
+
+The level-3 cache is shared with other guests and barely helps, so a connection's state is cold at each request.
+
+## SQL loop CPU
+
+| Change | µs, machine 1 | µs, machine 2 | Ratio to pgbench |
+| --- | --- | --- | --- |
+| Before | 68 | 79 | 0.95, 0.96 |
+| epoll instead of Asio | 56 | 76 | 0.82, 0.92 |
+| Fewer and overlapping cache misses | 44 | 65 | 0.72, 0.83 |
+| Unix sockets between loopback nodes, a later pair of runs | 57 to 51 | 51 to 55 | 0.83 to 0.78, 0.78 to 0.72 |
+
+- **epoll.** Asio tries a read before it waits, which fails once per request, and polls between any two posted callbacks.
+  Now a short read counts as drained, and a chain of callbacks polls every 100 µs.
+- **Cache misses.** These parts were measured only together:
+  - A request prefetches its connection's and session's memory at once.
+  - The row cache has one array of buckets, so the keys of a pipeline overlap their misses. A lookup was six dependent
+    misses, and is three.
+  - A row is one allocation whose size is in its pointer.
+  - Recent versions are in hash tables until their map has a range read.
+  - A spinning mutex unlocks with a plain store.
+  - A row inserted into a table that nobody has read within 16 MiB of log is not cached. Booking events, 0.9 per
+    transaction, no longer take cache space.
+  - A written row is not decoded again without RETURNING.
+- With one statement per round trip, all of it took the loop from 189 to 147 µs on machine 2 (0.85 to 0.70).
+- **Contention is small.** `engine_benchmark` took 24–30 µs per transaction with one loop, and 23–31 µs with seven at
+  160,000–180,000 transactions/s; spinning was 3%.
+- **The simple protocol** spent over a sixth of the loop in libpg_query's lexer and its protocol buffers. `QueryTemplates`
+  remembers where the lexer found the literals of a text, and matches later texts byte for byte around them. The loop went
+  from 223 to 158 µs (0.91 to 0.73), and from 4,400 to 6,200 transactions/s.
+
+## Stalls
+
+A trace of the scheduler and the disk at 12,000 transactions/s showed that the prefaulting thread took up to 10 ms to clear
+one huge page, because the hypervisor faults in 512 small ones. The log writer shares its core, and waited over 3 ms 26
+times in 5 s. With the thread at idle priority that happened 5 times. The other long waits were flushes on busy cores, and
+discards of deleted files, which block the disk for 5–15 ms.
+
+## Disk reads
+
+Misses are compulsory, so neither the row cache's policy nor its density changes them until it is full. Under the Zipf
+distribution over 50 million rows, `n` transactions leave `1.4 * E1(1.4 n / 775,000,000) / 15.5` row misses per
+transaction, and listings add about a quarter. Each shard is read from one replica, so page caches of 23% of both copies
+serve 46% of the misses.
+
+| Transactions since the start | Disk reads per transaction | Disk-bound rate, without the logs |
+| --- | --- | --- |
+| 1.5 million | 0.38, measured | 100,000/s |
+| 5 million | 0.27, computed | 140,000/s |
+| 11 million | 0.20, computed | 190,000/s |
+
+So at 100,000/s these reads alone keep the disk 50–100% busy, and the disk is a tighter limit than the loops.
+
+**Hedges** are limited to 3% of the requests after a burst of 48. While another process wrote 32 MiB to the disk every
+70 ms or so, disk reads per transaction were 0.45–0.52 without the limit and 0.40–0.45 with it, in eight pairs of runs. p99 was
+2 ms higher on one machine and no different on the other. With 5,000 closed-loop connections, hedges added 1% with or without it: the
+epoll loop reads responses before it runs timers.
+
+## What failed
+
+- **Link-time optimization** gave 1.14 against 1.19 in the ratio, and no change in µs. Its link took 220 s on a busy machine. Not used.
+- Prefetching both candidates of a skip-list step left log apply at 15.1 µs per transaction, half of it in that search.
+  Prefetching the allocator's next free block left `operator new` at 2.3% of the loop. Both were dropped.
+- The first measurements had two loops, which were not saturated, and showed 0–3% for the cache misses. A loop that has less
+  to do sleeps more and batches less, so its CPU per transaction hides a gain.
+
+## Not done
+
+- Caching whole encoded pages on the primary would remove most misses of this table, but only because it fits in memory.
+- Profile-guided optimization would tune the executable to the benchmark, and triple the build.
+- A transaction creates about a hundred coroutine frames, and an update decodes and encodes every cell of its row (3% of
+  the loop). Waking other processes is 5–12%.
+- Index ranges are not cached, so a listing still takes two dependent round trips.
