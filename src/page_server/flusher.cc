@@ -14,6 +14,9 @@ constexpr uint64_t kMemoryCheckDivisor = 128;
 
 uint64_t get_memtable_limit(const Settings& settings) { return settings.memory_bytes / 2; }
 
+// With equal limits, all page servers would flush at the same moment, which stalls a shared disk.
+uint64_t shorten_randomly(uint64_t limit) { return limit - get_environment().draw_random() % (limit / 2 + 1); }
+
 }  // namespace
 
 Flusher::Flusher(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool)
@@ -26,12 +29,12 @@ Flusher::Flusher(ReplicaStore& store, DataDirectory& directory, Checkpointer& ch
 }
 
 Task<> Flusher::flush_due_replicas() {
-  const Duration flush_interval = std::chrono::milliseconds(settings_.flush_interval_ms);
-  TimePoint age_check_time = get_monotonic_time() + flush_interval;
-  for (;;) {
+  for (TimePoint age_check_time = TimePoint::min();;) {
     if (get_monotonic_time() >= age_check_time) {
       age_limit_lsn_ = store_.get_applied_lsn();
-      age_check_time = get_monotonic_time() + flush_interval;
+      age_check_time = get_monotonic_time() + shorten_randomly(settings_.flush_interval_ms * 1000) * 1us;
+      log_limit_bytes_ =
+          shorten_randomly(std::min(8 * settings_.log_file_bytes, settings_.log_retention_limit_bytes / 4));
     }
     const ShardId shard = pick_replica();
     if (!shard) {
@@ -45,7 +48,6 @@ Task<> Flusher::flush_due_replicas() {
 }
 
 ShardId Flusher::pick_replica() const {
-  const uint64_t log_limit_bytes = std::min(4 * settings_.log_file_bytes, settings_.log_retention_limit_bytes / 4);
   const ServerViewPointer view = store_.get_view();
   const Replica* largest = nullptr;
   const Replica* due = nullptr;
@@ -55,7 +57,7 @@ ShardId Flusher::pick_replica() const {
     const Memtable& memtable = *replica->active_memtable;
     if (!largest || memtable.get_memory_bytes() > largest->active_memtable->get_memory_bytes()) largest = replica.get();
     const bool is_due = memtable.get_first_lsn() <= age_limit_lsn_ || replica->flushed_lsn < required_lsn_ ||
-                        store_.get_applied_lsn().value - memtable.get_first_lsn().value > log_limit_bytes;
+                        store_.get_applied_lsn().value - memtable.get_first_lsn().value > log_limit_bytes_;
     if (is_due && (!due || replica->flushed_lsn < due->flushed_lsn)) due = replica.get();
   }
   if (largest && compute_memtable_bytes() > get_memtable_limit(settings_) / 2) return largest->shard;
