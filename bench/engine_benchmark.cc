@@ -84,7 +84,7 @@ class DelayPageClient final : public PageClient {
   Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad probe) override {
     co_await sleep_for(kReadDelay);
     ProbeLoad::Response versions;
-    for (const std::string& key : probe.keys) versions.push_back(find_loaded_version(key));
+    for (const std::string& key : probe.keys) versions.push_back({true, find_loaded_version(key)});
     co_return versions;
   }
 

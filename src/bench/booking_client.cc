@@ -6,6 +6,7 @@
 
 #include "bench/booking_transactions.h"
 #include "bench/parallel.h"
+#include "runtime/thread_priority.h"
 
 namespace sidedb {
 namespace {
@@ -67,6 +68,8 @@ class BookingClient::Worker {
 
   void run(const std::stop_token& stop_token) {
     prctl(PR_SET_TIMERSLACK, 1000);
+    // The analysts' checks share this process, and must not delay arrivals.
+    set_thread_priority(Priority::kInteractive);
     double next_arrival = night_.get_time();
     double next_reconnect = 0;
     while (!stop_token.stop_requested() || !waiting_.empty() || !busy_.empty()) {

@@ -30,6 +30,7 @@ Json describe_bulk_classes(const ClusterSummary& summary) {
       classes.push_back({{"class", name},
                          {"demand_threads", get_thousandths("demand_millithreads")},
                          {"budget_threads", get_thousandths("budget_millithreads")},
+                         {"disk_threads", get_thousandths("disk_demand_millithreads")},
                          {"queue_delay_ms", get_thousandths("queue_delay_us")}});
     }
   }
@@ -73,12 +74,13 @@ void print_table(const Json& description) {
   for (const auto& [name, value] : description.items()) {
     if (!value.is_array()) fmt::print("{:<25}{}\n", name, format_value(value));
   }
-  constexpr std::string_view kClassFormat = "{:<16} {:>14} {:>14} {:>14}\n";
+  constexpr std::string_view kClassFormat = "{:<16} {:>14} {:>14} {:>12} {:>14}\n";
   fmt::print("\n");
-  fmt::print(kClassFormat, "BULK_CLASS", "DEMAND_THREADS", "BUDGET_THREADS", "QUEUE_DELAY_MS");
+  fmt::print(kClassFormat, "BULK_CLASS", "DEMAND_THREADS", "BUDGET_THREADS", "DISK_THREADS", "QUEUE_DELAY_MS");
   for (const Json& row : description["bulk_classes"]) {
     fmt::print(kClassFormat, format_value(row["class"]), format_value(row["demand_threads"]),
-               format_value(row["budget_threads"]), format_value(row["queue_delay_ms"]));
+               format_value(row["budget_threads"]), format_value(row["disk_threads"]),
+               format_value(row["queue_delay_ms"]));
   }
   constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<11} {:>8}  {}\n";
   fmt::print("\n");

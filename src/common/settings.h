@@ -38,7 +38,7 @@ struct Settings {
   // Page servers.
   uint64_t read_lease_ms = 10'000;
   uint64_t minimum_history_ms = 5'000;
-  uint64_t flush_interval_ms = 10'000;               // memtables are flushed at least this often
+  uint64_t flush_interval_ms = 30'000;               // memtables are flushed at least this often
   uint64_t scrub_interval_ms = 60'000;               // the pause between two passes of the scrubber
   uint64_t reserved_disk_bytes = uint64_t{1} << 30;  // uploads are refused while less disk space is free
   uint64_t index_sweep_percent = 110;                // a loaded index is swept above this many entries per 100 rows

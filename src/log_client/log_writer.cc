@@ -85,7 +85,7 @@ Task<std::unique_ptr<LogWriter>> create_writer(const ClusterConfig& cluster, con
 }  // namespace
 
 Task<std::unique_ptr<LogWriter>> LogWriter::win_election(const ClusterConfig& cluster, const NodeConfig& config) {
-  EventLoop& loop = get_environment().create_event_loop("log-writer", Priority::kForeground);
+  EventLoop& loop = get_environment().create_event_loop("log-writer", Priority::kInteractive);
   co_return co_await run_on_loop(loop, [&] { return create_writer(cluster, config); });
 }
 

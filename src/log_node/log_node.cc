@@ -131,15 +131,20 @@ class LogNode : public Node {
   RpcServer read_server_;
 };
 
-}  // namespace
-
-Task<Result<std::unique_ptr<Node>>> start_log_node(const ClusterConfig& cluster, const NodeConfig& config) {
+Task<Result<std::unique_ptr<Node>>> start_on_current_loop(const ClusterConfig& cluster, const NodeConfig& config) {
   const std::vector<const NodeConfig*> log_nodes = cluster.list_nodes(Role::kLogNode);
   const auto own_entry = std::ranges::find(log_nodes, config.name, &NodeConfig::name);
   SIDEDB_CHECK(own_entry != log_nodes.end());
   auto node = std::make_unique<LogNode>(cluster, config, own_entry - log_nodes.begin());
   SIDEDB_CO_TRY(co_await node->start_services());
   co_return std::unique_ptr<Node>(std::move(node));
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Node>>> start_log_node(const ClusterConfig& cluster, const NodeConfig& config) {
+  EventLoop& loop = get_environment().create_event_loop("log-append", Priority::kInteractive);
+  co_return co_await run_on_loop(loop, [&] { return start_on_current_loop(cluster, config); });
 }
 
 }  // namespace sidedb

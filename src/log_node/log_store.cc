@@ -24,7 +24,7 @@ Error make_truncation_error(Lsn from_lsn, Lsn start_lsn) {
 LogStore::LogStore(LogDirectory& directory, const Settings& settings)
     : directory_(directory),
       cache_limit_bytes_(settings.log_file_bytes),
-      write_thread_(get_environment().create_thread_pool("log-write", 1, Priority::kForeground)),
+      write_thread_(get_environment().create_thread_pool("log-write", 1, Priority::kInteractive)),
       read_pool_(get_environment().create_thread_pool("log-disk-read", 2, Priority::kForeground)) {}
 
 Task<Result<LogStore::RecoveryResult>> LogStore::recover_log() {

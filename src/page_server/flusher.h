@@ -36,8 +36,8 @@ class Flusher {
   Notifier memory_notifier_;
   uint64_t unchecked_bytes_ = 0;
   uint64_t log_limit_bytes_ = 0;  // mutations this far behind the applied position are due
-  Lsn age_limit_lsn_;  // mutations up to it are due because of their age
-  Lsn required_lsn_;   // replicas that are not flushed up to it are due
+  Lsn age_limit_lsn_;             // mutations up to it are due because of their age
+  Lsn required_lsn_;              // replicas that are not flushed up to it are due
 };
 
 }  // namespace sidedb

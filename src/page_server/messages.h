@@ -164,15 +164,21 @@ struct PrepareLoad {
   Lsn catalog_lsn;
 };
 
-// Looks keys up in a sealed load, for the primary's cache. The response has one element per key, as
-// RowReadResult::staged_version, and ends early if it grows large. kLoadNotSealed as for RowRead.
+struct ProbeResult {
+  bool is_known = false;
+  std::optional<RowVersion> version;  // as RowReadResult::staged_version
+};
+
+// Looks keys up in a sealed load, for the primary's cache. The response has one element per key, and ends early if it
+// grows large. kLoadNotSealed as for RowRead.
 struct ProbeLoad {
   static constexpr std::string_view kMethod = "page_server.probe_load";
-  using Response = std::vector<std::optional<RowVersion>>;
+  using Response = std::vector<ProbeResult>;
   LoadId load;
   Lsn seal_lsn;
   MapId map;
   std::vector<std::string> keys;  // ascending, not empty, and inside one shard
+  bool reads_pages = true;        // otherwise only the keys that the key filters exclude become known
 };
 
 // Returns a key in range that both a prepared load and the map at lsn hold, if any. range is inside one shard.

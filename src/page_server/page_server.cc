@@ -49,7 +49,7 @@ struct Executors {
         flush_pool(environment.create_thread_pool("flush", kFlushThreadCount, Priority::kForeground)),
         checkpoint_pool(environment.create_thread_pool("checkpoint", 1, Priority::kForeground)),
         urgent_compaction_pool(environment.create_thread_pool("urgent-compact", 1, Priority::kForeground)),
-        probe_pool(environment.create_thread_pool("probe", 1, Priority::kForeground)),
+        probe_pool(gate->create_thread_pool("probe", 1, Priority::kForeground, BulkClass::kLoad)),
         repair_pool(
             gate->create_thread_pool("repair-work", kRepairThreadCount, Priority::kForeground, BulkClass::kRepair)),
         salvage_pool(
@@ -60,7 +60,7 @@ struct Executors {
             gate->create_thread_pool("compact", compaction_thread_count, gate->get_priority(), BulkClass::kCompaction)),
         sweep_pool(gate->create_thread_pool("sweep", 1, gate->get_priority(), BulkClass::kCompaction)) {
     for (size_t i = 0; i < std::max<size_t>(1, settings.thread_count / 2); ++i) {
-      read_loops.push_back(&environment.create_event_loop("read", Priority::kForeground));
+      read_loops.push_back(&environment.create_event_loop("read", Priority::kInteractive));
     }
   }
 

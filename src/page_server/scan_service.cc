@@ -92,13 +92,21 @@ Task<Result<ProbeLoad::Response>> ScanService::probe_load(ProbeLoad request) {
   const KeyRange range{request.keys.front(), make_next_key(request.keys.back())};
   SIDEDB_CO_ASSIGN(RunPointer run,
                    prepared_loads_.make_staged_run(snapshot.get_catalog(), request.load, request.map, range));
+  if (!request.reads_pages) {
+    ProbeLoad::Response results(request.keys.size());
+    std::ranges::transform(request.keys, results.begin(), [&](const std::string& key) {
+      const Segment* segment = run->find_segment(key);
+      return ProbeResult{.is_known = segment == nullptr || !segment->get_metadata().key_filter.may_contain(key)};
+    });
+    co_return results;
+  }
   const ShardView view{range, {}, {std::move(run)}};
   co_return co_await run_blocking(probe_pool_, [&]() -> Result<ProbeLoad::Response> {
     ProbeLoad::Response versions;
     for (size_t size_bytes = 0; versions.size() < request.keys.size() && size_bytes < kMaximumProbeResponseBytes;) {
       SIDEDB_ASSIGN(std::optional<RowVersion> version, read_staged_row(view, request.keys[versions.size()]));
       size_bytes += version ? version->row.size() : 0;
-      versions.push_back(std::move(version));
+      versions.push_back({true, std::move(version)});
     }
     return versions;
   });

@@ -15,6 +15,8 @@ constexpr double kMaximumDemand = 1e6;
 constexpr size_t kRequestSignal = 0;
 constexpr size_t kCommitSignal = 1;
 
+double add_up_classes(const BulkClassValues& values) { return std::accumulate(values.begin(), values.end(), 0.0); }
+
 }  // namespace
 
 BulkClassValues compute_duty_cycles(const BulkClassValues& demands, double thread_count) {
@@ -22,7 +24,7 @@ BulkClassValues compute_duty_cycles(const BulkClassValues& demands, double threa
   std::array<size_t, kBulkClassCount> order{};
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t index) { return demands[index] / kClassWeights[index]; });
-  double remaining_weight = std::accumulate(kClassWeights.begin(), kClassWeights.end(), 0.0);
+  double remaining_weight = add_up_classes(kClassWeights);
   BulkClassValues duty_cycles{};
   for (const size_t index : order) {
     const double granted = std::min(demands[index], thread_count * kClassWeights[index] / remaining_weight);
@@ -43,15 +45,18 @@ BulkGovernor::BulkGovernor(const ClusterConfig& cluster, const Settings& setting
   }
 }
 
-BulkClassValues BulkGovernor::Machine::add_up_demands() const {
+BulkClassValues BulkGovernor::Machine::add_up_demands(BulkClassValues NodeDemand::* member) const {
   BulkClassValues demands{};
-  for (const auto& [name, node] : nodes) std::ranges::transform(demands, node.demands, demands.begin(), std::plus());
+  for (const auto& [name, node] : nodes) std::ranges::transform(demands, node.*member, demands.begin(), std::plus());
   return demands;
 }
 
+double BulkGovernor::get_thread_count(const Machine& machine) const {
+  return machine.serves_transactions ? budget_.get_thread_count() : INFINITY;
+}
+
 BulkClassValues BulkGovernor::get_duty_cycles(const Machine& machine) const {
-  return compute_duty_cycles(machine.add_up_demands(),
-                             machine.serves_transactions ? budget_.get_thread_count() : INFINITY);
+  return compute_duty_cycles(machine.add_up_demands(), get_thread_count(machine));
 }
 
 void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now) {
@@ -59,8 +64,10 @@ void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now)
   for (auto& [host, machine] : machines_) {
     std::erase_if(machine.nodes, [&](const auto& node) { return now - node.second.report_time > kReportLifetime; });
     if (!machine.serves_transactions) continue;
-    const BulkClassValues demands = machine.add_up_demands();
-    greatest_demand = std::max(greatest_demand, std::accumulate(demands.begin(), demands.end(), 0.0));
+    // A whole disk counts as much as all cores.
+    greatest_demand =
+        std::max({greatest_demand, add_up_classes(machine.add_up_demands()),
+                  add_up_classes(machine.add_up_demands(&NodeDemand::disk_demands)) * machine.core_count});
   }
   budget_.run_tick({latencies.requests, latencies.commits}, greatest_demand);
   for (QueueDelay& delay : queue_delays_) {
@@ -73,20 +80,26 @@ Result<ReportBulkUsage::Response> BulkGovernor::accept_report(const ReportBulkUs
   if (machine == machine_of_node_.end()) {
     return make_error(ErrorCode::kUndefinedObject, "the primary's cluster file has no node \"{}\"", report.node);
   }
-  const auto is_valid = [](const BulkUsage& usage) { return usage.demand >= 0 && usage.demand <= kMaximumDemand; };
+  const auto is_valid = [](const BulkUsage& usage) {
+    return std::ranges::all_of(std::array{usage.demand, usage.disk_demand},
+                               [](double demand) { return demand >= 0 && demand <= kMaximumDemand; });
+  };
   if (report.classes.size() != kBulkClassCount || !std::ranges::all_of(report.classes, is_valid)) {
     return make_error(ErrorCode::kProtocolViolation, "the report of {} does not have {} demands between 0 and {}",
                       report.node, kBulkClassCount, kMaximumDemand);
   }
   NodeDemand& node = machine->second->nodes[report.node];
   node.report_time = now;
+  machine->second->core_count = std::max<uint32_t>(report.core_count, 1);
   for (size_t i = 0; i < kBulkClassCount; ++i) {
     node.demands[i] = report.classes[i].demand;
+    node.disk_demands[i] = report.classes[i].disk_demand;
     queue_delays_[i].job_count += report.classes[i].started_job_count;
     queue_delays_[i].microseconds += report.classes[i].queue_delay_microseconds;
   }
   const BulkClassValues duty_cycles = get_duty_cycles(*machine->second);
-  return std::vector(duty_cycles.begin(), duty_cycles.end());
+  return BulkLimits{{duty_cycles.begin(), duty_cycles.end()},
+                    get_thread_count(*machine->second) / machine->second->core_count};
 }
 
 void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
@@ -97,11 +110,14 @@ void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
   metrics["commit_latency_target_us"] = budget_.get_latency_target(kCommitSignal) / 1us;
   BulkClassValues total_demands{};
   BulkClassValues total_budgets{};
+  BulkClassValues total_disk_demands{};
   for (const auto& [host, machine] : machines_) {
     const BulkClassValues demands = machine.add_up_demands();
+    const BulkClassValues disk_demands = machine.add_up_demands(&NodeDemand::disk_demands);
     const BulkClassValues duty_cycles = get_duty_cycles(machine);
     for (size_t i = 0; i < kBulkClassCount; ++i) {
       total_demands[i] += demands[i];
+      total_disk_demands[i] += disk_demands[i];
       total_budgets[i] += demands[i] * duty_cycles[i];
     }
   }
@@ -110,6 +126,7 @@ void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
     const QueueDelay& delay = queue_delays_[i];
     metrics[fmt::format("bulk_{}_demand_millithreads", name)] = std::llround(1000 * total_demands[i]);
     metrics[fmt::format("bulk_{}_budget_millithreads", name)] = std::llround(1000 * total_budgets[i]);
+    metrics[fmt::format("bulk_{}_disk_demand_millithreads", name)] = std::llround(1000 * total_disk_demands[i]);
     metrics[fmt::format("bulk_{}_queue_delay_us", name)] =
         std::llround(delay.microseconds / std::max(delay.job_count, 1.0));
   }

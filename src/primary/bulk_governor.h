@@ -27,14 +27,16 @@ class BulkGovernor {
  private:
   struct NodeDemand {
     BulkClassValues demands{};
+    BulkClassValues disk_demands{};
     TimePoint report_time;
   };
 
   struct Machine {
     bool serves_transactions = false;  // bulk work on other machines is not limited
+    uint32_t core_count = 1;
     std::map<NodeName, NodeDemand> nodes;
 
-    BulkClassValues add_up_demands() const;
+    BulkClassValues add_up_demands(BulkClassValues NodeDemand::* member = &NodeDemand::demands) const;
   };
 
   // Totals of one class in which older reports weigh less.
@@ -43,6 +45,7 @@ class BulkGovernor {
     double microseconds = 0;
   };
 
+  double get_thread_count(const Machine& machine) const;
   BulkClassValues get_duty_cycles(const Machine& machine) const;
 
   BulkBudget budget_;

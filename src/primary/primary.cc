@@ -41,7 +41,7 @@ class Primary final : public PrimaryNode {
   Task<> become_primary() {
     std::vector<EventLoop*> sql_loops;
     for (uint64_t i = 0; i < std::max<uint64_t>(config_.settings.thread_count, 1); ++i) {
-      sql_loops.push_back(&get_environment().create_event_loop(fmt::format("sql-{}", i), Priority::kForeground));
+      sql_loops.push_back(&get_environment().create_event_loop(fmt::format("sql-{}", i), Priority::kInteractive));
       statement_caches_.try_emplace(sql_loops.back());
     }
     get_environment().dedicate_cores(sql_loops);

@@ -1,1 +1,1 @@
-sidedb_add_library(runtime sidedb_common absl::random_random mimalloc)
+sidedb_add_library(runtime sidedb_common absl::random_random mimalloc rt)

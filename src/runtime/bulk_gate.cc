@@ -16,7 +16,8 @@ constexpr Duration kReportTimeout = 500ms;
 constexpr Duration kDutyCycleLifetime = 2s;
 
 bool has_demand(const std::vector<BulkUsage>& usage) {
-  return std::ranges::any_of(usage, [](const BulkUsage& class_usage) { return class_usage.demand > 0; });
+  return std::ranges::any_of(
+      usage, [](const BulkUsage& class_usage) { return class_usage.demand + class_usage.disk_demand > 0; });
 }
 
 }  // namespace
@@ -47,22 +48,23 @@ void BulkGate::GatedPool::post(Callback callback) {
 
 Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node) {
   FailoverChannel primary(cluster.list_primary_candidates());
+  const uint32_t core_count = environment_.count_machine_cores();
   TimePoint report_time = get_monotonic_time();
   TimePoint answer_time = report_time;
   for (Duration interval = kIdleReportInterval;;) {
     const bool is_surge = co_await surge_notifier_.wait_for(interval);
     const TimePoint previous_time = std::exchange(report_time, get_monotonic_time());
-    const ReportBulkUsage report{node, take_usage(report_time - previous_time, is_surge)};
+    const ReportBulkUsage report{node, take_usage(report_time - previous_time, is_surge), core_count};
     // A total timeout of zero makes one attempt; the next report goes to the next candidate.
-    const Result<std::vector<double>> duty_cycles = co_await primary.call(report, kReportTimeout, 0s);
-    const bool is_answered = duty_cycles && duty_cycles->size() == kBulkClassCount;
+    const Result<BulkLimits> limits = co_await primary.call(report, kReportTimeout, 0s);
+    const bool is_answered = limits && limits->duty_cycles.size() == kBulkClassCount;
     if (is_answered) answer_time = get_monotonic_time();
     // An idle gate does not report, so it must not keep a duty cycle of zero.
     const bool is_idle = !has_demand(report.classes);
     if (is_idle || get_monotonic_time() - answer_time > kDutyCycleLifetime) {
-      apply_duty_cycles(std::vector<double>(kBulkClassCount, 1), report.classes);
+      apply_limits({std::vector<double>(kBulkClassCount, 1)}, report.classes);
     } else if (is_answered) {
-      apply_duty_cycles(*duty_cycles, report.classes);
+      apply_limits(*limits, report.classes);
     }
     interval = is_idle ? kIdleReportInterval : kReportInterval;
     if (is_surge) interval = kSurgeReportInterval;
@@ -70,24 +72,28 @@ Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node) {
 }
 
 std::vector<BulkUsage> BulkGate::take_usage(Duration interval, bool is_surge) {
+  const double interval_nanoseconds = std::max<Duration>(interval, 1ms).count();
   std::vector<BulkUsage> usage;
   for (BulkClassState& state : classes_) {
-    const double running_nanoseconds = state.running_nanoseconds.exchange(0);
     const double mean_demand =
-        (running_nanoseconds + state.paused_nanoseconds.exchange(0)) / std::max<Duration>(interval, 1ms).count();
+        (state.running_nanoseconds.exchange(0) + state.paused_nanoseconds.exchange(0)) / interval_nanoseconds;
     // A thread that has not reached pace_bulk_thread() in the interval has not added its time yet.
     const bool counts_threads = is_surge || mean_demand == 0;
     usage.push_back({std::max<double>(mean_demand, counts_threads ? state.active_thread_count.load() : 0),
-                     state.started_job_count.exchange(0), state.queue_delay_nanoseconds.exchange(0) / 1000});
+                     state.disk_nanoseconds.exchange(0) / interval_nanoseconds, state.started_job_count.exchange(0),
+                     state.queue_delay_nanoseconds.exchange(0) / 1000});
   }
   return usage;
 }
 
-void BulkGate::apply_duty_cycles(const std::vector<double>& duty_cycles, const std::vector<BulkUsage>& usage) {
+void BulkGate::apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage) {
+  const std::vector<double>& duty_cycles = limits.duty_cycles;
   for (size_t i = 0; i < kBulkClassCount; ++i) {
     const double duty_cycle = duty_cycles[i] > 0 ? std::clamp(duty_cycles[i], kMinimumDutyCycle, 1.0) : 0;
     classes_[i].duty_cycle = duty_cycle;
-    classes_[i].expected_nanoseconds = static_cast<int64_t>(usage[i].demand * duty_cycle * kReportInterval.count());
+    classes_[i].disk_share = limits.disk_share > 0 ? limits.disk_share : 0;
+    classes_[i].expected_nanoseconds =
+        static_cast<int64_t>((usage[i].demand * duty_cycle + usage[i].disk_demand) * kReportInterval.count());
   }
 }
 

@@ -1,5 +1,6 @@
 // The gate that all bulk work of a node goes through. Each class of work has its own threads, which alternate between
-// running and pausing, in the duty cycle that the primary assigns to the class. See docs/isolation.md.
+// running and pausing, in the duty cycle that the primary assigns to the class. Their disk requests get the
+// share of the disk's time that it assigns to the machine. See docs/isolation.md.
 #pragma once
 
 #include <deque>
@@ -40,7 +41,7 @@ class BulkGate {
   Task<> report_usage(const ClusterConfig& cluster, NodeName node);
   // is_surge: the demand has just risen, so its mean over interval understates it.
   std::vector<BulkUsage> take_usage(Duration interval, bool is_surge);
-  void apply_duty_cycles(const std::vector<double>& duty_cycles, const std::vector<BulkUsage>& usage);
+  void apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage);
 
   Environment& environment_;
   const bool is_enabled_;

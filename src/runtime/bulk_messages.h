@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <string_view>
 #include <vector>
@@ -22,18 +23,25 @@ constexpr double kMinimumDutyCycle = 1.0 / 32;
 
 // One class on one node, since its previous report.
 struct BulkUsage {
-  double demand = 0;  // the mean number of threads that ran a job or were paused in one
+  double demand = 0;       // the mean number of threads that ran a job or were paused in one
+  double disk_demand = 0;  // the mean number of threads that made a disk request or waited for its turn
   uint64_t started_job_count = 0;
   uint64_t queue_delay_microseconds = 0;  // the sum of the started jobs' waits for a thread
+};
+
+struct BulkLimits {
+  std::vector<double> duty_cycles;  // of each class
+  double disk_share = INFINITY;     // of all classes on the machine; see DiskSchedule::reserve_interval()
 };
 
 // Sent to the primary's RPC address while a node has bulk work.
 struct ReportBulkUsage {
   static constexpr std::string_view kMethod = "primary.report_bulk_usage";
-  using Response = std::vector<double>;  // the duty cycle of each class
+  using Response = BulkLimits;
 
   NodeName node;
   std::vector<BulkUsage> classes;
+  uint32_t core_count = 1;  // of the node's machine
 };
 
 }  // namespace sidedb

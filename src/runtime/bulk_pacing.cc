@@ -1,7 +1,8 @@
 #include "runtime/bulk_pacing.h"
 
 #include <algorithm>
-#include <cmath>
+
+#include "runtime/disk_schedule.h"
 
 namespace sidedb {
 namespace {
@@ -22,16 +23,26 @@ struct PacedJob {
 // Set only during a job, which the simulator runs in one step.
 thread_local PacedJob* current_job = nullptr;
 
+void add_used_time(BulkClassState& state, std::atomic<int64_t>& total, int64_t nanoseconds) {
+  const int64_t previous_total = state.running_nanoseconds + state.disk_nanoseconds;
+  total += nanoseconds;
+  const int64_t surge_total = kMinimumSurge.count() + 2 * state.expected_nanoseconds;
+  // With nothing expected the gate's loop may be idle, so it is also woken once the total has passed the threshold.
+  const bool was_reported = previous_total >= surge_total && state.expected_nanoseconds > 0;
+  if (previous_total + nanoseconds >= surge_total && !was_reported) state.report_surge();
+}
+
+void add_disk_time(TimePoint start_time) {
+  BulkClassState& state = current_job->state;
+  add_used_time(state, state.disk_nanoseconds, Duration(get_monotonic_time() - start_time).count());
+}
+
 void add_running_time(PacedJob& job) {
   BulkClassState& state = job.state;
   const TimePoint start_time = std::exchange(job.slice_start_time, get_monotonic_time());
   const int64_t nanoseconds = Duration(job.slice_start_time - start_time).count();
   state.unpaced_nanoseconds += std::min(nanoseconds, kMaximumSlice.count());
-  const int64_t previous_total = state.running_nanoseconds.fetch_add(nanoseconds);
-  const int64_t surge_total = kMinimumSurge.count() + 2 * state.expected_nanoseconds;
-  // With nothing expected the gate's loop may be idle, so it is also woken once the total has passed the threshold.
-  const bool was_reported = previous_total >= surge_total && state.expected_nanoseconds > 0;
-  if (previous_total + nanoseconds >= surge_total && !was_reported) state.report_surge();
+  add_used_time(state, state.running_nanoseconds, nanoseconds);
 }
 
 void pause_after_running(PacedJob& job, double running_nanoseconds) {
@@ -67,6 +78,30 @@ BulkThreadWait::~BulkThreadWait() {
   if (current_job == nullptr) return;
   ++current_job->state.active_thread_count;
   current_job->slice_start_time = get_monotonic_time();
+}
+
+bool is_paced_thread() { return current_job != nullptr; }
+
+BulkDiskRequest::BulkDiskRequest(DiskSchedule& schedule, size_t size_bytes)
+    : schedule_(schedule), size_bytes_(size_bytes) {
+  for (bool is_reserved = false; !is_reserved;) {
+    const double share = current_job->state.disk_share;
+    const TimePoint now = get_monotonic_time();
+    if (share == INFINITY) break;
+    is_reserved = share > 0;
+    get_environment().sleep_thread(
+        is_reserved ? schedule.reserve_interval(schedule.estimate_duration(size_bytes), share, now) - now
+                    : kMaximumSleep);
+    add_disk_time(now);
+  }
+  start_time_ = get_monotonic_time();
+}
+
+BulkDiskRequest::~BulkDiskRequest() {
+  const int request_error = errno;
+  schedule_.record_duration(size_bytes_, get_monotonic_time() - start_time_);
+  add_disk_time(start_time_);
+  errno = request_error;
 }
 
 void run_paced_job(BulkClassState& state, TimePoint post_time, Callback job) {

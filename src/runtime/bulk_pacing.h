@@ -3,10 +3,13 @@
 #pragma once
 
 #include <atomic>
+#include <cmath>
 
 #include "runtime/environment.h"
 
 namespace sidedb {
+
+class DiskSchedule;
 
 // Accounts for the calling thread's time since its previous call, and sleeps as long as the duty cycle requires. File
 // reads and writes call it; a long computation calls it about every millisecond. A thread that waits for a lock
@@ -23,10 +26,28 @@ class BulkThreadWait {
   ~BulkThreadWait();
 };
 
+// True during a job of a gated pool.
+bool is_paced_thread();
+
+// One request of a paced thread to a disk. The constructor waits for its turn, and the destructor records its duration.
+// Neither counts as running time.
+class BulkDiskRequest {
+ public:
+  BulkDiskRequest(DiskSchedule& schedule, size_t size_bytes);
+  ~BulkDiskRequest();
+
+ private:
+  BulkThreadWait wait_;
+  DiskSchedule& schedule_;
+  size_t size_bytes_;
+  TimePoint start_time_;
+};
+
 // Shared by the threads of one class and the gate's loop, which resets the totals at each report.
 struct BulkClassState {
   std::atomic<double> duty_cycle = 1;
-  // The running time that the last report announced for the next interval. Far more than that is a surge.
+  std::atomic<double> disk_share = INFINITY;  // see DiskSchedule::reserve_interval(); zero suspends disk requests
+  // The running and disk time that the last report announced for the next interval. Far more than that is a surge.
   std::atomic<int64_t> expected_nanoseconds = 0;
   absl::AnyInvocable<void() const> report_surge;
 
@@ -34,6 +55,7 @@ struct BulkClassState {
   std::atomic<int64_t> unpaced_nanoseconds = 0;  // running time that no pause has followed yet
   std::atomic<int64_t> running_nanoseconds = 0;
   std::atomic<int64_t> paused_nanoseconds = 0;
+  std::atomic<int64_t> disk_nanoseconds = 0;  // in disk requests, or waiting for their turn
   std::atomic<uint64_t> started_job_count = 0;
   std::atomic<uint64_t> queue_delay_nanoseconds = 0;
 };

@@ -24,9 +24,14 @@ using TimePoint = std::chrono::steady_clock::time_point;
 using Callback = absl::AnyInvocable<void()>;
 using namespace std::chrono_literals;
 
-// kBulk threads run only on otherwise idle CPUs, so they must not hold a lock that a foreground thread waits for
-// during more than a few instructions.
-enum class Priority : uint8_t { kForeground, kBulk };
+enum class Priority : uint8_t {
+  // Transactions wait for these threads, which run briefly. They preempt the others when they wake.
+  kInteractive,
+  kForeground,
+  // These run only on otherwise idle CPUs, so they must not hold a lock that another thread waits for during more than
+  // a few instructions.
+  kBulk
+};
 
 // A thread or pool of threads. Owned by its Environment.
 class Executor {
@@ -83,6 +88,9 @@ class Environment {
   // If the node has about one core for each of loops, pins each to its own and gives the spare ones to the other
   // threads.
   virtual void dedicate_cores(std::span<EventLoop* const> /*loops*/) {}
+
+  // All that are online, whichever of them the node may use.
+  virtual uint32_t count_machine_cores() { return 1; }
 
   // Includes time during which the process was stopped. Not comparable between nodes.
   virtual TimePoint get_monotonic_time() = 0;

@@ -17,18 +17,18 @@
 #include "runtime/memory_pressure.h"
 #include "runtime/node.h"
 #include "runtime/socket_network.h"
+#include "runtime/thread_priority.h"
 
 namespace sidedb {
 namespace {
 
-// Starts a thread that runs body as executor. SCHED_IDLE also gives the thread the idle I/O class.
+// Starts a thread that runs body as executor.
 std::jthread start_thread(Executor& executor, std::string_view name, Priority priority, Callback body) {
   constexpr size_t kMaximumThreadNameLength = 15;
   return std::jthread([&executor, thread_name = std::string(name.substr(0, kMaximumThreadNameLength)), priority,
                        body = std::move(body)]() mutable {
     pthread_setname_np(pthread_self(), thread_name.c_str());
-    const sched_param parameters{};
-    if (priority == Priority::kBulk) pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters);
+    set_thread_priority(priority);
     Executor::current = &executor;
     body();
   });
@@ -125,6 +125,8 @@ class LinuxEnvironment final : public SystemEnvironment {
     }
     Executor::current = caller;
   }
+
+  uint32_t count_machine_cores() override { return sysconf(_SC_NPROCESSORS_ONLN); }
 
   TimePoint get_monotonic_time() override { return std::chrono::steady_clock::now(); }
   std::chrono::system_clock::time_point get_wall_time() override { return std::chrono::system_clock::now(); }

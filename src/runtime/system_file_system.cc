@@ -1,4 +1,5 @@
 // POSIX files.
+#include <absl/functional/function_ref.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -7,7 +8,9 @@
 #include <filesystem>
 
 #include "runtime/bulk_pacing.h"
+#include "runtime/disk_schedule.h"
 #include "runtime/epoll_event_loop.h"
+#include "runtime/file_release.h"
 #include "runtime/file_system.h"
 #include "runtime/system_environment.h"
 
@@ -34,11 +37,11 @@ class SystemFile final : public File {
   ~SystemFile() override { close(descriptor_); }
 
   Result<size_t> read(uint64_t offset, std::span<char> buffer) override {
-    pace_bulk_thread();
     size_t total = 0;
     while (total < buffer.size()) {
-      const ssize_t size =
-          TEMP_FAILURE_RETRY(pread(descriptor_, &buffer[total], buffer.size() - total, offset + total));
+      const ssize_t size = transfer_bytes(buffer.size() - total, [&](size_t request_bytes) {
+        return TEMP_FAILURE_RETRY(pread(descriptor_, &buffer[total], request_bytes, offset + total));
+      });
       SIDEDB_TRY(check_system_call(size, "read", path_));
       total += size;
       // A direct read cannot continue at the unaligned end of a file.
@@ -55,9 +58,10 @@ class SystemFile final : public File {
   }
 
   Status write(uint64_t offset, std::string_view bytes) override {
-    pace_bulk_thread();
     while (!bytes.empty()) {
-      const ssize_t size = TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(), offset));
+      const ssize_t size = transfer_bytes(bytes.size(), [&](size_t request_bytes) {
+        return TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), request_bytes, offset));
+      });
       SIDEDB_TRY(check_system_call(size, "write", path_));
       bytes.remove_prefix(size);
       offset += size;
@@ -76,6 +80,26 @@ class SystemFile final : public File {
   }
 
  private:
+  // Calls transfer once, for up to size bytes. On a bulk thread, a direct request first waits for its turn. A buffered
+  // one usually takes only CPU time.
+  ssize_t transfer_bytes(size_t size, absl::FunctionRef<ssize_t(size_t)> transfer) {
+    pace_bulk_thread();
+    if (caching_ == Caching::kBuffered || !is_paced_thread()) return transfer(size);
+    size = std::min(size, DiskSchedule::kMaximumRequestBytes);
+    const BulkDiskRequest request(get_disk_schedule(), size);
+    return transfer(size);
+  }
+
+  DiskSchedule& get_disk_schedule() {
+    if (schedule_ == nullptr) {
+      struct stat attributes{};
+      fstat(descriptor_, &attributes);
+      schedule_ = &DiskSchedule::get_schedule(attributes.st_dev);
+    }
+    return *schedule_;
+  }
+
+  std::atomic<DiskSchedule*> schedule_ = nullptr;
   int descriptor_;
   std::string path_;
   Caching caching_;
@@ -119,8 +143,10 @@ class SystemFileSystem final : public FileSystem {
   }
 
   Status remove_path(const std::string& path) override {
+    FileDescriptor file(open(path.c_str(), O_CLOEXEC | O_WRONLY | O_NOFOLLOW | O_NONBLOCK));
     std::error_code error;
     std::filesystem::remove_all(path, error);
+    if (file.is_open()) release_file_gradually(std::move(file));
     return check_file_operation(error, "remove", path);
   }
 

@@ -5,21 +5,38 @@
 namespace sidedb {
 namespace {
 
-// A page server answers bulk probes on one thread, one key at a time, which paces them.
-constexpr size_t kKeysPerRound = 4096;
-constexpr size_t kKeysPerRequest = 512;
+constexpr size_t kKeysPerFilterRound = 32'768;
+constexpr size_t kKeysPerRowRound = 256;
+constexpr size_t kKeysPerRequest = 4096;
+// Each row costs a disk read, as its miss would. So rows get only a small part of the time and memory.
+constexpr int kRowTimeoutDivisor = 10;
+constexpr size_t kMaximumRowsPerFrequency = 4096;
 constexpr size_t kConcurrentMisses = 32;
 constexpr size_t kShardsPerYield = 16;
 // The minimum access frequency of each pass over the cache.
-constexpr std::array<uint8_t, 4> kPassFrequencies = {CacheEntry::kMaximumFrequency / 2, 3, 1, 0};
+constexpr std::array<uint8_t, 2> kPassFrequencies = {1, 0};
 
 }  // namespace
 
-Task<> CacheProber::probe_cached_keys(TimePoint deadline) {
+Task<> CacheProber::probe_cached_keys(Duration timeout) {
+  const Duration row_timeout = timeout / kRowTimeoutDivisor;
+  co_await probe_key_filters(get_monotonic_time() + timeout - row_timeout);
+  const TimePoint deadline = get_monotonic_time() + row_timeout;
+  for (std::vector<CachedKey>& keys : loaded_keys_ | std::views::reverse) {
+    while (!keys.empty()) {
+      std::vector<CachedKey> round(keys.end() - std::min(keys.size(), kKeysPerRowRound), keys.end());
+      keys.resize(keys.size() - round.size());
+      if (!co_await probe_in_bulk(std::move(round), /*reads_pages=*/true, deadline)) co_return;
+    }
+  }
+}
+
+Task<> CacheProber::probe_key_filters(TimePoint deadline) {
+  uint8_t maximum_frequency = CacheEntry::kMaximumFrequency;
   const size_t shard_count = shared_.cache.get_shard_count();
   for (const uint8_t minimum_frequency : kPassFrequencies) {
     const auto needs_probe = [&](MapState& table, CacheEntry& entry) {
-      return entry.frequency >= minimum_frequency && entry.revalidate(table) &&
+      return entry.frequency >= minimum_frequency && entry.frequency <= maximum_frequency && entry.revalidate(table) &&
              !RowFetcher::check_load_locally(publish_.get_load(), entry);
     };
     std::vector<CachedKey> keys;
@@ -27,9 +44,10 @@ Task<> CacheProber::probe_cached_keys(TimePoint deadline) {
       if (get_monotonic_time() >= deadline) co_return;
       collect_keys(shard_index, needs_probe, keys);
       if (shard_index % kShardsPerYield == 0) co_await yield_to_loop();
-      if (keys.size() < kKeysPerRound && shard_index + 1 < shard_count) continue;
-      if (!co_await probe_in_bulk(std::exchange(keys, {}), deadline)) co_return;
+      if (keys.size() < kKeysPerFilterRound && shard_index + 1 < shard_count) continue;
+      if (!co_await probe_in_bulk(std::exchange(keys, {}), /*reads_pages=*/false, deadline)) co_return;
     }
+    maximum_frequency = minimum_frequency - 1;
   }
 }
 
@@ -64,8 +82,8 @@ void CacheProber::collect_keys(size_t shard_index, absl::FunctionRef<bool(MapSta
   });
 }
 
-Task<bool> CacheProber::probe_in_bulk(std::vector<CachedKey> keys, TimePoint deadline) {
-  const std::vector<ProbeLoad> requests = build_requests(std::move(keys));
+Task<bool> CacheProber::probe_in_bulk(std::vector<CachedKey> keys, bool reads_pages, TimePoint deadline) {
+  const std::vector<ProbeLoad> requests = build_requests(std::move(keys), reads_pages);
   std::vector<Future<Result<ProbeLoad::Response>>> responses;
   responses.reserve(requests.size());
   for (const ProbeLoad& request : requests) responses.push_back(start_task(loop_.page_client->probe_load(request)));
@@ -80,10 +98,10 @@ Task<bool> CacheProber::probe_in_bulk(std::vector<CachedKey> keys, TimePoint dea
     store_results(requests[i], **response);
   }
   if (unanswered_keys.empty()) co_return true;
-  co_return co_await probe_in_bulk(std::move(unanswered_keys), deadline);
+  co_return co_await probe_in_bulk(std::move(unanswered_keys), reads_pages, deadline);
 }
 
-std::vector<ProbeLoad> CacheProber::build_requests(std::vector<CachedKey> keys) const {
+std::vector<ProbeLoad> CacheProber::build_requests(std::vector<CachedKey> keys, bool reads_pages) const {
   std::ranges::sort(keys);
   const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
   std::vector<ProbeLoad> requests;
@@ -93,25 +111,30 @@ std::vector<ProbeLoad> CacheProber::build_requests(std::vector<CachedKey> keys) 
     if (shard_map == nullptr) continue;
     const Shard* shard = &shard_map->find_shard_for_key(key);
     if (std::exchange(previous_shard, shard) != shard || requests.back().keys.size() == kKeysPerRequest) {
-      requests.push_back({publish_.get_load().id, publish_.get_load().seal_lsn, map});
+      requests.push_back({publish_.get_load().id, publish_.get_load().seal_lsn, map, {}, reads_pages});
     }
     requests.back().keys.push_back(std::move(key));
   }
   return requests;
 }
 
-void CacheProber::store_results(const ProbeLoad& request, const ProbeLoad::Response& versions) {
+void CacheProber::store_results(const ProbeLoad& request, const ProbeLoad::Response& results) {
   const MapState& table = *find_table(request.map);
   const bool needs_precedence = publish_.get_load().begin.policy == ConflictPolicy::kKeepNewer;
-  const size_t count = std::min(versions.size(), request.keys.size());
-  for (size_t i = 0; i < count; ++i) {
-    std::optional<RowPointer> loaded_row = convert_staged_version(versions[i]);
+  for (size_t i = 0; i < std::min(results.size(), request.keys.size()); ++i) {
+    std::optional<RowPointer> loaded_row = convert_staged_version(results[i].version);
     const RowCache::EntryGuard entry = shared_.cache.access_key(request.map, request.keys[i]);
+    if (!results[i].is_known) {
+      std::vector<CachedKey>& keys = loaded_keys_[entry->frequency];
+      if (!request.reads_pages && keys.size() < kMaximumRowsPerFrequency)
+        keys.emplace_back(request.map, request.keys[i]);
+      continue;
+    }
+    loop_.metrics.publish_probes.add();
     // An absence without a precedence may be inferred, and hide a tombstone that wins against the loaded row.
     if (!entry->revalidate(table) || (loaded_row && needs_precedence && !entry->version.stamp.precedence)) continue;
     entry->set_load_check(request.seal_lsn, std::move(loaded_row));
   }
-  loop_.metrics.publish_probes.add(count);
 }
 
 Task<Status> CacheProber::probe_as_misses(std::vector<CachedKey> keys) {

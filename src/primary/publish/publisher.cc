@@ -76,7 +76,7 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const PublishLoad& request, const
 Task<Result<Lsn>> Publisher::run_phases(const PublishLoad& request, const Catalog& catalog, StagedPublish& publish,
                                         const std::vector<MapStatePointer>& tables, const LockOwnerPointer& owner) {
   CacheProber prober(shared_, loop_, publish, tables, owner);
-  co_await prober.probe_cached_keys(get_deadline(shared_.settings.publish_warmup_ms));
+  co_await prober.probe_cached_keys(shared_.settings.publish_warmup_ms * 1ms);
 
   // DDL reads a table under its exclusive lock, for example to fill an index, and must not miss the loaded rows.
   const TimePoint deadline = get_deadline(shared_.settings.publish_timeout_ms);

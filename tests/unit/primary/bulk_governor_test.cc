@@ -110,12 +110,14 @@ TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNo
     governor.run_tick(latencies, now);
   };
   const auto report_load = [&](const NodeName& node, double demand) {
-    return governor.accept_report({node, {{}, {}, {demand, 1, 500}, {}}}, now);
+    return governor.accept_report({node, {{}, {}, {demand, 0, 1, 500}, {}}, 8}, now);
   };
   run_tick();
-  EXPECT_EQ(report_load("remote", 8)->at(2), 1);
-  EXPECT_EQ(report_load("local", 7)->at(2), 2.0 / 7);
-  EXPECT_EQ(report_load("page", 1)->at(2), 2.0 / 8);
+  EXPECT_EQ(report_load("remote", 8)->duty_cycles.at(2), 1);
+  EXPECT_EQ(report_load("local", 7)->duty_cycles.at(2), 2.0 / 7);
+  EXPECT_EQ(report_load("page", 1)->duty_cycles.at(2), 2.0 / 8);
+  EXPECT_EQ(report_load("page", 1)->disk_share, 2.0 / 8);
+  EXPECT_EQ(report_load("remote", 8)->disk_share, INFINITY);
   MetricValues metrics;
   governor.add_to_metrics(metrics);
   EXPECT_EQ(metrics["bulk_load_demand_millithreads"], 16'000);
@@ -124,10 +126,24 @@ TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNo
 
   now += 2s;
   run_tick();
-  EXPECT_EQ(report_load("page", 1)->at(2), 1);
+  EXPECT_EQ(report_load("page", 1)->duty_cycles.at(2), 1);
   EXPECT_TRUE(report_load("unknown", 1).has_error(ErrorCode::kUndefinedObject));
   EXPECT_TRUE(report_load("page", NAN).has_error(ErrorCode::kProtocolViolation));
   EXPECT_TRUE(governor.accept_report({"page", {}}, now).has_error(ErrorCode::kProtocolViolation));
+}
+
+TEST(BulkGovernorTest, GrowsTheBudgetForWorkThatOnlyWaitsForTheDisk) {
+  BulkGovernor governor(ClusterConfig{{{"page", Role::kPageServer}}}, Settings());
+  LatencyHistogram histogram;
+  double disk_share = 0;
+  for (int tick = 0; tick < 15; ++tick) {
+    disk_share = governor.accept_report({"page", {{}, {0.1, 4}, {}, {}}, 8}, TimePoint())->disk_share;
+    histogram.record_latency(1ms);
+    ForegroundLatencies latencies;
+    histogram.add_to_counts(latencies.requests);
+    governor.run_tick(latencies, TimePoint());
+  }
+  EXPECT_GE(disk_share, 4);
 }
 
 }  // namespace

@@ -41,7 +41,9 @@ class FakeCluster::Client final : public PageClient {
     SIDEDB_CHECK(std::ranges::is_sorted(probe.keys));
     ProbeLoad::Response versions;
     for (const std::string& key : probe.keys) {
-      SIDEDB_CO_ASSIGN(versions.emplace_back(), read_staged_row(probe.load, probe.map, key));
+      SIDEDB_CO_ASSIGN(std::optional<RowVersion> version, read_staged_row(probe.load, probe.map, key));
+      const bool passes_key_filter = version || draw_below(8) == 0;
+      versions.push_back(probe.reads_pages ? ProbeResult{true, std::move(version)} : ProbeResult{!passes_key_filter});
       if (draw_below(16) == 0) break;
     }
     co_await delay_response();

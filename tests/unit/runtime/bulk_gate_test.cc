@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "runtime/disk_schedule.h"
 #include "runtime/rpc.h"
 #include "runtime/system_environment.h"
 
@@ -16,11 +17,11 @@ constexpr size_t kScanIndex = static_cast<size_t>(BulkClass::kScan);
 class BulkGateTest : public testing::Test {
  protected:
   BulkGateTest() {
-    primary_.add_handler<ReportBulkUsage>([this](ReportBulkUsage report) -> Task<Result<std::vector<double>>> {
+    primary_.add_handler<ReportBulkUsage>([this](ReportBulkUsage report) -> Task<Result<BulkLimits>> {
       const bool has_demand = report.classes.at(kScanIndex).demand > 0;
       ++(has_demand ? scan_report_count_ : idle_report_count_);
       if (is_standby_) co_return Error{ErrorCode::kNotPrimary, "standby"};
-      co_return std::vector<double>{1, 1, 1, has_demand ? kMinimumDutyCycle : 0};
+      co_return BulkLimits{{1, 1, 1, has_demand ? kMinimumDutyCycle : 0}, has_demand ? 0.5 : 0};
     });
     run_synchronously(loop_, [&]() -> Task<> {
       NodeConfig& primary = cluster_.nodes.emplace_back();
@@ -103,6 +104,48 @@ TEST_F(BulkGateTest, PausesInProportionToTheRunningTimeWithoutWaits) {
   EXPECT_GE(running_time, 10ms);
   EXPECT_GE(paused_time + 1us, 3 * 10ms);
   EXPECT_LE(running_time + paused_time, elapsed - 50ms);
+}
+
+TEST_F(BulkGateTest, DiskRequestWaitsForItsTurnAndCountsAsDiskTime) {
+  BulkClassState state{.disk_share = 0.5, .report_surge = [] {}};
+  std::atomic<int64_t> next_free_nanoseconds = 0;
+  DiskSchedule schedule(next_free_nanoseconds);
+  run_synchronously(loop_, [&]() -> Task<> {
+    const TimePoint free_time = get_monotonic_time() + 50ms;
+    next_free_nanoseconds = free_time.time_since_epoch().count();
+    run_paced_job(state, free_time, [&] {
+      const BulkDiskRequest request(schedule, 4096);
+      EXPECT_GE(get_monotonic_time(), free_time);
+      std::this_thread::sleep_for(10ms);
+    });
+    EXPECT_GT(next_free_nanoseconds, free_time.time_since_epoch().count());
+    co_return;
+  });
+  EXPECT_GE(Duration(state.disk_nanoseconds), 10ms);
+}
+
+TEST(DiskScheduleTest, SpacesTheRequestsOfAllProcessesByDurationOverShare) {
+  std::atomic<int64_t> next_free_nanoseconds = 0;
+  DiskSchedule first(next_free_nanoseconds);
+  DiskSchedule second(next_free_nanoseconds);
+  const TimePoint now(1h);
+  EXPECT_EQ(first.reserve_interval(1ms, 0.25, now), now);
+  EXPECT_EQ(second.reserve_interval(1ms, 2, now), now + 4ms);
+  EXPECT_EQ(first.reserve_interval(1ms, 1e-9, now + 1ms), now + 4500us);
+  EXPECT_EQ(second.reserve_interval(1ms, 1, now), now + 4500us + 16ms);
+  // Unused time is not saved for a burst, and a time from another clock is ignored.
+  EXPECT_EQ(first.reserve_interval(1ms, 1, now + 1min), now + 1min);
+  EXPECT_EQ(first.reserve_interval(1ms, 1, now), now);
+}
+
+TEST(DiskScheduleTest, EstimateFollowsASlowerDisk) {
+  std::atomic<int64_t> next_free_nanoseconds = 0;
+  DiskSchedule schedule(next_free_nanoseconds);
+  for (const Duration duration : {Duration(200us), Duration(2ms)}) {
+    for (int i = 0; i < 50; ++i) schedule.record_duration(DiskSchedule::kMaximumRequestBytes, duration);
+    EXPECT_NEAR(schedule.estimate_duration(DiskSchedule::kMaximumRequestBytes) / (1.0 * duration), 1, 0.01);
+    EXPECT_LT(schedule.estimate_duration(4096), duration / 4);
+  }
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <filesystem>
 #include <thread>
 
 #include "common/bytes.h"
@@ -62,6 +64,32 @@ TEST_F(SystemEnvironmentTest, AsynchronousReadReportsTheEndOfTheFileAndErrors) {
   EXPECT_EQ(*read_at(2 * kBlockSize), 0);
   EXPECT_TRUE(read_at(uint64_t{1} << 63).has_error(ErrorCode::kIoError));
   EXPECT_EQ(*read_at(0), 2 * kBlockSize);
+}
+
+TEST_F(SystemEnvironmentTest, RemovedFileStaysWholeWhileItIsOpenAndIsThenReleased) {
+  const auto count_removed_files = [] {
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+      std::error_code error;
+      return std::filesystem::read_symlink(entry, error).string().find("removed-blocks") != std::string::npos;
+    });
+  };
+  FileSystem& file_system = get_system_file_system();
+  const std::string contents(size_t{4} << 20, 'x');
+  const auto create_removed_file = [&](int number) {
+    const std::string path = fmt::format("{}removed-blocks-{}-{}", testing::TempDir(), getpid(), number);
+    EXPECT_TRUE(replace_file(file_system, path, contents));
+    std::unique_ptr<File> file = *file_system.open_file(path, OpenMode::kRead, Caching::kBuffered);
+    EXPECT_TRUE(file_system.remove_path(path));
+    EXPECT_FALSE(std::filesystem::exists(path));
+    return file;
+  };
+  std::unique_ptr<File> open_file = create_removed_file(1);
+  create_removed_file(2);
+  // The test's timeout reports a file that is never released. Two descriptors of the open file remain.
+  while (count_removed_files() > 2) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(*open_file->get_size(), contents.size());
+  open_file.reset();
+  while (count_removed_files() > 0) std::this_thread::sleep_for(10ms);
 }
 
 struct StreamPair {

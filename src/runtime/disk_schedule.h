@@ -1,0 +1,40 @@
+// Spaces the bulk requests to one disk, over all processes of the machine, so that a transaction's request finds at
+// most about one of them in the disk's queue. Each request reserves the next free interval and sleeps until it begins.
+// Nothing is held meanwhile, so a killed or stopped process delays no other. Internal to this library.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+
+#include "runtime/environment.h"
+
+namespace sidedb {
+
+// Thread-safe.
+class DiskSchedule {
+ public:
+  // Larger requests must be split.
+  static constexpr size_t kMaximumRequestBytes = size_t{256} << 10;
+
+  // next_free_nanoseconds is on the monotonic clock, and shared with the other processes that use the disk.
+  explicit DiskSchedule(std::atomic<int64_t>& next_free_nanoseconds) : next_free_nanoseconds_(next_free_nanoseconds) {}
+
+  // The schedule of this user's processes for a device. It is never destroyed.
+  static DiskSchedule& get_schedule(dev_t device);
+
+  // Reserves an interval of duration / share, and returns its start. share is the fraction of the time in which the
+  // disk may have a bulk request; above 1, requests overlap.
+  TimePoint reserve_interval(Duration duration, double share, TimePoint now);
+
+  // From this process's recent requests, including their time in the disk's queue. So a slower or busier disk gets
+  // fewer bulk requests at the same share.
+  Duration estimate_duration(size_t request_bytes) const;
+  void record_duration(size_t request_bytes, Duration duration);
+
+ private:
+  std::atomic<int64_t>& next_free_nanoseconds_;
+  std::atomic<double> nanoseconds_per_byte_ = 1;
+};
+
+}  // namespace sidedb

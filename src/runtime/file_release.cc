@@ -1,0 +1,102 @@
+#include "runtime/file_release.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/stat.h>
+
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "runtime/disk_schedule.h"
+
+namespace sidedb {
+namespace {
+
+constexpr off_t kStepBytes = off_t{1} << 20;
+constexpr Duration kPollInterval = 100ms;
+// The share of the disk's time. It grows by 1 for each kBacklogBytes that wait, which bounds the unreleased space.
+constexpr double kMinimumShare = 0.25;
+constexpr double kBacklogBytes = 1 << 29;
+
+struct RemovedFile {
+  FileDescriptor descriptor;
+  struct stat attributes;
+};
+
+enum class FileUse : uint8_t { kNone, kOpenElsewhere, kUnknown };
+
+// Linux grants a write lease only on a file that has no other open file description, in any process.
+FileUse find_other_use(const RemovedFile& file) {
+  if (fcntl(file.descriptor.get_number(), F_SETLEASE, F_WRLCK) != 0) {
+    return errno == EAGAIN ? FileUse::kOpenElsewhere : FileUse::kUnknown;
+  }
+  fcntl(file.descriptor.get_number(), F_SETLEASE, F_UNLCK);
+  return FileUse::kNone;
+}
+
+class FileReleaser {
+ public:
+  FileReleaser() {
+    std::thread([this] { release_files(); }).detach();
+  }
+
+  void add_file(RemovedFile file) {
+    const std::scoped_lock lock(mutex_);
+    new_files_.push_back(std::move(file));
+    file_added_.notify_one();
+  }
+
+ private:
+  void release_files() {
+    pthread_setname_np(pthread_self(), "file-release");
+    for (std::list<RemovedFile> open_files;;) {
+      if (!open_files.empty()) std::this_thread::sleep_for(kPollInterval);
+      {
+        std::unique_lock lock(mutex_);
+        file_added_.wait(lock, [&] { return !new_files_.empty() || !open_files.empty(); });
+        open_files.splice(open_files.end(), new_files_);
+      }
+      std::list<RemovedFile> closed_files;
+      off_t backlog_bytes = 0;
+      for (auto file = open_files.begin(); file != open_files.end();) {
+        const auto current = file++;
+        const FileUse use = find_other_use(*current);
+        if (use == FileUse::kUnknown) open_files.erase(current);  // its last reader frees it
+        if (use != FileUse::kNone) continue;
+        backlog_bytes += current->attributes.st_size;
+        closed_files.splice(closed_files.end(), open_files, current);
+      }
+      for (; !closed_files.empty(); closed_files.pop_front()) {
+        truncate_file(closed_files.front(), kMinimumShare + backlog_bytes / kBacklogBytes);
+      }
+    }
+  }
+
+  static void truncate_file(const RemovedFile& file, double share) {
+    DiskSchedule& schedule = DiskSchedule::get_schedule(file.attributes.st_dev);
+    for (off_t size = file.attributes.st_size - kStepBytes; size > 0; size -= kStepBytes) {
+      const TimePoint start_time = std::chrono::steady_clock::now();
+      if (ftruncate(file.descriptor.get_number(), size) != 0) return;  // closing it frees the rest
+      const TimePoint now = std::chrono::steady_clock::now();
+      std::this_thread::sleep_until(schedule.reserve_interval(now - start_time, share, now));
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable file_added_;
+  std::list<RemovedFile> new_files_;
+};
+
+}  // namespace
+
+void release_file_gradually(FileDescriptor file) {
+  struct stat attributes{};
+  // A file with another hard link is still in use.
+  if (fstat(file.get_number(), &attributes) != 0 || attributes.st_nlink > 0 || attributes.st_size <= kStepBytes) return;
+  static auto* const releaser = new FileReleaser();
+  releaser->add_file({std::move(file), attributes});
+}
+
+}  // namespace sidedb

@@ -1,0 +1,41 @@
+#include "runtime/thread_priority.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace sidedb {
+namespace {
+
+// The first version of struct sched_attr in sched_setattr(2). The C library has no declaration.
+struct SchedulingAttributes {
+  uint32_t size = sizeof(SchedulingAttributes);
+  uint32_t policy = SCHED_OTHER;
+  uint64_t flags = 0;
+  int32_t nice = 0;
+  uint32_t priority = 0;
+  uint64_t runtime_nanoseconds = 0;  // since Linux 6.12, the time slice; zero selects the default of about 3 ms
+  uint64_t deadline_nanoseconds = 0;
+  uint64_t period_nanoseconds = 0;
+};
+
+// A thread that wakes preempts one with a longer slice at once. Otherwise it waits until that slice has ended.
+constexpr Duration kInteractiveSlice = 300us;
+
+// See ioprio_set(2).
+constexpr int kIoPriorityOfThread = 1;
+constexpr int kLowestBestEffortIoPriority = 2 << 13 | 7;
+
+}  // namespace
+
+void set_thread_priority(Priority priority) {
+  SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0)};
+  if (priority == Priority::kInteractive) attributes.runtime_nanoseconds = kInteractiveSlice.count();
+  if (priority == Priority::kBulk) attributes.policy = SCHED_IDLE;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  // SCHED_IDLE implies the idle I/O class, whose requests are held back and then reach the disk in a burst.
+  if (priority == Priority::kBulk) syscall(SYS_ioprio_set, kIoPriorityOfThread, 0, kLowestBestEffortIoPriority);
+}
+
+}  // namespace sidedb
