@@ -52,7 +52,7 @@ char* get_arena() {
 }
 
 // mimalloc fills the arena in ascending order, at one position for each class of sizes.
-void prefault_pages() {
+void prefault_pages(size_t initial_page_count) {
   pthread_setname_np(pthread_self(), "prefault");
   // At normal priority, a page that takes milliseconds to clear would delay a thread that wakes on the same core.
   const sched_param parameters{};
@@ -60,9 +60,9 @@ void prefault_pages() {
   std::bitset<kArenaPageCount> is_page_prefaulted;
   for (;;) {
     const uint32_t known_page_count = used_page_count;
-    for (size_t page = 0, end_page = 0; page < kArenaPageCount; ++page) {
+    for (size_t page = 0, end_page = initial_page_count; page < kArenaPageCount; ++page) {
       if (is_page_used[page].load(std::memory_order_relaxed)) {
-        end_page = page + 1 + kPrefaultedPageCount;
+        end_page = std::max(end_page, page + 1 + kPrefaultedPageCount);
       } else if (page < end_page && !is_page_prefaulted[page]) {
         is_page_prefaulted[page] = true;
         // A write access that changes nothing, even if the page has just been allocated.
@@ -115,10 +115,10 @@ void disable_huge_pages() {
   if (get_arena() != nullptr) madvise(get_arena(), kMappedBytes, MADV_NOHUGEPAGE);
 }
 
-void start_heap_prefaulting() {
+void start_heap_prefaulting(size_t initial_bytes) {
   if (get_arena() == nullptr) return;
   mi_option_set(mi_option_purge_delay, kPurgeDelayMilliseconds);
-  std::thread(prefault_pages).detach();
+  std::thread(prefault_pages, initial_bytes / kHugePageBytes).detach();
 }
 
 }  // namespace sidedb

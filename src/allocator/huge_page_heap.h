@@ -13,8 +13,9 @@ void free_heap_block(void* block);
 void release_free_heap_pages();
 
 // The first access to a huge page can stall its thread for milliseconds. After this call, a thread of its own makes
-// that access a few pages ahead of the allocations, and freed pages stay mapped for a minute. Call it at most once.
-void start_heap_prefaulting();
+// that access, for initial_bytes at once and then a few pages ahead of the allocations, and freed pages stay mapped for
+// a minute. Call it at most once.
+void start_heap_prefaulting(size_t initial_bytes);
 
 // For a process that allocates in bursts and frees the memory in between: later first accesses map ordinary pages.
 // With huge pages a refresh took up to twice the CPU time; see journal/shared-symbols.md.

@@ -68,7 +68,9 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   SIDEDB_TRY(lock_data_directory(*config));
   const Settings& settings = config->settings;
   if (settings.core_count > 0) SIDEDB_TRY(restrict_current_thread(settings.first_core, settings.core_count));
-  if (serves_transactions(config->role)) start_heap_prefaulting();
+  // A row cache grows to its limit, and would otherwise fault all the time until then.
+  if (serves_transactions(config->role))
+    start_heap_prefaulting(config->role == Role::kPrimary ? settings.cache_bytes : 0);
   if (config->role == Role::kLoader || config->role == Role::kScanWorker) disable_huge_pages();
   start_heap_trimming(get_heap_limit(*config));
   std::signal(SIGHUP, SIG_IGN);

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kProgressInterval = 50ms;
 constexpr Duration kProgressTimeout = 500ms;
 constexpr Duration kEvictionInterval = 500ms;
-constexpr Duration kDropInterval = 10ms;
+constexpr Duration kDropInterval = 3ms;  // short, because the log writer may share the core
 constexpr Duration kCacheResizeInterval = 200ms;
 constexpr size_t kCommitsPerDrop = 64;
 
