@@ -34,8 +34,10 @@ class PageServerCorruptionTest : public PageServerRecoveryTest {
 
   bool wait_until_verified(const NodeName& server) {
     const GetServerReport request{.shards_to_verify = {get_shard(kTable, 0).id, get_shard(kIndex, 0).id}};
-    return wait_until(
-        [&] { return std::ranges::all_of(call(server, request)->replicas, &ReplicaReport::is_verified); });
+    return wait_until([&] {
+      const Result<ServerReport> report = call(server, request);  // fails while the server restarts
+      return report && std::ranges::all_of(report->replicas, &ReplicaReport::is_verified);
+    });
   }
 
  private:
