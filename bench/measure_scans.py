@@ -36,10 +36,10 @@ SETTINGS += [f"loader.memory_bytes={1 << 30}", f"scan_worker.memory_bytes={2 << 
 SETTINGS += [f"scan_worker.thread_count={QUERY_THREAD_COUNT}"]
 MIX = re.findall(r"^SELECT.*", (WORKLOAD_DIRECTORY / "analyst_queries.sql").read_text(), re.MULTILINE)
 # Its columns exceed the caches.
-WIDE_QUERY = """SELECT count(tracking_id), max(booking_reference), max(shipper_name), max(shipper_address),
-    max(consignee_name), max(consignee_address), max(commodity), max(notes) FROM shipments"""
+WIDE_QUERY = """SELECT count(tracking_id), count(booking_reference), count(shipper_name), count(shipper_address),
+    count(consignee_name), count(consignee_address), count(commodity), count(notes) FROM shipments"""
 WIDE_COLUMNS = [f"c{index}" for index in range(199)]
-# Name: the columns after the key, shipments per row, the values of row i, and the query's select list.
+# Name: the columns, the divisor of its row count (from at most ROWS_PER_LOAD), the values of row i, the select list.
 TABLE_SHAPES = {
     "text_keys": ("k text PRIMARY KEY, v bigint", 10, "'order-' || hash(i), {v}", "count(*), sum(v)"),
     "uuid_keys": ("k uuid PRIMARY KEY, v bigint", 10, "md5(i::text)::uuid, {v}", "count(*), sum(v)"),
@@ -141,6 +141,11 @@ class Benchmark:
         self.expected_rows[sql] = self.peer.run_query(sql)
         return Cost(time.process_time() - cpu_start, time.monotonic() - start)
 
+    def compute_expected_rows(self, sql: str) -> None:
+        self.peer.run_query(f"SET threads = {CORE_COUNT}")
+        self.measure_peer(sql)
+        self.peer.run_query(f"SET threads = {QUERY_THREAD_COUNT}")
+
     def measure_work(self, run_work: Callable[[], object]) -> Cost:
         """Counts the CPU of page servers, scan workers and gateways."""
 
@@ -158,22 +163,29 @@ class Benchmark:
         cost.disk_bytes = count_disk_bytes(list_nodes()) - count_disk_bytes(nodes)
         return cost
 
-    def check_queries(self, connection: psycopg.Connection, queries: list[str]) -> None:
-        for sql in queries:
-            result, expected_rows = connection.execute(sql).pgresult, self.expected_rows[sql]
-            assert result.ntuples == len(expected_rows), f"{sql}: {result.ntuples} rows, expected {len(expected_rows)}"
-            for row, expected_row in enumerate(expected_rows):
-                for column, expected in enumerate(expected_row):
-                    actual = result.get_value(row, column)
-                    actual = None if actual is None else actual.decode()
-                    assert are_values_equal(actual, expected), f"{sql}: row {row} has {actual}, expected {expected}"
+    def check_result(self, sql: str, result: psycopg.pq.abc.PGresult) -> None:
+        expected_rows = self.expected_rows[sql]
+        assert result.ntuples == len(expected_rows), f"{sql}: {result.ntuples} rows, expected {len(expected_rows)}"
+        for row, expected_row in enumerate(expected_rows):
+            for column, expected in enumerate(expected_row):
+                actual = result.get_value(row, column)
+                actual = None if actual is None else actual.decode()
+                assert are_values_equal(actual, expected), f"{sql}: row {row} has {actual}, expected {expected}"
 
     def measure_clients(self, query_lists: list[list[str]]) -> Cost:
+        """Runs each list on a connection of its own, and checks the results afterwards."""
         connections = [self.cluster.connect_scan(prepare_threshold=None) for _ in query_lists]
+        results = []
+
+        def run_queries(connection: psycopg.Connection, queries: list[str]) -> None:
+            results.extend([(sql, connection.execute(sql).pgresult) for sql in queries])
+
         with ThreadPoolExecutor(len(connections)) as pool:
-            cost = self.measure_work(lambda: list(pool.map(self.check_queries, connections, query_lists)))
+            cost = self.measure_work(lambda: list(pool.map(run_queries, connections, query_lists)))
         for connection in connections:
             connection.close()
+        for sql, result in results:
+            self.check_result(sql, result)
         return cost
 
     def measure_query(self, sql: str) -> Cost:
@@ -213,7 +225,7 @@ class Benchmark:
         print(f"{cost.cpu_seconds * 1e9 / row_count:.1f} ns and {cost.disk_bytes / row_count:.2f} disk bytes per row")
 
     def measure_sharing(self) -> None:
-        self.measure_peer(WIDE_QUERY)
+        self.compute_expected_rows(WIDE_QUERY)
         self.empty_caches()
         single = self.measure_query(WIDE_QUERY).disk_bytes
         self.measure_analysts("one run")
@@ -224,12 +236,13 @@ class Benchmark:
     def measure_refresh(self, compacted_nanoseconds: float) -> None:
         self.generate_files([["shipments", self.table_rows, 1, part, CORE_COUNT] for part in range(CORE_COUNT)])
         self.load_files("shipments", key="shipment_id")
+        self.empty_caches()
         costs = []
-        for sql in MIX:
-            self.measure_peer(sql)
-            self.empty_caches()
+        # Query 5's columns fit into the caches only before the others' columns are there.
+        for sql in reversed(MIX):
+            self.compute_expected_rows(sql)
             self.measure_query(sql)
-            costs.append(take_median(lambda sql=sql: self.measure_query(sql)))
+            costs.insert(0, take_median(lambda sql=sql: self.measure_query(sql)))
         print(f"{self.print_mix('Refreshed', costs) / compacted_nanoseconds:.2f}x the warm CPU after a refresh")
         self.measure_analysts("refreshed")
 
@@ -250,7 +263,7 @@ class Benchmark:
                 durations = []
                 for _ in range(51):
                     start = time.monotonic()
-                    self.check_queries(connection, [sql])
+                    self.check_result(sql, connection.execute(sql).pgresult)
                     durations.append(time.monotonic() - start)
                 print(f"{name}: median {statistics.median(durations) * 1e3:.1f} ms", end="; ")
 
@@ -272,12 +285,12 @@ class Benchmark:
 
     def measure_table_shapes(self) -> None:
         """Each table gets a refresh of a fifth of its rows, so scans merge keys."""
-        for table, (columns, shipments_per_row, values, select_list) in TABLE_SHAPES.items():
+        for table, (columns, divisor, values, select_list) in TABLE_SHAPES.items():
             self.create_tables(f"CREATE TABLE {table} ({columns})")
             names = ", ".join(column.split()[0] for column in columns.split(", "))
             for step, key in ((1, None), (5, "k")):
                 rows = f"SELECT {values.format(v=f'hash(i, {step}) % 1000000')}"
-                rows += f" FROM range(0, {self.table_rows // shipments_per_row}, {step}) numbers(i)"
+                rows += f" FROM range(0, {min(self.table_rows, ROWS_PER_LOAD) // divisor}, {step}) numbers(i)"
                 path = self.cluster.import_directory / "rows.csv"
                 self.peer.run_query(f"COPY (FROM ({rows}) generated({names})) TO '{path}'")
                 self.load_files(table, key)

@@ -51,3 +51,43 @@ more bytes are sent, the worker decodes through row selections, and merging keys
 stripe's selection per set of runs would remove the merge until the next flush; it was not built.
 
 A full export of `shipments` takes 3.8-5 µs a row on the worker, on one thread, and was not changed. `SELECT 1` takes 2-4 ms.
+
+## Beside DuckDB
+
+`bench/measure_scans.py` showed 62-77 ns a row against DuckDB's 82-95 on its own file, at 8 million rows with 12 page
+servers. The target is half of DuckDB's. Figures are CPU ns a row, from three alternating runs on one 8-core machine.
+
+**Filters on page servers.** Query 5 sent 23 bytes a row to keep one row in 600. Servers now test bounds and `LIKE`
+substrings, cheapest first, and send sparse matches as rows. Adjacent decompressed strings are searched as one text, with
+SSE2. The filter turns itself off within a batch if more than one row in 32 passes, because the worker repeats it.
+
+| | Query 5 | Filter on `customer_id` |
+| --- | --- | --- |
+| Before | 154, 132, 106 | 75, 79, 70 |
+| After | 64, 58, 55 | 36, 37, 42 |
+
+The following changes were built together, so their own gains are shares of the profiles before and after.
+
+| Change | Gain |
+| --- | --- |
+| A partial aggregate per thread, in arrays indexed by group number, replaces the dictionary of group keys. DuckDB only merges states | DuckDB's hash table: from a fifth of queries 3 and 6 to about 1% |
+| The batch's buffer is the RPC message's, on both sides | Copies: from 9% of queries 1 and 2 to 5-8%, of a smaller total |
+| Chunks are verified and parsed when they are decoded, after a prefetch | Parsing and unpacking: from 13% of query 1 to 5% |
+| A row in a page of consecutive keys is computed instead of searched | The merge: from 7.4% of a refreshed query 6 to 3.4% |
+| Batches of up to 256,000 rows, and one reader woken per batch | Not measured apart |
+
+| | Query 1 | 2 | 3 | 4 | 5 | 6 | Mean of the six, three runs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before, medians | 59 | 76 | 79 | 72 | 73 | 29 | 65, 62, 67 |
+| After | 49 | 53 | 41 | 55 | 39 | 14 | 43, 42, 42 |
+| Refreshed, on another machine: before | 82 | 68 | 78 | 70 | 72 | 35 | 72, 64, 66 |
+| After | 48 | 58 | 42 | 50 | 41 | 18 | 42, 42, 45 |
+
+**What is left.** The profile is flat: copies, checksums and wake-ups are each under a tenth. Checksums, parsing and
+selections, which are per chunk of 180 rows, are about a tenth together.
+
+- Query 6 costs 2 to 3 times DuckDB's 5 ns, which keeps constant columns as constant vectors from end to end.
+- Cold scans read whole rows, so the mix costs about as much as DuckDB's cold one, and query 6 over ten times as much.
+- Query 4 spends over a quarter on reading the join's scattered strings. Caching group numbers by the position in the join's
+  array would remove that, but DuckDB does not promise that the array is immutable.
+- An export encodes its rows on one thread, and was not changed.

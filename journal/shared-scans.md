@@ -44,9 +44,55 @@ bound the drift, but would tie a cheap query to a costly one on the same columns
 In the booking night at a quarter scale, all disk reads of the page servers, which include transactions and compaction,
 fell from 44 to 17 bytes per scanned row (one run each; the second also has a faster transaction path).
 
+## The reference shape: cached keys first
+
+With 12 page servers and 40 workers the design above failed. A night of 8 million rows on one 8-core machine read 82 GB, row
+misses and compaction included, for 1.7 billion scanned rows, and 40 wide scans read 13 times the bytes of one. Three causes:
+
+- A scan joined another's position once, at its start. Once it had fallen out of the cached window it never came back, and
+  its own reads evicted the window of the others.
+- Columns of segments that a compaction had replaced kept their high priority, and left wide columns a sixteenth of the cache.
+- Requests that waited for a stripe occupied the two scan threads, so cached queries waited for the disk too.
+
+The first two were found by reading the code; their shares were not measured apart.
+
+The mix's columns take 42 bytes a row, and 50-59 after refreshes, while scans get about 38. So they do not fit. Disk bytes
+per scanned row right after a refresh, computed and not built:
+
+| Option | Bytes | Other cost |
+| --- | --- | --- |
+| A stable cached subset, no sharing | 13 | |
+| One file per column | 3.7 | 27 reads per row miss |
+| A second, columnar copy of the narrow columns; the wide ones cached | 2.5 | 119 stored bytes per row, and a fifth more writes |
+| Passes that N scans share | 13 / N | None |
+
+Only sharing improves with the number of analysts, so the format stayed. The option that was dismissed above was the right
+one, and it needs no state on the server: each request lists the scan's unread ranges. The server returns a cached part of
+them if it finds one. The cache evicts in insertion order, so that part is one window behind the current disk position, and
+a scan that has consumed it is at that position. Only one batch per server reads the disk; the others wait without a
+thread and then look again. A slower disk therefore gathers more scans into each pass.
+
+| `bench/measure_scans.py`, 8 million rows | Before | After |
+| --- | --- | --- |
+| 40 wide scans, over the disk bytes of one | 13.0 | 2.2, 2.8, 2.9, 3.3 |
+| 40 analysts after a refresh, starting with partly filled caches: disk bytes per row | 2.9 | 1.4, 1.5 |
+| The same with warm caches | Not measured | 0.8, 0.9 |
+
+Scans can still drift apart when the CPU limits them and not the disk. Pausing the disk pass while others read the oldest
+cached entries would bound that, but would also delay a single scan. It was not built. Nor was filling the cache from
+compaction output, which would save one pass per compaction.
+
+**Wrong guess.** A build seemed to halve the throughput of 40 analysts and to triple their disk bytes. The cause was the
+benchmark's client, whose 40 Python threads compared answers between queries and contended for the interpreter lock.
+
+Index pages have high priority in the page cache, and scans leave room for them, up to a third of the cache. Table pages
+keep 1/32. Pages stay at 16 KiB: `scan-cpu.md` shows that per-chunk costs, which 8 KiB would double, are a tenth of a scan.
+
 ## Selective scans
 
 `SELECT * ... WHERE customer_id = 4242` on 2 million rows took 388-508 ms: stripe statistics exclude nothing on a scattered
 column, so every column was read and sent. Page servers now test the bounds on the cells of cached columns and skip pages
 without a match. It takes 400 ms cold and then 38-59 ms. A stripe whose first two pages both match is not tested further,
 which keeps unselective filters cheap. Secondary indexes are still not used.
+
+Page servers now filter single rows instead (`scan-cpu.md`), and read only the pages of sparse matches.

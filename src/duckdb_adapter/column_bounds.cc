@@ -1,7 +1,10 @@
 #include "duckdb_adapter/column_bounds.h"
 
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/filter/conjunction_filter.hpp>
 #include <duckdb/planner/filter/constant_filter.hpp>
+#include <duckdb/planner/filter/expression_filter.hpp>
 #include <duckdb/planner/filter/in_filter.hpp>
 #include <duckdb/planner/filter/optional_filter.hpp>
 
@@ -48,6 +51,8 @@ class BoundsCollector {
         add_comparison({ExpressionType::COMPARE_LESSTHANOREQUALTO, *maximum});
         return false;
       }
+      case TableFilterType::EXPRESSION_FILTER:
+        return add_expression(*filter.Cast<duckdb::ExpressionFilter>().expr);
       default:
         return false;
     }
@@ -56,6 +61,22 @@ class BoundsCollector {
   const ColumnBounds& get_bounds() const { return bounds_; }
 
  private:
+  // DuckDB's optimizer rewrites LIKE '%text%' as contains(), and LIKE '%text' as suffix().
+  bool add_expression(const duckdb::Expression& expression) {
+    if (expression.expression_class != duckdb::ExpressionClass::BOUND_FUNCTION) return false;
+    const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
+    const bool is_contains = call.function.name == "contains";
+    if ((!is_contains && call.function.name != "suffix") || !is_string_type(type_.id) ||
+        call.children[0]->type != ExpressionType::BOUND_REF ||
+        call.children[1]->type != ExpressionType::VALUE_CONSTANT) {
+      return false;
+    }
+    const duckdb::Value& pattern = call.children[1]->Cast<duckdb::BoundConstantExpression>().value;
+    if (pattern.IsNull() || pattern.type() != duckdb::LogicalType::VARCHAR || !bounds_.substring.empty()) return false;
+    bounds_.substring = duckdb::StringValue::Get(pattern);
+    return is_contains;
+  }
+
   bool add_comparison(const duckdb::ConstantFilter& filter) {
     if (filter.constant.type() != get_logical_type(type_)) return false;
     const Value value = convert_from_duckdb_value(filter.constant);
@@ -73,7 +94,8 @@ class BoundsCollector {
     const bool is_maximum = is_equality || step < 0 || comparison == ExpressionType::COMPARE_LESSTHANOREQUALTO;
     if (is_minimum) bounds_.minimum = std::max(bounds_.minimum.value_or(bound), bound);
     if (is_maximum) bounds_.maximum = std::min(bounds_.maximum.value_or(bound), bound);
-    return is_minimum || is_maximum;
+    // Bounds on byte strings include the constant of a strict comparison.
+    return (is_minimum || is_maximum) && (step == 0 || cell.kind == CellKind::kInteger);
   }
 
   SqlType type_;
@@ -95,7 +117,7 @@ FilterBounds compute_filter_bounds(const Column& column, const duckdb::TableFilt
   BoundsCollector collector(column);
   const bool is_exact = collector.add_filter(filter);
   const ColumnBounds& bounds = collector.get_bounds();
-  return {bounds, is_exact && get_cell_kind(column.type) == CellKind::kInteger && (bounds.minimum || bounds.maximum)};
+  return {bounds, is_exact && bounds.has_condition()};
 }
 
 KeyRange compute_key_range(const Table& table, const std::vector<ColumnBounds>& bounds) {

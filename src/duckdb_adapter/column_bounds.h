@@ -11,7 +11,7 @@ namespace sidedb {
 struct FilterBounds {
   // Every row that passes the filter is inside them.
   ColumnBounds bounds;
-  // The cells are integers, and every one inside the bounds may pass, unless it is NULL.
+  // Every cell inside the bounds may pass, unless it is NULL.
   bool is_exact = false;
 };
 

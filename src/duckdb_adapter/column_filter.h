@@ -6,6 +6,7 @@
 
 #include "duckdb_adapter/column_bounds.h"
 #include "duckdb_adapter/column_converter.h"
+#include "storage/cell_filter.h"
 
 namespace sidedb {
 
@@ -18,23 +19,22 @@ class ColumnFilter {
   void filter_rows(DecodedColumn& cells, std::vector<uint32_t>& rows);
 
   // The observed cost of removing one row. Filters run in ascending order of it.
-  double estimate_removal_cost() const { return cost_ / (removed_row_count_ + 1); }
+  double estimate_removal_cost() const { return statistics_.estimate_removal_cost(); }
 
  private:
-  void filter_integers(const DecodedColumn& cells, std::vector<uint32_t>& rows) const;
-  void filter_codes(DecodedColumn& cells, std::vector<uint32_t>& rows);
-  void filter_vector(DecodedColumn& cells, std::vector<uint32_t>& rows);
+  // These two return the number of rows that they keep.
+  size_t filter_codes(DecodedColumn& cells, std::span<uint32_t> rows);
+  size_t filter_vector(DecodedColumn& cells, std::span<uint32_t> rows);
   // Sets matches to 1 for each row of vector that passes, and to 0 for the others.
   void evaluate_filter(duckdb::Vector& vector, size_t row_count, std::vector<uint8_t>& matches);
 
   const duckdb::TableFilter* filter_;
   duckdb::unique_ptr<duckdb::TableFilterState> state_;
-  FilterBounds bounds_;
+  std::optional<CellFilter> exact_filter_;  // set if bounds express all of filter_
   ColumnConverter converter_;
   duckdb::VectorCache vector_memory_;
   std::vector<uint8_t> matches_;
-  double cost_ = 0;
-  double removed_row_count_ = 0;
+  FilterStatistics statistics_;
 };
 
 }  // namespace sidedb

@@ -9,11 +9,23 @@ namespace {
 
 using duckdb::PhysicalType;
 
-constexpr size_t kMaximumStringBytes = size_t{1} << 20;
-constexpr size_t kSlotsPerValue = 4;
-constexpr size_t kShortStringHashBits = 11;
-constexpr size_t kNumberBits = 16;
-static_assert(GroupInterner::kMaximumGroupCount + STANDARD_VECTOR_SIZE < size_t{1} << kNumberBits);
+// A small hash table is sparse, so that nearly every lookup is one comparison.
+constexpr size_t kMaximumSparseSlotCount = 1 << 14;
+constexpr size_t kSparseSlotsPerValue = 8;
+// The array of an IntegerInterner is used while the range of the values is within these bounds.
+constexpr uint64_t kArrayRangeAllowance = 4096;
+constexpr uint64_t kMaximumArrayRangePerValue = 16;
+constexpr size_t kStringCacheBits = 12;
+
+size_t hash_words(uint64_t first_word, uint64_t second_word) {
+  return (first_word * 0x9e3779b97f4a7c15 + second_word * 0xc2b2ae3d27d4eb4f) >> (64 - kStringCacheBits);
+}
+
+// Rosenberg and Strong's pairing function: distinct pairs give distinct results, and small pairs small ones.
+uint64_t pair_numbers(uint64_t first, uint64_t second) {
+  const uint64_t maximum = std::max(first, second);
+  return maximum * maximum + maximum + first - second;
+}
 
 // As GetData(), but without a branch on the size, which would be mispredicted.
 const char* get_string_data(const duckdb::string_t& value) {
@@ -33,14 +45,33 @@ void prefetch_strings(const duckdb::UnifiedVectorFormat& format, size_t row_coun
 
 }  // namespace
 
-uint32_t IntegerInterner::add_value(uint64_t value) {
-  if (value_count_ * kSlotsPerValue >= slots_.size()) {
+uint32_t IntegerInterner::add_value(int64_t value) {
+  if (number_count_ * (slots_.size() < kMaximumSparseSlotCount ? kSparseSlotsPerValue : 2) >= slots_.size()) {
     for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(size_t{1} << ++slot_bits_))) {
       if (slot.number != kNoNumber) find_slot(slot.value) = slot;
     }
   }
-  find_slot(value) = {value, value_count_};
-  return value_count_++;
+  find_slot(value) = {value, number_count_};
+  minimum_ = std::min(minimum_, value);
+  maximum_ = std::max(maximum_, value);
+  if (const uint64_t offset = static_cast<uint64_t>(value) - array_base_; offset < array_.size()) {
+    array_[offset] = number_count_;
+  } else {
+    rebuild_array();
+  }
+  return number_count_++;
+}
+
+// The margins make the range grow by half between two rebuilds.
+void IntegerInterner::rebuild_array() {
+  const uint64_t range = static_cast<uint64_t>(maximum_) - static_cast<uint64_t>(minimum_);
+  if (range > kArrayRangeAllowance + number_count_ * kMaximumArrayRangePerValue) return;
+  const uint64_t margin = range / 2 + 1;
+  array_base_ = static_cast<uint64_t>(minimum_) - margin;
+  array_.assign(range + 1 + 2 * margin, kNoNumber);
+  for (const Slot& slot : slots_) {
+    if (slot.number != kNoNumber) array_[static_cast<uint64_t>(slot.value) - array_base_] = slot.number;
+  }
 }
 
 bool ValueInterner::supports_type(const duckdb::LogicalType& type) {
@@ -49,12 +80,58 @@ bool ValueInterner::supports_type(const duckdb::LogicalType& type) {
   return type.id() == duckdb::LogicalTypeId::VARCHAR || std::ranges::count(kIntegerTypes, type.InternalType()) > 0;
 }
 
-uint32_t ValueInterner::intern_value(int64_t value) { return integers_.find_or_add(value) + 1; }
+size_t ValueInterner::get_memory_bytes() const {
+  // PartialGroupTable holds a second copy of each string.
+  return integers_.get_memory_bytes() + strings_.capacity() * sizeof(decltype(strings_)::value_type) +
+         2 * string_bytes_;
+}
+
+uint32_t ValueInterner::intern_null() {
+  if (null_number_ == kNoNumber) null_number_ = integers_.reserve_number();
+  return null_number_;
+}
+
+uint32_t ValueInterner::intern_value(int64_t value) {
+  uint32_t number = 0;
+  integers_.intern_values({&number, 1}, [value](size_t) { return value; });
+  return number;
+}
 
 uint32_t ValueInterner::intern_string(std::string_view value) {
-  const auto [entry, is_new] = strings_.try_emplace(value, strings_.size() + 1);
-  if (is_new) string_bytes_ += value.size();
+  const auto [entry, is_new] = strings_.try_emplace(value, 0);
+  if (is_new) {
+    entry->second = integers_.reserve_number();
+    string_bytes_ += value.size();
+  }
   return entry->second;
+}
+
+bool ValueInterner::intern_inlined_strings(const duckdb::UnifiedVectorFormat& format, std::span<uint32_t> numbers) {
+  using Words = decltype(InlinedString::words);
+  const auto* const values = reinterpret_cast<const duckdb::string_t*>(format.data);
+  if (!values[format.sel->get_index(0)].IsInlined()) return false;
+  // The strings of a join's build side are scattered, and this short loop overlaps their cache misses.
+  Words rows[STANDARD_VECTOR_SIZE];
+  uint32_t maximum_size = 0;
+  const duckdb::sel_t* const indexes = format.sel->data();
+  for (size_t row = 0; row < numbers.size(); ++row) {
+    const duckdb::string_t& value = values[indexes == nullptr ? row : indexes[row]];
+    rows[row] = std::bit_cast<Words>(value);
+    maximum_size = std::max<uint32_t>(maximum_size, value.GetSize());
+  }
+  if (maximum_size > duckdb::string_t::INLINE_LENGTH) return false;
+  inlined_strings_.resize(size_t{1} << kStringCacheBits);
+  InlinedString* const entries = inlined_strings_.data();
+  for (size_t row = 0; row < numbers.size(); ++row) {
+    const Words& words = rows[row];
+    InlinedString& entry = entries[hash_words(words[0], words[1])];
+    if (((entry.words[0] ^ words[0]) | (entry.words[1] ^ words[1])) != 0) [[unlikely]] {
+      const auto value = std::bit_cast<duckdb::string_t>(words);
+      entry = {words, intern_string({value.GetData(), value.GetSize()})};
+    }
+    numbers[row] = entry.number;
+  }
+  return true;
 }
 
 // DuckDB pads a short string with zeros to 12 bytes.
@@ -65,8 +142,7 @@ uint32_t ValueInterner::intern_string(std::string_view value) {
   const uint32_t last_offset = std::max(size, 8u) - 8;
   const auto load_word = [&](uint32_t offset) { return load_fixed<uint64_t>(data + std::min(offset, last_offset)); };
   const std::array words{load_word(0), load_word(8), load_word(16), load_word(24)};
-  ShortString& entry = short_strings_[(words[0] * 0x9e3779b97f4a7c15 + (words[1] + words[3]) * 0xc2b2ae3d27d4eb4f) >>
-                                      (64 - kShortStringHashBits)];
+  ShortString& entry = short_strings_[hash_words(words[0], words[1] + words[3])];
   uint64_t difference = entry.size ^ size;
   for (size_t i = 0; i < words.size(); ++i) difference |= entry.words[i] ^ words[i];
   if (difference != 0) entry = {words, size, intern_string({data, size})};
@@ -80,15 +156,24 @@ void ValueInterner::intern_rows(duckdb::Vector& vector, std::span<uint32_t> numb
                                     !duckdb::DictionaryVector::DictionaryId(vector).empty();
   if (has_known_dictionary && dictionary_id_ != duckdb::DictionaryVector::DictionaryId(vector)) {
     dictionary_id_ = duckdb::DictionaryVector::DictionaryId(vector);
-    dictionary_numbers_.assign(duckdb::DictionaryVector::DictionarySize(vector).GetIndex(), 0);
+    dictionary_numbers_.assign(duckdb::DictionaryVector::DictionarySize(vector).GetIndex(), kNoNumber);
   }
   duckdb::UnifiedVectorFormat format;
   vector.ToUnifiedFormat(numbers.size(), format);
   const auto intern_entry = [&](size_t index) -> uint32_t {
-    return format.validity.RowIsValid(index) ? intern_value(reinterpret_cast<const Value*>(format.data)[index]) : 0;
+    return format.validity.RowIsValid(index) ? intern_value(reinterpret_cast<const Value*>(format.data)[index])
+                                             : intern_null();
   };
   if (!has_known_dictionary) {
-    if constexpr (std::is_same_v<Value, duckdb::string_t>) prefetch_strings(format, numbers.size());
+    if constexpr (std::is_same_v<Value, duckdb::string_t>) {
+      if (format.validity.AllValid() && intern_inlined_strings(format, numbers)) return;
+      prefetch_strings(format, numbers.size());
+    } else if (format.validity.AllValid()) {
+      const auto* const values = reinterpret_cast<const Value*>(format.data);
+      const duckdb::sel_t* const indexes = format.sel->data();
+      if (indexes == nullptr) return integers_.intern_values(numbers, [=](size_t row) { return values[row]; });
+      return integers_.intern_values(numbers, [=](size_t row) { return values[indexes[row]]; });
+    }
     for (size_t row = 0; row < numbers.size(); ++row) numbers[row] = intern_entry(format.sel->get_index(row));
     return;
   }
@@ -96,7 +181,7 @@ void ValueInterner::intern_rows(duckdb::Vector& vector, std::span<uint32_t> numb
   const duckdb::SelectionVector selection = *format.sel;
   for (size_t row = 0; row < numbers.size(); ++row) {
     const size_t index = selection.get_index(row);
-    if (known_numbers[index] == 0) [[unlikely]]
+    if (known_numbers[index] == kNoNumber) [[unlikely]]
       known_numbers[index] = intern_entry(index);
     numbers[row] = known_numbers[index];
   }
@@ -105,7 +190,7 @@ void ValueInterner::intern_rows(duckdb::Vector& vector, std::span<uint32_t> numb
 void ValueInterner::intern_values(duckdb::Vector& vector, std::span<uint32_t> numbers) {
   switch (vector.GetType().InternalType()) {
     case PhysicalType::BOOL:
-      return intern_rows<int8_t>(vector, numbers);
+      return intern_rows<uint8_t>(vector, numbers);
     case PhysicalType::INT16:
       return intern_rows<int16_t>(vector, numbers);
     case PhysicalType::INT32:
@@ -113,27 +198,34 @@ void ValueInterner::intern_values(duckdb::Vector& vector, std::span<uint32_t> nu
     case PhysicalType::INT64:
       return intern_rows<int64_t>(vector, numbers);
     default:
-      short_strings_.resize(size_t{1} << kShortStringHashBits);
+      short_strings_.resize(size_t{1} << kStringCacheBits);
       return intern_rows<duckdb::string_t>(vector, numbers);
   }
 }
 
-bool GroupInterner::intern_groups(duckdb::DataChunk& columns, std::span<uint32_t> groups,
-                                  std::vector<uint32_t>& first_rows) {
-  uint64_t keys[STANDARD_VECTOR_SIZE] = {};
-  for (size_t i = 0; i < columns.ColumnCount(); ++i) {
-    columns_[i].intern_values(columns.data[i], groups);
-    if (columns_[i].get_string_bytes() > kMaximumStringBytes) return false;
-    for (size_t row = 0; row < groups.size(); ++row) keys[row] = keys[row] << kNumberBits | groups[row];
+std::vector<uint32_t> GroupInterner::intern_groups(duckdb::DataChunk& columns, std::span<uint32_t> groups) {
+  const uint32_t first_new_group = get_group_count();
+  columns_[0].intern_values(columns.data[0], groups);
+  for (size_t i = 1; i < columns_.size(); ++i) {
+    uint32_t numbers[STANDARD_VECTOR_SIZE];
+    columns_[i].intern_values(columns.data[i], {numbers, groups.size()});
+    prefixes_[i - 1].intern_values(groups, [&](size_t row) { return pair_numbers(groups[row], numbers[row]); });
   }
-  for (size_t row = 0; row < groups.size(); ++row) {
-    const uint32_t group = groups[row] = groups_.find_or_add(keys[row]);
-    if (group == group_count_) [[unlikely]] {
-      first_rows.push_back(row);
-      ++group_count_;
-    }
-  }
-  return group_count_ <= kMaximumGroupCount;
+  // The extra last element takes the rows of the other groups, which avoids a branch.
+  const uint32_t new_group_count = get_group_count() - first_new_group;
+  if (new_group_count == 0) return {};
+  std::vector<uint32_t> rows(new_group_count + 1);
+  for (uint32_t row = 0; row < groups.size(); ++row)
+    rows[std::min(groups[row] - first_new_group, new_group_count)] = row;
+  rows.pop_back();
+  return rows;
+}
+
+size_t GroupInterner::get_memory_bytes() const {
+  size_t size_bytes = 0;
+  for (const ValueInterner& column : columns_) size_bytes += column.get_memory_bytes();
+  for (const IntegerInterner& prefix : prefixes_) size_bytes += prefix.get_memory_bytes();
+  return size_bytes;
 }
 
 }  // namespace sidedb

@@ -1,4 +1,5 @@
-// Numbers the distinct combinations of a few columns' values, for one thread of one GROUP BY.
+// Numbers the distinct combinations of some columns' values, for one thread of one GROUP BY. All numbers count from 0
+// without gaps.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,43 +9,69 @@
 
 namespace sidedb {
 
-// Numbers integers from 0 in the order of their first use. It is a sparse hash table with linear probing, so that
-// nearly every lookup is one multiplication and one comparison.
+constexpr uint32_t kNoNumber = UINT32_MAX;
+
+// A hash table with linear probing. While the values are dense, an array that is indexed by value caches it.
 class IntegerInterner {
  public:
-  uint32_t find_or_add(uint64_t value) {
-    const Slot& slot = find_slot(value);
-    return slot.number != kNoNumber ? slot.number : add_value(value);
+  // Writes the number of get_value(i) to numbers[i].
+  template <typename Function>
+  void intern_values(std::span<uint32_t> numbers, Function get_value) {
+    // Local copies, since the stores to numbers could alias the members.
+    std::span<const uint32_t> array = array_;
+    uint64_t array_base = array_base_;
+    for (size_t i = 0; i < numbers.size(); ++i) {
+      const int64_t value = get_value(i);
+      const uint64_t offset = static_cast<uint64_t>(value) - array_base;
+      uint32_t number = offset < array.size() ? array[offset] : find_slot(value).number;
+      if (number == kNoNumber) [[unlikely]] {
+        number = add_value(value);
+        array = array_;
+        array_base = array_base_;
+      }
+      numbers[i] = number;
+    }
   }
+  // Takes a number for something that is not an integer.
+  uint32_t reserve_number() { return number_count_++; }
+  uint32_t get_number_count() const { return number_count_; }
+  size_t get_memory_bytes() const { return slots_.size() * sizeof(Slot) + array_.size() * sizeof(uint32_t); }
 
  private:
-  static constexpr uint32_t kNoNumber = UINT32_MAX;
-  struct Slot {
-    uint64_t value = 0;
+  struct [[gnu::packed, gnu::aligned(4)]] Slot {
+    int64_t value = 0;
     uint32_t number = kNoNumber;
   };
 
   // The slot of value, or the empty one that it would take.
-  Slot& find_slot(uint64_t value) {
-    size_t index = value * 0x9e3779b97f4a7c15 >> (64 - slot_bits_);
-    while (slots_[index].value != value && slots_[index].number != kNoNumber) index = (index + 1) & (slots_.size() - 1);
+  Slot& find_slot(int64_t value) {
+    size_t index = static_cast<uint64_t>(value) * 0x9e3779b97f4a7c15 >> (64 - slot_bits_);
+    while (slots_[index].value != value && slots_[index].number != kNoNumber)
+      index = (index + 1) & ((size_t{1} << slot_bits_) - 1);
     return slots_[index];
   }
-  uint32_t add_value(uint64_t value);
+  // value is not interned yet.
+  uint32_t add_value(int64_t value);
+  void rebuild_array();
 
-  size_t slot_bits_ = 8;
+  size_t slot_bits_ = 10;
   std::vector<Slot> slots_{size_t{1} << slot_bits_};
-  uint32_t value_count_ = 0;
+  uint32_t number_count_ = 0;
+  int64_t minimum_ = INT64_MAX;
+  int64_t maximum_ = INT64_MIN;
+  uint64_t array_base_ = 0;
+  std::vector<uint32_t> array_;  // the number of array_base_ + index, for all interned values in that range
 };
 
-// Numbers the values of one column, from 1; NULL is 0.
+// Numbers the values of one column, NULL included.
 class ValueInterner {
  public:
   static bool supports_type(const duckdb::LogicalType& type);
 
   // Writes the number of each row.
   void intern_values(duckdb::Vector& vector, std::span<uint32_t> numbers);
-  size_t get_string_bytes() const { return string_bytes_; }
+  uint32_t get_number_count() const { return integers_.get_number_count(); }
+  size_t get_memory_bytes() const;
 
  private:
   // Its size and four overlapping words identify a string of up to 32 bytes.
@@ -54,35 +81,49 @@ class ValueInterner {
     uint32_t number = 0;
   };
 
+  struct InlinedString {
+    std::array<uint64_t, 2> words{UINT64_MAX};
+    uint32_t number = 0;
+  };
+
   template <typename Value>
   void intern_rows(duckdb::Vector& vector, std::span<uint32_t> numbers);
+  // Returns false, and does nothing, unless all strings are stored inside their string_t.
+  bool intern_inlined_strings(const duckdb::UnifiedVectorFormat& format, std::span<uint32_t> numbers);
+  uint32_t intern_null();
   uint32_t intern_value(int64_t value);
   uint32_t intern_value(const duckdb::string_t& value);
   uint32_t intern_string(std::string_view value);
 
-  IntegerInterner integers_;
+  IntegerInterner integers_;  // it also supplies the numbers of strings and NULL
+  uint32_t null_number_ = kNoNumber;
   absl::flat_hash_map<std::string, uint32_t> strings_;
-  std::vector<ShortString> short_strings_;  // a direct-mapped cache of strings_
   size_t string_bytes_ = 0;
-  // For the latest dictionary vector: the number of each entry, or 0 if it is not known yet.
+  // Direct-mapped caches of strings_. The second is by the two words of an inlined string_t.
+  std::vector<ShortString> short_strings_;
+  std::vector<InlinedString> inlined_strings_;
+  // For the latest dictionary vector: the number of each entry, or kNoNumber if it is not known yet.
   std::string dictionary_id_;
   std::vector<uint32_t> dictionary_numbers_;
 };
 
 class GroupInterner {
  public:
-  static constexpr size_t kMaximumColumnCount = 4;
-  // DuckDB groups by the entries of a dictionary only if it has fewer than 20,000.
-  static constexpr size_t kMaximumGroupCount = 19'999;
+  explicit GroupInterner(size_t column_count) : columns_(column_count), prefixes_(column_count - 1) {}
 
-  // Writes each row's group number, counted from 0, and appends the rows that begin a group to first_rows. Returns
-  // false if there are too many groups or their strings are too long; no call may follow then.
-  bool intern_groups(duckdb::DataChunk& columns, std::span<uint32_t> groups, std::vector<uint32_t>& first_rows);
+  // Writes the group number of each row of the first column_count columns. Returns a row of each new group, in the
+  // order of their numbers.
+  std::vector<uint32_t> intern_groups(duckdb::DataChunk& columns, std::span<uint32_t> groups);
+  size_t get_memory_bytes() const;
 
  private:
-  std::array<ValueInterner, kMaximumColumnCount> columns_;
-  IntegerInterner groups_;  // of the values' numbers, at 16 bits each
-  size_t group_count_ = 0;
+  uint32_t get_group_count() const {
+    return prefixes_.empty() ? columns_[0].get_number_count() : prefixes_.back().get_number_count();
+  }
+
+  std::vector<ValueInterner> columns_;
+  // prefixes_[i] numbers the combinations of columns 0 to i + 1.
+  std::vector<IntegerInterner> prefixes_;
 };
 
 }  // namespace sidedb

@@ -42,7 +42,7 @@ void prepare_database(duckdb::DuckDB& database) {
   register_statistical_aggregates(loader);
   register_datetime_functions(loader);
   register_dense_join_rule(loader);
-  register_group_dictionary_rule(loader);
+  register_partial_aggregation_rule(loader);
   register_table_scan(loader);
   const auto result =
       duckdb::Connection(database).Query("SET enable_external_access = false; SET lock_configuration = true");

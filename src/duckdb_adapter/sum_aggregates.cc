@@ -1,4 +1,6 @@
 // sum() and avg() of integers and numerics, with PostgreSQL's result types and scales.
+#include <absl/cleanup/cleanup.h>
+
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
 #include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
@@ -50,7 +52,7 @@ struct InputScale : duckdb::FunctionData {
 };
 
 template <typename Input, typename StateFunction>
-void add_rows(Vector& input, idx_t row_count, StateFunction get_state) {
+[[gnu::always_inline]] inline void add_rows(Vector& input, idx_t row_count, StateFunction get_state) {
   duckdb::UnifiedVectorFormat format;
   input.ToUnifiedFormat(row_count, format);
   const auto* values = reinterpret_cast<const Input*>(format.data);
@@ -72,16 +74,18 @@ void add_rows(Vector& input, idx_t row_count, StateFunction get_state) {
 template <typename State, typename Input>
 void update_groups(Vector inputs[], AggregateInputData& /*data*/, idx_t /*input_count*/, Vector& states,
                    idx_t row_count) {
-  duckdb::UnifiedVectorFormat format;
-  states.ToUnifiedFormat(row_count, format);
-  auto* const* pointers = reinterpret_cast<State* const*>(format.data);
-  add_rows<Input>(inputs[0], row_count, [&](idx_t row) -> State& { return *pointers[format.sel->get_index(row)]; });
+  Vector flat_states(states);
+  flat_states.Flatten(row_count);
+  auto* const* pointers = duckdb::FlatVector::GetData<State*>(flat_states);
+  add_rows<Input>(inputs[0], row_count, [=](idx_t row) -> State& { return *pointers[row]; });
 }
 
 template <typename State, typename Input>
 void update_total(Vector inputs[], AggregateInputData& /*data*/, idx_t /*input_count*/, duckdb::data_ptr_t state,
                   idx_t row_count) {
-  add_rows<Input>(inputs[0], row_count, [&](idx_t) -> State& { return *reinterpret_cast<State*>(state); });
+  State total = std::move(*reinterpret_cast<State*>(state));  // a local variable stays in registers
+  const absl::Cleanup store_total = [&] { *reinterpret_cast<State*>(state) = std::move(total); };
+  add_rows<Input>(inputs[0], row_count, [&](idx_t) -> State& { return total; });
 }
 
 template <typename State>

@@ -172,7 +172,7 @@ duckdb::unique_ptr<duckdb::GlobalTableFunctionState> start_scan(ClientContext& c
       if (filter->filter_type != duckdb::TableFilterType::OPTIONAL_FILTER)
         scan->filters.emplace_back(column, filter.get());
       ColumnBounds bounds = compute_filter_bounds(*scan->columns[column], *filter).bounds;
-      if (bounds.minimum || bounds.maximum) request.bounds.push_back(std::move(bounds));
+      if (bounds.has_condition()) request.bounds.push_back(std::move(bounds));
     }
   }
   request.range = compute_key_range(table, request.bounds);

@@ -130,6 +130,8 @@ struct ScanRange {
   // If not empty: what the scan has yet to read on this server, starting with request.range. The server then returns a
   // batch from anywhere in one of these ranges, and prefers cached keys.
   std::vector<KeyRange> unread_ranges;
+  // The previous batch had so few rows that only the columns of request.bounds need to be cached.
+  bool has_sparse_matches = false;
   uint32_t replica_index = 0;  // for PageClient: the element of Shard::replicas to ask first
 };
 

@@ -4,8 +4,8 @@
 #include <map>
 #include <span>
 
-#include "common/ids.h"
 #include "runtime/environment.h"
+#include "storage/segment.h"
 
 namespace sidedb {
 
@@ -13,7 +13,7 @@ namespace sidedb {
 class ScanHistory {
  public:
   // Returns the recently requested columns of map, which include `columns`.
-  std::vector<ColumnId> record_request(MapId map, std::span<const ColumnId> columns, TimePoint now);
+  std::vector<PrefetchedColumn> record_request(MapId map, std::span<const ColumnId> columns, TimePoint now);
 
  private:
   std::map<std::pair<MapId, ColumnId>, TimePoint> request_times_;

@@ -22,7 +22,12 @@ Task<Status> ScanService::admit_request(Lsn lsn) {
 }
 
 Result<ScanService::BatchSource> ScanService::choose_batch_source(const ScanRange& scan) const {
-  const ScanRequest& request = scan.request;
+  ScanRequest request = scan.request;
+  if (scan.has_sparse_matches) {
+    std::erase_if(request.columns, [&](ColumnId column) {
+      return std::ranges::count(request.bounds, column, &ColumnBounds::column) == 0;
+    });
+  }
   const ReadSnapshot snapshot(store_);
   SIDEDB_ASSIGN(const ShardView* contents,
                 snapshot.get_contents(scan.map, request.range.begin, request.lsn, request.lsn));
@@ -41,7 +46,8 @@ Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
   request.target_bytes = std::min(request.target_bytes, kMaximumTargetBytes);
   SIDEDB_CO_TRY(co_await admit_request(request.lsn));
   SIDEDB_CO_ASSIGN(BatchSource source, choose_batch_source(scan));
-  const std::vector<ColumnId> recent_columns = history_.record_request(scan.map, request.columns, get_monotonic_time());
+  const std::vector<PrefetchedColumn> recent_columns =
+      history_.record_request(scan.map, request.columns, get_monotonic_time());
   Semaphore::Permit disk_slot;
   if (!source.cached_range) {
     source = {};  // compaction may replace its files during the wait
@@ -49,7 +55,9 @@ Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
     SIDEDB_CO_ASSIGN(source, choose_batch_source(scan));
     if (source.cached_range) disk_slot.reset();
   }
-  request.range = source.cached_range.value_or(source.range);
+  request.range = source.cached_range ? *source.cached_range
+                                      : limit_disk_range(source.contents, request,
+                                                         intersect_ranges(source.range, source.contents.range));
   const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
   Result<ScanResponse> response =
       co_await run_blocking(pool_, [&] { return sidedb::scan_range(source.contents, request, recent_columns); });

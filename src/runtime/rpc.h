@@ -26,6 +26,39 @@ consteval uint32_t compute_method_id(std::string_view method) {
   return hash;
 }
 
+// A response may name one large string, as `static constexpr auto kBulkField = &Response::field`. That string's buffer
+// becomes the message's, and the other fields and their size follow it, so neither side copies it.
+template <typename Response>
+concept HasBulkField = requires { Response::kBulkField; };
+
+template <typename Response>
+std::string serialize_response(Response response) {
+  if constexpr (HasBulkField<Response>) {
+    std::string payload = std::exchange(response.*Response::kBulkField, {});
+    const uint64_t bulk_size = payload.size();
+    append_serialized(payload, response);
+    append_fixed(payload, bulk_size);
+    return payload;
+  } else {
+    return serialize(response);
+  }
+}
+
+template <typename Response>
+Result<Response> deserialize_response(std::string payload) {
+  if constexpr (HasBulkField<Response>) {
+    const size_t end = payload.size() - std::min(payload.size(), sizeof(uint64_t));
+    const size_t bulk_size = end == 0 ? 0 : std::min<uint64_t>(load_fixed<uint64_t>(&payload[end]), end);
+    SIDEDB_ASSIGN(Response response,
+                  deserialize<Response>(std::string_view(payload).substr(bulk_size, end - bulk_size)));
+    payload.resize(bulk_size);
+    response.*Response::kBulkField = std::move(payload);
+    return response;
+  } else {
+    return deserialize<Response>(payload);
+  }
+}
+
 // The client side of a connection, which is opened on demand and reopened after a failure. It belongs to the event loop
 // that makes its calls. Destroying it fails the pending calls.
 class RpcChannel {
@@ -51,8 +84,8 @@ class RpcChannel {
 
   template <typename Response>
   static Task<Result<Response>> decode_response(Task<Result<std::string>> payload_task) {
-    SIDEDB_CO_ASSIGN(const std::string payload, co_await payload_task);
-    co_return deserialize<Response>(payload);
+    SIDEDB_CO_ASSIGN(std::string payload, co_await payload_task);
+    co_return deserialize_response<Response>(std::move(payload));
   }
 
   Address address_;
@@ -90,8 +123,8 @@ class RpcServer {
   template <typename Request, typename Handler>
   static Task<Result<std::string>> run_handler(const Handler& handler, Result<Request> request) {
     SIDEDB_CO_TRY(request);
-    SIDEDB_CO_ASSIGN(const typename Request::Response response, co_await handler(*std::move(request)));
-    co_return serialize(response);
+    SIDEDB_CO_ASSIGN(typename Request::Response response, co_await handler(*std::move(request)));
+    co_return serialize_response(std::move(response));
   }
 
   void add_raw_handler(uint32_t method_id, RawHandler handler);

@@ -10,6 +10,9 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kBatchesPerServer = 2;
+// While page servers send less than this fraction of a batch, the next one covers this many times the stored bytes.
+constexpr uint32_t kSelectiveBatchFactor = 4;
+constexpr uint64_t kMaximumSparseRowCount = 32;
 // Bounds a page server's search for cached keys.
 constexpr size_t kMaximumOfferedRanges = 64;
 
@@ -31,7 +34,7 @@ class BatchQueue {
       if (!error_) batches_.emplace_back(std::move(batch), std::move(slot));
       has_last_batch_ = schedule_.get_unfinished_server_count() == 0;
     }
-    changed_.notify_all();
+    has_last_batch_ ? changed_.notify_all() : changed_.notify_one();
   }
 
   // Ends the scan. Dropping the batches wakes the coroutines that wait for a slot.
@@ -81,10 +84,14 @@ Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSche
     scan.unread_ranges.push_back(server.ranges[i].range);
   }
   SIDEDB_CO_ASSIGN(ScanResponse response, co_await context.page_client.scan_range(scan));
+  const bool is_selective =
+      !scan.request.bounds.empty() && response.batch.size() < ScanRequest().target_bytes / kSelectiveBatchFactor;
+  scan.request.target_bytes = ScanRequest().target_bytes * (is_selective ? kSelectiveBatchFactor : 1);
   context.metrics.received_bytes += response.batch.size();
   SIDEDB_CO_ASSIGN(ScanBatchPointer batch, ScanBatch::parse_bytes(std::move(response.batch), server.dictionaries));
   uint64_t row_count = 0;
   for (size_t block = 0; block < batch->get_block_count(); ++block) row_count += batch->get_row_count(block);
+  scan.has_sparse_matches = is_selective && row_count <= kMaximumSparseRowCount;
   context.metrics.scanned_rows += row_count;
   if (row_count > 0) server.dictionaries = batch->get_dictionaries();
   SIDEDB_CO_TRY(server.remove_keys(response.begin_key, response.resume_key));

@@ -6,7 +6,8 @@ namespace sidedb {
 namespace {
 
 // The stripes of a run that are checked for one result; more than most batches take.
-constexpr size_t kLookaheadStripeCount = 64;
+constexpr size_t kLookaheadStripeCount = 96;
+constexpr size_t kDiskBatchStripeCount = 16;
 // The keys of a range that are tried if its first key is not cached.
 constexpr size_t kProbeCount = 64;
 
@@ -54,6 +55,12 @@ std::vector<std::string_view> list_stripe_keys(const ShardView& view, const KeyR
 }
 
 }  // namespace
+
+KeyRange limit_disk_range(const ShardView& view, const ScanRequest& request, const KeyRange& range) {
+  // A request without columns counts every stripe as cached.
+  return find_cached_prefix(view, {.lsn = request.lsn, .bounds = request.bounds}, range, kDiskBatchStripeCount)
+      .value_or(range);
+}
 
 std::optional<KeyRange> find_cached_range(const ShardView& view, const ScanRequest& request, const KeyRange& range) {
   if (auto prefix = find_cached_prefix(view, request, range, kLookaheadStripeCount)) return prefix;

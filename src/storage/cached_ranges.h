@@ -11,4 +11,7 @@ namespace sidedb {
 // much shorter than range. It takes the lock of the column cache, and does not block otherwise.
 std::optional<KeyRange> find_cached_range(const ShardView& view, const ScanRequest& request, const KeyRange& range);
 
+// The part of range that one batch should read from the disk. It is short, because other batches wait for it.
+KeyRange limit_disk_range(const ShardView& view, const ScanRequest& request, const KeyRange& range);
+
 }  // namespace sidedb

@@ -5,7 +5,8 @@ namespace {
 
 constexpr uint64_t kEntryOverheadBytes = 192;
 // Low-priority entries may always use this fraction of the capacity.
-constexpr uint64_t kLowPriorityShareDivisor = 4;
+constexpr uint64_t kLowPriorityShareDivisor = 8;
+constexpr uint64_t kMaximumEntryShareDivisor = 4;
 
 }  // namespace
 
@@ -36,7 +37,7 @@ void ColumnCache::insert_column(const CacheKey& key, StripeColumnPointer column,
   Queue detached;  // allocated and freed outside the lock
   detached.push_back({key, std::move(column), lifetime, size_bytes, priority});
   const std::lock_guard lock(mutex_);
-  if (size_bytes > capacity_bytes_ / kLowPriorityShareDivisor) return;
+  if (size_bytes > capacity_bytes_ / kMaximumEntryShareDivisor) return;
   if (!entries_.emplace(key, detached.begin()).second) return;
   get_queue(priority).splice(get_queue(priority).end(), detached);
   size_bytes_ += size_bytes;

@@ -23,7 +23,7 @@ struct StripeColumn {
 using StripeColumnPointer = std::shared_ptr<const StripeColumn>;
 
 // Thread-safe. It evicts in insertion order, so what remains of a pass over a table is one key range, which a later
-// scan reads first (cached_ranges.h). High-priority entries are evicted only while they exceed 3/4 of the capacity.
+// scan reads first (cached_ranges.h). High-priority entries are evicted only while they exceed 7/8 of the capacity.
 class ColumnCache {
  public:
   // A segment's entries are obsolete once the last owner of this pointer is gone.

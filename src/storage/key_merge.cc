@@ -16,17 +16,25 @@ DoubleWord combine_words(int64_t high, int64_t low) {
   return DoubleWord{high} * (DoubleWord{1} << 64) + get_sort_prefix(low);
 }
 
+// Compares two versions of one key, without reading their stamps if the bounds of their sources decide.
+bool is_first_winner(const MergeSource& first, const MergeSource& second, auto get_first_stamp, auto get_second_stamp) {
+  return first.minimum_stamp >= second.maximum_stamp ||
+         (first.maximum_stamp >= second.minimum_stamp && get_first_stamp() >= get_second_stamp());
+}
+
 // The best visible version of each key in one source. Key is int64_t or DoubleWord if all keys of the merge have its
 // size, and std::string_view otherwise.
 template <typename Key>
 class Candidates {
  public:
-  // arena stores the bytes of keys.
+  // arena stores the bytes of keys. It leaves out the pages whose is_consecutive is set.
   Candidates(MergeSource& source, Lsn lsn, std::pmr::memory_resource& arena)
       : source_(&source),
         keys_(std::make_unique_for_overwrite<Key[]>(source.selection.size())),
         positions_(std::make_unique_for_overwrite<uint32_t[]>(source.selection.size())) {
-    for (const MergePage& page : source.pages) add_page(page, lsn, arena);
+    for (const MergePage& page : source.pages) {
+      if (!page.is_consecutive) add_page(page, lsn, arena);
+    }
     for (const auto& [key, version] : source.entries) {
       if constexpr (std::is_same_v<Key, int64_t>) {
         add_candidate(load_key_word(key.data()), count_, version->kind);
@@ -53,11 +61,27 @@ class Candidates {
     }
   }
 
+  // As deselect_losers(), against the pages of `other` whose is_consecutive is set. There, a key's row is computed.
+  void deselect_consecutive_losers(MergeSource& other) {
+    size_t index = 0;
+    for (const MergePage& page : other.pages) {
+      if (!page.is_consecutive) continue;
+      const int64_t first_key = page.keys.get_words()[0].get_value(0);
+      const auto get_row = [&] { return static_cast<uint64_t>(keys_[index]) - static_cast<uint64_t>(first_key); };
+      for (index = find_key(first_key, index); index < count_ && get_row() < page.end_row; ++index) {
+        const size_t row = get_row();
+        const bool wins = is_first_winner(
+            *source_, other, [&] { return get_stamp(index); },
+            [&] { return page.keys.get_header(row, other.load_stamp).stamp; });
+        (wins ? other.selection[page.first_position + row] : source_->selection[positions_[index]]) = 0;
+      }
+    }
+  }
+
   // The two candidates have the same key. Returns true if the one of this source wins, as it does a tie.
   bool deselect_loser(size_t index, Candidates& other, size_t other_index) {
-    const bool wins =
-        source_->minimum_stamp >= other.source_->maximum_stamp ||
-        (source_->maximum_stamp >= other.source_->minimum_stamp && get_stamp(index) >= other.get_stamp(other_index));
+    const bool wins = is_first_winner(
+        *source_, *other.source_, [&] { return get_stamp(index); }, [&] { return other.get_stamp(other_index); });
     if (wins) {
       other.source_->selection[other.positions_[other_index]] = 0;
     } else {
@@ -188,18 +212,32 @@ bool try_merge_dense_keys(std::span<Candidates<int64_t>> candidates) {
   return true;
 }
 
+// Selects the rows of the pages that have consecutive keys and only visible rows, and sets their is_consecutive.
+void select_consecutive_pages(MergeSource& source) {
+  for (MergePage& page : source.pages) {
+    page.is_consecutive = page.has_only_visible_rows && page.keys.get_words()[0].is_consecutive();
+    if (!page.is_consecutive || page.begin_row >= page.end_row) continue;
+    std::fill_n(&source.selection[page.first_position + page.begin_row], page.end_row - page.begin_row, 1);
+  }
+}
+
 // Comparing all pairs of sources costs about one search per key of the smaller one, so the largest run, which holds
 // most keys, is never iterated. A tie always goes to the earlier source, so exactly one of equal versions survives.
 template <typename Key>
 void merge_sources(std::span<MergeSource> sources, Lsn lsn) {
   std::pmr::monotonic_buffer_resource arena;
   std::vector<Candidates<Key>> candidates;
+  const auto largest =
+      std::ranges::max_element(sources, {}, [](const MergeSource& source) { return source.selection.size(); });
+  if (largest == sources.end()) return;
+  if constexpr (std::is_same_v<Key, int64_t>) select_consecutive_pages(*largest);
   for (MergeSource& source : sources) {
     if (!source.selection.empty()) candidates.emplace_back(source, lsn, arena);
   }
   std::erase_if(candidates, [](const Candidates<Key>& source) { return source.get_count() == 0; });
   std::ranges::stable_sort(candidates, {}, &Candidates<Key>::get_count);
   if constexpr (std::is_same_v<Key, int64_t>) {
+    for (Candidates<Key>& source : candidates) source.deselect_consecutive_losers(*largest);
     if (candidates.size() > 1 && try_merge_dense_keys(candidates)) return;
   }
   for (size_t i = 0; i < candidates.size(); ++i) {

@@ -12,6 +12,7 @@ struct MergePage {
   size_t end_row = 0;
   bool has_only_visible_rows = false;  // it has no tombstone, no invisible version and no repeated key
   size_t first_position = 0;           // of its row 0 in MergeSource::selection
+  bool is_consecutive = false;         // for select_winning_rows() only
 };
 
 // The part of one run (pages) or one memtable (entries) that takes part in a merge.

@@ -27,6 +27,9 @@ class PackedIntegers {
 
   bool is_constant() const { return width_ == 0 && slope_ == 0; }
 
+  // Each value is the previous one plus 1.
+  bool is_consecutive() const { return width_ == 0 && slope_ == 1; }
+
   int64_t get_value(size_t index) const {
     return static_cast<int64_t>(base_ + slope_ * index + divisor_ * get_packed_value(index));
   }

@@ -30,7 +30,7 @@ std::vector<uint64_t> list_dictionary_ids(const DictionaryMap& dictionaries);
 // strings and dictionaries are valid only as long as the batch. Damage is kDataCorrupted.
 class ScanBatch {
  public:
-  // available holds the request's known_dictionaries. Verifies all checksums.
+  // available holds the request's known_dictionaries. A chunk's checksum is verified when it is decoded.
   static Result<std::shared_ptr<const ScanBatch>> parse_bytes(std::string bytes, DictionaryMap available = {});
   ~ScanBatch();
 

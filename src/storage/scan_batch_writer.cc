@@ -5,18 +5,16 @@
 
 #include "common/serialization.h"
 #include "storage/chunk_checksum.h"
+#include "storage/column_chunk.h"
 #include "storage/column_encoder.h"
+#include "storage/memory_prefetch.h"
 
 namespace sidedb {
 namespace {
 
 constexpr size_t kDirectoryReserveBytes = 256 << 10;
-constexpr size_t kPrefetchRowDistance = 4;
-
 // The rows of a memtable are scattered in memory.
-void prefetch_row(std::string_view row) {
-  for (size_t offset = 0; offset < std::min<size_t>(row.size(), 512); offset += 64) __builtin_prefetch(&row[offset]);
-}
+constexpr size_t kPrefetchRowDistance = 4;
 
 // Packs one bit per byte of selection into words, and returns the number of set bits.
 size_t pack_selection(std::span<const uint8_t> selection, std::span<uint64_t> words) {
@@ -34,7 +32,12 @@ size_t pack_selection(std::span<const uint8_t> selection, std::span<uint64_t> wo
 }  // namespace
 
 ScanBatchWriter::ScanBatchWriter(const ScanRequest& request, size_t expected_bytes)
-    : request_(request), directory_{request.columns}, known_dictionaries_(request.known_dictionaries) {
+    : request_(request),
+      column_order_(request.columns.size()),
+      directory_{request.columns},
+      known_dictionaries_(request.known_dictionaries) {
+  std::iota(column_order_.begin(), column_order_.end(), 0);
+  std::ranges::sort(column_order_, {}, [&](size_t index) { return request.columns[index]; });
   bytes_.reserve(expected_bytes + kDirectoryReserveBytes);
 }
 
@@ -70,14 +73,31 @@ void ScanBatchWriter::append_page(const Segment& segment, size_t page, size_t pa
   }
 }
 
-Status ScanBatchWriter::append_rows(std::span<const std::string_view> rows) {
+Status ScanBatchWriter::add_page_rows(const Segment& segment, size_t page, size_t page_in_stripe,
+                                      std::span<const StripeColumnPointer> columns, std::span<const uint16_t> rows) {
+  std::string scratch;
+  for (const uint16_t row : rows) {
+    std::string bytes;
+    RowWriter writer(bytes);
+    for (ColumnId previous_column; const size_t index : column_order_) {
+      const ColumnId column = request_.columns[index];
+      if (std::exchange(previous_column, column) == column) continue;
+      const auto chunk = ColumnChunk::parse_bytes(columns[index]->get_chunk(page_in_stripe),
+                                                  segment.get_page_row_count(page), segment.find_dictionary(column));
+      const std::optional<Cell> cell = chunk ? chunk->read_cell(row, scratch) : std::nullopt;
+      if (!cell) return segment.make_chunk_error(page, column);
+      writer.append_cell(column, *cell);
+    }
+    add_owned_row(std::move(bytes));
+  }
+  return Ok{};
+}
+
+Status ScanBatchWriter::encode_rows(std::span<const std::string_view> rows) {
   if (rows.empty()) return Ok{};
   begin_section(nullptr);
   BatchSection& section = directory_.sections.back();
   const std::vector<ColumnId>& columns = request_.columns;
-  std::vector<size_t> column_order(columns.size());
-  std::iota(column_order.begin(), column_order.end(), 0);
-  std::ranges::sort(column_order, {}, [&](size_t index) { return columns[index]; });
 
   EncoderScratch scratch;
   std::vector<Cell> cells;  // column by column
@@ -85,10 +105,10 @@ Status ScanBatchWriter::append_rows(std::span<const std::string_view> rows) {
     row_count = std::min<size_t>(rows.size(), kMaximumPageRows);
     cells.assign(columns.size() * row_count, {});
     for (size_t row = 0; row < row_count; ++row) {
-      if (row + kPrefetchRowDistance < rows.size()) prefetch_row(rows[row + kPrefetchRowDistance]);
+      if (row + kPrefetchRowDistance < rows.size()) prefetch_bytes(rows[row + kPrefetchRowDistance]);
       RowReader reader(rows[row]);
-      for (auto next = column_order.begin(); next != column_order.end() && reader.read_next();) {
-        for (; next != column_order.end() && columns[*next] <= reader.get_column(); ++next) {
+      for (auto next = column_order_.begin(); next != column_order_.end() && reader.read_next();) {
+        for (; next != column_order_.end() && columns[*next] <= reader.get_column(); ++next) {
           if (columns[*next] == reader.get_column()) cells[*next * row_count + row] = reader.get_cell();
         }
       }
@@ -106,7 +126,8 @@ Status ScanBatchWriter::append_rows(std::span<const std::string_view> rows) {
   return Ok{};
 }
 
-std::string ScanBatchWriter::finish_batch() {
+Result<std::string> ScanBatchWriter::finish_batch() {
+  SIDEDB_TRY(encode_rows(rows_));
   const size_t offset = bytes_.size();
   append_serialized(bytes_, directory_);
   const std::string_view directory = std::string_view(bytes_).substr(offset);

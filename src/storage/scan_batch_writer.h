@@ -1,6 +1,8 @@
 // Assembles ScanResponse::batch from encoded chunks and memtable rows.
 #pragma once
 
+#include <deque>
+
 #include "storage/scan_batch_format.h"
 #include "storage/scan_request.h"
 #include "storage/segment.h"
@@ -16,15 +18,23 @@ class ScanBatchWriter {
   // an empty one selects all rows.
   void append_page(const Segment& segment, size_t page, size_t page_in_stripe,
                    std::span<const StripeColumnPointer> columns, std::span<const uint8_t> selection);
-  // Encodes rows, in the format of common/row.h, as pages.
-  Status append_rows(std::span<const std::string_view> rows);
+  // These three add single rows, which are encoded as pages at the end. A row has the format of common/row.h; that of
+  // add_row() must outlive the writer.
+  void add_row(std::string_view row) { rows_.push_back(row); }
+  void add_owned_row(std::string row) { add_row(owned_rows_.emplace_back(std::move(row))); }
+  Status add_page_rows(const Segment& segment, size_t page, size_t page_in_stripe,
+                       std::span<const StripeColumnPointer> columns, std::span<const uint16_t> rows);
 
-  std::string finish_batch();
+  Result<std::string> finish_batch();
 
  private:
   void begin_section(const Segment* segment);
+  Status encode_rows(std::span<const std::string_view> rows);
 
   const ScanRequest& request_;
+  std::vector<size_t> column_order_;  // indexes in request_.columns, by ascending column id
+  std::vector<std::string_view> rows_;
+  std::deque<std::string> owned_rows_;
   std::string bytes_;
   BatchDirectory directory_;
   std::vector<uint64_t> known_dictionaries_;

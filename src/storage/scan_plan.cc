@@ -6,7 +6,7 @@ namespace sidedb {
 namespace {
 
 // These bound the time and memory of one batch when its columns are narrow.
-constexpr uint64_t kMaximumBatchRows = 128 << 10;
+constexpr uint64_t kMaximumBatchRows = 256 << 10;
 constexpr uint64_t kMaximumBatchDiskBytes = 32 << 20;
 constexpr uint64_t kMaximumBatchBytes = 64 << 20;
 

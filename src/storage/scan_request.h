@@ -18,6 +18,9 @@ struct ColumnBounds {
   ColumnId column;
   std::optional<Bound> minimum;
   std::optional<Bound> maximum;
+  std::string substring;  // a byte string is outside the bounds unless it contains this
+
+  bool has_condition() const { return minimum || maximum || !substring.empty(); }
 };
 
 struct ScanRequest {
@@ -35,6 +38,8 @@ struct ScanResponse {
   std::string batch;       // encoded column chunks and row selections; see storage/scan_batch.h
   std::string begin_key;   // range.begin, unless the page server chose the range: see ScanRange::unread_ranges
   std::string resume_key;  // empty: the batch reaches the end of the range
+
+  static constexpr auto kBulkField = &ScanResponse::batch;  // see runtime/rpc.h
 };
 
 }  // namespace sidedb

@@ -224,7 +224,7 @@ Result<StripeColumnPointer> Segment::cache_column(size_t stripe, ColumnId column
 
 // Fills the null entries of output from the disk.
 Status Segment::extract_columns(size_t stripe, std::span<const ColumnId> columns,
-                                std::span<const ColumnId> prefetched_columns,
+                                std::span<const PrefetchedColumn> prefetched_columns,
                                 std::span<StripeColumnPointer> output) const {
   SIDEDB_ASSIGN(const FileBytes bytes, read_stripe_bytes(stripe));
   cache_.scan_read_bytes.fetch_add(bytes.buffer->get_view().size(), std::memory_order_relaxed);
@@ -237,35 +237,27 @@ Status Segment::extract_columns(size_t stripe, std::span<const ColumnId> columns
     if (output[i] != nullptr) continue;
     SIDEDB_ASSIGN(output[i], cache_column(stripe, columns[i], pages));
   }
-  const auto prefetch_column = [&](ColumnId column) -> Status {
-    if (count_column_bytes(pages, column) > get_narrow_column_bytes(stripe)) return Ok{};
+  const auto prefetch_column = [&](ColumnId column, bool is_in_use) -> Status {
+    if (!is_in_use && count_column_bytes(pages, column) > get_narrow_column_bytes(stripe)) return Ok{};
     if (!has_cached_columns(stripe, {&column, 1})) SIDEDB_TRY(cache_column(stripe, column, pages));
     return Ok{};
   };
-  for (const ColumnId column : prefetched_columns) SIDEDB_TRY(prefetch_column(column));
+  for (const auto [column, is_in_use] : prefetched_columns) SIDEDB_TRY(prefetch_column(column, is_in_use));
   // A later flush or load may overlap the stripe, and scans then need its keys.
-  return prefetch_column(kKeyColumn);
+  return prefetch_column(kKeyColumn, /*is_in_use=*/false);
 }
 
-StripeColumnPointer Segment::find_cached_column(size_t stripe, ColumnId column) const {
-  StripeColumnPointer result;
-  cache_.stripe_columns.find_columns(id_, stripe, {&column, 1}, {&result, 1});
-  return result;
-}
-
-Result<std::vector<StripeColumnPointer>> Segment::read_stripe_columns(
-    size_t stripe, std::span<const ColumnId> columns, std::span<const ColumnId> prefetched_columns) const {
-  std::vector<StripeColumnPointer> result(columns.size());
-  const auto find_all_columns = [&] { return cache_.stripe_columns.find_columns(id_, stripe, columns, result); };
-  if (find_all_columns()) return result;
+Status Segment::read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
+                                    std::span<const PrefetchedColumn> prefetched_columns,
+                                    std::span<StripeColumnPointer> output) const {
+  if (find_cached_columns(stripe, columns, output)) return Ok{};
   std::unique_lock lock(cache_.get_stripe_mutex(id_, stripe), std::defer_lock);
   {
     const BulkThreadWait wait;  // the holder may be paused
     lock.lock();
   }
-  if (find_all_columns()) return result;
-  SIDEDB_TRY(extract_columns(stripe, columns, prefetched_columns, result));
-  return result;
+  if (find_cached_columns(stripe, columns, output)) return Ok{};
+  return extract_columns(stripe, columns, prefetched_columns, output);
 }
 
 Status Segment::verify_contents(const ProgressCallback& on_progress) const {

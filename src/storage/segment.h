@@ -24,6 +24,14 @@ using PageLoader = absl::FunctionRef<Result<PagePointer>(const Segment&, size_t)
 // Long operations call it after about every 256 KiB of input, and stop with its error. It may block, to pace them.
 using ProgressCallback = std::function<Status()>;
 
+// A column that a disk read caches for other scans.
+struct PrefetchedColumn {
+  ColumnId column;
+  bool is_in_use = false;  // by a running scan; otherwise it is cached only where it is narrow
+
+  bool operator==(const PrefetchedColumn&) const = default;
+};
+
 // Thread-safe. It keeps the file open and its footer in memory, so it stays readable after the file is removed.
 // Damage is kDataCorrupted, with the file's path in Error::detail.
 class Segment {
@@ -60,13 +68,17 @@ class Segment {
   // These two bypass the cache.
   Result<std::shared_ptr<Page>> read_uncached_page(size_t page) const;
   Result<std::vector<std::shared_ptr<Page>>> read_stripe_pages(size_t stripe) const;
-  // Uses PageCache::stripe_columns, and reads the disk at most once; concurrent calls share that read. The result is
-  // parallel to columns. A disk read also caches the keys and the prefetched_columns, where they are narrow.
-  Result<std::vector<StripeColumnPointer>> read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
-                                                               std::span<const ColumnId> prefetched_columns) const;
-
-  // Null if the column is not cached.
-  StripeColumnPointer find_cached_column(size_t stripe, ColumnId column) const;
+  // Fills the null elements of output, which is parallel to columns. It uses PageCache::stripe_columns, and reads the
+  // disk at most once; concurrent calls share that read. That read also caches prefetched_columns, and the keys where
+  // they are narrow.
+  Status read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
+                             std::span<const PrefetchedColumn> prefetched_columns,
+                             std::span<StripeColumnPointer> output) const;
+  // As read_stripe_columns(), from the cache only. Returns true if no null element is left.
+  bool find_cached_columns(size_t stripe, std::span<const ColumnId> columns,
+                           std::span<StripeColumnPointer> output) const {
+    return cache_.stripe_columns.find_columns(id_, stripe, columns, output);
+  }
   bool has_cached_columns(size_t stripe, std::span<const ColumnId> columns) const {
     return cache_.stripe_columns.contains_columns(id_, stripe, columns);
   }
@@ -92,7 +104,8 @@ class Segment {
   static size_t count_column_bytes(std::span<const StripePage> pages, ColumnId column);
   uint64_t get_narrow_column_bytes(size_t stripe) const;
   Result<StripeColumnPointer> cache_column(size_t stripe, ColumnId column, std::span<const StripePage> pages) const;
-  Status extract_columns(size_t stripe, std::span<const ColumnId> columns, std::span<const ColumnId> prefetched_columns,
+  Status extract_columns(size_t stripe, std::span<const ColumnId> columns,
+                         std::span<const PrefetchedColumn> prefetched_columns,
                          std::span<StripeColumnPointer> output) const;
 
   std::string path_;

@@ -73,9 +73,9 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
 // ---- Bulk: these share no lock with the foreground reads ----
 
 // Returns one batch. The view's range must contain request.range.begin. The resume key is at most the view's end.
-// A disk read also caches the narrow ones of prefetched_columns, which other scans are likely to request.
+// A disk read also caches prefetched_columns.
 Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& request,
-                                std::span<const ColumnId> prefetched_columns = {});
+                                std::span<const PrefetchedColumn> prefetched_columns = {});
 
 // Returns the row of `load` with the least key in range that also exists in the view at lsn.
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,

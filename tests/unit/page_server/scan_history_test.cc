@@ -12,9 +12,13 @@ TEST(ScanHistoryTest, ReturnsTheRecentColumnsOfTheSameMap) {
   const Columns first{ColumnId(1), ColumnId(2)};
   const Columns second{ColumnId(2), ColumnId(3)};
   history.record_request(MapId(1), first, {});
-  EXPECT_EQ(history.record_request(MapId(1), second, {}), Columns({ColumnId(1), ColumnId(2), ColumnId(3)}));
-  EXPECT_EQ(history.record_request(MapId(2), second, {}), second);
-  EXPECT_EQ(history.record_request(MapId(1), first, TimePoint(1h)), first);
+  using Expected = std::vector<PrefetchedColumn>;
+  EXPECT_EQ(history.record_request(MapId(1), second, TimePoint(30s)),
+            Expected({{ColumnId(1), false}, {ColumnId(2), true}, {ColumnId(3), true}}));
+  EXPECT_EQ(history.record_request(MapId(2), second, TimePoint(30s)),
+            Expected({{ColumnId(2), true}, {ColumnId(3), true}}));
+  EXPECT_EQ(history.record_request(MapId(1), first, TimePoint(1h)),
+            Expected({{ColumnId(1), true}, {ColumnId(2), true}}));
 }
 
 }  // namespace

@@ -168,22 +168,52 @@ TEST_F(QueryEngineTest, FiltersMatchTheModelOnOverlappingRuns) {
 }
 
 // GROUPING SETS are not rewritten, so they give DuckDB's own answer. The wider groupings overflow the dictionary.
-TEST_F(QueryEngineTest, GroupDictionariesDoNotChangeResults) {
+TEST_F(QueryEngineTest, PartialAggregationDoesNotChangeResults) {
   for (uint64_t lsn = 1; lsn <= 5; ++lsn) add_run(lsn, lsn == 2 ? 2500 : 7);
-  engine = *QueryEngine::create({1, 256 << 20, testing::TempDir()});
-  for (const std::string_view groups :
-       {"category", "address", "nullif(id / 2, 9000)::text", "substr(address, 1, (id % 40 + 40)::int % 40)",
-        "category, amount / 100", "amount > 0, category", "address, category",
-        "id / 9000, category, amount IS NULL, substr(address, 1, 1)"}) {
-    const auto list_groups = [&](const std::string& grouping) {
-      return *fetch_column(*create_query(fmt::format(
-          "SELECT concat_ws('|', {0}, count(*), sum(amount)) FROM items GROUP BY {1} HAVING count(*) < 20000", groups,
-          grouping)));
-    };
-    const Rows expected = list_groups(fmt::format("GROUPING SETS (({}), ())", groups));
-    EXPECT_GT(expected.size(), 7);
-    EXPECT_TRUE(list_groups(std::string(groups)) == expected) << groups;
+  // With the lower memory limit, the tables of groups overflow.
+  for (const uint64_t memory_bytes : {1 << 30, 32 << 20}) {
+    engine = *QueryEngine::create({1, memory_bytes, testing::TempDir()});
+    for (const std::string_view groups :
+         {"category", "address", "nullif(id / 2, 9000)::text", "substr(address, 1, (id % 40 + 40)::int % 40)",
+          "category, amount / 100", "amount > 0, category", "address, category", "id", "id / 4, category", "amount",
+          "id % 1000 * 1000000007", "id / 9000, category, amount IS NULL, substr(address, 1, 1)"}) {
+      const auto list_groups = [&](const std::string& grouping) {
+        return *fetch_column(
+            *create_query(fmt::format("SELECT concat_ws('|', {0}, count(*), count(category), sum(amount), avg(id), "
+                                      "min(amount)) FROM items GROUP BY {1} HAVING count(*) < 20000",
+                                      groups, grouping)));
+      };
+      // DuckDB alone aggregates several grouping sets.
+      const Rows expected = list_groups(fmt::format("GROUPING SETS (({}), ())", groups));
+      EXPECT_GT(expected.size(), 7);
+      EXPECT_TRUE(list_groups(std::string(groups)) == expected) << groups;
+    }
   }
+}
+
+TEST_F(QueryEngineTest, PushedDownStringFiltersMatchTheModel) {
+  add_run(1, 5);
+  add_run(2, 2500);
+  const auto check_filter = [&](const std::string& condition, auto is_match) {
+    Rows expected;
+    for (const auto& [id, item] : items) {
+      if (is_match(item)) expected.push_back(std::to_string(id));
+    }
+    std::ranges::sort(expected);
+    EXPECT_TRUE(*fetch_column(*create_query("SELECT id FROM items WHERE " + condition)) == expected) << condition;
+  };
+  const std::string address = items.begin()->second.address;
+  // The last pattern occurs across the boundary of adjacent strings.
+  for (const std::string& pattern :
+       {address.substr(1, 1), address.substr(0, 7), address, address.substr(address.size() - 3) + "1"}) {
+    check_filter("address LIKE '%" + pattern + "%'",
+                 [&](const auto& item) { return item.address.find(pattern) != std::string::npos; });
+    check_filter("address LIKE '%" + pattern + "'", [&](const auto& item) { return item.address.ends_with(pattern); });
+  }
+  check_filter("address > '" + address + "'", [&](const auto& item) { return item.address > address; });
+  check_filter("address <= '" + address + "'", [&](const auto& item) { return item.address <= address; });
+  check_filter("category LIKE '%12%'",
+               [](const auto& item) { return item.category.value_or("").find("12") != std::string::npos; });
 }
 
 TEST_F(QueryEngineTest, GroupsMatchTheModelAcrossDictionaries) {

@@ -97,11 +97,19 @@ TEST_F(CorruptionTest, RefusesANewerFormatVersion) {
 TEST_F(CorruptionTest, DetectsDamageAnywhereInAScanBatch) {
   request.lsn = Lsn(3);  // hides some rows, so that the batch has selections
   const std::string batch = scan_range(make_view(*open_segment(file)), request)->batch;
-  ASSERT_TRUE(ScanBatch::parse_bytes(batch));
+  const auto decode_batch = [&](std::string bytes) -> Status {
+    SIDEDB_ASSIGN(const auto parsed, ScanBatch::parse_bytes(std::move(bytes)));
+    DecodedColumn cells;
+    for (size_t block = 0; block < parsed->get_block_count(); ++block) {
+      for (size_t i = 0; i < request.columns.size(); ++i) SIDEDB_TRY(parsed->decode_column(block, i, cells));
+    }
+    return Ok{};
+  };
+  ASSERT_TRUE(decode_batch(batch));
   for (size_t offset = 0; offset < batch.size(); ++offset) {
     std::string damaged = batch;
     damaged[offset] ^= static_cast<char>(1 << offset % 8);
-    ASSERT_TRUE(ScanBatch::parse_bytes(damaged).has_error(ErrorCode::kDataCorrupted)) << offset;
+    ASSERT_TRUE(decode_batch(damaged).has_error(ErrorCode::kDataCorrupted)) << offset;
     ASSERT_TRUE(ScanBatch::parse_bytes(batch.substr(0, offset)).has_error(ErrorCode::kDataCorrupted)) << offset;
   }
 }

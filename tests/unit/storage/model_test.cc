@@ -251,12 +251,16 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
   std::vector<ColumnBounds> draw_bounds() {
     const auto number = static_cast<int64_t>(draw_below(key_count_));
     const auto time = static_cast<int64_t>(draw_lsn({}).value * 1'000'000);
-    const std::array<ColumnBounds, 6> choices{ColumnBounds{ColumnId(1), number, number + 50},
-                                              {ColumnId(2), time, std::nullopt},
-                                              {ColumnId(2), std::nullopt, time},
-                                              {ColumnId(5), int64_t{0}, int64_t{5}},
-                                              {ColumnId(6), fmt::format("{:07}50", number), {}},
-                                              {ColumnId(7), -number, -number}};
+    const std::array<ColumnBounds, 9> choices{
+        ColumnBounds{ColumnId(1), number, number + 50},
+        {ColumnId(2), time, std::nullopt},
+        {ColumnId(2), std::nullopt, time},
+        {ColumnId(5), int64_t{0}, int64_t{5}},
+        {ColumnId(6), fmt::format("{:07}50", number), {}},
+        {ColumnId(7), -number, -number},
+        {ColumnId(3), "status 1", {}, "3"},
+        {ColumnId(4), {}, {}, make_address(number).substr(draw_below(8), 1 + draw_below(9))},
+        {ColumnId(6), {}, {}, fmt::format("{}", number)}};
     if (draw_below(2) == 0) return {};
     return {choices[draw_below(choices.size())]};
   }
@@ -273,6 +277,7 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
     if (cell.kind == CellKind::kNull || cell.kind == CellKind::kAbsent) return cell.kind == CellKind::kNull;
     using Bound = ColumnBounds::Bound;
     const Bound value = cell.kind == CellKind::kInteger ? Bound(cell.integer) : Bound(std::string(cell.bytes));
+    if (cell.kind == CellKind::kBytes && cell.bytes.find(bounds.substring) == std::string_view::npos) return true;
     return value < bounds.minimum.value_or(value) || value > bounds.maximum.value_or(value);
   }
 
@@ -281,6 +286,7 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
     if (request.range.is_empty()) return;
     if (draw_below(8) != 0) request.columns = {ColumnId(2), ColumnId(1)};
     for (uint64_t count = draw_below(5); count > 0; --count) request.columns.emplace_back(1 + draw_below(kColumnCount));
+    if (!request.bounds.empty() && draw_below(4) != 0) request.columns.push_back(request.bounds[0].column);
     std::multiset<std::string> existing;
     std::multiset<std::string> required;
     for (const KeyedVersion& entry : read_model_range(request.range, lsn)) {

@@ -165,7 +165,7 @@ TEST_F(ShardViewTest, CachedRangeIsTheEndOfThePreviousPassAndNeedsNoDiskRead) {
 TEST_F(ShardViewTest, ConcurrentScansReadEachStripeOnceAndPrefetchNarrowColumns) {
   const ShardView view{{}, {}, {build_load(0, 100'000, 1, 10)}};
   const auto scan_column = [&](ColumnId column) {
-    EXPECT_TRUE(scan_range(view, {{}, kLatest, {column}}, std::array{ColumnId(2)}));
+    EXPECT_TRUE(scan_range(view, {{}, kLatest, {column}}, std::vector<PrefetchedColumn>{{ColumnId(2)}, {ColumnId(3)}}));
   };
   {
     std::vector<std::jthread> threads(8);
@@ -180,7 +180,7 @@ TEST_F(ShardViewTest, ConcurrentScansReadEachStripeOnceAndPrefetchNarrowColumns)
   EXPECT_GT(cache->scan_read_bytes, 0);
 }
 
-TEST_F(ShardViewTest, BoundsOnACachedColumnExcludePagesAndTheirOtherColumns) {
+TEST_F(ShardViewTest, BoundsOnACachedColumnSelectRowsAndReadOnlyTheirPages) {
   std::vector<KeyedVersion> versions(50'000);
   for (uint64_t i = 0; i < versions.size(); ++i) {
     const auto scattered = static_cast<int64_t>(i * 7919 % versions.size());
@@ -189,12 +189,12 @@ TEST_F(ShardViewTest, BoundsOnACachedColumnExcludePagesAndTheirOtherColumns) {
   }
   const ShardView view{{}, {}, {build_run(versions)}};
   ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(1)}}));
-  const uint64_t table_bytes = cache->scan_read_bytes.exchange(0);
+  cache->scan_read_bytes = 0;
   const ColumnBounds bounds{ColumnId(1), int64_t{25'000}, int64_t{25'000}};
   const std::vector<std::string> rows = *scan_all_rows(view, {{}, kLatest, {ColumnId(1), ColumnId(2)}, {bounds}});
-  EXPECT_THAT(rows, testing::Contains(versions[25'000].version.row));
-  EXPECT_LE(rows.size(), kMaximumPageRows);
-  EXPECT_LT(cache->scan_read_bytes, table_bytes / 2);
+  EXPECT_THAT(rows, testing::ElementsAre(versions[25'000].version.row));
+  EXPECT_EQ(cache->scan_read_bytes, 0);
+  EXPECT_EQ(cache->page_read_count, 1);
 }
 
 TEST_F(ShardViewTest, KnownDictionariesAreSharedAndNotSentAgain) {

@@ -1,0 +1,121 @@
+#include "duckdb_adapter/partial_group_table.h"
+
+#include <duckdb/storage/buffer_manager.hpp>
+#include <numeric>
+
+namespace sidedb {
+namespace {
+
+// The table's memory is bounded by both of these.
+constexpr uint64_t kMaximumTableBytes = 24 << 20;
+constexpr uint64_t kMemoryLimitDivisor = 64;
+constexpr size_t kKeyBytesPerColumn = 16;
+// With fewer rows per group in a full table, grouping twice costs more than it saves.
+constexpr size_t kMinimumRowsPerGroup = 3;
+
+}  // namespace
+
+PartialGroupTable::PartialGroupTable(duckdb::ClientContext& context, const GroupingSpecification& specification)
+    : specification_(specification),
+      maximum_bytes_(std::min(kMaximumTableBytes,
+                              duckdb::BufferManager::GetBufferManager(context).GetMaxMemory() / kMemoryLimitDivisor)),
+      allocator_(duckdb::BufferAllocator::Get(context)),
+      arena_(allocator_),
+      state_offsets_{0},
+      interner_(specification.group_types.size()) {
+  for (const AggregatePointer& aggregate : specification.aggregates) {
+    state_offsets_.push_back(state_offsets_.back() +
+                             duckdb::AlignValue(aggregate->function.state_size(aggregate->function)));
+  }
+}
+
+void PartialGroupTable::clear_groups() {
+  if (interner_ && row_count_ >= group_count_ * kMinimumRowsPerGroup) {
+    interner_.emplace(specification_.group_types.size());
+  } else {
+    interner_.reset();
+  }
+  keys_.clear();
+  group_count_ = row_count_ = emitted_chunk_count_ = 0;
+}
+
+void PartialGroupTable::add_rows(duckdb::DataChunk& input) {
+  if (emitted_chunk_count_ > 0) clear_groups();
+  if (input.size() == 0) return;
+  uint32_t storage[STANDARD_VECTOR_SIZE];
+  const std::span groups(storage, input.size());
+  std::vector<uint32_t> first_rows;
+  if (interner_) {
+    first_rows = interner_->intern_groups(input, groups);
+  } else {
+    std::iota(groups.begin(), groups.end(), 0);
+    first_rows.assign(groups.begin(), groups.end());
+  }
+  if (!first_rows.empty()) append_groups(input, first_rows);
+  update_states(input, groups);
+  row_count_ += input.size();
+  const size_t group_bytes = state_offsets_.back() + specification_.group_types.size() * kKeyBytesPerColumn;
+  is_full_ = !interner_ || interner_->get_memory_bytes() + group_count_ * group_bytes >= maximum_bytes_;
+}
+
+void PartialGroupTable::append_groups(duckdb::DataChunk& input, std::span<uint32_t> first_rows) {
+  const size_t end_group = group_count_ + first_rows.size();
+  if (const size_t size_bytes = end_group * state_offsets_.back(); size_bytes > states_.GetSize()) {
+    duckdb::AllocatedData larger = allocator_.Allocate(size_bytes + size_bytes / 2);
+    std::copy_n(states_.get(), group_count_ * state_offsets_.back(), larger.get());
+    states_ = std::move(larger);
+  }
+  for (size_t i = 0; i < specification_.aggregates.size(); ++i) {
+    const duckdb::AggregateFunction& function = specification_.aggregates[i]->function;
+    for (size_t group = group_count_; group < end_group; ++group) function.initialize(function, get_state(group, i));
+  }
+  group_count_ = end_group;
+
+  while (!first_rows.empty()) {
+    if (keys_.empty() || keys_.back().size() == STANDARD_VECTOR_SIZE) {
+      keys_.emplace_back().Initialize(allocator_, specification_.group_types);
+    }
+    duckdb::DataChunk& keys = keys_.back();
+    const size_t count = std::min<size_t>(first_rows.size(), STANDARD_VECTOR_SIZE - keys.size());
+    for (size_t i = 0; i < keys.ColumnCount(); ++i) {
+      duckdb::VectorOperations::Copy(input.data[i], keys.data[i], duckdb::SelectionVector(first_rows.data()), count, 0,
+                                     keys.size());
+    }
+    keys.SetCardinality(keys.size() + count);
+    first_rows = first_rows.subspan(count);
+  }
+}
+
+void PartialGroupTable::update_states(duckdb::DataChunk& input, std::span<const uint32_t> groups) {
+  uint32_t differing_bits = 0;
+  for (const uint32_t group : groups) differing_bits |= group ^ groups[0];
+  duckdb::Vector* arguments = input.data.data() + specification_.group_types.size();
+  for (size_t i = 0; i < specification_.aggregates.size(); ++i) {
+    const auto& [function, bind_data, argument_count] = *specification_.aggregates[i];
+    duckdb::AggregateInputData data(bind_data.get(), arena_);
+    if (differing_bits == 0 && function.simple_update != nullptr) {
+      function.simple_update(arguments, data, argument_count, get_state(groups[0], i), groups.size());
+    } else {
+      auto* const __restrict addresses = duckdb::FlatVector::GetData<duckdb::data_ptr_t>(addresses_);
+      const duckdb::data_ptr_t first_state = get_state(0, i);
+      const auto stride = static_cast<uint32_t>(state_offsets_.back());
+      for (size_t row = 0; row < groups.size(); ++row) addresses[row] = first_state + uint64_t{groups[row]} * stride;
+      function.update(arguments, data, argument_count, addresses_, groups.size());
+    }
+    arguments += argument_count;
+  }
+}
+
+void PartialGroupTable::emit_groups(duckdb::DataChunk& output) {
+  if (emitted_chunk_count_ == keys_.size()) return output.SetCardinality(0);
+  const size_t first_group = emitted_chunk_count_ * STANDARD_VECTOR_SIZE;
+  duckdb::DataChunk& keys = keys_[emitted_chunk_count_++];
+  for (size_t i = 0; i < keys.ColumnCount(); ++i) output.data[i].Reference(keys.data[i]);
+  for (size_t i = 0; i < specification_.aggregates.size(); ++i) {
+    auto* const addresses = duckdb::FlatVector::GetData<duckdb::data_ptr_t>(output.data[keys.ColumnCount() + i]);
+    for (size_t row = 0; row < keys.size(); ++row) addresses[row] = get_state(first_group + row, i);
+  }
+  output.SetCardinality(keys.size());
+}
+
+}  // namespace sidedb
