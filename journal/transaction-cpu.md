@@ -17,7 +17,7 @@ Two clusters of one executable differed by 2–3% in that ratio, and by 15% in t
 | Resource | Measured | Per transaction |
 | --- | --- | --- |
 | Dependent memory access | 5 ns within 512 KiB, 70–100 ns within 4 MiB, 300 ns with a TLB miss. Huge pages in the guest gain 0–30% | 50 µs of user time can be as few as 200 misses |
-| Loopback TCP, with the receiver's wake-up | | a third of the loop, 15–18 µs: the floor with one reply per transaction |
+| System calls, with the receiver's wake-up | 36% of the final loop | about 18 µs, two thirds of it for the one request and reply |
 | The disk, shared with the logs | 38,000 reads/s of 20 KiB | see below |
 
 The level-3 cache is shared with other guests and barely helps, so a connection's state is cold at each request.
@@ -46,7 +46,7 @@ The level-3 cache is shared with other guests and barely helps, so a connection'
 - With one statement per round trip, all of it took the loop from 189 to 147 µs on machine 2 (0.85 to 0.70).
 - **Contention is small.** `engine_benchmark` took 24–30 µs per transaction with one loop, and 23–31 µs with seven at
   160,000–180,000 transactions/s; spinning was 3%.
-- **The simple protocol** spent over a sixth of the loop in libpg_query's lexer and its protocol buffers. `QueryTemplates`
+- **The simple protocol** ran libpg_query's lexer, with its protocol buffers, on every statement. `QueryTemplates`
   remembers where the lexer found the literals of a text, and matches later texts byte for byte around them. The loop went
   from 223 to 158 µs (0.91 to 0.73), and from 4,400 to 6,200 transactions/s.
 
@@ -74,8 +74,8 @@ So at 100,000/s these reads alone keep the disk 50–100% busy, and the disk is 
 
 **Hedges** are limited to 3% of the requests after a burst of 48. While another process wrote 32 MiB to the disk every
 70 ms or so, disk reads per transaction were 0.45–0.52 without the limit and 0.40–0.45 with it, in eight pairs of runs. p99 was
-2 ms higher on one machine and no different on the other. With 5,000 closed-loop connections, hedges added 1% with or without it: the
-epoll loop reads responses before it runs timers.
+2 ms higher on one machine and no different on the other. With 5,000 closed-loop connections, hedges added 1% with or
+without it, probably because the epoll loop reads responses before it runs timers.
 
 ## What failed
 
