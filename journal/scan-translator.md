@@ -51,10 +51,29 @@ hash.
 
 Not fixed:
 
-- DuckDB evaluates a correlated subquery once per distinct input, and `0` equals `-0`.
-- An uncorrelated scalar subquery with several rows fails even in a `CASE` branch that no row reaches.
+- An uncorrelated scalar subquery with several rows fails even in a `CASE` branch that no row reaches. Deferring the
+  error needs a row count beside every scalar subquery's value, which changes the plans of all of them.
 - PostgreSQL removes a strict call with a NULL constant before it evaluates the other operand. The primary evaluates it,
   and so may report its error: 2 of 12,800 expressions.
+
+Both give an error where PostgreSQL gives rows, and never other rows.
+
+A second review compared the two replaced methods with DuckDB's public sources. They share only the signatures and the
+calls that the interface dictates. The library reaches both through relocations, so the executable's definitions apply.
+Older sources use 10 radix bits when asked for 11 or 12, which would disagree with the replacement in a large spilling
+join; `RadixPartitioning::Select` of 1.4.3 agreed with it for 9 to 12 bits. With another version no scan worker starts,
+so every scan test fails.
+
+## The sign of zero
+
+DuckDB evaluates a correlated subquery once per distinct input, and `0` equals `-0`, so `(SELECT x::text)` gave one for
+the other.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse outer floating-point columns outside comparisons | Would refuse `LATERAL (SELECT x * 2)`. Reasoned only |
+| Fail on a row that holds `-0` | A filter can remove that row after it has become the input of its equals. Reasoned only |
+| Give each floating-point column a second column of type `BIT`, and let subqueries read only that | Chosen. Relations without such columns, as those of the analyst queries, keep their text |
 
 ## Spilling
 

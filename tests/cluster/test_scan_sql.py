@@ -80,6 +80,7 @@ TABLE_QUERIES = [
     " (SELECT count(*) OVER (ORDER BY id) FROM {table} UNION ALL (SELECT 1 FROM {table} ORDER BY id))) t (n)"
     " WHERE n > 0",
     "SELECT greatest(single, -1::real), stamp - stamp FROM {table} WHERE id <> 3",
+    "SELECT (SELECT single), (SELECT wide), (SELECT count(*) FROM {table} b WHERE b.wide = a.wide) FROM {table} a",
     "SELECT (SELECT max(id) FROM {table} b WHERE b.span = a.span) FROM {table} a",
     "WITH t AS (SELECT substr('\\x000000'::bytea, i % 5) AS b FROM generate_series(1, 40) i)"
     " SELECT count(*) FROM t, t u WHERE t.b < u.b",
@@ -121,6 +122,21 @@ TABLE_QUERIES = [
         for column, literal in COLUMN_LITERALS.items()
         for operator in ("=", "<", ">=")
     ),
+]
+
+# z and r are 0 in some rows of the relation zeros, and -0 in others.
+SIGNED_ZERO_QUERIES = [
+    "SELECT id, (SELECT z::text), (SELECT r) FROM zeros",
+    "SELECT id, (SELECT (SELECT concat(a.z, b.r)) FROM zeros b WHERE b.id = 2) FROM zeros a",
+    "SELECT id, (SELECT a.z FROM zeros b WHERE b.z = a.z ORDER BY id LIMIT 1) FROM zeros a",
+    "SELECT id, (SELECT a.z::text || count(*) FROM zeros b GROUP BY a.z) FROM zeros a",
+    "SELECT id FROM zeros a WHERE EXISTS (SELECT FROM zeros b WHERE b.id = length(a.z::text) AND b.id > 1)",
+    "SELECT id, (z::text, 1) IN (SELECT '-0', 1), z IN (SELECT r FROM zeros) FROM zeros",
+    "SELECT id, v FROM zeros, LATERAL (SELECT -z UNION ALL VALUES (r)) t (v)",
+    "SELECT id, n FROM zeros, generate_series(1, length(z::text)) n",
+    "SELECT id, (SELECT z::text) FROM zeros GROUP BY id, z",
+    "SELECT a.id, b.id, a.z, b.z, (SELECT b.z) FROM zeros a JOIN zeros b ON a.z = b.z",
+    "SELECT id, (SELECT z) FROM zeros FULL JOIN (SELECT 1::float8) t (z) USING (z)",
 ]
 
 EXPRESSIONS = [
@@ -191,6 +207,12 @@ def assert_same_outcome(connections, run_statement, *arguments):
 def test_table_query(connections, query):
     for table in ("stored", "loaded"):
         assert_same_outcome(connections, run_simple_query, query.format(table=table))
+
+
+@pytest.mark.parametrize("query", SIGNED_ZERO_QUERIES)
+def test_correlated_subquery_keeps_the_sign_of_zero(connections, query):
+    zeros = "SELECT id, (id % 2 - 0.5)::float8 * 0 AS z, (0.5 - id % 2)::real * 0::real AS r FROM stored"
+    assert_same_outcome(connections, run_simple_query, f"WITH zeros AS ({zeros}) {query}")
 
 
 @pytest.mark.parametrize("expression", EXPRESSIONS)

@@ -74,6 +74,8 @@ Fragment write_native_cast(std::string_view sql, VectorType type) {
   return {fmt::format("CAST({} AS {})", sql, type.get_logical_type().ToString()), type};
 }
 
+std::string write_bits_column_name(const Fragment& column) { return "\"bits#" + column.sql.substr(1); }
+
 bool needs_grouping_key(VectorType type) {
   return type.precision == 0 && (type.id == kNumeric || type.id == kInterval || type.id == kChar || type.id == kJsonb);
 }
@@ -184,9 +186,19 @@ std::vector<Fragment> ExpressionWriter::write_arguments(const ExpressionList& ar
 
 Fragment ExpressionWriter::write_slot(const SlotDefinition& definition, std::string_view format) {
   if (definition.arguments.empty()) return {std::string(format), definition.fragment.type};
+  // The operands of ANY and ALL may be written inside their subquery.
+  const auto subquery_scope = definition.kind == SlotKind::kSubquery ? std::optional(enter_subquery()) : std::nullopt;
   fmt::dynamic_format_arg_store<fmt::format_context> arguments;
   for (const Fragment& argument : write_arguments(definition.arguments)) arguments.push_back(argument.sql);
   return {fmt::vformat(format, arguments), definition.fragment.type};
+}
+
+Fragment ExpressionWriter::write_slot_reference(size_t slot) {
+  const SlotDefinition& definition = slots_[slot];
+  const Fragment& fragment = definition.fragment;
+  if (definition.kind == SlotKind::kColumn && slot < outer_slot_count_ && is_float_type(fragment.type.id))
+    return write_native_cast(write_bits_column_name(fragment), fragment.type);
+  return write_slot(definition, fragment.sql);
 }
 
 Fragment ExpressionWriter::write_node(const Expression& expression) {
@@ -196,7 +208,7 @@ Fragment ExpressionWriter::write_node(const Expression& expression) {
     case ExpressionKind::kParameter:  // the statement is only being described
       return write_constant(choose_constant_type(type, expression.constant), expression.constant);
     case ExpressionKind::kSlot: {
-      Fragment fragment = write_slot(slots_[expression.index], slots_[expression.index].fragment.sql);
+      Fragment fragment = write_slot_reference(expression.index);
       // The binder widens an integer slot without a cast.
       return is_integer_type(type) ? convert_fragment(std::move(fragment), {type}) : fragment;
     }

@@ -4,8 +4,11 @@
 // for calls and casts.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <deque>
 #include <map>
+#include <utility>
 
 #include "duckdb_adapter/query_engine.h"
 #include "duckdb_adapter/routine.h"
@@ -60,6 +63,11 @@ class ExpressionWriter {
   const SlotDefinition& get_slot(size_t slot) const { return slots_[slot]; }
   std::vector<Routine> take_routines() { return std::move(routines_); }
   bool is_in_utc() const { return request_.text_options.time_zone == absl::UTCTimeZone(); }
+  // Until the result is destroyed, the columns that exist now are written as those of outer queries.
+  [[nodiscard]] auto enter_subquery() {
+    return absl::Cleanup(
+        [this, previous = std::exchange(outer_slot_count_, slots_.size())] { outer_slot_count_ = previous; });
+  }
 
   Fragment write_expression(const Expression& expression);
   // For WHERE, HAVING and ON, where NULL and false are alike.
@@ -75,6 +83,7 @@ class ExpressionWriter {
  private:
   std::vector<Fragment> write_arguments(const ExpressionList& arguments);
   Fragment write_slot(const SlotDefinition& definition, std::string_view format);
+  Fragment write_slot_reference(size_t slot);
   Fragment write_node(const Expression& expression);
   Fragment write_logical_operator(const Expression& expression);
   Fragment write_case(const Expression& expression);
@@ -97,9 +106,13 @@ class ExpressionWriter {
   std::deque<SlotDefinition> slots_;
   std::multimap<std::string_view, size_t> slots_by_text_;
   std::vector<Routine> routines_;
+  size_t outer_slot_count_ = 0;
 };
 
 Fragment write_native_cast(std::string_view sql, VectorType type);
+// DuckDB evaluates a correlated subquery once for equal inputs, and 0 equals -0. So each floating-point column has a
+// second column with its bits, which subqueries read instead. Returns the name of that column.
+std::string write_bits_column_name(const Fragment& column);
 // True if equal values of type can differ for DuckDB.
 bool needs_grouping_key(VectorType type);
 std::string write_grouping_key(const Fragment& fragment);

@@ -170,6 +170,7 @@ class FromTranslator {
     if (!is_series || item.ordinality != 0 || item.is_rowsfrom != 0 || item.n_coldeflist != 0)
       throw_unsupported_error("a function in FROM other than a plain generate_series");
     get_or_throw(check_supported_fields(node.func_call->base, {"funcname", "args", "funcformat"}));
+    const auto subquery_scope = context_.writer.enter_subquery();
     ScanBinder binder(context_, scope);
     ExpressionList arguments;
     for (const ParseNode* argument : SIDEDB_NODE_LIST(*node.func_call, args)) {

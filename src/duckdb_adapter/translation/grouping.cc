@@ -75,7 +75,9 @@ size_t Grouping::add_key(ExpressionPointer expression) {
   const bool is_column =
       expression->kind == ExpressionKind::kSlot && writer.get_slot(expression->index).kind == SlotKind::kColumn;
   // A column keeps its name and type, because the text of correlated subqueries already refers to it.
-  const Fragment value = is_column ? writer.get_slot(expression->index).fragment : writer.write_expression(*expression);
+  const Fragment value = writer.write_expression(
+      is_column ? *make_slot_reference({writer.get_slot(expression->index).fragment.type.id}, expression->index)
+                : *expression);
   if (expression->volatility == Volatility::kVolatile && needs_grouping_key(value.type))
     throw_unsupported_error("grouping by this volatile expression");
   keys_.push_back(

@@ -210,6 +210,7 @@ Subquery translate_row_combination(TranslationContext& context, const QueryScope
 Subquery translate_select(TranslationContext& context, const QueryScope* parent, const PgQuery__SelectStmt& select,
                           bool keeps_unknown_types) {
   const size_t union_count = context.union_count;
+  const auto subquery_scope = context.writer.enter_subquery();
   Subquery query = (select.with_clause == nullptr ? translate_query_block : translate_with_clause)(
       context, parent, select, keeps_unknown_types);
   query.may_contain_union = context.union_count != union_count;

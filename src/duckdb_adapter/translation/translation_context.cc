@@ -29,9 +29,17 @@ ExpressionPointer TranslationContext::add_column(std::string_view name, SqlType 
 
 std::string TranslationContext::write_alias(std::string_view source, std::span<const Target> columns) {
   std::vector<Fragment> names;
-  for (const Target& column : columns) names.push_back(writer.get_slot(column.expression->index).fragment);
-  const std::string alias = fmt::format("{} AS {}", source, generate_name("t"));
-  return names.empty() ? alias : fmt::format("{}({})", alias, join_fragments(names));
+  std::string bits_columns;
+  for (const Target& column : columns) {
+    const Fragment& name = names.emplace_back(writer.get_slot(column.expression->index).fragment);
+    if (is_float_type(name.type.id))
+      bits_columns += fmt::format(", CAST({} AS BIT) AS {}", name.sql, write_bits_column_name(name));
+  }
+  std::string item = fmt::format("{} AS {}", source, generate_name("t"));
+  if (!names.empty()) item += fmt::format("({})", join_fragments(names));
+  // DuckDB's optimizer removes the columns that no subquery reads.
+  return bits_columns.empty() ? item
+                              : fmt::format("(SELECT *{} FROM {}) AS {}", bits_columns, item, generate_name("t"));
 }
 
 Relation TranslationContext::make_relation(std::string_view source, std::span<const OutputColumn> columns) {
