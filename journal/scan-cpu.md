@@ -83,6 +83,10 @@ The following changes were built together, so their own gains are shares of the 
 | Refreshed, on another machine: before | 82 | 68 | 78 | 70 | 72 | 35 | 72, 64, 66 |
 | After | 48 | 58 | 42 | 50 | 41 | 18 | 42, 42, 45 |
 
+In whole runs of the benchmark, the warm mix went from 1.5 times DuckDB's rows per CPU-second (one run) to 2.55, 2.62 and
+2.80, and the cost after a refresh from 1.76 times to 1.29, 1.30 and 1.40. About half of DuckDB's time is query 2's time zone
+arithmetic; without that query the first of these runs gives 1.7.
+
 **What is left.** The profile is flat: copies, checksums and wake-ups are each under a tenth. Checksums, parsing and
 selections, which are per chunk of 180 rows, are about a tenth together.
 

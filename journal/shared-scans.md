@@ -74,9 +74,13 @@ thread and then look again. A slower disk therefore gathers more scans into each
 
 | `bench/measure_scans.py`, 8 million rows | Before | After |
 | --- | --- | --- |
-| 40 wide scans, over the disk bytes of one | 13.0 | 2.2, 2.8, 2.9, 3.3 |
+| 40 wide scans, over the disk bytes of one | 13.0 | 2.2, 2.8, 2.9, 3.0, 3.3 |
 | 40 analysts after a refresh, starting with partly filled caches: disk bytes per row | 2.9 | 1.4, 1.5 |
 | The same with warm caches | Not measured | 0.8, 0.9 |
+
+In one night of that size, with a latency target that let bulk work run freely, scans read 5.0 GB for 1.4 billion rows: 3.5
+bytes a row, including the first fill and a pass after each refresh and compaction. That was about a third of the page
+servers' reads; the rest were row misses, publish probes, verification of uploads and compaction.
 
 Scans can still drift apart when the CPU limits them and not the disk. Pausing the disk pass while others read the oldest
 cached entries would bound that, but would also delay a single scan. It was not built. Nor was filling the cache from
