@@ -27,6 +27,8 @@ Stamps, not run order, decide which version wins, so any subset of runs may be m
 3. **Expiry.** A merge right after a delete or refresh must keep the old versions for open snapshots. Without a rule that
    rewrites a single run later, they would stay until the next large write.
 
+A run that comes from a load has its own limits; see `load-cpu.md`.
+
 ## Known weaknesses
 
 Scattered inserts of new keys, as in a secondary index, look like overwrites, so such a map is rewritten whenever it grows

@@ -115,9 +115,11 @@ void disable_huge_pages() {
   if (get_arena() != nullptr) madvise(get_arena(), kMappedBytes, MADV_NOHUGEPAGE);
 }
 
+void delay_heap_purging() { mi_option_set(mi_option_purge_delay, kPurgeDelayMilliseconds); }
+
 void start_heap_prefaulting(size_t initial_bytes) {
   if (get_arena() == nullptr) return;
-  mi_option_set(mi_option_purge_delay, kPurgeDelayMilliseconds);
+  delay_heap_purging();
   std::thread(prefault_pages, initial_bytes / kHugePageBytes).detach();
 }
 

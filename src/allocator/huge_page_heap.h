@@ -12,6 +12,9 @@ void free_heap_block(void* block);
 // Returns free pages to the operating system. Blocks. For one thread at a time.
 void release_free_heap_pages();
 
+// After this call, freed pages stay mapped for a minute, unless release_free_heap_pages() is called.
+void delay_heap_purging();
+
 // The first access to a huge page can stall its thread for milliseconds. After this call, a thread of its own makes
 // that access, for initial_bytes at once and then a few pages ahead of the allocations, and freed pages stay mapped for
 // a minute. Call it at most once.

@@ -72,6 +72,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   if (serves_transactions(config->role))
     start_heap_prefaulting(config->role == Role::kPrimary ? settings.cache_bytes : 0);
   if (config->role == Role::kLoader || config->role == Role::kScanWorker) disable_huge_pages();
+  if (config->role == Role::kLoader) delay_heap_purging();
   start_heap_trimming(get_heap_limit(*config));
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);

@@ -6,12 +6,15 @@
 #include "loader/worker/shuffle_store.h"
 #include "log_client/log_reader.h"
 #include "runtime/bulk_gate.h"
+#include "runtime/core_affinity.h"
 
 namespace sidedb {
 namespace {
 
 constexpr size_t kIoThreadCount = 2;
 constexpr Duration kCollectionInterval = 3s;
+// The next load then needs no page faults. On a virtual machine, returning memory can also stall the disk.
+constexpr std::chrono::milliseconds kMemoryRetention = 60s;
 
 // Except for the status handler, everything runs on bulk_loop_ and the two pools.
 class Loader : public Node {
@@ -80,14 +83,14 @@ class Loader : public Node {
                        if (request.text) return run_map_task(request, *std::move(request.text));
                        SIDEDB_ASSIGN(const auto file,
                                      open_import_file(file_system_, *request.split.file, config_.import_directories));
-                       SIDEDB_ASSIGN(SplitText text, read_split(*file, request.split.range));
-                       return run_map_task(request, std::move(text));
+                       return run_map_task(request, *file);
                      }));
     if (!output.blocks.empty()) {
       mapped_row_count_ += output.result.record_count;
       track_load(request.load);
       SIDEDB_CO_TRY(co_await shuffle_store_.add_output(request.load, request.output, std::move(output.blocks)));
     }
+    if (config_.settings.core_count == 0) output.result.host_core_count = count_allowed_cores();
     co_return std::move(output.result);
   }
 
@@ -125,6 +128,11 @@ class Loader : public Node {
       }
     }
     is_collecting_ = false;
+    const uint64_t idle_period = ++idle_period_count_;
+    // The loaders of a load release their memory at different times.
+    co_await sleep_for(kMemoryRetention +
+                       1ms * static_cast<int64_t>(get_environment().draw_random() % kMemoryRetention.count()));
+    if (is_collecting_ || idle_period != idle_period_count_) co_return;
     // The allocator keeps freed memory per thread. An idle pool is likely to give each of its threads one job.
     const auto release_free_memory = [] { get_environment().release_free_memory(); };
     for (size_t i = 0; i < config_.settings.thread_count; ++i) resources_.compute_pool.post(release_free_memory);
@@ -140,6 +148,7 @@ class Loader : public Node {
   ShuffleStore shuffle_store_;
   std::map<LoadId, std::shared_ptr<RpcChannelPool>> tracked_loads_;
   bool is_collecting_ = false;
+  uint64_t idle_period_count_ = 0;
   std::unique_ptr<LogReader> log_reader_;
   std::atomic<uint64_t> mapped_row_count_ = 0;
   std::atomic<uint64_t> built_segment_count_ = 0;

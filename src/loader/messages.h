@@ -74,6 +74,7 @@ struct MapResult {
   uint64_t record_count = 0;
   std::optional<RecordError> record_error;  // it may be the effect of a wrong guess; there is no output
   std::vector<PartitionSize> partition_sizes;
+  uint64_t host_core_count = 0;  // zero if the loader is confined to cores of its own
 };
 
 // Encodes a split's records and keeps them, by partition, until the load is no longer open.
@@ -86,7 +87,7 @@ struct MapSplit {
   std::optional<SplitText> text;                                         // nullopt: read the imported file
   std::optional<std::shared_ptr<const PartitionBoundaries>> boundaries;  // nullopt: only count the records
   ShuffleEncoding encoding = ShuffleEncoding::kCompressed;
-  std::vector<StoredDictionary> shared_symbols;  // the rows hold coded strings in these columns
+  std::vector<StoredDictionary> shared_dictionaries;  // the rows hold coded strings in these columns
 };
 
 // In any order, the partition's block (worker/shuffle_block.h) of each of a non-empty prefix of outputs.
@@ -137,8 +138,8 @@ struct BuildPartition {
   uint32_t partition = 0;
   PartitionSize size;
   std::vector<ShuffleSource> sources;
-  std::vector<Shard> shards;                     // those that overlap the partition
-  std::vector<StoredDictionary> shared_symbols;  // as in MapSplit
+  std::vector<Shard> shards;                          // those that overlap the partition
+  std::vector<StoredDictionary> shared_dictionaries;  // as in MapSplit
 };
 
 // Frees the load's map outputs. Without it, a loader does so a few seconds after the load has been published or

@@ -11,6 +11,14 @@ constexpr CompactionPolicy kUrgentPolicy{.maximum_run_count = 2 * CompactionPoli
                                          .maximum_obsolete_percent = UINT32_MAX};
 // Merges the overlay of a refresh, which replaces about a fifth of the rows.
 constexpr CompactionPolicy kLoadPolicy{.maximum_obsolete_percent = 15};
+// While the table's next load is open, whose rows would make the merge necessary again.
+constexpr CompactionPolicy kDeferredPolicy{.maximum_obsolete_percent = 55};
+constexpr uint64_t kLargeLoadPercent = 5;
+
+bool has_open_load(const Catalog& catalog, MapId table) {
+  return std::ranges::any_of(
+      catalog.open_loads, [&](const auto& entry) { return std::ranges::count(entry.second.begin.tables, table) > 0; });
+}
 
 bool is_loaded_run(const RunPointer& run) { return run->load_stamp.has_value(); }
 
@@ -62,14 +70,18 @@ std::vector<RunPointer> Compactor::list_busy_runs(ShardId shard) const {
   return runs;
 }
 
-std::vector<RunPointer> Compactor::pick_bulk_runs(const Replica& replica, Lsn history_horizon) const {
+std::vector<RunPointer> Compactor::pick_bulk_runs(const Replica& replica, Lsn history_horizon, bool is_deferred) const {
   ShardView candidates = replica.contents;
   // Until the horizon passes a publish, a merge would keep every replaced row, and a second one would have to follow.
   std::erase_if(candidates.runs, [&](const RunPointer& run) {
     return is_loaded_run(run) && run->load_stamp->visibility > history_horizon;
   });
-  return pick_runs(candidates, compute_horizons(replica, history_horizon),
-                   std::ranges::any_of(candidates.runs, is_loaded_run) ? kLoadPolicy : CompactionPolicy());
+  // A large load that the horizon has yet to pass defers the merge as an open one does.
+  is_deferred |= estimate_view_size(candidates).size_bytes * 100 <
+                 estimate_view_size(replica.contents).size_bytes * (100 - kLargeLoadPercent);
+  CompactionPolicy policy;
+  if (std::ranges::any_of(candidates.runs, is_loaded_run)) policy = is_deferred ? kDeferredPolicy : kLoadPolicy;
+  return pick_runs(candidates, compute_horizons(replica, history_horizon), policy);
 }
 
 std::vector<RunPointer> Compactor::pick_urgent_runs(const Replica& replica) const {
@@ -89,7 +101,10 @@ std::optional<Compactor::Compaction> Compactor::pick_next_compaction(CompactionC
   for (const ReplicaPointer& replica : replicas) {
     const bool is_urgent = compaction_class == CompactionClass::kUrgent;
     if (!can_compact(*replica) || (!is_urgent && !list_busy_runs(replica->shard).empty())) continue;
-    std::vector<RunPointer> runs = is_urgent ? pick_urgent_runs(*replica) : pick_bulk_runs(*replica, history_horizon);
+    // An open load does not defer an index: it is small, and a lookup reads a page of each of its runs.
+    const bool is_deferred = has_open_load(*store_.get_view()->catalog, replica->map);
+    std::vector<RunPointer> runs =
+        is_urgent ? pick_urgent_runs(*replica) : pick_bulk_runs(*replica, history_horizon, is_deferred);
     if (runs.empty()) continue;
     ShardView others = replica->contents;
     std::erase_if(others.runs, [&](const RunPointer& run) { return contains_run(runs, run); });
@@ -134,7 +149,9 @@ PendingCompactions Compactor::count_pending_compactions() const {
   const ServerViewPointer view = store_.get_view();
   for (const ReplicaPointer& replica : view->replicas) {
     std::vector<RunPointer> runs = list_busy_runs(replica->shard);
-    if (can_compact(*replica)) std::ranges::copy(pick_bulk_runs(*replica, history_horizon), std::back_inserter(runs));
+    if (can_compact(*replica)) {
+      std::ranges::copy(pick_bulk_runs(*replica, history_horizon, /*is_deferred=*/false), std::back_inserter(runs));
+    }
     pending.total_count += !runs.empty();
     pending.load_count += std::ranges::any_of(runs, is_loaded_run);
   }

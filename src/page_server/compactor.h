@@ -24,7 +24,7 @@ class Compactor {
   // Runs one compaction at a time on pool. Never returns. Several calls may be active.
   Task<> run_worker(CompactionClass compaction_class, Executor& pool);
 
-  // Counts the replicas with a compaction that runs, is due, or waits only for the history horizon to advance.
+  // Counts the replicas with a compaction that runs, is due, or waits only for the history horizon or for an open load.
   PendingCompactions count_pending_compactions() const;
   uint64_t get_finished_count() const { return finished_count_; }
 
@@ -39,7 +39,7 @@ class Compactor {
   RetentionHorizons compute_horizons(const Replica& replica, Lsn history_horizon) const;
   // The inputs of the running compactions of shard.
   std::vector<RunPointer> list_busy_runs(ShardId shard) const;
-  std::vector<RunPointer> pick_bulk_runs(const Replica& replica, Lsn history_horizon) const;
+  std::vector<RunPointer> pick_bulk_runs(const Replica& replica, Lsn history_horizon, bool is_deferred) const;
   std::vector<RunPointer> pick_urgent_runs(const Replica& replica) const;
   // Takes the replicas in turn, starting after previous_shard.
   std::optional<Compaction> pick_next_compaction(CompactionClass compaction_class, ShardId previous_shard) const;

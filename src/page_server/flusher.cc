@@ -69,12 +69,17 @@ Task<Status> Flusher::flush_replica(ShardId shard) {
   replica.freeze_memtable();
   const ShardView inputs{replica.contents.range,
                          {replica.contents.memtables.begin() + 1, replica.contents.memtables.end()}};
+  const CodedColumns current_symbols = find_current_symbols(replica.contents);
   store_.replace_replica(std::move(replica));
   const Lsn flushed_lsn = store_.get_applied_lsn();
   // All tombstones are kept: an incomplete replica does not know which versions they hide.
   const RetentionHorizons horizons{store_.get_retention().get_collection_horizon(), Lsn()};
+  const auto append_versions = [&](SegmentBuilder& builder) {
+    builder.suggest_symbols(current_symbols);
+    return merge_versions(inputs, {}, horizons, builder);
+  };
   SIDEDB_CO_ASSIGN(const SortedRun run,
-                   co_await run_blocking(pool_, [&] { return directory_.write_run(inputs, {}, horizons); }));
+                   co_await run_blocking(pool_, [&] { return directory_.write_segments(append_versions); }));
   checkpointer_.track_run(run);
 
   const ServerViewPointer view = store_.get_view();

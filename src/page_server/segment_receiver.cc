@@ -28,6 +28,7 @@ Status SegmentReceiver::write_part(uint32_t part_index, std::string_view bytes) 
   received_bytes_ += bytes.size();
   if (part_index == checksummed_part_count_) {
     checksum_ = extend_object_checksum(checksum_, bytes);
+    page_verifier_.append_bytes(bytes);
     ++checksummed_part_count_;
   }
   return Ok{};
@@ -67,6 +68,7 @@ Status SegmentReceiver::verify_file(uint64_t size_bytes, const LoadObject* objec
       return make_error(ErrorCode::kDataCorrupted, "its checksum is {:x} instead of {:x}", checksum_, object->checksum);
     }
     SIDEDB_TRY(check_object_summary(*segment, *object));
+    if (page_verifier_.has_verified_pages(segment->get_metadata())) return Ok{};
   }
   return segment->verify_contents();
 }
@@ -74,6 +76,7 @@ Status SegmentReceiver::verify_file(uint64_t size_bytes, const LoadObject* objec
 Status SegmentReceiver::discard_parts() {
   file_.reset();
   received_parts_.clear();
+  page_verifier_ = {};
   received_bytes_ = checksum_ = checksummed_part_count_ = 0;
   return directory_.remove_files({temporary_name_});
 }

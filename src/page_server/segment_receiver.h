@@ -4,6 +4,7 @@
 #include <set>
 
 #include "page_server/data_directory.h"
+#include "storage/page_stream_verifier.h"
 
 namespace sidedb {
 
@@ -36,6 +37,7 @@ class SegmentReceiver {
   // The object checksum of the first parts, which saves reading back those that arrive in order.
   uint64_t checksum_ = 0;
   uint32_t checksummed_part_count_ = 0;
+  PageStreamVerifier page_verifier_;  // has seen the same parts
 };
 
 // kDataCorrupted unless segment has the size, key range and row count that object states.

@@ -16,7 +16,7 @@ void grow_array(std::vector<T>& array, size_t size) {
 }
 
 char* allocate_codes(size_t code_count, DecodedColumn& column) {
-  column.buffer_capacity = code_count * sizeof(uint16_t);
+  column.buffer_capacity = code_count * sizeof(uint16_t) + kCodedStringPadding;
   column.buffer = std::make_unique_for_overwrite<char[]>(column.buffer_capacity);
   return column.buffer.get();
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 #include <utility>
 
 #include "storage/bit_unpacking.h"
@@ -20,33 +19,38 @@ constexpr size_t kMaximumUnpackedCount = 1024;
 // A selection of fewer than one in this many rows locates its values instead of unpacking all.
 constexpr size_t kSparseSelectionRatio = 8;
 
-struct ValueRange {
+[[gnu::target_clones("avx2", "default")]] IntegerRange find_residual_range(std::span<const int64_t> values,
+                                                                           int64_t slope) {
   int64_t minimum = INT64_MAX;
   int64_t maximum = INT64_MIN;
-
-  uint64_t get_extent() const { return static_cast<uint64_t>(maximum) - static_cast<uint64_t>(minimum); }
-};
-
-ValueRange find_residual_range(std::span<const int64_t> values, int64_t slope) {
-  ValueRange range;
-  for (size_t i = 0; i < values.size(); ++i) {
-    const int64_t residual = values[i] - slope * static_cast<int64_t>(i);
-    range.minimum = std::min(range.minimum, residual);
-    range.maximum = std::max(range.maximum, residual);
+  int64_t line = 0;
+  for (const int64_t value : values) {
+    minimum = std::min(minimum, value - line);
+    maximum = std::max(maximum, value - line);
+    line += slope;
   }
-  return range;
+  return {minimum, maximum};
 }
 
-// Subtracts minimum from values and divides them by their greatest common divisor, which it returns.
-uint64_t reduce_values(std::span<int64_t> values, int64_t minimum) {
-  for (int64_t& value : values) value = static_cast<int64_t>(static_cast<uint64_t>(value) - minimum);
+// The greatest common divisor of the differences between values and minimum, some of which are not zero.
+uint64_t find_divisor(std::span<const int64_t> values, uint64_t minimum) {
   uint64_t divisor = 0;
   for (const uint64_t value : values) {
-    if (divisor == 0 || value % divisor != 0) divisor = std::gcd(divisor, value);
-    if (divisor == 1) return 1;
+    uint64_t remainder = divisor == 0 ? value - minimum : (value - minimum) % divisor;
+    while (remainder != 0) remainder = std::exchange(divisor, remainder) % remainder;
+    if (divisor == 1) break;
   }
-  for (int64_t& value : values) value = static_cast<int64_t>(static_cast<uint64_t>(value) / divisor);
   return divisor;
+}
+
+// Replaces each value with (value - minimum) / divisor, which has no remainder: a shift and a multiplication by the
+// inverse of the divisor's odd part modulo 2^64.
+void reduce_values(std::span<int64_t> values, uint64_t minimum, uint64_t divisor) {
+  const int shift = std::countr_zero(divisor);
+  const uint64_t odd_part = divisor >> shift;
+  uint64_t inverse = odd_part;
+  for (int correct_bits = 3; correct_bits < 64; correct_bits *= 2) inverse *= 2 - odd_part * inverse;
+  for (int64_t& value : values) value = static_cast<int64_t>(((value - minimum) >> shift) * inverse);
 }
 
 // Packs values[i] - base - slope * i.
@@ -57,23 +61,32 @@ void append_bits(std::string& output, std::span<const int64_t> values, uint64_t 
   char* position = output.data() + begin;
   uint64_t pending = 0;
   uint32_t pending_bits = 0;
-  for (const uint64_t value : values) {
-    pending |= (value - base) << pending_bits;
-    base += slope;
+  const auto append_word = [&](uint64_t word, uint32_t word_bits) {
+    pending |= word << pending_bits;
     store_fixed(position, pending);
-    pending_bits += width;
+    pending_bits += word_bits;
     position += pending_bits / 8;
-    pending = width == 64 ? 0 : pending >> (pending_bits & 56);
+    pending = word_bits == 64 ? 0 : pending >> (pending_bits & 56);
     pending_bits %= 8;
+  };
+  const auto get_bits = [&](size_t i) { return values[i] - base - slope * i; };
+  size_t i = 0;
+  if (width * 4 <= kMaximumPackedWidth) {
+    for (; i + 4 <= values.size(); i += 4) {
+      append_word(get_bits(i) | get_bits(i + 1) << width | (get_bits(i + 2) | get_bits(i + 3) << width) << 2 * width,
+                  4 * width);
+    }
   }
+  for (; i < values.size(); ++i) append_word(get_bits(i), width);
   output.resize(begin + size);
 }
 
 }  // namespace
 
-void append_packed_integers(std::string& output, std::span<int64_t> values) {
-  const ValueRange range = find_residual_range(values, 0);
-  const uint64_t divisor = range.get_extent() == 0 ? 1 : reduce_values(values, range.minimum);
+IntegerRange append_packed_integers(std::string& output, std::span<int64_t> values) {
+  const IntegerRange range = find_residual_range(values, 0);
+  const uint64_t divisor = range.get_extent() <= 1 ? 1 : find_divisor(values, range.minimum);
+  if (range.get_extent() != 0) reduce_values(values, range.minimum, divisor);
   uint32_t width = std::bit_width(range.get_extent() / divisor);
 
   // A line through the first and the last value is tried if they span at least half of the range.
@@ -84,7 +97,7 @@ void append_packed_integers(std::string& output, std::span<int64_t> values) {
   } else if (width > 1 &&
              static_cast<uint64_t>(std::abs(values.back() - values.front())) > range.get_extent() / divisor / 2) {
     const int64_t candidate = (values.back() - values.front()) / static_cast<int64_t>(values.size() - 1);
-    const ValueRange residuals = find_residual_range(values, candidate);
+    const IntegerRange residuals = find_residual_range(values, candidate);
     if (const uint32_t residual_width = std::bit_width(residuals.get_extent()); residual_width < width) {
       width = residual_width;
       slope = candidate;
@@ -98,6 +111,7 @@ void append_packed_integers(std::string& output, std::span<int64_t> values) {
   if (divisor != 1) append_varint(output, divisor);
   if (slope != 0) append_varint(output, encode_zigzag(slope));
   if (width != 0) append_bits(output, values, intercept, slope, width);
+  return range;
 }
 
 PackedIntegers::PackedIntegers(ByteReader& reader, size_t count) {

@@ -15,8 +15,15 @@ struct RowSelection {
   size_t get_row(size_t position) const { return indexes == nullptr ? position : indexes[position]; }
 };
 
-// values must not be empty; it is overwritten. The count is not stored.
-void append_packed_integers(std::string& output, std::span<int64_t> values);
+struct IntegerRange {
+  int64_t minimum;
+  int64_t maximum;
+
+  uint64_t get_extent() const { return static_cast<uint64_t>(maximum) - static_cast<uint64_t>(minimum); }
+};
+
+// values must not be empty; it is overwritten. The count is not stored. Returns the range of values.
+IntegerRange append_packed_integers(std::string& output, std::span<int64_t> values);
 
 // A view of encoded bytes, which must be followed by 8 readable bytes; the checksum of a chunk provides them.
 class PackedIntegers {

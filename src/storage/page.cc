@@ -23,14 +23,10 @@ void append_page_directory(std::span<const ChunkLocation> chunks, uint64_t page,
   append_chunk_checksum(output, begin, page, kDirectoryColumn);
 }
 
-Result<std::vector<ChunkLocation>> parse_page_directory(const Segment& segment, size_t page,
-                                                        std::string_view page_bytes) {
-  const auto make_directory_error = [&] {
-    return segment.make_corruption_error(fmt::format("the directory of page {} is invalid", page));
-  };
+std::vector<ChunkLocation> read_page_directory(size_t page, std::string_view page_bytes) {
   ByteReader reader(page_bytes);
   const uint64_t chunk_count = reader.read_varint();
-  if (chunk_count == 0 || chunk_count > page_bytes.size() / kChunkChecksumBytes) return make_directory_error();
+  if (chunk_count == 0 || chunk_count > page_bytes.size() / kChunkChecksumBytes) return {};
   std::vector<ChunkLocation> chunks(chunk_count);
   ColumnId column;
   for (ChunkLocation& chunk : chunks) {
@@ -39,15 +35,21 @@ Result<std::vector<ChunkLocation>> parse_page_directory(const Segment& segment, 
   }
   reader.read_bytes(kChunkChecksumBytes);
   const auto get_offset = [&] { return page_bytes.size() - reader.get_remaining().size(); };
-  if (!is_chunk_intact(page_bytes.substr(0, get_offset()), page, kDirectoryColumn)) return make_directory_error();
+  if (!is_chunk_intact(page_bytes.substr(0, get_offset()), page, kDirectoryColumn)) return {};
   for (size_t i = 0; i < chunks.size(); ++i) {
-    if (i == 0 ? chunks[i].column != kKeyColumn : chunks[i].column <= chunks[i - 1].column)
-      return make_directory_error();
+    if (i == 0 ? chunks[i].column != kKeyColumn : chunks[i].column <= chunks[i - 1].column) return {};
     chunks[i].offset = get_offset();
     reader.read_bytes(chunks[i].size);
   }
-  if (reader.has_failed() || !reader.is_at_end()) return make_directory_error();
+  if (reader.has_failed()) return {};
   return chunks;
+}
+
+Result<std::vector<ChunkLocation>> parse_page_directory(const Segment& segment, size_t page,
+                                                        std::string_view page_bytes) {
+  std::vector<ChunkLocation> chunks = read_page_directory(page, page_bytes);
+  if (!chunks.empty() && chunks.back().offset + chunks.back().size == page_bytes.size()) return chunks;
+  return segment.make_corruption_error(fmt::format("the directory of page {} is invalid", page));
 }
 
 Result<std::shared_ptr<Page>> Page::parse_bytes(const Segment& segment, size_t page, std::string_view bytes,
@@ -115,7 +117,9 @@ Status Page::decode_columns(std::span<const CodedColumn> coded_columns) {
                                            : ColumnChunk::decode_slices({&slice, 1}, cells);
     if (!is_valid) return segment_->make_chunk_error(index_, id);
     if (!cells.has_kind(CellKind::kBytes)) continue;
-    for (size_t row = 0; row < row_count; ++row) decoded->string_bytes[row] += cells.get_cell(row).bytes.size();
+    const auto strings = cells.dictionary != nullptr ? cells.dictionary->get_values() : cells.strings;
+    const uint32_t* const codes = cells.dictionary != nullptr ? cells.codes.data() : nullptr;
+    for (size_t row = 0; row < row_count; ++row) decoded->string_bytes[row] += strings[codes ? codes[row] : row].size();
   }
   decoded_page_ = std::move(decoded);
   return Ok{};

@@ -20,6 +20,8 @@ void append_page_directory(std::span<const ChunkLocation> chunks, uint64_t page,
 // The offsets are relative to page_bytes.
 Result<std::vector<ChunkLocation>> parse_page_directory(const Segment& segment, size_t page,
                                                         std::string_view page_bytes);
+// For bytes that may continue after the page. Empty if the directory is invalid or the page is incomplete.
+std::vector<ChunkLocation> read_page_directory(size_t page, std::string_view page_bytes);
 
 // A page whose checksums are all verified. The const methods are thread-safe.
 class Page {

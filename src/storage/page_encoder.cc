@@ -13,13 +13,14 @@ constexpr size_t kMaximumSourcePages = 32;
 
 }  // namespace
 
-PageEncoder::PageEncoder(CodedColumns coded_columns)
+PageEncoder::PageEncoder(CodedColumns coded_columns, CodedColumns suggested_symbols)
     : coded_columns_(std::move(coded_columns)),
+      suggested_symbols_(std::move(suggested_symbols)),
       arena_block_(std::make_unique_for_overwrite<char[]>(kArenaBlockBytes)),
       arena_(arena_block_.get(), kArenaBlockBytes) {}
 
 std::string_view PageEncoder::copy_bytes(std::string_view bytes) {
-  char* const copy = static_cast<char*>(arena_.allocate(bytes.size(), 1));
+  char* const copy = static_cast<char*>(arena_.allocate(bytes.size() + kCodedStringPadding, 1));
   return {copy, bytes.copy(copy, bytes.size())};
 }
 
@@ -28,38 +29,48 @@ void PageEncoder::add_version(std::string_view key, VersionHeader header) {
   raw_bytes_ += key.size();
   keys_.push_back(copy_bytes(key));
   headers_.push_back(header);
+  if (keys_.size() > row_capacity_) [[unlikely]] {
+    row_capacity_ = std::bit_ceil(keys_.size());
+    for (const auto& column : columns_) column->cells.resize_rows(row_capacity_);
+  }
 }
 
-bool PageEncoder::seek_column(ColumnId column, size_t& next_index) {
+[[gnu::noinline]] bool PageEncoder::seek_column(ColumnId column, size_t& next_index) {
   if (column <= (next_index == 0 ? kKeyColumn : columns_[next_index - 1]->id)) return false;
   while (next_index < columns_.size() && columns_[next_index]->id < column) ++next_index;
   if (next_index == columns_.size() || columns_[next_index]->id != column) {
     Column& added = **columns_.insert(columns_.begin() + next_index, std::make_unique<Column>(column));
-    if (const auto* coded = find_column_entry(coded_columns_, column)) added.encoder = ColumnEncoder(coded->dictionary);
+    added.cells.resize_rows(row_capacity_);
+    if (const auto* coded = find_column_entry(coded_columns_, column)) {
+      added.encoder = ColumnEncoder(coded->dictionary);
+      added.shared_values = coded->dictionary->get_values();
+    } else if (const auto* suggested = find_column_entry(suggested_symbols_, column)) {
+      added.encoder.suggest_symbols(suggested->dictionary);
+    }
     if (has_encoded_page_) added.statistics.kind_mask = get_kind_bit(CellKind::kAbsent);
   }
   return true;
 }
 
-// Returns null if column is out of order.
-[[gnu::always_inline]] inline Cell* PageEncoder::add_cell(ColumnId column, size_t& next_index) {
-  if (next_index == columns_.size() || columns_[next_index]->id != column) [[unlikely]] {
-    if (!seek_column(column, next_index)) return nullptr;
-  }
-  std::vector<Cell>& cells = columns_[next_index++]->cells;
-  if (cells.size() + 1 != keys_.size()) [[unlikely]]
-    cells.resize(keys_.size() - 1);
-  return &cells.emplace_back();
-}
-
-bool PageEncoder::add_row(std::string_view row) {
+[[gnu::flatten]] bool PageEncoder::add_row(std::string_view row) {
   raw_bytes_ += row.size();
+  const size_t row_index = keys_.size() - 1;
   RowReader reader(copy_bytes(row));
-  size_t next_index = 0;
-  while (reader.read_next()) {
-    Cell* const cell = add_cell(reader.get_column(), next_index);
-    if (cell == nullptr) return false;
-    *cell = reader.get_cell();
+  for (size_t next_index = 0; reader.read_next(); ++next_index) {
+    if (next_index == columns_.size() || columns_[next_index]->id != reader.get_column()) [[unlikely]] {
+      size_t index = next_index;  // keeps next_index in a register
+      if (!seek_column(reader.get_column(), index)) return false;
+      next_index = index;
+    }
+    Column& column = *columns_[next_index];
+    const Cell& cell = reader.get_cell();
+    if (cell.kind != CellKind::kInteger || column.shared_values.empty()) {
+      column.cells.set_cell(row_index, cell);
+    } else {
+      if (static_cast<uint64_t>(cell.integer) >= column.shared_values.size()) return false;
+      column.cells.set_string(row_index, column.shared_values[cell.integer], cell.integer + 1);
+      raw_bytes_ += column.shared_values[cell.integer].size();
+    }
   }
   return !reader.has_failed();
 }
@@ -79,8 +90,9 @@ void PageEncoder::add_source_page(const DecodedPagePointer& page) {
     gather_page_rows();
     for (const auto& column : columns_) {
       for (const PageRow& row : page_rows_) {
-        std::string_view& bytes = column->cells[row.buffered_row].bytes;
-        if (!bytes.empty()) bytes = copy_bytes(bytes);
+        if (column->cells.kinds[row.buffered_row] != CellKind::kBytes) continue;
+        std::string_view& bytes = column->cells.strings[row.buffered_row];
+        bytes = copy_bytes(bytes);
       }
     }
     page_rows_.clear();
@@ -94,26 +106,67 @@ void PageEncoder::add_source_page(const DecodedPagePointer& page) {
 }
 
 void PageEncoder::gather_page_rows() {
-  for (const auto& column : columns_) {
-    column->cells.resize(keys_.size());
-    const DecodedPage::Column* sources[kMaximumSourcePages];
-    for (size_t i = 0; i < source_pages_.size(); ++i)
-      sources[i] = find_column_entry(source_pages_[i]->columns, column->id);
-    Cell* const cells = column->cells.data();
-    for (const auto [buffered_row, page_index, page_row] : page_rows_) {
-      if (sources[page_index] != nullptr) cells[buffered_row] = sources[page_index]->cells.get_cell(page_row);
+  if (page_rows_.empty()) return;
+  for (const auto& column : columns_) gather_column(*column);
+}
+
+// One pass per array, without a branch that depends on a row's page or kind.
+void PageEncoder::gather_column(Column& column) const {
+  static constexpr CellKind kAbsentKinds[kMaximumPageRows] = {};
+  static constexpr int64_t kZeroIntegers[kMaximumPageRows] = {};
+  static constexpr std::string_view kEmptyStrings[kMaximumPageRows] = {};
+  struct Source {
+    const CellKind* kinds = kAbsentKinds;
+    const int64_t* integers = kZeroIntegers;
+    const std::string_view* strings = kEmptyStrings;  // by code if codes is set, otherwise by row
+    const uint32_t* codes = nullptr;
+    uint32_t first_value_id = 0;
+  } sources[kMaximumSourcePages];
+
+  uint8_t kind_mask = 0;
+  for (size_t i = 0; i < source_pages_.size(); ++i) {
+    const DecodedPage::Column* entry = find_column_entry(source_pages_[i]->columns, column.id);
+    if (entry == nullptr) continue;
+    const DecodedColumn& decoded = entry->cells;
+    kind_mask |= decoded.kind_mask;
+    sources[i].kinds = decoded.kinds.data();
+    if (decoded.has_kind(CellKind::kInteger)) sources[i].integers = decoded.integers.data();
+    if (!decoded.has_kind(CellKind::kBytes)) continue;
+    if (decoded.dictionary == nullptr) {
+      sources[i].strings = decoded.strings.data();
+    } else {
+      sources[i].strings = decoded.dictionary->get_values().data();
+      sources[i].codes = decoded.codes.data();
+      sources[i].first_value_id = column.encoder.assign_value_ids(*decoded.dictionary);
     }
+  }
+
+  CellKind* const kinds = column.cells.kinds.data();
+  for (const auto [row, page, page_row] : page_rows_) kinds[row] = sources[page].kinds[page_row];
+  if ((kind_mask & get_kind_bit(CellKind::kInteger)) != 0) {
+    int64_t* const integers = column.cells.integers.data();
+    for (const auto [row, page, page_row] : page_rows_) integers[row] = sources[page].integers[page_row];
+  }
+  if ((kind_mask & get_kind_bit(CellKind::kBytes)) == 0) return;
+  column.cells.reserve_strings();
+  std::string_view* const strings = column.cells.strings.data();
+  uint32_t* const value_ids = column.cells.value_ids.data();
+  for (const auto [row, page, page_row] : page_rows_) {
+    const Source& source = sources[page];
+    const uint32_t index = source.codes != nullptr ? source.codes[page_row] : page_row;
+    value_ids[row] = source.codes != nullptr ? source.first_value_id + index : 0;
+    strings[row] = source.strings[index];
   }
 }
 
 void PageEncoder::prepare_columns() {
   gather_page_rows();
-  for (const auto& column : columns_) column->encoder.extend_sample(column->cells);
+  for (const auto& column : columns_) column->encoder.extend_sample({column->cells, 0, keys_.size()});
   // The cells of a tombstone are never read. As absent cells, which stand for a default value, they would keep scans
   // from skipping the stripe.
   for (size_t row = 0; row < keys_.size(); ++row) {
     if (headers_[row].kind != VersionKind::kTombstone) continue;
-    for (const auto& column : columns_) column->cells[row] = Cell::make_null();
+    for (const auto& column : columns_) column->cells.kinds[row] = CellKind::kNull;
   }
 }
 
@@ -128,8 +181,7 @@ void PageEncoder::encode_page(size_t begin, size_t end, uint64_t page, std::stri
   end_chunk(kKeyColumn, 0);
   for (const auto& column : columns_) {
     const size_t offset = chunk_bytes_.size();
-    column->encoder.append_chunk(std::span(column->cells).subspan(begin, end - begin), scratch_, chunk_bytes_,
-                                 column->statistics);
+    column->encoder.append_chunk({column->cells, begin, end - begin}, scratch_, chunk_bytes_, column->statistics);
     if (chunk_bytes_.size() > offset) column->statistics.size_bytes += end_chunk(column->id, offset);
   }
   output.clear();
@@ -139,13 +191,13 @@ void PageEncoder::encode_page(size_t begin, size_t end, uint64_t page, std::stri
 }
 
 void PageEncoder::clear_rows() {
+  for (const auto& column : columns_) std::fill_n(column->cells.kinds.begin(), keys_.size(), CellKind::kAbsent);
   keys_.clear();
   headers_.clear();
   source_pages_.clear();
   page_rows_.clear();
   raw_offsets_.clear();
   raw_bytes_ = 0;
-  for (const auto& column : columns_) column->cells.clear();
   arena_.release();
 }
 

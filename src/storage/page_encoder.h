@@ -13,11 +13,12 @@ namespace sidedb {
 // Not thread-safe. It copies all keys and encoded rows, and keeps decoded pages alive.
 class PageEncoder {
  public:
-  explicit PageEncoder(CodedColumns coded_columns = {});
+  // Columns that are not coded may adopt their symbols in suggested_symbols.
+  explicit PageEncoder(CodedColumns coded_columns = {}, CodedColumns suggested_symbols = {});
 
   // Starts a row, to which add_row() or add_page_row() may then add cells.
   void add_version(std::string_view key, VersionHeader header);
-  // Returns false if the columns are malformed or do not strictly ascend from 1.
+  // Returns false if the columns are malformed or do not strictly ascend from 1, or if a value code is unknown.
   bool add_row(std::string_view row);
   void add_page_row(const DecodedPagePointer& page, size_t row);
 
@@ -41,7 +42,8 @@ class PageEncoder {
  private:
   struct Column {
     ColumnId id;
-    std::vector<Cell> cells;
+    ColumnCells cells;
+    std::span<const std::string_view> shared_values;  // if not empty, an integer cell of a row is an index into it
     ColumnEncoder encoder;
     ColumnStatistics statistics;
   };
@@ -54,14 +56,15 @@ class PageEncoder {
   };
 
   std::string_view copy_bytes(std::string_view bytes);
-  // next_index is the index in columns_ after that of the row's previous cell.
-  Cell* add_cell(ColumnId column, size_t& next_index);
+  // next_index is the index in columns_ after that of the row's previous cell. False if column is out of order.
   bool seek_column(ColumnId column, size_t& next_index);
   void add_source_page(const DecodedPagePointer& page);
   // Moves the cells of page_rows_ to columns_. Their byte strings are valid as long as source_pages_.
   void gather_page_rows();
+  void gather_column(Column& column) const;
 
   CodedColumns coded_columns_;
+  CodedColumns suggested_symbols_;
   std::unique_ptr<char[]> arena_block_;
   std::pmr::monotonic_buffer_resource arena_;
   std::vector<std::string_view> keys_;
@@ -70,6 +73,7 @@ class PageEncoder {
   std::vector<PageRow> page_rows_;
   std::vector<size_t> raw_offsets_;
   size_t raw_bytes_ = 0;
+  size_t row_capacity_ = 0;                       // of the cells of every column
   std::vector<std::unique_ptr<Column>> columns_;  // ascending
   bool has_encoded_page_ = false;                 // since take_statistics()
   EncoderScratch scratch_;

@@ -100,16 +100,17 @@ Status ScanBatchWriter::encode_rows(std::span<const std::string_view> rows) {
   const std::vector<ColumnId>& columns = request_.columns;
 
   EncoderScratch scratch;
-  std::vector<Cell> cells;  // column by column
+  ColumnCells cells;  // column by column
   for (size_t row_count = 0; !rows.empty(); rows = rows.subspan(row_count)) {
     row_count = std::min<size_t>(rows.size(), kMaximumPageRows);
-    cells.assign(columns.size() * row_count, {});
+    cells.kinds.clear();
+    cells.resize_rows(columns.size() * row_count);
     for (size_t row = 0; row < row_count; ++row) {
       if (row + kPrefetchRowDistance < rows.size()) prefetch_bytes(rows[row + kPrefetchRowDistance]);
       RowReader reader(rows[row]);
       for (auto next = column_order_.begin(); next != column_order_.end() && reader.read_next();) {
         for (; next != column_order_.end() && columns[*next] <= reader.get_column(); ++next) {
-          if (columns[*next] == reader.get_column()) cells[*next * row_count + row] = reader.get_cell();
+          if (columns[*next] == reader.get_column()) cells.set_cell(*next * row_count + row, reader.get_cell());
         }
       }
       if (reader.has_failed()) return make_error(ErrorCode::kDataCorrupted, "a row in a memtable is malformed");
@@ -118,7 +119,7 @@ Status ScanBatchWriter::encode_rows(std::span<const std::string_view> rows) {
     for (size_t i = 0; i < columns.size(); ++i) {
       const size_t offset = bytes_.size();
       ColumnStatistics statistics;
-      ColumnEncoder().append_chunk(std::span(cells).subspan(i * row_count, row_count), scratch, bytes_, statistics);
+      ColumnEncoder().append_chunk({cells, i * row_count, row_count}, scratch, bytes_, statistics);
       if (bytes_.size() > offset) append_chunk_checksum(bytes_, offset, 0, columns[i]);
       section.chunk_sizes.push_back(bytes_.size() - offset);
     }

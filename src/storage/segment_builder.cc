@@ -1,6 +1,7 @@
 #include "storage/segment_builder.h"
 
 #include "common/serialization.h"
+#include "storage/key_order.h"
 #include "storage/page_encoder.h"
 
 namespace sidedb {
@@ -22,8 +23,12 @@ constexpr uint64_t kMaximumCompressionRatio = 16;
 // Writes one segment file.
 class SegmentBuilder::SegmentWriter {
  public:
-  SegmentWriter(SegmentSink& sink, const SegmentOptions& options, const CodedColumns& coded_columns)
-      : sink_(sink), options_(options), encoder_(coded_columns), page_raw_bytes_(options.target_page_bytes * 2) {
+  SegmentWriter(SegmentSink& sink, const SegmentOptions& options, const CodedColumns& coded_columns,
+                const CodedColumns& suggested_symbols)
+      : sink_(sink),
+        options_(options),
+        encoder_(coded_columns, suggested_symbols),
+        page_raw_bytes_(options.target_page_bytes * 2) {
     metadata_.minimum_stamp = {Lsn::get_maximum(), Lsn::get_maximum()};
     metadata_.minimum_visibility = Lsn::get_maximum();
   }
@@ -160,12 +165,13 @@ SegmentBuilder::SegmentBuilder(SegmentSink& sink, const SegmentOptions& options)
 SegmentBuilder::~SegmentBuilder() = default;
 
 Status SegmentBuilder::begin_version(std::string_view key, VersionHeader header, bool has_cells) {
-  const int order = key.compare(last_key_);
+  const std::strong_ordering order = compare_keys(key, last_key_);
   if (order < 0 || (order == 0 && (writer_ == nullptr || header.stamp >= last_stamp_))) {
     return make_error(ErrorCode::kInternalError, "version of key {:?} is out of order after key {:?}", key, last_key_);
   }
   if (order > 0 && writer_ != nullptr && writer_->is_full()) SIDEDB_TRY(finish());
-  if (writer_ == nullptr) writer_ = std::make_unique<SegmentWriter>(sink_, options_, coded_columns_);
+  if (writer_ == nullptr)
+    writer_ = std::make_unique<SegmentWriter>(sink_, options_, coded_columns_, suggested_symbols_);
   last_key_ = key;
   last_stamp_ = header.stamp;
   return writer_->add_version(key, header, order > 0, header.kind == VersionKind::kRow && !has_cells);

@@ -48,8 +48,10 @@ class SegmentBuilder {
   explicit SegmentBuilder(SegmentSink& sink, const SegmentOptions& options = {});
   ~SegmentBuilder();
 
-  // The byte strings of these columns will be passed as coded strings. Call it before the first row.
+  // The byte strings of these columns will be passed in the forms of shared_symbols.h. Call it before the first row.
   void set_coded_columns(CodedColumns columns) { coded_columns_ = std::move(columns); }
+  // Other columns adopt these symbols if they suit them, which saves training. Call it before the first row.
+  void suggest_symbols(CodedColumns columns) { suggested_symbols_ = std::move(columns); }
 
   // Keys must ascend, and the stamps of one key must strictly descend; any other order is kInternalError. A load
   // passes a zero stamp. row has the format of common/row.h and is copied.
@@ -67,6 +69,7 @@ class SegmentBuilder {
   SegmentSink& sink_;
   SegmentOptions options_;
   CodedColumns coded_columns_;
+  CodedColumns suggested_symbols_;
   std::unique_ptr<SegmentWriter> writer_;  // null between segments
   std::string last_key_;
   VersionStamp last_stamp_;

@@ -20,7 +20,12 @@ bool has_only_symbols(const Dictionary* dictionary) {
   return dictionary != nullptr && dictionary->get_symbol_table() != nullptr && dictionary->get_values().empty();
 }
 
+bool has_only_values(const Dictionary* dictionary) {
+  return dictionary != nullptr && dictionary->get_symbol_table() == nullptr && !dictionary->get_values().empty();
+}
+
 CodedColumn make_coded_column(ColumnId column, DictionaryPointer dictionary) {
+  if (has_only_values(dictionary.get())) return {column, std::move(dictionary)};
   std::shared_ptr<SymbolEncoder> encoder = SymbolEncoder::create_encoder(dictionary->list_symbols());
   return {column, std::move(dictionary), std::move(encoder)};
 }
@@ -81,7 +86,8 @@ Result<std::optional<CodedColumn>> choose_column_symbols(std::span<const Segment
 
 }  // namespace
 
-std::vector<StoredDictionary> train_shared_symbols(std::span<const std::string> rows, const CodedColumns& current) {
+std::vector<StoredDictionary> train_shared_dictionaries(std::span<const std::string> rows,
+                                                        const CodedColumns& current) {
   PageEncoder encoder;
   std::vector<std::string_view> test_rows;
   for (size_t i = 0; i < rows.size(); ++i) {
@@ -97,9 +103,10 @@ std::vector<StoredDictionary> train_shared_symbols(std::span<const std::string> 
   std::vector<StoredDictionary> dictionaries;
   for (const auto& [column, bytes] : encoder.serialize_dictionaries()) {
     DictionaryPointer dictionary = Dictionary::parse_bytes(bytes);
+    if (has_only_values(dictionary.get())) dictionaries.push_back({column, bytes});
     if (!has_only_symbols(dictionary.get())) continue;
     const CodedColumn* other = find_column_entry(current, column);
-    if (other != nullptr &&
+    if (other != nullptr && other->encoder != nullptr &&
         count_codes(test_rows, *other) * 100 <=
             count_codes(test_rows, make_coded_column(column, dictionary)) * kMaximumReusedSizePercent) {
       dictionary = other->dictionary;
@@ -118,12 +125,29 @@ std::vector<StoredDictionary> list_shared_symbols(const Segment& segment) {
   return dictionaries;
 }
 
-Result<CodedColumns> parse_shared_symbols(std::span<const StoredDictionary> dictionaries) {
+CodedColumns find_current_symbols(const ShardView& view) {
+  SegmentPointer largest;
+  for (const RunPointer& run : view.runs) {
+    for (const SegmentPointer& segment : run->find_segments(view.range)) {
+      if (!largest || segment->get_summary().row_count > largest->get_summary().row_count) largest = segment;
+    }
+  }
+  CodedColumns columns;
+  if (!largest) return columns;
+  for (const StoredDictionary& stored : largest->get_metadata().dictionaries) {
+    const Dictionary* dictionary = largest->find_dictionary(stored.column);
+    if (has_only_symbols(dictionary)) columns.push_back({stored.column, DictionaryPointer(largest, dictionary)});
+  }
+  return columns;
+}
+
+Result<CodedColumns> parse_shared_dictionaries(std::span<const StoredDictionary> dictionaries) {
   CodedColumns columns;
   for (const auto& [column, bytes] : dictionaries) {
     DictionaryPointer dictionary = Dictionary::parse_bytes(bytes);
-    if (!has_only_symbols(dictionary.get()) || column <= (columns.empty() ? kKeyColumn : columns.back().column)) {
-      return make_error(ErrorCode::kDataCorrupted, "the shared symbols of column {} are invalid", column);
+    if (!(has_only_symbols(dictionary.get()) || has_only_values(dictionary.get())) ||
+        column <= (columns.empty() ? kKeyColumn : columns.back().column)) {
+      return make_error(ErrorCode::kDataCorrupted, "the shared dictionary of column {} is invalid", column);
     }
     columns.push_back(make_coded_column(column, std::move(dictionary)));
   }

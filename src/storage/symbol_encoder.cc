@@ -226,6 +226,17 @@ std::unique_ptr<SymbolEncoder> SymbolEncoder::create_encoder(std::span<const std
   return encoder;
 }
 
+std::unique_ptr<SymbolEncoder> SymbolEncoder::adopt_symbols(std::span<const std::string_view> symbols,
+                                                            std::span<const std::string_view> sample) {
+  const size_t total_bytes = sum_sizes(sample);
+  if (total_bytes < std::max(kMinimumSampleBytes, sum_sizes(symbols))) return nullptr;
+  const std::vector<std::string_view> values = take_evenly_spaced(sample, total_bytes / kMinimumSampleBytes);
+  std::unique_ptr<SymbolEncoder> encoder = create_encoder(symbols);
+  encoder->code_counts_.resize(values.size());
+  encoder->encode_values(values, encoder->code_counts_);
+  return encoder->codes_.size() * kSymbolCodeBits / 8 * 2 > sum_sizes(values) ? nullptr : std::move(encoder);
+}
+
 std::unique_ptr<SymbolEncoder> SymbolEncoder::train_symbols(std::span<const std::string_view> sample) {
   const size_t total_bytes = sum_sizes(sample);
   if (total_bytes < kMinimumSampleBytes) return nullptr;

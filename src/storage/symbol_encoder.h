@@ -21,6 +21,9 @@ class SymbolEncoder {
 
   // symbols are those of a Dictionary.
   static std::unique_ptr<SymbolEncoder> create_encoder(std::span<const std::string_view> symbols);
+  // Returns null if sample is small compared with symbols, or if they do not halve its size.
+  static std::unique_ptr<SymbolEncoder> adopt_symbols(std::span<const std::string_view> symbols,
+                                                      std::span<const std::string_view> sample);
   SymbolEncoder();
 
   // The argument of SymbolTable::create_table(); valid as long as the encoder.

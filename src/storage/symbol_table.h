@@ -32,6 +32,9 @@ struct SymbolCodes {
   size_t load_code(size_t index) const { return load_fixed<uint16_t>(data + index * 3 / 2) >> index % 2 * 4; }
 };
 
+// A column encoder may read this many bytes beyond a coded string.
+constexpr size_t kCodedStringPadding = 32;
+
 // A string's codes as unaligned 16-bit integers: the form in which it is handed to a segment builder.
 struct CodedString {
   explicit CodedString(std::string_view bytes) : data(bytes.data()), end(bytes.size() / sizeof(uint16_t)) {}
@@ -48,6 +51,12 @@ class SymbolTable {
  public:
   // symbols[i] has code kSingleByteCodeCount + i. Returns null if there are too many or one is too long.
   static std::shared_ptr<const SymbolTable> create_table(std::span<const std::string_view> symbols);
+
+  // The symbol's padded bytes and its size.
+  std::pair<const SymbolBytes&, size_t> get_symbol(size_t code) const {
+    code &= sizes_.size() - 1;
+    return {symbols_[code], sizes_[code]};
+  }
 
   // In these two, codes is a SymbolCodes or a CodedString.
   size_t get_decompressed_size(const auto codes) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/key_order.h"
+
 namespace sidedb {
 
 class VersionCursor::Source {
@@ -19,7 +21,10 @@ class VersionCursor::Source {
   const CursorOptions& get_options() const { return options_; }
   bool is_forward() const { return options_.direction == Direction::kForward; }
   void set_key(std::string_view key) {
-    key_ = (is_forward() ? options_.range.is_before_end(key) : key >= options_.range.begin) ? key : std::string_view();
+    const KeyRange& range = options_.range;
+    const bool is_in_range =
+        is_forward() ? range.end.empty() || compare_keys(key, range.end) < 0 : compare_keys(key, range.begin) >= 0;
+    key_ = is_in_range ? key : std::string_view();
   }
 
  private:
@@ -94,7 +99,7 @@ class RunSource : public VersionCursor::Source {
       if (page_ == nullptr) SIDEDB_TRY(load_page());
       versions.push_back({page_->get_keys().get_header(row_, run_.load_stamp), {}, page_.get(), row_});
       SIDEDB_TRY(move_to_next_row());
-    } while (get_key() == key);
+    } while (compare_keys(get_key(), key) == 0);
     return Ok{};
   }
 
@@ -188,7 +193,7 @@ Status VersionCursor::read_next_key() {
   for (const auto& source : sources_) {
     const std::string_view key = source->get_key();
     if (key.empty()) continue;
-    if (next_key.empty() || (options_.direction == Direction::kForward ? key < next_key : key > next_key)) {
+    if (next_key.empty() || (compare_keys(key, next_key) < 0) == (options_.direction == Direction::kForward)) {
       next_key = key;
     }
   }
@@ -196,7 +201,7 @@ Status VersionCursor::read_next_key() {
   versions_.clear();
   passed_pages_.clear();
   for (const auto& source : sources_) {
-    if (source->get_key() == key_) SIDEDB_TRY(source->pop_versions(key_, versions_));
+    if (compare_keys(source->get_key(), key_) == 0) SIDEDB_TRY(source->pop_versions(key_, versions_));
   }
   if (versions_.size() > 1) {
     std::ranges::sort(versions_, std::greater(), [](const VersionReference& version) { return version.header.stamp; });

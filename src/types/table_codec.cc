@@ -4,9 +4,22 @@
 
 #include <algorithm>
 
+#include "common/varint_writer.h"
 #include "types/text_format.h"
 
 namespace sidedb {
+namespace {
+
+constexpr size_t kMaximumCellHeaderBytes = 2 * kMaximumVarintBytes;
+
+// What RowWriter writes for a cell, except the bytes of its string. Returns the end.
+char* write_cell_header(char* output, uint32_t column_delta, const Cell& cell) {
+  output = write_varint(output, uint64_t{column_delta} << 2 | static_cast<uint8_t>(cell.kind));
+  if (cell.kind == CellKind::kNull) return output;
+  return write_varint(output, cell.kind == CellKind::kInteger ? encode_zigzag(cell.integer) : cell.bytes.size());
+}
+
+}  // namespace
 
 KeyCodec::KeyCodec(const Table& table, std::string key_name, std::span<const KeyColumn> columns)
     : key_name_(std::move(key_name)) {
@@ -67,10 +80,25 @@ TableCodec::TableCodec(const Table& table) : primary_key_(table, table.primary_k
   for (const Index& index : table.indexes) indexes_.emplace_back(table, index.name, index.columns);
 }
 
-void TableCodec::append_row(std::string& output, std::span<const Cell> cells) const {
+[[gnu::flatten]] void TableCodec::append_row(std::string& output, std::span<const Cell> cells) const {
   SIDEDB_CHECK(cells.size() == column_ids_.size());
-  RowWriter writer(output);
-  for (size_t i = 0; i < cells.size(); ++i) writer.append_cell(column_ids_[i], cells[i]);
+  // The cells are collected on the stack, since a call of append() costs more than a small cell.
+  char buffer[1024];
+  char* end = buffer;
+  const ColumnId* column = column_ids_.data();
+  ColumnId previous_column;
+  for (const Cell& cell : cells) {
+    const ColumnId id = *column++;
+    if (cell.kind == CellKind::kAbsent) continue;
+    end = write_cell_header(end, id.value - std::exchange(previous_column, id).value, cell);
+    const std::string_view bytes = cell.kind == CellKind::kBytes ? cell.bytes : std::string_view();
+    if (bytes.size() + kMaximumCellHeaderBytes > static_cast<size_t>(std::end(buffer) - end)) [[unlikely]] {
+      output.append(buffer, std::exchange(end, buffer) - buffer).append(bytes);
+    } else {
+      end += bytes.copy(end, bytes.size());
+    }
+  }
+  output.append(buffer, end - buffer);
 }
 
 Status TableCodec::decode_row(std::string_view row, std::span<Cell> cells) const {

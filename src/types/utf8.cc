@@ -51,8 +51,12 @@ bool is_valid_sequence(std::string_view sequence) {
 }  // namespace
 
 Status validate_utf8(std::string_view bytes) {
-  if (is_ascii_without_nul(bytes)) return Ok{};
+  constexpr size_t kBlockBytes = 16;
   while (!bytes.empty()) {
+    while (bytes.size() > kBlockBytes && is_ascii_without_nul({bytes.data(), kBlockBytes}))
+      bytes.remove_prefix(kBlockBytes);
+    if (bytes.size() <= kBlockBytes && is_ascii_without_nul(bytes)) break;
+    while (static_cast<int8_t>(bytes[0]) > 0 && bytes.size() > 1) bytes.remove_prefix(1);
     const std::string_view sequence = bytes.substr(0, get_sequence_size(bytes[0]));
     if (!is_valid_sequence(sequence)) {
       return make_error(ErrorCode::kCharacterNotInRepertoire, "invalid byte sequence for encoding \"UTF8\": {:#04x}",

@@ -14,7 +14,7 @@ constexpr size_t kCharacterMaskBytes = 64;
 
 // Bit i of the result is set if block[i] is one of Characters. block has kCharacterMaskBytes readable bytes.
 template <char... Characters>
-uint64_t match_block(const char* block) {
+[[gnu::always_inline]] inline uint64_t match_block(const char* block) {
   uint64_t mask = 0;
 #pragma GCC unroll 4
   for (size_t offset = 0; offset < kCharacterMaskBytes; offset += sizeof(__m128i)) {
@@ -28,7 +28,7 @@ uint64_t match_block(const char* block) {
 
 // Like match_block(), for the bytes of text from offset, which may be fewer than a block.
 template <char... Characters>
-uint64_t match_characters(std::string_view text, size_t offset) {
+[[gnu::always_inline]] inline uint64_t match_characters(std::string_view text, size_t offset) {
   if (text.size() - offset >= kCharacterMaskBytes) [[likely]]
     return match_block<Characters...>(text.data() + offset);
   char padded_block[kCharacterMaskBytes] = {};

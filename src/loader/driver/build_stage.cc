@@ -28,7 +28,10 @@ Task<Result<LoadManifest>> BuildStage::run() {
         attempts.push_back(run_attempt(index));
       }
     }
+    // Map tasks are not limited, because their outputs need the memory of many loaders.
+    context_.loaders->set_core_limit(true);
     SIDEDB_CO_TRY(co_await run_load_tasks(context_, std::move(attempts)));
+    context_.loaders->set_core_limit(false);
     SIDEDB_CO_TRY(co_await retry_limit_.end_round());
   }
   co_return make_manifest();
@@ -59,11 +62,15 @@ std::vector<size_t> BuildStage::list_unbuilt_partitions() const {
 
 Task<Status> BuildStage::run_attempt(size_t partition_index) {
   LoaderPool& loaders = *context_.loaders;
-  SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await loaders.acquire_slot({}));
+  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await loaders.acquire_slot({}));
   const std::optional<std::vector<LocatedSource>> sources = map_stage_.locate_sources(partition_index);
   if (!sources) co_return Ok{};
-  SIDEDB_CO_ASSIGN(BuildPartition request, make_request(partition_index, *sources));
-  Result<BuildResult> result = co_await loaders.call(LoaderPool::get_loader(slot), std::move(request));
+  const auto make_attempt_request =
+      std::bind_front(&BuildStage::make_request, this, partition_index, std::span(*sources));
+  SIDEDB_CO_ASSIGN(auto outcome,
+                   co_await task_runner_.run_task(std::move(slot), {}, partitions_[partition_index].attempt_count,
+                                                  make_attempt_request));
+  Result<BuildResult>& result = outcome.result;
 
   if (!result) {
     if (!LoaderPool::is_task_retryable(result.get_error().code)) co_return result.get_error();
@@ -92,26 +99,27 @@ Task<Status> BuildStage::run_attempt(size_t partition_index) {
   co_return Ok{};
 }
 
-Result<BuildPartition> BuildStage::make_request(size_t partition_index, std::span<const LocatedSource> sources) {
+Task<Result<BuildPartition>> BuildStage::make_request(size_t partition_index, std::span<const LocatedSource> sources,
+                                                      uint32_t attempt) {
   const PlannedPartition& partition = context_.plan.partitions[partition_index];
   const PlannedTable& table = context_.plan.tables[partition.table_index];
   const Catalog& catalog = *context_.resources.clients.get_cached_catalog();
-  SIDEDB_TRY(context_.check_is_open(catalog));
+  SIDEDB_CO_TRY(context_.check_is_open(catalog));
   const std::span<const Shard> shards = catalog.find_map(partition.map)->find_overlapping_shards(partition.range);
 
   BuildPartition request{.load = context_.load,
                          .task = static_cast<uint32_t>(partition_index),
-                         .attempt = partitions_[partition_index].attempt_count++,
+                         .attempt = attempt,
                          .map = partition.map,
                          .is_index = partition.map != table.table->id,
                          .partition = static_cast<uint32_t>(partition_index - table.first_partition),
                          .size = map_stage_.get_partition_size(partition_index),
                          .shards = {shards.begin(), shards.end()}};
-  if (!request.is_index) request.shared_symbols = table.shared_symbols;
+  if (!request.is_index) request.shared_dictionaries = table.shared_dictionaries;
   for (const LocatedSource& source : sources) {
     request.sources.push_back({context_.loaders->get_name(source.loader), source.outputs});
   }
-  return request;
+  co_return request;
 }
 
 void BuildStage::count_built_rows() {

@@ -23,7 +23,8 @@ class BuildStage {
 
   std::vector<size_t> list_unbuilt_partitions() const;
   Task<Status> run_attempt(size_t partition_index);
-  Result<BuildPartition> make_request(size_t partition_index, std::span<const LocatedSource> sources);
+  Task<Result<BuildPartition>> make_request(size_t partition_index, std::span<const LocatedSource> sources,
+                                            uint32_t attempt);
   void count_built_rows();
   Result<LoadManifest> make_manifest() const;
 
@@ -31,6 +32,7 @@ class BuildStage {
   MapStage map_stage_;
   std::vector<PartitionState> partitions_;
   RetryLimit retry_limit_;
+  TaskRunner<BuildPartition> task_runner_;
 };
 
 }  // namespace sidedb

@@ -11,6 +11,7 @@ constexpr Duration kLabelPollInterval = 200ms;
 constexpr Duration kCatalogPollInterval = 1s;
 constexpr Duration kAdmissionTimeout = 5s;
 constexpr uint64_t kRenewalsPerLease = 5;
+constexpr size_t kLargeLoadLoaderCount = 16;
 
 Result<LoadResult> check_published_input(const PublishedLoad& published, const std::string& label,
                                          std::span<const ListedFile> files) {
@@ -30,12 +31,15 @@ std::string format_current_timestamp() {
                           absl::UTCTimeZone());
 }
 
-// Loads start at different loaders, so that concurrent small ones spread over all of them.
-std::shared_ptr<LoaderPool> create_loader_pool(const ClusterConfig& cluster, size_t preferred_count) {
+// Small loads start at different loaders, so that concurrent ones spread over all of them. The large loads of a table
+// use the same loaders, whose memory the previous one has mapped.
+std::shared_ptr<LoaderPool> create_loader_pool(const ClusterConfig& cluster, const LoadPlan& plan) {
   std::vector<const NodeConfig*> loaders = cluster.list_nodes(Role::kLoader);
-  std::ranges::rotate(loaders,
-                      loaders.begin() + static_cast<ptrdiff_t>(get_environment().draw_random() % loaders.size()));
-  return std::make_shared<LoaderPool>(std::move(loaders), preferred_count);
+  const uint64_t first_loader = plan.loader_count >= kLargeLoadLoaderCount
+                                    ? compute_checksum(plan.tables.front().table->name)
+                                    : get_environment().draw_random();
+  std::ranges::rotate(loaders, loaders.begin() + static_cast<ptrdiff_t>(first_loader % loaders.size()));
+  return std::make_shared<LoaderPool>(std::move(loaders), plan.loader_count);
 }
 
 }  // namespace
@@ -62,7 +66,7 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
     SIDEDB_CO_ASSIGN(context.plan, plan_splits(cluster, *catalog, options, files, format_current_timestamp()));
 
     if (is_own_load) {
-      context.loaders = create_loader_pool(cluster, context.plan.loader_count);
+      context.loaders = create_loader_pool(cluster, context.plan);
       context.enter_phase(LoadPhase::kPlanning);
       co_return std::nullopt;
     }

@@ -39,9 +39,8 @@ uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> lo
                                return MemoryBudget(loader->settings).task_bytes;
                              }))->settings;
   const MemoryBudget budget(settings);
-  // Compression pays only for bytes that cross a network or go to disk.
-  if (input_bytes <= plan.loader_count * budget.shuffle_bytes &&
-      std::ranges::all_of(loaders, [&](const NodeConfig* loader) { return loader->host == loaders[0]->host; })) {
+  // Compression pays only for bytes that cross a network. A loader also compresses what it spills.
+  if (std::ranges::all_of(loaders, [&](const NodeConfig* loader) { return loader->host == loaders[0]->host; })) {
     plan.shuffle_encoding = ShuffleEncoding::kPlain;
   }
   const uint64_t bytes_per_thread = input_bytes / (plan.loader_count * std::max<uint64_t>(settings.thread_count, 1));

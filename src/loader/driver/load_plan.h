@@ -9,7 +9,7 @@ namespace sidedb {
 struct PlannedTable {
   std::shared_ptr<const Table> table;
   uint64_t input_bytes = 0;
-  std::vector<StoredDictionary> shared_symbols;  // set by choose_partitions()
+  std::vector<StoredDictionary> shared_dictionaries;  // set by choose_partitions()
   // Set by plan_partitions().
   std::shared_ptr<const PartitionBoundaries> boundaries;
   size_t first_partition = 0;  // index into LoadPlan::partitions

@@ -17,9 +17,12 @@ constexpr Duration kUnavailabilityTimeout = 20s;
 
 LoaderPool::LoaderPool(std::vector<const NodeConfig*> loaders, size_t preferred_count)
     : preferred_count_(preferred_count) {
+  std::map<std::string, size_t> host_indexes;
   for (const NodeConfig* config : loaders) {
-    loaders_.push_back({config, std::make_unique<RpcChannel>(config->get_bulk_address())});
+    const size_t host_index = host_indexes.try_emplace(config->host, host_indexes.size()).first->second;
+    loaders_.push_back({config, std::make_unique<RpcChannel>(config->get_bulk_address()), host_index});
   }
+  host_core_counts_.resize(host_indexes.size());
 }
 
 Task<Result<LoaderPool::Slot>> LoaderPool::acquire_slot(std::vector<NodeName> candidates) {
@@ -30,6 +33,15 @@ Task<Result<LoaderPool::Slot>> LoaderPool::acquire_slot(std::vector<NodeName> ca
   if (queue.size() == 1) assign_slots();
   SIDEDB_CO_ASSIGN(const LoaderHandle loader, co_await waiter);
   co_return Slot(this, SlotReleaser{shared_from_this(), loader});
+}
+
+LoaderPool::Slot LoaderPool::try_acquire_idle_slot(const std::vector<NodeName>& candidates) {
+  if (is_closed_ || std::ranges::any_of(waiters_, [](const auto& entry) { return !entry.second.empty(); })) return {};
+  const auto idle = std::ranges::find_if(loaders_, [&](const LoaderState& state) {
+    return state.running_task_count == 0 && !state.failure_time &&
+           (candidates.empty() || std::ranges::count(candidates, state.config->name) > 0);
+  });
+  return idle == loaders_.end() ? Slot() : Slot(this, SlotReleaser{shared_from_this(), occupy_slot(*idle)});
 }
 
 void LoaderPool::report_failure(LoaderHandle loader) {
@@ -76,12 +88,16 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const std::vector<Node
   LoaderState* least_busy = nullptr;
   size_t responsive_count = 0;
   TimePoint last_failure_time = TimePoint::min();
+  std::vector<uint64_t> host_thread_counts(host_core_counts_.size());
   for (LoaderState& state : loaders_) {
     if (!sorted_candidates.empty() && !std::ranges::binary_search(sorted_candidates, state.config->name)) continue;
     if (state.failure_time) {
       last_failure_time = std::max(last_failure_time, *state.failure_time);
       continue;
     }
+    const uint64_t core_count = host_core_counts_[state.host_index];
+    if (is_core_limited_ && core_count != 0 && host_thread_counts[state.host_index] >= core_count) continue;
+    host_thread_counts[state.host_index] += state.config->settings.thread_count;
     // One task more than threads keeps them busy while another task waits for the network.
     if (state.running_task_count <= state.config->settings.thread_count &&
         (least_busy == nullptr || state.running_task_count < least_busy->running_task_count)) {
@@ -94,14 +110,17 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const std::vector<Node
                       kUnavailabilityTimeout / 1s);
   }
   if (least_busy == nullptr) return std::nullopt;
+  return occupy_slot(*least_busy);
+}
 
-  const size_t index = least_busy - loaders_.data();
-  ++least_busy->running_task_count;
-  if (!std::exchange(least_busy->is_used, true)) {
+LoaderHandle LoaderPool::occupy_slot(LoaderState& state) {
+  const size_t index = &state - loaders_.data();
+  ++state.running_task_count;
+  if (!std::exchange(state.is_used, true)) {
     spawn(check_health(shared_from_this(), index));
     spawn(check_task_connection(shared_from_this(), index));
   }
-  return LoaderHandle{index, least_busy->failure_count};
+  return {index, state.failure_count};
 }
 
 Task<> LoaderPool::check_health(std::shared_ptr<LoaderPool> pool, size_t index) {

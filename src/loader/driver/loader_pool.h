@@ -31,6 +31,15 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   // Waits for a slot on one of candidates, or on any loader if it is empty. kUnavailable if none of them has responded
   // for a while; kQueryCanceled after close().
   Task<Result<Slot>> acquire_slot(std::vector<NodeName> candidates);
+  // A slot on one of candidates that runs no task. Null if there is none, or if tasks wait for slots.
+  Slot try_acquire_idle_slot(const std::vector<NodeName>& candidates);
+
+  void set_host_core_count(LoaderHandle loader, uint64_t count) {
+    host_core_counts_[loaders_[loader.index].host_index] = count;
+  }
+  // While it is set, a host's tasks go to as few of its loaders as its cores keep busy. Those reuse their memory,
+  // whereas each further loader would take page faults.
+  void set_core_limit(bool is_limited) { is_core_limited_ = is_limited; }
 
   // Waits as long as the loader passes its health checks. An error for which is_task_retryable() holds is recorded.
   template <typename Request>
@@ -64,6 +73,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   struct LoaderState {
     const NodeConfig* config = nullptr;
     std::unique_ptr<RpcChannel> task_channel;
+    size_t host_index = 0;
     uint64_t failure_count = 0;
     std::optional<TimePoint> failure_time;  // set while it does not respond
     size_t running_task_count = 0;
@@ -75,6 +85,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
     return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout || code == ErrorCode::kIoError;
   }
 
+  LoaderHandle occupy_slot(LoaderState& state);
   void release_slot(size_t index);
   void assign_slots();
   // nullopt if the task must wait.
@@ -86,6 +97,8 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   std::vector<LoaderState> loaders_;
   const size_t preferred_count_;
   std::map<std::vector<NodeName>, std::deque<Waiter>> waiters_;  // by sorted candidates
+  std::vector<uint64_t> host_core_counts_;                       // zero if unknown
+  bool is_core_limited_ = false;
   bool is_closed_ = false;
 };
 

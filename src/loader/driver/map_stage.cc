@@ -65,36 +65,40 @@ bool MapStage::needs_attempt(size_t split_index, std::span<const size_t> needed_
 
 Task<Status> MapStage::run_attempt(size_t split_index) {
   const PlannedFile& file = context_.plan.files[context_.plan.splits[split_index].file_index];
-  SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context_.loaders->acquire_slot(file.listing.readers));
-  const LoaderHandle loader = LoaderPool::get_loader(slot);
+  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await context_.loaders->acquire_slot(file.listing.readers));
+  Semaphore::Permit memory;
+  if (!context_.options.is_on_workers) {
+    const SplitRange& range = context_.plan.splits[split_index].range;
+    memory = co_await context_.resources.streaming_memory.acquire(range.end - range.begin);
+  }
   SplitState& split = splits_[split_index];
-  const uint32_t attempt = split.attempt_count++;
-
-  Result<MapResult> result = co_await call_loader(split_index, loader, attempt);
+  SIDEDB_CO_ASSIGN(auto outcome,
+                   co_await task_runner_.run_task(std::move(slot), file.listing.readers, split.attempt_count,
+                                                  std::bind_front(&MapStage::make_request, this, split_index)));
+  auto& [loader, attempt, result] = outcome;
   if (!result) {
     if (!LoaderPool::is_task_retryable(result.get_error().code)) co_return result.get_error();
     retry_limit_.record_failure(result.get_error());
     co_return Ok{};
   }
   retry_limit_.record_success();
+  context_.loaders->set_host_core_count(loader, result->host_core_count);
   split.summary = result->summary;
   split.unverified_attempt = {loader, attempt, *std::move(result)};
   co_return verify_attempts_from(split_index);
 }
 
-Task<Result<MapResult>> MapStage::call_loader(size_t split_index, LoaderHandle loader, uint32_t attempt) {
+Task<Result<MapSplit>> MapStage::make_request(size_t split_index, uint32_t attempt) {
   MapSplit request{context_.load, {static_cast<uint32_t>(split_index), attempt}};
   request.split = context_.plan.make_input_split(split_index);
   if (mode_ == Mode::kPartitionRecords)
     request.boundaries = context_.plan.tables[get_table_index(split_index)].boundaries;
-  request.shared_symbols = context_.plan.tables[get_table_index(split_index)].shared_symbols;
+  request.shared_dictionaries = context_.plan.tables[get_table_index(split_index)].shared_dictionaries;
   request.encoding = context_.plan.shuffle_encoding;
   SplitRange& range = request.split.range;
   range.starts_in_quotes = splits_[split_index].starts_in_quotes;
 
-  Semaphore::Permit memory;
   if (!context_.options.is_on_workers) {
-    memory = co_await context_.resources.streaming_memory.acquire(range.end - range.begin);
     SIDEDB_CO_TRY(context_.check_is_running());
     Result<SplitText> text = co_await run_blocking(context_.resources.file_pool, [&]() -> Result<SplitText> {
       SIDEDB_ASSIGN(const auto file, open_local_file(get_environment().get_file_system(), *request.split.file));
@@ -104,7 +108,7 @@ Task<Result<MapResult>> MapStage::call_loader(size_t split_index, LoaderHandle l
     if (!text) context_.end_load(text.get_error());
     SIDEDB_CO_ASSIGN(request.text, std::move(text));
   }
-  co_return co_await context_.loaders->call(loader, std::move(request));
+  co_return std::move(request);
 }
 
 // Passes the quote state and the line number along the file, as far as summaries are known.

@@ -3,6 +3,7 @@
 
 #include "loader/driver/load_context.h"
 #include "loader/driver/retry_limit.h"
+#include "loader/driver/task_runner.h"
 
 namespace sidedb {
 
@@ -56,7 +57,7 @@ class MapStage {
   bool has_entries(size_t split_index, size_t partition_index) const;
   bool needs_attempt(size_t split_index, std::span<const size_t> needed_partitions) const;
   Task<Status> run_attempt(size_t split_index);
-  Task<Result<MapResult>> call_loader(size_t split_index, LoaderHandle loader, uint32_t attempt);
+  Task<Result<MapSplit>> make_request(size_t split_index, uint32_t attempt);
   Status verify_attempts_from(size_t split_index);
   Status accept_attempt(size_t split_index, const Attempt& attempt);
 
@@ -65,6 +66,7 @@ class MapStage {
   std::vector<SplitState> splits_;
   std::vector<PartitionSize> partition_sizes_;
   RetryLimit retry_limit_;
+  TaskRunner<MapSplit> task_runner_;
 };
 
 }  // namespace sidedb

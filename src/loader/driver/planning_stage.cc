@@ -86,21 +86,21 @@ Task<CodedColumns> read_current_symbols(ClusterClients& clients, MapId table) {
   RpcChannel channel((*server)->get_rpc_address());
   const auto dictionaries = co_await channel.call(GetSharedSymbols{table}, kSharedSymbolsTimeout);
   if (!dictionaries) co_return {};
-  const Result<CodedColumns> columns = parse_shared_symbols(*dictionaries);
+  const Result<CodedColumns> columns = parse_shared_dictionaries(*dictionaries);
   co_return columns ? *columns : CodedColumns();
 }
 
 Task<> train_table_symbols(LoadContext& context, PlannedTable& planned, std::span<const std::string> rows) {
   const CodedColumns current = co_await read_current_symbols(context.resources.clients, planned.table->id);
-  planned.shared_symbols =
-      co_await run_blocking(context.resources.file_pool, [&] { return train_shared_symbols(rows, current); });
+  planned.shared_dictionaries =
+      co_await run_blocking(context.resources.file_pool, [&] { return train_shared_dictionaries(rows, current); });
   // The report of a duplicate key reads the key columns from a shuffled row.
-  std::erase_if(planned.shared_symbols, [&](const StoredDictionary& dictionary) {
+  std::erase_if(planned.shared_dictionaries, [&](const StoredDictionary& dictionary) {
     return std::ranges::count(planned.table->primary_key, dictionary.column, &KeyColumn::column) > 0;
   });
 }
 
-// Also sets the table's shared_symbols, if it will have several partitions.
+// Also sets the table's shared_dictionaries, if it will have several partitions.
 Task<Status> sample_table(LoadContext& context, size_t table_index, TableSample& sample) {
   LoadPlan& plan = context.plan;
   PlannedTable& table = plan.tables[table_index];

@@ -30,9 +30,9 @@ Result<SplitSample> sample_split(File& file, const SampleSplit& request) {
     RecordEncoder encoder(request.split.layout, text, offset / record_bytes);
     while (!encoder.is_at_end() && encoder.encode_next_record()) {
       for (size_t i = 0; i < sample.keys.size(); ++i) {
-        const std::string& key = encoder.get_keys()[i];
+        const std::string_view key = encoder.get_keys()[i];
         const uint64_t row_bytes = i == 0 ? encoder.get_row().size() : 0;
-        sample.keys[i].push_back({key, scale_to_split(key.size() + row_bytes + kSortBytesPerEntry)});
+        sample.keys[i].push_back({std::string(key), scale_to_split(key.size() + row_bytes + kSortBytesPerEntry)});
       }
     }
   }

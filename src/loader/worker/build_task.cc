@@ -4,6 +4,7 @@
 #include "loader/worker/segment_uploader.h"
 #include "runtime/bulk_pacing.h"
 #include "runtime/node.h"
+#include "storage/key_order.h"
 #include "storage/segment_builder.h"
 
 namespace sidedb {
@@ -52,14 +53,14 @@ class BuildTask {
         builder_(collector_, {.target_segment_bytes = resources.budget.task_bytes / 4}) {}
 
   Task<Result<BuildResult>> run() {
-    SIDEDB_CO_ASSIGN(CodedColumns coded_columns, parse_shared_symbols(request_.shared_symbols));
+    SIDEDB_CO_ASSIGN(CodedColumns coded_columns, parse_shared_dictionaries(request_.shared_dictionaries));
     builder_.set_coded_columns(std::move(coded_columns));
     const uint64_t sort_bytes = std::min(request_.size.entry_bytes + request_.size.entry_count * kSortBytesPerEntry,
                                          resources_.budget.get_maximum_sort_bytes());
     SIDEDB_CO_ASSIGN(
         Semaphore::Permit memory,
         co_await resources_.admit_task(request_.load, /*input_bytes=*/0, MemoryBudget::get_build_bytes(sort_bytes)));
-    sorter_.emplace(resources_.spill_directory, sort_bytes);
+    sorter_.emplace(resources_.spill_directory, sort_bytes).reserve_entries(request_.size.entry_count);
     SIDEDB_CO_TRY(co_await fetch_entries());
     if (!result_.failed_sources.empty()) co_return std::move(result_);
 
@@ -143,7 +144,7 @@ class BuildTask {
         sorter_.reset();
         return builder_.finish();
       }
-      if (entry->key == previous_key_) [[unlikely]] {
+      if (compare_keys(entry->key, previous_key_) == 0) [[unlikely]] {
         // An index entry ends with its primary key, so the task that has the two rows reports them.
         if (request_.is_index) continue;
         result_.duplicate_key = {std::string(entry->row), std::min(previous_origin_, entry->origin),

@@ -1,10 +1,9 @@
 // The first 16 bytes of a key as an integer, which decides most comparisons without reading the key.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <cstring>
-#include <string_view>
+
+#include "storage/segment_metadata.h"
 
 namespace sidedb {
 
@@ -14,12 +13,15 @@ struct KeyPrefix {
   uint64_t low = 0;
 
   explicit KeyPrefix(std::string_view key) {
-    uint64_t words[2] = {};
-    std::memcpy(words, key.data(), std::min(key.size(), sizeof words));
-    high = __builtin_bswap64(words[0]);
-    low = __builtin_bswap64(words[1]);
+    high = get_sort_prefix(key);
+    if (key.size() > sizeof high) low = get_sort_prefix(key.substr(sizeof high));
   }
-  auto operator<=>(const KeyPrefix&) const = default;
+  // It compiles to a comparison without a branch.
+  bool operator<(const KeyPrefix& other) const {
+    return (static_cast<unsigned __int128>(high) << 64 | low) <
+           (static_cast<unsigned __int128>(other.high) << 64 | other.low);
+  }
+  bool operator==(const KeyPrefix& other) const { return ((high ^ other.high) | (low ^ other.low)) == 0; }
 };
 
 }  // namespace sidedb

@@ -8,6 +8,11 @@
 namespace sidedb {
 namespace {
 
+constexpr uint64_t kMinimumWindowBytes = uint64_t{256} << 10;
+// The record at the end of a window is read twice.
+constexpr uint64_t kMinimumWindowRecords = 32;
+constexpr uint64_t kMaximumReservedTextBytes = uint64_t{1} << 30;
+
 // Finds the partitions of one map's keys.
 class Partitioner {
  public:
@@ -16,10 +21,17 @@ class Partitioner {
 
   size_t find_partition(std::string_view key) const {
     const KeyPrefix prefix(key);
-    const auto next_boundary = std::ranges::partition_point(prefixes_, [&](const KeyPrefix& boundary) {
-      return boundary != prefix ? boundary < prefix : boundaries_[&boundary - prefixes_.data()] <= key;
-    });
-    return first_partition_ + (next_boundary - prefixes_.begin());
+    // Unsorted keys would make the branches of an ordinary binary search unpredictable.
+    size_t index = 0;
+    for (size_t step = std::bit_floor(prefixes_.size()); step > 0; step /= 2) {
+      const size_t probe = std::min(index + step, prefixes_.size());
+      const KeyPrefix& boundary = prefixes_[probe - 1];
+      if (boundary == prefix) [[unlikely]] {
+        return first_partition_ + (std::ranges::upper_bound(boundaries_, key) - boundaries_.begin());
+      }
+      index += (probe - index) & -static_cast<size_t>(boundary < prefix);
+    }
+    return first_partition_ + index;
   }
 
  private:
@@ -36,60 +48,109 @@ uint64_t count_records(SplitText& text) {
   return record_count;
 }
 
-// Returns each partition's entries, and completes result.
-std::vector<std::string> partition_records(const MapSplit& request, SplitText text, const CodedColumns& coded_columns,
-                                           MapResult& result) {
-  const PartitionBoundaries& boundaries = **request.boundaries;
-  std::vector<Partitioner> partitioners;
-  std::vector<std::string> partitions;
-  for (const std::vector<std::string>& map_boundaries : boundaries) {
-    partitioners.emplace_back(map_boundaries, partitions.size());
-    partitions.resize(partitions.size() + map_boundaries.size() + 1);
+class MapTask {
+ public:
+  MapTask(const MapSplit& request, CodedColumns coded_columns)
+      : request_(request), coded_columns_(std::move(coded_columns)) {
+    if (!request.boundaries) return;
+    const PartitionBoundaries& boundaries = **request.boundaries;
+    for (const std::vector<std::string>& map_boundaries : boundaries) {
+      partitioners_.emplace_back(map_boundaries, partitions_.size());
+      partitions_.resize(partitions_.size() + map_boundaries.size() + 1);
+    }
+    result_.partition_sizes.resize(partitions_.size());
+    // Unsorted rows spread evenly, and take about half the size of their text.
+    const size_t row_partition_count = boundaries.front().size() + 1;
+    const uint64_t text_bytes =
+        std::min(request.split.range.end - request.split.range.begin, kMaximumReservedTextBytes);
+    for (size_t i = 0; i < row_partition_count; ++i) partitions_[i].reserve(text_bytes / 2 / row_partition_count);
   }
-  // Unsorted rows spread evenly, and take about half the size of their text.
-  const size_t row_partition_count = boundaries.front().size() + 1;
-  for (size_t i = 0; i < row_partition_count; ++i) partitions[i].reserve(text.bytes.size() / 2 / row_partition_count);
-  result.partition_sizes.resize(partitions.size());
 
-  RecordEncoder encoder(request.split.layout, text);
-  encoder.set_coded_columns(coded_columns);
-  for (; !encoder.is_at_end(); ++result.record_count) {
-    if (result.record_count % kRowsPerPacingCall == 0) pace_bulk_thread();
-    if (const Status status = encoder.encode_next_record(); !status) {
-      result.record_error = {encoder.get_line_offset(), status.get_error()};
-      return {};
+  // The texts of consecutive ranges must be added in order. After an invalid record they only extend the summary.
+  void add_text(SplitText text) {
+    SplitSummary& summary = result_.summary;
+    if (!std::exchange(has_text_, true)) summary.starts_in_quotes = text.summary.starts_in_quotes;
+    result_.text_checksum = compute_checksum(text.bytes, result_.text_checksum);
+    if (!request_.boundaries) {
+      result_.record_count += count_records(text);
+    } else if (!result_.record_error) {
+      partition_records(text);
     }
-    for (size_t i = 0; i < partitioners.size(); ++i) {
-      ShuffleEntry entry{encoder.get_keys()[i]};
-      if (i == 0) entry = {entry.key, encoder.get_row(), {request.output.split, encoder.get_line_offset()}};
-      const size_t partition = partitioners[i].find_partition(entry.key);
-      append_shuffle_entry(partitions[partition], entry);
-      ++result.partition_sizes[partition].entry_count;
+    summary.has_odd_quote_count ^= text.summary.has_odd_quote_count;
+    summary.line_count += text.summary.line_count;
+  }
+
+  MapOutput take_output() {
+    MapBlocks blocks(result_.record_error ? 0 : partitions_.size());
+    for (size_t i = 0; i < blocks.size(); ++i) {
+      const std::string entries = std::move(partitions_[i]);
+      result_.partition_sizes[i].entry_bytes = entries.size();
+      pace_bulk_thread();
+      if (!entries.empty()) append_shuffle_block(blocks[i], entries, request_.encoding);
+      if (request_.encoding != ShuffleEncoding::kPlain) blocks[i].shrink_to_fit();
+    }
+    return {std::move(result_), std::move(blocks)};
+  }
+
+ private:
+  void partition_records(SplitText& text) {
+    if (encoder_) {
+      encoder_->start_text(text);
+    } else {
+      encoder_.emplace(request_.split.layout, text).set_coded_columns(coded_columns_);
+    }
+    RecordEncoder& encoder = *encoder_;
+    for (; !encoder.is_at_end(); ++result_.record_count) {
+      if (result_.record_count % kRowsPerPacingCall == 0) pace_bulk_thread();
+      const Status status = encoder.encode_next_record();
+      const uint64_t line_offset = result_.summary.line_count + encoder.get_line_offset();
+      if (!status) {
+        result_.record_error = {line_offset, status.get_error()};
+        return;
+      }
+      for (size_t i = 0; i < partitioners_.size(); ++i) {
+        ShuffleEntry entry{encoder.get_keys()[i]};
+        if (i == 0) entry = {entry.key, encoder.get_row(), {request_.output.split, line_offset}};
+        const size_t partition = partitioners_[i].find_partition(entry.key);
+        append_shuffle_entry(partitions_[partition], entry);
+        ++result_.partition_sizes[partition].entry_count;
+      }
     }
   }
-  return partitions;
-}
+
+  const MapSplit& request_;
+  const CodedColumns coded_columns_;
+  std::vector<Partitioner> partitioners_;  // per map
+  std::vector<std::string> partitions_;    // the entries of each
+  std::optional<RecordEncoder> encoder_;
+  bool has_text_ = false;
+  MapResult result_;
+};
 
 }  // namespace
 
 Result<MapOutput> run_map_task(const MapSplit& request, SplitText text) {
-  MapOutput output{{.summary = text.summary, .text_checksum = compute_checksum(text.bytes)}};
-  if (!request.boundaries) {
-    output.result.record_count = count_records(text);
-    return output;
-  }
-  SIDEDB_ASSIGN(const CodedColumns coded_columns, parse_shared_symbols(request.shared_symbols));
-  std::vector<std::string> partitions = partition_records(request, std::move(text), coded_columns, output.result);
-  std::string block;
-  for (size_t i = 0; i < partitions.size(); ++i) {
-    const std::string entries = std::move(partitions[i]);
-    output.result.partition_sizes[i].entry_bytes = entries.size();
-    pace_bulk_thread();
-    block.clear();
-    if (!entries.empty()) append_shuffle_block(block, entries, request.encoding);
-    output.blocks.push_back(block);
-  }
-  return output;
+  SIDEDB_ASSIGN(CodedColumns coded_columns, parse_shared_dictionaries(request.shared_dictionaries));
+  MapTask task(request, std::move(coded_columns));
+  task.add_text(std::move(text));
+  return task.take_output();
+}
+
+Result<MapOutput> run_map_task(const MapSplit& request, File& file) {
+  SIDEDB_ASSIGN(CodedColumns coded_columns, parse_shared_dictionaries(request.shared_dictionaries));
+  MapTask task(request, std::move(coded_columns));
+  const uint64_t window_bytes =
+      std::max(kMinimumWindowBytes, kMinimumWindowRecords * request.split.file->estimated_record_bytes);
+  const SplitRange& range = request.split.range;
+  SplitRange window = range;
+  do {
+    window.end = window.begin + std::min(window_bytes, range.end - window.begin);
+    SIDEDB_ASSIGN(SplitText text, read_split(file, window));
+    window.begin = window.end;
+    window.starts_in_quotes = text.summary.starts_in_quotes != text.summary.has_odd_quote_count;
+    task.add_text(std::move(text));
+  } while (window.begin < range.end);
+  return task.take_output();
 }
 
 }  // namespace sidedb

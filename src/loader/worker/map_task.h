@@ -15,5 +15,7 @@ struct MapOutput {
 
 // Ignores request.text.
 Result<MapOutput> run_map_task(const MapSplit& request, SplitText text);
+// Blocks. Reads the split in windows that stay in the CPU cache.
+Result<MapOutput> run_map_task(const MapSplit& request, File& file);
 
 }  // namespace sidedb

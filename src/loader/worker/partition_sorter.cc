@@ -26,7 +26,7 @@ PartitionSorter::PartitionSorter(SpillDirectory& directory, uint64_t budget_byte
   static_assert(sizeof(SortItem) == kSortBytesPerEntry);
 }
 
-Status PartitionSorter::add_entries(std::string entries) {
+[[gnu::flatten]] Status PartitionSorter::add_entries(std::string entries) {
   if (!items_.empty() && memory_bytes_ + entries.size() > budget_bytes_) SIDEDB_TRY(spill_run());
   memory_bytes_ += entries.size();
   for (ByteReader reader(buffers_.emplace_back(std::move(entries))); !reader.is_at_end();) {

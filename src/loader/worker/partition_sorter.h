@@ -14,6 +14,9 @@ class PartitionSorter {
  public:
   PartitionSorter(SpillDirectory& directory, uint64_t budget_bytes);
 
+  void reserve_entries(uint64_t entry_count) {
+    items_.reserve(std::min(entry_count, budget_bytes_ / sizeof(SortItem)));
+  }
   // entries is a decoded shuffle block.
   Status add_entries(std::string entries);
   Status finish();

@@ -3,7 +3,36 @@
 #include <absl/strings/resize_and_overwrite.h>
 #include <lz4.h>
 
+#include "common/varint_writer.h"
+
 namespace sidedb {
+namespace {
+
+struct BlockContents {
+  uint64_t entry_bytes;
+  std::string_view payload;
+};
+
+std::optional<BlockContents> parse_block(std::string_view block) {
+  ByteReader reader(block);
+  const auto stored_checksum = reader.read_fixed<uint64_t>();
+  const bool has_valid_checksum = stored_checksum == compute_checksum(reader.get_remaining());
+  const uint64_t size = reader.read_varint();
+  if (!has_valid_checksum || reader.has_failed() || size > LZ4_MAX_INPUT_SIZE) return std::nullopt;
+  return BlockContents{size, reader.get_remaining()};
+}
+
+}  // namespace
+
+[[gnu::flatten]] void append_shuffle_entry(std::string& output, const ShuffleEntry& entry) {
+  const size_t begin = output.size();
+  const size_t maximum_size = begin + entry.key.size() + entry.row.size() + 4 * kMaximumVarintBytes;
+  if (maximum_size > output.capacity()) output.reserve(std::max(maximum_size, 2 * begin));
+  absl::StringResizeAndOverwrite(output, maximum_size, [&](char* data, size_t) {
+    char* const end = write_length_prefixed(write_length_prefixed(data + begin, entry.key), entry.row);
+    return write_varint(write_varint(end, entry.origin.split), entry.origin.line_offset) - data;
+  });
+}
 
 void append_shuffle_block(std::string& output, std::string_view entries, ShuffleEncoding encoding) {
   SIDEDB_CHECK(entries.size() <= LZ4_MAX_INPUT_SIZE);
@@ -23,13 +52,17 @@ void append_shuffle_block(std::string& output, std::string_view entries, Shuffle
               compute_checksum(std::string_view(output).substr(checksum_offset + sizeof(uint64_t))));
 }
 
+std::string_view compress_shuffle_block(std::string_view block, std::string& buffer) {
+  const std::optional<BlockContents> contents = parse_block(block);
+  if (!contents || contents->payload.size() != contents->entry_bytes) return block;
+  buffer.clear();
+  append_shuffle_block(buffer, contents->payload, ShuffleEncoding::kCompressed);
+  return buffer;
+}
+
 Result<std::string> decode_shuffle_block(std::string_view block) {
-  ByteReader reader(block);
-  const auto stored_checksum = reader.read_fixed<uint64_t>();
-  const bool has_valid_checksum = stored_checksum == compute_checksum(reader.get_remaining());
-  const uint64_t size = reader.read_varint();
-  const std::string_view payload = reader.get_remaining();
-  if (has_valid_checksum && !reader.has_failed() && size <= LZ4_MAX_INPUT_SIZE) {
+  if (const std::optional<BlockContents> contents = parse_block(block)) {
+    const auto [size, payload] = *contents;
     if (payload.size() == size) return std::string(payload);
     std::string entries;
     absl::StringResizeAndOverwrite(entries, size, [&](char* data, size_t) {

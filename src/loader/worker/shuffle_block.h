@@ -15,12 +15,7 @@ struct ShuffleEntry {
   RecordOrigin origin;
 };
 
-inline void append_shuffle_entry(std::string& output, const ShuffleEntry& entry) {
-  append_length_prefixed(output, entry.key);
-  append_length_prefixed(output, entry.row);
-  append_varint(output, entry.origin.split);
-  append_varint(output, entry.origin.line_offset);
-}
+void append_shuffle_entry(std::string& output, const ShuffleEntry& entry);
 
 inline ShuffleEntry read_shuffle_entry(ByteReader& reader) {
   return {reader.read_length_prefixed(),
@@ -29,6 +24,8 @@ inline ShuffleEntry read_shuffle_entry(ByteReader& reader) {
 }
 
 void append_shuffle_block(std::string& output, std::string_view entries, ShuffleEncoding encoding);
+// Returns block itself unless it is valid and plain; otherwise its compressed form, in buffer.
+std::string_view compress_shuffle_block(std::string_view block, std::string& buffer);
 // Returns the entries, or kDataCorrupted.
 Result<std::string> decode_shuffle_block(std::string_view block);
 

@@ -1,5 +1,7 @@
 #include "loader/worker/shuffle_store.h"
 
+#include "loader/worker/shuffle_block.h"
+
 namespace sidedb {
 namespace {
 
@@ -18,10 +20,11 @@ Result<std::vector<std::vector<FileExtent>>> write_by_partition(
   size_t partition_count = 0;
   for (const auto& blocks : outputs) partition_count = std::max(partition_count, blocks->size());
   std::vector<std::vector<FileExtent>> extents(outputs.size());
+  std::string buffer;
   for (size_t partition = 0; partition < partition_count; ++partition) {
     for (size_t i = 0; i < outputs.size(); ++i) {
       if (partition >= outputs[i]->size()) continue;
-      SIDEDB_ASSIGN(extents[i].emplace_back(), file.append((*outputs[i])[partition]));
+      SIDEDB_ASSIGN(extents[i].emplace_back(), file.append(compress_shuffle_block((*outputs[i])[partition], buffer)));
     }
   }
   SIDEDB_TRY(file.flush());

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/varint_writer.h"
 
 namespace sidedb {
 namespace {
@@ -24,6 +25,17 @@ struct NewRecord {
 };
 
 const NewRecord kRecord{Lsn::get_maximum(), std::string("a\0b", 3), {{-1, true}, {2, std::vector{0.5}}, {3, {}}}};
+
+TEST(VarintTest, BothWritersAgreeAtEverySize) {
+  for (int bit = 0; bit < 64; ++bit) {
+    for (const uint64_t value : {uint64_t{1} << bit, UINT64_MAX >> bit, uint64_t{0x9e3779b97f4a7c15} >> bit}) {
+      std::string expected;
+      append_varint(expected, value);
+      char buffer[kMaximumVarintBytes];
+      EXPECT_EQ(std::string_view(buffer, write_varint(buffer, value)), expected);
+    }
+  }
+}
 
 TEST(SerializationTest, RoundTripsNestedValues) { EXPECT_EQ(*deserialize<NewRecord>(serialize(kRecord)), kRecord); }
 

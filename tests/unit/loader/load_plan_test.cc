@@ -47,9 +47,9 @@ TEST_F(LoadPlanTest, LoaderCountGrowsWithTheInput) {
   EXPECT_EQ(plan_file(60'000'000'000).loader_count, 160);
 }
 
-TEST_F(LoadPlanTest, CompressesAShuffleThatLeavesMemoryOrTheHost) {
+TEST_F(LoadPlanTest, CompressesAShuffleThatLeavesTheHost) {
   EXPECT_EQ(plan_file(1'000'000'000).shuffle_encoding, ShuffleEncoding::kPlain);
-  EXPECT_EQ(plan_file(60'000'000'000).shuffle_encoding, ShuffleEncoding::kCompressed);
+  EXPECT_EQ(plan_file(60'000'000'000).shuffle_encoding, ShuffleEncoding::kPlain);
   cluster.nodes.back().host = "other-host";
   EXPECT_EQ(plan_file(1'000'000'000).shuffle_encoding, ShuffleEncoding::kCompressed);
 }

@@ -1,5 +1,6 @@
 #include "loader/worker/map_task.h"
 
+#include "common/serialization.h"
 #include "loader/input/file_description.h"
 #include "loader/input/key_sampler.h"
 #include "loader/input/record_encoder.h"
@@ -22,7 +23,7 @@ class MapTaskTest : public LoaderFixture {
 
   MapOutput map_split(const InputSplit& split, PartitionBoundaries boundaries = {{}, {}}) {
     const MapSplit request{.split = split, .boundaries = std::make_shared<PartitionBoundaries>(std::move(boundaries))};
-    return *run_map_task(request, *read_split(*open_file(split.file->path), split.range));
+    return *run_map_task(request, *open_file(split.file->path));
   }
 
   // "line offset: message" of the first invalid record.
@@ -79,7 +80,7 @@ TEST_F(MapTaskTest, CodesTheRowsButNotTheKeysAndReportsAnErrorInALaterBatch) {
   const InputSplit split = make_split(csv + "x,invalid\n");
   const std::string_view symbols[] = {"street "};
   const StoredDictionary dictionary{table->columns[1].id, Dictionary::serialize_entries({}, symbols)};
-  const CodedColumns coded_columns = *parse_shared_symbols({&dictionary, 1});
+  const CodedColumns coded_columns = *parse_shared_dictionaries({&dictionary, 1});
   SplitText text = *read_split(*open_file(split.file->path), split.range);
   RecordEncoder encoder(split.layout, text);
   encoder.set_coded_columns(coded_columns);
@@ -106,6 +107,21 @@ TEST_F(MapTaskTest, NamesTheLineColumnAndValueOfAnError) {
   EXPECT_THAT(get_record_error("id,name\n1,a\n\n2,b\n"), HasSubstr("2: the line is empty"));
   EXPECT_THAT(get_record_error("id,name\n1,\"a\n2,b\n"), HasSubstr("1: unterminated"));
   EXPECT_EQ(get_record_error("id,name\n1,\"\"\n\n\n"), "");
+}
+
+TEST_F(MapTaskTest, WindowsGiveTheOutputOfTheWholeText) {
+  std::string text = "id,name\n";
+  for (int id = 0; id < 30'000; ++id) text += fmt::format("{},\"{}\"\n", id, std::string(id % 90, id % 2 ? '\n' : 'x'));
+  for (const std::string& csv : {text, fmt::format("{0}x,invalid\n{0}", text)}) {
+    const InputSplit split = make_split(csv);
+    const MapOutput output = map_split(split);
+    const MapSplit request{.split = split, .boundaries = std::make_shared<PartitionBoundaries>(2)};
+    MapOutput expected = *run_map_task(request, *read_split(*open_file(split.file->path), split.range));
+    expected.result.text_checksum = output.result.text_checksum;
+    EXPECT_EQ(output.result.record_count, 30'000);
+    EXPECT_TRUE(serialize(output.result) == serialize(expected.result));
+    EXPECT_TRUE(output.blocks == expected.blocks);
+  }
 }
 
 TEST_F(MapTaskTest, SampleEstimatesTheRowCount) {

@@ -76,6 +76,30 @@ TEST_F(PageServerLoadTest, OverlayIsMergedOnceHistoryAllows) {
   expect_model_contents(kServerA);
 }
 
+TEST_F(PageServerLoadTest, ConsecutiveLoadsShareOneMerge) {
+  const auto load_rows = [&](const TestLoad& load) {
+    stage_load(load);
+    publish_load(load);
+  };
+  load_rows(begin_load(0, 2000));
+  load_rows(begin_load(0, 400));
+  const TestLoad open_load = begin_load(0, 400);
+  simulation.run_for(30s);
+  EXPECT_EQ(get_metric(kServerA, "compactions"), 1) << "only the index is merged while a load is open";
+  EXPECT_EQ(get_metric(kServerA, "pending_load_compactions"), 1);
+  load_rows(open_load);
+  simulation.run_for(400ms);
+  EXPECT_EQ(get_metric(kServerA, "compactions"), 1) << "the history horizon has not passed the last load";
+  ASSERT_TRUE(wait_until([&] { return get_metric(kServerA, "pending_compactions") == 0; }));
+  EXPECT_EQ(get_metric(kServerA, "compactions"), 3);
+  expect_model_contents(kServerA);
+}
+
+TEST_F(PageServerLoadTest, UploadedPagesAreNotReadBack) {
+  ASSERT_TRUE(upload_objects(kServerA, begin_load(0, 100'000)));
+  EXPECT_LT(get_metric(kServerA, "disk_read_bytes"), get_metric(kServerA, "staged_bytes") / 2);
+}
+
 TEST_F(PageServerLoadTest, RunCountIsBoundedWhileALeaseDefersMerges) {
   const Lsn pinned_lsn = write_rows(0, 10);
   for (int round = 0; round < 40; ++round) {

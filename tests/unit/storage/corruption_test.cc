@@ -132,26 +132,27 @@ class MalformedChunkTest : public testing::Test {
 TEST_F(MalformedChunkTest, ColumnDecodersStayInBoundsAndAgree) {
   for (const uint64_t distinct_count : {3, 40, 1000}) {  // dictionary, plain and symbols
     std::vector<std::string> texts(distinct_count == 40 ? 40 : 1000);
-    std::vector<Cell> cells(texts.size());
+    ColumnCells cells;
+    cells.resize_rows(texts.size());
     for (size_t i = 0; i < texts.size(); ++i) {
       texts[i] = make_address(i % distinct_count);
-      cells[i] = i % 9 == 0 ? Cell::make_integer(i) : Cell::make_bytes(texts[i]);
+      cells.set_cell(i, i % 9 == 0 ? Cell::make_integer(i) : Cell::make_bytes(texts[i]));
     }
     ColumnEncoder encoder;
-    encoder.extend_sample(cells);
+    encoder.extend_sample({cells, 0, texts.size()});
     std::string payload;
     EncoderScratch scratch;
     ColumnStatistics statistics;
-    encoder.append_chunk(cells, scratch, payload, statistics);
+    encoder.append_chunk({cells, 0, texts.size()}, scratch, payload, statistics);
     const DictionaryPointer dictionary = Dictionary::parse_bytes(encoder.serialize_dictionary());
     for (int attempt = 0; attempt < 3000; ++attempt) {
       const std::vector<char> bytes = mutate_payload(payload);
-      const auto chunk = ColumnChunk::parse_bytes({bytes.data(), bytes.size()}, cells.size(), dictionary.get());
+      const auto chunk = ColumnChunk::parse_bytes({bytes.data(), bytes.size()}, texts.size(), dictionary.get());
       if (!chunk) continue;
       std::string cell_bytes;
-      const size_t row = attempt % cells.size();
+      const size_t row = attempt % texts.size();
       const std::optional<Cell> cell = chunk->read_cell(row, cell_bytes);
-      const ColumnChunk::Slice slice{&*chunk, {nullptr, cells.size()}};
+      const ColumnChunk::Slice slice{&*chunk, {nullptr, texts.size()}};
       if (DecodedColumn column; ColumnChunk::decode_slices({&slice, 1}, column)) {
         ASSERT_TRUE(cell == column.get_cell(row));
       }

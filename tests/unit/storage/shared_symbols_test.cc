@@ -37,13 +37,14 @@ class SharedSymbolsTest : public StorageTest {
   SharedSymbolsTest() {
     std::vector<std::string> rows;
     for (uint64_t key = 0; key < kRowCount; key += 5) rows.push_back(make_text_row(make_optional_address(key)));
-    coded_columns = *parse_shared_symbols(train_shared_symbols(rows));
+    coded_columns = *parse_shared_dictionaries(train_shared_dictionaries(rows));
   }
 
   // Adds a run of every step-th key, built from coded strings or with symbols of its own.
-  void add_run(uint64_t step, const TextGenerator& make_text, bool is_coded) {
+  void add_run(uint64_t step, const TextGenerator& make_text, bool is_coded, CodedColumns suggested_symbols = {}) {
     MemorySink sink;
     SegmentBuilder builder(sink, {.target_segment_bytes = 128 << 10});
+    builder.suggest_symbols(std::move(suggested_symbols));
     if (is_coded) builder.set_coded_columns(coded_columns);
     for (uint64_t key = 0; key < kRowCount; key += step) {
       std::optional<std::string> text = expected_texts[key] = make_text(key);
@@ -114,7 +115,7 @@ TEST_F(SharedSymbolsTest, TrainingKeepsCurrentSymbolsOnlyForSimilarText) {
   const auto keeps_symbols = [&](const TextGenerator& make_text) {
     std::vector<std::string> rows;
     for (uint64_t key = 1; key < kRowCount; key += 7) rows.push_back(make_text_row(make_text(key)));
-    return train_shared_symbols(rows, coded_columns).at(0).bytes == coded_columns.at(0).dictionary->get_bytes();
+    return train_shared_dictionaries(rows, coded_columns).at(0).bytes == coded_columns.at(0).dictionary->get_bytes();
   };
   EXPECT_TRUE(keeps_symbols(make_optional_address));
   EXPECT_FALSE(keeps_symbols(make_other_text));
@@ -137,15 +138,46 @@ TEST_F(SharedSymbolsTest, MergeThatKeepsFewRowsOfEachPageCopiesTheirStrings) {
   for (size_t i = 0; i < rows.size(); ++i) ASSERT_EQ(rows[i].version.row, make_text_row(expected_texts[i * 100]));
 }
 
+TEST_F(SharedSymbolsTest, SuggestedSymbolsAreAdoptedOnlyForSimilarText) {
+  add_run(1, make_optional_address, /*is_coded=*/true);
+  const auto adopts_symbols = [&](const TextGenerator& make_text) {
+    add_run(1, make_text, /*is_coded=*/false, find_current_symbols({{}, {}, {view.runs[0]}}));
+    expect_rows();
+    return view.runs.back()->segments[0]->find_dictionary(kTextColumn)->get_id() ==
+           coded_columns.at(0).dictionary->get_id();
+  };
+  EXPECT_TRUE(adopts_symbols([](uint64_t key) { return make_optional_address(key + 1); }));
+  EXPECT_FALSE(adopts_symbols(make_other_text));
+}
+
+TEST_F(SharedSymbolsTest, RowsMayHoldTheIndexesOfSharedValues) {
+  const std::vector<std::string> sample(9, make_text_row("shared"));
+  MemorySink sink;
+  SegmentBuilder builder(sink);
+  builder.set_coded_columns(*parse_shared_dictionaries(train_shared_dictionaries(sample)));
+  for (uint64_t key = 0; key < kRowCount; ++key) {
+    // The other values overflow the dictionary.
+    expected_texts[key] = key % 2 == 0 ? "shared" : make_optional_address(key);
+    const std::string row = key % 2 == 0 ? make_row({Cell::make_integer(0)}) : make_text_row(expected_texts[key]);
+    ASSERT_TRUE(builder.append_row(make_integer_key(key), VersionKind::kRow, {}, row));
+  }
+  ASSERT_TRUE(builder.finish());
+  view.runs.push_back(open_run(sink, make_stamp(1)));
+  expect_rows();
+  EXPECT_FALSE(
+      builder.append_row(make_integer_key(kRowCount), VersionKind::kRow, {}, make_row({Cell::make_integer(1)})));
+}
+
 TEST_F(SharedSymbolsTest, InvalidDictionariesAreRefused) {
   const std::string symbols(coded_columns.at(0).dictionary->get_bytes());
   const std::string_view values[] = {"value"};
   const std::vector<StoredDictionary> invalid_lists[] = {{{kTextColumn, "\xff"}},
-                                                         {{kTextColumn, Dictionary::serialize_entries(values, {})}},
+                                                         {{kTextColumn, Dictionary::serialize_entries(values, values)}},
+                                                         {{kTextColumn, Dictionary::serialize_entries({}, {})}},
                                                          {{kKeyColumn, symbols}},
                                                          {{kTextColumn, symbols}, {kTextColumn, symbols}}};
   for (const auto& dictionaries : invalid_lists) {
-    EXPECT_TRUE(parse_shared_symbols(dictionaries).has_error(ErrorCode::kDataCorrupted));
+    EXPECT_TRUE(parse_shared_dictionaries(dictionaries).has_error(ErrorCode::kDataCorrupted));
   }
 }
 

@@ -1,0 +1,98 @@
+#include "loader/driver/task_runner.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "runtime/node.h"
+#include "simulator/simulation.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kLoaderCount = 4;
+constexpr size_t kTaskCount = 24;
+
+struct RunTestTask {
+  static constexpr std::string_view kMethod = "test.run_task";
+  using Response = Ok;
+  uint32_t attempt = 0;
+};
+
+struct TestLoader : Node {
+  RpcServer server;
+};
+
+class TaskRunnerTest : public testing::Test {
+ protected:
+  TaskRunnerTest() : task_durations(kLoaderCount, 100ms), task_counts(kLoaderCount) {
+    for (size_t i = 0; i < kLoaderCount; ++i) {
+      const NodeName name = fmt::format("loader-{}", i);
+      loaders.push_back({name, Role::kLoader, name, 5000});
+    }
+    for (size_t i = 0; i < kLoaderCount; ++i)
+      simulation.add_machine(loaders[i].name, [this, i] { return start_loader(i); });
+    simulation.run_for(1s);
+  }
+
+  Task<Result<std::unique_ptr<Node>>> start_loader(size_t index) {
+    auto loader = std::make_unique<TestLoader>();
+    loader->server.add_handler<GetNodeStatus>(
+        [](GetNodeStatus) -> Task<Result<NodeStatus>> { co_return NodeStatus{}; });
+    loader->server.add_handler<RunTestTask>([this, index](RunTestTask) -> Task<Status> {
+      ++task_counts[index];
+      co_await sleep_for(task_durations[index]);
+      co_return Ok{};
+    });
+    SIDEDB_CO_TRY(loader->server.listen(loaders[index].get_rpc_address()));
+    SIDEDB_CO_TRY(loader->server.listen(loaders[index].get_bulk_address()));
+    co_return std::unique_ptr<Node>(std::move(loader));
+  }
+
+  // Returns the number of attempts.
+  static Task<uint32_t> run_task(LoaderPool& pool, TaskRunner<RunTestTask>& runner) {
+    const auto make_request = [](uint32_t attempt) -> Task<Result<RunTestTask>> { co_return RunTestTask{attempt}; };
+    uint32_t attempt_count = 0;
+    Result<LoaderPool::Slot> slot = co_await pool.acquire_slot({});
+    const auto outcome = co_await runner.run_task(*std::move(slot), {}, attempt_count, make_request);
+    EXPECT_TRUE(outcome->result);
+    co_return attempt_count;
+  }
+
+  // Returns the stage's duration and its number of spare attempts.
+  std::pair<Duration, size_t> run_stage() {
+    return simulation.run_task(simulation.get_machine("loader-0"), [&]() -> Task<std::pair<Duration, size_t>> {
+      std::vector<const NodeConfig*> configs(kLoaderCount);
+      for (size_t i = 0; i < kLoaderCount; ++i) configs[i] = &loaders[i];
+      const auto pool = std::make_shared<LoaderPool>(configs, kLoaderCount);
+      TaskRunner<RunTestTask> runner;
+      std::vector<Task<uint32_t>> tasks;
+      tasks.reserve(kTaskCount);
+      for (size_t i = 0; i < kTaskCount; ++i) tasks.push_back(run_task(*pool, runner));
+      const TimePoint start_time = get_monotonic_time();
+      const std::vector<uint32_t> attempt_counts = co_await wait_for_all(std::move(tasks));
+      pool->close();
+      co_return std::pair<Duration, size_t>(get_monotonic_time() - start_time, std::ranges::count(attempt_counts, 2));
+    });
+  }
+
+  std::vector<NodeConfig> loaders;
+  std::vector<Duration> task_durations;
+  std::vector<size_t> task_counts;
+  Simulation simulation{1};
+};
+
+TEST_F(TaskRunnerTest, TasksOfASlowLoaderGetSpareAttempts) {
+  task_durations[1] = 100s;
+  const auto [duration, spare_count] = run_stage();
+  EXPECT_LT(duration, 3s);
+  EXPECT_EQ(spare_count, task_counts[1]);
+}
+
+TEST_F(TaskRunnerTest, UniformlySlowTasksGetNoSpareAttempt) {
+  task_durations = {10s, 12s, 14s, 25s};
+  EXPECT_EQ(run_stage().second, 0);
+}
+
+}  // namespace
+}  // namespace sidedb
