@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "cli/command.h"
 #include "cli/node_process.h"
 #include "runtime/core_affinity.h"
@@ -65,7 +67,11 @@ Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count) 
     SIDEDB_CO_TRY(check_ports_free(NodeConfig().host, requested_port, port_count));
     co_return requested_port;
   }
-  const size_t range_count = (kLastAutomaticPort - kFirstAutomaticPort) / port_count;
+  size_t first_ephemeral_port = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral_port;
+  const bool has_room = first_ephemeral_port > kFirstAutomaticPort + port_count;
+  const size_t last_port = has_room ? std::min(first_ephemeral_port - 1, kLastAutomaticPort) : kLastAutomaticPort;
+  const size_t range_count = (last_port - kFirstAutomaticPort) / port_count;
   const size_t first_range = get_environment().draw_random();
   for (size_t i = 0; i < range_count; ++i) {
     const size_t base_port = kFirstAutomaticPort + (first_range % range_count + i) % range_count * port_count;
