@@ -59,6 +59,9 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const PublishLoad& request, const
 
   const TimePoint start_time = get_monotonic_time();
   Result<Lsn> result = co_await run_phases(request, catalog, *publish, tables, owner);
+  // The primary's read lease has expired during a probe. The driver repeats the publish, which probes at a newer LSN.
+  if (result.has_error(ErrorCode::kSnapshotTooOld))
+    result = Error{ErrorCode::kLoadNotSealed, result.get_error().message};
 
   std::ignore = publish->set_phase(PublishPhase::kFinished);  // a cancelled publish has finished already
   shared_.table_locks.release_all(*owner, /*has_exclusive_locks=*/false);

@@ -149,6 +149,20 @@ TEST_P(DirectedFaultsTest, PublishOfAZombieDriverIsRefusedAfterItsLeaseExpires) 
   ASSERT_TRUE(get_simulation().run_until([&] { return cluster_->get_workload().catalog->open_loads.empty(); }, 30s));
 }
 
+TEST_P(DirectedFaultsTest, PublishIsRepeatedAfterThePrimarysReadLeaseExpires) {
+  adjust_settings_ = [](Settings& settings) { settings.minimum_history_ms = 200; };
+  start_cluster(2);
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_TRUE(cluster_->wait_for_event(kSeal, kEventTimeout));
+    for (const char* server : {"page_server-1", "page_server-2"}) {
+      get_simulation().get_network().block_link("primary-1", server);
+    }
+    get_simulation().run_for(1500us * cluster_->get_settings().read_lease_ms);
+    get_simulation().get_network().heal();
+    get_simulation().run_for(500ms);
+  }
+}
+
 TEST_P(DirectedFaultsTest, FullPageServerDiskStopsLoadsButNotCommits) {
   start_cluster(2);
   fill_disk("page_server-1");
