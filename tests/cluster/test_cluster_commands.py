@@ -1,6 +1,8 @@
 import signal
 
 import pytest
+import tomllib
+from faults.injector.namespaces import can_create_namespaces
 from support.cluster import SIDEDB, run_program, wait_until
 
 
@@ -11,6 +13,14 @@ def test_status_lists_every_role_on_loopback(cluster):
     assert len({node["pid"] for node in status["nodes"]}) == len(status["nodes"])
     assert all(node["address"].startswith("127.0.0.1:") for node in status["nodes"])
     assert status["log_bytes_appended"] >= status["commit_lsn"] > 0
+
+
+@pytest.mark.skipif(not can_create_namespaces(), reason="namespaces need root and iproute2")
+def test_automatic_ports_are_outside_the_ephemeral_range(tmp_path):
+    script = "ip link set lo up && echo 10100 65535 > /proc/sys/net/ipv4/ip_local_port_range"
+    script += ' && "$0" cluster up --dir "$1" && "$0" cluster down --dir "$1"'
+    run_program("unshare", "--net", "bash", "-c", script, SIDEDB, tmp_path)
+    assert max(node["port"] for node in tomllib.loads((tmp_path / "cluster.toml").read_text())["node"]) < 10100
 
 
 def test_status_follows_killed_paused_and_restarted_nodes(create_cluster):
