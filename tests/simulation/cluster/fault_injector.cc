@@ -194,8 +194,17 @@ class FaultInjector {
     if (unrepaired_roles_.contains(role)) return false;
     if (role == Role::kLogNode) return lost_role_ != role && !workload_.history.log.empty();
     // An eviction gives up a copy, so none may be about to happen.
-    return role != Role::kPageServer ||
-           (workload_.catalog->count_under_replicated_shards() == 0 && is_eviction_distant());
+    return role != Role::kPageServer || (workload_.catalog->count_under_replicated_shards() == 0 &&
+                                         !has_replica_on_lost_machine() && is_eviction_distant());
+  }
+
+  // A table that is created while too few page servers answer is also placed on silent ones.
+  bool has_replica_on_lost_machine() const {
+    return std::ranges::any_of(workload_.catalog->maps, [&](const auto& entry) {
+      return std::ranges::any_of(entry.second->shards, [&](const Shard& shard) {
+        return std::ranges::find_first_of(shard.replicas, workload_.lost_machines) != shard.replicas.end();
+      });
+    });
   }
 
   bool is_eviction_distant() const {

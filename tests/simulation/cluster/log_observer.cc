@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "catalog/log_record.h"
 #include "log_client/log_reader.h"
 #include "runtime/synchronization.h"
@@ -40,48 +42,59 @@ void record_catalog_changes(Workload& workload, const LogBatch& batch) {
   workload.catalog = *workload.catalog->apply(changes, batch.end_lsn);
 }
 
-// Its requests also reveal reader's half-open connections. Nothing retains the log for the observer, so after a power
-// loss it must reconnect before the next primary truncates.
-Task<> watch_truncation(Workload& workload, LogReader& reader) {
-  for (;; co_await sleep_for(200ms)) {
-    const auto response = start_task(reader.read_checkpoint(1s));
-    // A request to a host without power is lost, and only a later one draws the reset.
-    while (!co_await response.wait_for(30ms)) start_task(reader.read_checkpoint(1s));
-    const auto checkpoint = co_await response;
-    if (!checkpoint || checkpoint->first <= workload.log_start_lsn) continue;
-    workload.log_start_lsn = checkpoint->first;
-    workload.event_counts.add_event(ProtocolEvent::kTruncation);
+void record_batch(Workload& workload, const LogBatch& batch, std::set<int64_t>& event_ids) {
+  History& history = workload.history;
+  for (const FilteredRecord& record : batch.records) {
+    Mutation mutation;
+    for (MutationReader mutations(record.mutations); mutations.read_next(mutation);) {
+      if (mutation.map != kEventMap) continue;  // a record with catalog changes is not filtered
+      const auto [event_id, transaction_index] = decode_row(mutation.row);
+      if (!event_ids.insert(event_id).second) {
+        history.violations.push_back(fmt::format("sequence value {} repeats", event_id));
+      }
+      history.log.push_back({record.lsn, static_cast<size_t>(transaction_index)});
+    }
+  }
+  history.observed_lsn = batch.end_lsn;
+  if (!batch.catalog_changes.empty()) record_catalog_changes(workload, batch);
+}
+
+// A host that has restarted after a power loss resets a connection only when something is sent on it.
+Task<> detect_half_open_connection(LogReader& reader) {
+  for (;; co_await sleep_for(250ms)) start_task(reader.read_checkpoint(1s));
+}
+
+// Nothing retains the log for the observer. It has a reader for each log node, so that a slow node delays no other one
+// until the log is truncated. If all of them miss a record, the checker reports it as absent from the log.
+Task<> follow_log_node(Workload& workload, NodeConfig node, std::set<int64_t>& event_ids) {
+  const ClusterConfig cluster{.nodes = {node}};
+  const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
+  reader->set_filter({{kEventMap, {}}});
+  spawn(detect_half_open_connection(*reader));
+  for (;;) {
+    const Lsn from_lsn = workload.history.observed_lsn;
+    const Result<LogBatch> batch = co_await reader->read_batch(from_lsn);
+    if (workload.history.observed_lsn != from_lsn) continue;
+    if (batch) {
+      record_batch(workload, *batch, event_ids);
+    } else {
+      spdlog::info("the observer cannot read the log of {}: {}", node.name, batch.get_error());
+      co_await sleep_for(200ms);
+    }
   }
 }
 
 }  // namespace
 
 Task<> run_log_observer(Workload& workload, const ClusterConfig& cluster) {
-  History& history = workload.history;
-  const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
-  spawn(watch_truncation(workload, *reader));
-  reader->set_filter({{kEventMap, {}}});
   std::set<int64_t> event_ids;
-  for (;;) {
-    const Result<LogBatch> batch = co_await reader->read_batch(history.observed_lsn);
-    if (!batch) {
-      history.violations.push_back(fmt::format("the observer cannot read the log: {}", batch.get_error()));
-      co_await sleep_for(24h);
-      continue;
-    }
-    for (const FilteredRecord& record : batch->records) {
-      Mutation mutation;
-      for (MutationReader mutations(record.mutations); mutations.read_next(mutation);) {
-        if (mutation.map != kEventMap) continue;  // a record with catalog changes is not filtered
-        const auto [event_id, transaction_index] = decode_row(mutation.row);
-        if (!event_ids.insert(event_id).second) {
-          history.violations.push_back(fmt::format("sequence value {} repeats", event_id));
-        }
-        history.log.push_back({record.lsn, static_cast<size_t>(transaction_index)});
-      }
-    }
-    history.observed_lsn = batch->end_lsn;
-    if (!batch->catalog_changes.empty()) record_catalog_changes(workload, *batch);
+  for (const NodeConfig* node : cluster.list_nodes(Role::kLogNode)) spawn(follow_log_node(workload, *node, event_ids));
+  const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
+  for (;; co_await sleep_for(200ms)) {
+    const auto checkpoint = co_await reader->read_checkpoint(1s);
+    if (!checkpoint || checkpoint->first <= workload.log_start_lsn) continue;
+    workload.log_start_lsn = checkpoint->first;
+    workload.event_counts.add_event(ProtocolEvent::kTruncation);
   }
 }
 
