@@ -9,7 +9,7 @@ were built in two batches, so a change's own gain is the change of its functions
 
 ## Roofline
 
-Reading and tokenizing 480 bytes takes 0.4 µs, converting 27 fields 0.5, encoding 28 symbols 0.9, sorting 0.2, building
+These are estimates from the profiles. Reading and tokenizing 480 bytes takes 0.4 µs, converting 27 fields 0.5, encoding 28 symbols 0.9, sorting 0.2, building
 pages 0.7, and copying and checksumming 400 bytes about three times 0.5. That is 3.2 µs without the row format, the
 kernel and the idle work of 180 processes.
 
@@ -37,7 +37,7 @@ they halve its strings. That gain was not measured.
 
 ## Compaction
 
-A scan costs 1.3 times as much with one refresh unmerged, and more with each further one, so a refresh must be merged
+A scan costs at least 1.3 times as much with one refresh unmerged, and each further one adds rows to read, so a refresh must be merged
 although the space limit would allow three. But a merge is wasted if the next refresh is under way. So a table's merge
 waits while its next load is open, or published but not yet behind the history horizon, until 55% of its versions may
 be obsolete. The second condition was found by measuring: three refreshes a second apart were merged one by one as the
@@ -58,9 +58,24 @@ Three alternating runs of four refreshes each:
 | Compaction of three, µs per refreshed row | 13.8, 12.7, 11.1 | 6.2, 8.4, 6.2 |
 | Compaction of three, disk bytes written per refreshed row | 551, 551, 627 | 326, 326, 325 |
 
-**The refresh target is still missed at this size:** 125,000-164,000 rows per CPU-second. The figures include whatever
+**In these runs the refresh target is missed:** 125,000-164,000 rows per CPU-second. The figures include whatever
 else the nodes do meanwhile. In a profile of 5.6 µs, symbol encoding is 1.1, parsing and conversion 1.1, the row format
 0.5, the loaders' event loops 0.5, the page servers 0.35, and the timers of idle processes 0.4.
+
+Half an hour later the same machine ran both executables about 2.5 times as fast, probably because its host was less busy,
+while the other machine stayed slow. So the ratio holds, and whether the target is met depends on the host. The new
+executable of these runs also has the other changes of that hour, such as Unix sockets between local nodes.
+
+| µs a row | Fast machine, before | After | Slow machine, before | After |
+| --- | --- | --- | --- | --- |
+| Refresh | 3.7, 3.5 | 2.25 | 9.0 | 5.8 |
+| Initial load | 5.5, 4.5 | 2.3 | 12.4 | 8.7, 7.7 |
+| Compaction of one refresh | 6.5, 6.3 | 5.0 | 18.1 | 13.2 |
+| Compaction of three | 6.1, 6.2 | 2.2 | 12.0 | 6.1 |
+
+A refresh of 4 million rows cost 2.2 µs a row on the fast machine, at 2.8 million rows/s. After four refreshes a row took
+97 bytes, and the p99 of misses went from 0.48 to 0.49 ms and of index lookups from 0.89 to 0.72. A scan before the
+compaction cost 1.44-1.65 times as much as after it with the new executable, which misses 1.3.
 
 Other shapes of input, two alternating runs, in µs a row:
 
