@@ -74,9 +74,19 @@ A second review checked these three changes:
 | Index violations only if a client would receive them | The test was wrong: SQL sends nothing before the same wait. But the replacement waited for the end of the transaction, whereas a client receives each statement's result. It now waits at the statement | With "cache not invalidated", 40 seeds had 26 wrong lookups, and each variant reported all 26 |
 | The observer's request every 200 ms | The test was wrong, since nothing retains the log for the observer. No check changed. The requests hide the reader's own detection of half-open connections, which has a directed test | Without that detection, `ResumesSoonAfterAllLogNodesLosePowerDuringItsPolls` fails 3 of 3 seeds |
 
-Simulated clocks drift by 0.5%, although leases are documented to tolerate a difference of 12%. In one experiment with
-every clock 5.5% fast or slow, 40 seeds of the log's election and random tests passed (440 tests); 26 failed once the
-lease's margin was removed.
+Two later changes had a second review too, by reading:
+
+| Change | Verdict |
+| --- | --- |
+| The observer repeats a request every 30 ms | As strict. It changes only how soon the test's own reader reconnects, and a log that is truncated past the observer still fails the seed |
+| Half of the seeds scrub every 60 s | Stricter. No check depends on the interval, corruption stays undetected for longer, and the other half scrub as before |
+
+## Clock drift
+
+Simulated clocks drifted by 0.5%, although leases are documented to tolerate a difference of 12%. Now they drift by up to
+5.6%, and 44% of them are at that limit, so two rates differ by up to 11.9%. The scan client's estimate of when a read
+lease may have expired uses the same bound. The 135 tests of the log simulation and the 241 of the cluster simulation
+pass. With the lease's margin cut from 12.5% to 5%, which the old drift could not reveal, 1 of the 135 fails.
 
 ## Coverage
 

@@ -39,18 +39,16 @@ class SimulatedProcess::SimulatedLoop final : public EventLoop {
   void arm_timer() {
     if (timers_.empty() || timers_.begin()->first.first >= armed_deadline_) return;
     armed_deadline_ = timers_.begin()->first.first;
-    // Early by more than the drift, so that the remainder is waited for in a second step.
     const Duration delay = std::min<Duration>(armed_deadline_ - process_.get_monotonic_time(), 1h);
-    process_.schedule(*this, (delay > 1ms ? delay - delay / 100 : delay + delay / 100) + 1us,
-                      [this, deadline = armed_deadline_] {
-                        if (deadline != armed_deadline_) return;
-                        while (!timers_.empty() && timers_.begin()->first.first < process_.get_monotonic_time() &&
-                               process_.is_running_) {
-                          timers_.extract(timers_.begin()).mapped()();
-                        }
-                        armed_deadline_ = TimePoint::max();
-                        arm_timer();
-                      });
+    const Duration true_delay(__int128{delay.count()} * 1'000'000 / (1'000'000 + process_.clock_drift_per_million_));
+    process_.schedule(*this, true_delay + 1us, [this, deadline = armed_deadline_] {
+      if (deadline != armed_deadline_) return;
+      while (!timers_.empty() && timers_.begin()->first.first < process_.get_monotonic_time() && process_.is_running_) {
+        timers_.extract(timers_.begin()).mapped()();
+      }
+      armed_deadline_ = TimePoint::max();
+      arm_timer();
+    });
   }
 
   SimulatedProcess& process_;

@@ -1,6 +1,7 @@
 // The Environment of one run of one node. All its executors share the simulation's thread, interleaved by the seed.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "runtime/node.h"
@@ -8,6 +9,9 @@
 #include "simulator/simulated_network.h"
 
 namespace sidedb {
+
+// Two clocks' rates then differ by up to 11.9%, and leases must tolerate 12% (docs/log.md).
+constexpr int64_t kMaximumClockDriftPerMillion = 56'000;
 
 struct SchedulingConditions {
   Duration maximum_job_delay = 1ms;  // of a thread-pool job, which stands for disk I/O or computation
@@ -60,9 +64,10 @@ class SimulatedProcess final : public Environment {
   std::function<void(ProcessEnd)> on_end_;
   std::unique_ptr<FileSystem> file_system_;
   std::unique_ptr<Network> network_;
-  // The clock starts at a random value and drifts by up to 0.5%.
+  // The clock starts at a random value. Nearly half of the clocks have the maximum drift, in either direction.
   Duration clock_offset_ = events_.draw_duration(1h, 1000h);
-  int64_t clock_drift_per_million_ = static_cast<int64_t>(events_.draw_integer(10'001)) - 5'000;
+  int64_t clock_drift_per_million_ = std::clamp(static_cast<int64_t>(events_.draw_integer(200'001)) - 100'000,
+                                                -kMaximumClockDriftPerMillion, kMaximumClockDriftPerMillion);
   bool is_running_ = true;
   bool can_send_ = true;
   bool is_paused_ = false;

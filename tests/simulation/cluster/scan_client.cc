@@ -2,6 +2,7 @@
 #include "page_client/page_client.h"
 #include "runtime/rpc.h"
 #include "simulation/cluster/clients.h"
+#include "simulator/simulated_process.h"
 #include "storage/scan_batch.h"
 
 namespace sidedb {
@@ -122,9 +123,9 @@ class ScanClient {
     }
   }
 
-  // The margin covers clock drift.
+  // The page server's clock may be fast.
   bool may_have_expired(Duration renewal_time) const {
-    return events_.get_time() - renewal_time > lease_duration_ * 98 / 100;
+    return events_.get_time() - renewal_time > lease_duration_ * 1'000'000 / (1'000'000 + kMaximumClockDriftPerMillion);
   }
 
   bool is_lease_valid() const {
