@@ -113,6 +113,15 @@ and the next 3 had 57 to 74. And the patch also advanced the commit LSN of log n
 shortened log and no primary started. It now changes only the acknowledgment. Seed 1 then finds each of the five planted
 bugs by its own rule; the simulation finds this one with seed 12.
 
+Those changes had a second review in turn, by somebody who had not written them:
+
+| Change | Verdict |
+| --- | --- |
+| The `keep-newer` rule | As strict, but barely tested: removing each of its 8 conditions in turn failed a test for only 2. A new test raises that to 6. The other two, which need two overlapping `keep-newer` loads, were checked by reading |
+| Unknown outcomes of `COMMIT` | Stricter. Every other error marks the transaction as aborted, and the checker reports an aborted transaction in the final state. By reading |
+| Waiting for commits before the longest log is lost | As strict. The round already waited for recovery, and the wait fails after 120 s. Pauses below 0.2 s are gone, which leave fewer records on one node. By reading |
+| The planted acknowledgment | As strict. It must violate the same rule, and the bug is now harder to see, because only clients can. The patch applies; it was not run again |
+
 **`pg_sleep` in the gateway's failover test: the test was wrong, and its replacement is as strict.** SIGSTOP is
 asynchronous: a `SELECT 1` sent right after it was answered in 123 of 300 attempts. With a gateway that never closes the
 connection to a replaced primary, the new test does not pass: it was still blocked after 30 s.

@@ -36,6 +36,10 @@ the rule that no acknowledged block is written twice, so the repair is the exist
 entry on. Scrubbers that start together also find damage together, and if all nodes drop their logs at once, none can
 supply the rest. So a node shows its damage in its state for 2 s first, and yields to a damaged node with a lower index.
 
+A second review found that `DamagedEntryIsRepairedFromPeers` had become weaker with this change. Like the new tests it
+corrupted a file's first entry, so no directed test repaired a file whose beginning is intact. It corrupts the third block
+again.
+
 **Readers hedge and probe.** A poll goes to the next node after 20 ms. Short polls would detect a paused node as fast,
 but an idle cluster of 100 readers would make 5,000 requests/s. Hedging misses a node that answers promptly but lags, so
 a busy reader also asks another node for its commit LSN every 40 ms. Nodes space a reader's batches by 5 ms.

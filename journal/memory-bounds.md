@@ -63,6 +63,10 @@ and 189, 167 and 168 after; the page servers had 203, 128 and 112 against 179, 1
 already occupies its memory, and a waiting transaction holds locks. Loads are not refused by resident size, which
 fragmentation can keep high for good. The scan queue is bounded by time: a burst of 1,000 short statements should succeed.
 
+The primary's test fixture repeats a `BeginLoad` that is refused with 53000, as `sidedb load` would be repeated. A second
+review found that weaker than needed: it would have hidden a false refusal in every test. The fixture now accepts a refusal
+only in tests that lower `memory_bytes`.
+
 ## What failed
 
 - Refusing loads above three quarters of the limit of recent versions: they are dropped 64 commits at a time, so their

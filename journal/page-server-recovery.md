@@ -73,6 +73,12 @@ beside a corrupt page. The unit is the page's key range, which in a small run ca
 or nothing, so one overlap blocks it. If no page in the shard's range is corrupt (a footer, a sibling's page in a shared
 file, a transient read error), the replica rewrites the file without a peer.
 
+A second review read the test that this repair replaced, in which two damaged replicas served every row for good. The
+replacement is as strict: it makes the same reads with the link between the peers blocked, and then requires the repair.
+It no longer asserts that a copy finds the source's corrupt page; `AdjacentCorruptPagesOfOneLoadedFileAreRepaired` reads
+only one replica before the repair. That `wait_until_verified` polls on after a refused connection is sound too: the test
+itself restarts the server, and a server that stays down still fails it.
+
 Files of an old disk, or of a corrupt checkpoint, may be the last copy of something. They are kept until the server has
 caught up and all its replicas are complete, at the cost of holding both copies for that time.
 

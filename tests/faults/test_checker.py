@@ -289,3 +289,21 @@ def test_an_index_lookup_returns_a_row_that_keep_newer_has_certainly_skipped(rec
         assert list_rules(*records, load, make_transaction(3, make_read(0, value, 12, category=category))) == (
             expected_rules
         )
+
+
+def test_keep_newer_excuses_no_omission_outside_its_position_in_the_order():
+    category = compute_expected_contents(0, 2)[0]
+    load_id = next(writer for writer in range(10, 99) if compute_expected_contents(0, writer)[0] != category)
+    matching_id = next(writer for writer in range(10, 999) if compute_expected_contents(0, writer)[0] == category)
+    load = make_load(load_id, "keep-newer", [0], 10, 11, 30, Position(15, 3, 3.1))
+
+    def list_omission_rules(start, *records, **fields):
+        lookup = make_transaction(3, make_read(0, None, start, category=category), **fields)
+        return list_rules(SLOW_UPDATE, load, *records, lookup)
+
+    assert list_omission_rules(10.5) == []
+    assert list_omission_rules(9.5) == ["missing row"]
+    assert list_omission_rules(10.5, snapshot_lsn=29) == ["missing row"]
+    # The next version is a transaction's, which replaced version 2, or that of a load with a lower LSN.
+    assert list_omission_rules(12, make_transaction(4, make_read(1, 2, 9.5), make_write(0, 2, 13))) == ["missing row"]
+    assert list_omission_rules(10.5, make_load(matching_id, "replace", [0], 10, 11, 20)) == ["missing row"]

@@ -1,4 +1,5 @@
 // Log nodes that lag, or whose disks are lost, old, damaged, failing or full. Durations are virtual time.
+#include "runtime/file_system.h"
 #include "simulation/log_test_fixture.h"
 
 namespace sidedb {
@@ -117,10 +118,11 @@ TEST_P(LogRecoveryTest, PowerLossAtAnyStepOfATruncationRevivesNoEntry) {
   }
 }
 
-// Corrupts the first entry of the node's log file with file_index.
-void corrupt_entry(SimulatedMachine& log_node, int file_index) {
+// Corrupts the first entry of a block in the node's log file with file_index.
+void corrupt_entry(SimulatedMachine& log_node, int file_index, size_t block_index = 0) {
   const SimulatedDisk::Image image = log_node.get_disk().copy_image();
-  log_node.get_disk().corrupt_byte(std::next(image.lower_bound("/data/log-"), file_index)->first, 50);
+  log_node.get_disk().corrupt_byte(std::next(image.lower_bound("/data/log-"), file_index)->first,
+                                   block_index * kBlockSize + 50);
 }
 
 TEST_P(LogRecoveryTest, ScrubbersRepairEntriesThatNobodyReadsOneNodeAtATime) {
@@ -173,7 +175,8 @@ TEST_P(LogRecoveryTest, DamagedEntryIsRepairedFromPeers) {
   LogCluster& cluster = start_cluster();
   cluster.workload.is_truncating = false;
   cluster.run_for(6s);
-  corrupt_entry(cluster.get_log_node(0), 2);
+  // The repair keeps a part of the file, unless the damage is in its first block.
+  corrupt_entry(cluster.get_log_node(0), 2, /*block_index=*/2);
   const uint64_t incarnation = cluster.get_state(0)->get_incarnation(0);
   // The verification reads every node's whole log, and succeeds only after the repair.
   cluster.heal_and_verify();

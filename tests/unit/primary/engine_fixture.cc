@@ -51,6 +51,8 @@ Task<LoadId> EngineFixture::begin_load(ConflictPolicy policy, std::vector<MapId>
   for (;; co_await sleep_for(10ms)) {
     const Result<ProposalResult> result = co_await propose_change(begin);
     if (!result.has_error(ErrorCode::kInsufficientResources)) co_return LoadId(result->lsn.value);
+    // No test writes enough for a refusal under the default budget.
+    SIDEDB_CHECK(settings_.memory_bytes < Settings().memory_bytes);
   }
 }
 
