@@ -74,12 +74,14 @@ A second review checked these three changes:
 | Index violations only if a client would receive them | The test was wrong: SQL sends nothing before the same wait. But the replacement waited for the end of the transaction, whereas a client receives each statement's result. It now waits at the statement | With "cache not invalidated", 40 seeds had 26 wrong lookups, and each variant reported all 26 |
 | The observer's request every 200 ms | The test was wrong, since nothing retains the log for the observer. No check changed. The requests hide the reader's own detection of half-open connections, which has a directed test | Without that detection, `ResumesSoonAfterAllLogNodesLosePowerDuringItsPolls` fails 3 of 3 seeds |
 
-Two later changes had a second review too, by reading:
+Later changes had a second review too, by reading:
 
 | Change | Verdict |
 | --- | --- |
 | The observer repeats a request every 30 ms | As strict. It changes only how soon the test's own reader reconnects, and a log that is truncated past the observer still fails the seed |
 | Half of the seeds scrub every 60 s | Stricter. No check depends on the interval, corruption stays undetected for longer, and the other half scrub as before |
+| The observer has a reader for each log node, which replaced that repetition | As strict. A failed read is no violation by itself any more, but a record that no node supplies is still reported as absent. The page servers still use a reader of all nodes |
+| No page server loses data while a shard has a replica on a lost machine | Sound: that would be the loss of both copies, which nothing promises to survive |
 
 ## Clock drift
 
