@@ -4,6 +4,9 @@ namespace sidedb {
 namespace {
 
 constexpr uint64_t kScrubBytesPerMillisecond = 8 << 10;
+// A segment that took long has competed with other bulk work, so the pause after it grows, up to this factor.
+constexpr int kMaximumPauseFactor = 6;
+constexpr int kPausePerScrubbingTime = 20;
 
 // It does not keep a segment's disk space in use after a compaction has replaced the segment.
 std::map<std::string, std::weak_ptr<const Segment>> list_segments(const ServerView& view) {
@@ -31,10 +34,12 @@ Task<> scrub_segments(ReplicaStore& store, Executor& pool) {
     for (const auto& [file_name, weak_segment] : segments) {
       SegmentPointer segment = weak_segment.lock();
       if (!segment) continue;
+      const TimePoint start_time = get_monotonic_time();
       co_await scrub_segment(store, pool, *segment);
-      const std::chrono::milliseconds pause(segment->get_summary().size_bytes / kScrubBytesPerMillisecond);
+      const Duration pause = segment->get_summary().size_bytes / kScrubBytesPerMillisecond * 1ms;
       segment.reset();
-      co_await sleep_for(pause);
+      co_await sleep_for(
+          std::clamp(kPausePerScrubbingTime * (get_monotonic_time() - start_time), pause, kMaximumPauseFactor * pause));
     }
   }
 }

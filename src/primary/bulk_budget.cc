@@ -14,9 +14,10 @@ constexpr double kOutlierFraction = 0.01;
 constexpr int kMinimumOutlierFactor = 2;
 // At low transaction rates, one slow sample is not evidence of interference.
 constexpr double kMinimumAllowedSamples = 0.5;
-// The change of the budget's logarithm in a tick without a slow sample, and the limit of a decrease.
-constexpr double kGain = 0.1;
-constexpr double kSlowStartGain = 0.4;
+// The change of the budget's logarithm in a tick without a slow sample, and the limit of a decrease. With faster
+// growth, the budget overshoots between two stalls.
+constexpr double kGain = 0.05;
+constexpr double kSlowStartGain = 0.2;
 constexpr double kMaximumDecrease = 0.4;
 // The weight that the unloaded samples keep in each tick.
 constexpr double kWeightDecay = 0.97;
@@ -73,7 +74,10 @@ void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, d
   loaded_tick_count_ = is_unloaded ? 0 : loaded_tick_count_ + 1;
   unloaded_tick_count_ = is_unloaded ? unloaded_tick_count_ + 1 : 0;
   // The next bulk work may be of another kind.
-  if (unloaded_tick_count_ == kIdleTicks) is_in_slow_start_ = true;
+  if (unloaded_tick_count_ == kIdleTicks || ticks_without_samples_ >= kIdleTicks) {
+    is_in_slow_start_ = true;
+    thread_count_ = kInitialThreadCount;
+  }
   ++ticks_without_samples_;
   double excess_ratio = 0;
   for (size_t i = 0; i < signals_.size(); ++i) {

@@ -29,6 +29,8 @@ class BulkBudget {
   Duration get_latency_target(size_t signal) const { return signals_[signal].target; }
 
  private:
+  static constexpr double kInitialThreadCount = 2;
+
   struct Signal {
     LatencyCounts previous_counts;
     std::vector<double> unloaded_weights;          // by bucket; older samples weigh less
@@ -44,7 +46,7 @@ class BulkBudget {
 
   std::vector<Signal> signals_;
   double target_ratio_;
-  double thread_count_ = 2;
+  double thread_count_ = kInitialThreadCount;
   bool is_in_slow_start_ = true;
   uint64_t ticks_without_samples_ = UINT32_MAX;
   // Each counts consecutive ticks.
