@@ -104,3 +104,5 @@ and the publish's probes, which are outside the budget, share the cap with the l
 
 One latency signal sets one budget for all machines, so one slow page server slows bulk work everywhere. Network sends
 have no budget of their own, and roles on separate machines were tested only in the unit tests and the simulator.
+
+`disk-isolation.md` continues this on 32 cores, where the disk was the cause after all, and replaces the idle I/O class.

@@ -1,0 +1,93 @@
+# Isolation on one shared disk
+
+## The problem
+
+`isolation.md` was written on 8-core machines, where the CPU scheduler caused the tail. On 32 cores at the reference shape
+(20 million rows, 30,000 transactions/s) the first night did not finish in 230 s. With priorities only, the p99 ratio was
+3.0 and 3.3, the commit ratio 2.3 and 2.4, and bulk work used 7 cores. Page servers read 1 GB/s, all that the disk gives.
+
+**Roofline.** The virtual disk behaves as one first-come, first-served queue (fio, direct I/O, on a busy machine):
+
+| Requests | Rate | A synchronous 12 KiB write beside them, p50 / p99 |
+| --- | --- | --- |
+| 8 KiB, 20 KiB, 256 KiB at depth 32 | 69,000, 38,000 and 4,600 a second | |
+| 256 KiB at depth 1 | 0.9 GB/s | 0.32 / 1.5 ms |
+| 256 KiB at depth 8 | 1.65 GB/s | 2.3 / 7.4 ms |
+
+At 30,000 transactions/s it already serves 4,300 log writes and 10,000-16,000 row reads a second.
+
+## Method
+
+An instrumented build kept histograms of each stage in shared memory, and read its parameters from there. During one
+steady workload a script switched conditions every 1.5-2 s in random order, 4-7 times each, on an otherwise idle
+32-core machine. Single stalls dominate a window of that length, so small differences are not resolved.
+
+## Pacing the disk
+
+Scans only, no CPU limit; p99 in ms:
+
+| Condition | Bulk MB/s | Log write | Transaction |
+| --- | --- | --- | --- |
+| Bulk work suspended | 3 | 1.00 | 5.2 |
+| Idle I/O class, no pacing | 731 | 3.44 | 8.4 |
+| Each process paces itself | 275 | 2.05 | 7.7 |
+| One schedule for all processes, idle I/O class | 400 | 2.43 | 8.6 |
+| **One schedule, best-effort class** | 454 | 1.58 | 6.3 |
+| The same with requests of 128 KiB | 382 | 1.76 | 6.7 |
+| The same at half the rate, 256 KiB | 222 | 1.36 | 5.3-6.9, and one window of 33 |
+
+Independent processes collide, so they need a common schedule. The idle class hurts: `mq-deadline` holds its requests
+back while any other is pending, and then sends them all. Smaller requests gain nothing.
+
+The schedule is one timestamp, not a semaphore, because a stopped process must not hold it. An interval is the
+request's measured duration over a share, so no rate is configured. The share is the thread budget over the machine's
+cores. Two separate budgets were considered and not built; see the last section.
+
+## Other stalls
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The log writer waited for a 3 ms slice of the maintenance loop or the prefault thread, on its core | Commit p99 4.3-4.8 ms beside a log-write p99 of 0.9 | Slices of 0.3 ms for transaction threads; prefaulting the row cache at the start; dropping versions every 3 ms |
+| All page servers flushed at once, every 10 s | Backlogs of 50-150 ms | Random intervals, and 30 s |
+| Deleting 1 GB stalled the disk for 236 ms, up to 40 ms at a time | A read probe beside `rm` | Truncation in steps: 43 ms and at most 5 ms, in the probe with 2 MiB steps |
+| A publish read a page for each cached key of the load | p99 of 9-18 ms in its second | Key filters first, and few rows: 5.7-8.0 ms |
+| Freeing 4 GB of memory stalled the disk for about 250 ms, in pieces of 2-4 ms | The same probe. Probably the hypervisor reclaims free pages on the disk's thread | Loaders keep their memory between loads |
+
+The first two and the work in `transaction-cpu.md` went in together, and took idle p99 from 4.7-5.9 ms to 2.7-3.6. Their
+single gains were not measured, and neither was that of the gradual truncation in a night.
+
+## The trade-off
+
+Nights of 10 million rows with one refresh and idle periods of 7 s, one run each. The primary had 8 cores unless stated.
+
+| Control | p99 ratio | Commit ratio | Refresh, rows/s | Scans, million rows/s |
+| --- | --- | --- | --- | --- |
+| Off | 176 | 6.0 | 517,000 | 231 |
+| Fixed budget of 32 threads (disk share 1) | 1.55 | 1.51 | 330,000 | 89 |
+| Fixed budget of 16 threads, on a noisier host | 1.66 | 1.52 | 197,000 | 29 |
+| **p95 held to 125%, p99 to twice that** | 1.49 | 1.33 | 364,000 | 32 |
+| p99 held to 125% too | 1.20 | 1.11 | 121,000 | 19 |
+| The same, primary not confined | 1.39 | 1.36 | 132,000 | 23 |
+
+Without isolation, bulk work takes 900 MB/s of a disk that transactions need too. So 60% of that throughput and a ratio of
+1.25 exclude each other here, until bulk work reads fewer bytes. The stricter rule reached the goal in one run of two, at
+a third of the refresh rate, and was not adopted.
+
+## What failed
+
+- Confining bulk threads to 12 cores, or transaction threads to the rest, changed nothing beyond the noise. A bulk thread
+  on the core that takes the disk's interrupts doubled the log's p99.
+- Pinning each log node to a core saved 0.1 ms of the median commit, and nothing of its p99.
+- Appends every 200, 300, 600 or 1,000 µs gave the same p99.
+- A budget that kept its value while there was no bulk work reached 300 threads, and took a second to fall when scans began. It now restarts at 2.
+- Wrong guess: stalls of 100-1,000 ms in one window of eight were taken for a product defect. They came in 5 s steps,
+  half a minute after the experiment had copied its executable, and not in nights: probably the kernel's writeback.
+
+## What is left
+
+A fixed disk share of 1 gave nearly three times the scans of the controller at about the same ratio. The controller cuts
+the budget after stalls that the budget did not cause, and one number serves both CPU and disk, so a load's CPU phase
+raises the disk share for the next phase. Separate budgets are the next thing to try.
+
+At 100,000 transactions/s (10 million rows, 1,024 connections, 6 s) the rate was sustained with p99 of 18-26 ms: the 7 SQL
+loops were saturated at 71 µs a transaction, and the client took 7.4 cores.
