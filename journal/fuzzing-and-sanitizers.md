@@ -74,6 +74,14 @@ normal priority, without which they hardly advanced on that machine.
 | About c1073de | TSan | 408 Python tests, without most of `tests/sql` | 5 failures: SIGINT (3), the spill and the lease. Reports only in DuckDB, from the README test, which keeps the default `thread_count` |
 | d757c1f and the SIGINT fix | TSan | A booking night of 40,000 rows; 62 tests of pgbench, loads, sessions, large values and random faults | No report, no failure |
 | d757c1f and the SIGINT fix | ASan, UBSan | 4 seeds of each C++ fuzz test; 203 SQL and scan tests | No report, no failure |
+| 6f7180b | ASan, UBSan | `runtime_test` (26), `page_server_test` (53), `scan_test` (18), `primary_test` without its model test in the simulator (56), and 104 of the 106 of `storage_test`, which was stopped after 280 s | No report, no failure |
+| 6f7180b | ASan, UBSan | 365 Python tests: the five `test_scan_*` files, index sweep, standby cache, load, gateway, pgbench, SQL scripts, concurrent sessions, node failures and random faults | No report, no failure |
+| 6f7180b | TSan | `runtime_test` (26), `allocator_test` (2), and `primary_test` without that model test (56) | No report, no failure |
 
-The C++ unit tests have not been run under TSan. The seed that found the log file defect no longer replays, because the
+Time ran out for the rest at 6f7180b: the other unit tests, the simulations, the fuzz tests, and any cluster under TSan.
+Later commits, among them the new encoders and loader of 1ece6b1, have run under no sanitizer. Sanitizer builds use their
+own allocator, so only `allocator_test` reaches the buffer pool there.
+
+The other C++ unit tests have not been run under TSan.
+The seed that found the log file defect no longer replays, because the
 simulated workload has changed, so that fix is checked only by reading.
