@@ -50,10 +50,10 @@ cores. Two separate budgets were considered and not built; see the last section.
 | The log writer waited for a 3 ms slice of the maintenance loop or the prefault thread, on its core | Commit p99 4.3-4.8 ms beside a log-write p99 of 0.9 | Slices of 0.3 ms for transaction threads; prefaulting the row cache at the start; dropping versions every 3 ms |
 | All page servers flushed at once, every 10 s | Backlogs of 50-150 ms | Random intervals, and 30 s |
 | Deleting 1 GB stalled the disk for 236 ms, up to 40 ms at a time | A read probe beside `rm` | Truncation in steps: 43 ms and at most 5 ms, in the probe with 2 MiB steps |
-| A publish read a page for each cached key of the load | p99 of 9-18 ms in its second | Key filters first, and few rows: 5.7-8.0 ms |
+| A publish read a page for each cached key of the load | p99 of 9-18 ms in its second, with priorities only | Key filters first, and few rows: 5.7-8.0 ms with the budget |
 | Freeing 4 GB of memory stalled the disk for about 250 ms, in pieces of 2-4 ms | The same probe. Probably the hypervisor reclaims free pages on the disk's thread | Loaders keep their memory between loads |
 
-The first two and the work in `transaction-cpu.md` went in together, and took idle p99 from 4.7-5.9 ms to 2.7-3.6. Their
+The first two and the work in `transaction-cpu.md` went in together, and took idle p99 from 4.7-5.9 ms to 2.7-3.8. Their
 single gains were not measured, and neither was that of the gradual truncation in a night.
 
 ## The trade-off
@@ -75,8 +75,8 @@ a third of the refresh rate, and was not adopted.
 
 ## What failed
 
-- Confining bulk threads to 12 cores, or transaction threads to the rest, changed nothing beyond the noise. A bulk thread
-  on the core that takes the disk's interrupts doubled the log's p99.
+- Confining bulk threads to 12 cores changed nothing beyond the noise. Confining all others to the remaining 12 too raised
+  the log write's p99 by half or more.
 - Pinning each log node to a core saved 0.1 ms of the median commit, and nothing of its p99.
 - Appends every 200, 300, 600 or 1,000 µs gave the same p99.
 - A budget that kept its value while there was no bulk work reached 300 threads, and took a second to fall when scans began. It now restarts at 2.
