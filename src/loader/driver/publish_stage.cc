@@ -48,6 +48,9 @@ class PublishStage {
       SealLoad seal{context_.load,          manifest_hash, catalog->lsn, row_count, context_.plan.input_fingerprint,
                     list_key_upper_bounds()};
       SIDEDB_CO_ASSIGN(const ProposalResult sealed, track_availability(co_await clients_.propose_change(seal), true));
+      // A server that has lost its disk since it was prepared reports the missing load only from the seal on, so it
+      // may have been taken for a complete copy.
+      SIDEDB_CO_TRY(co_await prepare_replicas(*catalog));
       if (context_.options.policy == ConflictPolicy::kFail) {
         SIDEDB_CO_TRY(co_await check_for_conflicts(context_, *catalog, manifest_, sealed.lsn));
       }
