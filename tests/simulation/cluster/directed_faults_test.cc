@@ -117,6 +117,16 @@ TEST_P(DirectedFaultsTest, SealedLoadSurvivesTwoDiskLossesWithFullRedundancyBetw
   cluster_->get_workload().is_running = true;
 }
 
+TEST_P(DirectedFaultsTest, LoadWithADelayedSealSurvivesTwoDiskLossesWithFullRedundancyBetween) {
+  adjust_settings_ = [](Settings& settings) { settings.load_lease_ms = 60'000; };
+  start_cluster(2);
+  ASSERT_TRUE(cluster_->wait_for_event(kSealRequest, kEventTimeout));
+  for (const char* driver : {"driver-1", "driver-2"}) get_simulation().get_network().block_link(driver, "primary-1");
+  get_simulation().run_for(200ms);  // for the preparation
+  replace_disk("page_server-1");
+  if (wait_for_full_redundancy(5s)) replace_disk("page_server-2");
+}
+
 TEST_P(DirectedFaultsTest, DeposedPrimaryWithoutPendingCommitsAnswersNoRead) {
   start_cluster(2, 1);
   Workload& workload = cluster_->get_workload();

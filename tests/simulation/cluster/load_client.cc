@@ -60,7 +60,9 @@ Task<> abort_load_soon(Workload& workload, LoadDriver& driver, size_t load_index
 std::function<void(const LoadProgress&)> make_progress_handler(Workload& workload, LoadDriver& driver,
                                                                size_t load_index) {
   return [&workload, &driver, load_index, phase = LoadPhase::kPlanning](const LoadProgress& progress) mutable {
-    if (std::exchange(phase, progress.phase) == progress.phase || phase != LoadPhase::kPublishing) return;
+    if (std::exchange(phase, progress.phase) == progress.phase) return;
+    workload.event_counts.add_event(ProtocolEvent::kSealRequest, phase == LoadPhase::kSealing);
+    if (phase != LoadPhase::kPublishing) return;
     workload.event_counts.add_event(ProtocolEvent::kPublishRequest);
     if (workload.events.draw_chance(workload.abort_probability)) spawn(abort_load_soon(workload, driver, load_index));
   };

@@ -12,8 +12,8 @@ namespace sidedb {
 
 BOOST_DEFINE_ENUM_CLASS(ProtocolEvent,
                         // Seen by the clients.
-                        kAcknowledgment, kPublishRequest, kAbortBeforePublish, kAbortAfterPublish, kRefusedLoad,
-                        kRepeatedLabel, kLeasedScanAcrossPromotion, kCollectedHistory,
+                        kAcknowledgment, kSealRequest, kPublishRequest, kAbortBeforePublish, kAbortAfterPublish,
+                        kRefusedLoad, kRepeatedLabel, kLeasedScanAcrossPromotion, kCollectedHistory,
                         // Seen in the log.
                         kFailover, kSeal, kRepeatedSeal, kPublish, kSplit, kJoin, kPromotion, kEviction,
                         kLoadAbortedByDdl, kDroppedTable, kTruncation,
