@@ -19,8 +19,10 @@ constexpr size_t kMaximumUnpackedCount = 1024;
 // A selection of fewer than one in this many rows locates its values instead of unpacking all.
 constexpr size_t kSparseSelectionRatio = 8;
 
-[[gnu::target_clones("avx2", "default")]] IntegerRange find_residual_range(std::span<const int64_t> values,
-                                                                           int64_t slope) {
+#ifndef __SANITIZE_THREAD__  // it would instrument the resolver, which runs before its own initialization
+[[gnu::target_clones("avx2", "default")]]
+#endif
+IntegerRange find_residual_range(std::span<const int64_t> values, int64_t slope) {
   int64_t minimum = INT64_MAX;
   int64_t maximum = INT64_MIN;
   int64_t line = 0;
