@@ -44,7 +44,7 @@ class PublishStage {
 
     if (!checked_seal_lsn_ || catalog->find_open_load(context_.load)->seal_lsn != checked_seal_lsn_) {
       context_.enter_phase(LoadPhase::kSealing);
-      SIDEDB_CO_TRY(co_await prepare_replicas(*catalog));
+      SIDEDB_CO_TRY(end_load_if_blocked_by_seal(co_await prepare_replicas(*catalog), *catalog, manifest_hash));
       SealLoad seal{context_.load,          manifest_hash, catalog->lsn, row_count, context_.plan.input_fingerprint,
                     list_key_upper_bounds()};
       SIDEDB_CO_ASSIGN(const ProposalResult sealed, track_availability(co_await clients_.propose_change(seal), true));
@@ -67,6 +67,18 @@ class PublishStage {
     if (published.has_error(ErrorCode::kLoadNotSealed)) checked_seal_lsn_ = {};
     if (published.has_error(ErrorCode::kUniqueViolation)) co_return add_policy_explanation(published.get_error());
     co_return published.get_error();
+  }
+
+  // A replica that lacks the objects of a seal counts as incomplete, so its dead peer is not replaced. If those objects
+  // were lost and rebuilt, a new seal would wait for that peer in turn; only an abort removes the old seal.
+  Status end_load_if_blocked_by_seal(Status preparation, const Catalog& catalog, uint64_t manifest_hash) {
+    const OpenLoad& load = *catalog.find_open_load(context_.load);
+    if (!preparation && !preparation.has_error(ErrorCode::kLoadNotSealed) && load.seal_lsn &&
+        load.seal.manifest_hash != manifest_hash) {
+      context_.end_load(make_error(ErrorCode::kLoadAborted, "sealed objects of load \"{}\" were lost, and {}",
+                                   context_.options.label, preparation.get_error().message));
+    }
+    return preparation;
   }
 
   // A publish may take long, so its timeout would be slow to reveal a paused primary; a new term does.

@@ -52,6 +52,15 @@ class DirectedFaultsTest : public testing::TestWithParam<uint64_t> {
     for (const char* driver : {"driver-1", "driver-2"}) get_simulation().get_network().block_link(driver, "primary-1");
   }
 
+  // Returns once a load is prepared. Its seal request stays on its way until the network heals.
+  void start_cluster_with_delayed_seal(size_t page_server_count) {
+    adjust_settings_ = [](Settings& settings) { settings.load_lease_ms = 60'000; };
+    start_cluster(page_server_count);
+    ASSERT_TRUE(cluster_->wait_for_event(kSealRequest, kEventTimeout));
+    for (const char* driver : {"driver-1", "driver-2"}) get_simulation().get_network().block_link(driver, "primary-1");
+    get_simulation().run_for(200ms);
+  }
+
   // is_done may run the simulation.
   bool poll_until(const std::function<bool()>& is_done, Duration timeout) {
     for (Duration waited{}; waited < timeout; waited += 200ms) {
@@ -118,13 +127,19 @@ TEST_P(DirectedFaultsTest, SealedLoadSurvivesTwoDiskLossesWithFullRedundancyBetw
 }
 
 TEST_P(DirectedFaultsTest, LoadWithADelayedSealSurvivesTwoDiskLossesWithFullRedundancyBetween) {
-  adjust_settings_ = [](Settings& settings) { settings.load_lease_ms = 60'000; };
-  start_cluster(2);
-  ASSERT_TRUE(cluster_->wait_for_event(kSealRequest, kEventTimeout));
-  for (const char* driver : {"driver-1", "driver-2"}) get_simulation().get_network().block_link(driver, "primary-1");
-  get_simulation().run_for(200ms);  // for the preparation
+  start_cluster_with_delayed_seal(2);
   replace_disk("page_server-1");
   if (wait_for_full_redundancy(5s)) replace_disk("page_server-2");
+}
+
+TEST_P(DirectedFaultsTest, SealOfLostObjectsDoesNotBlockTheReplacementOfAPageServer) {
+  start_cluster_with_delayed_seal(3);
+  const Catalog& catalog = *cluster_->get_workload().catalog;
+  ASSERT_FALSE(catalog.open_loads.empty());
+  const MapId table = catalog.open_loads.begin()->second.begin.tables.front();
+  const std::vector<NodeName> replicas = catalog.find_map(table)->shards.front().replicas;
+  replace_disk(replicas[0]);
+  if (wait_for_full_redundancy(5s)) cluster_->lose_machine(replicas[1]);
 }
 
 TEST_P(DirectedFaultsTest, DeposedPrimaryWithoutPendingCommitsAnswersNoRead) {
