@@ -74,6 +74,8 @@ class ThreadPool final : public Executor {
 
 class LinuxEnvironment final : public SystemEnvironment {
  public:
+  // Initializes Abseil's entropy pool before any thread starts, because ThreadSanitizer cannot see its locking.
+  LinuxEnvironment() { std::ignore = absl::BitGen()(); }
   ~LinuxEnvironment() override { stop(); }
 
   EventLoop& create_event_loop(std::string_view name, Priority priority) override {
