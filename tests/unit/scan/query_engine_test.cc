@@ -11,6 +11,12 @@
 namespace sidedb {
 namespace {
 
+#ifdef __SANITIZE_THREAD__  // it cannot see DuckDB hand a task to another thread
+constexpr uint64_t kThreadCount = 1;
+#else
+constexpr uint64_t kThreadCount = 3;
+#endif
+
 using Rows = std::vector<std::string>;
 
 std::string encode_key(int64_t id) {
@@ -139,7 +145,7 @@ class QueryEngineTest : public StorageTest {
   std::mt19937_64 random{1};
   std::map<int64_t, Item> items;
   std::shared_ptr<ViewSource> source = std::make_shared<ViewSource>();
-  std::unique_ptr<QueryEngine> engine = *QueryEngine::create({3, 256 << 20, testing::TempDir()});
+  std::unique_ptr<QueryEngine> engine = *QueryEngine::create({kThreadCount, 256 << 20, testing::TempDir()});
 };
 
 TEST_F(QueryEngineTest, FiltersMatchTheModelOnOverlappingRuns) {
