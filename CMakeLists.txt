@@ -17,7 +17,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY "${CMAKE_BINARY_DIR}/bin")
 add_compile_options(-O2 -g1 -fno-omit-frame-pointer -march=x86-64-v2)
 add_link_options(-fuse-ld=mold "-B${SIDEDB_ENVIRONMENT}/bin")
 if(SIDEDB_SANITIZER)
-  add_compile_options(-O1 -fsanitize=${SIDEDB_SANITIZER} -fno-sanitize-recover=all -Wno-tsan -Wno-maybe-uninitialized)
+  add_compile_options(-O1 -fsanitize=${SIDEDB_SANITIZER} -fno-sanitize-recover=all -Wno-tsan)
   # With these checks GCC cannot compare function addresses at compile time, which Abseil's hash tables do. A null
   # dereference is still reported, as a segmentation fault.
   add_compile_options(-fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)

@@ -58,7 +58,8 @@ lint: configure
 	ruff check .
 	ruff format --check .
 	printf '%s\n' $(or $(FILES),$(filter %.cc,$(CPP_FILES))) | \
-	  xargs -P $(JOBS) -n 1 clang-tidy --quiet -p $(BUILD_DIRECTORY) --extra-arg=-Wno-unknown-warning-option
+	  xargs -P $(JOBS) -n 1 clang-tidy --quiet -p $(BUILD_DIRECTORY) --extra-arg=-Wno-unknown-warning-option \
+	  --extra-arg=-fno-caret-diagnostics
 
 format: dependencies
 	clang-format -i $(CPP_FILES)

@@ -17,19 +17,14 @@ dependencies:
   - libduckdb=1.4.3
   - libboost-headers
   - libabseil
-  - liburing
   - fmt
   - spdlog>=1.15
   - cli11
   - tomlplusplus
   - nlohmann_json
-  - zstd
   - lz4-c
   - xxhash
-  - libhwy
-  - openssl
   - mimalloc
-  - hdrhistogram-c
   - nodejs
   # Tests. PostgreSQL is the reference for SQL results and provides psql, pgbench and libpq.
   - gtest

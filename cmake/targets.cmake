@@ -3,7 +3,7 @@
 function(sidedb_configure_target target)
   target_include_directories(${target} PUBLIC "${CMAKE_SOURCE_DIR}/src")
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wno-missing-field-initializers -Werror
-                         -Wno-error=maybe-uninitialized)
+                         -Wno-maybe-uninitialized)
 endfunction()
 
 # Defines sidedb_NAME from every source file under the current directory. ARGN lists the libraries that it links.

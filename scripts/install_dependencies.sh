@@ -24,11 +24,10 @@ mkdir -p "$destination"/{duckdb,debian,downloads/lists/partial}
 micromamba create --quiet --yes --prefix "$destination/env" --file "$repository/environment.yml" >/dev/null
 cd "$destination/downloads"
 
-# The conda package of DuckDB has no headers. Its official npm package has them, and the FSST sources.
+# The conda package of DuckDB has no headers. Its official npm package has them.
 PATH=$destination/env/bin:$PATH npm pack --silent "duckdb@$duckdb_version" >/dev/null
 echo "$duckdb_sha256  duckdb-$duckdb_version.tgz" | sha256sum --check --quiet
-tar -xzf "duckdb-$duckdb_version.tgz" -C ../duckdb --strip-components=3 \
-  package/src/duckdb/src/include package/src/duckdb/third_party
+tar -xzf "duckdb-$duckdb_version.tgz" -C ../duckdb --strip-components=3 package/src/duckdb/src/include
 
 apt_options=(-qq -o "Dir::State::lists=$PWD/lists" -o "Dir::Cache=$PWD" -o "APT::Sandbox::User=$(id -un)")
 apt-get "${apt_options[@]}" update
