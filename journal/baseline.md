@@ -36,6 +36,9 @@ Page caches held 22.6% of the data, and 36-50% of the transactions read from a p
 cores, the log nodes 2.5 and the page servers 6.9. Loaded, the page servers used 9.1 cores and read 1.2 GB/s from the
 disk, while loaders used 0.4 cores and scan workers 0.75.
 
+`bench/measure_recovery.py` gave, in two runs: failover in 1.07 and 1.08 s; no failed transaction and at most 38 ms after a
+log node's or page server's death, pause or return; a killed load collected in 9.3 and 9.5 s.
+
 ## What it showed
 
 The disk was the limit, not the CPU. Forty scans each read the table for themselves, which delayed the transactions' own

@@ -73,6 +73,11 @@ Without isolation, bulk work takes 900 MB/s of a disk that transactions need too
 1.25 exclude each other here, until bulk work reads fewer bytes. The stricter rule reached the goal in one run of two, at
 a third of the refresh rate, and was not adopted.
 
+Full nights of 20 million rows on 752b9bd, three runs each, gave ratios of 1.48, 1.45 and 1.73 (baseline: 46.5 and 41.1), with
+refreshes at 222,000-260,000 rows/s (153,000-175,000) and scans at 37-40 million (9-11). The run with 1.73 waited almost four
+times as long for the host's CPUs. The first publish of a night was the slowest second in two of them. These runs
+alternated with isolation off, not with the baseline.
+
 ## What failed
 
 - Confining bulk threads to 12 cores changed nothing beyond the noise. Confining all others to the remaining 12 too raised

@@ -15,9 +15,10 @@ answer to a client, but one seed lost a published load.
 | 3cf7316 | 93,375 of the first 100,800; stopped for the fix | 47940 |
 | 43c54e3 | 1 to 100,325, with 1,174,318 faults | 54886 |
 | c178c4d | 1 to 1,200, and 54886 | None |
+| 01a2345, with all fixes | 100,800, from 400,001 | None |
 
-A seed took 0.4 to 1.2 CPU-seconds, depending on the machine. The 100,000 seeds were not repeated on c178c4d. Its fix
-acts only if a preparation fails while the log has a seal of another manifest.
+A seed took 0.4 to 1.2 CPU-seconds, depending on the machine. A second reading of the three product fixes below found no
+fault, and neither did one of the wider lease margin that came with the larger clock drift.
 
 | Seed | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
