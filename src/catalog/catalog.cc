@@ -26,13 +26,33 @@ VersionStamp OpenLoad::get_stamp(MapId map, Lsn publish_lsn) const {
 }
 
 std::shared_ptr<const Table> Catalog::find_table(std::string_view name) const {
-  const auto* table = find_value_if(tables, [&](const auto& candidate) { return candidate->name == name; });
+  const auto* table = find_value_if(tables, [&](const auto& candidate) {
+    return candidate->name == name && candidate->schema_name == kDefaultSchemaName && !candidate->is_staging;
+  });
   return table ? *table : nullptr;
 }
 
 std::shared_ptr<const Table> Catalog::find_table(MapId id) const {
   const auto* table = find_value(tables, id);
   return table ? *table : nullptr;
+}
+
+std::shared_ptr<const Table> Catalog::find_table(ObjectId id) const {
+  const auto* table = find_value(tables, MapId(id.value));
+  if (table == nullptr || (*table)->get_object_id() != id) {
+    table = find_value_if(tables, [&](const auto& candidate) { return candidate->object_id == id; });
+  }
+  return table ? *table : nullptr;
+}
+
+std::shared_ptr<const View> Catalog::find_view(ObjectId id) const {
+  const auto* view = find_value(views, id);
+  return view ? *view : nullptr;
+}
+
+const Schema* Catalog::find_schema(std::string_view name) const {
+  const auto schema = std::ranges::find(schemas, name, &Schema::name);
+  return schema == schemas.end() ? nullptr : &*schema;
 }
 
 std::shared_ptr<const Table> Catalog::find_table_of_index(std::string_view index_name) const {
@@ -42,7 +62,9 @@ std::shared_ptr<const Table> Catalog::find_table_of_index(std::string_view index
 }
 
 const Sequence* Catalog::find_sequence(std::string_view name) const {
-  return find_value_if(sequences, [&](const Sequence& sequence) { return sequence.name == name; });
+  return find_value_if(sequences, [&](const Sequence& sequence) {
+    return sequence.name == name && sequence.schema_name == kDefaultSchemaName;
+  });
 }
 
 const ShardMap* Catalog::find_map(MapId id) const {

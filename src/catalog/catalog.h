@@ -18,6 +18,7 @@ struct OpenLoad {
   BeginLoad begin;  // since_lsn is resolved
   Lsn seal_lsn;     // zero while the load is not sealed
   SealLoad seal;
+  uint32_t resume_count = 0;
 
   // The stamp of the load's versions in map if it is published at publish_lsn.
   VersionStamp get_stamp(MapId map, Lsn publish_lsn) const;
@@ -43,9 +44,9 @@ struct Catalog {
   NodeName primary;
   Lsn controller_epoch;
   NodeName controller;
-  uint32_t last_object_id = 0;  // maps and sequences share one id space
+  uint32_t last_object_id = 0;  // see ObjectId
   ShardId last_shard_id;
-  uint64_t schema_version = 0;  // grows with every change of a table or sequence definition
+  uint64_t schema_version = 0;  // grows with every change of a definition
   std::map<MapId, std::shared_ptr<const Table>> tables;
   std::map<SequenceId, Sequence> sequences;
   std::map<MapId, std::shared_ptr<const ShardMap>> maps;
@@ -54,14 +55,24 @@ struct Catalog {
   std::map<Lsn, int64_t> recorded_times;
   // Tombstones of table rows above it are kept, because a keep-newer load may still be compared with them.
   Lsn tombstone_horizon;
+  std::vector<Schema> schemas{{.name = std::string(kDefaultSchemaName), .comment = "standard public schema"}};
+  std::map<ObjectId, std::shared_ptr<const View>> views;
+  // Staging tables are created while transactions hold uncommitted object ids, so their maps have a counter of their
+  // own.
+  MapId last_staging_map{uint32_t{1} << 30};
+  std::shared_ptr<const Members> members = std::make_shared<Members>();
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.
   Result<CatalogPointer> apply(std::span<const CatalogChange> changes, Lsn record_lsn) const;
 
-  // The find_ functions return null for an unknown name or id.
+  // The find_ functions return null for an unknown name or id. Those with a relation's name search only the default
+  // schema: for a name that a user wrote, see catalog/name_resolution.h.
   std::shared_ptr<const Table> find_table(std::string_view name) const;
   std::shared_ptr<const Table> find_table(MapId id) const;
+  std::shared_ptr<const Table> find_table(ObjectId id) const;
+  std::shared_ptr<const View> find_view(ObjectId id) const;
+  const Schema* find_schema(std::string_view name) const;
   std::shared_ptr<const Table> find_table_of_index(std::string_view index_name) const;
   const Sequence* find_sequence(std::string_view name) const;
   const ShardMap* find_map(MapId id) const;

@@ -26,27 +26,44 @@ class ChangeApplier {
     catalog_.term = change.term;
     catalog_.primary = change.primary;
     for (auto& [id, load] : catalog_.open_loads) load.seal_lsn = {};
+    std::vector<MapId> staging_tables;
+    for (const auto& [id, table] : catalog_.tables) {
+      if (table->is_staging) staging_tables.push_back(id);
+    }
+    for (const MapId table : staging_tables) SIDEDB_TRY(apply(DropTable{table}));
     return Ok{};
   }
 
   Status apply(const PutTable& change) {
-    const std::vector<MapId> map_ids = change.table.list_maps();
-    const uint32_t previous_last_object_id = catalog_.last_object_id;
+    const Table& definition = change.table;
+    const std::vector<MapId> map_ids = definition.list_maps();
+    const uint32_t previous_last_id = definition.is_staging ? catalog_.last_staging_map.value : catalog_.last_object_id;
+    std::set<MapId> replaced_tables;
     for (const MapId id : map_ids) {
       const ShardMap* existing = catalog_.find_map(id);
-      if (existing && existing->table == change.table.id) continue;
-      if (id.value <= previous_last_object_id || change.initial_replicas.empty()) {
-        return make_error(ErrorCode::kPreconditionFailed, "map id {} was used before or has no replicas", id);
+      if (existing && existing->table == definition.id) continue;
+      if (const auto owner = existing ? catalog_.find_table(existing->table) : nullptr; owner && owner->is_staging) {
+        replaced_tables.insert(existing->table);
+        edit_map(id).table = definition.id;
+      } else {
+        SIDEDB_TRY(create_map(id, previous_last_id, change));
       }
-      catalog_.last_object_id = std::max(catalog_.last_object_id, id.value);
-      const Shard shard{.id = allocate_shard_id(), .replicas = change.initial_replicas, .version = catalog_.lsn};
-      catalog_.maps[id] =
-          std::make_shared<ShardMap>(change.table.id, std::vector{shard}, change.replica_count, catalog_.lsn);
     }
-    retire_definition(change.table.id, map_ids);
-    auto table = std::make_shared<Table>(change.table);
+    if (const auto previous = catalog_.find_table(definition.get_object_id())) {
+      replaced_tables.insert(previous->id);
+      for (auto& [id, sequence] : catalog_.sequences) {
+        if (sequence.owner_table == previous->id) sequence.owner_table = definition.id;
+      }
+    }
+    replaced_tables.insert(definition.id);
+    for (const MapId replaced_table : replaced_tables) {
+      catalog_.tables.erase(replaced_table);
+      retire_definition(replaced_table, map_ids);
+    }
+    if (!definition.is_staging) record_object_ids(definition);
+    auto table = std::make_shared<Table>(definition);
     table->schema_lsn = catalog_.lsn;
-    catalog_.tables[change.table.id] = std::move(table);
+    catalog_.tables[definition.id] = std::move(table);
     return Ok{};
   }
 
@@ -56,17 +73,63 @@ class ChangeApplier {
     }
     retire_definition(change.table, {});
     std::erase_if(catalog_.sequences, [&](const auto& entry) { return entry.second.owner_table == change.table; });
+    for (auto& [id, table] : catalog_.tables) {
+      if (std::ranges::count(table->pending_indexes, change.table, &Index::id) == 0) continue;
+      auto copy = std::make_shared<Table>(*table);
+      std::erase_if(copy->pending_indexes, [&](const Index& index) { return index.id == change.table; });
+      copy->schema_lsn = catalog_.lsn;
+      table = std::move(copy);
+    }
     return Ok{};
   }
 
   Status apply(const PutSequence& change) {
     const SequenceId id = change.sequence.id;
-    if (!catalog_.sequences.contains(id) && id.value <= catalog_.last_object_id) {
-      return make_error(ErrorCode::kPreconditionFailed, "sequence id {} was used before", id);
+    if (!catalog_.sequences.contains(id) &&
+        (id.value <= catalog_.last_object_id || change.part != SequencePart::kAll)) {
+      return make_error(ErrorCode::kPreconditionFailed, "sequence id {} was used before or does not exist", id);
     }
-    catalog_.last_object_id = std::max(catalog_.last_object_id, id.value);
-    catalog_.sequences[id] = change.sequence;
+    record_object_id(change.sequence.get_object_id());
+    Sequence& stored = catalog_.sequences[id];
+    const Sequence position = change.part == SequencePart::kAllButPosition ? stored : change.sequence;
+    if (change.part != SequencePart::kPosition) stored = change.sequence;
+    stored.start = position.start;
+    stored.reserved_count = position.reserved_count;
     ++catalog_.schema_version;
+    return Ok{};
+  }
+
+  Status apply(const PutSchema& change) {
+    std::erase_if(catalog_.schemas, [&](const Schema& schema) { return schema.name == change.schema.name; });
+    catalog_.schemas.push_back(change.schema);
+    record_object_id(change.schema.id);
+    ++catalog_.schema_version;
+    return Ok{};
+  }
+
+  Status apply(const DropSchema& change) {
+    std::erase_if(catalog_.schemas, [&](const Schema& schema) { return schema.name == change.name; });
+    ++catalog_.schema_version;
+    return Ok{};
+  }
+
+  Status apply(const PutView& change) {
+    catalog_.views[change.view.id] = std::make_shared<View>(change.view);
+    record_object_id(change.view.id);
+    ++catalog_.schema_version;
+    return Ok{};
+  }
+
+  Status apply(const DropView& change) {
+    catalog_.views.erase(change.view);
+    ++catalog_.schema_version;
+    return Ok{};
+  }
+
+  Status apply(const PutMember& change) {
+    auto members = std::make_shared<Members>(*catalog_.members);
+    members->insert_or_assign(change.member.name, std::make_shared<Member>(change.member));
+    catalog_.members = std::move(members);
     return Ok{};
   }
 
@@ -172,6 +235,10 @@ class ChangeApplier {
       if (!catalog_.find_table(table)) {
         return make_error(ErrorCode::kUndefinedTable, "table with id {} does not exist", table);
       }
+      if (const auto definition = catalog_.find_table(table); !definition->pending_indexes.empty()) {
+        return make_error(ErrorCode::kLockNotAvailable, R"(index "{}" of table "{}" is being built)",
+                          definition->pending_indexes.front().name, definition->name);
+      }
     }
     if (catalog_.open_loads.size() >= kMaximumOpenLoads) {
       return make_error(ErrorCode::kInsufficientResources, "{} loads are open, which is the maximum",
@@ -185,6 +252,16 @@ class ChangeApplier {
                         change.since_lsn, catalog_.tombstone_horizon, catalog_.lsn);
     }
     catalog_.open_loads.emplace(load.id, load);
+    return Ok{};
+  }
+
+  Status apply(const ResumeLoad& change) {
+    SIDEDB_ASSIGN(OpenLoad * load, get_open_load(change.load));
+    if (load->begin.driver_token != change.previous_driver_token) {
+      return make_error(ErrorCode::kObjectInUse, "another driver has resumed load \"{}\"", load->begin.label);
+    }
+    load->begin.driver_token = change.driver_token;
+    ++load->resume_count;
     return Ok{};
   }
 
@@ -234,6 +311,26 @@ class ChangeApplier {
 
  private:
   ShardId allocate_shard_id() { return ShardId(++catalog_.last_shard_id.value); }
+
+  void record_object_id(ObjectId id) { catalog_.last_object_id = std::max(catalog_.last_object_id, id.value); }
+
+  void record_object_ids(const Table& table) {
+    for (const Index& index : table.indexes) record_object_id(index.object_id);
+    for (const CheckConstraint& check : table.checks) record_object_id(check.id);
+    for (const ForeignKey& foreign_key : table.foreign_keys) record_object_id(foreign_key.id);
+  }
+
+  Status create_map(MapId id, uint32_t previous_last_id, const PutTable& change) {
+    if (id.value <= previous_last_id || catalog_.find_map(id) != nullptr || change.initial_replicas.empty()) {
+      return make_error(ErrorCode::kPreconditionFailed, "map id {} was used before or has no replicas", id);
+    }
+    uint32_t& last_id = change.table.is_staging ? catalog_.last_staging_map.value : catalog_.last_object_id;
+    last_id = std::max(last_id, id.value);
+    const Shard shard{.id = allocate_shard_id(), .replicas = change.initial_replicas, .version = catalog_.lsn};
+    catalog_.maps[id] =
+        std::make_shared<ShardMap>(change.table.id, std::vector{shard}, change.replica_count, catalog_.lsn);
+    return Ok{};
+  }
 
   // Removes what depends on the table's previous definition: its open loads, and its maps other than kept_maps.
   void retire_definition(MapId table, const std::vector<MapId>& kept_maps) {

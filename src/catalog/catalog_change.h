@@ -6,10 +6,12 @@
 #include <variant>
 
 #include "catalog/schema.h"
+#include "common/member.h"
 
 namespace sidedb {
 
-// The first record of every term. Invalidates all seals: the new primary knows no writes made since them.
+// The first record of every term. Invalidates all seals: the new primary knows no writes made since them. Drops
+// all staging tables, whose sessions have ended.
 struct StartTerm {
   Term term;
   NodeName primary;
@@ -17,20 +19,28 @@ struct StartTerm {
 
 // Creates a table or replaces its definition. Ids of new maps must exceed Catalog::last_object_id; each gets one shard
 // on initial_replicas. Maps of indexes that the definition no longer has are dropped. Open loads of the table abort.
+// A table with the same object id and another map id is replaced, and its sequences pass to this one. If a map belongs
+// to a staging table, the table takes it over and the staging table is dropped. A staging table's ids must exceed
+// Catalog::last_staging_map instead.
 struct PutTable {
   Table table;
   std::vector<NodeName> initial_replicas;
   uint32_t replica_count = 0;
 };
 
-// Also drops the table's indexes and owned sequences, and aborts its open loads.
+// Also drops the table's indexes and owned sequences, and aborts its open loads. For a staging table, it removes the
+// pending index that uses its map.
 struct DropTable {
   MapId table;
 };
 
-// Creates a sequence or replaces its state.
+// The position of a sequence is its start and reserved_count, which change outside transactions too.
+enum class SequencePart : uint8_t { kAll, kPosition, kAllButPosition };
+
+// Creates a sequence or replaces its state. Only kAll creates one.
 struct PutSequence {
   Sequence sequence;
+  SequencePart part = SequencePart::kAll;
 };
 
 struct DropSequence {
@@ -41,6 +51,29 @@ struct DropSequence {
 struct ReserveSequenceValues {
   SequenceId sequence;
   uint64_t count = 0;
+};
+
+// Creates a schema or replaces its comment.
+struct PutSchema {
+  Schema schema;
+};
+
+struct DropSchema {
+  std::string name;
+};
+
+// Creates a view or replaces its definition.
+struct PutView {
+  View view;
+};
+
+struct DropView {
+  ObjectId view;
+};
+
+// Adds a node to the cluster, or replaces the member of the same name.
+struct PutMember {
+  Member member;
 };
 
 // Makes controller the active one. The record's LSN is its epoch.
@@ -73,17 +106,28 @@ struct RecordTime {
 };
 
 enum class ConflictPolicy : uint8_t { kFail, kReplace, kKeepNewer };
+enum class LoadMode : uint8_t { kUpsert, kUpdate, kDelete, kReplaceTable };
 
 constexpr size_t kMaximumLabelBytes = 256;
 constexpr size_t kMaximumTablesPerLoad = 32;
 
 // Opens a load, whose id is the record's LSN. An open label is kObjectInUse; a published one is kDuplicateObject.
+// A table with a pending index is kLockNotAvailable.
 struct BeginLoad {
   std::string label;
   std::vector<MapId> tables;
   ConflictPolicy policy = ConflictPolicy::kFail;
   Lsn since_lsn;              // kKeepNewer: the extract position; zero means this record's LSN
   uint64_t driver_token = 0;  // random; lets a driver whose response was lost recognize its own load
+  LoadMode mode = LoadMode::kUpsert;
+  uint64_t resume_window_ms = 0;  // how long the load stays open for ResumeLoad after its lease has lapsed
+};
+
+// Passes an open load to another driver. kObjectInUse unless its driver still has previous_driver_token.
+struct ResumeLoad {
+  LoadId load;
+  uint64_t previous_driver_token = 0;
+  uint64_t driver_token = 0;
 };
 
 // States that every replica in the catalog at prepared_lsn durably holds the manifest and its part of the segments.
@@ -114,6 +158,7 @@ struct AbortLoad {
 
 using CatalogChange =
     std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues, ClaimController,
-                 SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad>;
+                 SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad, PutSchema,
+                 DropSchema, PutView, DropView, PutMember, ResumeLoad>;
 
 }  // namespace sidedb

@@ -1,13 +1,22 @@
-// Tables, indexes and sequences. These types are stored in the log: see common/serialization.h before changing them.
+// Schemas and the objects in them. These types are stored in the log: see common/serialization.h before changing them.
 #pragma once
 
 #include <string>
 #include <vector>
 
-#include "common/ids.h"
+#include "common/row.h"
 #include "types/sql_type.h"
 
 namespace sidedb {
+
+constexpr std::string_view kDefaultSchemaName = "public";
+
+// A namespace of relations, which refer to it by name.
+struct Schema {
+  ObjectId id;  // zero for the initial schema
+  std::string name;
+  std::string comment;
+};
 
 // Classifies a default for loaders, which have no expression evaluator.
 enum class DefaultKind : uint8_t { kNone, kConstant, kSequence, kCurrentTimestamp, kExpression };
@@ -19,57 +28,176 @@ struct ColumnDefault {
   SequenceId sequence;        // kSequence
 };
 
+// An identity column's default is kSequence, with a sequence that the column owns.
+enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };
+
+// A cell that owns its bytes.
+struct StoredCell {
+  CellKind kind = CellKind::kNull;
+  int64_t integer = 0;
+  std::string bytes;
+
+  Cell get_cell() const { return {kind, integer, bytes}; }
+};
+
 struct Column {
-  ColumnId id;
+  ColumnId id;  // also pg_attribute.attnum
   std::string name;
   SqlType type;
   bool is_not_null = false;
   ColumnDefault default_value;
+  IdentityKind identity = IdentityKind::kNone;
+  StoredCell absent_value;  // of the rows that do not store the column, because they are older than it
+  std::string comment;
 };
 
 struct KeyColumn {
   ColumnId column;
   bool is_nullable = false;  // fixed when the key is created: it decides whether the encoding has a NULL marker
   bool is_descending = false;
+
+  bool operator==(const KeyColumn&) const = default;
 };
 
 // An entry's key is the index columns followed by the row's primary key; its row is empty. Entries may be stale, so
 // readers verify each against its row.
 struct Index {
-  MapId id;
+  MapId id;  // changes when the index is rebuilt
   std::string name;
   std::vector<KeyColumn> columns;
   bool is_unique = false;
+  bool is_constraint = false;      // it implements the UNIQUE constraint of the same name
+  bool are_nulls_distinct = true;  // keys with a NULL never conflict
+  ObjectId object_id;              // zero means the value of id: use get_object_id()
+  std::string comment;
+  std::string constraint_comment;
+
+  ObjectId get_object_id() const { return object_id ? object_id : ObjectId(id.value); }
+};
+
+struct CheckConstraint {
+  ObjectId id;
+  std::string name;
+  std::string expression;         // SQL text, with the current, unqualified names of the columns
+  std::vector<ColumnId> columns;  // those that expression reads
+  bool is_validated = true;       // false after NOT VALID: only new and updated rows are known to satisfy it
+  std::string comment;
+};
+
+// The values are those of pg_constraint.confdeltype.
+enum class ReferentialAction : uint8_t {
+  kNoAction = 'a',
+  kRestrict = 'r',
+  kCascade = 'c',
+  kSetNull = 'n',
+  kSetDefault = 'd',
+};
+
+struct ForeignKey {
+  ObjectId id;
+  std::string name;
+  std::vector<ColumnId> columns;
+  ObjectId referenced_table;
+  std::vector<ColumnId> referenced_columns;  // parallel to columns
+  ObjectId referenced_index;                 // the unique index on referenced_columns; zero for the primary key
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  bool is_match_full = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  bool is_validated = true;  // as in CheckConstraint
+  std::string comment;
 };
 
 // A row stores all columns, those of the primary key too.
 struct Table {
-  MapId id;
+  MapId id;  // changes when the table is truncated or rewritten
   std::string name;
   std::vector<Column> columns;         // in ascending id order, which is also the SQL order
-  std::vector<KeyColumn> primary_key;  // empty: the key is a hidden 8-byte value that no column holds
+  std::vector<KeyColumn> primary_key;  // empty: the key is a hidden value that no column holds
   std::string primary_key_name;
   std::vector<Index> indexes;
   ColumnId last_column_id;
   Lsn schema_lsn;  // set by the catalog: the record that last changed this definition
+  std::string schema_name{kDefaultSchemaName};
+  ObjectId object_id;                   // zero means the value of id: use get_object_id()
+  std::vector<CheckConstraint> checks;  // in name order, in which they are evaluated
+  std::vector<ForeignKey> foreign_keys;
+  std::vector<ObjectId> referencing_tables;  // those with a foreign key to this one, which may be among them
+  // Indexes that loaders are building. Transactions maintain them, but no query may use them. The map of each is that
+  // of a staging table.
+  std::vector<Index> pending_indexes;
+  // A staging table holds what loaders build for DDL, until a PutTable takes over its maps. SQL cannot name it, and
+  // lists of tables omit it.
+  bool is_staging = false;
+  std::string comment;
+  std::string primary_key_comment;
 
+  // The identity of the table for its whole life.
+  ObjectId get_object_id() const { return object_id ? object_id : ObjectId(id.value); }
   const Column* find_column(std::string_view column_name) const;
   // The position in columns of a column that exists.
   size_t get_column_index(ColumnId column) const;
-  // The table's map, then those of its indexes.
+  const Column& get_column(ColumnId column) const { return columns[get_column_index(column)]; }
+  // The table's map, then those of its indexes, without the pending ones.
   std::vector<MapId> list_maps() const;
+};
+
+// A column of a relation at the time when a view was created.
+struct ViewColumn {
+  ColumnId id;
+  std::string name;
+  bool is_referenced = false;  // such a column is neither dropped nor given another type while the view exists
+};
+
+// A table, view or sequence that a view's definition names.
+struct ViewRelation {
+  std::string written_schema_name;  // empty if the name is not qualified
+  std::string written_name;
+  ObjectId object_id;
+  std::vector<ViewColumn> columns;
+};
+
+struct View {
+  ObjectId id;
+  std::string schema_name;
+  std::string name;
+  std::string definition;       // a SELECT, whose names are resolved through relations
+  std::vector<Column> columns;  // they correspond to its result columns by position
+  std::vector<ViewRelation> relations;
+  std::string comment;
 };
 
 struct Sequence {
   SequenceId id;
   std::string name;
-  int64_t start = 1;
+  int64_t start = 1;  // setval() and RESTART change it
   int64_t increment = 1;
   int64_t minimum = 1;
   int64_t maximum = std::numeric_limits<int64_t>::max();
-  MapId owner_table;  // serial columns: the sequence is dropped with this table
+  MapId owner_table;  // the sequence is dropped with this table
   // The values start + i * increment for i below reserved_count may have been handed out.
   uint64_t reserved_count = 0;
+  std::string schema_name{kDefaultSchemaName};
+  ColumnId owner_column;
+  TypeId type = TypeId::kBigint;
+  int64_t declared_start = 1;  // START WITH
+  std::string comment;
+
+  ObjectId get_object_id() const { return ObjectId(id.value); }
 };
+
+// One ObjectId stands for up to four rows of pg_catalog.
+enum class OidKind : uint8_t {
+  kObject,
+  kPrimaryKeyIndex,  // of a table
+  kKeyConstraint,    // a table's PRIMARY KEY or an index's UNIQUE constraint
+  kRowType,          // of a table or view
+};
+
+// The OID in pg_catalog, which is above those of PostgreSQL's built-in objects.
+constexpr uint32_t compute_oid(ObjectId object, OidKind kind = OidKind::kObject) {
+  return 16384 + object.value * 4 + static_cast<uint32_t>(kind);
+}
 
 }  // namespace sidedb

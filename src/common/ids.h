@@ -31,9 +31,11 @@ struct StrongInteger {
 // records whose LSN is at most S. Any value is a valid read position.
 using Lsn = StrongInteger<struct LsnTag, uint64_t>;
 using Term = StrongInteger<struct TermTag, uint64_t>;
-// An ordered key-value map: the rows of a table, or the entries of an index. A table is identified by its map.
+// An ordered key-value map: the rows of a table, or the entries of an index.
 using MapId = StrongInteger<struct MapIdTag, uint32_t>;
 using SequenceId = StrongInteger<struct SequenceIdTag, uint32_t>;
+// A schema, relation or constraint. Maps and sequences take their ids from the same counter.
+using ObjectId = StrongInteger<struct ObjectIdTag, uint32_t>;
 using ShardId = StrongInteger<struct ShardIdTag, uint64_t>;
 // Stable within a table, starting at 1, and never reused.
 using ColumnId = StrongInteger<struct ColumnIdTag, uint32_t>;

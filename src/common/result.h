@@ -8,6 +8,7 @@
 #include <string>
 #include <utility>
 #include <variant>
+#include <vector>
 
 #include "common/check.h"
 #include "common/error_code.h"
@@ -19,6 +20,8 @@ struct Error {
   std::string message;
   std::string detail;  // optional; the DETAIL field of the PostgreSQL protocol
   std::string hint;    // optional; the HINT field
+  // Further fields by their protocol codes, such as 'n' for a constraint's name or 'W' for the context.
+  std::vector<std::pair<char, std::string>> fields;
 };
 
 template <typename... Arguments>

@@ -31,6 +31,7 @@ void append_error_message(std::string& output, Severity severity, const Error& e
   add_field('M', error.message);
   if (!error.detail.empty()) add_field('D', error.detail);
   if (!error.hint.empty()) add_field('H', error.hint);
+  for (const auto& [code, text] : error.fields) add_field(code, text);
   message.add_integer('\0');
 }
 

@@ -75,7 +75,7 @@ Status SequenceAllocator::set_value(SequenceId sequence, int64_t value, bool is_
   SIDEDB_ASSIGN(Sequence state, get_sequence(sequence));
   SIDEDB_ASSIGN(state, restart_sequence(std::move(state), value, is_called));
   stripe.sequences.erase(sequence);
-  SIDEDB_TRY(sequencer_.append_changes({PutSequence{std::move(state)}}));
+  SIDEDB_TRY(sequencer_.append_changes({PutSequence{std::move(state), SequencePart::kPosition}}));
   return Ok{};
 }
 

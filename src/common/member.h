@@ -1,0 +1,38 @@
+// What the log says about a page server, loader or scan worker. It overrides the node's entry in any cluster file.
+// Stored in the log and in checkpoints: see common/serialization.h before changing it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+
+namespace sidedb {
+
+enum class Role : uint8_t;  // common/cluster_config.h
+
+enum class MemberState : uint8_t {
+  kActive,
+  kDraining,  // gets no new shards or work
+  kRemoved,   // final: the name is never used again
+};
+
+struct Member {
+  NodeName name;
+  MemberState state = MemberState::kActive;
+  Role role{};
+  std::string host;
+  uint16_t port = 0;
+  std::string zone;
+  std::string data_directory;
+  std::vector<std::string> import_directories;
+  std::map<std::string, uint64_t> settings;  // those that differ from the defaults, by name
+
+  bool operator==(const Member&) const = default;
+};
+
+using Members = std::map<NodeName, std::shared_ptr<const Member>>;
+
+}  // namespace sidedb
