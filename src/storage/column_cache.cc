@@ -38,8 +38,9 @@ void ColumnCache::insert_column(const CacheKey& key, StripeColumnPointer column,
   detached.push_back({key, std::move(column), lifetime, size_bytes, priority});
   const std::lock_guard lock(mutex_);
   if (size_bytes > capacity_bytes_ / kMaximumEntryShareDivisor) return;
-  if (!entries_.emplace(key, detached.begin()).second) return;
-  get_queue(priority).splice(get_queue(priority).end(), detached);
+  if (const auto found = entries_.find(key); found != entries_.end()) remove_entry(found->second, detached);
+  entries_.emplace(key, detached.begin());
+  get_queue(priority).splice(get_queue(priority).end(), detached, detached.begin());
   size_bytes_ += size_bytes;
   if (priority == CachePriority::kHigh) high_priority_bytes_ += size_bytes;
   evict_entries(detached);

@@ -38,7 +38,7 @@ class ColumnCache {
                     std::span<StripeColumnPointer> output);
   // Does not count as a use.
   bool contains_columns(uint64_t segment_id, uint32_t stripe, std::span<const ColumnId> columns);
-  // Does nothing if key is cached already or the column exceeds a quarter of the capacity.
+  // Replaces any entry of key. Does nothing if the column exceeds a quarter of the capacity.
   void insert_column(const CacheKey& key, StripeColumnPointer column, CachePriority priority,
                      const SegmentLifetime& lifetime);
 

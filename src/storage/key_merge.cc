@@ -18,8 +18,10 @@ DoubleWord combine_words(int64_t high, int64_t low) {
 
 // Compares two versions of one key, without reading their stamps if the bounds of their sources decide.
 bool is_first_winner(const MergeSource& first, const MergeSource& second, auto get_first_stamp, auto get_second_stamp) {
-  return first.minimum_stamp >= second.maximum_stamp ||
-         (first.maximum_stamp >= second.minimum_stamp && get_first_stamp() >= get_second_stamp());
+  if (first.minimum_stamp > second.maximum_stamp) return true;
+  if (first.maximum_stamp < second.minimum_stamp) return false;
+  const std::strong_ordering order = get_first_stamp() <=> get_second_stamp();
+  return order == 0 ? &first < &second : order > 0;
 }
 
 // The best visible version of each key in one source. Key is int64_t or DoubleWord if all keys of the merge have its
@@ -78,7 +80,7 @@ class Candidates {
     }
   }
 
-  // The two candidates have the same key. Returns true if the one of this source wins, as it does a tie.
+  // The two candidates have the same key. Returns true if the one of this source wins.
   bool deselect_loser(size_t index, Candidates& other, size_t other_index) {
     const bool wins = is_first_winner(
         *source_, *other.source_, [&] { return get_stamp(index); }, [&] { return other.get_stamp(other_index); });
@@ -222,7 +224,7 @@ void select_consecutive_pages(MergeSource& source) {
 }
 
 // Comparing all pairs of sources costs about one search per key of the smaller one, so the largest run, which holds
-// most keys, is never iterated. A tie always goes to the earlier source, so exactly one of equal versions survives.
+// most keys, is never iterated.
 template <typename Key>
 void merge_sources(std::span<MergeSource> sources, Lsn lsn) {
   std::pmr::monotonic_buffer_resource arena;

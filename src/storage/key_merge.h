@@ -27,7 +27,7 @@ struct MergeSource {
   std::vector<uint8_t> selection;
 };
 
-// Of equal versions in several sources, one is selected.
+// Of equal versions in several sources, that of the earliest source wins.
 void select_winning_rows(std::span<MergeSource> sources, Lsn lsn);
 
 }  // namespace sidedb

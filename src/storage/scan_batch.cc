@@ -80,7 +80,7 @@ struct ScanBatch::Contents {
 
   RowSelection read_selection(const BatchPage& page, ByteReader& reader) {
     if (!page.has_selection) return {nullptr, page.row_count};
-    const std::string_view bitmap = reader.read_bytes(get_selection_word_count(page.row_count) * sizeof(uint64_t));
+    const std::string_view bitmap = reader.read_bytes(get_selection_bytes(page.row_count));
     if (reader.has_failed()) return {};
     uint16_t* const rows = selected_rows.get() + selected_row_count;
     size_t count = 0;

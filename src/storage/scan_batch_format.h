@@ -2,9 +2,11 @@
 // common/serialization.h before changing it.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
+#include "common/bytes.h"
 #include "common/ids.h"
 
 namespace sidedb {
@@ -37,6 +39,17 @@ struct BatchTrailer {
   uint32_t format_version;
 };
 
-constexpr size_t get_selection_word_count(size_t row_count) { return (row_count + 63) / 64; }
+constexpr size_t get_selection_bytes(size_t row_count) { return (row_count + 63) / 64 * sizeof(uint64_t); }
+
+// Converts a byte per row, 1 or 0, to a bit per row. bitmap has get_selection_bytes() zeros.
+inline void pack_selection(std::span<const uint8_t> selection, char* bitmap) {
+  size_t row = 0;
+  for (; row + 8 <= selection.size(); row += 8) {
+    // The multiplication gathers the lowest bits of the 8 bytes in the highest byte.
+    bitmap[row / 8] = static_cast<char>(load_fixed<uint64_t>(&selection[row]) * 0x0102040810204080 >> 56);
+  }
+  for (; row < selection.size(); ++row)
+    bitmap[row / 8] = static_cast<char>(bitmap[row / 8] | selection[row] << row % 8);
+}
 
 }  // namespace sidedb

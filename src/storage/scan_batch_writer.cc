@@ -16,17 +16,12 @@ constexpr size_t kDirectoryReserveBytes = 256 << 10;
 // The rows of a memtable are scattered in memory.
 constexpr size_t kPrefetchRowDistance = 4;
 
-// Packs one bit per byte of selection into words, and returns the number of set bits.
-size_t pack_selection(std::span<const uint8_t> selection, std::span<uint64_t> words) {
-  size_t row = 0;
-  for (; row + 8 <= selection.size(); row += 8) {
-    // The multiplication gathers the lowest bits of the 8 bytes in the highest byte.
-    words[row / 64] |= load_fixed<uint64_t>(&selection[row]) * 0x0102040810204080 >> 56 << row % 64;
+size_t count_selected_rows(std::string_view selection) {
+  size_t row_count = 0;
+  for (size_t offset = 0; offset < selection.size(); offset += sizeof(uint64_t)) {
+    row_count += std::popcount(load_fixed<uint64_t>(&selection[offset]));
   }
-  for (; row < selection.size(); ++row) words[row / 64] |= uint64_t{selection[row]} << row % 64;
-  size_t selected_count = 0;
-  for (const uint64_t word : words) selected_count += std::popcount(word);
-  return selected_count;
+  return row_count;
 }
 
 }  // namespace
@@ -55,17 +50,15 @@ void ScanBatchWriter::begin_section(const Segment* segment) {
 }
 
 void ScanBatchWriter::append_page(const Segment& segment, size_t page, size_t page_in_stripe,
-                                  std::span<const StripeColumnPointer> columns, std::span<const uint8_t> selection) {
+                                  std::span<const StripeColumnPointer> columns, std::string_view selection) {
   const uint32_t row_count = segment.get_page_row_count(page);
-  uint64_t storage[get_selection_word_count(kMaximumPageRows)] = {};
-  const std::span words(storage, get_selection_word_count(row_count));
-  const size_t selected_count = selection.empty() ? row_count : pack_selection(selection, words);
+  const size_t selected_count = selection.empty() ? row_count : count_selected_rows(selection);
   if (selected_count == 0) return;
 
   if (section_segment_ != &segment) begin_section(&segment);
   BatchSection& section = directory_.sections.back();
   section.pages.push_back({static_cast<uint32_t>(page), row_count, selected_count < row_count});
-  if (selected_count < row_count) section.selections.append(reinterpret_cast<const char*>(storage), words.size_bytes());
+  if (selected_count < row_count) section.selections += selection;
   for (const StripeColumnPointer& column : columns.first(request_.columns.size())) {
     const std::string_view chunk = column->get_chunk(page_in_stripe);
     section.chunk_sizes.push_back(chunk.size());

@@ -14,10 +14,10 @@ class ScanBatchWriter {
   // request must outlive the writer.
   ScanBatchWriter(const ScanRequest& request, size_t expected_bytes);
 
-  // columns starts with the request's columns for the page's stripe. selection has a byte per row of the page, 1 or 0;
+  // columns starts with the request's columns for the page's stripe. selection is a bitmap of the page's rows;
   // an empty one selects all rows.
   void append_page(const Segment& segment, size_t page, size_t page_in_stripe,
-                   std::span<const StripeColumnPointer> columns, std::span<const uint8_t> selection);
+                   std::span<const StripeColumnPointer> columns, std::string_view selection);
   // These three add single rows, which are encoded as pages at the end. A row has the format of common/row.h; that of
   // add_row() must outlive the writer.
   void add_row(std::string_view row) { rows_.push_back(row); }

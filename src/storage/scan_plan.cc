@@ -134,6 +134,14 @@ void mark_merged_stripes(const ShardView& view, Lsn lsn, ScanPlan& plan) {
   }
 }
 
+void set_page_range(const KeyRange& range, PlannedStripe& stripe) {
+  const Segment& segment = *stripe.segment;
+  stripe.begin_page =
+      stripe.first_key < range.begin ? segment.find_page(range.begin) : segment.get_first_page(stripe.stripe);
+  stripe.end_page = range.is_before_end(stripe.last_key) ? segment.get_first_page(stripe.stripe + 1)
+                                                         : segment.find_page(range.end) + 1;
+}
+
 }  // namespace
 
 bool is_stripe_skipped(const StripeMetadata& stripe, std::span<const ColumnBounds> bounds) {
@@ -165,6 +173,7 @@ ScanPlan plan_scan(const ShardView& view, const ScanRequest& request) {
   mark_merged_stripes(view, request.lsn, plan);
   std::erase_if(plan.stripes, [](const PlannedStripe& stripe) { return stripe.is_skipped && !stripe.needs_merge; });
   std::ranges::stable_sort(plan.stripes, {}, &PlannedStripe::run_index);
+  for (PlannedStripe& stripe : plan.stripes) set_page_range(plan.range, stripe);
   return plan;
 }
 

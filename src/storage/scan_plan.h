@@ -14,6 +14,8 @@ struct PlannedStripe {
   size_t stripe = 0;
   std::string_view first_key;
   std::string_view last_key;
+  size_t begin_page = 0;  // the pages that may overlap the plan's range
+  size_t end_page = 0;
   uint64_t column_bytes = 0;  // of the requested columns
   bool is_skipped = false;    // the column bounds exclude its rows, but its keys may still hide older versions
   bool needs_merge = false;   // if false and not skipped, every row belongs to the result

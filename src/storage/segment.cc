@@ -260,6 +260,17 @@ Status Segment::read_stripe_columns(size_t stripe, std::span<const ColumnId> col
   return extract_columns(stripe, columns, prefetched_columns, output);
 }
 
+StripeColumnPointer Segment::find_cached_selections(size_t stripe) const {
+  StripeColumnPointer selections;
+  find_cached_columns(stripe, {&kSelectionColumn, 1}, {&selections, 1});
+  return selections;
+}
+
+void Segment::cache_selections(size_t stripe, StripeColumnPointer selections) const {
+  cache_.stripe_columns.insert_column({id_, static_cast<uint32_t>(stripe), kSelectionColumn.value},
+                                      std::move(selections), CachePriority::kHigh, lifetime_);
+}
+
 Status Segment::verify_contents(const ProgressCallback& on_progress) const {
   SIDEDB_ASSIGN(const FileBytes footer, read_bytes(metadata_.pages.back().end_offset, summary_.size_bytes));
   if (compute_checksum(footer.get_range(metadata_.pages.back().end_offset, summary_.size_bytes)) != footer_hash_) {

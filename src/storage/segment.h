@@ -24,6 +24,9 @@ using PageLoader = absl::FunctionRef<Result<PagePointer>(const Segment&, size_t)
 // Long operations call it after about every 256 KiB of input, and stop with its error. It may block, to pace them.
 using ProgressCallback = std::function<Status()>;
 
+// The row selections of a stripe are cached as this column.
+constexpr ColumnId kSelectionColumn = ColumnId::get_maximum();
+
 // A column that a disk read caches for other scans.
 struct PrefetchedColumn {
   ColumnId column;
@@ -49,6 +52,8 @@ class Segment {
 
   // ---- For the other parts of this library ----
 
+  // Distinct among all segments that have used its PageCache.
+  uint64_t get_id() const { return id_; }
   const SegmentMetadata& get_metadata() const { return metadata_; }
   // Null if the column has none.
   const Dictionary* find_dictionary(ColumnId column) const;
@@ -82,6 +87,9 @@ class Segment {
   bool has_cached_columns(size_t stripe, std::span<const ColumnId> columns) const {
     return cache_.stripe_columns.contains_columns(id_, stripe, columns);
   }
+  // The cache holds one entry of batch_selection.h per stripe. Null if there is none.
+  StripeColumnPointer find_cached_selections(size_t stripe) const;
+  void cache_selections(size_t stripe, StripeColumnPointer selections) const;
 
   Error make_corruption_error(std::string_view description) const;
   Error make_chunk_error(size_t page, ColumnId column) const {

@@ -57,7 +57,8 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
     const Lsn lsn = draw_below(2) == 0 ? lsn_ : draw_lsn(horizons_.history);
     for (int i = 0; i < 20; ++i) check_point_read(view, draw_key(), lsn);
     check_range_read(view, lsn, draw_below(2) == 0 ? Direction::kForward : Direction::kBackward);
-    check_scan(view, lsn);
+    // The later scans use the row selections that the earlier ones cached, also at another LSN.
+    for (const Lsn scan_lsn : {lsn, lsn, draw_lsn(horizons_.history)}) check_scan(view, scan_lsn);
     const std::string middle_key = estimate_middle_key(view);
     ASSERT_TRUE(middle_key.empty() || (middle_key > view.range.begin && view.range.contains(middle_key)));
   }
