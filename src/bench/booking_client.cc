@@ -4,6 +4,8 @@
 #include <poll.h>
 #include <sys/prctl.h>
 
+#include <future>
+
 #include "bench/booking_transactions.h"
 #include "bench/parallel.h"
 #include "runtime/thread_priority.h"
@@ -15,6 +17,7 @@ constexpr double kRatePerThread = 8'000;
 // A transaction that has not ended this long after its arrival fails, which bounds the client's queue.
 constexpr double kTransactionTimeoutSeconds = 30;
 constexpr double kReconnectIntervalSeconds = 0.05;
+constexpr size_t kConcurrentConnectCount = 32;
 
 // A connection in libpq's pipeline mode, with at most one transaction.
 struct PipelineConnection {
@@ -28,12 +31,29 @@ struct PipelineConnection {
 
 Result<std::unique_ptr<PipelineConnection>> open_connection(const std::string& url) {
   SIDEDB_ASSIGN(SqlConnection connection, SqlConnection::connect(url));
-  for (const BookingStatement& statement : list_booking_statements()) {
-    const PgResult result(PQprepare(connection.get_handle(), statement.name, statement.sql, 0, nullptr));
-    if (PQresultStatus(result.get()) != PGRES_COMMAND_OK) return connection.get_error(result.get());
+  PGconn* handle = connection.get_handle();
+  PQenterPipelineMode(handle);
+  for (const auto& [name, sql] : list_booking_statements()) PQsendPrepare(handle, name, sql, 0, nullptr);
+  PQpipelineSync(handle);
+  for (PgResult result; !result || PQresultStatus(result.get()) != PGRES_PIPELINE_SYNC;) {
+    result.reset(PQgetResult(handle));
+    if (PQstatus(handle) != CONNECTION_OK || (result && PQresultStatus(result.get()) == PGRES_FATAL_ERROR)) {
+      return connection.get_error(result.get());
+    }
   }
-  PQenterPipelineMode(connection.get_handle());
   return std::make_unique<PipelineConnection>(std::move(connection));
+}
+
+using Connections = std::vector<std::unique_ptr<PipelineConnection>>;
+
+Result<Connections> open_connections(const std::string& url, size_t count) {
+  Connections connections(count);
+  const auto open_one = [&](size_t index) -> Status {
+    SIDEDB_ASSIGN(connections[index], open_connection(url));
+    return Ok{};
+  };
+  SIDEDB_TRY(run_in_parallel(count, open_one, kConcurrentConnectCount));
+  return connections;
 }
 
 // A failure to send shows as a broken connection on the next read.
@@ -58,11 +78,8 @@ class BookingClient::Worker {
   Worker(BookingClient& client, BookingClientOptions options)
       : client_(client), night_(client.night_), options_(std::move(options)), workload_(night_) {}
 
-  Status open_connections() {
-    while (idle_.size() + busy_.size() < options_.connection_count) {
-      SIDEDB_ASSIGN(auto pipeline, open_connection(options_.url));
-      idle_.push_back(std::move(pipeline));
-    }
+  Status connect_all() {
+    SIDEDB_ASSIGN(idle_, open_connections(options_.url, options_.connection_count));
     return Ok{};
   }
 
@@ -71,14 +88,13 @@ class BookingClient::Worker {
     // The analysts' checks share this process, and must not delay arrivals.
     set_thread_priority(Priority::kInteractive);
     double next_arrival = night_.get_time();
-    double next_reconnect = 0;
     while (!stop_token.stop_requested() || !waiting_.empty() || !busy_.empty()) {
       const double now = night_.get_time();
       for (; next_arrival <= now && !stop_token.stop_requested();
            next_arrival += workload_.draw_arrival_gap(options_.rate)) {
         waiting_.emplace_back(workload_.draw_transaction()).record.scheduled_time = next_arrival;
       }
-      if (now >= next_reconnect && !open_connections()) next_reconnect = now + kReconnectIntervalSeconds;
+      replace_lost_connections(now);
       start_waiting_transactions(now);
       receive_results(stop_token.stop_requested()
                           ? kReconnectIntervalSeconds
@@ -89,6 +105,20 @@ class BookingClient::Worker {
   TransactionHistory history;
 
  private:
+  // On other threads, so that the remaining connections and the first new ones serve transactions meanwhile.
+  void replace_lost_connections(double now) {
+    if (reconnection_.valid()) {
+      if (reconnection_.wait_for(0s) != std::future_status::ready) return;
+      Result<Connections> connections = reconnection_.get();
+      if (connections) std::ranges::move(*connections, std::back_inserter(idle_));
+      if (!connections) next_reconnect_time_ = now + kReconnectIntervalSeconds;
+    }
+    const size_t missing_count = options_.connection_count - idle_.size() - busy_.size();
+    if (missing_count == 0 || now < next_reconnect_time_) return;
+    reconnection_ = std::async(std::launch::async, open_connections, options_.url,
+                               std::min(missing_count, kConcurrentConnectCount));
+  }
+
   void start_waiting_transactions(double now) {
     for (; !waiting_.empty(); waiting_.pop_front()) {
       BookingTransaction& transaction = waiting_.front();
@@ -125,7 +155,9 @@ class BookingClient::Worker {
         idle_.push_back(std::move(busy_[i]));
       } else if (has_ended) {
         // The connection is closed, which also rolls the transaction back.
-        end_transaction(record, TransactionOutcome::kFailed, pipeline.error->message);
+        const bool is_in_doubt = pipeline.error->code == ErrorCode::kOutcomeUnknown;
+        end_transaction(record, is_in_doubt ? TransactionOutcome::kUnknown : TransactionOutcome::kFailed,
+                        pipeline.error->message);
       } else if (PQstatus(pipeline.connection.get_handle()) == CONNECTION_BAD) {
         end_transaction(record, TransactionOutcome::kUnknown, pipeline.connection.get_error().message);
         idle_.clear();  // they lead to the same server
@@ -174,8 +206,10 @@ class BookingClient::Worker {
   BookingClientOptions options_;
   BookingWorkload workload_;
   std::deque<BookingTransaction> waiting_;
-  std::vector<std::unique_ptr<PipelineConnection>> idle_;
-  std::vector<std::unique_ptr<PipelineConnection>> busy_;
+  Connections idle_;
+  Connections busy_;
+  std::future<Result<Connections>> reconnection_;
+  double next_reconnect_time_ = 0;
   std::vector<pollfd> descriptors_;  // parallel to busy_
 };
 
@@ -189,7 +223,7 @@ Status BookingClient::start(const BookingClientOptions& options) {
   share.rate /= thread_count;
   share.connection_count /= thread_count;
   for (size_t i = 0; i < thread_count; ++i) workers_.push_back(std::make_unique<Worker>(*this, share));
-  SIDEDB_TRY(run_in_parallel(thread_count, [&](size_t index) { return workers_[index]->open_connections(); }));
+  SIDEDB_TRY(run_in_parallel(thread_count, [&](size_t index) { return workers_[index]->connect_all(); }));
   for (const auto& worker : workers_) {
     threads_.emplace_back([&worker](const std::stop_token& stop_token) { worker->run(stop_token); });
   }

@@ -12,6 +12,8 @@ namespace sidedb {
 namespace {
 
 constexpr double kCompactionTimeoutSeconds = 1800;
+constexpr double kRepairTimeoutSeconds = 600;
+constexpr double kCollectionTimeoutSeconds = 120;
 
 // Prints the current step and the transaction rate: in place on a terminal, and otherwise as a line now and then.
 class ProgressPrinter {
@@ -57,8 +59,10 @@ class BookingNight {
       : cluster_(cluster),
         options_(options),
         loop_(loop),
-        night_(options.table_rows, options.refresh_count),
-        loader_(night_, cluster, loop, driver, [this](const std::string& step) { progress_.set_step(step); }) {
+        night_{options.table_rows, options.refresh_count + options.measures_alone},
+        dispatcher_(cluster, loop),
+        loader_(night_, cluster, loop, driver, dispatcher_,
+                [this](const std::string& step) { progress_.set_step(step); }) {
     for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) page_servers_.push_back(*node);
   }
 
@@ -67,23 +71,29 @@ class BookingNight {
     SIDEDB_ASSIGN(measurements_.initial_load_seconds, loader_.load_initial_rows());
     SIDEDB_TRY(loader_.write_refresh_files());
     progress_.set_step("computing the expected answers");
-    const ScanChecker checker(night_);
+    SIDEDB_ASSIGN(BaseTotals totals, dispatcher_.compute_base_totals({night_.table_rows, night_.refresh_count}));
+    const ScanChecker checker(std::move(totals));
 
-    SIDEDB_TRY(client_.start(
-        {cluster_.format_primary_url(), options_.rate, options_.connection_count, options_.is_interactive}));
-    progress_.set_step("warming up");
-    sleep_seconds(options_.idle_seconds / 2);
-    SIDEDB_TRY(wait_for_compaction("pending_compactions"));
-    measurements_.first_idle = measure_idle_period("idle, before the refreshes");
-    SIDEDB_TRY(measure_loaded_period(checker));
-    measurements_.second_idle = measure_idle_period("idle, after the refreshes");
-    measurements_.transactions = client_.stop();
+    if (options_.measures_alone) SIDEDB_TRY(measure_scans_alone(checker));
+    if (options_.refresh_count > 0) SIDEDB_TRY(measure_transactions(checker));
+    std::vector<LoadRecord> refreshes = measurements_.refreshes;
+    if (options_.measures_alone) {
+      measurements_.load_alone.begin = sample_cluster();
+      SIDEDB_ASSIGN(measurements_.refresh_alone, loader_.load_refresh(night_.refresh_count));
+      measurements_.load_alone.end = sample_cluster();
+      refreshes.push_back(measurements_.refresh_alone);
+    }
 
-    progress_.set_step("checking every row");
     std::vector<PublishWindow> publishes;
-    std::ranges::transform(measurements_.refreshes, std::back_inserter(publishes), &LoadRecord::publish);
+    for (const LoadRecord& refresh : refreshes) {
+      publishes.push_back(refresh.publish);
+      SIDEDB_TRY(loader_.verify_published_once(publishes.size(), refresh));
+    }
+    progress_.set_step("checking every row");
     SIDEDB_ASSIGN(measurements_.final_row_count,
-                  verify_final_state(night_, measurements_.transactions, publishes, cluster_.format_scan_url()));
+                  verify_final_state(night_, checker, dispatcher_, measurements_.transactions, publishes,
+                                     cluster_.format_scan_url()));
+    verify_no_orphans();
     measurements_.failed_transactions = summarize_problems(client_.get_failures());
     measurements_.wrong_answers = summarize_problems(night_.wrong_answers);
     return std::move(measurements_);
@@ -116,6 +126,69 @@ class BookingNight {
     return Ok{};
   }
 
+  // Returns false after timeout_seconds.
+  bool wait_until(double timeout_seconds, const std::function<bool()>& is_done) const {
+    for (const double deadline = night_.get_time() + timeout_seconds; !is_done(); sleep_seconds(0.25)) {
+      if (night_.get_time() > deadline) return false;
+    }
+    return true;
+  }
+
+  void verify_no_orphans() {
+    progress_.set_step("checking for orphaned load data");
+    std::string orphan;
+    const auto is_collected = [&] {
+      orphan.clear();
+      for (const ClusterSample sample = sample_cluster(); const auto& [node, status] : sample.statuses) {
+        for (const char* metric : {"staged_bytes", "spill_file_bytes", "shuffle_memory_bytes"}) {
+          const uint64_t byte_count = status ? status->get_metric(metric) : 0;
+          if (byte_count > 0) orphan = fmt::format("at the end, {} of {} is {}", metric, node, byte_count);
+        }
+      }
+      return orphan.empty();
+    };
+    if (!wait_until(kCollectionTimeoutSeconds, is_collected)) night_.wrong_answers.add_problem(orphan);
+  }
+
+  Status measure_transactions(const ScanChecker& checker) {
+    const FaultMonitor fault_monitor(night_, cluster_, loop_);
+    SIDEDB_TRY(client_.start(
+        {cluster_.format_primary_url(), options_.rate, options_.connection_count, options_.is_interactive}));
+    progress_.set_step("warming up");
+    sleep_seconds(options_.idle_seconds / 2);
+    SIDEDB_TRY(wait_for_compaction("pending_compactions"));
+    measurements_.first_idle = measure_idle_period("idle, before the refreshes");
+    SIDEDB_TRY(measure_loaded_period(checker, fault_monitor));
+    measurements_.second_idle = measure_idle_period("idle, after the refreshes");
+    measurements_.transactions = client_.stop();
+    measurements_.faults = fault_monitor.list_faults();
+    return Ok{};
+  }
+
+  std::vector<QueryRecord> stop_analysts(AnalystPool& analysts) {
+    analysts.stop();
+    ProblemSummary& failures = measurements_.failed_queries;
+    if (failures.count == 0) failures.first_message = analysts.get_failures().get_first_message();
+    failures.count += analysts.get_failures().get_count();
+    return analysts.list_completed_queries();
+  }
+
+  // Lasts until the analysts have run all queries once, on average.
+  Status measure_scans_alone(const ScanChecker& checker) {
+    SIDEDB_TRY(wait_for_compaction("pending_compactions"));
+    progress_.set_step("analysts alone");
+    measurements_.scans_alone.begin = sample_cluster();
+    AnalystPool analysts(night_, checker, cluster_.format_scan_url(), options_.analyst_count);
+    sleep_seconds(options_.idle_seconds);
+    wait_until(INFINITY, [&] {
+      return analysts.list_completed_queries().size() + analysts.get_failures().get_count() >=
+             options_.analyst_count * kAnalystQueryCount;
+    });
+    measurements_.scans_alone.end = sample_cluster();
+    measurements_.queries_alone = stop_analysts(analysts);
+    return Ok{};
+  }
+
   NightPeriod measure_idle_period(const std::string& step) {
     progress_.set_step(step);
     NightPeriod period{sample_cluster()};
@@ -124,17 +197,21 @@ class BookingNight {
     return period;
   }
 
-  Status measure_loaded_period(const ScanChecker& checker) {
+  Status measure_loaded_period(const ScanChecker& checker, const FaultMonitor& fault_monitor) {
     measurements_.loaded.begin = sample_cluster();
     AnalystPool analysts(night_, checker, cluster_.format_scan_url(), options_.analyst_count);
     for (uint64_t refresh_id = 1; refresh_id <= options_.refresh_count; ++refresh_id) {
       SIDEDB_ASSIGN(measurements_.refreshes.emplace_back(), loader_.load_refresh(refresh_id));
     }
     SIDEDB_TRY(wait_for_compaction("pending_load_compactions"));
+    progress_.set_step("waiting for the repair of shards");
+    wait_until(kRepairTimeoutSeconds, [&] {
+      return std::ranges::none_of(fault_monitor.list_faults(), [](const FaultRecord& fault) {
+        return fault.role == Role::kPageServer && !fault.recovery_time;
+      });
+    });
     measurements_.loaded.end = sample_cluster();
-    analysts.stop();
-    measurements_.queries = analysts.list_completed_queries();
-    measurements_.failed_queries = summarize_problems(analysts.get_failures());
+    measurements_.queries = stop_analysts(analysts);
     return Ok{};
   }
 
@@ -145,6 +222,7 @@ class BookingNight {
   NightState night_;
   BookingClient client_{night_};
   ProgressPrinter progress_{night_, client_};
+  TaskDispatcher dispatcher_;
   NightLoader loader_;
   NightMeasurements measurements_;
 };

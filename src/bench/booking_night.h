@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/analyst_pool.h"
+#include "bench/fault_monitor.h"
 #include "bench/night_loader.h"
 #include "controller/cluster_observer.h"
 
@@ -11,10 +12,11 @@ struct NightOptions {
   uint64_t table_rows = 10'000'000;
   double rate = 30'000;
   size_t analyst_count = 40;
-  uint64_t refresh_count = 3;
+  uint64_t refresh_count = 3;  // beside transactions; 0 runs no transactions
   size_t connection_count = 256;
   double idle_seconds = 30;
   bool is_interactive = false;
+  bool measures_alone = false;  // also runs the analysts, and one more refresh, with nothing else
 };
 
 // The nodes' counters at one time.
@@ -44,6 +46,11 @@ struct NightMeasurements {
   NightPeriod second_idle;
   std::vector<LoadRecord> refreshes;
   std::vector<QueryRecord> queries;
+  std::vector<FaultRecord> faults;
+  NightPeriod scans_alone;
+  std::vector<QueryRecord> queries_alone;
+  NightPeriod load_alone;
+  LoadRecord refresh_alone;
   TransactionHistory transactions;  // by scheduled time
   uint64_t final_row_count = 0;     // of shipments
   ProblemSummary failed_transactions;

@@ -153,21 +153,33 @@ void append_csv_record(std::string& output, const Shipment& shipment) {
   }
 }
 
-}  // namespace
-
 // A Feistel network with cycle walking.
-uint64_t permute_index(uint64_t index, uint64_t size, uint64_t seed) {
+uint64_t apply_permutation(uint64_t index, uint64_t size, uint64_t seed, bool is_inverse) {
   const int half_bits = (std::bit_width(size) + 1) / 2;
   const uint64_t mask = (uint64_t{1} << half_bits) - 1;
   do {
     uint64_t left = index >> half_bits, right = index & mask;
+    if (is_inverse) std::swap(left, right);
     for (uint64_t round = 0; round < 4; ++round) {
-      left ^= hash_integer(right + hash_integer(seed * 4 + round)) & mask;
+      left ^= hash_integer(right + hash_integer(seed * 4 + (is_inverse ? 3 - round : round))) & mask;
       std::swap(left, right);
     }
+    if (is_inverse) std::swap(left, right);
     index = left << half_bits | right;
   } while (index >= size);
   return index;
+}
+
+}  // namespace
+
+uint64_t permute_index(uint64_t index, uint64_t size, uint64_t seed) {
+  return apply_permutation(index, size, seed, false);
+}
+
+bool ShipmentSet::has_shipment(uint64_t shipment_id) const {
+  if (shipment_id == 0 || shipment_id > get_key_count()) return false;
+  const uint64_t index = shipment_id - 1;
+  return (refresh_id == 0 ? index : apply_permutation(index, get_key_count(), refresh_id, true)) < get_row_count();
 }
 
 uint64_t generate_customer_id(uint64_t shipment_id, uint64_t table_rows) {

@@ -13,6 +13,8 @@ namespace sidedb {
 constexpr uint64_t kVoyageCount = 100'000;
 constexpr uint64_t kShipmentsPerCustomer = 200;
 constexpr uint64_t kFirstCreatedShipmentId = 1'000'000'000'000;
+constexpr uint64_t kMaximumTableRows = 100'000'000'000;
+constexpr uint64_t kMaximumRefreshId = 17;
 
 // The columns of shipments, in order.
 enum ShipmentColumn : uint8_t {
@@ -83,6 +85,7 @@ struct ShipmentSet {
   uint64_t get_shipment_id(uint64_t row_index) const {
     return 1 + (refresh_id == 0 ? row_index : permute_index(row_index, get_key_count(), refresh_id));
   }
+  bool has_shipment(uint64_t shipment_id) const;
 };
 
 // Receives consecutive pieces of a CSV file, the first of which starts with the header.

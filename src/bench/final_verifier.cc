@@ -2,15 +2,11 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "bench/analyst_queries.h"
 #include "bench/booking_transactions.h"
 #include "bench/parallel.h"
-#include "common/bytes.h"
 
 namespace sidedb {
 namespace {
-
-constexpr size_t kMaximumExportConnections = 16;
 
 // A transaction's writes, as far as the tables show them.
 struct WriteKey {
@@ -27,28 +23,6 @@ struct WriteKey {
   }
 };
 
-// The sum of the rows' hashes, which does not depend on their order.
-struct TableChecksum {
-  uint64_t row_count = 0;
-  uint64_t hash_sum = 0;
-
-  void add_shipment(bool is_created, const auto& get_field) {
-    uint64_t hash = 0;
-    for (int column = 0; column < kShipmentColumnCount; ++column) {
-      const bool is_server_chosen = column == kShipmentId || column == kBookedAt || column == kDepartureDate ||
-                                    column == kBookingReference || column == kTrackingId;
-      hash = compute_checksum(is_created && is_server_chosen ? "" : get_field(column), hash);
-    }
-    ++row_count;
-    hash_sum += hash;
-  }
-  void merge(const TableChecksum& other) {
-    row_count += other.row_count;
-    hash_sum += other.hash_sum;
-  }
-  bool operator==(const TableChecksum&) const = default;
-};
-
 struct Amendment {
   int64_t revision = 0;
   uint64_t voyage_id = 0;
@@ -60,13 +34,13 @@ class FinalVerifier {
                 const std::string& scan_url)
       : night_(night), history_(std::move(history)), publishes_(publishes), url_(scan_url) {}
 
-  Result<uint64_t> verify() {
+  Result<uint64_t> verify(const ScanChecker& checker, TaskDispatcher& dispatcher) {
     SIDEDB_TRY(resolve_outcomes());
     SIDEDB_TRY(verify_voyages());
     SIDEDB_TRY(resolve_amendments());
-    compute_expected_shipments();
+    compute_expected_shipments(checker);
     SIDEDB_TRY(verify_queries());
-    SIDEDB_TRY(verify_shipments());
+    SIDEDB_TRY(verify_shipments(dispatcher));
     return expected_checksum_.row_count;
   }
 
@@ -190,45 +164,33 @@ class FinalVerifier {
     return Ok{};
   }
 
-  void compute_expected_shipments() {
-    std::mutex mutex;
-    const size_t part_count = count_cores();
-    SIDEDB_CHECK(run_in_parallel(part_count, [&](size_t part) -> Status {
-      std::array<GroupMap, kAnalystQueryCount> groups;
-      TableChecksum checksum;
-      const auto add_shipment = [&](const Shipment& shipment, bool is_created) {
-        checksum.add_shipment(is_created, [&](int column) { return std::string_view(shipment.fields[column]); });
-        for (size_t query = 0; query < groups.size(); ++query) {
-          accumulate_shipment(static_cast<AnalystQuery>(query), 0, shipment, 1, groups[query]);
-        }
-      };
-      Shipment shipment;
-      for (uint64_t shipment_id = 1 + part; shipment_id <= night_.get_key_count(); shipment_id += part_count) {
-        if (generate_final_shipment(shipment_id, shipment)) add_shipment(shipment, false);
-      }
-      for (size_t i = part; i < history_.size(); i += part_count) {
-        if (history_[i].kind == TransactionKind::kCreate) add_shipment(make_created_shipment(history_[i]), true);
-      }
-      const std::scoped_lock lock(mutex);
-      expected_checksum_.merge(checksum);
-      for (size_t query = 0; query < groups.size(); ++query) merge_groups(groups[query], expected_groups_[query]);
-      return Ok{};
-    }));
-  }
-
-  // Returns false if the shipment does not exist.
-  bool generate_final_shipment(uint64_t shipment_id, Shipment& shipment) const {
-    const std::optional<uint64_t> refresh_id = night_.find_refresh_id(shipment_id, night_.refresh_count);
-    if (!refresh_id) return false;
-    generate_shipment(shipment_id, night_.table_rows, *refresh_id, shipment);
-    if (const auto amendment = amendments_.find(shipment_id); amendment != amendments_.end()) {
-      shipment.voyage_id = amendment->second.voyage_id;
-      shipment.revision = amendment->second.revision;
+  void compute_expected_shipments(const ScanChecker& checker) {
+    expected_checksum_ = checker.get_final_base_checksum();
+    for (size_t query = 0; query < kAnalystQueryCount; ++query) {
+      expected_groups_[query] = checker.get_base_groups(night_.refresh_count, static_cast<AnalystQuery>(query), 0);
+    }
+    Shipment shipment;
+    for (const auto& [shipment_id, amendment] : amendments_) {
+      generate_shipment(shipment_id, night_.table_rows, *night_.find_refresh_id(shipment_id, night_.refresh_count),
+                        shipment);
+      add_expected_shipment(shipment, false, -1);
+      shipment.voyage_id = amendment.voyage_id;
+      shipment.revision = amendment.revision;
       shipment.fields[kVoyageId] = std::to_string(shipment.voyage_id);
       shipment.fields[kRevision] = std::to_string(shipment.revision);
       shipment.fields[kStatus] = "CONFIRMED";
+      add_expected_shipment(shipment, false, 1);
     }
-    return true;
+    for (const TransactionRecord& record : history_) {
+      if (record.kind == TransactionKind::kCreate) add_expected_shipment(make_created_shipment(record), true, 1);
+    }
+  }
+
+  void add_expected_shipment(const Shipment& shipment, bool is_created, int64_t sign) {
+    expected_checksum_.add_shipment(shipment, is_created, sign);
+    for (size_t query = 0; query < kAnalystQueryCount; ++query) {
+      accumulate_shipment(static_cast<AnalystQuery>(query), 0, shipment, sign, expected_groups_[query]);
+    }
   }
 
   Status verify_queries() {
@@ -243,26 +205,8 @@ class FinalVerifier {
     });
   }
 
-  Status verify_shipments() {
-    const size_t part_count = std::min(count_cores(), kMaximumExportConnections);
-    std::vector<TableChecksum> checksums(part_count + 1);
-    // The parts divide all keys: the first has no lower bound, and the last, with the created shipments, no upper
-    // bound.
-    const auto get_boundary = [&](size_t part) { return 1 + night_.get_key_count() * part / part_count; };
-    SIDEDB_TRY(run_in_parallel(checksums.size(), [&](size_t part) {
-      std::string sql = "SELECT * FROM shipments WHERE true";
-      if (part > 0) absl::StrAppend(&sql, " AND shipment_id >= ", get_boundary(part));
-      if (part < part_count) absl::StrAppend(&sql, " AND shipment_id < ", get_boundary(part + 1));
-      return execute_sql(url_, sql, [&](const SqlRow& row) -> Status {
-        // No expected field is the empty string, which must therefore not pass for NULL.
-        checksums[part].add_shipment(part == part_count, [&](int column) {
-          return !row.is_null(column) && row.get_text(column).empty() ? "''" : row.get_text(column);
-        });
-        return Ok{};
-      });
-    }));
-    TableChecksum checksum;
-    for (const TableChecksum& part : checksums) checksum.merge(part);
+  Status verify_shipments(TaskDispatcher& dispatcher) {
+    SIDEDB_ASSIGN(const TableChecksum checksum, dispatcher.checksum_shipments(night_.table_rows));
     if (checksum != expected_checksum_) {
       report("shipments has {} rows with checksum {:016x}; expected {} rows with checksum {:016x}", checksum.row_count,
              checksum.hash_sum, expected_checksum_.row_count, expected_checksum_.hash_sum);
@@ -281,9 +225,10 @@ class FinalVerifier {
 
 }  // namespace
 
-Result<uint64_t> verify_final_state(NightState& night, TransactionHistory history,
-                                    const std::vector<PublishWindow>& publishes, const std::string& scan_url) {
-  return FinalVerifier(night, std::move(history), publishes, scan_url).verify();
+Result<uint64_t> verify_final_state(NightState& night, const ScanChecker& checker, TaskDispatcher& dispatcher,
+                                    TransactionHistory history, const std::vector<PublishWindow>& publishes,
+                                    const std::string& scan_url) {
+  return FinalVerifier(night, std::move(history), publishes, scan_url).verify(checker, dispatcher);
 }
 
 }  // namespace sidedb

@@ -6,13 +6,15 @@
 // shipments. The verifier reads those choices, checks that each is possible, and derives everything else itself.
 #pragma once
 
-#include "bench/night_state.h"
+#include "bench/scan_checker.h"
+#include "bench/task_dispatcher.h"
 
 namespace sidedb {
 
 // publishes has one window per refresh. Differences are added to night.wrong_answers; an error means that a query
 // failed. Returns the expected number of shipments.
-Result<uint64_t> verify_final_state(NightState& night, TransactionHistory history,
-                                    const std::vector<PublishWindow>& publishes, const std::string& scan_url);
+Result<uint64_t> verify_final_state(NightState& night, const ScanChecker& checker, TaskDispatcher& dispatcher,
+                                    TransactionHistory history, const std::vector<PublishWindow>& publishes,
+                                    const std::string& scan_url);
 
 }  // namespace sidedb

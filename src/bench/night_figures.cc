@@ -12,12 +12,6 @@ namespace {
 constexpr double kWindowSeconds = 10;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
-// Rounds to four significant digits, and to an integer from 1,000.
-NightFigures round_figure(double value) {
-  if (!std::isfinite(value)) return nullptr;
-  return value >= 1000 ? NightFigures(std::llround(value)) : NightFigures(std::stod(fmt::format("{:.4g}", value)));
-}
-
 // The growth of a counter; a smaller value means that the node restarted.
 uint64_t subtract_counter(uint64_t end, uint64_t begin) { return end >= begin ? end - begin : end; }
 
@@ -65,7 +59,7 @@ double compute_commit_percentile(const ClusterConfig& cluster, const NightPeriod
 NightFigures describe_period(const ClusterConfig& cluster, const NightMeasurements& night, const NightPeriod& period) {
   const LatencyDistribution latencies(night.transactions, period.begin.time, period.end.time);
   NightFigures figures{{"seconds", round_figure(period.get_seconds())}};
-  for (const auto& [name, percent] : {std::pair("p50", 50.0), {"p99", 99.0}, {"p999", 99.9}, {"max", 100.0}}) {
+  for (const auto& [name, percent] : kReportedPercentiles) {
     figures[fmt::format("{}_ms", name)] = round_figure(latencies.get_percentile(percent));
     figures[fmt::format("commit_{}_ms", name)] = round_figure(compute_commit_percentile(cluster, period, percent));
   }
@@ -142,28 +136,90 @@ void add_latency_figures(const ClusterConfig& cluster, const NightMeasurements& 
   }
 }
 
-void add_throughput_figures(const NightOptions& options, const NightMeasurements& night, NightFigures& figures) {
+void add_load_figures(const std::vector<LoadRecord>& refreshes, NightFigures& figures) {
   double refreshed_rows = 0;
   double refresh_seconds = 0;
-  for (const LoadRecord& refresh : night.refreshes) {
+  for (LoadRecord refresh : refreshes) {
     refreshed_rows += refresh.row_count;
-    refresh_seconds += refresh.publish.end_time - refresh.begin_time;
+    refresh_seconds += refresh.get_seconds();
+    NightFigures& seconds = figures["refresh_seconds"].emplace_back();
+    seconds["total"] = round_figure(refresh.get_seconds());
+    for (const auto& [name, phase] : {std::pair("plan", LoadPhase::kPlanning),
+                                      {"map", LoadPhase::kMapping},
+                                      {"build", LoadPhase::kBuilding},
+                                      {"seal", LoadPhase::kSealing},
+                                      {"publish", LoadPhase::kPublishing}}) {
+      seconds[name] = round_figure(refresh.phase_seconds[phase]);
+    }
   }
-  figures["initial_load_rows_per_second"] = round_figure(options.table_rows / night.initial_load_seconds);
   figures["load_rows_per_second"] = round_figure(refreshed_rows / refresh_seconds);
+}
 
+void add_scan_figures(uint64_t table_rows, const std::vector<QueryRecord>& queries, const NightPeriod& period,
+                      NightFigures& figures) {
   size_t query_count = 0;
   double slowest_query_seconds = 0;
-  for (const QueryRecord& query : night.queries) {
-    query_count += night.loaded.contains(query.end_time);
+  for (const QueryRecord& query : queries) {
+    query_count += period.contains(query.end_time);
     slowest_query_seconds = std::max(slowest_query_seconds, query.end_time - query.begin_time);
   }
-  figures["scan_rows_per_second"] = round_figure(options.table_rows * query_count / night.loaded.get_seconds());
+  figures["scan_rows_per_second"] = round_figure(table_rows * query_count / period.get_seconds());
   figures["completed_queries"] = query_count;
   figures["slowest_query_seconds"] = round_figure(slowest_query_seconds);
 }
 
+NightFigures describe_faults(const NightMeasurements& night) {
+  NightFigures figures = NightFigures::array();
+  for (const FaultRecord& fault : night.faults) {
+    const LatencyDistribution latencies(night.transactions, fault.begin_time, fault.begin_time + kWindowSeconds);
+    const double recovery_time = fault.recovery_time.value_or(kInfinity);
+    const LatencyDistribution recovery_latencies(night.transactions, fault.begin_time, recovery_time);
+    figures.push_back({{"role", format_role(fault.role)},
+                       {"nodes", fault.nodes.size()},
+                       {"begin_seconds", round_figure(fault.begin_time - night.first_idle.begin.time)},
+                       {"p99_ms", round_figure(latencies.get_percentile(99))},
+                       {"max_ms", round_figure(latencies.get_percentile(100))},
+                       {"recovery_seconds", round_figure(recovery_time - fault.begin_time)},
+                       {"recovery_p99_ms", round_figure(recovery_latencies.get_percentile(99))}});
+  }
+  return figures;
+}
+
+void add_night_figures(const ClusterConfig& cluster, const NightOptions& options, const NightMeasurements& night,
+                       NightFigures& figures) {
+  // Counted by end time: the arrivals of an overloaded period commit too, but later.
+  const auto committed_count = std::ranges::count_if(night.transactions, [&](const TransactionRecord& record) {
+    return record.outcome == TransactionOutcome::kCommitted && night.loaded.contains(record.end_time);
+  });
+  figures["offered_rate"] = round_figure(options.rate);
+  figures["achieved_rate"] = round_figure(committed_count / night.loaded.get_seconds());
+  add_latency_figures(cluster, night, figures);
+  add_load_figures(night.refreshes, figures);
+  add_scan_figures(options.table_rows, night.queries, night.loaded, figures);
+
+  // Measured before the transactions' own rows and events weigh on it.
+  const size_t copy_count = std::min(cluster.list_primary_candidates().front()->settings.replica_count,
+                                     cluster.list_nodes(Role::kPageServer).size());
+  const double stored_bytes = add_up_page_server_metric(cluster, night.first_idle.begin, "stored_bytes");
+  const double final_bytes = add_up_page_server_metric(cluster, night.second_idle.end, "stored_bytes");
+  figures["stored_bytes_per_row"] = round_figure(stored_bytes / copy_count / options.table_rows);
+  figures["final_stored_bytes_per_row"] = round_figure(final_bytes / copy_count / night.final_row_count);
+  figures["page_cache_percent"] = round_figure(
+      100 * add_up_page_server_metric(cluster, night.first_idle.begin, "cache_capacity_bytes") / stored_bytes);
+  figures["periods"] = {{"idle_before", describe_period(cluster, night, night.first_idle)},
+                        {"loaded", describe_period(cluster, night, night.loaded)},
+                        {"idle_after", describe_period(cluster, night, night.second_idle)}};
+  figures["idle_roles"] = describe_roles(cluster, night.first_idle);
+  figures["loaded_roles"] = describe_roles(cluster, night.loaded);
+  figures["faults"] = describe_faults(night);
+}
+
 }  // namespace
+
+NightFigures round_figure(double value) {
+  if (!std::isfinite(value)) return nullptr;
+  return value >= 1000 ? NightFigures(std::llround(value)) : NightFigures(std::stod(fmt::format("{:.4g}", value)));
+}
 
 LatencyDistribution::LatencyDistribution(const TransactionHistory& history, double begin_time, double end_time) {
   auto record = std::ranges::lower_bound(history, begin_time, {}, &TransactionRecord::scheduled_time);
@@ -183,39 +239,24 @@ double LatencyDistribution::get_percentile(double percent) const {
 
 NightFigures compute_figures(const ClusterConfig& cluster, const NightOptions& options,
                              const NightMeasurements& night) {
-  const NightFigures loaded = describe_period(cluster, night, night.loaded);
-  // Counted by end time: the arrivals of an overloaded period commit too, but later.
-  const auto committed_count = std::ranges::count_if(night.transactions, [&](const TransactionRecord& record) {
-    return record.outcome == TransactionOutcome::kCommitted && night.loaded.contains(record.end_time);
-  });
   NightFigures figures{{"table_rows", options.table_rows},
                        {"analysts", options.analyst_count},
                        {"refreshes", options.refresh_count},
-                       {"offered_rate", round_figure(options.rate)},
-                       {"achieved_rate", round_figure(committed_count / night.loaded.get_seconds())}};
+                       {"initial_load_rows_per_second", round_figure(options.table_rows / night.initial_load_seconds)}};
   for (const auto& [name, problems] : {std::pair("wrong_answers", &night.wrong_answers),
                                        {"failed_transactions", &night.failed_transactions},
                                        {"failed_queries", &night.failed_queries}}) {
     figures[name] = problems->count;
     if (problems->count > 0) figures[fmt::format("first_of_{}", name)] = problems->first_message;
   }
-  add_latency_figures(cluster, night, figures);
-  add_throughput_figures(options, night, figures);
-
-  // Measured before the transactions' own rows and events weigh on it.
-  const size_t copy_count = std::min(cluster.list_primary_candidates().front()->settings.replica_count,
-                                     cluster.list_nodes(Role::kPageServer).size());
-  const double stored_bytes = add_up_page_server_metric(cluster, night.first_idle.begin, "stored_bytes");
-  const double final_bytes = add_up_page_server_metric(cluster, night.second_idle.end, "stored_bytes");
-  figures["stored_bytes_per_row"] = round_figure(stored_bytes / copy_count / options.table_rows);
-  figures["final_stored_bytes_per_row"] = round_figure(final_bytes / copy_count / night.final_row_count);
-  figures["page_cache_percent"] = round_figure(
-      100 * add_up_page_server_metric(cluster, night.first_idle.begin, "cache_capacity_bytes") / stored_bytes);
-  figures["periods"] = {{"idle_before", describe_period(cluster, night, night.first_idle)},
-                        {"loaded", loaded},
-                        {"idle_after", describe_period(cluster, night, night.second_idle)}};
-  figures["idle_roles"] = describe_roles(cluster, night.first_idle);
-  figures["loaded_roles"] = describe_roles(cluster, night.loaded);
+  if (options.refresh_count > 0) add_night_figures(cluster, options, night, figures);
+  if (options.measures_alone) {
+    NightFigures& alone = figures["alone"];
+    add_load_figures({night.refresh_alone}, alone);
+    add_scan_figures(options.table_rows, night.queries_alone, night.scans_alone, alone);
+    alone["load_roles"] = describe_roles(cluster, night.load_alone);
+    alone["scan_roles"] = describe_roles(cluster, night.scans_alone);
+  }
   return figures;
 }
 

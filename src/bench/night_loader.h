@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/night_state.h"
+#include "bench/task_dispatcher.h"
 #include "loader/load_driver.h"
 
 namespace sidedb {
@@ -10,15 +11,19 @@ struct LoadRecord {
   uint64_t row_count = 0;
   double begin_time = 0;
   PublishWindow publish;
+  LoadState state = LoadState::kPublished;
+  Lsn publish_lsn;
+  std::map<LoadPhase, double> phase_seconds;
+
+  double get_seconds() const { return publish.end_time - begin_time; }
 };
 
-// The input files are in a new directory under the first loader's import directory, which the loaders on this machine
-// share. The destructor removes them. Not thread-safe; the methods block.
+// The input files are on the loaders' disks, and the destructor removes them. Not thread-safe; the methods block.
 class NightLoader {
  public:
   // driver belongs to loop. show_progress is called on that loop.
   NightLoader(NightState& night, const ClusterConfig& cluster, EventLoop& loop, LoadDriver& driver,
-              std::function<void(const std::string&)> show_progress);
+              TaskDispatcher& dispatcher, std::function<void(const std::string&)> show_progress);
   NightLoader(const NightLoader&) = delete;
   ~NightLoader();
 
@@ -28,21 +33,22 @@ class NightLoader {
   Result<double> load_initial_rows();
   Status write_refresh_files();
   Result<LoadRecord> load_refresh(uint64_t refresh_id);
+  // Runs the refresh again under its label, and adds a wrong answer unless that returns the first publish.
+  Status verify_published_once(uint64_t refresh_id, const LoadRecord& first_run);
 
  private:
-  Status write_file(const std::string& name, const std::function<Status(const CsvSink&)>& write_csv) const;
-  Status write_shipment_files(const std::string& file_set, const ShipmentSet& set, size_t batch_index,
-                              size_t batch_count) const;
-  // Loads the files in the subdirectory file_set. refresh_id is zero for the initial rows.
-  Result<LoadRecord> load_files(const std::string& table, const std::string& file_set, uint64_t refresh_id);
+  Status write_files(const std::string& name, const ShipmentSet& shipments, Part batch);
+  // Loads the files of shipments, or of voyages if that is nullopt. name is unique in the night.
+  Result<LoadRecord> load_files(const std::string& name, const std::optional<ShipmentSet>& shipments);
 
   NightState& night_;
   const ClusterConfig& cluster_;
   EventLoop& loop_;
   LoadDriver& driver_;
+  TaskDispatcher& dispatcher_;
   std::function<void(const std::string&)> show_progress_;
   std::string run_name_;
-  std::string input_directory_;
+  bool has_input_files_ = false;
 };
 
 }  // namespace sidedb

@@ -13,8 +13,6 @@
 
 namespace sidedb {
 
-constexpr size_t kMaximumRefreshCount = 16;
-
 enum class TransactionKind : uint8_t { kAmend, kCreate, kList };
 enum class TransactionOutcome : uint8_t { kCommitted, kFailed, kUnknown /* the connection broke */ };
 
@@ -92,26 +90,33 @@ class ProblemLog {
   std::string first_message_;
 };
 
-class NightState {
+class NightClock {
  public:
-  NightState(uint64_t initial_row_count, uint64_t planned_refresh_count);
-
   double get_time() const { return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_).count(); }
-
-  // The greatest shipment id that the initial table or a refresh can have.
-  uint64_t get_key_count() const { return refresh_masks_.size() - 1; }
-  // The refresh_id of the shipment after published_count refreshes, or nullopt if it does not exist then.
-  std::optional<uint64_t> find_refresh_id(uint64_t shipment_id, uint64_t published_count) const;
-
-  const uint64_t table_rows;
-  const uint64_t refresh_count;
-  WriteCounter sent_writes;
-  WriteCounter acknowledged_writes;
-  ProblemLog wrong_answers;
 
  private:
   std::chrono::steady_clock::time_point start_ = std::chrono::steady_clock::now();
-  std::vector<uint16_t> refresh_masks_;  // by shipment id: bit i is set if refresh i + 1 has the key
+};
+
+struct NightState {
+  double get_time() const { return clock.get_time(); }
+
+  // The greatest shipment id that the initial table or a refresh can have.
+  uint64_t get_key_count() const { return ShipmentSet{table_rows}.get_key_count(); }
+  // The refresh_id of the shipment after published_count refreshes, or nullopt if it does not exist then.
+  std::optional<uint64_t> find_refresh_id(uint64_t shipment_id, uint64_t published_count) const {
+    for (uint64_t refresh_id = published_count + 1; refresh_id-- > 0;) {
+      if (ShipmentSet{table_rows, refresh_id}.has_shipment(shipment_id)) return refresh_id;
+    }
+    return std::nullopt;
+  }
+
+  const uint64_t table_rows;
+  const uint64_t refresh_count;
+  const NightClock clock{};
+  WriteCounter sent_writes;
+  WriteCounter acknowledged_writes;
+  ProblemLog wrong_answers;
 };
 
 }  // namespace sidedb

@@ -1,12 +1,7 @@
 #include "bench/scan_checker.h"
 
-#include "bench/parallel.h"
-
 namespace sidedb {
 namespace {
-
-// Revenue is tracked for the customers up to this id, which are the largest.
-constexpr uint64_t kLastTrackedCustomer = 2'000;
 
 bool is_between(int64_t value, int64_t minimum, int64_t maximum) { return value >= minimum && value <= maximum; }
 
@@ -52,42 +47,12 @@ bool are_refresh_counts_possible(const QueryAnswer& answer, const GroupMap& base
 
 }  // namespace
 
-ScanChecker::ScanChecker(const NightState& night) : base_groups_(night.refresh_count + 1) {
-  const auto for_each_map = [](const auto& visit) {
-    for (size_t query = 0; query < kAnalystQueryCount; ++query) {
-      for (size_t variant = 0; variant < kQueryVariantCount; ++variant)
-        visit(static_cast<AnalystQuery>(query), variant);
-    }
-  };
-  std::mutex mutex;
-  const size_t part_count = count_cores();
-  SIDEDB_CHECK(run_in_parallel(part_count, [&](size_t part) -> Status {
-    std::vector<AllGroups> changes(base_groups_.size());  // what each refresh adds and removes
-    Shipment shipment;
-    const auto accumulate = [&](uint64_t refresh_id, int64_t sign) {
-      for_each_map([&](AnalystQuery query, size_t variant) {
-        if (query == kTopCustomers && shipment.customer_id > kLastTrackedCustomer) return;
-        accumulate_shipment(query, variant, shipment, sign, changes[refresh_id][query][variant]);
-      });
-    };
-    for (uint64_t shipment_id = 1 + part; shipment_id <= night.get_key_count(); shipment_id += part_count) {
-      for (uint64_t refresh_id = 0; refresh_id <= night.refresh_count; ++refresh_id) {
-        if (night.find_refresh_id(shipment_id, refresh_id) != refresh_id) continue;
-        if (refresh_id > 0 && night.find_refresh_id(shipment_id, refresh_id - 1)) accumulate(refresh_id, -1);
-        generate_shipment(shipment_id, night.table_rows, refresh_id, shipment);
-        accumulate(refresh_id, 1);
-      }
-    }
-    const std::scoped_lock lock(mutex);
-    for (size_t refresh_id = 0; refresh_id < changes.size(); ++refresh_id) {
-      for (AllGroups& groups : std::span(base_groups_).subspan(refresh_id)) {
-        for_each_map([&](AnalystQuery query, size_t variant) {
-          merge_groups(changes[refresh_id][query][variant], groups[query][variant]);
-        });
-      }
-    }
-    return Ok{};
-  }));
+ScanChecker::ScanChecker(BaseTotals totals)
+    : base_groups_(std::move(totals.group_changes)), final_base_checksum_(totals.final_checksum) {
+  const size_t maps_per_refresh = BaseTotals::get_group_index(1, 0, 0);
+  for (size_t i = maps_per_refresh; i < base_groups_.size(); ++i) {
+    merge_groups(base_groups_[i - maps_per_refresh], base_groups_[i]);
+  }
 }
 
 bool ScanChecker::is_answer_possible(AnalystQuery query, size_t variant, const QueryAnswer& answer,
@@ -110,7 +75,7 @@ bool ScanChecker::is_answer_possible(AnalystQuery query, size_t variant, const Q
   };
   for (int64_t refresh_count = acknowledged_before.refresh_count; refresh_count <= sent_after.refresh_count;
        ++refresh_count) {
-    if (matches_base(base_groups_[refresh_count][query][variant])) return true;
+    if (matches_base(get_base_groups(refresh_count, query, variant))) return true;
   }
   return false;
 }

@@ -3,24 +3,28 @@
 // and those sent before it ended.
 #pragma once
 
-#include "bench/analyst_queries.h"
+#include "bench/base_totals.h"
 #include "bench/night_state.h"
 
 namespace sidedb {
 
-// Immutable after construction, which generates every version of every row once.
+// Immutable.
 class ScanChecker {
  public:
-  explicit ScanChecker(const NightState& night);
+  explicit ScanChecker(BaseTotals totals);
+
+  // The groups after refresh_count refreshes, if no transaction had run.
+  const GroupMap& get_base_groups(uint64_t refresh_count, AnalystQuery query, size_t variant) const {
+    return base_groups_.at(BaseTotals::get_group_index(refresh_count, query, variant));
+  }
+  const TableChecksum& get_final_base_checksum() const { return final_base_checksum_; }
 
   bool is_answer_possible(AnalystQuery query, size_t variant, const QueryAnswer& answer,
                           const WriteTotals& acknowledged_before, const WriteTotals& sent_after) const;
 
  private:
-  using AllGroups = std::array<std::array<GroupMap, kQueryVariantCount>, kAnalystQueryCount>;
-
-  // By the number of published refreshes: the groups if no transaction had run.
-  std::vector<AllGroups> base_groups_;
+  std::vector<GroupMap> base_groups_;
+  TableChecksum final_base_checksum_;
 };
 
 }  // namespace sidedb

@@ -1,5 +1,6 @@
 #include "cli/bench_command.h"
 
+#include "bench/network_benchmark.h"
 #include "bench/night_report.h"
 #include "cli/load_command.h"
 #include "runtime/file_system.h"
@@ -10,10 +11,14 @@ namespace {
 struct NightArguments {
   NightOptions options;
   std::string report_path = "booking-night.html";
+  std::string plot_path;
   bool is_json = false;
 };
 
 Status run_night(const ClusterConfig& cluster, const NightArguments& arguments) {
+  if (arguments.options.refresh_count == 0 && !arguments.options.measures_alone) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--refreshes 0 requires --alone");
+  }
   LoadDriver* driver =
       run_synchronously(get_main_loop(), [&]() -> Task<LoadDriver*> { co_return &get_load_driver(cluster); });
   SIDEDB_ASSIGN(const NightMeasurements night, run_booking_night(cluster, arguments.options, get_main_loop(), *driver));
@@ -22,6 +27,10 @@ Status run_night(const ClusterConfig& cluster, const NightArguments& arguments) 
                                        : format_text_report(figures));
   const std::string report_path = std::filesystem::absolute(arguments.report_path);
   SIDEDB_TRY(replace_file(get_system_file_system(), report_path, format_html_report(figures, night)));
+  if (!arguments.plot_path.empty()) {
+    SIDEDB_TRY(replace_file(get_system_file_system(), std::filesystem::absolute(arguments.plot_path),
+                            format_latency_chart(night)));
+  }
   std::fflush(stdout);
   fmt::print(stderr, "The report with latency over time is {}\n", report_path);
   if (night.wrong_answers.count == 0) return Ok{};
@@ -35,19 +44,40 @@ void add_night_command(CLI::App& bench) {
   CLI::App* command =
       bench.add_subcommand("booking-night", "Run bookings beside refreshes and analysts, and check every answer");
   command->option_defaults()->always_capture_default();
-  command->add_option("--table-rows", options.table_rows, "Initial rows of shipments")->check(CLI::Range(1e3, 1e11));
+  command->add_option("--table-rows", options.table_rows, "Initial rows of shipments")
+      ->check(CLI::Range(uint64_t{1000}, kMaximumTableRows));
   command->add_option("--rate", options.rate, "Transactions per second")->check(CLI::Range(1.0, 1e7));
   command->add_option("--analysts", options.analyst_count, "Concurrent analysts")->check(CLI::Range(0, 1000));
-  command->add_option("--refreshes", options.refresh_count, "Consecutive refreshes")
-      ->check(CLI::Range(size_t{1}, kMaximumRefreshCount));
+  command->add_option("--refreshes", options.refresh_count, "Consecutive refreshes; 0 runs only the part of --alone")
+      ->check(CLI::Range(kMaximumRefreshId - 1));
   command->add_option("--connections", options.connection_count, "Connections of the booking client")
       ->check(CLI::Range(1, 50'000));
   command->add_option("--idle-seconds", options.idle_seconds, "Length of each idle period")
       ->check(CLI::Range(1.0, 86'400.0));
   command->add_flag("--interactive", options.is_interactive, "Send one statement per round trip");
+  command->add_flag("--alone", options.measures_alone,
+                    "Also time the analysts, and one more refresh, with nothing else running");
+  command->add_option("--plot", arguments->plot_path, "Also write the report's chart as SVG")->type_name("FILE");
   command->add_option("--report", arguments->report_path, "The HTML report")->type_name("FILE");
   command->add_flag("--json", arguments->is_json, "Print the figures as one JSON object");
   set_cluster_action(*command, [arguments](const ClusterConfig& cluster) { return run_night(cluster, *arguments); });
+}
+
+void add_network_command(CLI::App& bench) {
+  const auto options = std::make_shared<NetworkOptions>();
+  CLI::App* command = bench.add_subcommand(
+      "network", "Measure round trips from this machine to the log nodes, and the bandwidth of the page servers");
+  command->option_defaults()->always_capture_default();
+  command->add_option("--rate", options->rate, "Messages per second to each log node")->check(CLI::Range(1.0, 1e5));
+  command->add_option("--message-bytes", options->message_bytes, "Size of a message")
+      ->check(CLI::Range(kMaximumEchoBytes));
+  command->add_option("--seconds", options->seconds, "Length of each measurement")
+      ->check(CLI::Range(0.1, kMaximumTransferMilliseconds / 1e3));
+  set_cluster_action(*command, [options](const ClusterConfig& cluster) -> Status {
+    SIDEDB_ASSIGN(const NightFigures figures, measure_network(cluster, *options, get_main_loop()));
+    fmt::print("{}\n", figures.dump(2));
+    return Ok{};
+  });
 }
 
 Status write_standard_output(std::string_view bytes) {
@@ -70,7 +100,7 @@ void add_generate_command(CLI::App& bench) {
   CLI::App* shipments = generate->add_subcommand("shipments", "The initial table or a refresh, or one part of it");
   shipments->add_option("TABLE_ROWS", arguments->set.table_rows, "Rows of the initial table")
       ->required()
-      ->check(CLI::Range(0.0, 1e11));
+      ->check(CLI::Range(kMaximumTableRows));
   shipments->add_option("REFRESH_ID", arguments->set.refresh_id, "0 (default) for the initial table");
   shipments->add_option("PART_INDEX", arguments->part_index, "Counted from 0");
   shipments->add_option("PART_COUNT", arguments->part_count, "1 by default")->check(CLI::Range(1, 1'000'000));
@@ -88,6 +118,7 @@ void add_generate_command(CLI::App& bench) {
 void add_bench_command(CLI::App& application) {
   CLI::App* bench = application.add_subcommand("bench", "Benchmarks")->require_subcommand(1);
   add_night_command(*bench);
+  add_network_command(*bench);
   add_generate_command(*bench);
 }
 

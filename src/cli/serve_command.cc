@@ -7,6 +7,7 @@
 
 #include "allocator/heap_trimming.h"
 #include "allocator/huge_page_heap.h"
+#include "bench/loader_tasks.h"
 #include "cli/node_process.h"
 #include "controller/controller.h"
 #include "loader/loader.h"
@@ -31,7 +32,7 @@ Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, con
     case Role::kPageServer:
       return start_page_server(cluster, config);
     case Role::kLoader:
-      return start_loader(cluster, config);
+      return start_extended_loader(cluster, config, add_benchmark_handlers);
     case Role::kGateway:
       return start_gateway(cluster, config);
     case Role::kScanWorker:

@@ -32,7 +32,8 @@ class Loader : public Node {
                    {file_system_, config.data_directory + "/spill", config.settings.reserved_disk_bytes}},
         shuffle_store_(resources_.spill_directory, io_pool_, resources_.budget.shuffle_bytes) {}
 
-  Status listen() {
+  Status listen(LoaderExtension extension) {
+    if (extension != nullptr) extension(resources_.cluster, config_, bulk_server_, resources_.compute_pool);
     for (RpcServer* server : {&status_server_, &bulk_server_}) {
       server->add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
     }
@@ -159,8 +160,13 @@ class Loader : public Node {
 }  // namespace
 
 Task<Result<std::unique_ptr<Node>>> start_loader(const ClusterConfig& cluster, const NodeConfig& config) {
+  return start_extended_loader(cluster, config, nullptr);
+}
+
+Task<Result<std::unique_ptr<Node>>> start_extended_loader(const ClusterConfig& cluster, const NodeConfig& config,
+                                                          LoaderExtension extension) {
   auto loader = std::make_unique<Loader>(cluster, config, get_environment());
-  SIDEDB_CO_TRY(loader->listen());
+  SIDEDB_CO_TRY(loader->listen(extension));
   co_return std::unique_ptr<Node>(std::move(loader));
 }
 

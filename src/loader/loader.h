@@ -10,4 +10,12 @@ namespace sidedb {
 
 Task<Result<std::unique_ptr<Node>>> start_loader(const ClusterConfig& cluster, const NodeConfig& config);
 
+class RpcServer;
+
+// Adds handlers to a loader's bulk server. They may run jobs on its task threads, pool.
+using LoaderExtension = void (*)(const ClusterConfig&, const NodeConfig&, RpcServer& server, Executor& pool);
+
+Task<Result<std::unique_ptr<Node>>> start_extended_loader(const ClusterConfig& cluster, const NodeConfig& config,
+                                                          LoaderExtension extension);
+
 }  // namespace sidedb

@@ -46,4 +46,20 @@ struct GetProcessUsage {
   using Response = ProcessUsage;
 };
 
+constexpr uint64_t kMaximumEchoBytes = uint64_t{1} << 20;
+
+struct EchoResponse {
+  std::string filler;
+  static constexpr auto kBulkField = &EchoResponse::filler;
+};
+
+// Every RpcServer answers this without any work, so it measures the network.
+struct Echo {
+  static constexpr std::string_view kMethod = "node.echo";
+  using Response = EchoResponse;
+
+  std::string filler;
+  uint64_t response_bytes = 0;  // limited to kMaximumEchoBytes
+};
+
 }  // namespace sidedb

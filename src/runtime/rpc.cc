@@ -111,6 +111,9 @@ Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::stri
 RpcServer::RpcServer() {
   add_handler<GetProcessUsage>(
       [](GetProcessUsage) -> Task<Result<ProcessUsage>> { co_return get_environment().get_process_usage(); });
+  add_handler<Echo>([](Echo request) -> Task<Result<EchoResponse>> {
+    co_return EchoResponse{std::string(std::min(request.response_bytes, kMaximumEchoBytes), '\0')};
+  });
 }
 
 void RpcServer::add_raw_handler(uint32_t method_id, RawHandler handler) {

@@ -27,7 +27,7 @@ def test_generator_gives_the_rows_that_define_the_workload(arguments, expected_s
 def test_booking_night_succeeds_and_can_be_repeated(create_cluster, tmp_path):
     cluster = create_cluster(settings=FAST_SETTINGS)
     report = tmp_path / "report.html"
-    for options in (["--refreshes=2"], ["--refreshes=1", "--interactive"]):
+    for options in (["--refreshes=2"], ["--refreshes=1", "--interactive", "--alone"]):
         figures = json.loads(
             cluster.run_command("bench booking-night", *SMALL_NIGHT, *options, "--report", report).stdout
         )
@@ -40,8 +40,12 @@ def test_booking_night_succeeds_and_can_be_repeated(create_cluster, tmp_path):
             "stored_bytes_per_row",
         ):
             assert figures[name] > 0, name
+    assert figures["alone"]["load_rows_per_second"] > 0 and figures["alone"]["completed_queries"] >= 18
     assert "<polyline" in report.read_text()
     assert not list(cluster.import_directory.iterdir())
+    network = json.loads(cluster.run_command("bench network", "--seconds=0.5", "--rate=200").stdout)
+    assert 0 < network["round_trip_p50_ms"] <= network["round_trip_p99_ms"]
+    assert network.keys() >= {"download_mb_per_second", "upload_mb_per_second"}
 
 
 @pytest.mark.parametrize(

@@ -33,7 +33,7 @@ class ScanCheckerTest : public testing::TestWithParam<int> {
 
   AnalystQuery query_ = static_cast<AnalystQuery>(GetParam());
   NightState night_{kTableRows, 1};
-  ScanChecker checker_{night_};
+  ScanChecker checker_{compute_base_totals(kTableRows, 1, {})};
 };
 
 TEST_P(ScanCheckerTest, AcceptsARefreshOnlyWholeAndInItsWindow) {
