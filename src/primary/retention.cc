@@ -177,7 +177,8 @@ Task<> Retention::drop_recent_versions() {
   Sequencer& sequencer = shared_.sequencer;
   for (;; co_await sleep_for(kDropInterval)) {
     const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
-    const Lsn unneeded_lsn = std::min({commit_lsn, applied_lsn_, checkers_.advance_checkers()});
+    const Lsn unneeded_lsn =
+        std::min({commit_lsn, applied_lsn_, checkers_.advance_checkers(), sequencer.get_pinned_lsn()});
     // Beyond the memory limit, reads wait for the page servers' replay instead.
     const auto get_limit = [&] {
       return sequencer.get_recent_version_bytes() > shared_.settings.memory_bytes / 4 ? commit_lsn : unneeded_lsn;

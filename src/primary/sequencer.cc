@@ -3,6 +3,11 @@
 #include "catalog/log_record.h"
 
 namespace sidedb {
+namespace {
+
+constexpr size_t kMaximumConditionCommits = 32;
+
+}  // namespace
 
 Sequencer::Sequencer(LogWriter& log) : log_(log), catalog_{log.get_initial_catalog()} {
   const Lsn term_start_lsn = catalog_.catalog->lsn;
@@ -27,6 +32,7 @@ MapStatePointer Sequencer::find_map(MapId map) const {
 Result<Lsn> Sequencer::append_record(AppendRequest request) {
   const std::scoped_lock lock(append_mutex_);
   const Lsn lsn(visible_lsn_.load(std::memory_order_relaxed).value + request.record.size());
+  if (request.condition != nullptr) SIDEDB_TRY(check_condition(*request.condition));
   CatalogPointer catalog;
   if (!request.changes.empty()) {
     SIDEDB_ASSIGN(catalog, apply_changes(request, lsn));
@@ -82,7 +88,10 @@ void Sequencer::install_catalog(CatalogPointer catalog, const AppendRequest& req
       map->set_created_lsn(lsn);
       maps_.emplace(map->get_id(), map);
     }
-    std::erase_if(maps_, [&](const auto& map) { return catalog->find_map(map.first) == nullptr; });
+    for (const auto& [id, map] : maps_) {
+      if (catalog->find_map(id) == nullptr) map->mark_dropped();
+    }
+    std::erase_if(maps_, [](const auto& map) { return map.second->is_dropped(); });
   }
   catalog_.catalog = std::move(catalog);
   // In this order and under the mutex, whoever sees one of the catalog and the snapshot also sees the other.
@@ -92,8 +101,34 @@ void Sequencer::install_catalog(CatalogPointer catalog, const AppendRequest& req
 
 std::vector<WriteSetPointer> Sequencer::list_commits_after(Lsn lsn, size_t limit) const {
   const std::scoped_lock lock(append_mutex_);
+  return copy_commits_after(lsn, limit);
+}
+
+std::vector<WriteSetPointer> Sequencer::copy_commits_after(Lsn lsn, size_t limit) const {
   const auto first = std::ranges::upper_bound(commits_, lsn, {}, &WriteSet::get_commit_lsn);
   return {first, first + std::min<ptrdiff_t>(limit, commits_.end() - first)};
+}
+
+Status Sequencer::check_condition(const AppendCondition& condition) const {
+  const std::vector<WriteSetPointer> commits = copy_commits_after(condition.checked_lsn, kMaximumConditionCommits + 1);
+  if (commits.size() <= kMaximumConditionCommits) return condition.check_commits(commits);
+  return make_error(ErrorCode::kPreconditionFailed, "more than {} commits follow LSN {}", kMaximumConditionCommits,
+                    condition.checked_lsn);
+}
+
+Sequencer::CommitPin Sequencer::pin_commits() {
+  const std::scoped_lock lock(pin_mutex_);
+  return CommitPin(this, {*pinned_lsns_.insert(get_visible_lsn())});
+}
+
+void Sequencer::CommitUnpinner::operator()(Sequencer* sequencer) const {
+  const std::scoped_lock lock(sequencer->pin_mutex_);
+  sequencer->pinned_lsns_.erase(sequencer->pinned_lsns_.find(lsn));
+}
+
+Lsn Sequencer::get_pinned_lsn() const {
+  const std::scoped_lock lock(pin_mutex_);
+  return pinned_lsns_.empty() ? Lsn::get_maximum() : *pinned_lsns_.begin();
 }
 
 size_t Sequencer::drop_commits_until(Lsn lsn, size_t limit) {
@@ -105,6 +140,8 @@ size_t Sequencer::drop_commits_until(Lsn lsn, size_t limit) {
       dropped.push_back(std::move(commits_.front()));
       commits_.pop_front();
     }
+    // Under the mutex, so that whoever lists the commits and then reads it notices a gap.
+    if (!dropped.empty()) dropped_lsn_ = dropped.back()->get_commit_lsn();
   }
   uint64_t dropped_bytes = 0;
   for (const WriteSetPointer& commit : dropped) {
@@ -112,7 +149,6 @@ size_t Sequencer::drop_commits_until(Lsn lsn, size_t limit) {
     dropped_bytes += commit->estimate_memory_bytes();
   }
   recent_version_bytes_ -= dropped_bytes;
-  if (!dropped.empty()) dropped_lsn_ = dropped.back()->get_commit_lsn();
   return dropped.size();
 }
 

@@ -9,6 +9,13 @@
 
 namespace sidedb {
 
+// A check that is made atomically with an append.
+struct AppendCondition {
+  Lsn checked_lsn;
+  // Receives the commits after checked_lsn that have not been dropped. It must not call a method that takes a mutex.
+  absl::FunctionRef<Status(std::span<const WriteSetPointer>)> check_commits;
+};
+
 // A transaction's record, or one that has only catalog changes.
 struct AppendRequest {
   std::string_view record;
@@ -17,6 +24,7 @@ struct AppendRequest {
   WriteSetPointer writes;                     // if set, its recent versions are inserted
   LockOwner* owner = nullptr;                 // holds the locks that cover writes
   Lsn controller_epoch;                       // if set, it must be the catalog's
+  const AppendCondition* condition = nullptr;
 };
 
 struct CatalogSnapshot {
@@ -27,6 +35,12 @@ struct CatalogSnapshot {
 // Thread-safe.
 class Sequencer {
  public:
+  struct CommitUnpinner {
+    Lsn lsn;
+    void operator()(Sequencer* sequencer) const;
+  };
+  using CommitPin = std::unique_ptr<Sequencer, CommitUnpinner>;
+
   explicit Sequencer(LogWriter& log);
 
   // The newest snapshot.
@@ -37,7 +51,8 @@ class Sequencer {
   // Null if the catalog has no such map.
   MapStatePointer find_map(MapId map) const;
 
-  // Fails, without any effect, only if request.changes do not apply.
+  // Fails, without any effect, only if request.changes do not apply or request.condition fails. If there are too many
+  // commits to check under the mutex, that is kPreconditionFailed.
   Result<Lsn> append_record(AppendRequest request);
   Result<Lsn> append_changes(const std::vector<CatalogChange>& changes, Lsn controller_epoch = {});
 
@@ -46,6 +61,10 @@ class Sequencer {
   // Drops the versions of up to limit commits at or before lsn, which is durable, and returns the number of commits.
   // For one thread only.
   size_t drop_commits_until(Lsn lsn, size_t limit);
+  // Until the result is destroyed, the commits after the current position are kept while memory allows.
+  CommitPin pin_commits();
+  // The lowest pinned position, or the maximum if there is none.
+  Lsn get_pinned_lsn() const;
   // The last commit that was dropped.
   Lsn get_dropped_lsn() const { return dropped_lsn_.load(); }
   uint64_t get_recent_version_bytes() const { return recent_version_bytes_.load(std::memory_order_relaxed); }
@@ -53,6 +72,8 @@ class Sequencer {
 
  private:
   // These need append_mutex_.
+  std::vector<WriteSetPointer> copy_commits_after(Lsn lsn, size_t limit) const;
+  Status check_condition(const AppendCondition& condition) const;
   Result<CatalogPointer> apply_changes(const AppendRequest& request, Lsn lsn) const;
   void install_catalog(CatalogPointer catalog, const AppendRequest& request);
 
@@ -70,6 +91,9 @@ class Sequencer {
   alignas(64) mutable SpinningMutex catalog_mutex_;
   CatalogSnapshot catalog_;
   std::map<MapId, MapStatePointer> maps_;
+
+  alignas(64) mutable SpinningMutex pin_mutex_;
+  std::multiset<Lsn> pinned_lsns_;
 };
 
 }  // namespace sidedb

@@ -12,9 +12,15 @@ constexpr size_t kMaximumRetainedRowLocks = 1024;
 constexpr size_t kMaximumTimedCommits = 4096;
 // A transaction reserves its memory in these steps, and nothing for the first.
 constexpr uint64_t kReservationStepBytes = uint64_t{64} << 10;
-constexpr uint64_t kRowLockBytes = sizeof(CacheEntry) + 2 * sizeof(TransactionState::RowLock);
+constexpr uint64_t kRowLockBytes = sizeof(CacheEntry) + 2 * sizeof(TransactionState::LockRequest);
 // A hidden key is the term followed by a counter of this width.
 constexpr int kHiddenKeyCounterBits = 40;
+constexpr uint64_t kReadSetMemoryDivisor = 16;  // of memory_bytes
+constexpr int kMaximumValidationAttempts = 4;
+
+TableLockMode get_lock_mode(const AdvisoryLock& lock) {
+  return lock.is_shared ? TableLockMode::kShare : TableLockMode::kAccessExclusive;
+}
 
 }  // namespace
 
@@ -23,7 +29,8 @@ Session::Session(SharedState& shared, LoopState& loop)
       loop_(loop),
       transaction_{shared.owners.create_owner()},
       owner_(*transaction_.owner),
-      catalog_(shared.sequencer) {}
+      catalog_(shared.sequencer),
+      locks_(shared.table_locks, shared.wait_graph, owner_) {}
 
 Session::~Session() { end_transaction(); }
 
@@ -41,14 +48,21 @@ void Session::begin_transaction() {
   isolation_level_ = IsolationLevel::kReadCommitted;
 }
 
+void Session::set_isolation_level(IsolationLevel level) {
+  isolation_level_ = level;
+  if (level == IsolationLevel::kSerializable) {
+    reads_ = std::make_unique<ReadSet>(shared_.settings.memory_bytes / kReadSetMemoryDivisor);
+  }
+}
+
 void Session::begin_statement() {
   if (!request_start_time_) request_start_time_ = get_monotonic_time();
-  if (snapshot_ && isolation_level_ == IsolationLevel::kRepeatableRead) return;
+  if (snapshot_ && has_transaction_snapshot(isolation_level_)) return;
   // The announced position is read first, so a read lease that was computed without it is not above the snapshot.
   owner_.set_snapshot(shared_.sequencer.get_visible_lsn());
   snapshot_ = shared_.sequencer.get_visible_lsn();
   // Otherwise a scan that starts after this statement's reply could lack a commit that later statements will show.
-  if (isolation_level_ == IsolationLevel::kRepeatableRead) transaction_.observe_lsn(snapshot_);
+  if (has_transaction_snapshot(isolation_level_)) transaction_.observe_lsn(snapshot_);
 }
 
 Task<Status> Session::commit() {
@@ -56,7 +70,11 @@ Task<Status> Session::commit() {
   if (transaction_.writes || catalog_.has_changes()) {
     const TimePoint start_time = get_monotonic_time();
     if (is_log_backlogged()) status = co_await wait_for_log_backlog();
-    if (status) status = append_commit_record();
+    if (status && reads_) {
+      status = co_await validate_and_append_commit_record();
+    } else if (status) {
+      status = append_commit_record(nullptr);
+    }
     if (status && unconfirmed_commit_times_.size() < kMaximumTimedCommits) {
       unconfirmed_commit_times_.push_back(start_time);
     }
@@ -67,9 +85,36 @@ Task<Status> Session::commit() {
 
 void Session::rollback() { end_transaction(); }
 
+void Session::create_savepoint() {
+  if (!savepoints_) savepoints_ = std::make_unique<Savepoints>();
+  savepoints_->stack.push_back({savepoints_->undo_log.get_entry_count(),
+                                relocations_ ? relocations_->get_relocation_count() : 0, transaction_.row_locks.size(),
+                                locks_.get_mark(), catalog_.get_mark()});
+}
+
+// reads_ stays as it is, because the client has seen what was read.
+void Session::roll_back_to_savepoint(size_t index) {
+  savepoints_->stack.resize(index + 1);
+  const Savepoint& savepoint = savepoints_->stack.back();
+  if (transaction_.writes) savepoints_->undo_log.undo_writes(*transaction_.writes, savepoint.undo_entry_count);
+  if (transaction_.writes && transaction_.writes->get_maps().empty()) transaction_.writes = nullptr;
+  if (relocations_) relocations_->undo_relocations(savepoint.relocation_count);
+  loop_.rows.undo_lock_requests(transaction_, savepoint.row_lock_count);
+  catalog_.undo_changes(savepoint.catalog);
+  locks_.release_transaction_locks(savepoint.locks);
+  shared_.wait_graph.remove_edges_to(owner_.get_transaction());
+}
+
+void Session::release_savepoint(size_t index) {
+  savepoints_->stack.resize(index);
+  if (index == 0) savepoints_ = nullptr;
+}
+
 Status Session::reserve_transaction_memory() {
   const uint64_t size_bytes = transaction_.row_locks.size() * kRowLockBytes +
-                              (transaction_.writes ? transaction_.writes->estimate_memory_bytes() : 0);
+                              (transaction_.writes ? transaction_.writes->estimate_memory_bytes() : 0) +
+                              (savepoints_ ? savepoints_->undo_log.get_memory_bytes() : 0) +
+                              (reads_ ? reads_->get_memory_bytes() : 0);
   if (size_bytes <= reserved_bytes_ + kReservationStepBytes) return Ok{};
   // As one reservation, which is granted at any size if no other transaction has one.
   memory_.reset();
@@ -97,7 +142,17 @@ Task<Status> Session::wait_for_log_backlog() {
   co_return Ok{};
 }
 
-Status Session::append_commit_record() {
+Task<Status> Session::validate_and_append_commit_record() {
+  ReadValidator validator(shared_, loop_, transaction_.owner, *reads_, snapshot_);
+  for (int attempt = 0; attempt < kMaximumValidationAttempts; ++attempt) {
+    SIDEDB_CO_TRY(co_await validator.compare_reads());
+    Status status = append_commit_record(&validator);
+    if (!status.has_error(ErrorCode::kPreconditionFailed)) co_return status;
+  }
+  co_return make_dependency_error("Concurrent commits or loads outpaced the validation of the transaction's reads.");
+}
+
+Status Session::append_commit_record(ReadValidator* validator) {
   std::vector<CatalogChange> changes;
   std::vector<MapStatePointer> new_maps;
   const WriteSetPointer& writes = transaction_.writes;
@@ -111,7 +166,9 @@ Status Session::append_commit_record() {
   if (writes) writes->append_mutations(record);
   finish_log_record(record);
   if (writes) writes->insert_recent_versions();
-  const Result<Lsn> lsn = shared_.sequencer.append_record({record, changes, new_maps, writes, &owner_});
+  AppendRequest request{record, changes, new_maps, writes, &owner_};
+  const Result<Lsn> lsn = validator != nullptr ? validator->append_record(std::move(request))
+                                               : shared_.sequencer.append_record(std::move(request));
   if (record.capacity() > kMaximumRetainedBufferBytes) std::string().swap(record);
   if (!lsn) {
     if (writes) writes->remove_recent_versions();
@@ -127,11 +184,13 @@ Status Session::append_commit_record() {
 
 void Session::end_transaction() {
   loop_.rows.release_locks(transaction_);
-  shared_.table_locks.release_all(owner_, std::exchange(has_exclusive_locks_, false));
+  locks_.release_transaction_locks({});
   owner_.end_transaction();
   catalog_.end_transaction();
   transaction_.writes = nullptr;
   relocations_ = nullptr;
+  savepoints_ = nullptr;
+  reads_ = nullptr;
   memory_.reset();
   reserved_bytes_ = 0;
   if (transaction_.row_locks.capacity() > kMaximumRetainedRowLocks) transaction_.row_locks.shrink_to_fit();
@@ -154,10 +213,10 @@ Task<Status> Session::wait_until_durable() {
   co_return Ok{};
 }
 
-Task<Status> Session::lock_table(MapId table, TableLockMode mode) {
-  if (mode == TableLockMode::kShared && shared_.table_locks.try_acquire_shared(owner_, table)) co_return Ok{};
-  has_exclusive_locks_ = has_exclusive_locks_ || mode == TableLockMode::kExclusive;
-  SIDEDB_CO_TRY(co_await shared_.table_locks.acquire(owner_, table, mode));
+Task<Status> Session::lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy) {
+  if (is_weak_mode(mode) && shared_.table_locks.try_acquire_weak(owner_, table, mode)) co_return Ok{};
+  SIDEDB_CO_ASSIGN(const bool is_acquired, co_await locks_.acquire_lock(table, mode, LockScope::kTransaction, policy));
+  if (!is_acquired) co_return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on relation");
   // A statement that took its snapshot before the lock must see what the previous holder committed.
   if (snapshot_) begin_statement();
   co_return Ok{};
@@ -168,79 +227,12 @@ Status Session::change_catalog(CatalogChange change) {
   return catalog_.add_change(std::move(change));
 }
 
-Result<MapState*> Session::find_map_for_read(MapId id) {
-  SIDEDB_CHECK(snapshot_);
-  SIDEDB_TRY(owner_.check_interrupt());
-  SIDEDB_ASSIGN(MapState* const map, catalog_.find_map(id));
-  if (map->is_index() && !map->is_private() && snapshot_ < map->get_created_lsn()) {
-    SIDEDB_ASSIGN(const MapState* table, catalog_.find_map(map->get_table()));
-    if (snapshot_ >= table->get_created_lsn()) {
-      return make_error(ErrorCode::kSerializationFailure, "could not serialize access due to concurrent CREATE INDEX");
-    }
-  }
-  return map;
+Task<Result<bool>> Session::acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) {
+  return locks_.acquire_lock(lock.key, get_lock_mode(lock), scope, policy);
 }
 
-Task<Result<RowPointer>> Session::read_row(MapId map, std::string_view key) {
-  SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map));
-  if (const RecentVersion* write = transaction_.find_write(map, key)) co_return write->row;
-  SIDEDB_CO_ASSIGN(VisibleVersion version, co_await loop_.rows.read_version(transaction_, *state, key, snapshot_));
-  transaction_.observe_lsn(version.stamp.visibility);
-  co_return std::move(version.row);
-}
-
-Task<Result<RowBatch>> Session::read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) {
-  SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map));
-  co_return co_await loop_.ranges.read_range(transaction_, *state, std::move(range), direction, row_limit, snapshot_);
-}
-
-void Session::prefetch_rows(std::span<const RowKey> keys) {
-  shared_.cache.prefetch_entries(keys);
-  for (const auto& [map, key] : keys) {
-    if (const Result<MapState*> state = catalog_.find_map(map)) loop_.rows.prefetch_version(transaction_, **state, key);
-  }
-}
-
-Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
-                                           bool ignore_snapshot) {
-  SIDEDB_CO_TRY(owner_.check_interrupt());
-  SIDEDB_CO_ASSIGN(MapState* const state, catalog_.find_map(map));
-  const RecentVersion* write = transaction_.find_write(map, key);
-  if (write != nullptr && !state->is_index()) co_return write->row;
-  SIDEDB_CO_TRY(reserve_transaction_memory());
-  SIDEDB_CO_ASSIGN(VisibleVersion newest, co_await loop_.rows.lock_version(transaction_, *state, key, policy));
-  if (write != nullptr) co_return write->row;
-  transaction_.observe_lsn(newest.stamp.visibility);
-  if (isolation_level_ != IsolationLevel::kRepeatableRead || ignore_snapshot || newest.stamp.is_visible_at(snapshot_)) {
-    co_return std::move(newest.row);
-  }
-  if (!newest.row) {
-    // A key that has no row now and had none at the snapshot is no conflict.
-    SIDEDB_CO_ASSIGN(const RowPointer snapshot_row, co_await read_row(map, key));
-    if (!snapshot_row) co_return nullptr;
-  }
-  co_return make_error(ErrorCode::kSerializationFailure, "could not serialize access due to concurrent {}",
-                       newest.row ? "update" : "delete");
-}
-
-Status Session::write_row(MapId map, std::string_view key, RowPointer row) {
-  SIDEDB_ASSIGN(MapState* const state, catalog_.find_map(map));
-  if (!transaction_.writes) transaction_.writes = std::make_shared<WriteSet>();
-  SIDEDB_TRY(transaction_.writes->add_write(*state, key, std::move(row)));
-  return reserve_transaction_memory();
-}
-
-void Session::record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) {
-  if (!relocations_) relocations_ = std::make_unique<TransactionRelocations>();
-  relocations_->add_relocation(map, old_key, new_key);
-}
-
-Result<std::optional<RowRelocation>> Session::find_relocation(MapId map, std::string_view key, Lsn lsn) {
-  if (isolation_level_ == IsolationLevel::kRepeatableRead) return std::nullopt;
-  Result<std::optional<RowRelocation>> relocation =
-      shared_.relocations.find_relocation(map, key, lsn ? lsn : snapshot_);
-  if (relocation && *relocation) transaction_.observe_lsn((*relocation)->commit_lsn);
-  return relocation;
+bool Session::release_advisory_lock(AdvisoryLock lock) {
+  return locks_.release_session_lock(lock.key, get_lock_mode(lock));
 }
 
 Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {

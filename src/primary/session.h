@@ -2,6 +2,9 @@
 #pragma once
 
 #include "primary/engine_state.h"
+#include "primary/locks/session_locks.h"
+#include "primary/rows/undo_log.h"
+#include "primary/serializable/read_validator.h"
 #include "primary/session_catalog.h"
 
 namespace sidedb {
@@ -17,27 +20,39 @@ class Session final : public EngineSession {
   void prefetch_state() const override;
 
   void begin_transaction() override;
-  void set_isolation_level(IsolationLevel level) override { isolation_level_ = level; }
+  void set_isolation_level(IsolationLevel level) override;
   void begin_statement() override;
   Task<Status> commit() override;
   void rollback() override;
+  void create_savepoint() override;
+  void roll_back_to_savepoint(size_t index) override;
+  void release_savepoint(size_t index) override;
   Task<Status> wait_until_durable() override;
   void interrupt(Error error) override { owner_.interrupt(std::move(error)); }
   void clear_interrupt() override { owner_.clear_interrupt(); }
 
   const CatalogPointer& get_catalog() override { return catalog_.get_catalog(); }
-  Task<Status> lock_table(MapId table, TableLockMode mode) override;
-  Task<Status> lock_schema() override { return lock_table(kSchemaLockTable, TableLockMode::kExclusive); }
+  Task<Status> lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy) override;
+  Task<Status> lock_schema() override {
+    return lock_table(kSchemaLockTable, TableLockMode::kAccessExclusive, LockWaitPolicy::kWait);
+  }
   Status change_catalog(CatalogChange change) override;
 
   Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override;
   Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
+  Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) override;
+  Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
+  bool has_written(MapId map) const override;
   void prefetch_rows(std::span<const RowKey> keys) override;
-  Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
-                                    bool ignore_snapshot) override;
+  Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy, bool ignore_snapshot,
+                                    RowLockMode mode) override;
   Status write_row(MapId map, std::string_view key, RowPointer row) override;
   void record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) override;
   Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) override;
+
+  Task<Result<bool>> acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) override;
+  bool release_advisory_lock(AdvisoryLock lock) override;
+  void release_advisory_locks() override { locks_.release_session_locks(); }
 
   Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) override;
   Task<Status> set_sequence_value(SequenceId sequence, int64_t value, bool is_called) override;
@@ -45,13 +60,34 @@ class Session final : public EngineSession {
   Lsn get_current_lsn() override;
 
  private:
-  // Fails if the session is interrupted or the map cannot be read at the snapshot.
-  Result<MapState*> find_map_for_read(MapId id);
+  struct Savepoint {
+    size_t undo_entry_count = 0;
+    size_t relocation_count = 0;
+    size_t row_lock_count = 0;
+    SessionLocks::Mark locks;
+    SessionCatalog::Mark catalog;
+  };
+  struct Savepoints {
+    std::vector<Savepoint> stack;
+    UndoLog undo_log;
+  };
+
+  // Fails if the session is interrupted or the map cannot be read at lsn.
+  Result<MapState*> find_map_for_read(MapId id, Lsn lsn);
+  // These record what they read in reads, unless it is null.
+  Task<Result<RowPointer>> read_row_at(MapId map, std::string_view key, Lsn lsn, ReadSet* reads);
+  Task<Result<RowBatch>> read_range_at(MapId map, KeyRange range, Direction direction, size_t row_limit, Lsn lsn,
+                                       ReadSet* reads);
+  // The result of lock_row() for a key whose newest version, newest_row, is after the transaction's snapshot.
+  Task<Result<RowPointer>> resolve_concurrent_update(MapId map, std::string_view key, RowPointer newest_row,
+                                                     RowLockMode mode);
   // kOutOfMemory if the writes and row locks of the transaction do not fit beside those of the others.
   Status reserve_transaction_memory();
   bool is_log_backlogged() const;
   Task<Status> wait_for_log_backlog();
-  Status append_commit_record();
+  Task<Status> validate_and_append_commit_record();
+  // validator is null unless the transaction is kSerializable.
+  Status append_commit_record(ReadValidator* validator);
   void end_transaction();
 
   SharedState& shared_;
@@ -59,13 +95,15 @@ class Session final : public EngineSession {
   TransactionState transaction_;
   LockOwner& owner_;
   SessionCatalog catalog_;
+  SessionLocks locks_;
+  std::unique_ptr<Savepoints> savepoints_;               // null if there is none
+  std::unique_ptr<ReadSet> reads_;                       // null unless the transaction is kSerializable
   std::unique_ptr<TransactionRelocations> relocations_;  // null before the transaction's first
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   Lsn snapshot_;
   MemoryQuota::Reservation memory_;
   uint64_t reserved_bytes_ = 0;
   bool is_in_transaction_ = false;
-  bool has_exclusive_locks_ = false;
   std::optional<TimePoint> request_start_time_;  // of the first statement whose reply has not been sent
   std::vector<TimePoint> unconfirmed_commit_times_;
 };

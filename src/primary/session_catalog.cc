@@ -7,12 +7,16 @@ const CatalogPointer& SessionCatalog::get_catalog() {
   const Lsn previous_schema_lsn = committed_.schema_lsn;
   committed_ = sequencer_.get_catalog();
   may_have_dropped_maps_ = may_have_dropped_maps_ || committed_.schema_lsn != previous_schema_lsn;
+  rebase_changes();
+  return catalog_;
+}
+
+void SessionCatalog::rebase_changes() {
   if (changes_.empty()) {
     catalog_ = committed_.catalog;
   } else if (Result<CatalogPointer> rebased = apply_privately(*committed_.catalog, changes_)) {
     catalog_ = *std::move(rebased);  // if the changes no longer apply, the commit reports it
   }
-  return catalog_;
 }
 
 Result<MapState*> SessionCatalog::find_map(MapId map) {
@@ -55,6 +59,18 @@ std::vector<MapStatePointer> SessionCatalog::list_new_maps() const {
     if (map->is_private()) new_maps.push_back(map);
   }
   return new_maps;
+}
+
+void SessionCatalog::undo_changes(const Mark& mark) {
+  if (changes_.size() == mark.change_count) return;
+  for (; changes_.size() > mark.change_count; changes_.pop_back()) {
+    if (const auto* put = std::get_if<PutSequence>(&changes_.back())) private_sequences_.erase(put->sequence.id);
+  }
+  private_sequences_.insert(mark.private_sequences.begin(), mark.private_sequences.end());
+  catalog_ = mark.catalog;
+  rebase_changes();
+  absl::erase_if(maps_,
+                 [&](const auto& map) { return map.second->is_private() && catalog_->find_map(map.first) == nullptr; });
 }
 
 void SessionCatalog::end_transaction() {

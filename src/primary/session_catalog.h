@@ -11,6 +11,13 @@ namespace sidedb {
 // others are not DDL and its own still apply after them.
 class SessionCatalog {
  public:
+  // The state at a savepoint.
+  struct Mark {
+    size_t change_count = 0;
+    CatalogPointer catalog;
+    std::map<SequenceId, Sequence> private_sequences;
+  };
+
   explicit SessionCatalog(const Sequencer& sequencer) : sequencer_(sequencer) {}
 
   const CatalogPointer& get_catalog();
@@ -28,9 +35,14 @@ class SessionCatalog {
   // The changes to log, with the final state of the private sequences.
   std::vector<CatalogChange> list_changes() const;
   std::vector<MapStatePointer> list_new_maps() const;
+  Mark get_mark() { return {changes_.size(), get_catalog(), private_sequences_}; }
+  // Values that were drawn from a sequence stay used, unless a change that is undone replaced the sequence.
+  void undo_changes(const Mark& mark);
   void end_transaction();
 
  private:
+  // Applies changes_ to committed_.
+  void rebase_changes();
   Result<CatalogPointer> apply_privately(const Catalog& catalog, std::span<const CatalogChange> changes) const;
 
   const Sequencer& sequencer_;

@@ -9,14 +9,22 @@
 
 #include "catalog/catalog.h"
 #include "runtime/task.h"
+#include "sql/lock_modes.h"
 #include "sql/row_pointer.h"
 
 namespace sidedb {
 
-enum class IsolationLevel : uint8_t { kReadCommitted, kRepeatableRead, kReadUncommitted /* runs as the first */ };
-enum class LockWaitPolicy : uint8_t { kWait, kFail /* kLockNotAvailable at once */ };
-// Statements that use a table hold kShared until their transaction ends; DDL holds kExclusive.
-enum class TableLockMode : uint8_t { kShared, kExclusive };
+enum class IsolationLevel : uint8_t {
+  kReadCommitted,
+  kRepeatableRead,
+  kReadUncommitted,  // runs as kReadCommitted
+  kSerializable,     // as kRepeatableRead, and commit() fails if a read is out of date
+};
+
+// Whether all statements of a transaction share one snapshot.
+constexpr bool has_transaction_snapshot(IsolationLevel level) {
+  return level == IsolationLevel::kRepeatableRead || level == IsolationLevel::kSerializable;
+}
 
 struct RowKey {
   MapId map;
@@ -54,11 +62,18 @@ class EngineSession {
   virtual void begin_transaction() = 0;
   // The level of the open transaction; kReadCommitted by default. Only before its first begin_statement().
   virtual void set_isolation_level(IsolationLevel level) = 0;
-  // Takes the snapshot: for every statement under kReadCommitted, for the first under kRepeatableRead.
+  // Takes the snapshot: only for the first statement if has_transaction_snapshot().
   virtual void begin_statement() = 0;
   // Buffers the commit record and releases the locks. The transaction has ended, whatever the result.
   virtual Task<Status> commit() = 0;
   virtual void rollback() = 0;
+  // Savepoints form a stack, in which the oldest has index 0.
+  virtual void create_savepoint() = 0;
+  // Undoes the writes and catalog changes since the savepoint and releases the transaction's locks since then. The
+  // savepoint stays; later ones are destroyed.
+  virtual void roll_back_to_savepoint(size_t index) = 0;
+  // Destroys the savepoint and later ones, keeping their effects.
+  virtual void release_savepoint(size_t index) = 0;
   // Waits until everything that this session has read or committed is durable, and confirms the primary's lease. No
   // byte may be sent to the client before it succeeds; after an error the connection must be closed without a reply.
   virtual Task<Status> wait_until_durable() = 0;
@@ -72,8 +87,8 @@ class EngineSession {
   // The newest catalog plus the open transaction's own changes. Callable outside a transaction too.
   virtual const CatalogPointer& get_catalog() = 0;
   // After it returns, get_catalog() may show another definition of the table, or none: check again. Deadlocks are
-  // kDeadlockDetected.
-  virtual Task<Status> lock_table(MapId table, TableLockMode mode) = 0;
+  // kDeadlockDetected; a conflict under kFail is kLockNotAvailable.
+  virtual Task<Status> lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy = LockWaitPolicy::kWait) = 0;
   // Excludes other transactions' DDL until this one ends. Take it before choosing ids from Catalog::last_object_id.
   virtual Task<Status> lock_schema() = 0;
   // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.
@@ -83,22 +98,40 @@ class EngineSession {
 
   virtual Task<Result<RowPointer>> read_row(MapId map, std::string_view key) = 0;
   virtual Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) = 0;
+  // For constraint checks: as the two above, but at the newest commit instead of the snapshot. kSerializable does not
+  // validate them, so the caller's locks must keep their results true.
+  virtual Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) = 0;
+  virtual Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, Direction direction,
+                                                   size_t row_limit) = 0;
+  // Whether the open transaction has a write to map.
+  virtual bool has_written(MapId map) const = 0;
   // Starts fetching rows that later calls will probably need. Callable outside a transaction too.
   virtual void prefetch_rows(std::span<const RowKey> keys) = 0;
 
-  // Locks key, whether or not it has a row, until the transaction ends, and returns its newest row. Under
-  // kRepeatableRead a version after the snapshot is kSerializationFailure, unless ignore_snapshot is set (for
-  // uniqueness checks). The SQL layer rechecks its predicate on the result.
+  // Locks key, whether or not it has a row, until the transaction ends, and returns its newest committed row or the
+  // transaction's own. A second call may raise the mode. A conflict under kFail is kLockNotAvailable. The SQL layer
+  // rechecks its predicate on the result. A key of an index's map is only locked, and the result is null.
+  //
+  // With a transaction snapshot, a version after it is kSerializationFailure, unless ignore_snapshot is set (for
+  // constraint checks). kKeyShare then fails only if the row was deleted or relocated, and returns the snapshot's row.
   virtual Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
-                                            bool ignore_snapshot) = 0;
-  // Writes row, or a tombstone if it is null. For a table's map key is locked; an index entry is covered by the lock on
-  // its row. kProgramLimitExceeded if the transaction outgrows one log record.
+                                            bool ignore_snapshot, RowLockMode mode = RowLockMode::kUpdate) = 0;
+  // Writes row, or a tombstone if it is null. For a table's map key is locked, in a mode that allows the write; an
+  // index entry is covered by the lock on its row. kProgramLimitExceeded if the transaction outgrows one log record.
   virtual Status write_row(MapId map, std::string_view key, RowPointer row) = 0;
   // Declares that the transaction's writes move the row at old_key to new_key, or delete it.
   virtual void record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) = 0;
   // The first commit that relocated the row that key had at lsn, or at the snapshot if lsn is zero. nullopt is final
-  // only while key is locked. Under kRepeatableRead there is none, because lock_row() refuses such a row.
+  // only while key is locked. With a transaction snapshot there is none, because lock_row() refuses such a row.
   virtual Result<std::optional<RowRelocation>> find_relocation(MapId map, std::string_view key, Lsn lsn) = 0;
+
+  // ---- Advisory locks ----
+
+  // Returns false if policy is kFail and the lock is not available. Locks of session scope are counted.
+  virtual Task<Result<bool>> acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) = 0;
+  // These two release only locks of session scope. Returns false if the session does not hold lock.
+  virtual bool release_advisory_lock(AdvisoryLock lock) = 0;
+  virtual void release_advisory_locks() = 0;
 
   // ---- Not transactional ----
 

@@ -10,23 +10,23 @@ void LockOwner::end_transaction() {
   transaction_count_.store(transaction_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
 }
 
-bool LockOwner::add_shared_lock_if(MapId table, absl::FunctionRef<bool()> is_allowed) {
+bool LockOwner::add_weak_lock_if(WeakTableLock weak_lock, absl::FunctionRef<bool()> is_allowed) {
   const std::scoped_lock lock(mutex_);
   if (!is_allowed()) return false;
-  shared_tables_.push_back(table);
+  weak_locks_.push_back(weak_lock);
   return true;
 }
 
-LockOwner::TableList LockOwner::take_shared_locks() {
+LockOwner::WeakLockList LockOwner::take_weak_locks(size_t kept_count) {
+  WeakLockList taken_locks(weak_locks_.begin() + kept_count, weak_locks_.end());
   const std::scoped_lock lock(mutex_);
-  TableList tables = shared_tables_;
-  shared_tables_.clear();
-  return tables;
+  weak_locks_.resize(kept_count);
+  return taken_locks;
 }
 
-TransactionId LockOwner::find_shared_lock_holder(MapId table) const {
+TransactionId LockOwner::find_weak_lock_holder(absl::FunctionRef<bool(const WeakTableLock&)> is_conflicting) const {
   const std::scoped_lock lock(mutex_);
-  return absl::c_linear_search(shared_tables_, table) ? get_transaction() : TransactionId();
+  return absl::c_any_of(weak_locks_, is_conflicting) ? get_transaction() : TransactionId();
 }
 
 void LockOwner::interrupt(Error error) {

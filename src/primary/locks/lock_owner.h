@@ -1,4 +1,4 @@
-// The part of a session that other threads see: its transaction's identity, snapshot and shared table locks, and the
+// The part of a session that other threads see: its transaction's identity, snapshot and weak table locks, and the
 // means to wake or interrupt it.
 #pragma once
 
@@ -7,16 +7,22 @@
 
 #include "primary/locks/spinning_mutex.h"
 #include "runtime/synchronization.h"
+#include "sql/lock_modes.h"
 
 namespace sidedb {
 
 // The session number in the high half, and the session's transaction count in the low half.
 using TransactionId = StrongInteger<struct TransactionIdTag, uint64_t>;
 
+struct WeakTableLock {
+  MapId table;
+  TableLockMode mode = TableLockMode::kAccessShare;
+};
+
 // Thread-safe, except where a method is marked as being for the session's own loop.
 class LockOwner {
  public:
-  using TableList = absl::InlinedVector<MapId, 8>;
+  using WeakLockList = absl::InlinedVector<WeakTableLock, 8>;
 
   explicit LockOwner(uint32_t session_number) : session_number_(session_number) {}
 
@@ -34,13 +40,14 @@ class LockOwner {
   Lsn get_commit_lsn() const { return commit_lsn_.load(std::memory_order_acquire); }
   void set_commit_lsn(Lsn lsn) { commit_lsn_.store(lsn, std::memory_order_release); }
 
-  // Own loop. Records a shared lock on table if is_allowed() holds, atomically for find_shared_lock_holder().
-  bool add_shared_lock_if(MapId table, absl::FunctionRef<bool()> is_allowed);
-  // Own loop.
-  const TableList& get_shared_locks() const { return shared_tables_; }
-  TableList take_shared_locks();
-  // The id of the current transaction if it has a shared lock on table, else zero.
-  TransactionId find_shared_lock_holder(MapId table) const;
+  // Own loop. Records weak_lock if is_allowed() holds, atomically for find_weak_lock_holder().
+  bool add_weak_lock_if(WeakTableLock weak_lock, absl::FunctionRef<bool()> is_allowed);
+  // Own loop. In the order of their acquisition.
+  const WeakLockList& get_weak_locks() const { return weak_locks_; }
+  // Own loop. Removes and returns all but the first kept_count.
+  WeakLockList take_weak_locks(size_t kept_count);
+  // The id of the current transaction if is_conflicting() holds for one of its weak locks, else zero.
+  TransactionId find_weak_lock_holder(absl::FunctionRef<bool(const WeakTableLock&)> is_conflicting) const;
 
   void interrupt(Error error);
   void clear_interrupt();
@@ -63,7 +70,7 @@ class LockOwner {
 
   mutable SpinningMutex mutex_;
   Error interrupt_error_;
-  TableList shared_tables_;
+  WeakLockList weak_locks_;
 };
 
 using LockOwnerPointer = std::shared_ptr<LockOwner>;

@@ -1,96 +1,128 @@
 #include "primary/locks/table_locks.h"
 
-#include <absl/algorithm/container.h>
 #include <absl/cleanup/cleanup.h>
 
 namespace sidedb {
+namespace {
 
-bool TableLocks::try_acquire_shared(LockOwner& owner, MapId table) {
-  return absl::c_linear_search(owner.get_shared_locks(), table) ||
-         owner.add_shared_lock_if(table, [&] { return get_exclusive_count(table) == 0; });
+// By TableLockMode: a bit for each mode that conflicts with it, the lowest for kAccessShare.
+constexpr std::array<uint8_t, 8> kConflictingModes = {0b1000'0000, 0b1100'0000, 0b1111'0000, 0b1111'1000,
+                                                      0b1110'1100, 0b1111'1100, 0b1111'1110, 0b1111'1111};
+
+uint8_t get_mode_bit(TableLockMode mode) { return 1 << static_cast<int>(mode); }
+bool has_conflict(TableLockMode mode, uint8_t mode_bits) {
+  return (kConflictingModes[static_cast<size_t>(mode)] & mode_bits) != 0;
 }
 
-Task<Status> TableLocks::acquire(LockOwner& owner, MapId table, TableLockMode mode, TimePoint deadline) {
-  RequestIterator request;
+}  // namespace
+
+bool TableLocks::try_acquire_weak(LockOwner& owner, MapId table, TableLockMode mode) {
+  const auto covers_request = [&](const WeakTableLock& lock) { return lock.table == table && lock.mode >= mode; };
+  return std::ranges::any_of(owner.get_weak_locks(), covers_request) ||
+         owner.add_weak_lock_if({table, mode}, [&] { return get_strong_count(table) == 0; });
+}
+
+Task<Status> TableLocks::acquire(LockOwner& owner, LockTarget target, TableLockMode mode, TimePoint deadline) {
+  Queue::iterator request;
   {
     const std::scoped_lock lock(mutex_);
-    request = requests_.insert(requests_.end(), {&owner, table, mode});
-    if (mode == TableLockMode::kExclusive) ++get_exclusive_count(table);
+    request = add_request(owner, target, mode);
   }
   const absl::Cleanup leave_queue = [&] {
     const std::scoped_lock lock(mutex_);
-    if (!request->is_granted) remove_request(request);
+    if (!request->is_granted) remove_request(target, request);
   };
   const auto try_grant = [&] {
     const std::scoped_lock lock(mutex_);
-    Blockers blockers = list_blockers(request);
-    if (mode == TableLockMode::kExclusive) {
-      request->is_granted = blockers.empty();
-    } else {
-      owner.add_shared_lock_if(table, [&] { return blockers.empty(); });
-    }
-    return blockers;
+    return try_grant_request(target, *request);
   };
   co_return co_await wait_graph_.wait_for_lock(owner, try_grant, deadline);
 }
 
-void TableLocks::release_all(LockOwner& owner, bool has_exclusive_locks) {
-  for (const MapId table : owner.take_shared_locks()) {
-    if (get_exclusive_count(table) == 0) continue;
-    const std::scoped_lock lock(mutex_);
-    notify_waiters(table);
-  }
-  if (!has_exclusive_locks) return;
+bool TableLocks::try_acquire(LockOwner& owner, const LockTarget& target, TableLockMode mode) {
   const std::scoped_lock lock(mutex_);
-  for (auto next = requests_.begin(); next != requests_.end();) {
-    const auto request = next++;
-    if (request->owner == &owner && request->is_granted) remove_request(request);
+  const auto request = add_request(owner, target, mode);
+  const bool is_acquired = try_grant_request(target, *request).empty();
+  if (!request->is_granted) remove_request(target, request);
+  return is_acquired;
+}
+
+void TableLocks::release_weak_locks(LockOwner& owner, size_t kept_count) {
+  for (const WeakTableLock& released : owner.take_weak_locks(kept_count)) {
+    if (get_strong_count(released.table) == 0) continue;
+    const std::scoped_lock lock(mutex_);
+    notify_waiters(released.table);
   }
 }
 
-Blockers TableLocks::list_blockers(RequestIterator request) const {
-  const LockOwner& owner = *request->owner;
-  const MapId table = request->table;
-  const bool is_exclusive = request->mode == TableLockMode::kExclusive;
-  // A holder passes the waiting requests, because they wait for it.
-  const bool is_holder =
-      absl::c_linear_search(owner.get_shared_locks(), table) || absl::c_any_of(requests_, [&](const Request& other) {
-        return other.owner == &owner && other.table == table && other.is_granted;
-      });
+void TableLocks::release_strong_lock(const LockOwner& owner, const LockTarget& target, TableLockMode mode) {
+  const std::scoped_lock lock(mutex_);
+  remove_request(target, std::ranges::find_if(queues_.at(target), [&](const Request& request) {
+                   return request.owner == &owner && request.mode == mode;
+                 }));
+}
+
+TableLocks::Queue::iterator TableLocks::add_request(LockOwner& owner, const LockTarget& target, TableLockMode mode) {
+  Queue& queue = queues_[target];
+  Request request{&owner, mode};
+  for (const Request& other : queue) {
+    if (other.owner == &owner) request.held_modes |= get_mode_bit(other.mode);
+  }
+  if (const MapId* table = std::get_if<MapId>(&target)) {
+    if (!is_weak_mode(mode)) ++get_strong_count(*table);
+    for (const WeakTableLock& held : owner.get_weak_locks()) {
+      if (held.table == *table) request.held_modes |= get_mode_bit(held.mode);
+    }
+  }
+  return queue.insert(queue.end(), request);
+}
+
+Blockers TableLocks::try_grant_request(const LockTarget& target, Request& request) {
   Blockers blockers;
-  bool is_earlier = true;
-  for (const Request& other : requests_) {
-    is_earlier = is_earlier && &other != &*request;
-    if (other.owner == &owner || other.table != table) continue;
-    const bool has_conflict = is_exclusive || other.mode == TableLockMode::kExclusive;
-    if (other.is_granted || (has_conflict && is_earlier && !is_holder)) {
+  bool is_ahead = true;
+  for (const Request& other : queues_.at(target)) {
+    // A holder goes ahead of the first request that waits for it.
+    if (&other == &request || (!other.is_granted && has_conflict(other.mode, request.held_modes))) is_ahead = false;
+    if (other.owner != request.owner && (other.is_granted || is_ahead) &&
+        has_conflict(request.mode, get_mode_bit(other.mode))) {
       blockers.push_back(other.owner->get_transaction());
     }
   }
-  if (is_exclusive) {
+  const MapId* table = std::get_if<MapId>(&target);
+  if (is_weak_mode(request.mode)) {
+    request.owner->add_weak_lock_if({*table, request.mode}, [&] { return blockers.empty(); });
+    return blockers;
+  }
+  if (table != nullptr) {
+    const auto is_conflicting = [&](const WeakTableLock& held) {
+      return held.table == *table && has_conflict(request.mode, get_mode_bit(held.mode));
+    };
     owners_.visit_owners([&](const LockOwner& other) {
-      const TransactionId holder = other.find_shared_lock_holder(table);
-      if (holder && &other != &owner) blockers.push_back(holder);
+      const TransactionId holder = other.find_weak_lock_holder(is_conflicting);
+      if (holder && &other != request.owner) blockers.push_back(holder);
     });
   }
+  request.is_granted = blockers.empty();
   return blockers;
 }
 
-void TableLocks::remove_request(RequestIterator request) {
-  const MapId table = request->table;
-  if (request->mode == TableLockMode::kExclusive) --get_exclusive_count(table);
-  requests_.erase(request);
-  notify_waiters(table);
+void TableLocks::remove_request(const LockTarget& target, Queue::iterator request) {
+  const MapId* table = std::get_if<MapId>(&target);
+  if (table != nullptr && !is_weak_mode(request->mode)) --get_strong_count(*table);
+  const auto queue = queues_.find(target);
+  queue->second.erase(request);
+  if (queue->second.empty()) queues_.erase(queue);
+  notify_waiters(target);
 }
 
-void TableLocks::notify_waiters(MapId table) const {
-  // A shared request can only be unblocked if no exclusive one precedes it.
-  bool follows_exclusive_request = false;
-  for (const Request& request : requests_) {
-    if (request.table != table) continue;
-    const bool is_exclusive = request.mode == TableLockMode::kExclusive;
-    if (!request.is_granted && (is_exclusive || !follows_exclusive_request)) request.owner->notify();
-    follows_exclusive_request = follows_exclusive_request || is_exclusive;
+void TableLocks::notify_waiters(const LockTarget& target) const {
+  const auto queue = queues_.find(target);
+  if (queue == queues_.end()) return;
+  uint8_t earlier_modes = 0;
+  for (const Request& request : queue->second) {
+    const bool may_be_unblocked = request.held_modes != 0 || !has_conflict(request.mode, earlier_modes);
+    if (!request.is_granted && may_be_unblocked) request.owner->notify();
+    earlier_modes |= get_mode_bit(request.mode);
   }
 }
 

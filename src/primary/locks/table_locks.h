@@ -1,53 +1,65 @@
-// Shared and exclusive table locks, granted in the order of their requests. While no exclusive request exists, a shared
-// lock is recorded only in its LockOwner and writes no shared memory; an exclusive request searches all owners.
+// Table locks with PostgreSQL's eight modes, and advisory locks, granted in the order of their requests.
+//
+// The three weak modes, which ordinary statements take, do not conflict with each other. While a table has no strong
+// request, a weak lock is recorded only in its LockOwner and writes no shared memory; a strong request searches all
+// owners.
 #pragma once
 
 #include <array>
 #include <list>
 
 #include "primary/locks/wait_graph.h"
-#include "sql/engine.h"
 
 namespace sidedb {
 
 // The pseudo-table whose exclusive lock serializes DDL.
 constexpr MapId kSchemaLockTable(0);
 
+// An advisory key is locked only in strong modes.
+using LockTarget = std::variant<MapId, AdvisoryKey>;
+
+constexpr bool is_weak_mode(TableLockMode mode) { return mode <= TableLockMode::kRowExclusive; }
+
 // Thread-safe. Each call is made on its owner's loop.
 class TableLocks {
  public:
   TableLocks(const LockOwnerRegistry& owners, WaitGraph& wait_graph) : owners_(owners), wait_graph_(wait_graph) {}
 
-  // Returns false if acquire() is needed.
-  bool try_acquire_shared(LockOwner& owner, MapId table);
+  // Returns false if acquire() or try_acquire() is needed.
+  bool try_acquire_weak(LockOwner& owner, MapId table, TableLockMode mode);
   // Fails as WaitGraph::wait_for_lock() does.
-  Task<Status> acquire(LockOwner& owner, MapId table, TableLockMode mode, TimePoint deadline = TimePoint::max());
-  // has_exclusive_locks may be false only if owner has not acquired an exclusive lock since the last release.
-  void release_all(LockOwner& owner, bool has_exclusive_locks);
+  Task<Status> acquire(LockOwner& owner, LockTarget target, TableLockMode mode, TimePoint deadline = TimePoint::max());
+  // Returns false where acquire() would wait.
+  bool try_acquire(LockOwner& owner, const LockTarget& target, TableLockMode mode);
+
+  // Releases owner's weak locks, except for the first kept_count.
+  void release_weak_locks(LockOwner& owner, size_t kept_count = 0);
+  // Undoes one acquisition.
+  void release_strong_lock(const LockOwner& owner, const LockTarget& target, TableLockMode mode);
 
  private:
-  // A waiting request, or a granted exclusive one.
+  // A waiting request, or a granted strong one.
   struct Request {
     LockOwner* owner = nullptr;
-    MapId table;
-    TableLockMode mode = TableLockMode::kShared;
+    TableLockMode mode = TableLockMode::kAccessShare;
+    uint8_t held_modes = 0;  // a bit for each mode in which owner holds the target already
     bool is_granted = false;
   };
-  using RequestIterator = std::list<Request>::iterator;
+  using Queue = std::list<Request>;
 
-  std::atomic<uint32_t>& get_exclusive_count(MapId table) {
-    return exclusive_counts_[table.value % exclusive_counts_.size()];
-  }
-  // These three need mutex_.
-  Blockers list_blockers(RequestIterator request) const;
-  void remove_request(RequestIterator request);
-  void notify_waiters(MapId table) const;
+  std::atomic<uint32_t>& get_strong_count(MapId table) { return strong_counts_[table.value % strong_counts_.size()]; }
+  // These need mutex_.
+  Queue::iterator add_request(LockOwner& owner, const LockTarget& target, TableLockMode mode);
+  // Grants request if the result is empty.
+  Blockers try_grant_request(const LockTarget& target, Request& request);
+  void remove_request(const LockTarget& target, Queue::iterator request);
+  void notify_waiters(const LockTarget& target) const;
 
   const LockOwnerRegistry& owners_;
   WaitGraph& wait_graph_;
-  std::array<std::atomic<uint32_t>, 256> exclusive_counts_{};  // of the exclusive requests_, by a hash of the table
+  std::array<std::atomic<uint32_t>, 256> strong_counts_{};  // of the strong requests, by a hash of the table
   std::mutex mutex_;
-  std::list<Request> requests_;
+  std::map<LockTarget, Queue> queues_;  // none is empty
 };
 
 }  // namespace sidedb

@@ -19,7 +19,10 @@ Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blocke
   };
   Duration interval = kFirstCheckDelay;
   TimePoint next_check = get_monotonic_time() + interval;
-  for (Blockers blockers = try_acquire(); !blockers.empty(); blockers = try_acquire()) {
+  for (;;) {
+    const uint64_t release_count = release_count_.load();
+    const Blockers blockers = try_acquire();
+    if (blockers.empty()) co_return Ok{};
     SIDEDB_CO_TRY(owner.check_interrupt());
     const TimePoint now = get_monotonic_time();
     if (now >= deadline) {
@@ -27,7 +30,7 @@ Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blocke
                            fmt::join(blockers, ", "));
     }
     if (now >= next_check) {
-      has_edges = set_edges(waiter, blockers);
+      has_edges = set_edges(waiter, blockers, release_count);
       if (!has_edges) {
         co_return Error{ErrorCode::kDeadlockDetected, "deadlock detected",
                         fmt::format("Transaction {} waits for transaction {}, which waits for it in turn.", waiter,
@@ -38,7 +41,14 @@ Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blocke
     }
     co_await owner.wait_for_notification(next_check - now);
   }
-  co_return Ok{};
+}
+
+void WaitGraph::remove_edges_to(TransactionId blocker) {
+  const std::scoped_lock lock(mutex_);
+  ++release_count_;
+  for (auto& [waiter, blockers] : edges_) {
+    blockers.erase(std::remove(blockers.begin(), blockers.end(), blocker), blockers.end());
+  }
 }
 
 std::set<TransactionId> WaitGraph::list_transitive_blockers(std::vector<TransactionId> waiters) const {
@@ -46,8 +56,9 @@ std::set<TransactionId> WaitGraph::list_transitive_blockers(std::vector<Transact
   return find_reachable(std::move(waiters));
 }
 
-bool WaitGraph::set_edges(TransactionId waiter, const Blockers& blockers) {
+bool WaitGraph::set_edges(TransactionId waiter, const Blockers& blockers, uint64_t release_count) {
   const std::scoped_lock lock(mutex_);
+  if (release_count != release_count_) return true;
   edges_[waiter] = blockers;
   if (!find_reachable({waiter}).contains(waiter)) return true;
   edges_.erase(waiter);

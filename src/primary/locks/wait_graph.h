@@ -10,8 +10,8 @@ namespace sidedb {
 
 using Blockers = absl::InlinedVector<TransactionId, 2>;
 
-// Thread-safe. Edges may be out of date, but locks are held until their transaction ends and ids are not reused, so an
-// outdated edge leads to a transaction without edges and never closes a cycle.
+// Thread-safe. Edges may be out of date, but ids are not reused, and a transaction that releases a lock before its end
+// calls remove_edges_to(). So an outdated edge leads to a transaction without edges and never closes a cycle.
 class WaitGraph {
  public:
   // Waits until try_acquire() returns no blockers; it is called again after owner.notify(). Fails with owner's
@@ -19,17 +19,22 @@ class WaitGraph {
   Task<Status> wait_for_lock(LockOwner& owner, absl::FunctionRef<Blockers()> try_acquire,
                              TimePoint deadline = TimePoint::max());
 
+  // Those that still wait for blocker add their edges again at their next check.
+  void remove_edges_to(TransactionId blocker);
+
   // The transactions that any of waiters waits for, directly or not.
   std::set<TransactionId> list_transitive_blockers(std::vector<TransactionId> waiters) const;
 
  private:
-  // Replaces waiter's edges. If they would close a cycle, it removes them instead and returns false.
-  bool set_edges(TransactionId waiter, const Blockers& blockers);
+  // Replaces waiter's edges. If they would close a cycle, it removes them instead and returns false. It does nothing
+  // if release_count_ is no longer release_count, its value from before blockers were listed.
+  bool set_edges(TransactionId waiter, const Blockers& blockers, uint64_t release_count);
   void remove_edges(TransactionId waiter);
   std::set<TransactionId> find_reachable(std::vector<TransactionId> pending) const;
 
   mutable std::mutex mutex_;
   std::map<TransactionId, Blockers> edges_;
+  std::atomic<uint64_t> release_count_ = 0;  // the calls of remove_edges_to()
 };
 
 }  // namespace sidedb

@@ -53,10 +53,13 @@ Task<> CacheProber::probe_key_filters(TimePoint deadline) {
 
 Task<Status> CacheProber::register_earlier_holders() {
   const auto needs_probe = [&](MapState& table, CacheEntry& entry) {
-    if (!entry.has_holder_read) return false;
+    if (!entry.lock.is_held()) return false;
+    const Blockers readers = entry.lock.list_readers();
+    if (readers.empty()) return false;
     entry.revalidate(table);
     if (!RowFetcher::check_load_locally(publish_.get_load(), entry)) return true;
-    if (entry.is_in_load) publish_.add_holder({entry.lock_holder->get_transaction(), entry.map, entry.key});
+    if (!entry.is_in_load) return false;
+    for (const TransactionId reader : readers) publish_.add_holder({reader, entry.map, entry.key});
     return false;
   };
   std::vector<CachedKey> keys;
@@ -143,7 +146,7 @@ Task<Status> CacheProber::probe_as_misses(std::vector<CachedKey> keys) {
     std::vector<std::shared_ptr<RowFetch>> fetches;
     for (; !keys.empty() && fetches.size() < kConcurrentMisses; keys.pop_back()) {
       const RowCache::EntryGuard entry = shared_.cache.access_key(keys.back().first, keys.back().second);
-      if (!entry->has_holder_read || entry->is_checked_against(publish_.get_load())) continue;
+      if (entry->lock.list_readers().empty() || entry->is_checked_against(publish_.get_load())) continue;
       fetches.push_back(loop_.fetcher.join_fetch(*find_table(entry->map), *entry, owner_));
     }
     loop_.metrics.publish_probes.add(fetches.size());

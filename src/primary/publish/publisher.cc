@@ -64,7 +64,7 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const PublishLoad& request, const
     result = Error{ErrorCode::kLoadNotSealed, result.get_error().message};
 
   std::ignore = publish->set_phase(PublishPhase::kFinished);  // a cancelled publish has finished already
-  shared_.table_locks.release_all(*owner, /*has_exclusive_locks=*/false);
+  shared_.table_locks.release_weak_locks(*owner);
   for (const MapStatePointer& table : tables) {
     table->set_staged_publish(nullptr);
     busy_tables_.erase(table->get_id());
@@ -85,9 +85,9 @@ Task<Result<Lsn>> Publisher::run_phases(const PublishLoad& request, const Catalo
   const TimePoint deadline = get_deadline(shared_.settings.publish_timeout_ms);
   for (const MapStatePointer& table : tables) {
     const Status status =
-        co_await shared_.table_locks.acquire(*owner, table->get_id(), TableLockMode::kShared, deadline);
+        co_await shared_.table_locks.acquire(*owner, table->get_id(), TableLockMode::kRowExclusive, deadline);
     if (!status) {
-      co_return make_error(ErrorCode::kLockNotAvailable, "the publish is blocked by DDL on table \"{}\": {}",
+      co_return make_error(ErrorCode::kLockNotAvailable, "the publish is blocked by DDL or LOCK on table \"{}\": {}",
                            catalog.find_table(table->get_id())->name, status.get_error().message);
     }
   }

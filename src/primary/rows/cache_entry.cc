@@ -30,17 +30,4 @@ void CacheEntry::set_load_check(Lsn seal_lsn, std::optional<RowPointer> loaded_r
   staged_row = std::move(loaded_row).value_or(nullptr);
 }
 
-void CacheEntry::release_lock(const LockOwner& owner) {
-  if (lock_holder.get() != &owner) {
-    std::erase_if(lock_waiters, [&](const LockOwnerPointer& waiter) { return waiter.get() == &owner; });
-    return;
-  }
-  has_holder_read = false;
-  lock_holder = nullptr;
-  if (lock_waiters.empty()) return;
-  lock_holder = std::move(lock_waiters.front());
-  lock_waiters.erase(lock_waiters.begin());
-  lock_holder->notify();
-}
-
 }  // namespace sidedb

@@ -4,6 +4,7 @@
 
 #include <boost/intrusive/list_hook.hpp>
 
+#include "primary/locks/row_lock.h"
 #include "primary/rows/map_state.h"
 
 namespace sidedb {
@@ -25,7 +26,7 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   std::string key;
   MapId map;
 
-  // version is the winner at valid_lsn, and no transaction has written the key since, apart from lock_holder.
+  // version is the winner at valid_lsn, and no transaction has written the key since, apart from lock's writer.
   VisibleVersion version;
   Lsn valid_lsn;  // zero if version is not set
   std::shared_ptr<RowFetch> fetch;
@@ -35,9 +36,7 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   RowPointer staged_row;
   bool is_in_load = false;
 
-  bool has_holder_read = false;  // lock_holder has been given version
-  LockOwnerPointer lock_holder;
-  std::vector<LockOwnerPointer> lock_waiters;  // first come, first served
+  RowLock lock;
 
   // For eviction.
   uint8_t frequency = 0;
@@ -45,7 +44,7 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   uint32_t charged_bytes = 0;
   TransactionId last_reader;
 
-  bool is_pinned() const { return lock_holder || fetch; }
+  bool is_pinned() const { return lock.is_held() || fetch; }
   // Takes effect when the entry's guard is destroyed.
   void evict_unless_pinned() {
     if (!is_pinned()) valid_lsn = Lsn();
@@ -61,8 +60,6 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   void set_version(VisibleVersion new_version, Lsn lsn);
   // loaded_row is nullopt if the load does not have the key. A zero seal_lsn clears the result.
   void set_load_check(Lsn seal_lsn, std::optional<RowPointer> loaded_row);
-  // Ends owner's hold on the lock or its wait for it. The lock passes to the first waiter.
-  void release_lock(const LockOwner& owner);
 };
 
 }  // namespace sidedb

@@ -35,6 +35,9 @@ class MapState : public std::enable_shared_from_this<MapState> {
     created_lsn_.store(lsn, std::memory_order_release);
   }
 
+  bool is_dropped() const { return is_dropped_.load(); }
+  void mark_dropped() { is_dropped_ = true; }
+
   // Rarely writes, so that the cache line stays shared between cores.
   void record_row_read(Lsn snapshot) {
     if (!has_row_read_within(kRecentReadLogBytes / 2, snapshot)) last_row_read_lsn_ = snapshot;
@@ -70,6 +73,7 @@ class MapState : public std::enable_shared_from_this<MapState> {
   std::atomic<Lsn> last_row_read_lsn_;
   std::atomic<bool> has_staged_publish_ = false;
   std::atomic<bool> is_reading_greatest_key_ = false;
+  std::atomic<bool> is_dropped_ = false;
   RecentVersions recent_versions_;
 
   mutable SpinningMutex mutex_;

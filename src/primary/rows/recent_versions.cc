@@ -10,6 +10,7 @@ constexpr Lsn kUnknownGreatestKey = Lsn::get_maximum();
 // A hash table that exceeds both shrinks.
 constexpr size_t kRetainedSlotCount = 4096;
 constexpr size_t kMaximumSlotsPerKey = 16;
+constexpr size_t kKeysPerChangeCheck = 256;  // under one acquisition of a mutex
 
 std::optional<VisibleVersion> find_visible_version(const RecentVersion* newest, Lsn snapshot) {
   for (const RecentVersion* version = newest; version != nullptr; version = version->older) {
@@ -109,6 +110,24 @@ Lsn RecentVersions::collect_versions(KeyRange& range, Direction direction, size_
                 });
   }
   return std::min(base_lsn, snapshot);
+}
+
+bool RecentVersions::may_have_changed(const KeyRange& range, Lsn lsn) {
+  for (Partition& partition : partitions_) {
+    for (KeyRange rest = range;;) {
+      const std::scoped_lock lock(partition.mutex);
+      bool has_changed = partition.base_lsn > lsn;
+      visit_range(partition.order_versions(), rest, Direction::kForward, kKeysPerChangeCheck,
+                  [&](const std::string& /*key*/, const RecentVersion* newest) {
+                    const std::optional<VisibleVersion> version = find_visible_version(newest, Lsn::get_maximum());
+                    has_changed = has_changed || (version && version->stamp.visibility > lsn);
+                  });
+      if (has_changed) return true;
+      if (rest.end == range.end) break;
+      rest = {std::move(rest.end), range.end};
+    }
+  }
+  return false;
 }
 
 Lsn RecentVersions::get_base_lsn(Lsn snapshot) const {

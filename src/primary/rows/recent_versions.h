@@ -57,6 +57,8 @@ class RecentVersions {
   // Adds the versions that are visible at snapshot to output, and returns the base LSN for the other keys of range. To
   // bound its work by limit it may truncate range; output may then hold keys beyond it.
   Lsn collect_versions(KeyRange& range, Direction direction, size_t limit, Lsn snapshot, VersionsByKey& output);
+  // False only if no commit or load after lsn has written a key of range.
+  bool may_have_changed(const KeyRange& range, Lsn lsn);
   // The base LSN of the whole map.
   Lsn get_base_lsn(Lsn snapshot) const;
 

@@ -1,5 +1,7 @@
 #include "primary/rows/row_access.h"
 
+#include <absl/algorithm/container.h>
+
 namespace sidedb {
 namespace {
 
@@ -36,7 +38,8 @@ RowAccess::Attempt RowAccess::try_read(TransactionState& transaction, MapState& 
   const RowCache::EntryGuard entry = cache_.access_key(map.get_id(), key);
   entry->record_access(transaction.owner->get_transaction());
   // A holder that has committed may have a write that is visible but not yet in the entry.
-  const Lsn holder_commit_lsn = entry->lock_holder ? entry->lock_holder->get_commit_lsn() : Lsn();
+  const LockOwner* writer = entry->lock.get_writer();
+  const Lsn holder_commit_lsn = writer != nullptr ? writer->get_commit_lsn() : Lsn();
   if (holder_commit_lsn && holder_commit_lsn <= snapshot) return {};
   if (fetcher_.resolve_locally(map, *entry)) return {.version = entry->version};
   return {.fetch = join_fetch(transaction, map, *entry, transaction.owner)};
@@ -70,7 +73,7 @@ Task<Result<VisibleVersion>> RowAccess::read_uncached(TransactionState& transact
 }
 
 Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transaction, MapState& map, std::string_view key,
-                                                     LockWaitPolicy policy) {
+                                                     LockWaitPolicy policy, RowLockMode mode) {
   if (map.is_private()) co_return VisibleVersion{};
   if (transaction.row_locks.size() >= kMaximumRowLocks) {
     co_return make_error(ErrorCode::kProgramLimitExceeded, "transaction locks more than {} rows", kMaximumRowLocks);
@@ -82,26 +85,31 @@ Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transacti
     const RowCache::EntryGuard entry = cache_.access_key(map.get_id(), key);
     pinned_entry = &*entry;
     entry->record_access(owner->get_transaction());
-    if (entry->lock_holder != owner) {
-      if (!entry->lock_holder) {
-        entry->lock_holder = owner;
-      } else if (policy == LockWaitPolicy::kWait) {
-        entry->lock_waiters.push_back(owner);
-      } else {
+    const RowLock::Holder* holder = entry->lock.find_holder(*owner);
+    bool is_granted = holder != nullptr && holder->mode >= mode;
+    if (!is_granted) {
+      const auto previous_mode = holder != nullptr ? std::optional(holder->mode) : std::nullopt;
+      is_granted = entry->lock.try_acquire(owner, mode);
+      if (!is_granted && policy == LockWaitPolicy::kFail) {
         co_return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on row");
       }
-      transaction.row_locks.push_back({&map, pinned_entry});
+      if (!is_granted) entry->lock.add_waiter(owner, mode);
+      transaction.row_locks.push_back({&map, pinned_entry, previous_mode});
     }
-    if (entry->lock_holder == owner) attempt = map.is_index() ? Attempt{} : try_read_locked(transaction, map, *entry);
+    if (is_granted) attempt = map.is_index() ? Attempt{} : try_read_locked(transaction, map, *entry);
   }
   if (!attempt) {
-    SIDEDB_CO_TRY(co_await wait_for_row_lock(transaction));
+    SIDEDB_CO_TRY(co_await wait_for_row_lock(transaction, mode));
   } else if (attempt->version) {
     metrics_.cache_hits.add();
   }
-  if (map.is_index()) co_return co_await read_uncached(transaction, map, key, sequencer_.get_visible_lsn());
+  if (map.is_index()) co_return VisibleVersion{};
   for (;; attempt.reset()) {
     if (!attempt) attempt = try_read_locked(transaction, map, *cache_.access_entry(*pinned_entry));
+    if (attempt->version && mode == RowLockMode::kKeyShare) {
+      // A concurrent writer may have a version that is visible but not yet in the entry.
+      co_return co_await read_version(transaction, map, key, sequencer_.get_visible_lsn());
+    }
     if (attempt->version) co_return *std::move(attempt->version);
     if (attempt->fetch) {
       SIDEDB_CO_TRY(co_await RowFetcher::wait_for_fetch(attempt->fetch, *owner));
@@ -113,27 +121,32 @@ Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transacti
 }
 
 RowAccess::Attempt RowAccess::try_read_locked(TransactionState& transaction, MapState& map, CacheEntry& entry) {
+  bool& has_read = entry.lock.find_holder(*transaction.owner)->has_read;
   // Read before the entry is validated: if the publish has finished by now, the validation sees it.
-  const std::shared_ptr<StagedPublish> publish = entry.has_holder_read ? nullptr : map.get_staged_publish();
+  const std::shared_ptr<StagedPublish> publish = has_read ? nullptr : map.get_staged_publish();
   const bool is_tracked = publish && publish->get_phase() != PublishPhase::kWarming;
   if (!fetcher_.resolve_locally(map, entry) ||
       (is_tracked && !RowFetcher::check_load_locally(publish->get_load(), entry))) {
     return {.fetch = join_fetch(transaction, map, entry, transaction.owner)};
   }
   if (is_tracked && entry.is_in_load && !publish->try_add_holder(transaction.owner, entry.map, entry.key)) return {};
-  entry.has_holder_read = true;
+  has_read = true;
   return {.version = entry.version};
 }
 
-Task<Status> RowAccess::wait_for_row_lock(TransactionState& transaction) {
+Task<Status> RowAccess::wait_for_row_lock(TransactionState& transaction, RowLockMode mode) {
   metrics_.lock_waits.add();
+  LockOwner& owner = *transaction.owner;
   CacheEntry& pinned_entry = *transaction.row_locks.back().entry;
-  Status status = co_await wait_graph_.wait_for_lock(*transaction.owner, [&] {
-    const RowCache::EntryGuard entry = cache_.access_entry(pinned_entry);
-    return entry->lock_holder == transaction.owner ? Blockers{} : Blockers{entry->lock_holder->get_transaction()};
-  });
+  // The release of the last conflicting lock grants the request.
+  Status status = co_await wait_graph_.wait_for_lock(
+      owner, [&] { return cache_.access_entry(pinned_entry)->lock.list_blockers(owner, mode); });
   if (!status) {
-    cache_.access_entry(pinned_entry)->release_lock(*transaction.owner);
+    {
+      const RowCache::EntryGuard entry = cache_.access_entry(pinned_entry);
+      entry->lock.remove_waiter(owner);
+      entry->lock.release(owner, transaction.row_locks.back().previous_mode);
+    }
     transaction.row_locks.pop_back();
   }
   co_return status;
@@ -142,19 +155,33 @@ Task<Status> RowAccess::wait_for_row_lock(TransactionState& transaction) {
 void RowAccess::release_locks(TransactionState& transaction) {
   LockOwner& owner = *transaction.owner;
   const Lsn commit_lsn = owner.get_commit_lsn();
-  for (const auto& [map, pinned_entry] : transaction.row_locks) {
+  for (const auto& [map, pinned_entry, previous_mode] : transaction.row_locks) {
+    if (previous_mode) continue;
     const RecentVersion* write =
         commit_lsn && is_cached(*map) ? transaction.find_write(map->get_id(), pinned_entry->key) : nullptr;
     const RowCache::EntryGuard entry = cache_.access_entry(*pinned_entry);
     const bool is_unread_insert = write != nullptr && !entry->version.row && !map->has_recent_row_read(commit_lsn);
     if (write != nullptr) store_committed_write(*entry, *write, commit_lsn);
-    entry->release_lock(owner);
+    entry->lock.release(owner);
     if (is_unread_insert) entry->evict_unless_pinned();
   }
-  for (const TransactionState::RowLock& lock : transaction.row_locks) {
+  for (const TransactionState::LockRequest& lock : transaction.row_locks) {
     if (const auto publish = lock.map->get_staged_publish()) publish->remove_transaction(owner.get_transaction());
   }
   transaction.row_locks.clear();
+  for (const auto& publish : transaction.publishes) publish->remove_transaction(owner.get_transaction());
+  transaction.publishes.clear();
+}
+
+void RowAccess::undo_lock_requests(TransactionState& transaction, size_t kept_count) {
+  for (; transaction.row_locks.size() > kept_count; transaction.row_locks.pop_back()) {
+    const auto& [map, pinned_entry, previous_mode] = transaction.row_locks.back();
+    cache_.access_entry(*pinned_entry)->lock.release(*transaction.owner, previous_mode);
+    std::shared_ptr<StagedPublish> publish = map->get_staged_publish();
+    if (publish && !absl::c_linear_search(transaction.publishes, publish)) {
+      transaction.publishes.push_back(std::move(publish));
+    }
+  }
 }
 
 }  // namespace sidedb

@@ -18,12 +18,15 @@ class RowAccess {
   Task<Result<VisibleVersion>> read_version(TransactionState& transaction, MapState& map, std::string_view key,
                                             Lsn snapshot);
   void prefetch_version(TransactionState& transaction, MapState& map, std::string_view key);
-  // Locks key and returns its newest version, which neither a transaction nor a publish can then supersede.
+  // Locks key and returns its newest version, which no publish can then supersede, nor a transaction unless mode
+  // is kKeyShare. For an index the version is empty.
   Task<Result<VisibleVersion>> lock_version(TransactionState& transaction, MapState& map, std::string_view key,
-                                            LockWaitPolicy policy);
+                                            LockWaitPolicy policy, RowLockMode mode);
   // Releases all row locks. If the transaction has committed, its writes replace the cached versions. Rows that it
   // inserted into a table that nobody reads are not cached.
   void release_locks(TransactionState& transaction);
+  // Undoes the lock requests after the first kept_count. The transaction continues.
+  void undo_lock_requests(TransactionState& transaction, size_t kept_count);
 
  private:
   // The outcome of one critical section on an entry. At most one field is set.
@@ -39,7 +42,7 @@ class RowAccess {
   std::shared_ptr<RowFetch> join_fetch(TransactionState& transaction, MapState& map, CacheEntry& entry,
                                        const LockOwnerPointer& waiter);
   // Waits for the transaction's last row lock, and withdraws the request if that fails.
-  Task<Status> wait_for_row_lock(TransactionState& transaction);
+  Task<Status> wait_for_row_lock(TransactionState& transaction, RowLockMode mode);
   Task<Result<VisibleVersion>> read_uncached(TransactionState& transaction, MapState& map, std::string_view key,
                                              Lsn snapshot);
 

@@ -14,18 +14,26 @@ uint64_t measure_relocation(std::string_view old_key, const std::optional<std::s
 
 void TransactionRelocations::add_relocation(MapId map, std::string_view old_key,
                                             std::optional<std::string_view> new_key) {
-  MapKey origin(map, old_key);
-  if (auto earlier = original_keys_.extract(origin)) {
-    origin.second = std::move(earlier.mapped());
-  } else if (new_keys_.contains(origin)) {
-    return;  // The key's original row has left, so this transaction inserted the current one.
+  relocations_.emplace_back(MapKey(map, old_key), new_key);
+}
+
+TransactionRelocations::NewKeys TransactionRelocations::compute_new_keys() const {
+  NewKeys new_keys;
+  absl::btree_map<MapKey, std::string> original_keys;  // the inverse of new_keys
+  for (auto [origin, new_key] : relocations_) {
+    if (auto earlier = original_keys.extract(origin)) {
+      origin.second = std::move(earlier.mapped());
+    } else if (new_keys.contains(origin)) {
+      continue;  // The key's original row has left, so this transaction inserted the current one.
+    }
+    if (new_key) original_keys[MapKey(origin.first, *new_key)] = origin.second;
+    new_keys[std::move(origin)] = std::move(new_key);
   }
-  if (new_key) original_keys_[MapKey(map, *new_key)] = origin.second;
-  new_keys_[std::move(origin)] = new_key;
+  return new_keys;
 }
 
 void RowRelocations::add_commit(const TransactionRelocations& relocations, Lsn commit_lsn) {
-  for (const auto& [origin, new_key] : relocations.get_new_keys()) {
+  for (const auto& [origin, new_key] : relocations.compute_new_keys()) {
     const std::scoped_lock lock(mutex_);
     new_keys_.emplace(insertion_order_.emplace_back(origin.first, origin.second, commit_lsn), new_key);
     size_bytes_ += measure_relocation(origin.second, new_key);

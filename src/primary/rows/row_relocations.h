@@ -13,7 +13,7 @@
 
 namespace sidedb {
 
-// The net effect of one transaction on the keys of rows. It belongs to its session.
+// The effect of one transaction on the keys of rows. It belongs to its session.
 class TransactionRelocations {
  public:
   using MapKey = std::pair<MapId, std::string>;
@@ -21,11 +21,13 @@ class TransactionRelocations {
   using NewKeys = absl::btree_map<MapKey, std::optional<std::string>>;
 
   void add_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key);
-  const NewKeys& get_new_keys() const { return new_keys_; }
+  size_t get_relocation_count() const { return relocations_.size(); }
+  // Undoes all but the first kept_count calls of add_relocation().
+  void undo_relocations(size_t kept_count) { relocations_.resize(kept_count); }
+  NewKeys compute_new_keys() const;
 
  private:
-  NewKeys new_keys_;
-  absl::btree_map<MapKey, std::string> original_keys_;  // the inverse of new_keys_
+  std::vector<std::pair<MapKey, std::optional<std::string>>> relocations_;
 };
 
 // The relocations of recent commits. Thread-safe.

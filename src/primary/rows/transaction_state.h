@@ -7,14 +7,17 @@
 namespace sidedb {
 
 struct TransactionState {
-  // A row lock that owner holds or waits for. The session keeps map alive; the lock pins entry.
-  struct RowLock {
+  // A request for a row lock, granted or waiting. The session keeps map alive; the lock pins entry.
+  struct LockRequest {
     MapState* map = nullptr;
     CacheEntry* entry = nullptr;
+    std::optional<RowLockMode> previous_mode;  // set if the request raises the mode of an earlier one
   };
 
   LockOwnerPointer owner;
-  std::vector<RowLock> row_locks;
+  std::vector<LockRequest> row_locks;
+  // Publishes that may count the transaction as a holder because of a lock that it has released early.
+  std::vector<std::shared_ptr<StagedPublish>> publishes;
   WriteSetPointer writes;  // null before the first write
   bool has_read_pages = false;
   // What the session has read or committed, in any transaction, depends on the log only up to here.

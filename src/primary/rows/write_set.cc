@@ -36,6 +36,22 @@ Status WriteSet::add_write(MapState& map, std::string_view key, RowPointer row) 
   return Ok{};
 }
 
+void WriteSet::restore_write(MapId map, std::string_view key, std::optional<RowPointer> previous_write) {
+  RecentVersion* const write = find_write(map, key);
+  if (write == nullptr) return;
+  payload_bytes_ -= get_row_size(write->row);
+  if (previous_write) {
+    payload_bytes_ += get_row_size(*previous_write);
+    write->row = *std::move(previous_write);
+    return;
+  }
+  payload_bytes_ -= key.size();
+  auto* const writes = std::ranges::find(maps_, map, [](const MapWrites& other) { return other.map->get_id(); });
+  writes->versions.erase(writes->versions.find(key));
+  // If the creation of the map is undone too, another map may get its id.
+  if (writes->versions.empty()) maps_.erase(writes);
+}
+
 void WriteSet::remove_dropped_maps(const Catalog& catalog) {
   const auto is_dropped = [&](const MapWrites& writes) { return catalog.find_map(writes.map->get_id()) == nullptr; };
   maps_.erase(std::remove_if(maps_.begin(), maps_.end(), is_dropped), maps_.end());

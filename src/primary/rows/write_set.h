@@ -20,6 +20,8 @@ class WriteSet {
 
   // kProgramLimitExceeded if the mutations would not fit in one log record.
   Status add_write(MapState& map, std::string_view key, RowPointer row);
+  // Replaces the write of key, if there is one, by previous_write, or removes it if that is nullopt.
+  void restore_write(MapId map, std::string_view key, std::optional<RowPointer> previous_write);
   // Discards the writes to maps that catalog does not have.
   void remove_dropped_maps(const Catalog& catalog);
 
@@ -44,7 +46,7 @@ class WriteSet {
   std::array<std::byte, 416> initial_buffer_;
   std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(), initial_buffer_.size()};
   absl::InlinedVector<MapWrites, 4> maps_;
-  uint64_t write_count_ = 0;
+  uint64_t write_count_ = 0;  // includes removed writes, whose nodes stay in arena_
   uint64_t payload_bytes_ = 0;
 };
 

@@ -1,7 +1,5 @@
 #include "unit/sql/memory_engine.h"
 
-#include <ranges>
-
 namespace sidedb {
 namespace {
 
@@ -9,7 +7,7 @@ class MemoryEngine final : public EngineSession {
  public:
   explicit MemoryEngine(MemoryDatabase& database) : database_(database) {}
 
-  void begin_transaction() override { committed_catalog_ = database_.catalog; }
+  void begin_transaction() override { savepoints_ = {{0, database_.catalog}}; }
   void set_isolation_level(IsolationLevel /*level*/) override {}
   void begin_statement() override {}
 
@@ -18,10 +16,13 @@ class MemoryEngine final : public EngineSession {
     co_return Ok{};
   }
 
-  void rollback() override {
-    for (const auto& [map, old_row] : std::views::reverse(undo_log_)) store_row(map, old_row.key, old_row.row);
-    undo_log_.clear();
-    database_.catalog = committed_catalog_;
+  void rollback() override { restore_savepoint(savepoints_.front()); }
+  void create_savepoint() override { savepoints_.push_back({undo_log_.size(), database_.catalog}); }
+  void release_savepoint(size_t index) override { savepoints_.resize(index + 1); }
+
+  void roll_back_to_savepoint(size_t index) override {
+    release_savepoint(index + 1);
+    restore_savepoint(savepoints_.back());
   }
 
   Task<Status> wait_until_durable() override { co_return Ok{}; }
@@ -29,7 +30,9 @@ class MemoryEngine final : public EngineSession {
   void clear_interrupt() override {}
 
   const CatalogPointer& get_catalog() override { return database_.catalog; }
-  Task<Status> lock_table(MapId /*table*/, TableLockMode /*mode*/) override { co_return Ok{}; }
+  Task<Status> lock_table(MapId /*table*/, TableLockMode /*mode*/, LockWaitPolicy /*policy*/) override {
+    co_return Ok{};
+  }
   Task<Status> lock_schema() override { co_return Ok{}; }
 
   Status change_catalog(CatalogChange change) override {
@@ -62,12 +65,21 @@ class MemoryEngine final : public EngineSession {
     co_return batch;
   }
 
+  Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) override { return read_row(map, key); }
+  Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override {
+    return read_range(map, std::move(range), direction, row_limit);
+  }
+
+  bool has_written(MapId map) const override {
+    return std::ranges::any_of(undo_log_, [&](const auto& entry) { return entry.first == map; });
+  }
+
   void prefetch_rows(std::span<const RowKey> keys) override {
     for (const RowKey& row : keys) database_.prefetched_keys.push_back(row.key);
   }
 
   Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy /*policy*/,
-                                    bool /*ignore_snapshot*/) override {
+                                    bool /*ignore_snapshot*/, RowLockMode /*mode*/) override {
     co_return find_row(map, key);
   }
 
@@ -85,6 +97,13 @@ class MemoryEngine final : public EngineSession {
     return std::nullopt;
   }
 
+  Task<Result<bool>> acquire_advisory_lock(AdvisoryLock /*lock*/, LockScope /*scope*/,
+                                           LockWaitPolicy /*policy*/) override {
+    co_return true;
+  }
+  bool release_advisory_lock(AdvisoryLock /*lock*/) override { return true; }
+  void release_advisory_locks() override {}
+
   Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) override {
     int64_t& next_value = database_.next_sequence_values[sequence];
     co_return std::exchange(next_value, next_value + get_increment(sequence));
@@ -99,6 +118,19 @@ class MemoryEngine final : public EngineSession {
   Lsn get_current_lsn() override { return database_.catalog->lsn; }
 
  private:
+  struct Savepoint {
+    size_t undo_entry_count = 0;
+    CatalogPointer catalog;
+  };
+
+  void restore_savepoint(const Savepoint& savepoint) {
+    for (; undo_log_.size() > savepoint.undo_entry_count; undo_log_.pop_back()) {
+      const auto& [map, old_row] = undo_log_.back();
+      store_row(map, old_row.key, old_row.row);
+    }
+    database_.catalog = savepoint.catalog;
+  }
+
   int64_t get_increment(SequenceId sequence) const { return database_.catalog->sequences.at(sequence).increment; }
 
   RowPointer find_row(MapId map, std::string_view key) {
@@ -115,7 +147,7 @@ class MemoryEngine final : public EngineSession {
   }
 
   MemoryDatabase& database_;
-  CatalogPointer committed_catalog_;
+  std::vector<Savepoint> savepoints_;  // the first is the start of the transaction
   std::vector<std::pair<MapId, KeyedRow>> undo_log_;
 };
 

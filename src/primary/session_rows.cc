@@ -1,0 +1,136 @@
+// The methods of Session that read, lock and write rows.
+#include "catalog/log_record.h"
+#include "primary/session.h"
+
+namespace sidedb {
+
+Task<Result<RowPointer>> Session::read_row(MapId map, std::string_view key) {
+  return read_row_at(map, key, snapshot_, reads_.get());
+}
+
+Task<Result<RowBatch>> Session::read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) {
+  return read_range_at(map, std::move(range), direction, row_limit, snapshot_, reads_.get());
+}
+
+Task<Result<RowPointer>> Session::read_latest_row(MapId map, std::string_view key) {
+  return read_row_at(map, key, shared_.sequencer.get_visible_lsn(), nullptr);
+}
+
+Task<Result<RowBatch>> Session::read_latest_range(MapId map, KeyRange range, Direction direction, size_t row_limit) {
+  return read_range_at(map, std::move(range), direction, row_limit, shared_.sequencer.get_visible_lsn(), nullptr);
+}
+
+bool Session::has_written(MapId map) const {
+  return transaction_.writes && transaction_.writes->find_map_writes(map) != nullptr;
+}
+
+Result<MapState*> Session::find_map_for_read(MapId id, Lsn lsn) {
+  SIDEDB_CHECK(lsn);
+  SIDEDB_TRY(owner_.check_interrupt());
+  SIDEDB_ASSIGN(MapState* const map, catalog_.find_map(id));
+  if (map->is_index() && !map->is_private() && lsn < map->get_created_lsn()) {
+    SIDEDB_ASSIGN(const MapState* table, catalog_.find_map(map->get_table()));
+    if (lsn >= table->get_created_lsn()) {
+      return make_error(ErrorCode::kSerializationFailure, "could not serialize access due to concurrent CREATE INDEX");
+    }
+  }
+  return map;
+}
+
+Task<Result<RowPointer>> Session::read_row_at(MapId map, std::string_view key, Lsn lsn, ReadSet* reads) {
+  SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map, lsn));
+  if (const RecentVersion* write = transaction_.find_write(map, key)) co_return write->row;
+  if (reads) {
+    reads->add_key(*state, key);
+    SIDEDB_CO_TRY(reserve_transaction_memory());
+  }
+  SIDEDB_CO_ASSIGN(VisibleVersion version, co_await loop_.rows.read_version(transaction_, *state, key, lsn));
+  transaction_.observe_lsn(version.stamp.visibility);
+  co_return std::move(version.row);
+}
+
+Task<Result<RowBatch>> Session::read_range_at(MapId map, KeyRange range, Direction direction, size_t row_limit, Lsn lsn,
+                                              ReadSet* reads) {
+  SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map, lsn));
+  KeyRange covered = reads ? range : KeyRange{};
+  Result<RowBatch> batch =
+      co_await loop_.ranges.read_range(transaction_, *state, std::move(range), direction, row_limit, lsn);
+  if (batch && reads) {
+    if (batch->remaining && direction == Direction::kForward) covered.end = batch->remaining->begin;
+    if (batch->remaining && direction == Direction::kBackward) covered.begin = batch->remaining->end;
+    reads->add_range(*state, std::move(covered));
+    SIDEDB_CO_TRY(reserve_transaction_memory());
+  }
+  co_return batch;
+}
+
+void Session::prefetch_rows(std::span<const RowKey> keys) {
+  shared_.cache.prefetch_entries(keys);
+  for (const auto& [map, key] : keys) {
+    if (const Result<MapState*> state = catalog_.find_map(map)) loop_.rows.prefetch_version(transaction_, **state, key);
+  }
+}
+
+Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, LockWaitPolicy policy, bool ignore_snapshot,
+                                           RowLockMode mode) {
+  SIDEDB_CO_TRY(owner_.check_interrupt());
+  SIDEDB_CO_ASSIGN(MapState* const state, catalog_.find_map(map));
+  const RecentVersion* write = state->is_index() ? nullptr : transaction_.find_write(map, key);
+  if (write != nullptr && mode != RowLockMode::kUpdate) co_return write->row;
+  SIDEDB_CO_TRY(reserve_transaction_memory());
+  SIDEDB_CO_ASSIGN(VisibleVersion newest, co_await loop_.rows.lock_version(transaction_, *state, key, policy, mode));
+  if (write != nullptr) co_return write->row;
+  transaction_.observe_lsn(newest.stamp.visibility);
+  // A rollback to a savepoint may release the lock.
+  if (reads_ && !ignore_snapshot && !state->is_index()) reads_->add_key(*state, key);
+  if (!has_transaction_snapshot(isolation_level_) || newest.stamp.is_visible_at(snapshot_)) {
+    co_return std::move(newest.row);
+  }
+  // A serializable transaction that has found key free must not be told that it is a duplicate.
+  if (ignore_snapshot && !(reads_ && reads_->contains_key(map, key))) co_return std::move(newest.row);
+  co_return co_await resolve_concurrent_update(map, key, std::move(newest.row),
+                                               ignore_snapshot ? RowLockMode::kUpdate : mode);
+}
+
+Task<Result<RowPointer>> Session::resolve_concurrent_update(MapId map, std::string_view key, RowPointer newest_row,
+                                                            RowLockMode mode) {
+  if (!newest_row || mode == RowLockMode::kKeyShare) {
+    SIDEDB_CO_ASSIGN(RowPointer snapshot_row, co_await read_row(map, key));
+    if (!snapshot_row) co_return nullptr;
+    if (newest_row) {
+      SIDEDB_CO_ASSIGN(const auto relocation, shared_.relocations.find_relocation(map, key, snapshot_));
+      if (!relocation) co_return snapshot_row;
+    }
+  }
+  co_return make_error(ErrorCode::kSerializationFailure, "could not serialize access due to concurrent {}",
+                       newest_row ? "update" : "delete");
+}
+
+Status Session::write_row(MapId map, std::string_view key, RowPointer row) {
+  SIDEDB_ASSIGN(MapState* const state, catalog_.find_map(map));
+  if (!transaction_.writes) transaction_.writes = std::make_shared<WriteSet>();
+  if (savepoints_) {
+    if (savepoints_->undo_log.get_memory_bytes() > kMaximumLogRecordBytes) {
+      return make_error(ErrorCode::kProgramLimitExceeded, "the transaction's savepoints retain more than {} bytes",
+                        kMaximumLogRecordBytes);
+    }
+    savepoints_->undo_log.record_write(*transaction_.writes, map, key);
+  }
+  SIDEDB_TRY(transaction_.writes->add_write(*state, key, std::move(row)));
+  return reserve_transaction_memory();
+}
+
+void Session::record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) {
+  if (!relocations_) relocations_ = std::make_unique<TransactionRelocations>();
+  relocations_->add_relocation(map, old_key, new_key);
+}
+
+Result<std::optional<RowRelocation>> Session::find_relocation(MapId map, std::string_view key, Lsn lsn) {
+  if (has_transaction_snapshot(isolation_level_)) return std::nullopt;
+  Result<std::optional<RowRelocation>> relocation =
+      shared_.relocations.find_relocation(map, key, lsn ? lsn : snapshot_);
+  if (relocation && *relocation) transaction_.observe_lsn((*relocation)->commit_lsn);
+  return relocation;
+}
+
+}  // namespace sidedb
