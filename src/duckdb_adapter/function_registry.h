@@ -18,8 +18,7 @@ constexpr const char* kRoutineFunction = "sidedb_evaluate";
 constexpr const char* kNumericKeyFunction = "sidedb_numeric_key";
 constexpr const char* kIntervalKeyFunction = "sidedb_interval_key";
 constexpr const char* kTrimPaddingFunction = "sidedb_trim_padding";
-// The same without the order.
-constexpr const char* kJsonbKeyFunction = "sidedb_jsonb_key";
+constexpr const char* kSortKeyFunction = "sidedb_sort_key";  // value, type OID
 constexpr const char* kAddDaysFunction = "sidedb_add_days";
 constexpr const char* kSubtractDaysFunction = "sidedb_subtract_days";
 constexpr const char* kTruncateToMonthFunction = "sidedb_truncate_to_month";

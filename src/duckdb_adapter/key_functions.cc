@@ -1,8 +1,9 @@
 // The keys by which DuckDB compares, groups and sorts the types whose equal values can have different bytes.
 #include <duckdb/common/vector_operations/unary_executor.hpp>
 
+#include <duckdb/common/vector_operations/binary_executor.hpp>
 #include "duckdb_adapter/function_registry.h"
-#include "duckdb_adapter/jsonb_path.h"
+#include "types/sort_key.h"
 #include "types/utf8.h"
 
 namespace sidedb {
@@ -20,10 +21,13 @@ void extract_prefixes(duckdb::DataChunk& input, duckdb::ExpressionState& /*state
   duckdb::StringVector::AddHeapReference(result, input.data[0]);
 }
 
-void compute_jsonb_keys(duckdb::DataChunk& input, duckdb::ExpressionState& /*state*/, duckdb::Vector& result) {
-  duckdb::UnaryExecutor::Execute<string_t, string_t>(
-      input.data[0], result, input.size(), [&](const string_t& document) {
-        return duckdb::StringVector::AddString(result, normalize_jsonb_numbers(get_view(document)));
+void compute_sort_keys(duckdb::DataChunk& input, duckdb::ExpressionState& /*state*/, duckdb::Vector& result) {
+  std::string key;
+  duckdb::BinaryExecutor::Execute<string_t, int32_t, string_t>(
+      input.data[0], input.data[1], result, input.size(), [&](const string_t& bytes, int32_t type_oid) {
+        key.clear();
+        append_sort_key(key, static_cast<TypeId>(type_oid), Value::make_string(bytes.GetString()));
+        return duckdb::StringVector::AddStringOrBlob(result, key.data(), key.size());
       });
 }
 
@@ -40,7 +44,8 @@ void register_key_functions(duckdb::ExtensionLoader& loader) {
   loader.RegisterFunction(ScalarFunction(kIntervalKeyFunction, {get_interval_type()}, LogicalType::BLOB,
                                          extract_prefixes<get_interval_key>));
   loader.RegisterFunction(ScalarFunction(kTrimPaddingFunction, {text}, text, extract_prefixes<strip_trailing_spaces>));
-  loader.RegisterFunction(ScalarFunction(kJsonbKeyFunction, {text}, text, compute_jsonb_keys));
+  loader.RegisterFunction(
+      ScalarFunction(kSortKeyFunction, {LogicalType::ANY, LogicalType::INTEGER}, LogicalType::BLOB, compute_sort_keys));
 }
 
 }  // namespace sidedb

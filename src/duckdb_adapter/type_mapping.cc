@@ -18,25 +18,20 @@ constexpr KeyPartFormat kNumericKeyFormat{SqlType{TypeId::kNumeric}};
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
 constexpr size_t kIntervalKeyBytes = 16;
-constexpr int64_t kDaysPerMonth = 30;
 
-constexpr std::pair<TypeId, LogicalTypeId> kPlainTypes[] = {{TypeId::kBoolean, LogicalTypeId::BOOLEAN},
-                                                            {TypeId::kSmallint, LogicalTypeId::SMALLINT},
-                                                            {TypeId::kInteger, LogicalTypeId::INTEGER},
-                                                            {TypeId::kBigint, LogicalTypeId::BIGINT},
-                                                            {TypeId::kReal, LogicalTypeId::FLOAT},
-                                                            {TypeId::kDouble, LogicalTypeId::DOUBLE},
-                                                            {TypeId::kText, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kVarchar, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kChar, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kJsonb, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kName, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kUnknown, LogicalTypeId::VARCHAR},
-                                                            {TypeId::kBytea, LogicalTypeId::BLOB},
-                                                            {TypeId::kUuid, LogicalTypeId::UUID},
-                                                            {TypeId::kDate, LogicalTypeId::DATE},
-                                                            {TypeId::kTimestamp, LogicalTypeId::TIMESTAMP},
-                                                            {TypeId::kTimestampTz, LogicalTypeId::TIMESTAMP_TZ}};
+constexpr std::pair<TypeId, LogicalTypeId> kPlainTypes[] = {
+    {TypeId::kBoolean, LogicalTypeId::BOOLEAN},     {TypeId::kSmallint, LogicalTypeId::SMALLINT},
+    {TypeId::kInteger, LogicalTypeId::INTEGER},     {TypeId::kBigint, LogicalTypeId::BIGINT},
+    {TypeId::kReal, LogicalTypeId::FLOAT},          {TypeId::kDouble, LogicalTypeId::DOUBLE},
+    {TypeId::kText, LogicalTypeId::VARCHAR},        {TypeId::kVarchar, LogicalTypeId::VARCHAR},
+    {TypeId::kChar, LogicalTypeId::VARCHAR},        {TypeId::kJsonb, LogicalTypeId::VARCHAR},
+    {TypeId::kName, LogicalTypeId::VARCHAR},        {TypeId::kJson, LogicalTypeId::VARCHAR},
+    {TypeId::kNodeTree, LogicalTypeId::VARCHAR},    {TypeId::kAclItem, LogicalTypeId::VARCHAR},
+    {TypeId::kInternalChar, LogicalTypeId::BLOB},   {TypeId::kTime, LogicalTypeId::BIGINT},
+    {TypeId::kOid, LogicalTypeId::BIGINT},          {TypeId::kXid, LogicalTypeId::BIGINT},
+    {TypeId::kUnknown, LogicalTypeId::VARCHAR},     {TypeId::kBytea, LogicalTypeId::BLOB},
+    {TypeId::kUuid, LogicalTypeId::UUID},           {TypeId::kDate, LogicalTypeId::DATE},
+    {TypeId::kTimestamp, LogicalTypeId::TIMESTAMP}, {TypeId::kTimestampTz, LogicalTypeId::TIMESTAMP_TZ}};
 
 LogicalType make_aliased_type(LogicalTypeId id, const char* alias) {
   LogicalType type(id);
@@ -107,8 +102,7 @@ void write_exact_numeric(duckdb::Vector& vector, size_t row, const Numeric& nume
 }
 
 void write_interval(duckdb::Vector& vector, size_t row, const Interval& interval) {
-  const Int128 length =
-      Int128{interval.months * kDaysPerMonth + interval.days} * kMicrosecondsPerDay + interval.microseconds;
+  const Int128 length = get_interval_microseconds(interval);
   std::string bytes;
   append_big_endian<uint64_t>(bytes, static_cast<uint64_t>(length >> 64) ^ kSignBit);
   append_big_endian<uint64_t>(bytes, static_cast<uint64_t>(length));
@@ -131,6 +125,7 @@ LogicalType get_logical_type(SqlType type) {
   if (is_scaled_numeric(type)) return LogicalType::DECIMAL(get_numeric_precision(type), get_numeric_scale(type));
   if (type.id == TypeId::kNumeric) return get_exact_numeric_type();
   if (type.id == TypeId::kInterval) return get_interval_type();
+  if (is_array_type(type.id) || is_object_reference_type(type.id)) return LogicalType::BLOB;
   const auto* pair = std::ranges::find(kPlainTypes, type.id, &std::pair<TypeId, LogicalTypeId>::first);
   if (pair == std::end(kPlainTypes)) {
     throw_error(make_error(ErrorCode::kFeatureNotSupported, "the type with OID {} is not supported",

@@ -3,12 +3,13 @@
 //   numeric(p <= 18, s)   DECIMAL(p, s)
 //   any other numeric     the exact numeric type: a BLOB of the value's key encoding followed by its text
 //   interval              a BLOB of its length as a key, followed by its fields. DuckDB's own type compares
-//   differently,
-//                         and its optimizer would take '1 day' and '24 hours' for the same value.
+//                         differently, and its optimizer would take '1 day' and '24 hours' for the same value.
 //   char(n)               VARCHAR, padded
 //   jsonb                 VARCHAR, in canonical form
+//   time, oid, xid        BIGINT
+//   arrays, "char", regclass and the like: a BLOB of the Value's string
 //
-// The bytewise order of the two BLOBs is the order of their values, and equal values have equal keys.
+// The bytewise order of the first two BLOBs is the order of their values, and equal values have equal keys.
 // The other types map to their namesakes; DuckDB counts dates and timestamps from 1970.
 #pragma once
 

@@ -7,11 +7,12 @@ namespace {
 
 // Whether DDL could have declared the type.
 bool is_type_valid(SqlType type) {
-  if (type.modifier < -1 || !is_supported_type(type.id)) return false;
+  if (type.modifier < -1 || !check_column_type(type.id)) return false;
   std::vector<int32_t> arguments;
   if (type.modifier >= 0) {
-    arguments = {is_string_type(type.id) ? get_string_length(type) : type.modifier};
-    if (type.id == TypeId::kNumeric) arguments = {get_numeric_precision(type), get_numeric_scale(type)};
+    const TypeId scalar = is_array_type(type.id) ? get_element_type(type.id) : type.id;
+    arguments = {is_string_type(scalar) ? get_string_length(type) : type.modifier};
+    if (scalar == TypeId::kNumeric) arguments = {get_numeric_precision(type), get_numeric_scale(type)};
   }
   const Result<SqlType> resolved = resolve_type_name(get_catalog_type_name(type.id), arguments);
   return resolved && *resolved == type;

@@ -1,7 +1,9 @@
 #include "types/binary_format.h"
 
+#include "types/array_format.h"
 #include "types/big_endian.h"
 #include "types/input_error.h"
+#include "types/object_reference.h"
 #include "types/text_format.h"
 
 namespace sidedb {
@@ -65,6 +67,7 @@ void append_binary_numeric(std::string& output, const Numeric& number) {
 Result<Value> parse_fixed_size_value(TypeId type, std::string_view bytes) {
   if (type == TypeId::kBoolean) return Value::make_boolean(bytes[0] != 0);
   if (type == TypeId::kUuid) return Value::make_string(std::string(bytes));
+  if (type == TypeId::kInternalChar) return Value::make_string(std::string(bytes[0] == 0 ? "" : bytes));
   if (type == TypeId::kInterval) {
     return Value::make_interval({.months = load_big_endian<int32_t>(&bytes[12]),
                                  .days = load_big_endian<int32_t>(&bytes[8]),
@@ -73,6 +76,11 @@ Result<Value> parse_fixed_size_value(TypeId type, std::string_view bytes) {
   const int64_t integer = bytes.size() == 2   ? load_big_endian<int16_t>(bytes.data())
                           : bytes.size() == 4 ? load_big_endian<int32_t>(bytes.data())
                                               : load_big_endian<int64_t>(bytes.data());
+  if (is_integer_type(type)) return Value::make_integer(integer);
+  if (is_unsigned_type(type)) return Value::make_integer(static_cast<uint32_t>(integer));
+  if (is_object_reference_type(type)) return make_object_reference({static_cast<uint32_t>(integer)});
+  if (type == TypeId::kTime && (integer < 0 || integer > kMicrosecondsPerDay))
+    return make_error(ErrorCode::kDatetimeFieldOverflow, "time out of range");
   if (type == TypeId::kReal) return Value::make_float(std::bit_cast<float>(static_cast<int32_t>(integer)));
   if (type == TypeId::kDouble) return Value::make_float(std::bit_cast<double>(integer));
   if (type == TypeId::kDate && is_finite_date(integer) && !is_date_in_range(integer))
@@ -84,12 +92,14 @@ Result<Value> parse_fixed_size_value(TypeId type, std::string_view bytes) {
 }  // namespace
 
 Result<Value> parse_binary_value(TypeId type, std::string_view bytes) {
-  if (const int16_t size = get_type_size(type); size > 0 && !is_result_only_type(type)) {
+  if (const int16_t size = get_type_size(type);
+      size > 0 && type != TypeId::kName && type != TypeId::kVoid && type != TypeId::kAclItem) {
     if (bytes.size() != static_cast<size_t>(size)) return make_binary_error(type);
     return parse_fixed_size_value(type, bytes);
   }
   SIDEDB_TRY(check_binary_format_support(type));
   if (type == TypeId::kNumeric) return parse_binary_numeric(ByteReader(bytes));
+  if (is_array_type(type)) return parse_binary_array(type, bytes);
   if (type == TypeId::kBytea) {
     SIDEDB_TRY(check_value_size(bytes.size()));
     return Value::make_string(std::string(bytes));
@@ -102,7 +112,7 @@ Result<Value> parse_binary_value(TypeId type, std::string_view bytes) {
 }
 
 Status check_binary_format_support(TypeId type) {
-  if (is_supported_type(type) || is_result_only_type(type)) return Ok{};
+  if (is_supported_type(type) || type == TypeId::kVoid) return Ok{};
   return make_error(ErrorCode::kFeatureNotSupported, "the binary format of type {} is not supported",
                     format_type_name(type));
 }
@@ -111,12 +121,17 @@ void append_binary_value(std::string& output, TypeId type, const Value& value) {
   switch (type) {
     case TypeId::kBoolean:
       return output.push_back(static_cast<char>(value.get_boolean()));
+    case TypeId::kInternalChar:
+      return output.push_back(value.get_string()[0]);
     case TypeId::kSmallint:
       return append_big_endian<int16_t>(output, value.get_integer());
     case TypeId::kInteger:
     case TypeId::kDate:
+    case TypeId::kOid:
+    case TypeId::kXid:
       return append_big_endian<int32_t>(output, value.get_integer());
     case TypeId::kBigint:
+    case TypeId::kTime:
     case TypeId::kTimestamp:
     case TypeId::kTimestampTz:
       return append_big_endian(output, value.get_integer());
@@ -134,6 +149,8 @@ void append_binary_value(std::string& output, TypeId type, const Value& value) {
       output.push_back(kJsonbVersion);
       [[fallthrough]];
     default:
+      if (is_array_type(type)) return append_binary_array(output, type, value.get_string());
+      if (is_object_reference_type(type)) return append_big_endian(output, get_object_reference(value).oid);
       output += value.get_string();
   }
 }

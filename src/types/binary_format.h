@@ -5,7 +5,7 @@
 
 namespace sidedb {
 
-// kFeatureNotSupported unless is_supported_type(type) or is_result_only_type(type).
+// kFeatureNotSupported unless type is supported or void.
 Status check_binary_format_support(TypeId type);
 
 // Validates type and the untrusted bytes.

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "types/array.h"
+#include "types/object_reference.h"
 #include "types/text_format.h"
 #include "types/utf8.h"
 
@@ -13,20 +15,55 @@ constexpr std::array kPromotionOrder = {TypeId::kSmallint, TypeId::kInteger,   T
                                         TypeId::kNumeric,  TypeId::kReal,      TypeId::kDouble,
                                         TypeId::kDate,     TypeId::kTimestamp, TypeId::kTimestampTz};
 
+struct CastDefinition {
+  TypeId source;
+  TypeId target;
+  CastContext context;
+};
+
+// The casts that follow no rule of find_minimum_context().
+constexpr CastDefinition kIndividualCasts[] = {
+    {TypeId::kName, TypeId::kVarchar, CastContext::kAssignment},
+    {TypeId::kName, TypeId::kChar, CastContext::kAssignment},
+    {TypeId::kBoolean, TypeId::kInteger, CastContext::kExplicit},
+    {TypeId::kInteger, TypeId::kBoolean, CastContext::kExplicit},
+    {TypeId::kInternalChar, TypeId::kText, CastContext::kImplicit},
+    {TypeId::kInternalChar, TypeId::kInteger, CastContext::kExplicit},
+    {TypeId::kInteger, TypeId::kInternalChar, CastContext::kExplicit},
+    {TypeId::kText, TypeId::kInternalChar, CastContext::kAssignment},
+    {TypeId::kVarchar, TypeId::kInternalChar, CastContext::kAssignment},
+    {TypeId::kChar, TypeId::kInternalChar, CastContext::kAssignment},
+    {TypeId::kText, TypeId::kRegclass, CastContext::kImplicit},
+    {TypeId::kVarchar, TypeId::kRegclass, CastContext::kImplicit},
+    {TypeId::kNodeTree, TypeId::kText, CastContext::kImplicit},
+    {TypeId::kJson, TypeId::kJsonb, CastContext::kAssignment},
+    {TypeId::kJsonb, TypeId::kJson, CastContext::kAssignment},
+    {TypeId::kTime, TypeId::kInterval, CastContext::kImplicit},
+    {TypeId::kInterval, TypeId::kTime, CastContext::kAssignment},
+    {TypeId::kTimestamp, TypeId::kTime, CastContext::kAssignment},
+    {TypeId::kTimestampTz, TypeId::kTime, CastContext::kAssignment},
+};
+
+bool is_oid_type(TypeId type) { return type == TypeId::kOid || is_object_reference_type(type); }
+
 std::optional<CastContext> find_minimum_context(TypeId source, TypeId target) {
-  if (source == TypeId::kName && (target == TypeId::kVarchar || target == TypeId::kChar))
-    return CastContext::kAssignment;
-  if (source == target || source == TypeId::kUnknown || (is_string_type(source) && is_string_type(target)))
-    return CastContext::kImplicit;
+  if (source == target || source == TypeId::kUnknown) return CastContext::kImplicit;
   if ((is_number_type(source) && is_number_type(target)) || (is_datetime_type(source) && is_datetime_type(target))) {
     return std::ranges::find(kPromotionOrder, source) < std::ranges::find(kPromotionOrder, target)
                ? CastContext::kImplicit
                : CastContext::kAssignment;
   }
+  for (const CastDefinition& cast : kIndividualCasts) {
+    if (cast.source == source && cast.target == target) return cast.context;
+  }
+  if (is_string_type(source) && is_string_type(target)) return CastContext::kImplicit;
+  if (is_oid_type(target) && (is_integer_type(source) || source == TypeId::kOid)) return CastContext::kImplicit;
+  if (is_oid_type(source) && target == TypeId::kOid) return CastContext::kImplicit;
+  if (is_oid_type(source) && (target == TypeId::kInteger || target == TypeId::kBigint)) return CastContext::kAssignment;
+  if (is_array_type(source) && is_array_type(target) && !is_vector_type(target))
+    return find_minimum_context(get_element_type(source), get_element_type(target));
   if (is_string_type(target)) return CastContext::kAssignment;
-  if (is_string_type(source) || (source == TypeId::kBoolean && target == TypeId::kInteger) ||
-      (source == TypeId::kInteger && target == TypeId::kBoolean) ||
-      (source == TypeId::kJsonb && (target == TypeId::kBoolean || is_number_type(target)))) {
+  if (is_string_type(source) || (source == TypeId::kJsonb && (target == TypeId::kBoolean || is_number_type(target)))) {
     return CastContext::kExplicit;
   }
   return std::nullopt;
@@ -80,6 +117,8 @@ Result<Value> convert_datetime(TypeId source, TypeId target, int64_t value, Time
   if (target == TypeId::kTimestampTz) {
     SIDEDB_ASSIGN(value, convert_local_to_utc(value, time_zone));
   }
+  if (target == TypeId::kTime)
+    return is_finite_timestamp(value) ? Value::make_integer(get_time_of_day(value)) : Value();
   return Value::make_integer(target == TypeId::kDate ? convert_timestamp_to_date(value) : value);
 }
 
@@ -91,6 +130,20 @@ Result<Value> convert_jsonb_scalar(TypeId target, const std::string& text) {
                       format_type_name(target));
   }
   return target == TypeId::kNumeric ? number : convert_number(TypeId::kNumeric, target, *number);
+}
+
+Result<Value> convert_oid(TypeId source, TypeId target, const Value& value) {
+  const int64_t integer = is_object_reference_type(source) ? get_object_reference(value).oid : value.get_integer();
+  if (source == TypeId::kBigint && !std::in_range<uint32_t>(integer))
+    return Error{ErrorCode::kNumericValueOutOfRange, "OID out of range"};
+  const auto oid = static_cast<uint32_t>(integer);
+  if (is_object_reference_type(target)) return make_object_reference({oid});
+  return Value::make_integer(target == TypeId::kInteger ? int64_t{static_cast<int32_t>(oid)} : int64_t{oid});
+}
+
+Result<Value> convert_to_internal_char(int64_t integer) {
+  if (!std::in_range<int8_t>(integer)) return Error{ErrorCode::kNumericValueOutOfRange, "\"char\" out of range"};
+  return Value::make_string(std::string(integer == 0 ? 0 : 1, static_cast<char>(integer)));
 }
 
 Value convert_to_string(TypeId source, Value value, TimeZone time_zone) {
@@ -108,10 +161,25 @@ Result<Value> convert_value(TypeId source, TypeId target, Value value, TimeZone 
   }
   if (is_string_type(target)) return convert_to_string(source, std::move(value), time_zone);
   if (is_string_type(source)) return parse_text_value(target, value.get_string(), time_zone);
+  if (is_number_type(source) && is_number_type(target)) return convert_number(source, target, value);
+  if (is_array_type(source)) {
+    const TypeId source_element = get_element_type(source);
+    const TypeId target_element = get_element_type(target);
+    if (source_element == target_element) return value;
+    return transform_array(source_element, target_element, value.get_string(), [&](Value element) {
+      return convert_value(source_element, target_element, std::move(element), time_zone);
+    });
+  }
+  if (is_oid_type(source) || is_oid_type(target)) return convert_oid(source, target, value);
+  if (target == TypeId::kInternalChar) return convert_to_internal_char(value.get_integer());
+  if (source == TypeId::kInternalChar) return Value::make_integer(static_cast<int8_t>(value.get_string()[0]));
+  if (source == TypeId::kTime) return Value::make_interval({.microseconds = value.get_integer()});
+  if (source == TypeId::kInterval)
+    return Value::make_integer(get_time_of_day(value.get_interval().microseconds % kMicrosecondsPerDay));
+  if (is_json_type(target)) return parse_text_value(target, value.get_string());
   if (source == TypeId::kJsonb) return convert_jsonb_scalar(target, value.get_string());
   if (source == TypeId::kBoolean || target == TypeId::kBoolean) return Value::make_boolean(value.get_boolean());
-  if (is_datetime_type(source)) return convert_datetime(source, target, value.get_integer(), time_zone);
-  return convert_number(source, target, value);
+  return convert_datetime(source, target, value.get_integer(), time_zone);
 }
 
 }  // namespace
@@ -132,13 +200,19 @@ Result<FittedString> fit_string_to_length(SqlType type, std::string_view text, C
 
 Result<Value> apply_modifier(SqlType type, Value value, CastContext context) {
   if (type.modifier < 0 || value.is_null()) return value;
-  if (is_timestamp_type(type.id)) return Value::make_integer(round_timestamp(value.get_integer(), type.modifier));
+  if (is_timestamp_type(type.id) || type.id == TypeId::kTime)
+    return Value::make_integer(round_timestamp(value.get_integer(), type.modifier));
   if (type.id == TypeId::kNumeric) {
     SIDEDB_ASSIGN(Numeric number,
                   value.get_numeric().fit_to_precision(get_numeric_precision(type), get_numeric_scale(type)));
     return Value::make_numeric(std::move(number));
   }
-  if (!is_string_type(type.id)) return value;
+  if (!is_string_type(type.id)) {
+    const SqlType element_type{get_element_type(type.id), type.modifier};
+    if (!is_array_type(type.id)) return value;
+    return transform_array(element_type.id, element_type.id, value.get_string(),
+                           [&](Value element) { return apply_modifier(element_type, std::move(element), context); });
+  }
   SIDEDB_ASSIGN(const FittedString fitted, fit_string_to_length(type, value.get_string(), context));
   if (fitted.padding_size == 0 && fitted.text.size() == value.get_string().size()) return value;
   return Value::make_string(std::string(fitted.text).append(fitted.padding_size, ' '));

@@ -72,7 +72,7 @@ Value convert_cell_to_value(SqlType type, const Cell& cell) {
 }
 
 Result<Cell> parse_cell(SqlType type, std::string_view text, TimeZone time_zone, CellArena& arena) {
-  if (is_string_type(type.id)) return parse_string_cell(type, text, arena);
+  if (is_string_type(type.id) && type.id != TypeId::kName) return parse_string_cell(type, text, arena);
   if (is_integer_type(type.id)) {
     SIDEDB_ASSIGN(const int64_t integer, parse_integer(type.id, text));
     return Cell::make_integer(integer);
@@ -89,6 +89,12 @@ Result<Cell> parse_cell(SqlType type, std::string_view text, TimeZone time_zone,
   if (is_float_type(type.id) || type.id == TypeId::kInterval) {
     SIDEDB_ASSIGN(const Value value, parse_text_value(type.id, text));
     return convert_value_to_cell(type, value, arena);
+  }
+  if (has_integer_values(type.id) || is_array_type(type.id)) {
+    SIDEDB_ASSIGN(Value value, parse_text_value(type.id, text, time_zone));
+    SIDEDB_ASSIGN(value, apply_modifier(type, std::move(value), CastContext::kAssignment));
+    if (has_integer_values(type.id)) return Cell::make_integer(value.get_integer());
+    return Cell::make_bytes(arena.allocate_string().append(value.get_string()));
   }
   std::string& bytes = arena.allocate_string();
   SIDEDB_TRY(parse_string_value(type.id, text, bytes));

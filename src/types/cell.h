@@ -1,6 +1,8 @@
 // The mapping between SQL values and cells (common/row.h). It is a stored format.
 //
 //   boolean, smallint, integer, bigint   kInteger  the value
+//   oid, xid                             kInteger  the value
+//   time                                 kInteger  microseconds since midnight
 //   date, timestamp, timestamptz         kInteger  as in types/datetime.h: epoch 2000-01-01, with its infinities
 //   real                                 kInteger  the 32 bits of the float, zero-extended
 //   double precision                     kInteger  the 64 bits of the double
@@ -10,6 +12,8 @@
 //   uuid                                 kBytes    16 bytes, in the order of the text form
 //   jsonb                                kBytes    the canonical text form
 //   interval                             kBytes    the protocol's binary form
+//   json, name, "char"                   kBytes    the bytes
+//   arrays                               kBytes    as in types/array.h
 #pragma once
 
 #include <vector>
@@ -28,8 +32,7 @@ constexpr bool is_scaled_numeric(SqlType type) {
 
 // The kind of the cells that are not NULL.
 constexpr CellKind get_cell_kind(SqlType type) {
-  const bool is_integer = type.id == TypeId::kBoolean || is_integer_type(type.id) || is_float_type(type.id) ||
-                          is_datetime_type(type.id) || is_scaled_numeric(type);
+  const bool is_integer = has_integer_values(type.id) || is_float_type(type.id) || is_scaled_numeric(type);
   return is_integer ? CellKind::kInteger : CellKind::kBytes;
 }
 

@@ -229,11 +229,12 @@ Result<Interval> divide_interval(const Interval& interval, double divisor) {
   return scale_interval(interval, [divisor](double field) { return field / divisor; });
 }
 
+Int128 get_interval_microseconds(const Interval& interval) {
+  return Int128{interval.months * kDaysPerMonth + interval.days} * kMicrosecondsPerDay + interval.microseconds;
+}
+
 std::weak_ordering compare_intervals(const Interval& left, const Interval& right) {
-  const auto get_total_microseconds = [](const Interval& interval) {
-    return Int128{interval.months * kDaysPerMonth + interval.days} * kMicrosecondsPerDay + interval.microseconds;
-  };
-  return get_total_microseconds(left) <=> get_total_microseconds(right);
+  return get_interval_microseconds(left) <=> get_interval_microseconds(right);
 }
 
 }  // namespace sidedb

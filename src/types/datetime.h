@@ -87,6 +87,7 @@ Result<Interval> negate_interval(const Interval& interval);
 Result<Interval> multiply_interval(const Interval& interval, double factor);
 Result<Interval> divide_interval(const Interval& interval, double divisor);
 // A month counts as 30 days and a day as 24 hours.
+Int128 get_interval_microseconds(const Interval& interval);
 std::weak_ordering compare_intervals(const Interval& left, const Interval& right);
 
 }  // namespace sidedb

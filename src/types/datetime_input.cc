@@ -10,12 +10,6 @@ namespace {
 
 using Digits = TextCursor::Digits;
 
-constexpr auto kMonthNames =
-    std::to_array<std::string_view>({"january", "february", "march", "april", "may", "june", "july", "august",
-                                     "september", "october", "november", "december"});
-constexpr auto kWeekdayNames =
-    std::to_array<std::string_view>({"monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"});
-
 // Hours east of Greenwich. An abbreviation is a fixed offset even where an IANA zone has the same name.
 constexpr auto kZoneAbbreviations = std::to_array<std::pair<std::string_view, int64_t>>(
     {{"z", 0},    {"utc", 0},  {"gmt", 0},  {"ut", 0},   {"zulu", 0}, {"wet", 0},  {"bst", 1},  {"cet", 1},
@@ -43,6 +37,17 @@ class DatetimeParser {
     if (cursor_.peek_character() == '-') return make_syntax_error();  // a fourth date field, not a UTC offset
     while (!cursor_.is_at_end()) SIDEDB_TRY(read_trailing_field());
     return build_value(session_time_zone);
+  }
+
+  Result<int64_t> parse_time_of_day() {
+    cursor_.skip_whitespace();
+    if (!read_year_first_date()) set_date(2000, 1, 1);
+    while (!cursor_.is_at_end()) SIDEDB_TRY(read_trailing_field());
+    if (!time_of_day_) return make_syntax_error();
+    SIDEDB_TRY(build_value({}));
+    set_date(2000, 1, 1);
+    is_before_common_era_.reset();
+    return build_value({});
   }
 
  private:
@@ -264,6 +269,12 @@ int64_t read_fraction(TextCursor& cursor, int64_t unit) {
 
 [[gnu::flatten]] Result<int64_t> parse_datetime(TypeId type, std::string_view text, TimeZone time_zone) {
   return DatetimeParser(type, text).parse_value(time_zone);
+}
+
+Result<int64_t> parse_time(std::string_view text) {
+  if (absl::EqualsIgnoreCase(text, "allballs")) return 0;
+  if (absl::EqualsIgnoreCase(text, "now")) return parse_datetime(TypeId::kTimestamp, text, {});
+  return DatetimeParser(TypeId::kTime, text).parse_time_of_day();
 }
 
 }  // namespace sidedb

@@ -13,7 +13,7 @@ Error make_input_error(ErrorCode code, std::string_view message_format, std::str
 }
 
 Error make_input_syntax_error(TypeId type, std::string_view text) {
-  const bool is_temporal = is_datetime_type(type) || type == TypeId::kInterval;
+  const bool is_temporal = is_datetime_type(type) || type == TypeId::kTime || type == TypeId::kInterval;
   return make_input_error(is_temporal ? ErrorCode::kInvalidDatetimeFormat : ErrorCode::kInvalidTextRepresentation,
                           "invalid input syntax for type " + format_type_name(type) + ": \"{}\"", text);
 }

@@ -48,7 +48,7 @@ void append_decimal(std::string& key, const Numeric& number) {
 }
 
 void append_ascending_value(std::string& key, SqlType type, const Cell& cell) {
-  SIDEDB_CHECK(cell.kind == get_cell_kind(type) && is_key_type(type.id));
+  SIDEDB_CHECK(cell.kind == get_cell_kind(type) && (cell.kind == CellKind::kInteger || is_key_type(type.id)));
   if (cell.kind == CellKind::kInteger) {
     const int64_t integer = is_float_type(type.id)
                                 ? convert_float_to_ordered_integer(convert_cell_to_value(type, cell).get_float())
@@ -89,6 +89,10 @@ void skip_value(ByteReader& reader, SqlType type, char mask) {
 }
 
 }  // namespace
+
+bool is_key_type(TypeId type) {
+  return !is_json_type(type) && type != TypeId::kInterval && type != TypeId::kXid && !is_array_type(type);
+}
 
 void append_key_part(std::string& key, const KeyPartFormat& format, const Cell& cell) {
   const size_t part_offset = key.size();

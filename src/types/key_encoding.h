@@ -3,10 +3,10 @@
 // A key is a concatenation of parts, and no part is a prefix of another of the same format. A part is:
 //
 //   NULL marker, if nullable   0x01 before a value; 0x02 alone for NULL
-//   kInteger cells             8 bytes, big-endian, with the sign bit flipped; floats are first mapped to ordered
-//   integers uuid                       16 bytes strings and bytea          the bytes with 0x00 escaped as 0x00 0xff,
-//   then 0x00 0x01; char loses its trailing spaces other numerics             a sign class, the decimal exponent, the
-//   significant digits and a terminator
+//   kInteger cells             8 bytes, big-endian, with the sign bit flipped; floats become ordered integers first
+//   uuid                       16 bytes
+//   strings and bytea          the bytes with 0x00 escaped as 0x00 0xff, then 0x00 0x01; char without trailing spaces
+//   other numerics             a sign class, the decimal exponent, the significant digits and a terminator
 //
 // A descending part has every bit inverted, so NULL sorts last ascending and first descending.
 #pragma once
@@ -24,8 +24,8 @@ struct KeyPartFormat {
   bool is_descending = false;
 };
 
-// False for jsonb and interval.
-constexpr bool is_key_type(TypeId type) { return type != TypeId::kJsonb && type != TypeId::kInterval; }
+// False for json, jsonb, interval, xid and arrays.
+bool is_key_type(TypeId type);
 
 // cell is NULL (or absent) only if format.is_nullable.
 void append_key_part(std::string& key, const KeyPartFormat& format, const Cell& cell);

@@ -12,37 +12,64 @@ struct TypeDescriptor {
   std::string_view catalog_name;
   std::string_view alias;
   int16_t size;
+  uint32_t array_oid = 0;
 };
 
 constexpr auto kTypeDescriptors = std::to_array<TypeDescriptor>({
-    {TypeId::kBigint, "bigint", "int8", "", 8},
-    {TypeId::kInteger, "integer", "int4", "int", 4},
-    {TypeId::kText, "text", "text", "", -1},
-    {TypeId::kVarchar, "character varying", "varchar", "", -1},
-    {TypeId::kNumeric, "numeric", "numeric", "decimal", -1},
-    {TypeId::kTimestampTz, "timestamp with time zone", "timestamptz", "", 8},
-    {TypeId::kSmallint, "smallint", "int2", "", 2},
-    {TypeId::kBoolean, "boolean", "bool", "", 1},
-    {TypeId::kDate, "date", "date", "", 4},
-    {TypeId::kUuid, "uuid", "uuid", "", 16},
-    {TypeId::kTimestamp, "timestamp without time zone", "timestamp", "", 8},
-    {TypeId::kDouble, "double precision", "float8", "", 8},
-    {TypeId::kReal, "real", "float4", "", 4},
-    {TypeId::kChar, "character", "bpchar", "", -1},
-    {TypeId::kBytea, "bytea", "bytea", "", -1},
-    {TypeId::kJsonb, "jsonb", "jsonb", "", -1},
-    {TypeId::kInterval, "interval", "interval", "", 16},
-    {TypeId::kName, "name", "name", "", 64},
+    {TypeId::kBigint, "bigint", "int8", "", 8, 1016},
+    {TypeId::kInteger, "integer", "int4", "int", 4, 1007},
+    {TypeId::kText, "text", "text", "", -1, 1009},
+    {TypeId::kVarchar, "character varying", "varchar", "", -1, 1015},
+    {TypeId::kNumeric, "numeric", "numeric", "decimal", -1, 1231},
+    {TypeId::kTimestampTz, "timestamp with time zone", "timestamptz", "", 8, 1185},
+    {TypeId::kSmallint, "smallint", "int2", "", 2, 1005},
+    {TypeId::kBoolean, "boolean", "bool", "", 1, 1000},
+    {TypeId::kDate, "date", "date", "", 4, 1182},
+    {TypeId::kUuid, "uuid", "uuid", "", 16, 2951},
+    {TypeId::kTimestamp, "timestamp without time zone", "timestamp", "", 8, 1115},
+    {TypeId::kDouble, "double precision", "float8", "", 8, 1022},
+    {TypeId::kReal, "real", "float4", "", 4, 1021},
+    {TypeId::kChar, "character", "bpchar", "", -1, 1014},
+    {TypeId::kBytea, "bytea", "bytea", "", -1, 1001},
+    {TypeId::kJsonb, "jsonb", "jsonb", "", -1, 3807},
+    {TypeId::kInterval, "interval", "interval", "", 16, 1187},
+    {TypeId::kName, "name", "name", "", 64, 1003},
+    {TypeId::kJson, "json", "json", "", -1, 199},
+    {TypeId::kTime, "time without time zone", "time", "", 8, 1183},
+    {TypeId::kOid, "oid", "oid", "", 4, 1028},
+    {TypeId::kXid, "xid", "xid", "", 4, 1011},
+    {TypeId::kInternalChar, "\"char\"", "char", "", 1, 1002},
+    {TypeId::kRegclass, "regclass", "regclass", "", 4, 2210},
+    {TypeId::kRegtype, "regtype", "regtype", "", 4, 2211},
+    {TypeId::kRegproc, "regproc", "regproc", "", 4, 1008},
+    {TypeId::kRegprocedure, "regprocedure", "regprocedure", "", 4, 2207},
+    {TypeId::kRegnamespace, "regnamespace", "regnamespace", "", 4, 4090},
+    {TypeId::kRegrole, "regrole", "regrole", "", 4, 4097},
+    {TypeId::kInt2Vector, "int2vector", "int2vector", "", -1, 1006},
+    {TypeId::kOidVector, "oidvector", "oidvector", "", -1, 1013},
+    {TypeId::kAclItem, "aclitem", "aclitem", "", 16, 1034},
+    {TypeId::kNodeTree, "pg_node_tree", "pg_node_tree", "", -1},
     {TypeId::kVoid, "void", "void", "", 4},
     {TypeId::kUnknown, "unknown", "unknown", "", -2},
 });
 
 constexpr auto kUnsupportedTypeNames = std::to_array<std::string_view>(
-    {"bit",       "box",      "char",     "cidr", "circle", "daterange", "inet",     "int4range",
-     "int8range", "json",     "jsonpath", "line", "lseg",   "macaddr",   "macaddr8", "money",
-     "name",      "numrange", "oid",      "path", "pg_lsn", "point",     "polygon",  "record",
-     "regclass",  "regproc",  "regtype",  "tid",  "time",   "timetz",    "tsquery",  "tsrange",
-     "tstzrange", "tsvector", "varbit",   "void", "xid",    "xml"});
+    {"bit",          "box",       "cid",      "cidr",        "circle", "daterange", "inet",
+     "int4range",    "int8range", "jsonpath", "line",        "lseg",   "macaddr",   "macaddr8",
+     "money",        "numrange",  "path",     "pg_lsn",      "point",  "polygon",   "record",
+     "regcollation", "regconfig", "regoper",  "regoperator", "tid",    "timetz",    "tsquery",
+     "tsrange",      "tstzrange", "tsvector", "varbit",      "void",   "xid8",      "xml"});
+
+// By the OID of an array or vector type.
+constexpr auto kElementTypeOids = [] {
+  std::array<uint16_t, std::ranges::max(kTypeDescriptors, {}, &TypeDescriptor::array_oid).array_oid + 1> oids{};
+  for (const TypeDescriptor& type : kTypeDescriptors) {
+    if (type.array_oid != 0) oids[type.array_oid] = static_cast<uint16_t>(type.id);
+  }
+  oids[static_cast<size_t>(TypeId::kInt2Vector)] = static_cast<uint16_t>(TypeId::kSmallint);
+  oids[static_cast<size_t>(TypeId::kOidVector)] = static_cast<uint16_t>(TypeId::kOid);
+  return oids;
+}();
 
 constexpr int32_t kMaximumStringLength = 10 << 20;
 constexpr int32_t kMaximumNumericPrecision = 1000;
@@ -74,13 +101,14 @@ Result<SqlType> resolve_modifier(const TypeDescriptor& type, std::span<const int
   if (type.id == TypeId::kInterval) {
     return make_error(ErrorCode::kFeatureNotSupported, "interval fields and precision are not supported");
   }
-  if (type.id != TypeId::kVarchar && type.id != TypeId::kChar && !is_timestamp_type(type.id)) {
+  const bool has_precision = is_timestamp_type(type.id) || type.id == TypeId::kTime;
+  if (type.id != TypeId::kVarchar && type.id != TypeId::kChar && !has_precision) {
     return make_error(ErrorCode::kSyntaxError, "type modifier is not allowed for type \"{}\"", type.catalog_name);
   }
   if (arguments.size() != 1 || arguments[0] < 0) {
     return make_error(ErrorCode::kInvalidParameterValue, "invalid type modifier for type {}", type.sql_name);
   }
-  if (is_timestamp_type(type.id)) return SqlType{type.id, std::min(arguments[0], kMaximumTimestampPrecision)};
+  if (has_precision) return SqlType{type.id, std::min(arguments[0], kMaximumTimestampPrecision)};
   if (arguments[0] < 1 || arguments[0] > kMaximumStringLength) {
     return make_error(ErrorCode::kInvalidParameterValue, "length for type {} must be between 1 and {}", type.sql_name,
                       kMaximumStringLength);
@@ -90,11 +118,44 @@ Result<SqlType> resolve_modifier(const TypeDescriptor& type, std::span<const int
 
 }  // namespace
 
-bool is_supported_type(TypeId id) { return find_descriptor(id) != nullptr && !is_result_only_type(id); }
+bool is_supported_type(TypeId id) {
+  return id != TypeId::kVoid && (find_descriptor(id) != nullptr || is_array_type(id));
+}
+
+Status check_column_type(TypeId id) {
+  const TypeId scalar = is_array_type(id) ? get_element_type(id) : id;
+  if (is_supported_type(id) && !is_object_reference_type(scalar) && scalar != TypeId::kAclItem &&
+      scalar != TypeId::kNodeTree && scalar != TypeId::kUnknown)
+    return Ok{};
+  return make_error(ErrorCode::kFeatureNotSupported, "a column of type {} is not supported", format_type_name(id));
+}
+
+TypeId get_element_type(TypeId id) {
+  const auto oid = static_cast<size_t>(id);
+  return static_cast<TypeId>(oid < kElementTypeOids.size() ? kElementTypeOids[oid] : 0);
+}
+
+TypeId get_array_type(TypeId element_type) {
+  const TypeDescriptor* descriptor = find_descriptor(element_type);
+  return static_cast<TypeId>(descriptor == nullptr ? 0 : descriptor->array_oid);
+}
+
+std::vector<TypeId> list_types() {
+  std::vector<TypeId> types;
+  for (const TypeDescriptor& type : kTypeDescriptors) {
+    types.push_back(type.id);
+    if (type.array_oid != 0) types.push_back(static_cast<TypeId>(type.array_oid));
+  }
+  return types;
+}
 
 Result<SqlType> resolve_type_name(std::string_view name, std::span<const int32_t> arguments) {
   for (const TypeDescriptor& type : kTypeDescriptors) {
-    if (is_result_only_type(type.id)) continue;
+    if (type.id == TypeId::kVoid) continue;
+    if (type.array_oid != 0 && name.starts_with('_') && name.substr(1) == type.catalog_name) {
+      SIDEDB_ASSIGN(const SqlType element_type, resolve_modifier(type, arguments));
+      return SqlType{static_cast<TypeId>(type.array_oid), element_type.modifier};
+    }
     if (name == type.sql_name || name == type.catalog_name || (!name.empty() && name == type.alias)) {
       return resolve_modifier(type, arguments);
     }
@@ -107,11 +168,14 @@ Result<SqlType> resolve_type_name(std::string_view name, std::span<const int32_t
 
 std::string format_type_name(SqlType type) {
   const TypeDescriptor* descriptor = find_descriptor(type.id);
+  if (descriptor == nullptr && is_array_type(type.id))
+    return format_type_name(SqlType{get_element_type(type.id), type.modifier}) + "[]";
   if (descriptor == nullptr) return fmt::format("OID {}", static_cast<uint32_t>(type.id));
   if (type.modifier < 0) return std::string(descriptor->sql_name);
   if (type.id == TypeId::kNumeric) {
     return fmt::format("numeric({},{})", get_numeric_precision(type), get_numeric_scale(type));
   }
+  if (type.id == TypeId::kTime) return fmt::format("time({}) without time zone", type.modifier);
   if (is_timestamp_type(type.id)) {
     return fmt::format("timestamp({}) {} time zone", type.modifier, type.id == TypeId::kTimestamp ? "without" : "with");
   }
@@ -120,7 +184,14 @@ std::string format_type_name(SqlType type) {
 
 std::string_view get_catalog_type_name(TypeId id) {
   const TypeDescriptor* descriptor = find_descriptor(id);
-  return descriptor == nullptr ? "unknown" : descriptor->catalog_name;
+  if (descriptor != nullptr) return descriptor->catalog_name;
+  static const auto kArrayNames = [] {
+    std::array<std::string, kTypeDescriptors.size()> names;
+    for (size_t i = 0; i < names.size(); ++i) names[i] = fmt::format("_{}", kTypeDescriptors[i].catalog_name);
+    return names;
+  }();
+  if (!is_array_type(id)) return "unknown";
+  return kArrayNames[find_descriptor(get_element_type(id)) - kTypeDescriptors.data()];
 }
 
 int16_t get_type_size(TypeId id) {

@@ -1,8 +1,10 @@
 #include "types/text_format.h"
 
+#include "types/array_format.h"
 #include "types/datetime_text.h"
 #include "types/input_error.h"
 #include "types/jsonb.h"
+#include "types/object_reference.h"
 #include "types/scalar_text.h"
 #include "types/utf8.h"
 
@@ -23,6 +25,45 @@ std::string_view truncate_name(std::string_view text) {
   return prefix;
 }
 
+// A negative integer wraps around.
+Result<int64_t> parse_unsigned_integer(TypeId type, std::string_view text) {
+  const Result<int64_t> integer = parse_integer(TypeId::kBigint, text);
+  if (integer.has_error(ErrorCode::kInvalidTextRepresentation)) return make_input_syntax_error(type, text);
+  if (integer && (std::in_range<uint32_t>(*integer) || std::in_range<int32_t>(*integer)))
+    return static_cast<uint32_t>(*integer);
+  return make_input_error(ErrorCode::kNumericValueOutOfRange,
+                          "value \"{}\" is out of range for type " + format_type_name(type), text);
+}
+
+Result<Value> parse_object_reference(std::string_view text) {
+  SIDEDB_TRY(validate_utf8(text));
+  if (text.empty()) return Error{ErrorCode::kInvalidName, "invalid name syntax"};
+  if (text == "-") return make_object_reference({});
+  if (!std::ranges::all_of(text, is_decimal_digit)) return make_object_reference({.name = text});
+  SIDEDB_ASSIGN(const int64_t oid, parse_unsigned_integer(TypeId::kOid, text));
+  return make_object_reference({static_cast<uint32_t>(oid)});
+}
+
+void append_object_reference(std::string& output, const ObjectReference& reference) {
+  output += reference.name;
+  if (reference.name.empty()) output += reference.oid == 0 ? "-" : std::to_string(reference.oid);
+}
+
+// The first byte of text, or the one that an octal escape denotes. NUL is the empty string.
+void parse_internal_char(std::string_view text, std::string& bytes) {
+  const bool is_escape = text.size() == 4 && text[0] == '\\' && is_decimal_digit(text[1]) && parse_bytea(text, bytes);
+  if (!is_escape) bytes = text.substr(0, 1);
+  std::erase(bytes, '\0');
+}
+
+void append_internal_char(std::string& output, std::string_view bytes) {
+  if (bytes.empty() || absl::ascii_isascii(bytes[0])) {
+    output += bytes;
+  } else {
+    output += fmt::format("\\{:o}", static_cast<uint8_t>(bytes[0]));
+  }
+}
+
 }  // namespace
 
 Status parse_string_value(TypeId type, std::string_view text, std::string& bytes) {
@@ -31,6 +72,11 @@ Status parse_string_value(TypeId type, std::string_view text, std::string& bytes
   SIDEDB_TRY(validate_utf8(text));
   if (type == TypeId::kBytea) return parse_bytea(text, bytes);
   SIDEDB_TRY(check_value_size(text.size()));
+  if (type == TypeId::kJson) SIDEDB_TRY(validate_json(text));
+  if (type == TypeId::kInternalChar) {
+    parse_internal_char(text, bytes);
+    return Ok{};
+  }
   bytes = type == TypeId::kName ? truncate_name(text) : type == TypeId::kVoid ? "" : text;
   return Ok{};
 }
@@ -42,13 +88,17 @@ Result<Value> parse_text_value(TypeId type, std::string_view text, TimeZone time
   if (type == TypeId::kBoolean) return make_value(parse_boolean(text), Value::make_boolean);
   if (type == TypeId::kNumeric) return make_value(Numeric::parse_text(text), Value::make_numeric);
   if (type == TypeId::kInterval) return make_value(parse_interval(text), Value::make_interval);
+  if (type == TypeId::kTime) return make_value(parse_time(text), Value::make_integer);
+  if (is_unsigned_type(type)) return make_value(parse_unsigned_integer(type, text), Value::make_integer);
+  if (is_object_reference_type(type)) return parse_object_reference(text);
+  if (is_array_type(type)) return parse_text_array(type, text, time_zone);
   std::string bytes;
   SIDEDB_TRY(parse_string_value(type, text, bytes));
   return Value::make_string(std::move(bytes));
 }
 
 void append_text_value(std::string& output, TypeId type, const Value& value, const TextOptions& options) {
-  if (is_integer_type(type)) {
+  if (is_integer_type(type) || is_unsigned_type(type)) {
     const fmt::format_int digits(value.get_integer());
     output.append(digits.data(), digits.size());
     return;
@@ -66,7 +116,13 @@ void append_text_value(std::string& output, TypeId type, const Value& value, con
       return append_uuid(output, value.get_string());
     case TypeId::kBytea:
       return append_bytea(output, value.get_string());
+    case TypeId::kTime:
+      return append_clock_time(output, value.get_integer());
+    case TypeId::kInternalChar:
+      return append_internal_char(output, value.get_string());
     default:
+      if (is_array_type(type)) return append_text_array(output, type, value.get_string(), options);
+      if (is_object_reference_type(type)) return append_object_reference(output, get_object_reference(value));
       output += value.get_string();
   }
 }

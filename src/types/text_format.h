@@ -14,7 +14,7 @@ struct TextOptions {
 // separately, by apply_modifier(). An unsupported type yields the text as a string.
 Result<Value> parse_text_value(TypeId type, std::string_view text, TimeZone time_zone = {});
 
-// parse_text_value() for a type whose values are strings. It replaces the content of bytes.
+// parse_text_value() for a scalar type whose values are strings. It replaces the content of bytes.
 Status parse_string_value(TypeId type, std::string_view text, std::string& bytes);
 
 // value is not NULL. For an unsupported type it is a string that holds the text form.

@@ -78,4 +78,20 @@ std::string_view get_character_prefix(std::string_view text, size_t character_co
   return text.substr(0, size);
 }
 
+uint32_t get_first_code_point(std::string_view text) {
+  const std::string_view character = get_character_prefix(text, 1);
+  if (character.size() <= 1) return character.empty() ? 0 : character[0];
+  uint32_t code_point = character[0] & (0x7f >> character.size());
+  for (const char byte : character.substr(1)) code_point = code_point << 6 | (byte & 0x3f);
+  return code_point;
+}
+
+void append_code_point(std::string& output, uint32_t code_point) {
+  constexpr uint8_t kLeadBits[] = {0x00, 0xc0, 0xe0, 0xf0};
+  const int continuation_count = code_point < 0x80 ? 0 : code_point < 0x800 ? 1 : code_point < 0x10000 ? 2 : 3;
+  output.push_back(static_cast<char>(kLeadBits[continuation_count] | code_point >> 6 * continuation_count));
+  for (int i = continuation_count - 1; i >= 0; --i)
+    output.push_back(static_cast<char>(0x80 | (code_point >> 6 * i & 0x3f)));
+}
+
 }  // namespace sidedb

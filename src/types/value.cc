@@ -2,7 +2,9 @@
 
 #include <cmath>
 
+#include "types/array.h"
 #include "types/jsonb.h"
+#include "types/object_reference.h"
 #include "types/utf8.h"
 
 namespace sidedb {
@@ -17,8 +19,7 @@ std::weak_ordering compare_floats(double left, double right) {
 
 std::weak_ordering compare_values(TypeId type, const Value& left, const Value& right) {
   if (left.is_null() || right.is_null()) return left.is_null() <=> right.is_null();
-  if (is_integer_type(type) || is_datetime_type(type) || type == TypeId::kBoolean)
-    return left.get_integer() <=> right.get_integer();
+  if (has_integer_values(type)) return left.get_integer() <=> right.get_integer();
   if (is_float_type(type)) return compare_floats(left.get_float(), right.get_float());
   switch (type) {
     case TypeId::kNumeric:
@@ -30,6 +31,8 @@ std::weak_ordering compare_values(TypeId type, const Value& left, const Value& r
     case TypeId::kJsonb:
       return compare_jsonb(left.get_string(), right.get_string());
     default:
+      if (is_array_type(type)) return compare_arrays(get_element_type(type), left.get_string(), right.get_string());
+      if (is_object_reference_type(type)) return get_object_reference(left).oid <=> get_object_reference(right).oid;
       return left.get_string() <=> right.get_string();
   }
 }

@@ -1,10 +1,11 @@
 // Value: one owned SQL value. It does not record its SQL type, only the representation that the type implies:
 //
-//   integer   boolean (0 or 1), smallint, integer, bigint, date, timestamp, timestamptz (types/datetime.h)
+//   integer   boolean (0 or 1), smallint, integer, bigint, oid, xid, date, time, timestamp(tz) (types/datetime.h)
 //   float     double precision; real, widened exactly
 //   numeric   numeric
 //   interval  interval
-//   string    text, varchar, char (padded), unknown, bytea, uuid (16 bytes), jsonb (canonical text)
+//   string    text, varchar, char (padded), unknown, bytea, uuid (16 bytes), jsonb (canonical text), json, name,
+//             "char" (at most one byte), arrays (types/array.h), regclass and the like (types/object_reference.h)
 #pragma once
 
 #include <string>

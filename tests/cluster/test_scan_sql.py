@@ -248,8 +248,7 @@ def test_unsupported_value_or_function_is_refused(cluster, connections):
     for query in (
         "SELECT sum(cents) FROM odd",
         "SELECT stamp FROM odd",
-        "SELECT ARRAY[1]",
-        "SELECT '1:00'::time",
+        "SELECT '1:00'::timetz",
         "SELECT format('%s', 1)",
         "SELECT 7 // 2",
         "SELECT date_trunc('century', now())",

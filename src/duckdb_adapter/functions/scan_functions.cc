@@ -117,10 +117,8 @@ Result<Value> compute_age(const FunctionCall& call) {
 FunctionRegistry build_registry() {
   FunctionRegistry registry;
   for (const auto register_functions :
-       {register_aggregate_functions, register_arithmetic_functions, register_comparison_functions,
-        register_datetime_functions, register_datetime_field_functions, register_pattern_functions,
-        register_string_functions, register_mathematical_functions, register_analytic_functions,
-        register_session_signatures, register_regular_expression_signatures}) {
+       {register_aggregate_functions, register_scalar_functions, register_mathematical_functions,
+        register_analytic_functions, register_session_signatures, register_regular_expression_signatures}) {
     register_functions(registry);
   }
   for (const TypeId key_type : {kText, kInteger}) {

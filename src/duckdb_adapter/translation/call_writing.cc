@@ -120,8 +120,7 @@ OptionalFragment ExpressionWriter::write_comparison(const Expression& call, std:
     if (needs_grouping_key(type) || type.id == kChar || is_float_type(type.id)) return std::nullopt;
     return Fragment{fmt::format("{}({})", name, join_fragments(operands)), type};
   }
-  if (!contains_name(kComparisonOperators, name) || (arguments[0].type.id == kJsonb && name != "="))
-    return std::nullopt;
+  if (!contains_name(kComparisonOperators, name)) return std::nullopt;
   // DuckDB's merge join ignores trailing zero bytes. The keys of numerics and intervals never differ only in those.
   if (arguments[0].type.id == kBytea && name != "=" && std::ranges::all_of(call.arguments, &Expression::reads_slots))
     return std::nullopt;

@@ -6,7 +6,8 @@
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
 #include "sql/expression/evaluator.h"
-#include "sql/functions/function.h"
+#include "sql/functions/overload_resolution.h"
+#include "types/array.h"
 
 namespace sidedb {
 namespace {
@@ -50,12 +51,14 @@ bool can_fail(const Expression& expression) {
   return pattern.kind != ExpressionKind::kConstant || pattern.constant.get_string().ends_with('\\');
 }
 
+bool has_generic_sort_key(TypeId id) { return is_json_type(id) || is_array_type(id) || is_object_reference_type(id); }
+
 std::string write_equality_key(const Fragment& fragment) {
   const TypeId id = fragment.type.id;
   if (id == kNumeric && !fragment.type.is_decimal()) return fmt::format("{}({})", kNumericKeyFunction, fragment.sql);
   if (id == kInterval) return fmt::format("{}({})", kIntervalKeyFunction, fragment.sql);
   if (id == kChar) return fmt::format("{}({})", kTrimPaddingFunction, fragment.sql);
-  if (id == kJsonb) return fmt::format("{}({})", kJsonbKeyFunction, fragment.sql);
+  if (has_generic_sort_key(id)) return fmt::format("{}({}, {})", kSortKeyFunction, fragment.sql, fmt::underlying(id));
   return fragment.sql;
 }
 
@@ -77,10 +80,12 @@ Fragment write_native_cast(std::string_view sql, VectorType type) {
 std::string write_bits_column_name(const Fragment& column) { return "\"bits#" + column.sql.substr(1); }
 
 bool needs_grouping_key(VectorType type) {
-  return type.precision == 0 && (type.id == kNumeric || type.id == kInterval || type.id == kChar || type.id == kJsonb);
+  return type.precision == 0 &&
+         (type.id == kNumeric || type.id == kInterval || type.id == kChar || has_generic_sort_key(type.id));
 }
 
 std::string write_grouping_key(const Fragment& fragment) {
+  get_or_throw(check_comparable_type(fragment.type.id));
   return needs_grouping_key(fragment.type) ? write_equality_key(fragment) : fragment.sql;
 }
 
@@ -90,7 +95,6 @@ std::string write_partition_key(const Fragment& fragment) {
 }
 
 std::string write_sort_key(const Fragment& fragment) {
-  if (fragment.type.id == kJsonb) throw_unsupported_error("ordering by jsonb in a scan");
   return fragment.type.id == kChar ? write_equality_key(fragment) : write_partition_key(fragment);
 }
 
@@ -209,8 +213,8 @@ Fragment ExpressionWriter::write_node(const Expression& expression) {
       return write_constant(choose_constant_type(type, expression.constant), expression.constant);
     case ExpressionKind::kSlot: {
       Fragment fragment = write_slot_reference(expression.index);
-      // The binder widens an integer slot without a cast.
-      return is_integer_type(type) ? convert_fragment(std::move(fragment), {type}) : fragment;
+      // The binder widens an integer slot, or an array of integers, without a cast.
+      return is_integer_type(type) || is_array_type(type) ? convert_fragment(std::move(fragment), {type}) : fragment;
     }
     case ExpressionKind::kCast:
       return write_cast(expression);
@@ -226,6 +230,9 @@ Fragment ExpressionWriter::write_node(const Expression& expression) {
     }
     case ExpressionKind::kCase:
       return write_case(expression);
+    case ExpressionKind::kAny:
+    case ExpressionKind::kAll:
+      return write_array_comparison(expression);
     case ExpressionKind::kIn: {
       const std::vector<std::string> keys = write_comparison_keys(write_arguments(expression.arguments));
       return {fmt::format("({} IN ({}))", keys[0], absl::StrJoin(keys.begin() + 1, keys.end(), ", ")), {kBoolean}};
@@ -233,6 +240,20 @@ Fragment ExpressionWriter::write_node(const Expression& expression) {
     default:
       throw_unsupported_error("a volatile operand of CASE or NULLIF in a scan");
   }
+}
+
+// A search in a constant array becomes an IN list, which DuckDB hashes and pushes into table scans.
+Fragment ExpressionWriter::write_array_comparison(const Expression& comparison) {
+  const bool is_any = comparison.kind == ExpressionKind::kAny;
+  const Expression& array = *comparison.arguments[1];
+  if (comparison.function->name != (is_any ? "=" : "<>") || array.constant.is_null() ||
+      ArrayReader(array.constant.get_string()).is_at_end())
+    return write_routine(comparison, write_arguments(comparison.arguments), {kBoolean});
+  const TypeId element_type = get_element_type(array.type.id);
+  Expression membership{.kind = ExpressionKind::kIn, .arguments = {comparison.arguments[0]}};
+  for (Value& element : list_array_elements(element_type, array.constant))
+    membership.arguments.push_back(make_constant({element_type}, std::move(element)));
+  return {fmt::format("({}{})", is_any ? "" : "NOT ", write_node(membership).sql), {kBoolean}};
 }
 
 // DuckDB evaluates every operand, unless a CASE prevents it.

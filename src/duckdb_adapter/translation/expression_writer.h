@@ -86,6 +86,7 @@ class ExpressionWriter {
   Fragment write_slot_reference(size_t slot);
   Fragment write_node(const Expression& expression);
   Fragment write_logical_operator(const Expression& expression);
+  Fragment write_array_comparison(const Expression& comparison);
   Fragment write_case(const Expression& expression);
   Fragment add_routine(ExpressionPointer expression, std::span<const Fragment> inputs, VectorType type, bool can_fail);
   // expression is a call or a cast, and arguments are its own.

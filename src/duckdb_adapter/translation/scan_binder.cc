@@ -1,16 +1,10 @@
 #include "duckdb_adapter/translation/scan_binder.h"
 
-#include <absl/strings/numbers.h>
-
 #include "duckdb_adapter/errors.h"
 #include "sql/parser/column_name.h"
 
 namespace sidedb {
 namespace {
-
-// The type modifiers of INTERVAL '1' YEAR and the like.
-constexpr std::pair<int32_t, std::string_view> kIntervalFields[] = {
-    {1 << 2, "year"}, {1 << 1, "month"}, {1 << 3, "day"}, {1 << 10, "hour"}, {1 << 11, "minute"}, {1 << 12, "second"}};
 
 const RangeVariable* find_range(const QueryScope* scope, std::string_view name) {
   for (; scope != nullptr; scope = scope->parent) {
@@ -57,12 +51,6 @@ ExpressionPointer ScanBinder::bind_scan_node(const ParseNode& node) {
       return bind_column(*node.column_ref);
     case PG_QUERY__NODE__NODE_PARAM_REF:
       return bind_parameter_value(node.param_ref->number);
-    case PG_QUERY__NODE__NODE_TYPE_CAST:
-      return bind_interval_literal(*node.type_cast);
-    case PG_QUERY__NODE__NODE_A_EXPR:
-      if (node.a_expr->rexpr->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR)
-        return bind_array_comparison(*node.a_expr);
-      return bind_row_operator(*node.a_expr);
     case PG_QUERY__NODE__NODE_SUB_LINK:
       return bind_subquery(*node.sub_link);
     case PG_QUERY__NODE__NODE_FUNC_CALL:
@@ -104,28 +92,9 @@ ExpressionPointer ScanBinder::bind_column(const PgQuery__ColumnRef& column) {
 // As constants, parameters are pushed into scans and can be arguments that must be constant.
 ExpressionPointer ScanBinder::bind_parameter_value(int32_t number) {
   ExpressionPointer parameter = get_or_throw(context_.binding.bind_parameter(number));
-  if (parameter->index >= context_.parameter_values.size()) return parameter;
-  return make_constant(parameter->type, context_.parameter_values[parameter->index]);
-}
-
-// The primary has no interval type with fields, but analysts write INTERVAL '90' DAY.
-ExpressionPointer ScanBinder::bind_interval_literal(const PgQuery__TypeCast& cast) {
-  const PgQuery__TypeName& type = *cast.type_name;
-  if (type.n_typmods != 1 || type.n_array_bounds != 0 ||
-      get_string(*SIDEDB_NODE_LIST(type, names).back()) != "interval")
-    return nullptr;
-  const Result<std::string> modifier = get_constant_text(*type.typmods[0]);
-  const Result<std::string> literal = get_constant_text(*cast.arg);
-  int32_t count = 0;
-  if (!modifier || !literal || cast.arg->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL ||
-      !absl::SimpleAtoi(*literal, &count))
-    return nullptr;
-  for (const auto& [mask, unit] : kIntervalFields) {
-    if (*modifier != std::to_string(mask)) continue;
-    return make_constant({TypeId::kInterval, mask << 16 | 0xffff},
-                         get_or_throw(parse_text_value(TypeId::kInterval, fmt::format("{} {}", count, unit))));
-  }
-  return nullptr;
+  if (number > std::ssize(context_.parameter_values)) return parameter;
+  return get_or_throw(
+      context_.binding.resolve_object_reference(make_constant(parameter->type, context_.parameter_values[number - 1])));
 }
 
 }  // namespace sidedb

@@ -36,13 +36,8 @@ class ScanBinder final : public ExpressionBinder {
   const RangeVariable& resolve_range(const PgQuery__ColumnRef& column) const;
   ExpressionPointer bind_column(const PgQuery__ColumnRef& column);
   ExpressionPointer bind_parameter_value(int32_t number);
-  ExpressionPointer bind_interval_literal(const PgQuery__TypeCast& cast);
   ExpressionPointer coerce_value(ExpressionPointer value, TypeId type);
 
-  ExpressionList bind_row(const ParseNode& node);
-  ExpressionPointer compare_rows(std::string_view symbol, const ExpressionList& left, const ExpressionList& right);
-  ExpressionPointer bind_row_operator(const PgQuery__AExpr& expression);
-  ExpressionPointer bind_array_comparison(const PgQuery__AExpr& expression);
   ExpressionPointer bind_subquery(const PgQuery__SubLink& link);
   ExpressionPointer bind_quantified_comparison(const PgQuery__SubLink& link, const Subquery& query,
                                                SlotDefinition definition);

@@ -14,6 +14,7 @@ constexpr int32_t kMaximumParameterCount = 65'535;
 // True if every value of source is already a value of target.
 bool is_relabeling_cast(TypeId source, SqlType target) {
   if (target.modifier != -1) return false;
+  if (is_array_type(source)) return is_relabeling_cast(get_element_type(source), {get_element_type(target.id)});
   if (is_integer_type(source) && is_integer_type(target.id)) return get_type_size(source) <= get_type_size(target.id);
   return source == target.id || (source == TypeId::kVarchar && target.id == TypeId::kText) ||
          (source == TypeId::kText && target.id == TypeId::kVarchar);
@@ -66,7 +67,8 @@ Result<ExpressionPointer> BindContext::bind_parameter(int32_t number) {
   if (index >= plan_.parameter_types.size()) plan_.parameter_types.resize(index + 1, TypeId::kUnknown);
   const TypeId type = plan_.parameter_types[index];
   if (!is_supported_type(type)) return make_unsupported_error(fmt::format("parameter type {}", format_type_name(type)));
-  return make_expression({.kind = ExpressionKind::kParameter, .type = {type}, .index = index});
+  return resolve_object_reference(
+      make_expression({.kind = ExpressionKind::kParameter, .type = {type}, .index = index}));
 }
 
 Status BindContext::check_parameter_types() const {
@@ -92,7 +94,7 @@ Result<ExpressionPointer> BindContext::assign_type(const Expression& untyped, Ty
   if (untyped.kind == ExpressionKind::kConstant) {
     if (untyped.constant.is_null()) return make_constant({type}, Value());
     SIDEDB_ASSIGN(Value value, parse_text_value(type, untyped.constant.get_string(), options_.time_zone));
-    return make_constant({type}, std::move(value));
+    return resolve_object_reference(make_constant({type}, std::move(value)));
   }
   TypeId& parameter_type = plan_.parameter_types[untyped.index];
   if (parameter_type != TypeId::kUnknown && parameter_type != type) {
@@ -120,10 +122,18 @@ Result<ExpressionPointer> BindContext::coerce_expression(ExpressionPointer expre
   if (is_variable && is_relabeling_cast(source, target)) {
     return make_expression({.kind = expression->kind, .type = target, .index = expression->index});
   }
-  return make_expression({.kind = ExpressionKind::kCast,
-                          .type = target,
-                          .arguments = {std::move(expression)},
-                          .cast_context = cast_context});
+  return resolve_object_reference(make_expression({.kind = ExpressionKind::kCast,
+                                                   .type = target,
+                                                   .arguments = {std::move(expression)},
+                                                   .cast_context = cast_context}));
+}
+
+Result<ExpressionPointer> BindContext::resolve_object_reference(ExpressionPointer expression) const {
+  const TypeId type = expression->type.id;
+  if (!is_object_reference_type(type) && !is_object_reference_type(get_element_type(type))) return expression;
+  const std::deque<Function>* lookup = options_.functions->find_overloads(kResolveObjectFunction);
+  if (lookup == nullptr) return make_unsupported_error(fmt::format("type {} in this context", format_type_name(type)));
+  return make_call(lookup->front(), {std::move(expression)});
 }
 
 Result<ExpressionPointer> BindContext::coerce_for_assignment(ExpressionPointer expression, SqlType target,

@@ -45,6 +45,8 @@ class BindContext {
   // As an assignment; kDatatypeMismatch names the target with description, such as "argument of WHERE".
   Result<ExpressionPointer> coerce_for_assignment(ExpressionPointer expression, SqlType target,
                                                   std::string_view description);
+  // Adds the catalog lookup that a parameter or cast of type regclass or the like needs. Other types need none.
+  Result<ExpressionPointer> resolve_object_reference(ExpressionPointer expression) const;
   // Makes an untyped literal or parameter text.
   Result<ExpressionPointer> resolve_unknown_type(ExpressionPointer expression);
   // Coerces expressions to their common type and returns it.

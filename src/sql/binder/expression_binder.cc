@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/strings/numbers.h>
 #include "sql/parser/literal_extraction.h"
 
 namespace sidedb {
@@ -21,6 +22,8 @@ constexpr ValueFunction kValueFunctions[] = {
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_DATE, "now", TypeId::kDate},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP, "now", TypeId::kTimestampTz},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N, "now", TypeId::kTimestampTz},
+    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIME, "now", TypeId::kTime},
+    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIME_N, "now", TypeId::kTime},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP, "now", TypeId::kTimestamp},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N, "now", TypeId::kTimestamp},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_ROLE, "current_user", TypeId::kName},
@@ -30,6 +33,30 @@ constexpr ValueFunction kValueFunctions[] = {
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_CATALOG, "current_database", TypeId::kName},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_SCHEMA, "current_schema", TypeId::kName},
 };
+
+// The type modifiers of INTERVAL '1' YEAR and the like.
+constexpr std::pair<int32_t, std::string_view> kIntervalFields[] = {
+    {1 << 2, "year"}, {1 << 1, "month"}, {1 << 3, "day"}, {1 << 10, "hour"}, {1 << 11, "minute"}, {1 << 12, "second"}};
+
+// Interval types have no fields, except in a literal such as INTERVAL '90' DAY. Returns null for any other cast.
+Result<ExpressionPointer> bind_interval_literal(const PgQuery__TypeCast& cast) {
+  const PgQuery__TypeName& type = *cast.type_name;
+  if (type.n_typmods != 1 || type.n_array_bounds != 0 ||
+      get_string(*SIDEDB_NODE_LIST(type, names).back()) != "interval")
+    return nullptr;
+  const Result<std::string> modifier = get_constant_text(*type.typmods[0]);
+  const Result<std::string> literal = get_constant_text(*cast.arg);
+  int32_t count = 0;
+  if (!modifier || !literal || cast.arg->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL ||
+      !absl::SimpleAtoi(*literal, &count))
+    return nullptr;
+  for (const auto& [mask, unit] : kIntervalFields) {
+    if (*modifier != std::to_string(mask)) continue;
+    SIDEDB_ASSIGN(Value interval, parse_text_value(TypeId::kInterval, fmt::format("{} {}", count, unit)));
+    return make_constant({TypeId::kInterval, mask << 16 | 0xffff}, std::move(interval));
+  }
+  return nullptr;
+}
 
 Result<ExpressionPointer> bind_constant(const ParseNode& node) {
   const PgQuery__AConst& constant = *node.a_const;
@@ -71,6 +98,12 @@ Result<ExpressionPointer> ExpressionBinder::bind_node(const ParseNode& node) {
       return bind_column_reference(*node.column_ref);
     case PG_QUERY__NODE__NODE_TYPE_CAST:
       return bind_cast(*node.type_cast);
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+      return bind_collation(*node.collate_clause);
+    case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
+      return bind_array_constructor(*node.a_array_expr, {});
+    case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      return bind_subscripts(*node.a_indirection);
     case PG_QUERY__NODE__NODE_A_EXPR:
       return bind_operator(*node.a_expr);
     case PG_QUERY__NODE__NODE_FUNC_CALL:
@@ -149,9 +182,18 @@ Result<ExpressionPointer> ExpressionBinder::bind_column_reference(const PgQuery_
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
+  if (Result<ExpressionPointer> literal = bind_interval_literal(cast); !literal || *literal) return literal;
   SIDEDB_ASSIGN(const SqlType type, resolve_type(*cast.type_name));
+  if (cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_array_type(type.id) && !is_vector_type(type.id))
+    return bind_array_constructor(*cast.arg->a_array_expr, type);
   SIDEDB_ASSIGN(ExpressionPointer argument, bind_expression(*cast.arg));
   return context_.coerce_expression(std::move(argument), type, CastContext::kExplicit);
+}
+
+Result<ExpressionPointer> ExpressionBinder::bind_collation(const PgQuery__CollateClause& clause) {
+  SIDEDB_ASSIGN(ExpressionPointer argument, bind_expression(*clause.arg));
+  SIDEDB_TRY(check_collation(SIDEDB_NODE_LIST(clause, collname), argument->type.id));
+  return argument;
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_logical_operator(const PgQuery__BoolExpr& expression) {
@@ -166,9 +208,12 @@ Result<ExpressionPointer> ExpressionBinder::bind_logical_operator(const PgQuery_
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_null_test(const PgQuery__NullTest& test) {
-  SIDEDB_ASSIGN(ExpressionPointer operand, bind_expression(*test.arg));
+  SIDEDB_ASSIGN(ExpressionList columns, bind_row(*test.arg));
   const bool expects_null = test.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL;
-  return make_resolved_call(expects_null ? kIsNullFunction : kIsNotNullFunction, {std::move(operand)});
+  for (ExpressionPointer& column : columns) {
+    SIDEDB_ASSIGN(column, make_resolved_call(expects_null ? kIsNullFunction : kIsNotNullFunction, {column}));
+  }
+  return make_logical_expression(ExpressionKind::kAnd, std::move(columns));
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_boolean_test(const PgQuery__BooleanTest& test) {
@@ -236,7 +281,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_greatest_or_least(const PgQuery
 
 Result<ExpressionPointer> ExpressionBinder::bind_value_function(const PgQuery__SQLValueFunction& function) {
   const auto* definition = std::ranges::find(kValueFunctions, function.op, &ValueFunction::operation);
-  if (definition == std::end(kValueFunctions)) return make_unsupported_error("type time");
+  if (definition == std::end(kValueFunctions)) return make_unsupported_error("type time with time zone");
   constexpr int32_t kMaximumPrecision = 6;
   return context_.coerce_expression(make_builtin_call(definition->function_name, {}),
                                     {definition->type, std::min(function.typmod, kMaximumPrecision)},

@@ -1,4 +1,5 @@
-// Turns parse nodes into typed expressions. operator_binding.cc has the methods for operators and function calls.
+// Turns parse nodes into typed expressions. operator_binding.cc has the methods for operators and function calls,
+// array_binding.cc those for arrays, and row_binding.cc those for rows.
 #pragma once
 
 #include "sql/binder/bind_context.h"
@@ -33,12 +34,18 @@ class ExpressionBinder {
   Result<ExpressionList> bind_expressions(ParseNodeList nodes);
   Result<ExpressionPointer> bind_condition(const ParseNode& node, std::string_view construct);
   Result<ExpressionPointer> bind_distinctness(ExpressionList operands);
+  // The columns of a row constructor. Any other node is a row of one column.
+  Result<ExpressionList> bind_row(const ParseNode& node);
+  // An ordering of several columns is CASE WHEN left[0] = right[0] THEN (the rest) ELSE left[0] symbol right[0] END.
+  Result<ExpressionPointer> compare_rows(std::string_view symbol, const ExpressionList& left,
+                                         const ExpressionList& right);
   // Chooses the overload and coerces arguments to its parameter types.
   Result<const Function*> resolve_call(std::string_view name, ExpressionList& arguments, CallSyntax syntax);
 
  private:
   Result<ExpressionPointer> bind_column_reference(const PgQuery__ColumnRef& column);
   Result<ExpressionPointer> bind_cast(const PgQuery__TypeCast& cast);
+  Result<ExpressionPointer> bind_collation(const PgQuery__CollateClause& clause);
   Result<ExpressionPointer> bind_logical_operator(const PgQuery__BoolExpr& expression);
   Result<ExpressionPointer> bind_null_test(const PgQuery__NullTest& test);
   Result<ExpressionPointer> bind_boolean_test(const PgQuery__BooleanTest& test);
@@ -50,6 +57,14 @@ class ExpressionBinder {
   // Returns bind_body's expression, which may use its argument several times while operand is evaluated once.
   Result<ExpressionPointer> bind_with_operand(
       ExpressionPointer operand, absl::FunctionRef<Result<ExpressionPointer>(const ExpressionPointer&)> bind_body);
+
+  // type is that of an enclosing cast, or unspecified.
+  Result<ExpressionPointer> bind_array_constructor(const PgQuery__AArrayExpr& array, SqlType type);
+  Result<ExpressionPointer> bind_subscripts(const PgQuery__AIndirection& indirection);
+  Result<ExpressionPointer> bind_jsonb_subscripts(ExpressionPointer document, ParseNodeList subscripts);
+  Result<ExpressionPointer> bind_array_comparison(ExpressionKind kind, std::string_view symbol,
+                                                  ExpressionList operands);
+  Result<ExpressionPointer> bind_row_operator(PgQuery__AExprKind kind, std::string_view symbol, ParseNodeList rows);
 
   Result<ExpressionPointer> bind_operator(const PgQuery__AExpr& expression);
   Result<ExpressionPointer> bind_in_list(std::string_view operator_name, ExpressionList operands);
@@ -64,6 +79,8 @@ class ExpressionBinder {
 };
 
 bool is_system_column_name(std::string_view name);
+// True for =, <>, <, <=, > and >=.
+bool is_comparison_symbol(std::string_view symbol);
 // Calls a function that has one overload, with arguments of its types.
 ExpressionPointer make_builtin_call(std::string_view name, ExpressionList arguments);
 

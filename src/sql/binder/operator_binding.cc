@@ -20,11 +20,12 @@ bool is_null_literal(const ExpressionPointer& expression) {
 
 Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, ExpressionList& arguments,
                                                        CallSyntax syntax) {
-  SIDEDB_ASSIGN(const Function* function,
-                resolve_overload(*context_.get_options().functions, name, list_expression_types(arguments), syntax));
+  const std::vector<TypeId> types = list_expression_types(arguments);
+  SIDEDB_ASSIGN(const Function* function, resolve_overload(*context_.get_options().functions, name, types, syntax));
   for (size_t i = 0; i < arguments.size(); ++i) {
     ExpressionPointer& argument = arguments[i];
-    const TypeId type = function->get_parameter_type(i);
+    SIDEDB_ASSIGN(const TypeId type, resolve_parameter_type(*function, types, i));
+    if (is_comparison_symbol(name)) SIDEDB_TRY(check_comparable_type(type));
     if (type == kAnyType && argument->kind == ExpressionKind::kParameter && argument->type.id == TypeId::kUnknown) {
       return make_error(ErrorCode::kIndeterminateDatatype, "could not determine data type of parameter ${}",
                         argument->index + 1);
@@ -42,22 +43,26 @@ Result<ExpressionPointer> ExpressionBinder::make_resolved_call(std::string_view 
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
-  if (expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY) return make_unsupported_error("ANY with an array");
-  if (expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL) return make_unsupported_error("ALL with an array");
-  if (expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR) return make_unsupported_error("SIMILAR TO");
   SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(expression, name)));
   std::vector<ParseNode*> operand_nodes;
   if (expression.lexpr != nullptr) operand_nodes.push_back(expression.lexpr);
   const bool has_list = expression.rexpr->node_case == PG_QUERY__NODE__NODE_LIST;
   std::ranges::copy(has_list ? SIDEDB_NODE_LIST(*expression.rexpr->list, items) : ParseNodeList(&expression.rexpr, 1),
                     std::back_inserter(operand_nodes));
+  if (operand_nodes.front()->node_case == PG_QUERY__NODE__NODE_ROW_EXPR)
+    return bind_row_operator(expression.kind, name, operand_nodes);
   SIDEDB_ASSIGN(ExpressionList operands, bind_expressions(operand_nodes));
 
   switch (expression.kind) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP:
     case PG_QUERY__A__EXPR__KIND__AEXPR_LIKE:
     case PG_QUERY__A__EXPR__KIND__AEXPR_ILIKE:
+    case PG_QUERY__A__EXPR__KIND__AEXPR_SIMILAR:
       return make_resolved_call(name, std::move(operands));
+    case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
+      return bind_array_comparison(ExpressionKind::kAny, name, std::move(operands));
+    case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL:
+      return bind_array_comparison(ExpressionKind::kAll, name, std::move(operands));
     case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
       return bind_in_list(name, std::move(operands));
     case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:

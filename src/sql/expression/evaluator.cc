@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/expression/array_comparison.h"
 #include "sql/functions/function.h"
 
 namespace sidedb {
@@ -51,14 +52,15 @@ class NodeState {
       return cast_value(node_.arguments[0]->type.id, node_.type, std::move(operands_[0]), node_.cast_context,
                         context_.get_time_zone());
     }
-    if (node_.kind != ExpressionKind::kCall) return std::move(result_);
+    if (node_.function == nullptr) return std::move(result_);
+    if (node_.kind != ExpressionKind::kCall) return compare_with_elements(node_, operands_[0], operands_[1], context_);
     if (is_strict_call_with_null()) return Value();
     return node_.function->compute(get_call());
   }
 
  private:
   bool is_retained_argument(size_t position) const {
-    return node_.kind == ExpressionKind::kCall || node_.kind == ExpressionKind::kCast ||
+    return node_.function != nullptr || node_.kind == ExpressionKind::kCast ||
            (node_.kind == ExpressionKind::kIn && position == 0);
   }
 

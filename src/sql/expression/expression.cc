@@ -15,13 +15,17 @@ bool is_foldable(const Expression& expression) {
                              [](const auto& argument) { return argument->kind == ExpressionKind::kConstant; });
 }
 
+bool has_time_zone(TypeId type) {
+  return type == TypeId::kTimestampTz || get_element_type(type) == TypeId::kTimestampTz;
+}
+
 }  // namespace
 
 Volatility get_own_volatility(const Expression& expression) {
-  if (expression.kind == ExpressionKind::kCall) return expression.function->get_volatility();
+  if (expression.function != nullptr) return expression.function->get_volatility();
   const bool depends_on_time_zone =
       expression.kind == ExpressionKind::kCast &&
-      (expression.type.id == TypeId::kTimestampTz) != (expression.arguments[0]->type.id == TypeId::kTimestampTz);
+      has_time_zone(expression.type.id) != has_time_zone(expression.arguments[0]->type.id);
   return depends_on_time_zone ? Volatility::kStable : Volatility::kImmutable;
 }
 
@@ -62,7 +66,7 @@ ExpressionPointer make_slot_reference(SqlType type, size_t slot) {
 }
 
 ExpressionPointer make_call(const Function& function, ExpressionList arguments) {
-  const SqlType type{function.result_type == kAnyType ? arguments[0]->type.id : function.result_type};
+  const SqlType type{get_call_result_type(function, arguments)};
   return make_expression(
       {.kind = ExpressionKind::kCall, .type = type, .arguments = std::move(arguments), .function = &function});
 }

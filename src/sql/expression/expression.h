@@ -28,7 +28,13 @@ enum class ExpressionKind : uint8_t {
   kCase,  // condition, result, ..., default result
   kIn,    // operand, list items of the operand's type
   kLet,   // stores the first argument in the slot at index, then yields the second
+  kAny,   // operand, array: function, an operator, is true for the operand and some element
+  kAll,   // the same for every element
 };
+
+constexpr bool is_array_comparison(ExpressionKind kind) {
+  return kind == ExpressionKind::kAny || kind == ExpressionKind::kAll;
+}
 
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;

@@ -46,12 +46,17 @@ void register_comparisons(FunctionRegistry& registry, TypeId left, TypeId right)
 }  // namespace
 
 void register_comparison_functions(FunctionRegistry& registry) {
-  for (const TypeId type : {kBoolean, kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble, kText, kChar, kBytea,
-                            kUuid, kDate, kTimestamp, kTimestampTz, kInterval, kJsonb}) {
+  for (const TypeId type :
+       {kBoolean, kSmallint, kInteger,   kBigint,      kNumeric,  kReal,  kDouble, kText, kChar,         kBytea,
+        kUuid,    kDate,     kTimestamp, kTimestampTz, kInterval, kJsonb, kTime,   kOid,  kInternalChar, kAnyArray}) {
     register_comparisons(registry, type, type);
   }
   register_comparisons(registry, kReal, kDouble);
   register_comparisons(registry, kDouble, kReal);
+  for (const TypeId type : {kXid, kInteger}) {
+    registry.add_function({"=", {kXid, type}, kBoolean, compute_comparison<std::is_eq>});
+    registry.add_function({"<>", {kXid, type}, kBoolean, compute_comparison<std::is_neq>});
+  }
 
   constexpr uint8_t kAcceptsNull = Function::kAcceptsNull;
   registry.add_function({kNotFunction, {kBoolean}, kBoolean, compute_negation});

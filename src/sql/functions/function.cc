@@ -1,19 +1,26 @@
 #include "sql/functions/function.h"
+#include "types/input_error.h"
 
 namespace sidedb {
+
+void register_scalar_functions(FunctionRegistry& registry) {
+  register_arithmetic_functions(registry);
+  register_array_functions(registry);
+  register_array_search_functions(registry);
+  register_comparison_functions(registry);
+  register_datetime_functions(registry);
+  register_datetime_field_functions(registry);
+  register_pattern_functions(registry);
+  register_string_functions(registry);
+}
 
 const FunctionRegistry& FunctionRegistry::get_instance() {
   static const FunctionRegistry instance = [] {
     FunctionRegistry registry;
     register_aggregate_functions(registry);
-    register_arithmetic_functions(registry);
-    register_comparison_functions(registry);
-    register_datetime_functions(registry);
-    register_datetime_field_functions(registry);
-    register_pattern_functions(registry);
+    register_scalar_functions(registry);
     register_sequence_functions(registry);
     register_session_functions(registry);
-    register_string_functions(registry);
     return registry;
   }();
   return instance;
@@ -25,9 +32,33 @@ void FunctionRegistry::add_function(Function function) {
   overloads.push_back(std::move(function));
 }
 
+void FunctionRegistry::add_with_optional_parameters(Function function, size_t optional_count) {
+  for (; optional_count > 0; --optional_count) {
+    add_function(function);
+    function.parameter_types.pop_back();
+  }
+  add_function(std::move(function));
+}
+
 const std::deque<Function>* FunctionRegistry::find_overloads(std::string_view name) const {
   const auto found = overloads_.find(name);
   return found == overloads_.end() ? nullptr : &found->second;
+}
+
+TypeId get_call_result_type(const Function& function, const ExpressionList& arguments) {
+  if (function.result_type == kAnyType) return arguments[0]->type.id;
+  if (!is_polymorphic_type(function.result_type)) return function.result_type;
+  const auto parameter = std::ranges::find_if(function.parameter_types, is_polymorphic_type);
+  const TypeId type = arguments[parameter - function.parameter_types.begin()]->type.id;
+  const bool returns_array = is_polymorphic_array_type(function.result_type);
+  if (returns_array == is_polymorphic_array_type(*parameter)) return type;
+  return returns_array ? get_array_type(type) : get_element_type(type);
+}
+
+Result<Value> make_checked_string(Result<std::string> result) {
+  SIDEDB_TRY(result);
+  SIDEDB_TRY(check_value_size(result->size()));
+  return Value::make_string(*std::move(result));
 }
 
 }  // namespace sidedb

@@ -11,12 +11,23 @@ namespace sidedb {
 // As a parameter type it accepts every type; as a result type it is the type of the first argument.
 constexpr TypeId kAnyType = TypeId::kUnspecified;
 
+constexpr bool is_polymorphic_array_type(TypeId type) {
+  return type == TypeId::kAnyArray || type == TypeId::kAnyCompatibleArray;
+}
+constexpr bool is_polymorphic_type(TypeId type) {
+  return is_polymorphic_array_type(type) || type == TypeId::kAnyElement || type == TypeId::kAnyNonArray ||
+         type == TypeId::kAnyCompatible;
+}
+
 struct FunctionCall {
   std::span<const Value> arguments;
   const Expression& expression;
   ExecutionContext& context;
 
-  TypeId get_argument_type(size_t index) const { return expression.arguments[index]->type.id; }
+  TypeId get_argument_type(size_t index) const {
+    const TypeId type = expression.arguments[index]->type.id;
+    return index == 1 && is_array_comparison(expression.kind) ? get_element_type(type) : type;
+  }
   TypeId get_result_type() const { return expression.type.id; }
   int64_t get_integer(size_t index) const { return arguments[index].get_integer(); }
   double get_float(size_t index) const { return arguments[index].get_float(); }
@@ -66,6 +77,8 @@ class FunctionRegistry {
 
   // Replaces an overload with the same parameter types.
   void add_function(Function function);
+  // Also adds the overloads that lack up to optional_count of the last parameters.
+  void add_with_optional_parameters(Function function, size_t optional_count);
   // Null for an unknown name.
   const std::deque<Function>* find_overloads(std::string_view name) const;
   // For a function that has one overload.
@@ -82,15 +95,37 @@ constexpr std::string_view kIsNotNullFunction = "IS NOT NULL";
 constexpr std::string_view kIsDistinctFunction = "IS DISTINCT FROM";
 constexpr std::string_view kGreatestFunction = "GREATEST";
 constexpr std::string_view kLeastFunction = "LEAST";
+constexpr std::string_view kArrayFunction = "ARRAY";
+constexpr std::string_view kStackArraysFunction = "ARRAY OF ARRAYS";
+constexpr std::string_view kArrayElementFunction = "ARRAY ELEMENT";  // array, subscript, ...
+constexpr std::string_view kArraySliceFunction = "ARRAY SLICE";      // array, lower bound, upper bound, ...
+// Completes a regclass or the like, or an array of them, from the catalog (types/object_reference.h).
+constexpr std::string_view kResolveObjectFunction = "RESOLVE OBJECT";
 // From a name to the id that nextval, currval and setval take.
 constexpr std::string_view kSequenceIdFunction = "SEQUENCE ID";
 
+// The type of a call whose arguments have been coerced. It differs from Function::result_type if that is polymorphic.
+TypeId get_call_result_type(const Function& function, const ExpressionList& arguments);
+
+// The scalar functions that need no session, which both endpoints have.
+void register_scalar_functions(FunctionRegistry& registry);
+
 void register_aggregate_functions(FunctionRegistry& registry);
 void register_arithmetic_functions(FunctionRegistry& registry);
+void register_array_functions(FunctionRegistry& registry);
+void register_array_search_functions(FunctionRegistry& registry);
+void register_calendar_functions(FunctionRegistry& registry);
 void register_comparison_functions(FunctionRegistry& registry);
 void register_datetime_functions(FunctionRegistry& registry);
 void register_datetime_field_functions(FunctionRegistry& registry);
+void register_encoding_functions(FunctionRegistry& registry);
+void register_formatting_functions(FunctionRegistry& registry);
+void register_json_functions(FunctionRegistry& registry);
+void register_jsonb_modification_functions(FunctionRegistry& registry);
+void register_mathematical_functions(FunctionRegistry& registry);
 void register_pattern_functions(FunctionRegistry& registry);
+void register_quoting_functions(FunctionRegistry& registry);
+void register_regular_expression_functions(FunctionRegistry& registry);
 void register_sequence_functions(FunctionRegistry& registry);
 void register_session_functions(FunctionRegistry& registry);
 void register_string_functions(FunctionRegistry& registry);
@@ -108,6 +143,8 @@ inline Result<Value> wrap_result(Result<Interval> result) {
   if (!result) return result.get_error();
   return Value::make_interval(*result);
 }
+// kProgramLimitExceeded beyond kMaximumValueBytes.
+Result<Value> make_checked_string(Result<std::string> result);
 
 // Rounds value to type, which is real or double precision. An infinite or zero result is an error unless the operands
 // explain it.

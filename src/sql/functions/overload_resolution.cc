@@ -9,21 +9,15 @@
 namespace sidedb {
 namespace {
 
+using enum TypeId;
 using Candidates = std::vector<const Function*>;
 
-// Stands for the category of type. It is the category's preferred type, if it has one.
-TypeId get_preferred_type(TypeId type) {
-  if (is_number_type(type)) return TypeId::kDouble;
-  if (is_string_type(type)) return TypeId::kText;
-  return is_datetime_type(type) ? TypeId::kTimestampTz : type;
+bool is_preferred_type(TypeId type) {
+  return type == kDouble || type == kOid || type == kText || type == kTimestampTz || type == kInterval ||
+         type == kBoolean;
 }
 
-// PostgreSQL's category "U", whose types have no casts between them.
-bool is_user_category(TypeId type) { return type == TypeId::kBytea || type == TypeId::kUuid || type == TypeId::kJsonb; }
-
-bool is_implicit_cast(TypeId source, TypeId target) {
-  return source == target || target == kAnyType || is_cast_allowed(source, target, CastContext::kImplicit);
-}
+bool is_implicit_cast(TypeId source, TypeId target) { return is_cast_allowed(source, target, CastContext::kImplicit); }
 
 size_t count_matches(const Function& function, std::span<const TypeId> types, bool (*matches)(TypeId, TypeId)) {
   size_t match_count = 0;
@@ -31,53 +25,93 @@ size_t count_matches(const Function& function, std::span<const TypeId> types, bo
   return match_count;
 }
 
+// The element type on which the polymorphic arguments agree: kUnknown if none has a type, nullopt if they conflict.
+std::optional<TypeId> deduce_element_type(const Function& function, std::span<const TypeId> types) {
+  std::vector<TypeId> element_types;
+  bool permits_casts = false;
+  for (size_t i = 0; i < types.size(); ++i) {
+    const TypeId parameter = function.get_parameter_type(i);
+    permits_casts |= parameter == kAnyCompatible || parameter == kAnyCompatibleArray;
+    if (!is_polymorphic_type(parameter) || types[i] == kUnknown) continue;
+    const bool expects_array = is_polymorphic_array_type(parameter);
+    if (is_array_type(types[i]) ? parameter == kAnyNonArray : expects_array) return std::nullopt;
+    element_types.push_back(expects_array ? get_element_type(types[i]) : types[i]);
+  }
+  if (element_types.empty()) return permits_casts ? kText : kUnknown;
+  const Result<TypeId> common_type = select_common_type(element_types, "argument");
+  const bool is_consistent = common_type && std::ranges::all_of(element_types, [&](TypeId type) {
+                               return permits_casts ? is_implicit_cast(type, *common_type) : type == *common_type;
+                             });
+  return is_consistent ? std::optional(*common_type) : std::nullopt;
+}
+
 bool accepts_arguments(const Function& function, std::span<const TypeId> types) {
   const bool is_variadic = (function.flags & Function::kVariadic) != 0;
   const size_t parameter_count = function.parameter_types.size();
   if (is_variadic ? types.size() < parameter_count : types.size() != parameter_count) return false;
-  return count_matches(function, types, is_implicit_cast) == types.size();
+  const auto accepts_type = [](TypeId argument, TypeId parameter) {
+    return parameter == kAnyType || is_polymorphic_type(parameter) || is_implicit_cast(argument, parameter);
+  };
+  return count_matches(function, types, accepts_type) == types.size() && deduce_element_type(function, types);
 }
 
 void keep_best_candidates(Candidates& candidates, const auto& compute_score) {
   size_t best_score = 0;
   for (const Function* candidate : candidates) best_score = std::max<size_t>(best_score, compute_score(*candidate));
-  std::erase_if(candidates, [&](const Function* candidate) { return compute_score(*candidate) < best_score; });
+  std::erase_if(candidates, [&](const Function* candidate) { return size_t{compute_score(*candidate)} < best_score; });
 }
 
-// Narrows candidates by the categories that they accept for the untyped argument at position.
-void resolve_unknown_argument(Candidates& candidates, size_t position) {
-  const auto get_category = [&](const Function* candidate) {
-    return get_preferred_type(candidate->get_parameter_type(position));
-  };
-  TypeId category = TypeId::kText;
-  if (std::ranges::count(candidates, category, get_category) == 0) {
-    category = get_category(candidates.front());
-    if (std::cmp_not_equal(std::ranges::count(candidates, category, get_category), candidates.size())) return;
+// Narrows candidates by the categories that they accept for the untyped arguments, if each of those has one category.
+void resolve_unknown_arguments(Candidates& candidates, std::span<const TypeId> types) {
+  Candidates remaining = candidates;
+  for (size_t i = 0; i < types.size(); ++i) {
+    if (types[i] != kUnknown) continue;
+    const auto get_category = [i](const Function* candidate) {
+      return get_type_category(candidate->get_parameter_type(i));
+    };
+    TypeCategory category = TypeCategory::kString;
+    if (std::ranges::count(candidates, category, get_category) == 0) {
+      category = get_category(candidates.front());
+      if (std::ranges::count(candidates, category, get_category) != std::ssize(candidates)) return;
+    }
+    const auto is_preferred = [&](const Function* candidate) {
+      return get_category(candidate) == category && is_preferred_type(candidate->get_parameter_type(i));
+    };
+    const bool has_preferred = std::ranges::any_of(candidates, is_preferred);
+    std::erase_if(remaining, [&](const Function* candidate) {
+      return has_preferred ? !is_preferred(candidate) : get_category(candidate) != category;
+    });
   }
-  keep_best_candidates(candidates, [&](const Function& candidate) -> size_t {
-    if (get_category(&candidate) != category) return 0;
-    return candidate.get_parameter_type(position) == category ? 2 : 1;
-  });
+  if (!remaining.empty()) candidates = std::move(remaining);
+}
+
+// The type of all arguments that have one; otherwise kUnknown.
+TypeId find_only_known_type(std::span<const TypeId> types) {
+  TypeId known_type = kUnknown;
+  for (const TypeId type : types) {
+    if (type == kUnknown || type == known_type) continue;
+    if (std::exchange(known_type, type) != kUnknown) return kUnknown;
+  }
+  return known_type;
 }
 
 void narrow_candidates(Candidates& candidates, std::span<const TypeId> types, CallSyntax syntax) {
-  if (syntax == CallSyntax::kOperator && types.size() == 2 && std::ranges::count(types, TypeId::kUnknown) == 1) {
-    const TypeId known_type = types[0] == TypeId::kUnknown ? types[1] : types[0];
-    keep_best_candidates(candidates, [&](const Function& candidate) -> size_t {
-      return std::ranges::count(candidate.parameter_types, known_type) == 2 ? 1 : 0;
-    });
-  }
+  const std::vector<TypeId> assumed_types(types.size(), find_only_known_type(types));
+  if (syntax == CallSyntax::kOperator)
+    keep_best_candidates(candidates,
+                         [&](const Function& function) { return function.parameter_types == assumed_types; });
   keep_best_candidates(candidates, [&](const Function& candidate) {
     return count_matches(candidate, types, [](TypeId argument, TypeId parameter) { return argument == parameter; });
   });
   keep_best_candidates(candidates, [&](const Function& candidate) {
     return count_matches(candidate, types, [](TypeId argument, TypeId parameter) {
-      return argument == parameter || get_preferred_type(argument) == parameter;
+      return argument == parameter ||
+             (is_preferred_type(parameter) && get_type_category(argument) == get_type_category(parameter));
     });
   });
-  for (size_t i = 0; i < types.size(); ++i) {
-    if (types[i] == TypeId::kUnknown) resolve_unknown_argument(candidates, i);
-  }
+  resolve_unknown_arguments(candidates, types);
+  keep_best_candidates(candidates,
+                       [&](const Function& function) { return accepts_arguments(function, assumed_types); });
 }
 
 std::string format_signature(std::string_view name, std::span<const TypeId> types, CallSyntax syntax) {
@@ -88,6 +122,18 @@ std::string format_signature(std::string_view name, std::span<const TypeId> type
 }
 
 }  // namespace
+
+TypeCategory get_type_category(TypeId type) {
+  if (is_number_type(type) || type == kOid || is_object_reference_type(type)) return TypeCategory::kNumber;
+  if (is_string_type(type)) return TypeCategory::kString;
+  if (is_datetime_type(type) || type == kTime) return TypeCategory::kDatetime;
+  if (is_array_type(type)) return TypeCategory::kArray;
+  if (type == kAnyType || type == kVoid || is_polymorphic_type(type)) return TypeCategory::kPseudo;
+  if (type == kInternalChar || type == kNodeTree) return TypeCategory::kInternal;
+  if (type == kBoolean) return TypeCategory::kBoolean;
+  if (type == kInterval) return TypeCategory::kTimespan;
+  return type == kUnknown ? TypeCategory::kUnknown : TypeCategory::kUser;
+}
 
 Result<const Function*> resolve_overload(const FunctionRegistry& registry, std::string_view name,
                                          std::span<const TypeId> argument_types, CallSyntax syntax) {
@@ -108,27 +154,46 @@ Result<const Function*> resolve_overload(const FunctionRegistry& registry, std::
   return function;
 }
 
+Result<TypeId> resolve_parameter_type(const Function& function, std::span<const TypeId> argument_types, size_t index) {
+  const TypeId parameter = function.get_parameter_type(index);
+  if (!is_polymorphic_type(parameter)) return parameter;
+  if (parameter == kAnyArray && argument_types[index] != kUnknown) return argument_types[index];
+  const TypeId element_type = deduce_element_type(function, argument_types).value_or(kUnknown);
+  if (element_type == kUnknown)
+    return Error{ErrorCode::kDatatypeMismatch, "could not determine polymorphic type because input has type unknown"};
+  if (is_polymorphic_array_type(function.result_type)) SIDEDB_TRY(resolve_array_type(element_type));
+  return is_polymorphic_array_type(parameter) ? resolve_array_type(element_type) : element_type;
+}
+
+Result<TypeId> resolve_array_type(TypeId element_type) {
+  if (const TypeId type = get_array_type(element_type); type != kUnspecified) return type;
+  return make_error(ErrorCode::kUndefinedObject, "could not find array type for data type {}",
+                    format_type_name(element_type));
+}
+
 Status check_comparable_type(TypeId type) {
-  if (type != TypeId::kVoid) return Ok{};
-  return Error{ErrorCode::kUndefinedFunction, "could not identify a comparison operator for type void"};
+  if (type != kVoid && type != kJson && get_element_type(type) != kJson) return Ok{};
+  return make_error(ErrorCode::kUndefinedFunction, "could not identify a comparison operator for type {}",
+                    format_type_name(type));
 }
 
 Result<TypeId> select_common_type(std::span<const TypeId> types, std::string_view construct) {
-  TypeId common_type = TypeId::kUnknown;
+  TypeId common_type = kUnknown;
   for (const TypeId type : types) {
-    if (type == TypeId::kUnknown) continue;
-    if (common_type != TypeId::kUnknown && get_preferred_type(type) != get_preferred_type(common_type)) {
-      const bool have_same_category = is_user_category(type) && is_user_category(common_type);
-      return make_error(have_same_category ? ErrorCode::kCannotCoerce : ErrorCode::kDatatypeMismatch,
-                        "{} types {} and {} cannot be matched", construct, format_type_name(common_type),
-                        format_type_name(type));
+    if (type == kUnknown || type == common_type) continue;
+    if (common_type != kUnknown && get_type_category(type) != get_type_category(common_type)) {
+      return make_error(ErrorCode::kDatatypeMismatch, "{} types {} and {} cannot be matched", construct,
+                        format_type_name(common_type), format_type_name(type));
     }
-    if (common_type == TypeId::kUnknown ||
-        (is_implicit_cast(common_type, type) && !is_implicit_cast(type, common_type))) {
+    if (common_type == kUnknown || (is_implicit_cast(common_type, type) && !is_implicit_cast(type, common_type)))
       common_type = type;
-    }
   }
-  return common_type == TypeId::kUnknown ? TypeId::kText : common_type;
+  for (const TypeId type : types) {
+    if (is_implicit_cast(type, common_type)) continue;
+    return make_error(ErrorCode::kCannotCoerce, "{} could not convert type {} to {}", construct, format_type_name(type),
+                      format_type_name(common_type));
+  }
+  return common_type == kUnknown ? kText : common_type;
 }
 
 }  // namespace sidedb

@@ -7,9 +7,29 @@ namespace sidedb {
 
 enum class CallSyntax : uint8_t { kFunction, kOperator };
 
+// pg_type.typcategory.
+enum class TypeCategory : char {
+  kArray = 'A',
+  kBoolean = 'B',
+  kDatetime = 'D',
+  kNumber = 'N',
+  kPseudo = 'P',
+  kString = 'S',
+  kTimespan = 'T',
+  kUser = 'U',
+  kUnknown = 'X',
+  kInternal = 'Z',
+};
+TypeCategory get_type_category(TypeId type);
+
 // kFeatureNotSupported for an unknown name, because PostgreSQL may define it.
 Result<const Function*> resolve_overload(const FunctionRegistry& registry, std::string_view name,
                                          std::span<const TypeId> argument_types, CallSyntax syntax);
+
+// The type to which the argument at index is coerced, in a call for which resolve_overload() chose function.
+Result<TypeId> resolve_parameter_type(const Function& function, std::span<const TypeId> argument_types, size_t index);
+// get_array_type(), or kUndefinedObject.
+Result<TypeId> resolve_array_type(TypeId element_type);
 
 // The type of a CASE, COALESCE or similar construct whose branches have the given types.
 Result<TypeId> select_common_type(std::span<const TypeId> types, std::string_view construct);

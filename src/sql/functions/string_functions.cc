@@ -196,8 +196,8 @@ void register_string_functions(FunctionRegistry& registry) {
       registry.add_function({name, {type, kInteger, kInteger}, type, extract_substring});
     }
   }
-  registry.add_function({"||", {kText, kAnyType}, kText, concatenate_operands, Function::kStable});
-  registry.add_function({"||", {kAnyType, kText}, kText, concatenate_operands, Function::kStable});
+  registry.add_function({"||", {kText, kAnyNonArray}, kText, concatenate_operands, Function::kStable});
+  registry.add_function({"||", {kAnyNonArray, kText}, kText, concatenate_operands, Function::kStable});
   registry.add_function({"||", {kJsonb, kJsonb}, kJsonb});
   constexpr uint8_t kConcatFlags = Function::kStable | Function::kAcceptsNull | Function::kVariadic;
   registry.add_function({"concat", {kAnyType}, kText, concatenate_arguments, kConcatFlags});

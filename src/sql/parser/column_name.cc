@@ -27,6 +27,10 @@ std::string_view find_inherited_name(const ParseNode* node) {
       return find_inherited_name(node->type_cast->arg);
     case PG_QUERY__NODE__NODE_CASE_EXPR:
       return find_inherited_name(node->case_expr->defresult);
+    case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
+      return "array";
+    case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      return find_inherited_name(node->a_indirection->arg);
     case PG_QUERY__NODE__NODE_COALESCE_EXPR:
       return "coalesce";
     case PG_QUERY__NODE__NODE_MIN_MAX_EXPR:
@@ -46,6 +50,7 @@ std::string_view find_inherited_name(const ParseNode* node) {
 
 std::string_view find_subquery_name(const PgQuery__SubLink& link) {
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) return "exists";
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK) return "array";
   const PgQuery__SelectStmt* select = link.subselect->select_stmt;
   while (select->larg != nullptr) select = select->larg;
   if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK || select->n_target_list == 0) return {};
@@ -62,6 +67,8 @@ bool is_star(const ParseNode& node) {
 
 std::string choose_column_name(const ParseNode& node) {
   if (const std::string_view name = find_inherited_name(&node); !name.empty()) return std::string(name);
+  if (node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION) return choose_column_name(*node.a_indirection->arg);
+  if (node.node_case == PG_QUERY__NODE__NODE_COLLATE_CLAUSE) return choose_column_name(*node.collate_clause->arg);
   if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
     return std::string(get_string(*SIDEDB_NODE_LIST(*node.type_cast->type_name, names).back()));
   }

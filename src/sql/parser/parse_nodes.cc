@@ -12,11 +12,8 @@ namespace {
 
 // The SQL names of node types and of fields. Those not listed are reported under the parser's name for them.
 constexpr std::pair<std::string_view, std::string_view> kFeatureNames[] = {
-    {"AArrayExpr", "ARRAY"},
-    {"AIndirection", "subscripting or field selection"},
     {"CreateTableAsStmt", "CREATE TABLE AS"},
     {"CreateTrigStmt", "CREATE TRIGGER"},
-    {"CollateClause", "COLLATE"},
     {"CurrentOfExpr", "WHERE CURRENT OF"},
     {"GroupingSet", "GROUPING SETS, ROLLUP or CUBE"},
     {"JoinExpr", "JOIN"},
@@ -71,7 +68,6 @@ constexpr std::pair<std::string_view, std::string_view> kFeatureNames[] = {
     {"SelectStmt.window_clause", "WINDOW"},
     {"SelectStmt.with_clause", "WITH"},
     {"SortBy.use_op", "ORDER BY with USING"},
-    {"TypeName.array_bounds", "array type"},
     {"UpdateStmt.from_clause", "UPDATE with FROM"},
     {"UpdateStmt.with_clause", "WITH"},
 };
@@ -155,7 +151,7 @@ Result<std::string_view> get_relation_name(ParseNodeList name_parts) {
 }
 
 Result<SqlType> resolve_type(const PgQuery__TypeName& type_name) {
-  SIDEDB_TRY(check_supported_fields(type_name.base, {"names", "typmods", "typemod"}));
+  SIDEDB_TRY(check_supported_fields(type_name.base, {"names", "typmods", "typemod", "array_bounds"}));
   SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(type_name, names)));
   if (name == "unknown") return make_unsupported_error("type unknown");
   std::vector<int32_t> arguments;
@@ -166,7 +162,19 @@ Result<SqlType> resolve_type(const PgQuery__TypeName& type_name) {
     }
     arguments.push_back(argument->a_const->ival->ival);
   }
-  return resolve_type_name(name, arguments);
+  SIDEDB_ASSIGN(const SqlType type, resolve_type_name(name, arguments));
+  if (type_name.n_array_bounds == 0) return type;
+  if (get_array_type(type.id) == TypeId::kUnspecified)
+    return make_error(ErrorCode::kUndefinedObject, "type \"{}[]\" does not exist", name);
+  return SqlType{get_array_type(type.id), type.modifier};
+}
+
+Status check_collation(ParseNodeList name_parts, TypeId type) {
+  if (type != TypeId::kUnknown && !is_string_type(type) && !is_string_type(get_element_type(type)))
+    return make_error(ErrorCode::kDatatypeMismatch, "collations are not supported by type {}", format_type_name(type));
+  SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(name_parts));
+  if (name == "C" || name == "POSIX" || name == "default" || name == "ucs_basic") return Ok{};
+  return make_unsupported_error(fmt::format("COLLATE \"{}\"", name));
 }
 
 Result<std::string> get_constant_text(const ParseNode& node) {

@@ -35,6 +35,8 @@ Result<std::string_view> get_relation_name(const PgQuery__RangeVar& relation);
 Result<std::string_view> get_relation_name(ParseNodeList name_parts);
 
 Result<SqlType> resolve_type(const PgQuery__TypeName& type_name);
+// Fails unless values of type have a collation and name_parts denotes the C collation, which is the default.
+Status check_collation(ParseNodeList name_parts, TypeId type);
 
 // The text of a constant: an A_Const, Integer, Float, Boolean or String node.
 Result<std::string> get_constant_text(const ParseNode& node);

@@ -1,0 +1,12 @@
+// Memcomparable keys for values of every comparable type, for sorting and grouping in memory. Unlike those of
+// types/key_encoding.h, they are not a stored format.
+#pragma once
+
+#include "types/value.h"
+
+namespace sidedb {
+
+// The bytewise order of the keys is that of compare_values(), and no key is a prefix of another of the same type.
+void append_sort_key(std::string& key, TypeId type, const Value& value);
+
+}  // namespace sidedb

@@ -1,0 +1,33 @@
+r"""Runs a script on PostgreSQL and on SideDB, and compares every outcome.
+
+A line is one query. `\bind VALUE...` after it selects the extended protocol, with NULL for a null parameter. A query
+that must fail ends with `-- error SQLSTATE`. Scripts share one database, so their tables have different names.
+"""
+
+import shlex
+
+from support.sql_results import run_prepared_statement, run_simple_query
+
+
+def run_line(connection, line):
+    statement, separator, parameters = line.partition("\\bind")
+    if not separator:
+        return run_simple_query(connection, statement)
+    values = [None if value == "NULL" else value for value in shlex.split(parameters)]
+    return run_prepared_statement(connection, statement, values)
+
+
+def list_script_differences(script, reference, primary, scan=None):
+    """The lines that start with SELECT or SET also run on scan, if it is given."""
+    differences = []
+    for line_number, line in enumerate(script.read_text().splitlines(), start=1):
+        if not line or line.startswith("--"):
+            continue
+        query, _, expected_sqlstate = line.partition(" -- error ")
+        expected = run_line(reference, query)
+        assert expected.sqlstate == (expected_sqlstate or None), f"line {line_number}: {expected.message}"
+        for connection in [primary, scan] if scan and query.startswith(("SELECT", "SET")) else [primary]:
+            if (actual := run_line(connection, query)) != expected:
+                location = f"{script.name}:{line_number}{' (scan)' if connection is scan else ''}"
+                differences.append(f"{location}: {query}\n  expected {expected}\n  actual   {actual}")
+    return differences
