@@ -22,7 +22,11 @@ dependencies:
   - cli11
   - tomlplusplus
   - nlohmann_json
+  - libiconv
   - lz4-c
+  - simdjson
+  - zlib-ng
+  - zstd
   - xxhash
   - mimalloc
   - nodejs

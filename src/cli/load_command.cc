@@ -1,31 +1,14 @@
 #include "cli/load_command.h"
 
-#include <absl/strings/numbers.h>
-
 #include <csignal>
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "cli/load_arguments.h"
 #include "cli/load_progress_display.h"
 
 namespace sidedb {
 namespace {
-
-const std::map<std::string, ConflictPolicy> kPoliciesByName = {
-    {"fail", ConflictPolicy::kFail}, {"replace", ConflictPolicy::kReplace}, {"keep-newer", ConflictPolicy::kKeepNewer}};
-
-struct LoadArguments {
-  std::string table;
-  std::vector<std::string> files;
-  std::vector<std::string> inputs;
-  std::optional<std::string> label;
-  std::string policy = "fail";
-  std::optional<std::string> since;
-  std::string mode = "upsert";
-  std::string duplicates = "fail";
-  bool is_on_workers = false;
-  bool is_dry_run = false;
-  bool is_json = false;
-};
 
 std::atomic<bool> is_interrupted = false;
 
@@ -35,38 +18,6 @@ void cancel_on_signals() {
   action.sa_handler = [](int) { is_interrupted = true; };
   action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
   for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
-}
-
-Result<LoadOptions> make_options(const LoadArguments& arguments) {
-  if (arguments.mode != "upsert") {
-    return make_error(ErrorCode::kFeatureNotSupported, "--mode {} is not supported; only upsert is", arguments.mode);
-  }
-  if (arguments.duplicates != "fail") {
-    return make_error(ErrorCode::kFeatureNotSupported, "--duplicates {} is not supported; only fail is",
-                      arguments.duplicates);
-  }
-  LoadOptions options{.policy = kPoliciesByName.at(arguments.policy),
-                      .is_on_workers = arguments.is_on_workers,
-                      .is_dry_run = arguments.is_dry_run,
-                      .is_canceled = &is_interrupted};
-  if (arguments.since && !(absl::SimpleAtoi(*arguments.since, &options.since_lsn.value) && options.since_lsn)) {
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      "--since {} is not a positive LSN, and timestamps are not supported; pass the result of SELECT "
-                      "sidedb_current_lsn() at the time of the extract",
-                      *arguments.since);
-  }
-  if (!arguments.files.empty()) options.inputs.push_back({arguments.table, arguments.files});
-  for (const std::string& input : arguments.inputs) {
-    const size_t separator = input.find('=');
-    if (separator == std::string::npos) {
-      return make_error(ErrorCode::kInvalidParameterValue, "--input {}: expected TABLE=GLOB", input);
-    }
-    options.inputs.push_back({input.substr(0, separator), {input.substr(separator + 1)}});
-  }
-  if (options.inputs.empty()) {
-    return make_error(ErrorCode::kInvalidParameterValue, "no input: pass --table T FILE... or --input T=GLOB");
-  }
-  return options;
 }
 
 void print_json_result(const std::string& label, const LoadResult& result) {
@@ -94,7 +45,7 @@ void print_text_result(const std::string& label, const LoadResult& result, std::
 }
 
 Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments& arguments) {
-  SIDEDB_CO_ASSIGN(LoadOptions options, make_options(arguments));
+  SIDEDB_CO_ASSIGN(LoadOptions options, make_load_options(arguments, is_interrupted));
   const std::string label = arguments.label.value_or(generate_load_label());
   if (!arguments.label) fmt::print(stderr, "label: {}\n", label);
   options.label = label;
@@ -117,32 +68,16 @@ Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments&
 }  // namespace
 
 LoadDriver& get_load_driver(const ClusterConfig& cluster) {
-  static const std::unique_ptr<LoadDriver> driver = LoadDriver::create(cluster);
+  std::error_code error;
+  const std::string directory = std::filesystem::temp_directory_path(error);
+  static const std::unique_ptr<LoadDriver> driver = LoadDriver::create(cluster, error ? "/tmp" : directory);
   return *driver;
 }
 
 void add_load_command(CLI::App& application) {
   const auto arguments = std::make_shared<LoadArguments>();
-  CLI::App* command = application.add_subcommand("load", "Load CSV files into tables as one atomic write");
-  CLI::Option* table = command->add_option("--table", arguments->table, "The table of FILE")->type_name("T");
-  CLI::Option* files = command->add_option("FILE", arguments->files, "CSV files with a header line")->needs(table);
-  table->needs(files);
-  command->add_option("--input", arguments->inputs, "A table and its files; repeat it for several tables")
-      ->type_name("T=GLOB")
-      ->allow_extra_args(false);
-  command->add_option("--label", arguments->label, "A label applies at most once; by default one is generated");
-  command->add_option("--on-conflict", arguments->policy, "What happens to a key that the table already has")
-      ->check(CLI::IsMember(kPoliciesByName))
-      ->capture_default_str();
-  command
-      ->add_option("--since", arguments->since, "keep-newer: rows written after it stay; by default the load's begin")
-      ->type_name("LSN");
-  command->add_option("--mode", arguments->mode, "upsert writes whole rows")->capture_default_str();
-  command->add_option("--duplicates", arguments->duplicates, "A key that occurs twice")->capture_default_str();
-  command->add_flag("--on-workers", arguments->is_on_workers,
-                    "The loaders read the files from their import directories");
-  command->add_flag("--dry-run", arguments->is_dry_run, "Run every check, but publish nothing");
-  command->add_flag("--json", arguments->is_json, "Print the result as a JSON object");
+  CLI::App* command = application.add_subcommand("load", "Load files into tables as one atomic write");
+  add_load_options(*command, *arguments);
   set_cluster_action(*command, [arguments](const ClusterConfig& cluster) {
     return run_synchronously(get_main_loop(), [&] { return run_load_command(cluster, *arguments); });
   });

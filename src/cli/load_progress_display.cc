@@ -17,6 +17,8 @@ std::string_view format_phase(LoadPhase phase) {
   switch (phase) {
     case LoadPhase::kWaitingForLabel:
       return "waiting";
+    case LoadPhase::kDecoding:
+      return "decoding";
     case LoadPhase::kPlanning:
       return "planning";
     case LoadPhase::kMapping:

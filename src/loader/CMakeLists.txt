@@ -1,1 +1,2 @@
-sidedb_add_library(loader sidedb_catalog sidedb_log_client sidedb_page_client sidedb_storage sidedb_types lz4)
+sidedb_add_library(loader sidedb_catalog sidedb_duckdb_adapter sidedb_log_client sidedb_page_client sidedb_sql
+                   sidedb_storage sidedb_types iconv lz4 simdjson z-ng zstd)

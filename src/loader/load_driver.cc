@@ -1,18 +1,31 @@
 #include "loader/load_driver.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/time/time.h>
 
+#include "loader/driver/file_source.h"
 #include "loader/driver/load_opening.h"
 #include "loader/driver/planning_stage.h"
 #include "loader/driver/publish_stage.h"
+#include "loader/input/value_spelling.h"
 
 namespace sidedb {
 namespace {
 
-constexpr size_t kFileThreadCount = 4;
+constexpr uint32_t kMinimumFileThreadCount = 4;
+constexpr uint32_t kMaximumFileThreadCount = 8;
 constexpr uint64_t kStreamingMemoryBytes = uint64_t{256} << 20;
 constexpr Duration kProgressInterval = 100ms;
 constexpr Duration kReleaseTimeout = 100ms;
+
+Status check_read_options(const ReadOptions& options) {
+  if (const char delimiter = options.delimiter.value_or(',');
+      !absl::ascii_isascii(delimiter) || std::string_view("\0\r\n\"\\", 5).find(delimiter) != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidParameterValue, "{:?} cannot be a delimiter", delimiter);
+  }
+  SIDEDB_TRY(check_encoding_name(options.encoding));
+  return check_value_format(options.value_format);
+}
 
 Status check_options(const LoadOptions& options) {
   if (options.label.empty() || options.label.size() > kMaximumLabelBytes) {
@@ -22,7 +35,9 @@ Status check_options(const LoadOptions& options) {
   if (options.since_lsn && options.policy != ConflictPolicy::kKeepNewer) {
     return make_error(ErrorCode::kInvalidParameterValue, "--since requires --on-conflict keep-newer");
   }
-  return Ok{};
+  if (options.mode != LoadMode::kUpsert)
+    return make_error(ErrorCode::kFeatureNotSupported, "only --mode upsert is supported");
+  return check_read_options(options.read_options);
 }
 
 Task<Result<LoadResult>> run_stages(std::shared_ptr<LoadContext> context) {
@@ -30,6 +45,7 @@ Task<Result<LoadResult>> run_stages(std::shared_ptr<LoadContext> context) {
   if (earlier_result) co_return *earlier_result;
   spawn(renew_load_lease(context));
   spawn(watch_catalog(context));
+  SIDEDB_CO_TRY(co_await context->source->plan_splits(*context));
   SIDEDB_CO_TRY(co_await assign_sequence_values(*context));
   SIDEDB_CO_TRY(co_await choose_partitions(*context));
   context->enter_phase(LoadPhase::kMapping);
@@ -76,14 +92,25 @@ Task<Result<LoadResult>> abort_unless_published(LoadContext& context, Result<Loa
 
 class ClusterLoadDriver : public LoadDriver {
  public:
-  explicit ClusterLoadDriver(const ClusterConfig& cluster)
+  ClusterLoadDriver(const ClusterConfig& cluster, std::string temporary_directory, const Settings* node_settings,
+                    Environment& environment)
       : resources_{ClusterClients(cluster),
-                   get_environment().create_thread_pool("load-file", kFileThreadCount, Priority::kBulk),
-                   Semaphore(kStreamingMemoryBytes)} {}
+                   environment.create_thread_pool(
+                       "load-file",
+                       std::clamp(environment.count_machine_cores(), kMinimumFileThreadCount, kMaximumFileThreadCount),
+                       Priority::kBulk),
+                   Semaphore(kStreamingMemoryBytes),
+                   {environment.get_file_system(), std::move(temporary_directory),
+                    node_settings != nullptr ? node_settings->reserved_disk_bytes : 0,
+                    node_settings != nullptr ? Caching::kDirect : Caching::kBuffered,
+                    fmt::format("sidedb-load-{:016x}-", environment.draw_random())}} {}
 
   Task<Result<LoadResult>> run_load(LoadOptions options) override {
     SIDEDB_CO_TRY(check_options(options));
     const auto context = std::make_shared<LoadContext>(resources_, std::move(options));
+    if (!context->source) {
+      SIDEDB_CO_ASSIGN(context->source, co_await create_file_source(*context));
+    }
     spawn(run_stages_to_end(context));
     Result<LoadResult> result = co_await wait_for_outcome(*context);
     if (context->loaders) co_await release_loaders(*context);
@@ -117,8 +144,9 @@ class ClusterLoadDriver : public LoadDriver {
 
 }  // namespace
 
-std::unique_ptr<LoadDriver> LoadDriver::create(const ClusterConfig& cluster) {
-  return std::make_unique<ClusterLoadDriver>(cluster);
+std::unique_ptr<LoadDriver> LoadDriver::create(const ClusterConfig& cluster, std::string temporary_directory,
+                                               const Settings* node_settings) {
+  return std::make_unique<ClusterLoadDriver>(cluster, std::move(temporary_directory), node_settings, get_environment());
 }
 
 std::string generate_load_label() {

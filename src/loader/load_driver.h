@@ -7,19 +7,29 @@
 
 #include "catalog/catalog.h"
 #include "common/cluster_config.h"
+#include "loader/read_options.h"
 #include "runtime/task.h"
 
 namespace sidedb {
 
+class InputSource;
+
+// Returns the next bytes of a stream, or an empty string at its end. It is called on the driver's loop, before the load
+// is opened and never after run_load() has returned. Its error fails the load.
+using InputStream = std::function<Task<Result<std::string>>()>;
+
 struct LoadInput {
-  std::string table;
-  // Paths of CSV files with a header line. Components may contain the wildcards *, ? and [...]. With
+  std::string table;  // its exact name in the default schema, or else in the spelling of SQL, such as sales."Orders"
+  // Paths of files or directories. Components may contain the wildcards *, ? and [...]. With
   // LoadOptions::is_on_workers, a relative path is relative to each import directory.
   std::vector<std::string> patterns;
+  InputStream read_stream;  // if set, it is read instead of patterns
+  std::string stream_name = "standard input";
 };
 
 enum class LoadPhase : uint8_t {
   kWaitingForLabel,  // another driver has the label open
+  kDecoding,         // streams and encoded files are copied to temporary files
   kPlanning,
   kMapping,
   kBuilding,
@@ -37,11 +47,15 @@ struct LoadProgress {
 
 struct LoadOptions {
   std::vector<LoadInput> inputs;
-  std::string label;  // required; see generate_load_label()
-  ConflictPolicy policy = ConflictPolicy::kFail;
-  Lsn since_lsn;               // kKeepNewer: the extract position; zero means the load's begin
-  bool is_on_workers = false;  // the loaders read the files, from their import directories
-  bool is_dry_run = false;     // runs every check and aborts instead of publishing
+  ReadOptions read_options;
+  std::shared_ptr<InputSource> source;  // if set, it is read instead of inputs; see driver/input_source.h
+  std::string label;                    // required; see generate_load_label()
+  LoadMode mode = LoadMode::kUpsert;
+  ConflictPolicy policy = ConflictPolicy::kFail;  // kFail only with kUpsert; kReplace with kReplaceTable
+  bool keeps_last_duplicate = false;              // otherwise a key that occurs twice fails the load
+  Lsn since_lsn;                                  // kKeepNewer: the extract position; zero means the load's begin
+  bool is_on_workers = false;                     // the loaders read the files, from their import directories
+  bool is_dry_run = false;                        // runs every check and aborts instead of publishing
 
   // Optional. Called on the driver's loop, several times a second and at every change of phase.
   std::function<void(const LoadProgress&)> report_progress;
@@ -66,7 +80,10 @@ struct LoadResult {
 class LoadDriver {
  public:
   virtual ~LoadDriver() = default;
-  static std::unique_ptr<LoadDriver> create(const ClusterConfig& cluster);
+  // Streams and decoded files are kept in nameless files in temporary_directory. On a node, pass its settings: the
+  // files then bypass the page cache and leave reserved_disk_bytes free.
+  static std::unique_ptr<LoadDriver> create(const ClusterConfig& cluster, std::string temporary_directory = "/tmp",
+                                            const Settings* node_settings = nullptr);
 
   // After an error nothing of the load is visible and its label can be used again, except after kOutcomeUnknown, which
   // a second run under the same label resolves. is_retryable() tells whether a second run may succeed.

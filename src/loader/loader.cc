@@ -1,8 +1,7 @@
 #include "loader/loader.h"
 
-#include "loader/input/key_sampler.h"
-#include "loader/request_checks.h"
-#include "loader/worker/build_task.h"
+#include "loader/input/file_listing.h"
+#include "loader/worker/file_tasks.h"
 #include "loader/worker/shuffle_store.h"
 #include "log_client/log_reader.h"
 #include "runtime/bulk_gate.h"
@@ -38,6 +37,7 @@ class Loader : public Node {
       server->add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
     }
     bulk_server_.add_handler<ListImportFiles>([this](auto request) { return list_files(std::move(request)); });
+    bulk_server_.add_handler<DecodeImportFile>([this](auto request) { return decode_file(std::move(request)); });
     bulk_server_.add_handler<SampleSplit>([this](auto request) { return sample_keys(std::move(request)); });
     bulk_server_.add_handler<MapSplit>([this](auto request) { return map_split(std::move(request)); });
     bulk_server_.add_handler<FetchShuffleBlocks>(
@@ -52,6 +52,14 @@ class Loader : public Node {
   }
 
  private:
+  // What the tasks of one load share.
+  struct LoadState {
+    RpcChannelPool channels;  // to other loaders and to page servers
+    FileTasks files;
+
+    LoadState(TaskResources& resources, const NodeConfig& config) : files(resources, config.import_directories) {}
+  };
+
   Task<Result<NodeStatus>> get_status() const {
     co_return NodeStatus{.metrics = {{"mapped_rows", mapped_row_count_},
                                      {"built_segments", built_segment_count_},
@@ -62,30 +70,33 @@ class Loader : public Node {
 
   Task<Result<std::vector<InputFile>>> list_files(ListImportFiles request) {
     co_return co_await run_blocking(resources_.compute_pool, [&] {
-      return list_import_files(file_system_, request.pattern, config_.import_directories);
+      return list_import_files(file_system_, request.pattern, request.options, config_.import_directories);
     });
+  }
+
+  Task<Result<DecodeImportFile::Response>> decode_file(DecodeImportFile request) {
+    const std::shared_ptr<LoadState> load = track_load(request.load);
+    SIDEDB_CO_ASSIGN(const DecodedFile file, co_await load->files.open_text(request.file));
+    co_return file.description;
+  }
+
+  // One overload of these two per alternative of SplitInput.
+  static Task<Result<SplitSample>> sample_input(LoadState& load, const SampleSplit& request, const FileSplit& split) {
+    return load.files.sample_input(request, split);
+  }
+  static Task<Result<MapOutput>> map_input(LoadState& load, const MapSplit& request, FileSplit& split) {
+    return load.files.map_input(request, split);
   }
 
   Task<Result<SplitSample>> sample_keys(SampleSplit request) {
-    SIDEDB_CO_TRY(check_split(request.split));
-    co_return co_await run_blocking(resources_.compute_pool, [&]() -> Result<SplitSample> {
-      SIDEDB_ASSIGN(const auto file, open_import_file(file_system_, *request.split.file, config_.import_directories));
-      return sample_split(*file, request);
-    });
+    const std::shared_ptr<LoadState> load = track_load(request.load);
+    co_return co_await std::visit([&](auto& input) { return sample_input(*load, request, input); }, request.input);
   }
 
   Task<Result<MapResult>> map_split(MapSplit request) {
-    SIDEDB_CO_TRY(check_map_request(request));
-    const uint64_t input_bytes = request.split.range.end - request.split.range.begin;
-    SIDEDB_CO_ASSIGN(const Semaphore::Permit memory,
-                     co_await resources_.admit_task(request.load, request.text ? input_bytes : 0,
-                                                    input_bytes * kMapBytesPerInputByte));
-    SIDEDB_CO_ASSIGN(MapOutput output, co_await run_blocking(resources_.compute_pool, [&]() -> Result<MapOutput> {
-                       if (request.text) return run_map_task(request, *std::move(request.text));
-                       SIDEDB_ASSIGN(const auto file,
-                                     open_import_file(file_system_, *request.split.file, config_.import_directories));
-                       return run_map_task(request, *file);
-                     }));
+    const std::shared_ptr<LoadState> load = track_load(request.load);
+    SIDEDB_CO_ASSIGN(MapOutput output,
+                     co_await std::visit([&](auto& input) { return map_input(*load, request, input); }, request.input));
     if (!output.blocks.empty()) {
       mapped_row_count_ += output.result.record_count;
       track_load(request.load);
@@ -96,22 +107,21 @@ class Loader : public Node {
   }
 
   Task<Result<BuildResult>> build_partition(BuildPartition request) {
-    const std::shared_ptr<RpcChannelPool> channels = track_load(request.load);
-    SIDEDB_CO_ASSIGN(BuildResult result, co_await run_build_task(resources_, *channels, std::move(request)));
+    const std::shared_ptr<LoadState> load = track_load(request.load);
+    SIDEDB_CO_ASSIGN(BuildResult result, co_await run_build_task(resources_, load->channels, std::move(request)));
     built_segment_count_ += result.objects.size();
     co_return result;
   }
 
-  // Returns the load's connections to other loaders and to page servers.
-  std::shared_ptr<RpcChannelPool> track_load(LoadId load) {
-    std::shared_ptr<RpcChannelPool>& channels = tracked_loads_[load];
-    if (!channels) channels = std::make_shared<RpcChannelPool>();
+  std::shared_ptr<LoadState> track_load(LoadId load) {
+    std::shared_ptr<LoadState>& state = tracked_loads_[load];
+    if (!state) state = std::make_shared<LoadState>(resources_, config_);
     if (!std::exchange(is_collecting_, true)) spawn(collect_closed_loads());
-    return channels;
+    return state;
   }
 
   void release_load(LoadId load) {
-    tracked_loads_.erase(load);
+    if (const auto entry = tracked_loads_.extract(load)) entry.mapped()->files.cancel_tasks();
     shuffle_store_.remove_load(load);
   }
 
@@ -147,7 +157,7 @@ class Loader : public Node {
   Executor& io_pool_;
   TaskResources resources_;
   ShuffleStore shuffle_store_;
-  std::map<LoadId, std::shared_ptr<RpcChannelPool>> tracked_loads_;
+  std::map<LoadId, std::shared_ptr<LoadState>> tracked_loads_;
   bool is_collecting_ = false;
   uint64_t idle_period_count_ = 0;
   std::unique_ptr<LogReader> log_reader_;

@@ -1,12 +1,11 @@
 // The RPCs that loaders offer, on their bulk address, to load drivers and to each other.
 //
 // A request carries everything that its task needs, so any loader can run any task, any number of times. The only state
-// of a loader is the output of its map tasks, which it may lose.
+// of a loader is the output of its map tasks and the text of the files that it has decoded, and it may lose both.
 #pragma once
 
 #include "catalog/shard_map.h"
-#include "loader/csv/csv_split.h"
-#include "loader/input/row_layout.h"
+#include "loader/input/file_split.h"
 #include "page_server/load_manifest.h"
 #include "storage/segment_metadata.h"
 
@@ -17,13 +16,20 @@ struct ListImportFiles {
   static constexpr std::string_view kMethod = "loader.list_import_files";
   using Response = std::vector<InputFile>;
   std::string pattern;
+  ReadOptions options;
 };
 
-struct InputSplit {
+// Decodes an imported file, keeps its text until the load is no longer open, and returns the completed description.
+struct DecodeImportFile {
+  static constexpr std::string_view kMethod = "loader.decode_import_file";
+  using Response = std::shared_ptr<const InputFile>;
+  LoadId load;
   std::shared_ptr<const InputFile> file;
-  SplitRange range;
-  RowLayout layout;
 };
+
+// The records of one map task. Each alternative has an InputSource in the driver, and overloads of sample_input() and
+// map_input() in the loader.
+using SplitInput = std::variant<FileSplit>;
 
 struct SampledKey {
   std::string key;
@@ -36,13 +42,18 @@ struct SplitSample {
   std::vector<std::string> rows;
 };
 
-// Reads a few records at each of probe_count evenly spaced positions of an imported file, and skips invalid ones.
+struct SampleSize {
+  uint32_t probe_count = 0;  // a few records are read at each of this many evenly spaced positions
+  uint64_t row_bytes = 0;    // the records in this many bytes at the start of the split are returned as rows
+};
+
+// Skips invalid records.
 struct SampleSplit {
   static constexpr std::string_view kMethod = "loader.sample_split";
   using Response = SplitSample;
-  InputSplit split;
-  uint32_t probe_count = 0;
-  uint64_t row_bytes = 0;  // the records in this many bytes at the start of the split are returned as rows
+  LoadId load;
+  SplitInput input;
+  SampleSize size;
 };
 
 // Per map of a table, the ascending keys at which its second and later partitions begin. A table's partitions are
@@ -69,8 +80,8 @@ struct RecordError {
 enum class ShuffleEncoding : uint8_t { kCompressed, kPlain };
 
 struct MapResult {
-  SplitSummary summary;
-  uint64_t text_checksum = 0;
+  SplitSummary summary;         // only of a file
+  uint64_t input_checksum = 0;  // equal in all attempts
   uint64_t record_count = 0;
   std::optional<RecordError> record_error;  // it may be the effect of a wrong guess; there is no output
   std::vector<PartitionSize> partition_sizes;
@@ -83,8 +94,7 @@ struct MapSplit {
   using Response = MapResult;
   LoadId load;
   MapOutputId output;
-  InputSplit split;
-  std::optional<SplitText> text;                                         // nullopt: read the imported file
+  SplitInput input;
   std::optional<std::shared_ptr<const PartitionBoundaries>> boundaries;  // nullopt: only count the records
   ShuffleEncoding encoding = ShuffleEncoding::kCompressed;
   std::vector<StoredDictionary> shared_dictionaries;  // the rows hold coded strings in these columns
@@ -118,12 +128,13 @@ struct DuplicateKey {
   RecordOrigin second;
 };
 
-// The task succeeded if only objects is set.
+// The task succeeded unless it has a duplicate_key, failed_sources or an upload_error.
 struct BuildResult {
   std::vector<LoadObject> objects;  // in key order; each has at least one holder
   std::optional<DuplicateKey> duplicate_key;
   std::vector<uint32_t> failed_sources;  // indexes into BuildPartition::sources
   std::optional<Error> upload_error;     // no replica accepted an object
+  uint64_t dropped_entry_count = 0;      // those whose key another entry has too
 };
 
 // Fetches and sorts one partition, builds its segments and uploads them.
@@ -140,6 +151,8 @@ struct BuildPartition {
   std::vector<ShuffleSource> sources;
   std::vector<Shard> shards;                          // those that overlap the partition
   std::vector<StoredDictionary> shared_dictionaries;  // as in MapSplit
+  bool keeps_last_duplicate = false;                  // by RecordOrigin
+  bool writes_tombstones = false;
 };
 
 // Frees the load's map outputs. Without it, a loader does so a few seconds after the load has been published or

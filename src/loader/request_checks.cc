@@ -24,7 +24,7 @@ bool is_table_valid(const Table& table) {
     if (column.id <= std::exchange(previous_id, column.id) || !is_type_valid(column.type)) return false;
   }
   const auto is_key_valid = [&](const std::vector<KeyColumn>& key) {
-    return !key.empty() && std::ranges::all_of(key, [&](const KeyColumn& part) {
+    return std::ranges::all_of(key, [&](const KeyColumn& part) {
       const auto column = std::ranges::find(table.columns, part.column, &Column::id);
       return column != table.columns.end() && is_key_type(column->type.id);
     });
@@ -35,28 +35,32 @@ bool is_table_valid(const Table& table) {
 bool is_layout_valid(const RowLayout& layout) {
   return layout.table && is_table_valid(*layout.table) && layout.sources.size() == layout.table->columns.size() &&
          std::ranges::all_of(layout.sources, [&](const ColumnSource& source) {
-           return !source.field_index || *source.field_index < layout.field_count;
+           return !source.field_index || *source.field_index < layout.field_names.size();
          });
 }
 
 }  // namespace
 
-Status check_split(const InputSplit& split) {
+Status check_split(const FileSplit& split) {
   if (!is_layout_valid(split.layout)) {
     return make_error(ErrorCode::kProtocolViolation, "the split's table or row layout is invalid");
   }
+  if (split.file && (split.file->syntax.delimiter == '\0' || split.file->syntax.line_terminator == '\0')) {
+    return make_error(ErrorCode::kProtocolViolation, "the split's delimiter or line terminator is NUL");
+  }
   const SplitRange& range = split.range;
-  if (!split.file || range.begin > range.end || range.end > range.data_end || range.data_end > split.file->size_bytes) {
+  if (!split.file || range.begin > range.end || range.end > range.data_end || range.data_end > split.file->data_end ||
+      (!split.file->needs_decoding() && range.data_end > split.file->size_bytes)) {
     return make_error(ErrorCode::kProtocolViolation, "range [{}, {}) of {} bytes is not inside the split's file",
                       range.begin, range.end, range.data_end);
   }
   return Ok{};
 }
 
-Status check_map_request(const MapSplit& request) {
-  SIDEDB_TRY(check_split(request.split));
-  if ((request.boundaries && (*request.boundaries)->size() != 1 + request.split.layout.table->indexes.size()) ||
-      (request.text && request.text->records_offset > request.text->bytes.size())) {
+Status check_map_request(const MapSplit& request, const FileSplit& split) {
+  SIDEDB_TRY(check_split(split));
+  if ((request.boundaries && (*request.boundaries)->size() != 1 + split.layout.table->indexes.size()) ||
+      (split.text && split.text->records_offset > split.text->bytes.size())) {
     return make_error(ErrorCode::kProtocolViolation, "the request for split {} is inconsistent", request.output.split);
   }
   return Ok{};

@@ -5,7 +5,8 @@
 
 namespace sidedb {
 
-Status check_split(const InputSplit& split);
-Status check_map_request(const MapSplit& request);
+Status check_split(const FileSplit& split);
+// split is the input of request.
+Status check_map_request(const MapSplit& request, const FileSplit& split);
 
 }  // namespace sidedb

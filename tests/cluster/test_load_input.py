@@ -37,23 +37,6 @@ def test_values_equal_those_of_postgresql(cluster, primary, postgres, tmp_path):
         assert primary.execute(query).fetchall() == reference.execute(query).fetchall()
 
 
-@pytest.mark.parametrize(
-    ("table", "contents"),
-    [
-        ("byte_order_mark", b'\xef\xbb\xbf"id",name\n1,a\n2,\n'),
-        ("crlf", b'id,name\r\n1,"a"\r\n2,\r\n'),
-        ("no_final_newline", b"id,name\n1,a\n2,"),
-        ("trailing_blank_lines", b"id,name\n1,a\n2,\n\r\n\n"),
-        ("reordered_header", b"Name,ID\na,1\n,2\n"),
-    ],
-)
-def test_variants_of_a_file_give_the_same_rows(cluster, primary, tmp_path, table, contents):
-    primary.execute(f"CREATE TABLE {table} (id integer PRIMARY KEY, name text)")
-    (tmp_path / "a.csv").write_bytes(contents)
-    run_load(cluster, "--table", table, tmp_path / "a.csv")
-    assert read_rows(primary, table) == [(1, "a"), (2, None)]
-
-
 def test_splits_that_guess_a_wrong_quote_state_are_repeated(cluster, primary, tmp_path):
     # Each body looks like a long run of valid records without any quote.
     rows = [(item_id, "-1,x\n" * 300_000) for item_id in range(5)]
@@ -79,6 +62,42 @@ def test_a_duplicate_key_names_both_records(cluster, primary, tmp_path):
     assert all(part in message for part in (f"(id)=({rows[60_000][0]})", "a.csv, line 120002", "b.csv, line 4"))
 
 
+def test_duplicates_last_keeps_the_last_record_in_input_order(cluster, primary, tmp_path):
+    create_items_table(primary, "latest")
+    batches = [generate_items(range(i * 5000, 20_000), i, note_bytes=100) for i in range(3)]
+    files = [write_csv(tmp_path / "z.csv", batches[0] + batches[1]), write_csv(tmp_path / "a.csv", batches[2])]
+    assert run_load(cluster, "--table", "latest", "--duplicates", "last", *files)["rows"] == 20_000
+    expected_rows = sorted({row[0]: row for batch in batches for row in batch}.values())
+    assert read_rows(primary, "latest") == expected_rows
+    assert read_rows(primary, "latest WHERE category = 7") == [row for row in expected_rows if row[3] == 7]
+
+
+def test_a_table_without_a_primary_key_keeps_every_record(cluster, primary, tmp_path):
+    primary.execute("CREATE TABLE readings (value integer)")
+    primary.execute("CREATE INDEX ON readings (value)")
+    (tmp_path / "a.csv").write_text("value\n1\n\n1\n\n")
+    for _ in range(2):
+        run_load(cluster, "--table", "readings", tmp_path / "a.csv", tmp_path / "a.csv")
+        primary.execute("INSERT INTO readings VALUES (1)")
+    assert primary.execute("UPDATE readings SET value = 2 WHERE value = 1").rowcount == 10
+    with cluster.connect_scan() as scan:
+        assert scan.execute("SELECT count(*), sum(value) FROM readings").fetchone() == (18, 20)
+
+
+def test_default_expressions_are_evaluated_for_each_record(cluster, primary, tmp_path):
+    primary.execute(
+        "CREATE TABLE tokens (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), name text,"
+        " weight numeric(3,1) DEFAULT 10 + random(), created_at timestamptz DEFAULT now(),"
+        " expires_at timestamp DEFAULT now() + interval '1 day', created_on date DEFAULT current_date)"
+    )
+    run_load(cluster, "--table", "tokens", write_csv(tmp_path / "a.csv", [["x" * 100]] * 30_000, ["name"]))
+    query = (
+        "SELECT count(*), min(weight), max(weight) FROM tokens"
+        " WHERE expires_at = created_at + interval '1 day' AND created_on = created_at::date"
+    )
+    assert primary.execute(query).fetchone() == (30_000, 10, 11)
+
+
 def test_missing_columns_take_their_defaults(cluster, primary, tmp_path):
     primary.execute(
         "CREATE TABLE events (id serial PRIMARY KEY, name text, note text, priority integer NOT NULL DEFAULT -3,"
@@ -100,13 +119,14 @@ def test_missing_columns_take_their_defaults(cluster, primary, tmp_path):
 @pytest.mark.parametrize(
     ("definition", "contents", "arguments", "expected_message"),
     [
-        ("id integer", "id\n1\n", [], "without a primary key"),
+        ("id integer, name text DEFAULT current_user", "id\n1\n", [], "evaluating its default"),
         ("id integer PRIMARY KEY, name text NOT NULL", "id\n1\n", [], 'lacks column "name"'),
         ("id integer PRIMARY KEY, name text", "id;name\n1;a\n", [], "delimiter"),
         ("id integer PRIMARY KEY", "1\n2\n", [], "is not a column"),
         ("id integer PRIMARY KEY", "", [], "no header"),
-        ("id integer PRIMARY KEY", "id\n1\n", ["--mode", "delete"], "not supported"),
-        ("id integer PRIMARY KEY", "id\n1\n", ["--duplicates", "last"], "not supported"),
+        ("id integer", "id\n1\n", ["--encoding", "latin1//IGNORE"], "is unknown"),
+        ("id integer", "id\n1\n", ["--delimiter", '"'], "cannot be a delimiter"),
+        ("id integer", "id\n1\n", ["--date-format", "DD/MM/YYYY"], "%d/%m/%Y"),
         ("id integer PRIMARY KEY", "id\n1\n", ["--since", "1"], "requires --on-conflict keep-newer"),
         ("id integer PRIMARY KEY", "id\n1\n", ["missing.csv"], "no file matches missing.csv"),
     ],

@@ -1,4 +1,4 @@
-// Mutated CSV files with a column of every type, through the header parser, the key sampler and the map task.
+// Mutated text files with a column of every type, through the header parser, the key sampler and the map task.
 #include "fuzz/mutator.h"
 #include "loader/input/file_description.h"
 #include "loader/input/key_sampler.h"
@@ -33,34 +33,45 @@ const std::pair<SqlType, std::string_view> kFields[] = {
 class CsvFuzzTest : public testing::Test, public FuzzTest {
  protected:
   CsvFuzzTest() {
+    std::string header;
     std::string record;
     for (const auto& [type, text] : kFields) {
       const ColumnId id(table->columns.size() + 1);
       table->columns.push_back({id, fmt::format("c{}", id), type, id.value <= 2});
-      intact_text += table->columns.back().name + ",";
+      header += table->columns.back().name + ",";
       record += fmt::format("{},", text);
     }
-    intact_text.back() = record.back() = '\n';
-    for (size_t i = 0; i < kRecordCount; ++i) intact_text += record;
+    header.back() = record.back() = '\n';
+    intact_texts = {{FileFormat::kCsv, header}, {FileFormat::kText, "c1\tc2\tc3\tc11\n"}};
+    for (size_t i = 0; i < kRecordCount; ++i) {
+      intact_texts[FileFormat::kCsv] += record;
+      intact_texts[FileFormat::kText] += "1\t\\303\\xa9\\n\t\\N\t\\\\x00\n";
+      intact_texts[FileFormat::kJsonLines] +=
+          R"({"c1": 1, "c2": "\u00e9\n", "c4": 1e-3, "c6": true, "c8": null, "c17": {"a": [1]}})"
+          "\n";
+    }
     SIDEDB_CHECK(file_system->create_directories("/input"));
   }
 
   // Maps the file as two splits, and returns its record count.
-  Result<uint64_t> map_file(std::string_view text) {
+  Result<uint64_t> map_file(FileFormat format, std::string_view text) {
     SIDEDB_TRY(replace_file(*file_system, kPath, text));
-    SIDEDB_ASSIGN(const InputFile input, describe_input_file(*file_system, kPath));
-    SIDEDB_ASSIGN(const RowLayout layout, bind_header(input, table, ConflictPolicy::kFail, "2024-01-01"));
-    SIDEDB_ASSIGN(const auto file, open_local_file(*file_system, input));
-    MapSplit request{.split = {std::make_shared<InputFile>(input), {0, 0, input.data_end, false}, layout},
-                     .boundaries = std::make_shared<PartitionBoundaries>(2)};
-    SplitRange& range = request.split.range;
+    SIDEDB_ASSIGN(const auto file, file_system->open_file(kPath, OpenMode::kRead, Caching::kBuffered));
+    SIDEDB_ASSIGN(const auto inputs, describe_input_file(*file, kPath, {.format = format}));
+    const InputFile& input = inputs.front();
+    SIDEDB_ASSIGN(const RowLayout layout, bind_header(input, table, {}));
+    FileSplit split{std::make_shared<InputFile>(input), {0, input.data_begin, input.data_end, false}, layout};
+    const MapSplit request{.boundaries = std::make_shared<PartitionBoundaries>(2)};
+    SplitRange& range = split.range;
     uint64_t record_count = 0;
-    for (const uint64_t end : {mutator.draw_integer(input.data_end + 1), input.data_end}) {
+    const uint64_t boundary = input.data_begin + mutator.draw_integer(input.data_end - input.data_begin + 1);
+    for (const uint64_t end : {boundary, input.data_end}) {
       range.begin = std::exchange(range.end, end);
+      range.starts_at_record = range.begin == input.data_begin;
       if (range.begin == range.end) continue;
-      SIDEDB_TRY(sample_split(*file, {request.split, 3}));
-      SIDEDB_ASSIGN(SplitText split_text, read_split(*file, range));
-      SIDEDB_ASSIGN(const MapOutput output, run_map_task(request, std::move(split_text)));
+      SIDEDB_TRY(sample_split(*file, split, {3}));
+      SIDEDB_ASSIGN(SplitText split_text, read_split(*file, input.syntax, range));
+      SIDEDB_ASSIGN(const MapOutput output, run_map_task(request, split, std::move(split_text)));
       const MapResult& result = output.result;
       if (result.record_error) return result.record_error->error;
       record_count += result.record_count;
@@ -77,16 +88,17 @@ class CsvFuzzTest : public testing::Test, public FuzzTest {
             .name = "items",
             .primary_key = {{ColumnId(1)}, {ColumnId(2)}},
             .indexes = {{MapId(2), "index", {{ColumnId(3), true}, {ColumnId(4), true, true}, {ColumnId(11), true}}}}});
-  std::string intact_text;
+  std::map<FileFormat, std::string> intact_texts;
 };
 
 TEST_P(CsvFuzzTest, OutcomeDoesNotDependOnTheSplitBoundary) {
-  ASSERT_EQ(*map_file(intact_text), kRecordCount);
-  for (size_t i = 0; i < 1000; ++i) {
+  for (const auto& [format, text] : intact_texts) ASSERT_EQ(*map_file(format, text), kRecordCount);
+  for (size_t i = 0; i < 3000; ++i) {
+    const auto& [format, intact_text] = *std::next(intact_texts.begin(), i % intact_texts.size());
     std::string text = intact_text;
     mutator.mutate_value(text);
     const auto describe_outcome = [&] {
-      const Result<uint64_t> record_count = map_file(text);
+      const Result<uint64_t> record_count = map_file(format, text);
       return record_count ? std::to_string(*record_count) : record_count.get_error().message;
     };
     const std::string outcome = describe_outcome();

@@ -77,11 +77,14 @@ Task<Status> BuildStage::run_attempt(size_t partition_index) {
     retry_limit_.record_failure(result.get_error());
   } else if (const std::optional<DuplicateKey>& duplicate = result->duplicate_key) {
     const Table& table = *context_.plan.tables[context_.plan.partitions[partition_index].table_index].table;
-    co_return make_error(ErrorCode::kUniqueViolation,
-                         "{}: key {} of table \"{}\" occurs twice in the input, first at {}",
-                         map_stage_.format_origin(duplicate->second), format_primary_key(table, duplicate->row),
-                         table.name, map_stage_.format_origin(duplicate->first));
-  } else if (const std::optional<Error>& error = result->upload_error) {
+    Error error =
+        make_error(ErrorCode::kUniqueViolation, "{}: key {} of table \"{}\" occurs twice in the input, first at {}",
+                   map_stage_.format_origin(duplicate->second), format_primary_key(table, duplicate->row), table.name,
+                   map_stage_.format_origin(duplicate->first));
+    error.hint = "--duplicates last keeps the last record of each key.";
+    co_return error;
+  } else if (result->upload_error) {
+    const std::optional<Error>& error = result->upload_error;
     if (error->code == ErrorCode::kLoadAborted || error->code == ErrorCode::kDiskFull) co_return *error;
     context_.progress.delay_reason = error->message;
     retry_limit_.record_failure(*error);
@@ -91,6 +94,8 @@ Task<Status> BuildStage::run_attempt(size_t partition_index) {
     }
     retry_limit_.record_failure(make_error(ErrorCode::kUnavailable, "loaders cannot fetch from each other"));
   } else {
+    if (context_.options.keeps_last_duplicate)
+      partitions_[partition_index].dropped_entry_count = result->dropped_entry_count;
     partitions_[partition_index].objects = std::move(result->objects);
     context_.progress.delay_reason.clear();
     retry_limit_.record_success();
@@ -114,7 +119,9 @@ Task<Result<BuildPartition>> BuildStage::make_request(size_t partition_index, st
                          .is_index = partition.map != table.table->id,
                          .partition = static_cast<uint32_t>(partition_index - table.first_partition),
                          .size = map_stage_.get_partition_size(partition_index),
-                         .shards = {shards.begin(), shards.end()}};
+                         .shards = {shards.begin(), shards.end()},
+                         .keeps_last_duplicate = context_.options.keeps_last_duplicate,
+                         .writes_tombstones = context_.options.mode == LoadMode::kDelete};
   if (!request.is_index) request.shared_dictionaries = table.shared_dictionaries;
   for (const LocatedSource& source : sources) {
     request.sources.push_back({context_.loaders->get_name(source.loader), source.outputs});
@@ -136,8 +143,9 @@ Result<LoadManifest> BuildStage::make_manifest() const {
   const LoadPlan& plan = context_.plan;
   LoadManifest manifest{context_.load};
   std::map<MapId, uint64_t> built_counts;
-  for (const PartitionState& partition : partitions_) {
-    for (const LoadObject& object : *partition.objects) {
+  for (size_t i = 0; i < partitions_.size(); ++i) {
+    built_counts[plan.partitions[i].map] += partitions_[i].dropped_entry_count;
+    for (const LoadObject& object : *partitions_[i].objects) {
       manifest.objects.push_back(object);
       built_counts[object.map] += object.row_count;
     }
@@ -146,7 +154,7 @@ Result<LoadManifest> BuildStage::make_manifest() const {
 
   std::vector<uint64_t> record_counts(plan.tables.size());
   for (size_t i = 0; i < plan.splits.size(); ++i) {
-    record_counts[plan.files[plan.splits[i].file_index].table_index] += map_stage_.get_record_count(i);
+    record_counts[plan.splits[i].table_index] += map_stage_.get_record_count(i);
   }
   for (size_t i = 0; i < plan.tables.size(); ++i) {
     for (const MapId map : plan.tables[i].table->list_maps()) {

@@ -9,7 +9,8 @@ class BuildStage {
  public:
   explicit BuildStage(LoadContext& context);
 
-  // Builds every partition that has no objects. Succeeds only if each map has exactly one entry per input record.
+  // Builds every partition that has no objects. Succeeds only if each map has exactly one entry per input record, apart
+  // from the duplicates that the load may drop.
   Task<Result<LoadManifest>> run();
 
   // Makes the next run() build the task again, and every other task that has an object on no further page server.
@@ -19,6 +20,7 @@ class BuildStage {
   struct PartitionState {
     uint32_t attempt_count = 0;
     std::optional<std::vector<LoadObject>> objects;
+    uint64_t dropped_entry_count = 0;
   };
 
   std::vector<size_t> list_unbuilt_partitions() const;

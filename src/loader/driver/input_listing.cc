@@ -1,6 +1,7 @@
 #include "loader/driver/input_listing.h"
 
-#include "loader/messages.h"
+#include "loader/input/file_description.h"
+#include "loader/input/file_listing.h"
 #include "runtime/node.h"
 #include "runtime/rpc.h"
 
@@ -26,12 +27,11 @@ std::vector<LoaderGroup> group_loaders(const ClusterConfig& cluster) {
   return groups;
 }
 
-Task<Result<Files>> list_group_files(const LoaderGroup& group, const std::string& pattern) {
+Task<Result<Files>> list_group_files(const LoaderGroup& group, const ListImportFiles& request) {
   RpcChannelPool channels;
   for (const NodeConfig* loader : group) {
     if (!co_await channels.get_channel(loader->get_rpc_address()).call(GetNodeStatus{}, kStatusTimeout)) continue;
-    auto files =
-        co_await channels.get_channel(loader->get_bulk_address()).call(ListImportFiles{pattern}, kListingTimeout);
+    auto files = co_await channels.get_channel(loader->get_bulk_address()).call(request, kListingTimeout);
     if (files || !is_retryable(files.get_error().code)) co_return files;
   }
   co_return make_error(ErrorCode::kUnavailable, "{} does not respond, so the files that only it can see are unknown",
@@ -43,6 +43,7 @@ void add_imported_file(std::vector<ListedFile>& listed_files, const std::string&
                        const LoaderGroup& group) {
   auto listed = std::ranges::find_if(listed_files, [&](const ListedFile& other) {
     return other.file->content_hash == file.content_hash && other.table == table &&
+           other.file->get_first_row() == file.get_first_row() &&
            (other.file->path == file.path ||
             (other.file->relative_path == file.relative_path && !std::ranges::count(other.readers, group[0]->name)));
   });
@@ -54,7 +55,7 @@ void add_imported_file(std::vector<ListedFile>& listed_files, const std::string&
   for (const NodeConfig* loader : group) listed->readers.push_back(loader->name);
 }
 
-Task<Status> add_imported_files(const ClusterConfig& cluster, const std::string& table, const std::string& pattern,
+Task<Status> add_imported_files(const ClusterConfig& cluster, const std::string& table, const ListImportFiles& request,
                                 std::vector<ListedFile>& listed_files) {
   const std::vector<LoaderGroup> groups = group_loaders(cluster);
   if (groups.empty()) {
@@ -62,7 +63,7 @@ Task<Status> add_imported_files(const ClusterConfig& cluster, const std::string&
   }
   std::vector<Task<Result<Files>>> listings;
   listings.reserve(groups.size());
-  for (const LoaderGroup& group : groups) listings.push_back(list_group_files(group, pattern));
+  for (const LoaderGroup& group : groups) listings.push_back(list_group_files(group, request));
   std::vector<Result<Files>> results = co_await wait_for_all(std::move(listings));
 
   bool has_match = false;
@@ -72,28 +73,55 @@ Task<Status> add_imported_files(const ClusterConfig& cluster, const std::string&
     for (InputFile& file : *results[i]) add_imported_file(listed_files, table, std::move(file), groups[i]);
   }
   if (has_match) co_return Ok{};
-  co_return make_error(ErrorCode::kUndefinedFile, "no file inside the loaders' import_directories matches {}", pattern);
+  co_return make_error(ErrorCode::kUndefinedFile, "no file inside the loaders' import_directories matches {}",
+                       request.pattern);
 }
 
-Task<Status> add_local_files(Executor& file_pool, const std::string& table, const std::string& pattern,
+Task<Status> add_local_files(Executor& file_pool, const std::string& table, const ListImportFiles& request,
                              std::vector<ListedFile>& listed_files) {
   SIDEDB_CO_ASSIGN(Files files, co_await run_blocking(file_pool, [&] {
-                     return list_local_files(get_environment().get_file_system(), pattern);
+                     return list_local_files(get_environment().get_file_system(), request.pattern, request.options);
                    }));
-  if (files.empty()) co_return make_error(ErrorCode::kUndefinedFile, "no file matches {}", pattern);
+  if (files.empty()) co_return make_error(ErrorCode::kUndefinedFile, "no file matches {}", request.pattern);
   for (InputFile& file : files) listed_files.push_back({table, std::make_shared<InputFile>(std::move(file))});
+  co_return Ok{};
+}
+
+Task<Status> add_stream(LoadContext& context, const LoadInput& input, std::shared_ptr<File> stream,
+                        std::vector<ListedFile>& listed_files) {
+  SIDEDB_CO_ASSIGN(Files files, co_await run_blocking(context.resources.file_pool, [&] {
+                     return describe_input_file(*stream, input.stream_name, context.options.read_options);
+                   }));
+  for (InputFile& file : files) {
+    listed_files.push_back(
+        {.table = input.table, .file = std::make_shared<InputFile>(std::move(file)), .spooled_file = stream});
+  }
   co_return Ok{};
 }
 
 }  // namespace
 
-Task<Result<std::vector<ListedFile>>> list_input_files(const ClusterConfig& cluster, Executor& file_pool,
-                                                       const LoadOptions& options) {
+Result<std::shared_ptr<File>> ListedFile::open_on_driver() const {
+  if (spooled_file) return spooled_file;
+  SIDEDB_ASSIGN(std::shared_ptr<File> opened, open_local_file(get_environment().get_file_system(), *file));
+  return opened;
+}
+
+Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, const SpooledStreams& streams) {
+  const LoadOptions& options = context.options;
+  const ClusterConfig& cluster = context.resources.clients.get_cluster();
   std::vector<ListedFile> files;
-  for (const LoadInput& input : options.inputs) {
+  for (size_t i = 0; i < options.inputs.size(); ++i) {
+    const LoadInput& input = options.inputs[i];
+    if (streams[i]) {
+      SIDEDB_CO_TRY(co_await add_stream(context, input, streams[i], files));
+      continue;
+    }
     for (const std::string& pattern : input.patterns) {
-      Task<Status> listing = options.is_on_workers ? add_imported_files(cluster, input.table, pattern, files)
-                                                   : add_local_files(file_pool, input.table, pattern, files);
+      const ListImportFiles request{pattern, options.read_options};
+      Task<Status> listing = options.is_on_workers
+                                 ? add_imported_files(cluster, input.table, request, files)
+                                 : add_local_files(context.resources.file_pool, input.table, request, files);
       SIDEDB_CO_TRY(co_await listing);
     }
   }
@@ -103,7 +131,9 @@ Task<Result<std::vector<ListedFile>>> list_input_files(const ClusterConfig& clus
 
 uint64_t compute_input_fingerprint(std::span<const ListedFile> files) {
   uint64_t fingerprint = 0;
-  for (const ListedFile& listed : files) fingerprint += compute_checksum(listed.table, listed.file->content_hash);
+  for (const ListedFile& listed : files) {
+    if (listed.file->get_first_row() == 0) fingerprint += compute_checksum(listed.table, listed.file->content_hash);
+  }
   return fingerprint;
 }
 

@@ -4,6 +4,7 @@
 #include "loader/driver/cluster_clients.h"
 #include "loader/driver/load_plan.h"
 #include "loader/driver/loader_pool.h"
+#include "loader/worker/spill_file.h"
 #include "runtime/synchronization.h"
 
 namespace sidedb {
@@ -13,6 +14,7 @@ struct DriverResources {
   ClusterClients clients;
   Executor& file_pool;
   Semaphore streaming_memory;  // input bytes that have been read for a map task that has not ended
+  SpillDirectory spool_directory;
 };
 
 // Belongs to the driver's loop. The stages may still be running when the load's result has been returned; they end at
@@ -20,13 +22,20 @@ struct DriverResources {
 struct LoadContext {
   DriverResources& resources;
   const LoadOptions options;
+  std::shared_ptr<InputSource> source = options.source;
   LoadProgress progress;
   LoadId load;  // zero until the load is open
   LoadPlan plan;
-  std::shared_ptr<LoaderPool> loaders;  // null until the load is open
+  std::vector<const NodeConfig*> loader_nodes;  // not empty once the load is open
+  std::shared_ptr<LoaderPool> loaders;          // null until use_loaders()
   bool has_proposed_publish = false;
-  bool has_ended = false;
+  std::atomic<bool> has_ended = false;  // pool threads may read it
   Future<Result<LoadResult>> outcome;
+
+  // Lets tasks run on up to loader_count loaders.
+  void use_loaders(size_t loader_count);
+  // Sizes the tasks and the loader pool for the input_bytes of plan.tables, and returns the size of a split.
+  uint64_t choose_task_sizes();
 
   // Only the first call has an effect.
   void end_load(Result<LoadResult> result) {

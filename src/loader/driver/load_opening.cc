@@ -1,8 +1,8 @@
 #include "loader/driver/load_opening.h"
 
-#include <absl/time/time.h>
-
 #include "controller/messages.h"
+#include "loader/driver/input_source.h"
+#include "types/datetime.h"
 
 namespace sidedb {
 namespace {
@@ -11,11 +11,10 @@ constexpr Duration kLabelPollInterval = 200ms;
 constexpr Duration kCatalogPollInterval = 1s;
 constexpr Duration kAdmissionTimeout = 5s;
 constexpr uint64_t kRenewalsPerLease = 5;
-constexpr size_t kLargeLoadLoaderCount = 16;
 
 Result<LoadResult> check_published_input(const PublishedLoad& published, const std::string& label,
-                                         std::span<const ListedFile> files) {
-  if (published.input_fingerprint == compute_input_fingerprint(files)) {
+                                         uint64_t input_fingerprint) {
+  if (published.input_fingerprint == input_fingerprint) {
     return LoadResult{LoadState::kAlreadyPublished, published.row_count, published.publish_lsn};
   }
   Error error = make_error(ErrorCode::kDuplicateObject,
@@ -25,37 +24,34 @@ Result<LoadResult> check_published_input(const PublishedLoad& published, const s
   return error;
 }
 
-// The same text is valid input for timestamptz, timestamp and date.
-std::string format_current_timestamp() {
-  return absl::FormatTime("%Y-%m-%d %H:%M:%E6S+00", absl::FromChrono(get_environment().get_wall_time()),
-                          absl::UTCTimeZone());
+Status bind_tables(LoadContext& context, const Catalog& catalog) {
+  SIDEDB_ASSIGN(const auto tables, context.source->bind_tables(context, catalog));
+  context.plan.tables.clear();
+  for (const std::shared_ptr<const Table>& table : tables) context.plan.tables.push_back({table});
+  return Ok{};
 }
 
-// Small loads start at different loaders, so that concurrent ones spread over all of them. The large loads of a table
-// use the same loaders, whose memory the previous one has mapped.
-std::shared_ptr<LoaderPool> create_loader_pool(const ClusterConfig& cluster, const LoadPlan& plan) {
-  std::vector<const NodeConfig*> loaders = cluster.list_nodes(Role::kLoader);
-  const uint64_t first_loader = plan.loader_count >= kLargeLoadLoaderCount
-                                    ? compute_checksum(plan.tables.front().table->name)
-                                    : get_environment().draw_random();
-  std::ranges::rotate(loaders, loaders.begin() + static_cast<ptrdiff_t>(first_loader % loaders.size()));
-  return std::make_shared<LoaderPool>(std::move(loaders), plan.loader_count);
+GenerationSeed draw_generation_seed(LoadId load) {
+  Environment& environment = get_environment();
+  return {load,
+          convert_wall_time_to_timestamp(environment.get_wall_time()),
+          {environment.draw_random(), environment.draw_random()}};
 }
 
 }  // namespace
 
 Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
   ClusterClients& clients = context.resources.clients;
-  const ClusterConfig& cluster = clients.get_cluster();
   const LoadOptions& options = context.options;
-  SIDEDB_CO_ASSIGN(const auto files, co_await list_input_files(cluster, context.resources.file_pool, options));
+  SIDEDB_CO_ASSIGN(context.plan.input_fingerprint, co_await context.source->list_input(context));
   const uint64_t driver_token = get_environment().draw_random();
   const TimePoint admission_deadline = get_monotonic_time() + kAdmissionTimeout;
 
   while (true) {
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await clients.read_latest_catalog());
     if (const PublishedLoad* published = catalog->find_published_load(options.label)) {
-      SIDEDB_CO_ASSIGN(const LoadResult result, check_published_input(*published, options.label, files));
+      SIDEDB_CO_ASSIGN(const LoadResult result,
+                       check_published_input(*published, options.label, context.plan.input_fingerprint));
       co_return result;
     }
     SIDEDB_CO_TRY(context.check_is_running());
@@ -63,10 +59,12 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
     const bool is_own_load = open != nullptr && open->begin.driver_token == driver_token;
     if (is_own_load) context.load = open->id;
     // A change of a table aborts its open loads, so a catalog that has the load has its final schemas.
-    SIDEDB_CO_ASSIGN(context.plan, plan_splits(cluster, *catalog, options, files, format_current_timestamp()));
+    SIDEDB_CO_TRY(bind_tables(context, *catalog));
+    context.loader_nodes = clients.get_cluster().list_nodes(Role::kLoader);
+    if (context.loader_nodes.empty()) co_return make_error(ErrorCode::kConfigFileError, "the cluster has no loader");
 
     if (is_own_load) {
-      context.loaders = create_loader_pool(cluster, context.plan);
+      context.plan.seed = draw_generation_seed(context.load);
       context.enter_phase(LoadPhase::kPlanning);
       co_return std::nullopt;
     }

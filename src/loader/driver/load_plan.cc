@@ -15,43 +15,6 @@ constexpr double kInputBytesPerLoaderPair = 1 << 20;
 
 uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) { return (dividend + divisor - 1) / divisor; }
 
-Result<size_t> add_table(LoadPlan& plan, const Catalog& catalog, const std::string& name) {
-  const std::shared_ptr<const Table> table = catalog.find_table(name);
-  if (!table) return make_error(ErrorCode::kUndefinedTable, "table \"{}\" does not exist", name);
-  const size_t index = std::ranges::find(plan.tables, table, &PlannedTable::table) - plan.tables.begin();
-  if (index < plan.tables.size()) return index;
-  if (index == kMaximumTablesPerLoad) {
-    return make_error(ErrorCode::kProgramLimitExceeded, "a load has at most {} tables", kMaximumTablesPerLoad);
-  }
-  SIDEDB_TRY(check_table_is_loadable(*table));
-  plan.tables.push_back({table});
-  return index;
-}
-
-// Sets plan's loader_count, shuffle_encoding and partition_bytes, and returns the size of a split.
-uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> loaders, const LoadOptions& options) {
-  uint64_t input_bytes = 0;
-  for (const PlannedTable& table : plan.tables) input_bytes += table.input_bytes;
-  const auto useful_count = static_cast<size_t>(std::sqrt(static_cast<double>(input_bytes) / kInputBytesPerLoaderPair));
-  plan.loader_count = std::min(useful_count + 1, loaders.size());
-
-  const Settings& settings = (*std::ranges::min_element(loaders, {}, [](const NodeConfig* loader) {
-                               return MemoryBudget(loader->settings).task_bytes;
-                             }))->settings;
-  const MemoryBudget budget(settings);
-  // Compression pays only for bytes that cross a network. A loader also compresses what it spills.
-  if (std::ranges::all_of(loaders, [&](const NodeConfig* loader) { return loader->host == loaders[0]->host; })) {
-    plan.shuffle_encoding = ShuffleEncoding::kPlain;
-  }
-  const uint64_t bytes_per_thread = input_bytes / (plan.loader_count * std::max<uint64_t>(settings.thread_count, 1));
-  const auto choose_size = [](uint64_t requested, uint64_t preferred, uint64_t maximum) {
-    return requested != 0 ? requested : std::max<uint64_t>(std::min(preferred, maximum), 1);
-  };
-  plan.partition_bytes = choose_size(options.partition_bytes, std::max(bytes_per_thread / 2, kMinimumPartitionBytes),
-                                     budget.get_partition_bytes());
-  return choose_size(options.split_bytes, std::max(bytes_per_thread / 2, kMinimumSplitBytes), budget.get_split_bytes());
-}
-
 std::vector<std::string> choose_boundaries(const ShardMap& map, std::span<const SampledKey> sorted_keys,
                                            uint64_t partition_bytes) {
   std::vector<std::string> boundaries;
@@ -78,35 +41,27 @@ std::vector<MapId> LoadPlan::list_tables() const {
   return ids;
 }
 
-InputSplit LoadPlan::make_input_split(size_t split_index) const {
-  const PlannedSplit& split = splits[split_index];
-  const PlannedFile& file = files[split.file_index];
-  return {file.listing.file, split.range, split.layout.value_or(file.layout)};
-}
+uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> loaders, const LoadOptions& options) {
+  uint64_t input_bytes = 0;
+  for (const PlannedTable& table : plan.tables) input_bytes += table.input_bytes;
+  const auto useful_count = static_cast<size_t>(std::sqrt(static_cast<double>(input_bytes) / kInputBytesPerLoaderPair));
+  plan.loader_count = std::min(useful_count + 1, loaders.size());
 
-Result<LoadPlan> plan_splits(const ClusterConfig& cluster, const Catalog& catalog, const LoadOptions& options,
-                             std::span<const ListedFile> files, const std::string& timestamp_text) {
-  const std::vector<const NodeConfig*> loaders = cluster.list_nodes(Role::kLoader);
-  if (loaders.empty()) return make_error(ErrorCode::kConfigFileError, "the cluster file has no loader");
-
-  LoadPlan plan{.input_fingerprint = compute_input_fingerprint(files)};
-  for (const ListedFile& listed : files) {
-    SIDEDB_ASSIGN(const size_t table_index, add_table(plan, catalog, listed.table));
-    PlannedTable& table = plan.tables[table_index];
-    SIDEDB_ASSIGN(RowLayout layout, bind_header(*listed.file, table.table, options.policy, timestamp_text));
-    plan.files.push_back({listed, table_index, std::move(layout)});
-    table.input_bytes += listed.file->data_end;
+  const Settings& settings = (*std::ranges::min_element(loaders, {}, [](const NodeConfig* loader) {
+                               return MemoryBudget(loader->settings).task_bytes;
+                             }))->settings;
+  const MemoryBudget budget(settings);
+  // Compression pays only for bytes that cross a network. A loader also compresses what it spills.
+  if (std::ranges::all_of(loaders, [&](const NodeConfig* loader) { return loader->host == loaders[0]->host; })) {
+    plan.shuffle_encoding = ShuffleEncoding::kPlain;
   }
-
-  const uint64_t split_bytes = choose_task_sizes(plan, loaders, options);
-  for (size_t file_index = 0; file_index < files.size(); ++file_index) {
-    const uint64_t data_end = files[file_index].file->data_end;
-    const uint64_t even_split_bytes = divide_rounding_up(data_end, divide_rounding_up(data_end, split_bytes));
-    for (uint64_t begin = 0; begin < data_end; begin += even_split_bytes) {
-      plan.splits.push_back({file_index, {begin, std::min(begin + even_split_bytes, data_end), data_end}});
-    }
-  }
-  return plan;
+  const uint64_t bytes_per_thread = input_bytes / (plan.loader_count * std::max<uint64_t>(settings.thread_count, 1));
+  const auto choose_size = [](uint64_t requested, uint64_t preferred, uint64_t maximum) {
+    return requested != 0 ? requested : std::max<uint64_t>(std::min(preferred, maximum), 1);
+  };
+  plan.partition_bytes = choose_size(options.partition_bytes, std::max(bytes_per_thread / 2, kMinimumPartitionBytes),
+                                     budget.get_partition_bytes());
+  return choose_size(options.split_bytes, std::max(bytes_per_thread / 2, kMinimumSplitBytes), budget.get_split_bytes());
 }
 
 void plan_partitions(LoadPlan& plan, const Catalog& catalog, std::span<const TableSample> samples) {

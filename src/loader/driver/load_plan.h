@@ -1,32 +1,29 @@
-// The division of a load into map tasks (splits of its files) and build tasks (partitions of its maps' keys).
+// The division of a load into map tasks (splits of its input) and build tasks (partitions of its maps' keys).
 #pragma once
 
-#include "loader/driver/input_listing.h"
+#include "loader/load_driver.h"
 #include "loader/messages.h"
 
 namespace sidedb {
 
 struct PlannedTable {
-  std::shared_ptr<const Table> table;
-  uint64_t input_bytes = 0;
+  std::shared_ptr<const Table> table;                 // with the columns and indexes that the load writes
+  uint64_t input_bytes = 0;                           // as text, or an estimate of that
   std::vector<StoredDictionary> shared_dictionaries;  // set by choose_partitions()
   // Set by plan_partitions().
   std::shared_ptr<const PartitionBoundaries> boundaries;
   size_t first_partition = 0;  // index into LoadPlan::partitions
 };
 
-struct PlannedFile {
-  ListedFile listing;
-  size_t table_index = 0;
-  RowLayout layout;
-};
-
 struct PlannedSplit {
-  size_t file_index = 0;
-  SplitRange range;
-  // Set by assign_sequence_values(), for a file whose layout has sequence values.
-  std::optional<RowLayout> layout;
-  std::optional<uint64_t> record_count;
+  size_t table_index = 0;
+  uint64_t input_bytes = 0;
+  bool is_sent_by_driver = false;   // its requests hold input_bytes of text
+  bool continues_previous = false;  // its quote state and line numbers follow from the previous split's summary
+  uint64_t first_line = 1;          // unless continues_previous
+  // One element per column that takes a sequence's values. assign_sequence_values() sets them, for this many records.
+  std::vector<SequenceValues> sequence_values;
+  std::optional<uint64_t> maximum_record_count;
 };
 
 struct PlannedPartition {
@@ -37,22 +34,20 @@ struct PlannedPartition {
 
 struct LoadPlan {
   std::vector<PlannedTable> tables;
-  std::vector<PlannedFile> files;
-  std::vector<PlannedSplit> splits;          // by file and offset
+  std::vector<PlannedSplit> splits;          // in the order of the input
   std::vector<PlannedPartition> partitions;  // by table, map and key
   uint64_t input_fingerprint = 0;
+  GenerationSeed seed;
   size_t loader_count = 0;
   ShuffleEncoding shuffle_encoding = ShuffleEncoding::kCompressed;
   uint64_t partition_bytes = 0;  // the intended sort memory of a partition
 
   std::vector<MapId> list_tables() const;
-  InputSplit make_input_split(size_t split_index) const;
 };
 
-// Checks the files' headers against catalog's tables and divides the files into splits. timestamp_text is the value of
-// columns that default to the current time.
-Result<LoadPlan> plan_splits(const ClusterConfig& cluster, const Catalog& catalog, const LoadOptions& options,
-                             std::span<const ListedFile> files, const std::string& timestamp_text);
+// Sets plan's loader_count, shuffle_encoding and partition_bytes from the input_bytes of its tables, and returns the
+// size of a split. loaders is not empty.
+uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> loaders, const LoadOptions& options);
 
 // Per map of a table, its sampled keys in ascending order.
 using TableSample = std::vector<std::vector<SampledKey>>;

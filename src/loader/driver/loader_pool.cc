@@ -27,8 +27,18 @@ LoaderPool::LoaderPool(std::vector<const NodeConfig*> loaders, size_t preferred_
 
 Task<Result<LoaderPool::Slot>> LoaderPool::acquire_slot(std::vector<NodeName> candidates) {
   std::ranges::sort(candidates);
+  return wait_for_slot({std::move(candidates)});
+}
+
+Task<LoaderPool::Slot> LoaderPool::acquire_slot_on(LoaderHandle loader) {
+  SlotRequest request{{get_name(loader)}, /*waits_for_recovery=*/false};
+  Result<Slot> slot = co_await wait_for_slot(std::move(request));
+  co_return slot ? *std::move(slot) : Slot();
+}
+
+Task<Result<LoaderPool::Slot>> LoaderPool::wait_for_slot(SlotRequest request) {
   const Waiter waiter;
-  std::deque<Waiter>& queue = waiters_[std::move(candidates)];
+  std::deque<Waiter>& queue = waiters_[std::move(request)];
   queue.push_back(waiter);
   if (queue.size() == 1) assign_slots();
   SIDEDB_CO_ASSIGN(const LoaderHandle loader, co_await waiter);
@@ -74,16 +84,17 @@ void LoaderPool::release_slot(size_t index) {
 }
 
 void LoaderPool::assign_slots() {
-  for (auto& [candidates, queue] : waiters_) {
+  for (auto& [request, queue] : waiters_) {
     for (; !queue.empty(); queue.pop_front()) {
-      std::optional<Result<LoaderHandle>> loader = take_slot(candidates);
+      std::optional<Result<LoaderHandle>> loader = take_slot(request);
       if (!loader) break;
       queue.front().set_value(*std::move(loader));
     }
   }
 }
 
-std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const std::vector<NodeName>& sorted_candidates) {
+std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const SlotRequest& request) {
+  const auto& [sorted_candidates, waits_for_recovery] = request;
   if (is_closed_) return make_error(ErrorCode::kQueryCanceled, "the load has ended");
   LoaderState* least_busy = nullptr;
   size_t responsive_count = 0;
@@ -105,7 +116,8 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const std::vector<Node
     }
     if (++responsive_count == preferred_count_) break;
   }
-  if (responsive_count == 0 && last_failure_time + kUnavailabilityTimeout < get_monotonic_time()) {
+  if (responsive_count == 0 &&
+      (!waits_for_recovery || last_failure_time + kUnavailabilityTimeout < get_monotonic_time())) {
     return make_error(ErrorCode::kUnavailable, "no loader that can run the task has responded for {} s",
                       kUnavailabilityTimeout / 1s);
   }

@@ -31,9 +31,12 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   // Waits for a slot on one of candidates, or on any loader if it is empty. kUnavailable if none of them has responded
   // for a while; kQueryCanceled after close().
   Task<Result<Slot>> acquire_slot(std::vector<NodeName> candidates);
+  // Waits for a slot on loader. Null as soon as it does not respond, and after close().
+  Task<Slot> acquire_slot_on(LoaderHandle loader);
   // A slot on one of candidates that runs no task. Null if there is none, or if tasks wait for slots.
   Slot try_acquire_idle_slot(const std::vector<NodeName>& candidates);
 
+  void set_preferred_count(size_t count) { preferred_count_ = count; }
   void set_host_core_count(LoaderHandle loader, uint64_t count) {
     host_core_counts_[loaders_[loader.index].host_index] = count;
   }
@@ -60,6 +63,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   }
 
   bool is_current(LoaderHandle loader) const { return loaders_[loader.index].failure_count == loader.failure_count; }
+  bool is_responsive(LoaderHandle loader) const { return !loaders_[loader.index].failure_time; }
   const NodeName& get_name(LoaderHandle loader) const { return loaders_[loader.index].config->name; }
   // Abandons the loader's running tasks and map outputs. It gets tasks again after its next health check.
   void report_failure(LoaderHandle loader);
@@ -79,25 +83,32 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
     size_t running_task_count = 0;
     bool is_used = false;
   };
+  struct SlotRequest {
+    std::vector<NodeName> sorted_candidates;
+    bool waits_for_recovery = true;  // of candidates that do not respond
+
+    auto operator<=>(const SlotRequest&) const = default;
+  };
   using Waiter = Future<Result<LoaderHandle>>;
 
   static bool is_loader_failure(ErrorCode code) {
     return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout || code == ErrorCode::kIoError;
   }
 
+  Task<Result<Slot>> wait_for_slot(SlotRequest request);
   LoaderHandle occupy_slot(LoaderState& state);
   void release_slot(size_t index);
   void assign_slots();
   // nullopt if the task must wait.
-  std::optional<Result<LoaderHandle>> take_slot(const std::vector<NodeName>& sorted_candidates);
+  std::optional<Result<LoaderHandle>> take_slot(const SlotRequest& request);
   static Task<> check_health(std::shared_ptr<LoaderPool> pool, size_t index);
   static Task<> check_task_connection(std::shared_ptr<LoaderPool> pool, size_t index);
 
   EventLoop& loop_ = get_current_loop();
   std::vector<LoaderState> loaders_;
-  const size_t preferred_count_;
-  std::map<std::vector<NodeName>, std::deque<Waiter>> waiters_;  // by sorted candidates
-  std::vector<uint64_t> host_core_counts_;                       // zero if unknown
+  size_t preferred_count_;
+  std::map<SlotRequest, std::deque<Waiter>> waiters_;
+  std::vector<uint64_t> host_core_counts_;  // zero if unknown
   bool is_core_limited_ = false;
   bool is_closed_ = false;
 };

@@ -1,5 +1,7 @@
 #include "loader/driver/map_stage.h"
 
+#include "loader/input/input_errors.h"
+
 namespace sidedb {
 
 MapStage::MapStage(LoadContext& context, Mode mode)
@@ -8,7 +10,9 @@ MapStage::MapStage(LoadContext& context, Mode mode)
       splits_(context.plan.splits.size()),
       partition_sizes_(context.plan.partitions.size()) {
   for (size_t i = 0; i < splits_.size(); ++i) {
-    if (context.plan.splits[i].range.begin == 0) splits_[i].starts_in_quotes = false;
+    if (context.plan.splits[i].continues_previous) continue;
+    splits_[i].starts_in_quotes = false;
+    splits_[i].first_line = context.plan.splits[i].first_line;
   }
 }
 
@@ -42,12 +46,7 @@ std::optional<std::vector<LocatedSource>> MapStage::locate_sources(size_t partit
 
 std::string MapStage::format_origin(const RecordOrigin& origin) const {
   if (origin.split >= splits_.size()) return fmt::format("unknown split {}", origin.split);
-  const PlannedFile& file = context_.plan.files[context_.plan.splits[origin.split].file_index];
-  return fmt::format("{}, line {}", file.listing.file->path, splits_[origin.split].first_line + origin.line_offset);
-}
-
-size_t MapStage::get_table_index(size_t split_index) const {
-  return context_.plan.files[context_.plan.splits[split_index].file_index].table_index;
+  return context_.source->format_origin(origin.split, splits_[origin.split].first_line + origin.line_offset);
 }
 
 bool MapStage::has_entries(size_t split_index, size_t partition_index) const {
@@ -58,22 +57,20 @@ bool MapStage::has_entries(size_t split_index, size_t partition_index) const {
 
 bool MapStage::needs_attempt(size_t split_index, std::span<const size_t> needed_partitions) const {
   const SplitState& split = splits_[split_index];
-  if (!split.text_checksum) return !split.unverified_attempt;
+  if (!split.input_checksum) return !split.unverified_attempt;
   return !context_.loaders->is_current(split.loader) &&
          std::ranges::any_of(needed_partitions, [&](size_t partition) { return has_entries(split_index, partition); });
 }
 
 Task<Status> MapStage::run_attempt(size_t split_index) {
-  const PlannedFile& file = context_.plan.files[context_.plan.splits[split_index].file_index];
-  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await context_.loaders->acquire_slot(file.listing.readers));
+  const PlannedSplit& planned = context_.plan.splits[split_index];
+  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await context_.source->acquire_slot(context_, split_index));
   Semaphore::Permit memory;
-  if (!context_.options.is_on_workers) {
-    const SplitRange& range = context_.plan.splits[split_index].range;
-    memory = co_await context_.resources.streaming_memory.acquire(range.end - range.begin);
-  }
+  if (planned.is_sent_by_driver) memory = co_await context_.resources.streaming_memory.acquire(planned.input_bytes);
+  std::vector<NodeName> readers = context_.source->list_readers(context_, split_index);
   SplitState& split = splits_[split_index];
   SIDEDB_CO_ASSIGN(auto outcome,
-                   co_await task_runner_.run_task(std::move(slot), file.listing.readers, split.attempt_count,
+                   co_await task_runner_.run_task(std::move(slot), std::move(readers), split.attempt_count,
                                                   std::bind_front(&MapStage::make_request, this, split_index)));
   auto& [loader, attempt, result] = outcome;
   if (!result) {
@@ -90,24 +87,12 @@ Task<Status> MapStage::run_attempt(size_t split_index) {
 
 Task<Result<MapSplit>> MapStage::make_request(size_t split_index, uint32_t attempt) {
   MapSplit request{context_.load, {static_cast<uint32_t>(split_index), attempt}};
-  request.split = context_.plan.make_input_split(split_index);
   if (mode_ == Mode::kPartitionRecords)
     request.boundaries = context_.plan.tables[get_table_index(split_index)].boundaries;
   request.shared_dictionaries = context_.plan.tables[get_table_index(split_index)].shared_dictionaries;
   request.encoding = context_.plan.shuffle_encoding;
-  SplitRange& range = request.split.range;
-  range.starts_in_quotes = splits_[split_index].starts_in_quotes;
-
-  if (!context_.options.is_on_workers) {
-    SIDEDB_CO_TRY(context_.check_is_running());
-    Result<SplitText> text = co_await run_blocking(context_.resources.file_pool, [&]() -> Result<SplitText> {
-      SIDEDB_ASSIGN(const auto file, open_local_file(get_environment().get_file_system(), *request.split.file));
-      return read_split(*file, range);
-    });
-    // Another loader would not remove an error of the driver's own disk.
-    if (!text) context_.end_load(text.get_error());
-    SIDEDB_CO_ASSIGN(request.text, std::move(text));
-  }
+  SIDEDB_CO_ASSIGN(request.input,
+                   co_await context_.source->make_input(context_, split_index, splits_[split_index].starts_in_quotes));
   co_return std::move(request);
 }
 
@@ -132,16 +117,16 @@ Status MapStage::accept_attempt(size_t split_index, const Attempt& attempt) {
     return format_origin({static_cast<uint32_t>(split_index), line_offset});
   };
   if (const std::optional<RecordError>& invalid = result.record_error) {
-    return make_error(invalid->error.code, "{}: {}", format_line(invalid->line_offset), invalid->error.message);
+    return add_location(invalid->error, format_line(invalid->line_offset));
   }
   SplitState& split = splits_[split_index];
-  if (split.text_checksum.value_or(result.text_checksum) != result.text_checksum ||
-      context_.plan.splits[split_index].record_count.value_or(result.record_count) != result.record_count) {
+  if (split.input_checksum.value_or(result.input_checksum) != result.input_checksum ||
+      context_.plan.splits[split_index].maximum_record_count.value_or(result.record_count) < result.record_count) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}: the file changed during the load", format_line(0));
   }
   split.loader = attempt.loader;
   split.attempt = attempt.number;
-  if (std::exchange(split.text_checksum, result.text_checksum)) return Ok{};
+  if (std::exchange(split.input_checksum, result.input_checksum)) return Ok{};
 
   split.record_count = result.record_count;
   if (mode_ == Mode::kCountRecords) return Ok{};

@@ -1,7 +1,7 @@
 // Runs a load's map tasks, verifies their guessed quote states, and knows where their outputs are.
 #pragma once
 
-#include "loader/driver/load_context.h"
+#include "loader/driver/input_source.h"
 #include "loader/driver/retry_limit.h"
 #include "loader/driver/task_runner.h"
 
@@ -27,7 +27,6 @@ class MapStage {
   const PartitionSize& get_partition_size(size_t partition_index) const { return partition_sizes_[partition_index]; }
   // nullopt if an output has been lost since.
   std::optional<std::vector<LocatedSource>> locate_sources(size_t partition_index) const;
-  // "file, line N".
   std::string format_origin(const RecordOrigin& origin) const;
 
  private:
@@ -45,7 +44,7 @@ class MapStage {
     std::optional<Attempt> unverified_attempt;
 
     // Set by the first accepted attempt; later ones must agree.
-    std::optional<uint64_t> text_checksum;
+    std::optional<uint64_t> input_checksum;
     uint64_t record_count = 0;
     std::vector<bool> has_entries;  // per partition of the table
     // The last accepted attempt.
@@ -53,7 +52,7 @@ class MapStage {
     uint32_t attempt = 0;
   };
 
-  size_t get_table_index(size_t split_index) const;
+  size_t get_table_index(size_t split_index) const { return context_.plan.splits[split_index].table_index; }
   bool has_entries(size_t split_index, size_t partition_index) const;
   bool needs_attempt(size_t split_index, std::span<const size_t> needed_partitions) const;
   Task<Status> run_attempt(size_t split_index);

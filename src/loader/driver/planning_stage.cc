@@ -2,7 +2,6 @@
 
 #include "controller/messages.h"
 #include "loader/driver/map_stage.h"
-#include "loader/input/key_sampler.h"
 #include "page_server/messages.h"
 #include "storage/shared_symbols.h"
 
@@ -21,17 +20,10 @@ constexpr Duration kPrepareShardsTimeout = 30s;
 constexpr Duration kSharedSymbolsTimeout = 1s;
 constexpr Duration kControllerSearchTimeout = 2s;
 
-bool has_sequence_values(const PlannedFile& file) {
-  return std::ranges::any_of(file.layout.sources, [](const ColumnSource& source) { return !!source.sequence_values; });
-}
-
 // Calls visit(SequenceValues&, record count) for each column of each split that takes sequence values.
 void visit_sequence_columns(LoadPlan& plan, const auto& visit) {
   for (PlannedSplit& split : plan.splits) {
-    if (!split.layout) continue;
-    for (ColumnSource& source : split.layout->sources) {
-      if (source.sequence_values) visit(*source.sequence_values, *split.record_count);
-    }
+    for (SequenceValues& values : split.sequence_values) visit(values, *split.maximum_record_count);
   }
 }
 
@@ -47,26 +39,13 @@ Task<Result<SequenceValues>> reserve_values(LoadContext& context, SequenceId id,
   co_return SequenceValues{id, result.first_sequence_value, sequence->second.increment};
 }
 
-Task<Result<SplitSample>> read_split_sample(LoadContext& context, const PlannedFile& file, SampleSplit request) {
-  if (context.options.is_on_workers) {
-    SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context.loaders->acquire_slot(file.listing.readers));
-    co_return co_await context.loaders->call(LoaderPool::get_loader(slot), std::move(request));
-  }
-  co_return co_await run_blocking(context.resources.file_pool, [&]() -> Result<SplitSample> {
-    SIDEDB_ASSIGN(const auto opened_file, open_local_file(get_environment().get_file_system(), *request.split.file));
-    return sample_split(*opened_file, request);
-  });
-}
-
 // A split whose loader fails is left out: the sample affects only the balance of the partitions.
 Task<Status> add_split_sample(LoadContext& context, size_t split_index, uint64_t row_bytes, TableSample& table_sample,
                               std::vector<std::string>& rows) {
-  const PlannedSplit& split = context.plan.splits[split_index];
   const uint64_t probe_count =
-      1 + kProbesPerPartition * (split.range.end - split.range.begin) / context.plan.partition_bytes;
-  SampleSplit request{context.plan.make_input_split(split_index), static_cast<uint32_t>(probe_count), row_bytes};
-  Result<SplitSample> sample =
-      co_await read_split_sample(context, context.plan.files[split.file_index], std::move(request));
+      1 + kProbesPerPartition * context.plan.splits[split_index].input_bytes / context.plan.partition_bytes;
+  const SampleSize size{static_cast<uint32_t>(probe_count), row_bytes};
+  Result<SplitSample> sample = co_await context.source->sample_split(context, split_index, size);
   if (!sample) co_return LoaderPool::is_task_retryable(sample.get_error().code) ? Status(Ok{}) : sample.get_error();
 
   context.progress.estimated_row_count += sample->estimated_row_count;
@@ -109,7 +88,7 @@ Task<Status> sample_table(LoadContext& context, size_t table_index, TableSample&
 
   std::vector<size_t> splits;
   for (size_t i = 0; i < plan.splits.size(); ++i) {
-    if (plan.files[plan.splits[i].file_index].table_index == table_index) splits.push_back(i);
+    if (plan.splits[i].table_index == table_index) splits.push_back(i);
   }
   const size_t row_stride = splits.size() / kMaximumRowSampleSplits + 1;
   std::vector<std::string> rows;
@@ -144,14 +123,12 @@ Task<Status> prepare_shards(LoadContext& context, MapId map, std::span<const Sam
 
 Task<Status> assign_sequence_values(LoadContext& context) {
   LoadPlan& plan = context.plan;
-  if (std::ranges::none_of(plan.files, has_sequence_values)) co_return Ok{};
+  const auto has_sequence_values = [](const PlannedSplit& split) { return !split.sequence_values.empty(); };
+  if (std::ranges::none_of(plan.splits, has_sequence_values)) co_return Ok{};
   MapStage counting_stage(context, MapStage::Mode::kCountRecords);
   SIDEDB_CO_TRY(co_await counting_stage.run({}));
   for (size_t i = 0; i < plan.splits.size(); ++i) {
-    const PlannedFile& file = plan.files[plan.splits[i].file_index];
-    if (!has_sequence_values(file)) continue;
-    plan.splits[i].layout = file.layout;
-    plan.splits[i].record_count = counting_stage.get_record_count(i);
+    plan.splits[i].maximum_record_count = counting_stage.get_record_count(i);
   }
 
   std::map<SequenceId, uint64_t> value_counts;

@@ -40,7 +40,7 @@ class PublishStage {
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, track_availability(co_await clients_.read_latest_catalog(), false));
     SIDEDB_CO_TRY(context_.check_is_open(*catalog));
     const uint64_t manifest_hash = compute_manifest_hash(manifest_);
-    const uint64_t row_count = context_.progress.mapped_row_count;
+    const uint64_t row_count = count_rows();
 
     if (!checked_seal_lsn_ || catalog->find_open_load(context_.load)->seal_lsn != checked_seal_lsn_) {
       context_.enter_phase(LoadPhase::kSealing);
@@ -90,6 +90,16 @@ class PublishStage {
     co_return make_error(ErrorCode::kLoadNotSealed, "the primary of term {} was replaced", term);
   }
 
+  uint64_t count_rows() const {
+    uint64_t row_count = 0;
+    for (const MapId table : context_.plan.list_tables()) {
+      for (const LoadObject& object : std::ranges::equal_range(manifest_.objects, table, {}, &LoadObject::map)) {
+        row_count += object.row_count;
+      }
+    }
+    return row_count;
+  }
+
   std::map<MapId, std::string> list_key_upper_bounds() const {
     std::map<MapId, std::string> bounds;
     for (const MapId table : context_.plan.list_tables()) {
@@ -116,8 +126,9 @@ class PublishStage {
   Task<Status> prepare_replicas(const Catalog& catalog) {
     std::set<NodeName> replicas;
     std::set<NodeName> joining_servers;
-    for (const PlannedTable& planned : context_.plan.tables) {
-      for (const MapId id : planned.table->list_maps()) {
+    // Also the replicas of the indexes that the load does not write need its manifest.
+    for (const MapId table : context_.plan.list_tables()) {
+      for (const MapId id : catalog.find_table(table)->list_maps()) {
         for (const Shard& shard : catalog.find_map(id)->shards) {
           replicas.insert(shard.replicas.begin(), shard.replicas.end());
           joining_servers.insert(shard.joining.begin(), shard.joining.end());

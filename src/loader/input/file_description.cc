@@ -1,32 +1,34 @@
 #include "loader/input/file_description.h"
 
+#include <absl/strings/ascii.h>
+
+#include <filesystem>
+
 #include "common/bytes.h"
-#include "loader/csv/character_mask.h"
-#include "loader/csv/csv_split.h"
-#include "loader/csv/csv_tokenizer.h"
+#include "duckdb_adapter/parquet_reader.h"
+#include "loader/formats/character_mask.h"
+#include "loader/formats/copy_text.h"
+#include "loader/formats/json_lines.h"
+#include "loader/formats/text_split.h"
+#include "loader/input/input_errors.h"
 #include "types/utf8.h"
 
 namespace sidedb {
 namespace {
 
+using namespace std::string_view_literals;
+
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+constexpr uint64_t kSignatureBytes = 4;
 // Holds the longest header: 1,600 names of 63 bytes.
 constexpr uint64_t kHeadBytes = uint64_t{128} << 10;
+constexpr uint64_t kJsonHeadBytes = uint64_t{1} << 20;
 // Fingerprints of published loads are kept for good, so these three constants are a stored format.
 constexpr uint64_t kMaximumFullyHashedBytes = uint64_t{4} << 20;
 constexpr uint64_t kHashSampleCount = 32;
 constexpr uint64_t kHashSampleBytes = 4096;
-
-Result<uint64_t> find_data_end(File& file, uint64_t size_bytes) {
-  for (uint64_t end = size_bytes; end > 0;) {
-    const uint64_t begin = end - std::min<uint64_t>(end, kBlockSize);
-    std::string block;
-    SIDEDB_TRY(append_file_bytes(block, file, begin, end - begin));
-    if (const size_t last = block.find_last_not_of("\r\n"); last != std::string::npos) return begin + last + 1;
-    end = begin;
-  }
-  return uint64_t{0};
-}
+// Opening a Parquet file takes as long as decoding several thousand rows.
+constexpr uint64_t kMinimumParquetRangeRows = 100'000;
 
 Result<uint64_t> compute_content_hash(File& file, uint64_t size_bytes) {
   std::string sample;
@@ -41,44 +43,181 @@ Result<uint64_t> compute_content_hash(File& file, uint64_t size_bytes) {
   return compute_checksum(sample, size_bytes);
 }
 
-Result<std::vector<std::string>> parse_header(std::string head) {
-  if (head.starts_with(kByteOrderMark)) head.erase(0, kByteOrderMark.size());
-  if (head.empty()) {
-    return make_error(ErrorCode::kBadCopyFileFormat, "no header line: the file is empty or is not a regular file");
-  }
-  if (!validate_utf8(std::string_view(head).substr(0, head.find_first_of("\r\n")))) {
-    return make_error(ErrorCode::kBadCopyFileFormat,
-                      "the header is not UTF-8 text; only uncompressed CSV in UTF-8 is supported");
-  }
-  CsvTokenizer tokenizer(head);
-  SIDEDB_ASSIGN(const auto fields, tokenizer.read_record());
-  std::vector<std::string> header;
-  for (const CsvField& field : fields) header.emplace_back(field.text);
-  return header;
+// The first size_bytes of the file's text, or all of a shorter one.
+Result<std::string> read_head(File& file, const InputFile& input, uint64_t size_bytes) {
+  std::string head;
+  const Status status = decode_text(file, input.compression, input.encoding, [&](std::string_view text) -> Status {
+    if (head.append(text).size() < size_bytes) return Ok{};
+    return Error{ErrorCode::kQueryCanceled};
+  });
+  if (head.size() < size_bytes) SIDEDB_TRY(status);
+  head.resize(std::min<uint64_t>(head.size(), size_bytes));
+  return head;
 }
 
-Status read_description(File& file, InputFile& input) {
-  SIDEDB_ASSIGN(input.size_bytes, file.get_size());
-  SIDEDB_ASSIGN(input.data_end, find_data_end(file, input.size_bytes));
-  SIDEDB_ASSIGN(input.content_hash, compute_content_hash(file, input.size_bytes));
-  std::string head;
-  SIDEDB_TRY(append_file_bytes(head, file, 0, std::min(input.data_end, kHeadBytes)));
-  input.estimated_record_bytes = head.size() / std::max<uint64_t>(count_occurrences<'\n'>(head), 1);
-  SIDEDB_ASSIGN(input.header, parse_header(std::move(head)));
+Compression identify_compression(std::string_view signature) {
+  if (signature.starts_with("\x1f\x8b")) return Compression::kGzip;
+  // The second one starts a skippable frame, which parallel compressors write first.
+  return signature == "\x28\xb5\x2f\xfd" || signature == "\x50\x2a\x4d\x18" ? Compression::kZstd : Compression::kNone;
+}
+
+std::string choose_encoding(std::string_view signature, const ReadOptions& options) {
+  if (signature.starts_with(kByteOrderMark)) return "";
+  if (signature == "\xff\xfe\0\0"sv || signature == "\0\0\xfe\xff"sv) return "UTF-32";
+  if (signature.starts_with("\xff\xfe") || signature.starts_with("\xfe\xff")) return "UTF-16";
+  return is_utf8_encoding(options.encoding) ? "" : options.encoding;
+}
+
+TextSyntax choose_syntax(const std::string& path, const ReadOptions& options) {
+  std::filesystem::path name = absl::AsciiStrToLower(path);
+  if (name.extension() == ".gz" || name.extension() == ".zst" || name.extension() == ".zstd") name = name.stem();
+  const std::string extension = name.extension();
+  const bool has_json_name = extension == ".jsonl" || extension == ".ndjson" || extension == ".json";
+  const FileFormat format = options.format.value_or(has_json_name ? FileFormat::kJsonLines : FileFormat::kCsv);
+  const bool is_copy_text = format == FileFormat::kText;
+  return {.format = format,
+          .delimiter = options.delimiter.value_or(is_copy_text || extension == ".tsv" ? '\t' : ','),
+          .null_text = options.null_text.value_or(std::string(is_copy_text ? kCopyTextNull : ""))};
+}
+
+// As in PostgreSQL, the first line's terminator is that of all lines.
+char find_line_terminator(std::string_view text, bool has_quotes) {
+  bool is_in_quotes = false;
+  for (size_t i = 0; i < text.size(); ++i) {
+    is_in_quotes ^= has_quotes && text[i] == '"';
+    if (is_in_quotes) continue;
+    if (text[i] == '\n' || text.substr(i).starts_with("\r\n")) break;
+    if (text[i] == '\r') return '\r';
+  }
+  return '\n';
+}
+
+// Moves input's data_begin past the next line of head.
+void skip_line(std::string_view head, InputFile& input) {
+  input.data_begin = std::min(head.find(input.syntax.line_terminator, input.data_begin), head.size() - 1) + 1;
+  ++input.first_line;
+}
+
+// Sets input's header, and moves its data_begin past it.
+Status read_header(std::string& head, InputFile& input, const ReadOptions& options) {
+  const size_t content_begin =
+      head.find_first_not_of(std::string(" \t\r\n") + input.syntax.delimiter, input.data_begin);
+  while (options.skips_blank_records && head.find(input.syntax.line_terminator, input.data_begin) < content_begin) {
+    skip_line(head, input);
+  }
+  input.header_line = input.first_line;
+  if (input.data_begin == head.size()) {
+    if (!options.columns.empty()) return Ok{};
+    return make_error(ErrorCode::kBadCopyFileFormat, "no header line: the input is empty");
+  }
+  const std::string_view rest = std::string_view(head).substr(input.data_begin);
+  if (!validate_utf8(rest.substr(0, rest.find_first_of("\r\n")))) {
+    return Error{ErrorCode::kBadCopyFileFormat, "the header is not UTF-8 text", "",
+                 fmt::format("{} Of binary formats, only Parquet, gzip and zstd are read.", kEncodingHint)};
+  }
+  if (rest.starts_with('{') && !options.format) {
+    return Error{ErrorCode::kBadCopyFileFormat, "the header starts with \"{\"", "",
+                 "For JSON Lines, pass --format jsonl."};
+  }
+  std::string header_text(rest);
+  const std::unique_ptr<Tokenizer> tokenizer = create_tokenizer(input.syntax);
+  tokenizer->start_text(header_text);
+  SIDEDB_ASSIGN(const auto fields, tokenizer->read_record());
+  for (const TextField& field : fields) input.header.emplace_back(field.text);
+  for (uint64_t i = 0; i < tokenizer->get_line_offset(); ++i) skip_line(head, input);
+  if (tokenizer->is_at_end()) input.data_begin = head.size();
   return Ok{};
+}
+
+Status describe_text(File& file, InputFile& input, const ReadOptions& options) {
+  SIDEDB_ASSIGN(const std::string signature, read_head(file, input, kSignatureBytes));
+  input.encoding = choose_encoding(signature, options);
+  input.syntax = choose_syntax(input.path, options);
+  const bool is_json = input.syntax.format == FileFormat::kJsonLines;
+  uint64_t head_bytes = is_json ? kJsonHeadBytes : kHeadBytes;
+  SIDEDB_ASSIGN(std::string head, read_head(file, input, head_bytes));
+  if (head.size() == head_bytes && head.find_first_of("\r\n") >= head.size() - 1) {
+    head_bytes = kMaximumRecordBytes;
+    SIDEDB_ASSIGN(head, read_head(file, input, head_bytes));
+  }
+  const bool has_quotes = input.syntax.format == FileFormat::kCsv && options.skipped_line_count == 0;
+  input.syntax.line_terminator = find_line_terminator(head, has_quotes);
+  if (head.starts_with(kByteOrderMark)) input.data_begin = kByteOrderMark.size();
+  for (uint64_t i = 0; i < options.skipped_line_count && input.data_begin < head.size(); ++i) skip_line(head, input);
+
+  if (is_json) {
+    const auto keys = list_json_keys(std::string_view(head).substr(input.data_begin), input.syntax.line_terminator);
+    if (!keys) input.header_line = input.first_line;
+    SIDEDB_ASSIGN(input.header, keys);
+  } else if (options.has_header) {
+    SIDEDB_TRY(read_header(head, input, options));
+  }
+  if (input.data_begin == head_bytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "the header and the lines before it exceed {} bytes",
+                      head_bytes);
+  }
+  return input.needs_decoding() ? Ok{} : measure_text(file, input);
+}
+
+Result<std::vector<InputFile>> describe_parquet_ranges(File& file, InputFile input) {
+  SIDEDB_ASSIGN(const ParquetDescription description, describe_parquet_file(file));
+  input.syntax = {FileFormat::kText, kCopyTextDelimiter, '\n', std::string(kCopyTextNull)};
+  for (const ParquetColumn& column : description.columns) {
+    if (column.is_binary) input.binary_fields.push_back(input.header.size());
+    input.header.push_back(column.name);
+  }
+  input.parquet_rows.emplace();
+  std::vector<InputFile> ranges = {input};
+  for (const uint64_t row_count : description.group_row_counts) {
+    if (ranges.back().parquet_rows->row_count >= kMinimumParquetRangeRows) ranges.push_back(input);
+    ranges.back().parquet_rows->row_count += row_count;
+    input.parquet_rows->first_row += row_count;
+    input.first_line += row_count;
+  }
+  return ranges;
+}
+
+Result<std::vector<InputFile>> read_description(File& file, InputFile& input, const ReadOptions& options) {
+  SIDEDB_ASSIGN(input.size_bytes, file.get_size());
+  SIDEDB_ASSIGN(input.content_hash, compute_content_hash(file, input.size_bytes));
+  std::string signature;
+  SIDEDB_TRY(append_file_bytes(signature, file, 0, std::min(input.size_bytes, kSignatureBytes)));
+  if (options.format ? options.format == FileFormat::kParquet : signature == "PAR1") {
+    return describe_parquet_ranges(file, input);
+  }
+  input.compression = identify_compression(signature);
+  SIDEDB_TRY(describe_text(file, input, options));
+  return std::vector{input};
 }
 
 }  // namespace
 
-Result<InputFile> describe_input_file(FileSystem& file_system, const std::string& path) {
-  SIDEDB_ASSIGN(const auto file, file_system.open_file(path, OpenMode::kRead, Caching::kBuffered));
+Result<std::vector<InputFile>> describe_input_file(File& file, const std::string& path, const ReadOptions& options) {
   InputFile input{.path = path};
-  const Status status = read_description(*file, input);
-  if (status.has_error(ErrorCode::kBadCopyFileFormat)) {
-    return make_error(ErrorCode::kBadCopyFileFormat, "{}, line 1: {}", path, status.get_error().message);
+  Result<std::vector<InputFile>> description = read_description(file, input, options);
+  if (!description) return add_location(description.get_error(), format_header_location(input));
+  return description;
+}
+
+Status measure_text(File& text, InputFile& input) {
+  SIDEDB_ASSIGN(input.data_end, text.get_size());
+  if (input.data_end < input.data_begin) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "the file changed during the load");
   }
-  SIDEDB_TRY(status);
-  return input;
+  const uint64_t data_bytes = input.data_end - input.data_begin;
+  const char terminator = input.syntax.line_terminator;
+  std::string head;
+  SIDEDB_TRY(append_file_bytes(head, text, input.data_begin, std::min(data_bytes, kHeadBytes)));
+  input.estimated_record_bytes = head.size() / std::max<uint64_t>(count_occurrences(head, terminator), 1);
+
+  // The last line may be the end-of-data marker of COPY, or the end-of-file character of DOS.
+  std::string tail(1, terminator);
+  const uint64_t tail_bytes = std::min<uint64_t>(data_bytes, kBlockSize);
+  SIDEDB_TRY(append_file_bytes(tail, text, input.data_end - tail_bytes, tail_bytes));
+  for (const std::string marker : {"\\.", "\\.\n", "\\.\r\n", "\\.\r", "\x1a"}) {
+    if (tail.ends_with(terminator + marker)) input.data_end -= marker.size();
+  }
+  return Ok{};
 }
 
 }  // namespace sidedb

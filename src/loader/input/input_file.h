@@ -1,34 +1,40 @@
-// Finds and describes the files of a load, on the driver's machine or on a loader's. All functions block.
+// What the planner and the tasks of a load know about one of its files.
 #pragma once
 
-#include <span>
-
-#include "runtime/file_system.h"
+#include "loader/formats/text_decoding.h"
+#include "loader/formats/text_syntax.h"
 
 namespace sidedb {
 
+struct ParquetRows {
+  uint64_t first_row = 0;
+  uint64_t row_count = 0;
+};
+
+// Tasks read a file's text: the file itself, or a temporary file that it is decoded to. A Parquet file is listed as one
+// InputFile per range of its rows.
 struct InputFile {
   std::string path;
   std::string relative_path;  // imported files: below the import directory
   uint64_t size_bytes = 0;
-  uint64_t data_end = 0;      // size_bytes without the trailing line terminators
   uint64_t content_hash = 0;  // of a small file's bytes, or of a sample of a large file's
+
+  Compression compression = Compression::kNone;
+  std::string encoding;  // empty for UTF-8
+  std::optional<ParquetRows> parquet_rows;
+
+  // These describe the text.
+  TextSyntax syntax;
+  uint64_t data_begin = 0;  // the offset of the first record
+  uint64_t data_end = 0;    // unknown until the file has been decoded
+  uint64_t first_line = 1;  // the number of the line, or the Parquet row, at data_begin
   uint64_t estimated_record_bytes = 0;
-  std::vector<std::string> header;
+  std::vector<std::string> header;      // the names of the fields, if the file has them
+  uint64_t header_line = 0;             // zero if no line holds them
+  std::vector<uint32_t> binary_fields;  // those that hold bytes instead of a text form
+
+  bool needs_decoding() const { return compression != Compression::kNone || !encoding.empty() || parquet_rows; }
+  uint64_t get_first_row() const { return parquet_rows ? parquet_rows->first_row : 0; }
 };
-
-// The files that match pattern, sorted by path.
-Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern);
-
-// Like list_local_files(), but nothing outside import_directories is listed or read, and a relative pattern applies to
-// each of them. A symbolic link that leads out of them is kInsufficientPrivilege.
-Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const std::string& pattern,
-                                                 std::span<const std::string> import_directories);
-
-// Fails if the file's size has changed since it was listed.
-Result<std::unique_ptr<File>> open_local_file(FileSystem& file_system, const InputFile& input);
-// Also fails, with kInsufficientPrivilege, if the file is not inside import_directories.
-Result<std::unique_ptr<File>> open_import_file(FileSystem& file_system, const InputFile& input,
-                                               std::span<const std::string> import_directories);
 
 }  // namespace sidedb

@@ -5,7 +5,7 @@
 
 namespace sidedb {
 
-// Blocks. file is request.split.file, opened.
-Result<SplitSample> sample_split(File& file, const SampleSplit& request);
+// Blocks. file is the text of split.file.
+Result<SplitSample> sample_split(File& file, const FileSplit& split, SampleSize size);
 
 }  // namespace sidedb

@@ -1,8 +1,7 @@
 #include "loader/input/record_encoder.h"
 
-#include <absl/strings/str_cat.h>
-
-#include "loader/csv/character_mask.h"
+#include "loader/formats/character_mask.h"
+#include "types/big_endian.h"
 #include "types/utf8.h"
 
 namespace sidedb {
@@ -10,33 +9,31 @@ namespace {
 
 constexpr size_t kBatchCellCount = 8192;
 constexpr size_t kBatchTextBytes = size_t{128} << 10;
-constexpr size_t kMaximumReportedValueBytes = 100;
-constexpr size_t kMaximumReportedMessageBytes = 300;
 
-std::string format_field(std::string_view text) {
-  return fmt::format("{:?}{}", text.substr(0, kMaximumReportedValueBytes),
-                     text.size() > kMaximumReportedValueBytes ? "..." : "");
+// The hidden keys of transactions start with their term, which is never zero. So they are distinct from these, and
+// still ascend after a load.
+void append_hidden_key(std::string& output, const GenerationSeed& seed, uint64_t record_index) {
+  output.append(3, '\0');
+  append_big_endian(output, seed.load.value);
+  append_big_endian(output, (uint64_t{seed.split} << 32) + record_index);
 }
 
-uint32_t get_maximum_text_bytes(SqlType type) {
-  if (type.id == TypeId::kVarchar && type.modifier >= 0) return get_string_length(type);
-  return is_string_type(type.id) && type.modifier < 0 ? kMaximumValueBytes : 0;
-}
+bool is_blank_field(const TextField& field) { return field.text.find_first_not_of(" \t") == std::string_view::npos; }
 
 }  // namespace
 
-RecordEncoder::RecordEncoder(const RowLayout& layout, SplitText& text, uint64_t first_record_index)
+Result<RecordEncoder> RecordEncoder::create(const InputFile& file, const RowLayout& layout) {
+  SIDEDB_ASSIGN(FieldConverter converter, FieldConverter::create(layout, file.binary_fields));
+  return RecordEncoder(file, layout, std::move(converter));
+}
+
+RecordEncoder::RecordEncoder(const InputFile& file, const RowLayout& layout, FieldConverter converter)
     : layout_(layout),
       codec_(*layout.table),
       column_count_(layout.table->columns.size()),
-      record_index_(first_record_index),
-      keys_(1 + layout.table->indexes.size()) {
-  for (size_t i = 0; i < column_count_; ++i) {
-    const SqlType type = layout.table->columns[i].type;
-    conversions_.push_back({layout.sources[i].field_index.value_or(kNoField), type, get_maximum_text_bytes(type)});
-  }
-  start_text(text);
-}
+      converter_(std::move(converter)),
+      tokenizer_(create_tokenizer(file.syntax, layout.field_names, layout.requires_all_fields)),
+      keys_(1 + layout.table->indexes.size()) {}
 
 void RecordEncoder::set_coded_columns(const CodedColumns& columns) {
   for (size_t i = 0; i < column_count_; ++i) {
@@ -51,14 +48,21 @@ void RecordEncoder::set_coded_columns(const CodedColumns& columns) {
 void RecordEncoder::start_text(SplitText& text) {
   const std::string_view bytes = text.bytes;
   is_truncated_ = text.is_truncated;
-  // Delimiters and quotes are whole characters, so every field of a valid text is valid.
   is_valid_utf8_ = validate_utf8(bytes.substr(text.records_offset)).is_ok();
-  skipped_line_count_ = count_occurrences<'\n'>(bytes.substr(0, text.records_offset));
-  tokenizer_ = CsvTokenizer(std::span(text.bytes).subspan(text.records_offset));
+  skipped_line_count_ = count_occurrences(bytes.substr(0, text.records_offset), tokenizer_->get_line_terminator());
+  tokenizer_->start_text(std::span(text.bytes).subspan(text.records_offset));
+  next_record_ = line_offsets_.size();
+  batch_status_ = Ok{};
+}
+
+uint64_t RecordEncoder::count_records(SplitText& text) {
+  tokenizer_->start_text(std::span(text.bytes).subspan(text.records_offset));
+  uint64_t record_count = 0;
+  while (!tokenizer_->is_at_end() && tokenizer_->read_record()) ++record_count;
+  return record_count;
 }
 
 Status RecordEncoder::encode_next_record() {
-  if (is_batch_used() && batch_status_) read_batch();
   if (is_batch_used()) {
     line_offset_ = error_line_offset_;
     return batch_status_;
@@ -77,14 +81,18 @@ void RecordEncoder::read_batch() {
   line_offsets_.clear();
   key_bytes_.clear();
   key_offsets_.assign(1, 0);
-  next_record_ = batch_text_bytes_ = 0;
-  while (!tokenizer_.is_at_end() && line_offsets_.size() * column_count_ < kBatchCellCount &&
-         batch_text_bytes_ < kBatchTextBytes) {
-    error_line_offset_ = skipped_line_count_ + tokenizer_.get_line_offset();
+  next_record_ = 0;
+  const size_t end_offset = tokenizer_->get_record_offset() + kBatchTextBytes;
+  while (!tokenizer_->is_at_end() && line_offsets_.size() * column_count_ < kBatchCellCount &&
+         (line_offsets_.empty() || tokenizer_->get_record_offset() < end_offset)) {
+    error_line_offset_ = skipped_line_count_ + tokenizer_->get_line_offset();
     cells_.resize(std::max(cells_.size(), (line_offsets_.size() + 1) * column_count_));
-    batch_status_ = read_record(get_cells(line_offsets_.size()));
-    if (!batch_status_) break;
-    line_offsets_.push_back(error_line_offset_);
+    const Result<bool> has_row = read_record(get_cells(line_offsets_.size()));
+    if (!has_row) {
+      batch_status_ = has_row.get_error();
+      break;
+    }
+    if (*has_row) line_offsets_.push_back(error_line_offset_);
   }
   for (CodedValues& coded : coded_columns_) encode_column(coded);
 }
@@ -109,6 +117,7 @@ void RecordEncoder::encode_column(CodedValues& coded) {
 
 Status RecordEncoder::encode_keys(std::span<const Cell> cells) {
   primary_key_.clear();
+  if (layout_.table->primary_key.empty()) append_hidden_key(primary_key_, layout_.seed, record_index_);
   SIDEDB_TRY(codec_.append_primary_key(primary_key_, cells));
   key_offsets_.push_back(key_bytes_.append(primary_key_).size());
   for (size_t i = 1; i < keys_.size(); ++i) {
@@ -118,75 +127,20 @@ Status RecordEncoder::encode_keys(std::span<const Cell> cells) {
   return Ok{};
 }
 
-Status RecordEncoder::read_record(std::span<Cell> cells) {
-  SIDEDB_ASSIGN(const std::span<const CsvField> fields, tokenizer_.read_record());
-  if (is_truncated_ && tokenizer_.is_at_end()) {
+Result<bool> RecordEncoder::read_record(std::span<Cell> cells) {
+  const Result<std::span<const TextField>> fields = tokenizer_->read_record();
+  if (is_truncated_ && tokenizer_->is_at_end()) {
     return make_error(ErrorCode::kProgramLimitExceeded, "the record is longer than {} bytes", kMaximumRecordBytes);
   }
-  SIDEDB_TRY(check_field_count(fields));
-  SIDEDB_TRY(convert_fields(fields, cells));
+  SIDEDB_TRY(fields);
+  const bool is_valid_utf8 = is_valid_utf8_ && tokenizer_->preserves_validity();
+  if (const Status status = converter_.convert_fields(*fields, is_valid_utf8, record_index_, cells, arena_); !status) {
+    if (fields->empty() || (layout_.skips_blank_records && std::ranges::all_of(*fields, is_blank_field))) return false;
+    return status.get_error();
+  }
+  SIDEDB_TRY(encode_keys(cells));
   ++record_index_;
-  return encode_keys(cells);
-}
-
-Status RecordEncoder::check_field_count(std::span<const CsvField> fields) const {
-  if (fields.size() == layout_.field_count) [[likely]]
-    return Ok{};
-  if (fields.size() == 1 && fields[0].is_null) return make_error(ErrorCode::kBadCopyFileFormat, "the line is empty");
-  const std::string counts =
-      fmt::format("the header has {} fields and the record has {}", layout_.field_count, fields.size());
-  for (size_t i = 0; i < layout_.sources.size(); ++i) {
-    if (layout_.sources[i].field_index != fields.size()) continue;
-    return make_error(ErrorCode::kBadCopyFileFormat, "missing data for column \"{}\": {}",
-                      layout_.table->columns[i].name, counts);
-  }
-  return make_error(ErrorCode::kBadCopyFileFormat, "extra data after the last column, ending with {}: {}",
-                    format_field(fields.back().text), counts);
-}
-
-Status RecordEncoder::convert_fields(std::span<const CsvField> fields, std::span<Cell> cells) {
-  for (size_t i = 0; i < cells.size(); ++i) {
-    const FieldConversion& conversion = conversions_[i];
-    const bool is_default = conversion.field_index == kNoField;
-    const auto [text, is_null] = is_default ? get_default_field(layout_.sources[i]) : fields[conversion.field_index];
-    batch_text_bytes_ += text.size();
-    if (!text.empty() && text.size() <= conversion.maximum_text_bytes && is_valid_utf8_ && !is_default) {
-      cells[i] = Cell::make_bytes(text);
-    } else if (Status status = is_null ? convert_null(i, cells[i]) : convert_text(i, text, cells[i]); !status)
-        [[unlikely]] {
-      return status;
-    }
-  }
-  return Ok{};
-}
-
-Status RecordEncoder::convert_null(size_t column_index, Cell& cell) const {
-  const Column& column = layout_.table->columns[column_index];
-  cell = Cell::make_null();
-  if (!column.is_not_null) return Ok{};
-  return make_error(ErrorCode::kNotNullViolation,
-                    "column \"{}\", value NULL (an unquoted empty field): violates not-null constraint", column.name);
-}
-
-[[gnu::always_inline]] inline Status RecordEncoder::convert_text(size_t column_index, std::string_view text,
-                                                                 Cell& cell) {
-  const Result<Cell> parsed = parse_cell(conversions_[column_index].type, text, TimeZone{}, arena_);
-  if (!parsed) [[unlikely]] {
-    return make_error(parsed.get_error().code, "column \"{}\", value {}: {:.{}}",
-                      layout_.table->columns[column_index].name, format_field(text), parsed.get_error().message,
-                      kMaximumReportedMessageBytes);
-  }
-  // A copy of the whole cell would wait for the narrower stores that have just written it.
-  cell = parsed->kind == CellKind::kInteger ? Cell::make_integer(parsed->integer) : *parsed;
-  return Ok{};
-}
-
-CsvField RecordEncoder::get_default_field(const ColumnSource& source) {
-  if (source.constant_text) return {*source.constant_text};
-  if (!source.sequence_values) return {.is_null = true};
-  std::string& text = arena_.allocate_string();
-  absl::StrAppend(&text, source.sequence_values->get_value(record_index_));
-  return {text};
+  return true;
 }
 
 std::string format_primary_key(const Table& table, std::string_view row) {

@@ -25,20 +25,37 @@ struct ColumnSource {
   std::optional<uint32_t> field_index;
   std::optional<std::string> constant_text;
   std::optional<SequenceValues> sequence_values;
+  bool evaluates_default = false;
+};
+
+// Everything that generated values depend on, so that a repeated task produces the same rows.
+struct GenerationSeed {
+  LoadId load;
+  int64_t timestamp = 0;  // the value of now()
+  std::pair<uint64_t, uint64_t> random_bits;
+  uint32_t split = 0;
 };
 
 struct RowLayout {
+  // In a load that updates or deletes, it has only the columns and indexes that the load writes.
   std::shared_ptr<const Table> table;
-  uint32_t field_count = 0;
-  std::vector<ColumnSource> sources;  // one per column of table
+  std::vector<std::string> field_names;  // a field without a name must be empty
+  std::vector<ColumnSource> sources;     // one per column of table
+  ValueFormat value_format;
+  bool skips_blank_records = false;
+  bool requires_all_fields = false;  // see create_tokenizer()
+  GenerationSeed seed;
 };
 
-// kFeatureNotSupported if table has no primary key or has a unique index.
-Status check_table_is_loadable(const Table& table);
+struct BindingOptions {
+  ReadOptions read_options;
+  LoadMode mode = LoadMode::kUpsert;
+  ConflictPolicy policy = ConflictPolicy::kFail;
+};
 
-// Matches file's header to table's columns: exactly, or else ignoring ASCII case. Under kFail the other columns take
-// their defaults, with timestamp_text as the current time and sequence values still to be assigned.
-Result<RowLayout> bind_header(const InputFile& file, std::shared_ptr<const Table> table, ConflictPolicy policy,
-                              const std::string& timestamp_text);
+// Matches file's field names to table's columns: exactly, or else ignoring ASCII case and surrounding spaces, with
+// spaces and hyphens equal to underscores. The seed and the sequence values are still to be assigned.
+Result<RowLayout> bind_header(const InputFile& file, const std::shared_ptr<const Table>& table,
+                              const BindingOptions& options);
 
 }  // namespace sidedb

@@ -142,20 +142,38 @@ class BuildTask {
       SIDEDB_ASSIGN(const ShuffleEntry* entry, sorter_->read_next());
       if (entry == nullptr) {
         sorter_.reset();
+        if (held_row_) SIDEDB_TRY(append_row(*held_row_));
         return builder_.finish();
       }
       if (compare_keys(entry->key, previous_key_) == 0) [[unlikely]] {
+        ++result_.dropped_entry_count;
         // An index entry ends with its primary key, so the task that has the two rows reports them.
         if (request_.is_index) continue;
+        if (held_row_) {
+          if (entry->origin > previous_origin_) held_row_ = entry->row;
+          previous_origin_ = std::max(previous_origin_, entry->origin);
+          continue;
+        }
         result_.duplicate_key = {std::string(entry->row), std::min(previous_origin_, entry->origin),
                                  std::max(previous_origin_, entry->origin)};
         return Ok{};
       }
+      if (held_row_) SIDEDB_TRY(append_row(*held_row_));
       previous_key_ = entry->key;
       previous_origin_ = entry->origin;
-      SIDEDB_TRY(builder_.append_row(entry->key, VersionKind::kRow, VersionStamp{}, entry->row));
+      if (request_.keeps_last_duplicate) {
+        held_row_ = entry->row;
+      } else {
+        SIDEDB_TRY(append_row(entry->row));
+      }
     }
     return Ok{};
+  }
+
+  // Under previous_key_.
+  Status append_row(std::string_view row) {
+    if (request_.writes_tombstones) return builder_.append_row(previous_key_, VersionKind::kTombstone, {}, {});
+    return builder_.append_row(previous_key_, VersionKind::kRow, {}, row);
   }
 
   Task<Status> upload_segments() {
@@ -177,6 +195,7 @@ class BuildTask {
   SegmentBuilder builder_;
   std::string previous_key_;
   RecordOrigin previous_origin_;
+  std::optional<std::string> held_row_;  // with keeps_last_duplicate: the last row of previous_key_ so far
 };
 
 }  // namespace

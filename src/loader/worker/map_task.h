@@ -1,21 +1,13 @@
-// The computation of a map task: from a split's text to one shuffle block per partition.
+// The computation of a map task for a file: from a split's text to one shuffle block per partition.
 #pragma once
 
-#include "loader/messages.h"
+#include "loader/worker/entry_partitioner.h"
 
 namespace sidedb {
 
-// Per partition: its block, or an empty string if it has no entries.
-using MapBlocks = std::vector<std::string>;
-
-struct MapOutput {
-  MapResult result;
-  MapBlocks blocks;
-};
-
-// Ignores request.text.
-Result<MapOutput> run_map_task(const MapSplit& request, SplitText text);
-// Blocks. Reads the split in windows that stay in the CPU cache.
-Result<MapOutput> run_map_task(const MapSplit& request, File& file);
+// split is the input of request. Both functions ignore split.text.
+Result<MapOutput> run_map_task(const MapSplit& request, const FileSplit& split, SplitText text);
+// Blocks. Reads the split from text_file, in windows that stay in the CPU cache.
+Result<MapOutput> run_map_task(const MapSplit& request, const FileSplit& split, File& text_file);
 
 }  // namespace sidedb

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "loader/worker/map_task.h"
+#include "loader/worker/entry_partitioner.h"
 #include "loader/worker/spill_file.h"
 #include "runtime/synchronization.h"
 

@@ -14,8 +14,8 @@ constexpr size_t kWriteBytes = size_t{256} << 10;
 
 Result<std::unique_ptr<SpillFile>> SpillFile::create(SpillDirectory& directory) {
   SIDEDB_TRY(directory.file_system.create_directories(directory.path));
-  const std::string path = fmt::format("{}/{}", directory.path, directory.file_count++);
-  SIDEDB_ASSIGN(auto file, directory.file_system.open_file(path, OpenMode::kCreate, Caching::kDirect));
+  const std::string path = fmt::format("{}/{}{}", directory.path, directory.name_prefix, directory.file_count++);
+  SIDEDB_ASSIGN(auto file, directory.file_system.open_file(path, OpenMode::kCreate, directory.caching));
   SIDEDB_TRY(directory.file_system.remove_path(path));
   return std::make_unique<SpillFile>(directory, std::move(file));
 }
@@ -49,6 +49,25 @@ Status SpillFile::flush() {
   flushed_bytes_ += padded_bytes;
   directory_.written_bytes += padded_bytes;
   directory_.used_bytes += padded_bytes;
+  return Ok{};
+}
+
+Status SpillFile::close_for_writing() {
+  SIDEDB_TRY(flush());
+  buffer_ = {};
+  return Ok{};
+}
+
+Status SpillFile::read_bytes(uint64_t offset, std::span<char> buffer) const {
+  if (buffer.empty()) return Ok{};
+  const bool is_direct = directory_.caching == Caching::kDirect;
+  const size_t skipped_bytes = is_direct ? offset % kBlockSize : 0;
+  const AlignedBuffer blocks = is_direct ? AlignedBuffer(skipped_bytes + buffer.size()) : AlignedBuffer();
+  SIDEDB_ASSIGN(const size_t size, file_->read(offset - skipped_bytes, is_direct ? blocks.get_span() : buffer));
+  if (size < skipped_bytes + buffer.size()) {
+    return make_error(ErrorCode::kIoError, "a spill file ends before offset {}", offset + buffer.size());
+  }
+  if (is_direct) blocks.get_view().copy(buffer.data(), buffer.size(), skipped_bytes);
   return Ok{};
 }
 

@@ -1,4 +1,4 @@
-// An append-only temporary file with direct I/O. It has no name, so it disappears with its object or its process.
+// An append-only temporary file. It has no name, so it disappears with its object or its process.
 #pragma once
 
 #include <atomic>
@@ -12,11 +12,13 @@ struct FileExtent {
   uint64_t size = 0;
 };
 
-// Where a loader's spill files are created. Thread-safe; it outlives them.
+// Where spill files are created. Thread-safe; it outlives them.
 struct SpillDirectory {
   FileSystem& file_system;
   const std::string path;
-  const uint64_t reserved_disk_bytes = 0;   // left free for other roles on the same disk
+  const uint64_t reserved_disk_bytes = 0;  // left free for other roles on the same disk
+  const Caching caching = Caching::kDirect;
+  const std::string name_prefix;            // distinguishes the processes that share path
   std::atomic<uint64_t> file_count = 0;     // created so far
   std::atomic<uint64_t> written_bytes = 0;  // so far
   std::atomic<uint64_t> used_bytes = 0;     // by the open files
@@ -33,9 +35,13 @@ class SpillFile {
   // kDiskFull once the disk has less than reserved_disk_bytes free.
   Result<FileExtent> append(std::string_view bytes);
   Status flush();
+  // Flushes, and frees the write buffer. No append() may follow.
+  Status close_for_writing();
 
   // The bytes of each extent. Neighbouring extents share one read.
   Result<std::vector<std::string>> read_extents(std::span<const FileExtent> extents) const;
+  // Fills buffer.
+  Status read_bytes(uint64_t offset, std::span<char> buffer) const;
 
  private:
   SpillDirectory& directory_;

@@ -1,7 +1,7 @@
 #include <random>
 
-#include "loader/csv/csv_split.h"
-#include "loader/csv/csv_tokenizer.h"
+#include "loader/formats/csv_tokenizer.h"
+#include "loader/formats/text_split.h"
 #include "loader_fixture.h"
 
 namespace sidedb {
@@ -12,10 +12,11 @@ using Records = std::vector<Record>;
 
 Result<Records> tokenize_text(std::string text) {
   Records records;
-  for (CsvTokenizer tokenizer(text); !tokenizer.is_at_end();) {
+  CsvTokenizer tokenizer(TextSyntax{});
+  for (tokenizer.start_text(text); !tokenizer.is_at_end();) {
     SIDEDB_ASSIGN(const auto fields, tokenizer.read_record());
     Record& record = records.emplace_back();
-    for (const CsvField& field : fields) {
+    for (const TextField& field : fields) {
       record.push_back(field.is_null ? std::nullopt : std::optional<std::string>(field.text));
     }
   }
@@ -61,7 +62,8 @@ TEST(CsvTokenizerTest, RejectsMalformedText) {
 
 TEST(CsvTokenizerTest, CountsQuotedLines) {
   std::string text = "\"a\nb\nc\"\nd\n";
-  CsvTokenizer tokenizer(text);
+  CsvTokenizer tokenizer(TextSyntax{});
+  tokenizer.start_text(text);
   ASSERT_TRUE(tokenizer.read_record());
   EXPECT_EQ(tokenizer.get_line_offset(), 3);
 }
@@ -86,12 +88,12 @@ TEST_F(CsvSplitTest, SplitsOfAnySizeCoverEachRecordOnce) {
     uint64_t line_count = 0;
     for (uint64_t begin = 0; begin < text.size(); begin += split_bytes) {
       SplitRange range{begin, std::min(begin + split_bytes, text.size()), text.size()};
-      SplitText split = *read_split(*file, range);
+      SplitText split = *read_split(*file, {}, range);
       const SplitSummary first_summary = split.summary;
       if (first_summary.starts_in_quotes != is_in_quotes) {
         ++wrong_guess_count;
         range.starts_in_quotes = is_in_quotes;
-        split = *read_split(*file, range);
+        split = *read_split(*file, {}, range);
       }
       std::ranges::move(*tokenize_text(split.bytes.substr(split.records_offset)), std::back_inserter(records));
       is_in_quotes ^= first_summary.has_odd_quote_count;
@@ -108,22 +110,22 @@ TEST_F(CsvSplitTest, GuessesTheQuoteStateOfConventionalCsv) {
   const auto file = open_file(write_file("input.csv", text));
   for (uint64_t begin = 0; begin + 1 < text.size(); ++begin) {
     const bool is_in_quotes = std::ranges::count(text.substr(0, begin), '"') % 2 == 1;
-    EXPECT_EQ(read_split(*file, {begin, begin + 1, text.size()})->summary.starts_in_quotes, is_in_quotes) << begin;
+    EXPECT_EQ(read_split(*file, {}, {begin, begin + 1, text.size()})->summary.starts_in_quotes, is_in_quotes) << begin;
   }
 }
 
 TEST_F(CsvSplitTest, ReadsALongRecordUpToTheLimit) {
   const std::string text = "a\n" + std::string(100'000, 'x') + "\ny";
   const auto file = open_file(write_file("input.csv", text));
-  const SplitText complete = *read_split(*file, {0, 10, text.size()});
+  const SplitText complete = *read_split(*file, {}, {0, 10, text.size()});
   EXPECT_FALSE(complete.is_truncated);
   EXPECT_EQ(complete.bytes.size(), text.size() - 1);
-  EXPECT_TRUE(read_split(*file, {0, 10, text.size()}, 20'000)->is_truncated);
+  EXPECT_TRUE(read_split(*file, {}, {0, 10, text.size()}, 20'000)->is_truncated);
 }
 
 TEST_F(CsvSplitTest, ReportsAFileThatHasShrunk) {
   const auto file = open_file(write_file("input.csv", "a\n1\n"));
-  EXPECT_THAT(read_split(*file, {0, 10, 10}), fails_with(ErrorCode::kIoError, "ends before"));
+  EXPECT_THAT(read_split(*file, {}, {0, 10, 10}), fails_with(ErrorCode::kIoError, "ends before"));
 }
 
 }  // namespace

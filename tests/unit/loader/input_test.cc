@@ -1,4 +1,5 @@
-#include "loader/input/file_description.h"
+#include "loader/driver/table_support.h"
+#include "loader/input/file_listing.h"
 #include "loader/input/row_layout.h"
 #include "loader_fixture.h"
 
@@ -11,24 +12,28 @@ using testing::IsEmpty;
 
 using InputFileTest = LoaderFixture;
 
-TEST_F(InputFileTest, IgnoresByteOrderMarkAndTrailingBlankLines) {
-  const std::string data = "\xef\xbb\xbf\"id\",name\r\n1,a";
-  const InputFile file = *describe_input_file(file_system, write_file("input.csv", data + std::string(5000, '\n')));
+TEST_F(InputFileTest, DataLiesBetweenTheHeaderAndTheEndMarker) {
+  const std::string head =
+      "\xef\xbb\xbf"
+      "a \"title\r\n\r\n,\r\n\"id\",name\r\n";
+  const InputFile file = *describe_file(write_file("input.csv", head + "1,a\r\n\\.\r\n"), {.skipped_line_count = 1});
   EXPECT_THAT(file.header, ElementsAre("id", "name"));
-  EXPECT_EQ(file.data_end, data.size());
+  EXPECT_EQ(file.data_begin, head.size());
+  EXPECT_EQ(file.data_end, head.size() + 5);
+  EXPECT_EQ(file.first_line, 5);
 }
 
 TEST_F(InputFileTest, RejectsFilesWithoutATextHeader) {
   using namespace std::string_view_literals;
-  EXPECT_THAT(describe_input_file(file_system, write_file("empty.csv", "\n")),
+  EXPECT_THAT(describe_file(write_file("empty.csv", "")),
               fails_with(ErrorCode::kBadCopyFileFormat, "empty.csv, line 1: no header"));
-  EXPECT_THAT(describe_input_file(file_system, write_file("utf16.csv", "\xff\xfei\0d\0"sv)),
+  EXPECT_THAT(describe_file(write_file("utf16.csv", "i\0d\0"sv)),
               fails_with(ErrorCode::kBadCopyFileFormat, "not UTF-8"));
 }
 
 TEST_F(InputFileTest, HashDependsOnContentsOnly) {
   const auto hash_file = [&](const std::string& name, std::string_view contents) {
-    return describe_input_file(file_system, write_file(name, contents))->content_hash;
+    return describe_file(write_file(name, contents))->content_hash;
   };
   EXPECT_EQ(hash_file("a.csv", "id\n1\n"), hash_file("b.csv", "id\n1\n"));
   EXPECT_NE(hash_file("a.csv", "id\n1\n"), hash_file("b.csv", "id\n2\n"));
@@ -39,14 +44,14 @@ TEST_F(InputFileTest, ExpandsWildcardsInEveryComponent) {
   const std::string second = write_file("day2/[b].csv", "id\n");
   write_file("day2/.hidden.csv", "id\n");
   write_file("day3", "a regular file");
-  EXPECT_THAT(*list_local_files(file_system, directory / "day*/*.csv"),
+  EXPECT_THAT(*list_local_files(file_system, directory / "day*/*.csv", {}),
               ElementsAre(Field(&InputFile::path, first), Field(&InputFile::path, second)));
-  EXPECT_THAT(*list_local_files(file_system, second), ElementsAre(Field(&InputFile::path, second)));
-  EXPECT_THAT(*list_local_files(file_system, directory / "missing.csv"), IsEmpty());
+  EXPECT_THAT(*list_local_files(file_system, second, {}), ElementsAre(Field(&InputFile::path, second)));
+  EXPECT_THAT(*list_local_files(file_system, directory / "missing.csv", {}), IsEmpty());
 }
 
 TEST_F(InputFileTest, DetectsAChangedSize) {
-  const InputFile file = *describe_input_file(file_system, write_file("a.csv", "id\n1\n"));
+  const InputFile file = *describe_file(write_file("a.csv", "id\n1\n"));
   write_file("a.csv", "id\n1\n2\n");
   EXPECT_THAT(open_local_file(file_system, file), fails_with(ErrorCode::kObjectNotInPrerequisiteState, "changed"));
 }
@@ -55,7 +60,9 @@ TEST_F(InputFileTest, ImportsStayInsideTheImportDirectories) {
   const std::string inside = write_file("import/a.csv", "id\n");
   const std::string outside = write_file("import-other/b.csv", "id\n");
   const std::vector<std::string> roots = {directory / "import/", directory / "missing"};
-  const auto list_files = [&](const std::string& pattern) { return list_import_files(file_system, pattern, roots); };
+  const auto list_files = [&](const std::string& pattern) {
+    return list_import_files(file_system, pattern, {}, roots);
+  };
 
   EXPECT_THAT(*list_files("*.csv"), ElementsAre(Field(&InputFile::relative_path, "a.csv")));
   EXPECT_THAT(*list_files(inside), ElementsAre(Field(&InputFile::path, inside)));
@@ -67,14 +74,14 @@ TEST_F(InputFileTest, ImportsStayInsideTheImportDirectories) {
   std::filesystem::create_symlink(directory / "import-other", directory / "import/linked");
   EXPECT_THAT(list_files("*.csv"), fails_with(ErrorCode::kInsufficientPrivilege, "link.csv"));
   EXPECT_THAT(list_files("linked/*"), fails_with(ErrorCode::kInsufficientPrivilege, "linked"));
-  EXPECT_THAT(open_import_file(file_system, *describe_input_file(file_system, outside), roots),
+  EXPECT_THAT(open_import_file(file_system, *describe_file(outside), roots),
               fails_with(ErrorCode::kInsufficientPrivilege, "b.csv"));
 }
 
 class RowLayoutTest : public LoaderFixture {
  protected:
   Result<RowLayout> bind_names(std::vector<std::string> header, ConflictPolicy policy = ConflictPolicy::kFail) {
-    return bind_header({.path = "a.csv", .header = std::move(header)}, table, policy, "2027-01-01 00:00:00+00");
+    return bind_header({.path = "a.csv", .header = std::move(header), .header_line = 1}, table, {.policy = policy});
   }
 
   std::shared_ptr<Table> table = make_items_table();
@@ -102,16 +109,14 @@ TEST_F(RowLayoutTest, OnlyTheFailPolicyFillsMissingColumns) {
   EXPECT_TRUE(bind_names({"id", "name"}));
   EXPECT_THAT(bind_names({"id", "name"}, ConflictPolicy::kReplace), fails_with(ErrorCode::kBadCopyFileFormat, "note"));
   EXPECT_THAT(bind_names({"id"}), fails_with(ErrorCode::kNotNullViolation, "name"));
-  table->columns[1].default_value = {DefaultKind::kExpression, "upper('x')"};
-  EXPECT_THAT(bind_names({"id"}), fails_with(ErrorCode::kFeatureNotSupported, "upper('x')"));
+  table->columns[1].default_value = {DefaultKind::kExpression, "current_user"};
+  EXPECT_THAT(bind_names({"id"}), fails_with(ErrorCode::kFeatureNotSupported, "current_user"));
 }
 
 TEST_F(RowLayoutTest, RefusesTablesThatALoadCannotCheck) {
-  EXPECT_TRUE(check_table_is_loadable(*table));
+  EXPECT_TRUE(check_table_is_loadable({}, *table, {}));
   table->indexes[0].is_unique = true;
-  EXPECT_THAT(check_table_is_loadable(*table), fails_with(ErrorCode::kFeatureNotSupported, "items_by_name"));
-  table->primary_key.clear();
-  EXPECT_THAT(check_table_is_loadable(*table), fails_with(ErrorCode::kFeatureNotSupported, "primary key"));
+  EXPECT_THAT(check_table_is_loadable({}, *table, {}), fails_with(ErrorCode::kFeatureNotSupported, "items_by_name"));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "loader/driver/load_plan.h"
 
+#include "loader/driver/file_source.h"
 #include "loader_fixture.h"
 
 namespace sidedb {
@@ -20,9 +21,9 @@ class LoadPlanTest : public LoaderFixture {
   }
 
   LoadPlan plan_file(uint64_t size_bytes) const {
-    const ListedFile file{"items",
-                          std::make_shared<InputFile>(InputFile{.data_end = size_bytes, .header = {"id", "name"}})};
-    return *plan_splits(cluster, catalog, options, {&file, 1}, "");
+    LoadPlan plan{.tables = {{catalog.find_table(MapId(1)), size_bytes}}};
+    choose_task_sizes(plan, cluster.list_nodes(Role::kLoader), options);
+    return plan;
   }
 
   ClusterConfig cluster;
@@ -32,10 +33,13 @@ class LoadPlanTest : public LoaderFixture {
 
 TEST_F(LoadPlanTest, SplitsCoverTheFile) {
   for (const uint64_t size_bytes : {uint64_t{1}, uint64_t{3'000'001}, uint64_t{60'000'000'007}}) {
-    uint64_t offset = 0;
-    for (const PlannedSplit& split : plan_file(size_bytes).splits) {
-      ASSERT_EQ(split.range.begin, std::exchange(offset, split.range.end));
-      ASSERT_LE(split.range.end - split.range.begin, Settings().memory_bytes / 16);
+    LoadPlan plan = plan_file(size_bytes);
+    const uint64_t split_bytes = choose_task_sizes(plan, cluster.list_nodes(Role::kLoader), options);
+    uint64_t offset = 1;
+    for (const SplitRange& range : divide_file({.data_begin = offset, .data_end = size_bytes}, split_bytes)) {
+      ASSERT_EQ(range.starts_at_record, offset == 1);
+      ASSERT_EQ(range.begin, std::exchange(offset, range.end));
+      ASSERT_LE(range.end - range.begin, Settings().memory_bytes / 16);
     }
     EXPECT_EQ(offset, size_bytes);
   }

@@ -8,7 +8,7 @@
 #include <fstream>
 
 #include "catalog/schema.h"
-#include "runtime/file_system.h"
+#include "loader/input/file_description.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {
@@ -43,6 +43,11 @@ class LoaderFixture : public testing::Test {
 
   std::unique_ptr<File> open_file(const std::string& path) {
     return *file_system.open_file(path, OpenMode::kRead, Caching::kBuffered);
+  }
+
+  Result<InputFile> describe_file(const std::string& path, const ReadOptions& options = {}) {
+    SIDEDB_ASSIGN(const auto files, describe_input_file(*open_file(path), path, options));
+    return files.front();
   }
 
   FileSystem& file_system = get_system_file_system();

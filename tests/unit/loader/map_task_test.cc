@@ -1,7 +1,6 @@
 #include "loader/worker/map_task.h"
 
 #include "common/serialization.h"
-#include "loader/input/file_description.h"
 #include "loader/input/key_sampler.h"
 #include "loader/input/record_encoder.h"
 #include "loader/worker/shuffle_block.h"
@@ -16,14 +15,14 @@ using testing::HasSubstr;
 
 class MapTaskTest : public LoaderFixture {
  protected:
-  InputSplit make_split(std::string_view text) {
-    auto file = std::make_shared<InputFile>(*describe_input_file(file_system, write_file("input.csv", text)));
-    return {file, {0, file->data_end, file->data_end}, *bind_header(*file, table, ConflictPolicy::kFail, "")};
+  FileSplit make_split(std::string_view text) {
+    auto file = std::make_shared<InputFile>(*describe_file(write_file("input.csv", text)));
+    return {file, {0, file->data_end, file->data_end}, *bind_header(*file, table, {})};
   }
 
-  MapOutput map_split(const InputSplit& split, PartitionBoundaries boundaries = {{}, {}}) {
-    const MapSplit request{.split = split, .boundaries = std::make_shared<PartitionBoundaries>(std::move(boundaries))};
-    return *run_map_task(request, *open_file(split.file->path));
+  MapOutput map_split(const FileSplit& split, PartitionBoundaries boundaries = {{}, {}}) {
+    const MapSplit request{.boundaries = std::make_shared<PartitionBoundaries>(std::move(boundaries))};
+    return *run_map_task(request, split, *open_file(split.file->path));
   }
 
   // "line offset: message" of the first invalid record.
@@ -68,7 +67,7 @@ TEST_F(MapTaskTest, PartitionsKeysWithALongCommonPrefix) {
 
 TEST_F(MapTaskTest, NumbersRecordsFromTheSequenceRange) {
   table->columns[0].default_value.kind = DefaultKind::kSequence;
-  InputSplit split = make_split("name\na\nb\n");
+  FileSplit split = make_split("name\na\nb\n");
   split.layout.sources[0].sequence_values = {.first_value = 10, .increment = -3};
   EXPECT_THAT(list_rows(map_split(split).blocks[0]), ElementsAre("(id)=(10) at 1", "(id)=(7) at 2"));
 }
@@ -77,23 +76,24 @@ TEST_F(MapTaskTest, CodesTheRowsButNotTheKeysAndReportsAnErrorInALaterBatch) {
   constexpr size_t kRecordCount = 10'000;
   std::string csv = "id,name\n";
   for (size_t i = 0; i < kRecordCount; ++i) csv += fmt::format("{0},street {0}\n", i);
-  const InputSplit split = make_split(csv + "x,invalid\n");
+  const FileSplit split = make_split(csv + "x,invalid\n");
   const std::string_view symbols[] = {"street "};
   const StoredDictionary dictionary{table->columns[1].id, Dictionary::serialize_entries({}, symbols)};
   const CodedColumns coded_columns = *parse_shared_dictionaries({&dictionary, 1});
-  SplitText text = *read_split(*open_file(split.file->path), split.range);
-  RecordEncoder encoder(split.layout, text);
+  SplitText text = *read_split(*open_file(split.file->path), {}, split.range);
+  RecordEncoder encoder = *RecordEncoder::create(*split.file, split.layout);
+  encoder.start_text(text);
   encoder.set_coded_columns(coded_columns);
   std::vector<Cell> cells(table->columns.size());
   for (size_t i = 0; i < kRecordCount; ++i) {
-    ASSERT_TRUE(!encoder.is_at_end() && encoder.encode_next_record());
+    ASSERT_TRUE(encoder.has_next_record() && encoder.encode_next_record());
     ASSERT_THAT(encoder.get_keys()[1], HasSubstr(fmt::format("street {}", i)));
     ASSERT_TRUE(TableCodec(*table).decode_row(encoder.get_row(), cells));
     const CodedString name(cells[1].bytes);
     ASSERT_EQ(name.get_code_count(), 1 + std::to_string(i).size());
     ASSERT_EQ(name.load_code(name.end - 1), '0' + i % 10);
   }
-  ASSERT_FALSE(encoder.is_at_end());
+  ASSERT_TRUE(encoder.has_next_record());
   EXPECT_FALSE(encoder.encode_next_record());
   EXPECT_EQ(encoder.get_line_offset(), kRecordCount + 1);
 }
@@ -104,7 +104,7 @@ TEST_F(MapTaskTest, NamesTheLineColumnAndValueOfAnError) {
   EXPECT_THAT(get_record_error("id,name\n1,caf\xe9\n"), AllOf(HasSubstr("\"caf\\xe9\""), HasSubstr("UTF8")));
   EXPECT_THAT(get_record_error("id,name\n1\n"), HasSubstr("missing data for column \"name\""));
   EXPECT_THAT(get_record_error("id,name\n1,a,b\n"), HasSubstr("extra data"));
-  EXPECT_THAT(get_record_error("id,name\n1,a\n\n2,b\n"), HasSubstr("2: the line is empty"));
+  EXPECT_THAT(get_record_error("id,name\n1,a\n\n,\nx,b\n"), HasSubstr("4: column \"id\""));
   EXPECT_THAT(get_record_error("id,name\n1,\"a\n2,b\n"), HasSubstr("1: unterminated"));
   EXPECT_EQ(get_record_error("id,name\n1,\"\"\n\n\n"), "");
 }
@@ -113,11 +113,11 @@ TEST_F(MapTaskTest, WindowsGiveTheOutputOfTheWholeText) {
   std::string text = "id,name\n";
   for (int id = 0; id < 30'000; ++id) text += fmt::format("{},\"{}\"\n", id, std::string(id % 90, id % 2 ? '\n' : 'x'));
   for (const std::string& csv : {text, fmt::format("{0}x,invalid\n{0}", text)}) {
-    const InputSplit split = make_split(csv);
+    const FileSplit split = make_split(csv);
     const MapOutput output = map_split(split);
-    const MapSplit request{.split = split, .boundaries = std::make_shared<PartitionBoundaries>(2)};
-    MapOutput expected = *run_map_task(request, *read_split(*open_file(split.file->path), split.range));
-    expected.result.text_checksum = output.result.text_checksum;
+    const MapSplit request{.boundaries = std::make_shared<PartitionBoundaries>(2)};
+    MapOutput expected = *run_map_task(request, split, *read_split(*open_file(split.file->path), {}, split.range));
+    expected.result.input_checksum = output.result.input_checksum;
     EXPECT_EQ(output.result.record_count, 30'000);
     EXPECT_TRUE(serialize(output.result) == serialize(expected.result));
     EXPECT_TRUE(output.blocks == expected.blocks);
@@ -127,8 +127,8 @@ TEST_F(MapTaskTest, WindowsGiveTheOutputOfTheWholeText) {
 TEST_F(MapTaskTest, SampleEstimatesTheRowCount) {
   std::string text = "id,name\n";
   for (int id = 100'000; id < 120'000; ++id) text += fmt::format("{},\"line\nbreak\"\n", id);
-  const InputSplit split = make_split(text);
-  const SplitSample sample = *sample_split(*open_file(split.file->path), {split, 200});
+  const FileSplit split = make_split(text);
+  const SplitSample sample = *sample_split(*open_file(split.file->path), split, {200});
   EXPECT_NEAR(sample.estimated_row_count, 20'000, 2'000);
   EXPECT_TRUE(std::ranges::is_sorted(sample.keys[0], {}, &SampledKey::key));
   EXPECT_EQ(sample.keys[1].size(), sample.keys[0].size());

@@ -1,20 +1,19 @@
-#include "loader/csv/csv_split.h"
+#include "loader/formats/text_split.h"
 
 #include <absl/strings/resize_and_overwrite.h>
 
-#include "loader/csv/character_mask.h"
+#include "loader/formats/character_mask.h"
 
 namespace sidedb {
 namespace {
 
 constexpr uint64_t kInitialLookaheadBytes = 4096;
 
-bool is_field_content(char character) {
-  return character != '"' && character != ',' && character != '\n' && character != '\r';
-}
-
 // CSV writers put quotes only around whole fields, so content next to a quote is inside quotes.
-bool guess_starts_in_quotes(std::string_view text) {
+bool guess_starts_in_quotes(std::string_view text, char delimiter) {
+  const auto is_field_content = [delimiter](char character) {
+    return character != '"' && character != delimiter && character != '\n' && character != '\r';
+  };
   bool has_odd_quote_count = false;
   for (size_t quote = text.find('"'); quote != std::string_view::npos; quote = text.find('"', quote + 1)) {
     if (quote > 0 && is_field_content(text[quote - 1])) return !has_odd_quote_count;
@@ -24,21 +23,24 @@ bool guess_starts_in_quotes(std::string_view text) {
   return false;
 }
 
-// The position after the first unquoted LF from offset. Advances is_in_quotes to that position or to the end of text.
-std::optional<size_t> find_next_record(std::string_view text, size_t offset, bool& is_in_quotes) {
+// The position after the first unquoted line terminator from offset. Advances is_in_quotes to that position or to the
+// end of text.
+std::optional<size_t> find_next_record(std::string_view text, const TextSyntax& syntax, size_t offset,
+                                       bool& is_in_quotes) {
   for (; offset < text.size(); ++offset) {
-    if (text[offset] == '"') is_in_quotes = !is_in_quotes;
-    if (text[offset] == '\n' && !is_in_quotes) return offset + 1;
+    if (text[offset] == '"' && syntax.format == FileFormat::kCsv) is_in_quotes = !is_in_quotes;
+    if (text[offset] == syntax.line_terminator && !is_in_quotes) return offset + 1;
   }
   return std::nullopt;
 }
 
 // Reads on, or cuts text.bytes, to the end of the record that is open at the end of range.
-Status complete_last_record(SplitText& text, File& file, const SplitRange& range, uint64_t maximum_record_bytes) {
+Status complete_last_record(SplitText& text, File& file, const TextSyntax& syntax, const SplitRange& range,
+                            uint64_t maximum_record_bytes) {
   const uint64_t range_bytes = range.end - range.begin;
   bool is_in_quotes = text.summary.starts_in_quotes != text.summary.has_odd_quote_count;
   for (size_t offset = range_bytes;;) {
-    if (const auto record_end = find_next_record(text.bytes, offset, is_in_quotes)) {
+    if (const auto record_end = find_next_record(text.bytes, syntax, offset, is_in_quotes)) {
       text.bytes.resize(*record_end);
       return Ok{};
     }
@@ -65,7 +67,8 @@ Status append_file_bytes(std::string& output, File& file, uint64_t offset, uint6
   return Ok{};
 }
 
-Result<SplitText> read_split(File& file, const SplitRange& range, uint64_t maximum_record_bytes) {
+Result<SplitText> read_split(File& file, const TextSyntax& syntax, const SplitRange& range,
+                             uint64_t maximum_record_bytes) {
   if (range.begin > range.end || range.end > range.data_end) {
     return make_error(ErrorCode::kInvalidParameterValue, "range [{}, {}) is not inside {} bytes", range.begin,
                       range.end, range.data_end);
@@ -75,15 +78,18 @@ Result<SplitText> read_split(File& file, const SplitRange& range, uint64_t maxim
   SIDEDB_TRY(append_file_bytes(text.bytes, file, range.begin, read_end - range.begin));
 
   const std::string_view range_text = std::string_view(text.bytes).substr(0, range.end - range.begin);
-  text.summary = {.starts_in_quotes = range.starts_in_quotes ? *range.starts_in_quotes
-                                                             : range.begin > 0 && guess_starts_in_quotes(text.bytes),
-                  .has_odd_quote_count = count_occurrences<'"'>(range_text) % 2 == 1,
-                  .line_count = count_occurrences<'\n'>(range_text)};
+  text.summary.line_count = count_occurrences(range_text, syntax.line_terminator);
+  if (syntax.format == FileFormat::kCsv) {
+    text.summary.starts_in_quotes =
+        range.starts_in_quotes ? *range.starts_in_quotes
+                               : !range.starts_at_record && guess_starts_in_quotes(text.bytes, syntax.delimiter);
+    text.summary.has_odd_quote_count = count_occurrences(range_text, '"') % 2 == 1;
+  }
 
   bool is_in_quotes = text.summary.starts_in_quotes;
-  if (const auto first_record = find_next_record(range_text, 0, is_in_quotes)) {
+  if (const auto first_record = range.starts_at_record ? 0 : find_next_record(range_text, syntax, 0, is_in_quotes)) {
     text.records_offset = *first_record;
-    SIDEDB_TRY(complete_last_record(text, file, range, maximum_record_bytes));
+    SIDEDB_TRY(complete_last_record(text, file, syntax, range, maximum_record_bytes));
   } else {
     text.bytes.clear();
   }

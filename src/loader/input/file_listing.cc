@@ -1,4 +1,4 @@
-#include "loader/input/input_file.h"
+#include "loader/input/file_listing.h"
 
 #include <fnmatch.h>
 
@@ -11,6 +11,8 @@
 
 namespace sidedb {
 namespace {
+
+constexpr size_t kMaximumDirectoryDepth = 16;
 
 using Path = std::filesystem::path;
 using DirectoryFilter = std::function<Result<bool>(const Path&)>;
@@ -40,6 +42,44 @@ Result<std::vector<Path>> expand_wildcards(FileSystem& file_system, const Path& 
     }
   }
   return paths;
+}
+
+// Adds path, or the files below it if it is a directory.
+Status add_files_below(FileSystem& file_system, const Path& path, const DirectoryFilter& may_list, size_t depth,
+                       std::vector<Path>& files) {
+  SIDEDB_ASSIGN(const bool is_listable, may_list(path));
+  if (!is_listable) return Ok{};
+  const auto names = file_system.list_directory(path);
+  if (names.has_error(ErrorCode::kUndefinedFile)) {
+    files.push_back(path);
+    return Ok{};
+  }
+  SIDEDB_TRY(names);
+  if (depth == kMaximumDirectoryDepth) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "{} is more than {} directories deep", path.native(), depth);
+  }
+  for (const std::string& name : *names) {
+    if (name.starts_with('.') || name.starts_with('_')) continue;
+    SIDEDB_TRY(add_files_below(file_system, path / name, may_list, depth + 1, files));
+  }
+  return Ok{};
+}
+
+Result<std::vector<Path>> expand_pattern(FileSystem& file_system, const Path& pattern,
+                                         const DirectoryFilter& may_list) {
+  SIDEDB_ASSIGN(const auto paths, expand_wildcards(file_system, pattern, may_list));
+  std::vector<Path> files;
+  for (const Path& path : paths) SIDEDB_TRY(add_files_below(file_system, path, may_list, 0, files));
+  return files;
+}
+
+// Empty if there is no such file.
+Result<std::vector<InputFile>> describe_path(FileSystem& file_system, const std::string& path,
+                                             const ReadOptions& options) {
+  const auto file = file_system.open_file(path, OpenMode::kRead, Caching::kBuffered);
+  if (file.has_error(ErrorCode::kUndefinedFile)) return std::vector<InputFile>();
+  SIDEDB_TRY(file);
+  return describe_input_file(**file, path, options);
 }
 
 std::optional<Path> get_path_below(const Path& path, const Path& directory) {
@@ -76,18 +116,19 @@ Result<std::optional<ImportPath>> resolve_import_path(FileSystem& file_system, c
 
 }  // namespace
 
-Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern) {
-  SIDEDB_ASSIGN(const auto paths, expand_wildcards(file_system, pattern, [](const Path&) { return true; }));
+Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern,
+                                                const ReadOptions& options) {
+  SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, pattern, [](const Path&) { return true; }));
   std::vector<InputFile> files;
   for (const Path& path : paths) {
-    Result<InputFile> file = describe_input_file(file_system, path);
-    if (file.has_error(ErrorCode::kUndefinedFile)) continue;
-    SIDEDB_ASSIGN(files.emplace_back(), std::move(file));
+    SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_path(file_system, path, options));
+    std::ranges::move(ranges, std::back_inserter(files));
   }
   return files;
 }
 
 Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const std::string& pattern,
+                                                 const ReadOptions& options,
                                                  std::span<const std::string> import_directories) {
   const auto may_list = [&](const Path& directory) -> Result<bool> {
     SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, directory, import_directories));
@@ -95,12 +136,12 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
   };
   std::vector<InputFile> files;
   for (const std::string& directory : import_directories) {
-    SIDEDB_ASSIGN(const auto paths, expand_wildcards(file_system, Path(directory) / pattern, may_list));
+    SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, Path(directory) / pattern, may_list));
     for (const Path& path : paths) {
       SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, path, import_directories));
       if (!import_path || std::ranges::count(files, import_path->resolved_path, &InputFile::path) > 0) continue;
-      SIDEDB_ASSIGN(files.emplace_back(), describe_input_file(file_system, import_path->resolved_path));
-      files.back().relative_path = import_path->relative_path;
+      SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_path(file_system, import_path->resolved_path, options));
+      for (InputFile& range : ranges) files.emplace_back(std::move(range)).relative_path = import_path->relative_path;
     }
   }
   return files;

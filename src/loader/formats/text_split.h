@@ -1,12 +1,13 @@
-// Reads the records of one byte range of a CSV file, so that the ranges of a file can be parsed in parallel.
+// Reads the records of one byte range of a text, so that the ranges of a file can be parsed in parallel.
 //
-// A split owns the records that follow an unquoted LF inside its range; hence no split owns the header. Whether a range
-// starts inside quotes depends only on the parity of the quotes before it. A reader that does not know it guesses, and
-// its summary lets the caller verify the guess once the preceding splits have been read.
+// A split owns the records that follow an unquoted line terminator inside its range. Whether a range of CSV starts
+// inside quotes depends only on the parity of the quotes before it. A reader that does not know it guesses, and its
+// summary lets the caller verify the guess once the preceding splits have been read.
 #pragma once
 
 #include <optional>
 
+#include "loader/formats/text_syntax.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {
@@ -16,8 +17,9 @@ constexpr uint64_t kMaximumRecordBytes = uint64_t{64} << 20;
 struct SplitRange {
   uint64_t begin = 0;
   uint64_t end = 0;
-  uint64_t data_end = 0;                 // the file's size without its trailing line terminators
+  uint64_t data_end = 0;                 // of the text's last record
   std::optional<bool> starts_in_quotes;  // nullopt: guess
+  bool starts_at_record = false;         // the split also owns the record at begin, which is the text's first
 };
 
 struct SplitSummary {
@@ -35,7 +37,8 @@ struct SplitText {
 };
 
 // Blocks. kIoError if the file ends before range.data_end.
-Result<SplitText> read_split(File& file, const SplitRange& range, uint64_t maximum_record_bytes = kMaximumRecordBytes);
+Result<SplitText> read_split(File& file, const TextSyntax& syntax, const SplitRange& range,
+                             uint64_t maximum_record_bytes = kMaximumRecordBytes);
 
 // Appends exactly size bytes from offset, or returns kIoError. Blocks.
 Status append_file_bytes(std::string& output, File& file, uint64_t offset, uint64_t size);

@@ -1,0 +1,142 @@
+#include "cli/load_arguments.h"
+
+#include <absl/strings/numbers.h>
+
+#include "cli/pipe_input.h"
+
+namespace sidedb {
+namespace {
+
+const std::map<std::string, ConflictPolicy> kPoliciesByName = {
+    {"fail", ConflictPolicy::kFail}, {"replace", ConflictPolicy::kReplace}, {"keep-newer", ConflictPolicy::kKeepNewer}};
+const std::map<std::string, LoadMode> kModesByName = {{"upsert", LoadMode::kUpsert},
+                                                      {"update", LoadMode::kUpdate},
+                                                      {"delete", LoadMode::kDelete},
+                                                      {"replace-table", LoadMode::kReplaceTable}};
+const std::map<std::string, FileFormat> kFormatsByName = {{"csv", FileFormat::kCsv},
+                                                          {"text", FileFormat::kText},
+                                                          {"jsonl", FileFormat::kJsonLines},
+                                                          {"parquet", FileFormat::kParquet}};
+
+void add_input_options(CLI::App& command, LoadArguments& arguments) {
+  ReadOptions& options = arguments.options.read_options;
+  command.option_defaults()->group("INPUT OPTIONS");
+  command.add_option("--format", arguments.format, "By default it follows from the file's signature or name")
+      ->check(CLI::IsMember(kFormatsByName));
+  command.add_option("--delimiter", arguments.delimiter, "Between fields: one character, or \\t")->type_name("C");
+  command.add_option("--null", arguments.null_texts, "The unquoted field that means NULL")
+      ->expected(1)
+      ->allow_extra_args(false);
+  command.add_option("--encoding", options.encoding, "Such as windows-1252; by default UTF-8")->type_name("NAME");
+  command.add_option("--skip-lines", options.skipped_line_count, "The number of lines before the header")
+      ->type_name("N");
+  command.add_flag("--no-header", arguments.has_no_header, "The first line is a record");
+  command.add_option("--columns", options.columns, "The columns of the fields, instead of the header's names")
+      ->type_name("A,B")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--date-format", options.value_format.date_formats, "Such as %d/%m/%Y; repeatable")
+      ->type_name("FORMAT")
+      ->allow_extra_args(false);
+  command
+      .add_option("--time-zone", options.value_format.time_zone, "Of a timestamptz without an offset; by default UTC")
+      ->type_name("ZONE");
+  command.add_flag("--decimal-comma", options.value_format.has_decimal_comma, "Numbers are written as 1234,5");
+  command.option_defaults()->group("OPTIONS");
+}
+
+Status add_input(LoadOptions& options, const std::string& table, const std::string& path) {
+  if (path != kStandardInputPath && (options.is_on_workers || !is_pipe(path))) {
+    options.inputs.push_back({table, {path}});
+    return Ok{};
+  }
+  if (options.is_on_workers) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--on-workers cannot read standard input");
+  }
+  LoadInput input{.table = table, .read_stream = make_pipe_stream(path, *options.is_canceled)};
+  if (path != kStandardInputPath) input.stream_name = path;
+  options.inputs.push_back(std::move(input));
+  return Ok{};
+}
+
+Status add_inputs(LoadOptions& options, const LoadArguments& arguments) {
+  for (const std::string& path : arguments.files) SIDEDB_TRY(add_input(options, arguments.table, path));
+  for (const std::string& input : arguments.inputs) {
+    const size_t separator = input.find('=');
+    if (separator == std::string::npos) {
+      return make_error(ErrorCode::kInvalidParameterValue, "--input {}: expected TABLE=GLOB", input);
+    }
+    SIDEDB_TRY(add_input(options, input.substr(0, separator), input.substr(separator + 1)));
+  }
+  if (!options.inputs.empty()) return Ok{};
+  return make_error(ErrorCode::kInvalidParameterValue, "no input: pass --table T FILE... or --input T=GLOB");
+}
+
+Status convert_input_options(ReadOptions& options, const LoadArguments& arguments) {
+  if (arguments.format) options.format = kFormatsByName.at(*arguments.format);
+  if (!arguments.null_texts.empty()) options.null_text = arguments.null_texts.front();
+  options.has_header = !arguments.has_no_header;
+  if (arguments.delimiter == "\\t" || arguments.delimiter == "tab") {
+    options.delimiter = '\t';
+  } else if (arguments.delimiter && arguments.delimiter->size() == 1) {
+    options.delimiter = arguments.delimiter->front();
+  } else if (arguments.delimiter) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--delimiter {:?} is not one ASCII character",
+                      *arguments.delimiter);
+  }
+  return Ok{};
+}
+
+Status parse_since(const std::string& text, LoadOptions& options) {
+  if (absl::SimpleAtoi(text, &options.since_lsn.value) && options.since_lsn) return Ok{};
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "--since {} is not a positive LSN, and timestamps are not supported", text);
+}
+
+}  // namespace
+
+void add_load_options(CLI::App& command, LoadArguments& arguments) {
+  CLI::Option* table = command.add_option("--table", arguments.table, "The table of FILE")->type_name("T");
+  CLI::Option* files =
+      command
+          .add_option("FILE", arguments.files, "CSV, JSON Lines or Parquet files, directories, or - for standard input")
+          ->needs(table);
+  table->needs(files);
+  command.add_option("--input", arguments.inputs, "A table and its files; repeat it for several tables")
+      ->type_name("T=GLOB")
+      ->allow_extra_args(false);
+  command.add_option("--label", arguments.label, "A label applies at most once; by default one is generated");
+  command
+      .add_option("--mode", arguments.mode,
+                  "Write whole rows, change the file's columns, delete keys, or replace all rows")
+      ->check(CLI::IsMember(kModesByName))
+      ->capture_default_str();
+  command.add_option("--on-conflict", arguments.policy, "For a key that the table has; by default upsert fails")
+      ->check(CLI::IsMember(kPoliciesByName));
+  command.add_option("--since", arguments.since, "keep-newer: rows written after it stay; by default the load's begin")
+      ->type_name("LSN|TIMESTAMP");
+  command.add_option("--duplicates", arguments.duplicates, "For a key that occurs twice in the input")
+      ->check(CLI::IsMember({"fail", "last"}))
+      ->capture_default_str();
+  command.add_flag("--on-workers", arguments.options.is_on_workers,
+                   "The loaders read the files from their import directories");
+  command.add_flag("--dry-run", arguments.options.is_dry_run, "Run every check, but publish nothing");
+  command.add_flag("--json", arguments.is_json, "Print the result as a JSON object");
+  add_input_options(command, arguments);
+}
+
+Result<LoadOptions> make_load_options(const LoadArguments& arguments, const std::atomic<bool>& is_interrupted) {
+  LoadOptions options = arguments.options;
+  options.is_canceled = &is_interrupted;
+  options.mode = kModesByName.at(arguments.mode);
+  // The other modes are themselves a choice to change existing rows.
+  options.policy =
+      kPoliciesByName.at(arguments.policy.value_or(options.mode == LoadMode::kUpsert ? "fail" : "replace"));
+  options.keeps_last_duplicate = arguments.duplicates == "last";
+  if (arguments.since) SIDEDB_TRY(parse_since(*arguments.since, options));
+  SIDEDB_TRY(convert_input_options(options.read_options, arguments));
+  SIDEDB_TRY(add_inputs(options, arguments));
+  return options;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,82 @@
+#include "loader/driver/decoding_stage.h"
+
+#include "loader/driver/retry_limit.h"
+#include "loader/input/spooled_file.h"
+
+namespace sidedb {
+namespace {
+
+// A stream's pieces may be single lines, and each write changes threads.
+constexpr size_t kMinimumWriteBytes = size_t{1} << 20;
+
+Task<Result<std::shared_ptr<File>>> spool_stream(DriverResources& resources, const InputStream& read_stream) {
+  Executor& pool = resources.file_pool;
+  SIDEDB_CO_ASSIGN(SpoolWriter writer,
+                   co_await run_blocking(pool, [&] { return SpoolWriter::create(resources.spool_directory); }));
+  std::string buffer;
+  for (bool is_at_end = false; !is_at_end;) {
+    SIDEDB_CO_ASSIGN(std::string bytes, co_await read_stream());
+    is_at_end = bytes.empty();
+    buffer = buffer.empty() ? std::move(bytes) : std::move(buffer) + bytes;
+    if (!is_at_end && buffer.size() < kMinimumWriteBytes) continue;
+    SIDEDB_CO_TRY(co_await run_blocking(pool, [&] { return writer.append(buffer); }));
+    buffer.clear();
+  }
+  co_return co_await run_blocking(pool, [&] { return std::move(writer).finish(); });
+}
+
+Task<Status> decode_on_driver(LoadContext& context, ListedFile& listed) {
+  SIDEDB_CO_ASSIGN(DecodedFile decoded,
+                   co_await run_blocking(context.resources.file_pool, [&]() -> Result<DecodedFile> {
+                     SIDEDB_TRY(context.check_is_running());
+                     SIDEDB_ASSIGN(const std::shared_ptr<File> file, listed.open_on_driver());
+                     return decode_file(*file, *listed.file, context.resources.spool_directory, context.has_ended);
+                   }));
+  listed.spooled_file = std::move(decoded.text);
+  listed.file = std::move(decoded.description);
+  co_return Ok{};
+}
+
+Task<Status> decode_on_loader(LoadContext& context, ListedFile& listed) {
+  for (RetryLimit retry_limit;;) {
+    SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context.loaders->acquire_slot(listed.readers));
+    listed.decoder = LoaderPool::get_loader(slot);
+    DecodeImportFile request{context.load, listed.file};
+    const auto description = co_await context.loaders->call(*listed.decoder, std::move(request));
+    if (description || !LoaderPool::is_task_retryable(description.get_error().code)) {
+      SIDEDB_CO_ASSIGN(listed.file, description);
+      co_return Ok{};
+    }
+    retry_limit.record_failure(description.get_error());
+    SIDEDB_CO_TRY(co_await retry_limit.end_round());
+  }
+}
+
+}  // namespace
+
+Task<Result<SpooledStreams>> spool_streams(LoadContext& context) {
+  SpooledStreams streams(context.options.inputs.size());
+  for (size_t i = 0; i < streams.size(); ++i) {
+    const InputStream& read_stream = context.options.inputs[i].read_stream;
+    if (!read_stream) continue;
+    context.enter_phase(LoadPhase::kDecoding);
+    SIDEDB_CO_ASSIGN(streams[i], co_await spool_stream(context.resources, read_stream));
+  }
+  co_return streams;
+}
+
+Task<Status> decode_files(LoadContext& context, std::span<ListedFile> files) {
+  std::vector<Task<Status>> tasks;
+  for (ListedFile& listed : files) {
+    if (!listed.file->needs_decoding()) continue;
+    tasks.push_back(listed.readers.empty() ? decode_on_driver(context, listed) : decode_on_loader(context, listed));
+  }
+  if (tasks.empty()) co_return Ok{};
+  if (context.options.is_on_workers) context.use_loaders(tasks.size());
+  context.enter_phase(LoadPhase::kDecoding);
+  SIDEDB_CO_TRY(co_await run_load_tasks(context, std::move(tasks)));
+  context.enter_phase(LoadPhase::kPlanning);
+  co_return Ok{};
+}
+
+}  // namespace sidedb

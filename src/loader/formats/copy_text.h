@@ -1,0 +1,17 @@
+// The text format of PostgreSQL's COPY: one record per line, with backslash escapes instead of quotes.
+#pragma once
+
+#include "loader/formats/tokenizer.h"
+
+namespace sidedb {
+
+constexpr char kCopyTextDelimiter = '\t';
+constexpr std::string_view kCopyTextNull = "\\N";
+
+// A backslash before a line terminator is an error: a line must be a record for the text to be read in parallel.
+std::unique_ptr<Tokenizer> create_copy_text_tokenizer(const TextSyntax& syntax);
+
+// Appends value with the escapes that kCopyTextDelimiter requires.
+void append_copy_text_field(std::string& output, std::string_view value);
+
+}  // namespace sidedb

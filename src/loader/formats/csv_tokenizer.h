@@ -1,0 +1,23 @@
+// Divides CSV text into records and fields as PostgreSQL's COPY (FORMAT csv) does: a quote anywhere in a field starts
+// or ends a quoted section, two quotes inside one stand for a quote, and the null text without quotes is NULL. A record
+// ends with the line terminator or the end of the text.
+#pragma once
+
+#include "loader/formats/tokenizer.h"
+
+namespace sidedb {
+
+class CsvTokenizer final : public Tokenizer {
+ public:
+  using Tokenizer::Tokenizer;
+
+  void start_text(std::span<char> text) override;
+  Result<std::span<const TextField>> read_record() override;
+
+ private:
+  // The delimiters, quotes and line terminators of the block at block_offset_ that have not been processed.
+  uint64_t pending_mask_ = 0;
+  size_t block_offset_ = 0;
+};
+
+}  // namespace sidedb

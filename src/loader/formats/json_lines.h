@@ -1,0 +1,17 @@
+// JSON Lines: one object per line. A string's field is its contents, and any other value's field is its text as it is
+// written, so no number passes through floating point.
+#pragma once
+
+#include "loader/formats/tokenizer.h"
+
+namespace sidedb {
+
+// See create_tokenizer().
+std::unique_ptr<Tokenizer> create_json_tokenizer(const TextSyntax& syntax, std::span<const std::string> field_names,
+                                                 bool requires_all_fields);
+
+// The distinct keys of the objects in text, in the order of their first occurrence. It stops at a malformed line, which
+// is an error only if no key precedes it.
+Result<std::vector<std::string>> list_json_keys(std::string_view text, char line_terminator);
+
+}  // namespace sidedb

@@ -1,0 +1,25 @@
+// Parts of the messages about invalid input.
+#pragma once
+
+#include "loader/input/input_file.h"
+
+namespace sidedb {
+
+constexpr std::string_view kEncodingHint =
+    "If the input has another encoding, name it, as in --encoding windows-1252 or --encoding utf-16le.";
+
+inline Error add_location(Error error, std::string_view location) {
+  error.message = fmt::format("{}: {}", location, error.message);
+  return error;
+}
+
+// "file, line N", or "file, row N".
+inline std::string format_record_location(const InputFile& file, uint64_t line) {
+  return fmt::format("{}, {} {}", file.path, file.parquet_rows ? "row" : "line", line);
+}
+
+inline std::string format_header_location(const InputFile& file) {
+  return file.header_line == 0 ? file.path : format_record_location(file, file.header_line);
+}
+
+}  // namespace sidedb

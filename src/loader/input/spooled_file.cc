@@ -1,0 +1,92 @@
+#include "loader/input/spooled_file.h"
+
+#include "duckdb_adapter/parquet_reader.h"
+#include "loader/formats/copy_text.h"
+#include "loader/input/file_description.h"
+#include "loader/input/input_errors.h"
+
+namespace sidedb {
+namespace {
+
+class SpooledFile final : public File {
+ public:
+  SpooledFile(std::unique_ptr<SpillFile> file, uint64_t size_bytes) : file_(std::move(file)), size_bytes_(size_bytes) {}
+
+  Result<size_t> read(uint64_t offset, std::span<char> buffer) override {
+    buffer = buffer.first(std::min<uint64_t>(buffer.size(), size_bytes_ - std::min(offset, size_bytes_)));
+    SIDEDB_TRY(file_->read_bytes(offset, buffer));
+    return buffer.size();
+  }
+  Result<uint64_t> get_size() override { return size_bytes_; }
+
+  Task<Result<size_t>> read_async(uint64_t /*offset*/, std::span<char> /*buffer*/) override {
+    co_return make_usage_error();
+  }
+  Status write(uint64_t /*offset*/, std::string_view /*bytes*/) override { return make_usage_error(); }
+  Status sync() override { return make_usage_error(); }
+  Status truncate(uint64_t /*size*/) override { return make_usage_error(); }
+
+ private:
+  static Error make_usage_error() { return {ErrorCode::kInternalError, "a spooled file supports only blocking reads"}; }
+
+  const std::unique_ptr<SpillFile> file_;
+  const uint64_t size_bytes_;
+};
+
+Status decode_parquet_rows(File& file, const ParquetRows& rows, TextSink sink) {
+  std::string line;
+  return read_parquet_rows(file, rows.first_row, rows.row_count, kDecodingMemoryBytes, [&](ParquetRow row) {
+    line.clear();
+    for (const std::optional<std::string_view>& value : row) {
+      if (&value != row.data()) line += kCopyTextDelimiter;
+      if (value) {
+        append_copy_text_field(line, *value);
+      } else {
+        line += kCopyTextNull;
+      }
+    }
+    return sink(line += '\n');
+  });
+}
+
+Result<DecodedFile> spool_text(File& file, InputFile input, SpillDirectory& directory,
+                               const std::atomic<bool>& is_canceled) {
+  SIDEDB_ASSIGN(SpoolWriter writer, SpoolWriter::create(directory));
+  const auto append_text = [&](std::string_view text) -> Status {
+    if (is_canceled) return make_error(ErrorCode::kQueryCanceled, "the load has ended");
+    return writer.append(text);
+  };
+  SIDEDB_TRY(input.parquet_rows ? decode_parquet_rows(file, *input.parquet_rows, append_text)
+                                : decode_text(file, input.compression, input.encoding, append_text));
+  SIDEDB_ASSIGN(const std::shared_ptr<File> text, std::move(writer).finish());
+  SIDEDB_TRY(measure_text(*text, input));
+  return DecodedFile{text, std::make_shared<InputFile>(std::move(input))};
+}
+
+}  // namespace
+
+Result<SpoolWriter> SpoolWriter::create(SpillDirectory& directory) {
+  SpoolWriter writer;
+  SIDEDB_ASSIGN(writer.file_, SpillFile::create(directory));
+  return writer;
+}
+
+Status SpoolWriter::append(std::string_view bytes) {
+  SIDEDB_TRY(file_->append(bytes));
+  size_bytes_ += bytes.size();
+  return Ok{};
+}
+
+Result<std::shared_ptr<File>> SpoolWriter::finish() && {
+  SIDEDB_TRY(file_->close_for_writing());
+  return std::make_shared<SpooledFile>(std::move(file_), size_bytes_);
+}
+
+Result<DecodedFile> decode_file(File& file, const InputFile& input, SpillDirectory& directory,
+                                const std::atomic<bool>& is_canceled) {
+  Result<DecodedFile> decoded = spool_text(file, input, directory, is_canceled);
+  if (!decoded) return add_location(decoded.get_error(), input.path);
+  return decoded;
+}
+
+}  // namespace sidedb

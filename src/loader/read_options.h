@@ -1,0 +1,33 @@
+// How the input of a load is to be read. The defaults are those of COPY (FORMAT csv, HEADER).
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace sidedb {
+
+enum class FileFormat : uint8_t { kCsv, kText /* of COPY */, kJsonLines, kParquet };
+
+// The spellings that are accepted beside those of each type's input function.
+struct ValueFormat {
+  std::vector<std::string> date_formats;  // of strptime(), tried in order
+  std::string time_zone;                  // of a timestamptz without an offset; empty means UTC
+  bool has_decimal_comma = false;         // instead of a decimal point
+};
+
+struct ReadOptions {
+  std::optional<FileFormat> format;      // default: Parquet by its signature, JSON Lines by the file name, else CSV
+  std::optional<char> delimiter;         // default: a tab in kText and in *.tsv, else a comma
+  std::optional<std::string> null_text;  // default: \N in kText, else an empty field
+  std::string encoding;                  // default: UTF-16 or UTF-32 after its byte order mark, else UTF-8
+  uint64_t skipped_line_count = 0;       // before the header
+  bool has_header = true;
+  // The names of the fields, instead of the header's. Without either, the fields are all columns of the table.
+  std::vector<std::string> columns;
+  bool skips_blank_records = true;  // those whose fields are all empty, unless they are valid rows
+  ValueFormat value_format;
+};
+
+}  // namespace sidedb

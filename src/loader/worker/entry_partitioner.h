@@ -1,0 +1,49 @@
+// The part of a map task that does not depend on its input: from rows and index entries to one block per partition.
+#pragma once
+
+#include "loader/worker/key_prefix.h"
+#include "loader/worker/shuffle_block.h"
+
+namespace sidedb {
+
+// Per partition: its block, or an empty string if it has no entries.
+using MapBlocks = std::vector<std::string>;
+
+struct MapOutput {
+  MapResult result;
+  MapBlocks blocks;
+};
+
+// For one pool thread at a time.
+class EntryPartitioner {
+ public:
+  // request has boundaries, and must outlive the partitioner. expected_row_bytes is the memory to reserve.
+  EntryPartitioner(const MapSplit& request, uint64_t expected_row_bytes);
+
+  // keys has one element per map of the table, and row belongs to the first.
+  void add_record(std::span<const std::string_view> keys, std::string_view row, uint64_t line_offset);
+  // Adds record_count and partition_sizes to result. There are no blocks if it has a record_error.
+  MapOutput take_output(MapResult result);
+
+ private:
+  // Finds the partitions of one map's keys.
+  class MapPartitions {
+   public:
+    MapPartitions(std::span<const std::string> boundaries, size_t first_partition)
+        : boundaries_(boundaries), prefixes_(boundaries.begin(), boundaries.end()), first_partition_(first_partition) {}
+    size_t find_partition(std::string_view key) const;
+
+   private:
+    std::span<const std::string> boundaries_;
+    std::vector<KeyPrefix> prefixes_;
+    size_t first_partition_;
+  };
+
+  const MapSplit& request_;
+  std::vector<MapPartitions> maps_;
+  std::vector<std::string> partitions_;  // the entries of each
+  std::vector<PartitionSize> partition_sizes_;
+  uint64_t record_count_ = 0;
+};
+
+}  // namespace sidedb

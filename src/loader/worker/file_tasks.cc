@@ -1,0 +1,49 @@
+#include "loader/worker/file_tasks.h"
+
+#include "loader/input/file_listing.h"
+#include "loader/input/key_sampler.h"
+#include "loader/request_checks.h"
+#include "loader/worker/map_task.h"
+
+namespace sidedb {
+
+Task<Result<DecodedFile>> FileTasks::open_text(std::shared_ptr<const InputFile> file) {
+  const auto open_or_decode = [&]() -> Result<DecodedFile> {
+    SpillDirectory& directory = resources_.spill_directory;
+    SIDEDB_ASSIGN(const std::shared_ptr<File> opened,
+                  open_import_file(directory.file_system, *file, import_directories_));
+    return file->needs_decoding() ? decode_file(*opened, *file, directory, is_canceled_) : DecodedFile{opened, file};
+  };
+  if (!file->needs_decoding()) co_return co_await run_blocking(resources_.compute_pool, open_or_decode);
+  CacheEntry& entry = decoded_files_[{file->path, file->get_first_row()}];
+  const Semaphore::Permit lock = co_await entry.mutex.acquire();
+  if (!entry.decoded.text) {
+    const Semaphore::Permit memory = co_await resources_.working_memory.acquire(resources_.budget.task_bytes);
+    SIDEDB_CO_ASSIGN(entry.decoded, co_await run_blocking(resources_.compute_pool, open_or_decode));
+  }
+  co_return entry.decoded;
+}
+
+Task<Result<SplitSample>> FileTasks::sample_input(const SampleSplit& request, const FileSplit& split) {
+  SIDEDB_CO_TRY(check_split(split));
+  SIDEDB_CO_ASSIGN(const DecodedFile file, co_await open_text(split.file));
+  co_return co_await run_blocking(resources_.compute_pool,
+                                  [&] { return sample_split(*file.text, split, request.size); });
+}
+
+Task<Result<MapOutput>> FileTasks::map_input(const MapSplit& request, FileSplit& split) {
+  SIDEDB_CO_TRY(check_map_request(request, split));
+  DecodedFile file;
+  if (!split.text) {
+    SIDEDB_CO_ASSIGN(file, co_await open_text(split.file));
+  }
+  const uint64_t input_bytes = split.range.end - split.range.begin;
+  const uint64_t request_bytes = split.text ? input_bytes : 0;
+  SIDEDB_CO_ASSIGN(const Semaphore::Permit memory,
+                   co_await resources_.admit_task(request.load, request_bytes, input_bytes * kMapBytesPerInputByte));
+  co_return co_await run_blocking(resources_.compute_pool, [&] {
+    return split.text ? run_map_task(request, split, *std::move(split.text)) : run_map_task(request, split, *file.text);
+  });
+}
+
+}  // namespace sidedb

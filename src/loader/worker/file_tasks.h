@@ -1,0 +1,38 @@
+// The tasks of a loader whose input is a file.
+#pragma once
+
+#include "loader/input/spooled_file.h"
+#include "loader/worker/build_task.h"
+#include "loader/worker/entry_partitioner.h"
+
+namespace sidedb {
+
+// Belongs to the loader's bulk loop. One object serves one load, and keeps the decoded text of its imported files.
+class FileTasks {
+ public:
+  FileTasks(TaskResources& resources, std::span<const std::string> import_directories)
+      : resources_(resources), import_directories_(import_directories) {}
+
+  // Opens an imported file's text. It is decoded first if it needs that and this loader has not done so.
+  Task<Result<DecodedFile>> open_text(std::shared_ptr<const InputFile> file);
+
+  // split is the input of request.
+  Task<Result<SplitSample>> sample_input(const SampleSplit& request, const FileSplit& split);
+  Task<Result<MapOutput>> map_input(const MapSplit& request, FileSplit& split);
+
+  // Makes the running decodings end.
+  void cancel_tasks() { is_canceled_ = true; }
+
+ private:
+  struct CacheEntry {
+    Semaphore mutex{1};
+    DecodedFile decoded;
+  };
+
+  TaskResources& resources_;
+  const std::span<const std::string> import_directories_;
+  std::map<std::pair<std::string, uint64_t>, CacheEntry> decoded_files_;  // by path and first row
+  std::atomic<bool> is_canceled_ = false;
+};
+
+}  // namespace sidedb
