@@ -23,6 +23,7 @@ dependencies:
   - tomlplusplus
   - nlohmann_json
   - libiconv
+  - re2
   - lz4-c
   - simdjson
   - zlib-ng

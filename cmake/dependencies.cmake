@@ -5,6 +5,7 @@ link_directories("${SIDEDB_ENVIRONMENT}/lib")
 find_package(Threads REQUIRED)
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
+find_package(re2 REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(GTest REQUIRED)
 

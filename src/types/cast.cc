@@ -157,7 +157,8 @@ Value convert_to_string(TypeId source, Value value, TimeZone time_zone) {
 Result<Value> convert_value(TypeId source, TypeId target, Value value, TimeZone time_zone) {
   if (source == TypeId::kUnknown) return parse_text_value(target, value.get_string(), time_zone);
   if (target == TypeId::kName) {
-    return parse_text_value(target, convert_to_string(source, std::move(value), time_zone).get_string());
+    const std::string text = format_value(source, value, {time_zone});
+    return parse_text_value(target, source == TypeId::kChar ? strip_trailing_spaces(text) : text);
   }
   if (is_string_type(target)) return convert_to_string(source, std::move(value), time_zone);
   if (is_string_type(source)) return parse_text_value(target, value.get_string(), time_zone);

@@ -271,6 +271,19 @@ int64_t read_fraction(TextCursor& cursor, int64_t unit) {
   return DatetimeParser(type, text).parse_value(time_zone);
 }
 
+Result<TimeZone> resolve_time_zone(std::string_view name) {
+  // Abseil's own cache has one mutex for all threads.
+  thread_local std::pair<std::string, TimeZone> latest{"UTC", {}};
+  if (latest.first == name) return latest.second;
+  const auto* abbreviation =
+      std::ranges::find(kZoneAbbreviations, absl::AsciiStrToLower(name), &std::pair<std::string_view, int64_t>::first);
+  SIDEDB_ASSIGN(latest.second, abbreviation == kZoneAbbreviations.end()
+                                   ? load_time_zone(name)
+                                   : absl::FixedTimeZone(abbreviation->second * 3600));
+  latest.first = name;
+  return latest.second;
+}
+
 Result<int64_t> parse_time(std::string_view text) {
   if (absl::EqualsIgnoreCase(text, "allballs")) return 0;
   if (absl::EqualsIgnoreCase(text, "now")) return parse_datetime(TypeId::kTimestamp, text, {});

@@ -20,6 +20,9 @@ void append_datetime(std::string& output, TypeId type, int64_t value, TimeZone t
 // Microseconds since midnight, up to a whole day. A date before the time and a time zone after it are ignored.
 Result<int64_t> parse_time(std::string_view text);
 
+// load_time_zone(), except that an abbreviation such as CET is a fixed offset, as in AT TIME ZONE.
+Result<TimeZone> resolve_time_zone(std::string_view name);
+
 // PostgreSQL's own format ("1 day 02:00:00 ago") or ISO 8601 with designators ("P1DT2H").
 Result<Interval> parse_interval(std::string_view text);
 void append_interval(std::string& output, const Interval& interval);

@@ -105,6 +105,14 @@ std::optional<std::string_view> find_json_element(std::string_view document, int
   return std::nullopt;
 }
 
+std::optional<int32_t> parse_json_index(std::string_view step) {
+  TextCursor cursor(absl::StripLeadingAsciiWhitespace(step));
+  const int64_t sign = cursor.consume_sign() ? -1 : 1;
+  const TextCursor::Digits digits = cursor.read_digits();
+  if (digits.count == 0 || !cursor.is_at_end() || !std::in_range<int32_t>(sign * digits.value)) return std::nullopt;
+  return sign * digits.value;
+}
+
 Result<std::string> read_json_string(TextCursor& cursor, bool decodes_unicode) {
   if (!cursor.consume_character('"')) return make_json_error(cursor, "a string");
   std::string text;

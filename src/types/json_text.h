@@ -33,6 +33,8 @@ std::vector<std::string_view> split_json_container(std::string_view container);
 // nullopt if document has another structure. The last of equal keys wins; a negative index counts from the end.
 std::optional<std::string_view> find_json_field(std::string_view document, std::string_view key);
 std::optional<std::string_view> find_json_element(std::string_view document, int64_t index);
+// A step of a path as an index; nullopt if it is not an integer.
+std::optional<int32_t> parse_json_index(std::string_view step);
 
 // Validates and decodes the untrusted string at the cursor. Type json accepts the \u escapes that denote no character,
 // so its validation passes decodes_unicode = false.

@@ -1,15 +1,107 @@
-"""Types and scalar functions give PostgreSQL's results on both endpoints."""
+"""Types and scalar functions give PostgreSQL's results on both endpoints, or are refused with 0A000.
 
+SIDEDB_TEST_SEED and SIDEDB_TEST_SCALE select other random expressions, and more of them.
+"""
+
+import os
+import random
 from pathlib import Path
 
 import pytest
+from support import random_expressions
+from support.postgres import load_query_result
+from support.sql_results import read_outcome, run_simple_query
 from support.sql_scripts import list_script_differences
 
 SCRIPTS = sorted((Path(__file__).parent / "values").glob("*.sql"))
+SEED = int(os.environ.get("SIDEDB_TEST_SEED", "1"))
+SCALE = int(os.environ.get("SIDEDB_TEST_SCALE", "1"))
+
+
+@pytest.fixture(scope="module")
+def connections(cluster, postgres):
+    """To PostgreSQL, the primary and the scan endpoint."""
+    with postgres.connect() as reference, cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        for connection in (reference, primary, scan):
+            connection.execute("SET TIME ZONE 'America/New_York'")
+        for connection in (reference, primary):
+            connection.execute(random_expressions.generate_sample_table(random.Random(SEED)))
+        yield reference, primary, scan
+
+
+def assert_same_results(connections, expressions):
+    generator = random.Random(SEED)
+    reference, primary, scan = connections
+    differences = []
+    refusal_count = 0
+    for expression in expressions:
+        query = (
+            f"SELECT {expression} FROM samples WHERE id = {generator.randrange(random_expressions.SAMPLE_ROW_COUNT)}"
+        )
+        expected = run_simple_query(reference, query)
+        # Both endpoints fold an expression without columns with the same code.
+        for connection in (primary, scan) if "sample_" in expression else (primary,):
+            actual = run_simple_query(connection, query)
+            if actual.sqlstate == "0A000":
+                refusal_count += connection is primary
+            elif actual != expected:
+                results = [
+                    (outcome.rows, outcome.columns) if outcome.rows else (outcome.sqlstate, outcome.message)
+                    for outcome in (expected, actual)
+                ]
+                differences.append(
+                    f"{query}{' (scan)' * (connection is scan)}: expected {results[0]}, actual {results[1]}"
+                )
+    assert not differences, "\n".join(differences)
+    assert refusal_count < 0.25 * len(expressions)
 
 
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
-def test_script_matches_postgres(cluster, postgres, script):
-    with postgres.connect() as reference, cluster.connect_primary() as primary, cluster.connect_scan() as scan:
-        differences = list_script_differences(script, reference, primary, scan)
+def test_script_matches_postgres(connections, script):
+    differences = list_script_differences(script, *connections)
     assert not differences, "\n".join(differences)
+
+
+def test_random_calls_of_every_postgres_function_and_operator(connections):
+    signatures = []
+    for signature in random_expressions.list_signatures(connections[0]):
+        call = signature.write_call([f'NULL::"{name}"' for name in signature.parameter_types])
+        if run_simple_query(connections[1], f"SELECT {call}").sqlstate != "0A000":
+            signatures.append(signature)
+    assert len(signatures) > 900
+    generator = random.Random(SEED)
+    calls = [random_expressions.generate_call(generator, signature, signatures) for signature in signatures * 3 * SCALE]
+    assert_same_results(connections, calls)
+
+
+@pytest.mark.parametrize("generate_expression", random_expressions.SYNTAX_GENERATORS)
+def test_random_syntax(connections, generate_expression):
+    generator = random.Random(SEED)
+    assert_same_results(connections, [generate_expression(generator) for _ in range(600 * SCALE)])
+
+
+@pytest.mark.parametrize("type_name", random_expressions.VALUES)
+def test_binary_array_results_and_parameters(connections, type_name):
+    def run_binary_query(connection, query, values=(), types=()):
+        result = connection.pgconn.exec_params(
+            query.encode(), list(values), list(types), [1] * len(values), result_format=1
+        )
+        return read_outcome(connection, result, query)
+
+    query = f"SELECT sample_{type_name}, ARRAY[sample_{type_name}] FROM samples"
+    expected = run_binary_query(connections[0], query)
+    types = [type_oid for _, type_oid, _ in expected.columns]
+    for connection in connections[1:]:
+        assert run_binary_query(connection, query) == expected
+        for row in expected.rows[::8]:
+            assert run_binary_query(connection, "SELECT $1, $2", row, types).rows == [row]
+
+
+def test_load_parses_every_type(cluster, postgres, connections):
+    reference, primary, scan = connections
+    primary.execute(
+        random_expressions.generate_sample_table(random.Random(SEED)).partition(";")[0].replace("samples", "loaded")
+    )
+    load_query_result(cluster, postgres, "loaded", "TABLE samples")
+    for connection in (primary, scan):
+        assert run_simple_query(connection, "SELECT * FROM loaded") == run_simple_query(reference, "TABLE samples")

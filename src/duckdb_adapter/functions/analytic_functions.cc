@@ -1,7 +1,26 @@
 // The signatures of the aggregates and window functions that only the scan endpoint has. DuckDB computes them.
 #include "duckdb_adapter/functions/scan_functions.h"
 
+#include "types/numeric_math.h"
+
 namespace sidedb {
+namespace {
+
+Result<Value> compute_numeric_variance(const FunctionCall& call) {
+  const int64_t count = call.get_integer(0);
+  const int64_t degree_count = call.arguments[3].get_boolean() ? count - 1 : count;
+  if (degree_count == 0) return Value();
+  if (call.get_numeric(1).is_nan()) return call.arguments[1];
+  SIDEDB_ASSIGN(const Numeric squared_sum, multiply_numerics(call.get_numeric(1), call.get_numeric(1)));
+  SIDEDB_ASSIGN(const Numeric weighted_squares, multiply_numerics(Numeric(count), call.get_numeric(2)));
+  SIDEDB_ASSIGN(const Numeric dividend, subtract_numerics(weighted_squares, squared_sum));
+  if (dividend.get_sign() <= 0) return Value::make_numeric(Numeric());
+  SIDEDB_ASSIGN(const Numeric variance, divide_numerics(dividend, Numeric(Int128{count} * degree_count)));
+  return Value::make_numeric(
+      call.arguments[4].get_boolean() ? compute_square_root_at_scale(variance, variance.get_scale()) : variance);
+}
+
+}  // namespace
 
 void register_analytic_functions(FunctionRegistry& registry) {
   using enum TypeId;
@@ -22,6 +41,10 @@ void register_analytic_functions(FunctionRegistry& registry) {
   }
   add_signature("string_agg", {kText, kText}, kText);
   registry.add_function({"string_agg", {kBytea, kBytea}, kBytea});
+  registry.add_function({kNumericVarianceFunction,
+                         {kBigint, kNumeric, kNumeric, kBoolean, kBoolean},
+                         kNumeric,
+                         compute_numeric_variance});
 
   // The first parameter of an ordered-set aggregate is its WITHIN GROUP key.
   add_signature("mode", {kAnyType}, kAnyType);

@@ -32,6 +32,7 @@ ExpressionPointer ScanBinder::bind_call(const PgQuery__FuncCall& call) {
   std::string_view name = get_or_throw(get_builtin_name(SIDEDB_NODE_LIST(call, funcname)));
   if (name == "nextval" || name == "setval") throw_error(make_read_only_error(fmt::format("{}()", name)));
   const std::deque<Function>* overloads = get_scan_functions().find_overloads(name);
+  if (overloads == nullptr && FunctionRegistry::get_instance().find_overloads(name) == nullptr) return nullptr;
   if (overloads == nullptr || name == kSeriesFunction)
     throw_unsupported_error(fmt::format("function {} in a scan", name));
   if (!overloads->front().aggregate) return nullptr;

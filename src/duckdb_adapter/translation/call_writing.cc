@@ -3,9 +3,9 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
-#include "duckdb_adapter/functions/regular_expression.h"
 #include "duckdb_adapter/translation/expression_writer.h"
 #include "sql/functions/function.h"
+#include "sql/regex/regular_expression.h"
 
 namespace sidedb {
 namespace {
@@ -58,12 +58,6 @@ OptionalFragment write_string_operator(const Expression& call, std::span<const F
   const std::string* pattern = name == "~~" || name == "!~~" ? find_constant_text(*call.arguments[1]) : nullptr;
   if (pattern == nullptr || pattern->find('\\') != std::string::npos) return std::nullopt;
   return Fragment{fmt::format("({} {} {})", arguments[0].sql, name, arguments[1].sql), {kBoolean}};
-}
-
-// The text of a constant argument, or an empty one while the statement is only being described.
-std::string evaluate_text(const Expression& argument, std::string_view description) {
-  const std::optional<Value> value = evaluate_constant(argument, description);
-  return value && !value->is_null() ? value->get_string() : "";
 }
 
 }  // namespace
@@ -143,7 +137,8 @@ OptionalFragment ExpressionWriter::write_arithmetic(const Expression& call, std:
     return Fragment{
         fmt::format("{}({})", name == "+" ? kAddDaysFunction : kSubtractDaysFunction, join_fragments(arguments)), type};
   }
-  if (!is_integer_type(arguments[1].type.id) && !is_float_type(type.id)) return std::nullopt;
+  if (arguments[0].type.id == kDate) return std::nullopt;
+  if (!is_integer_type(type.id) && !is_float_type(type.id)) return std::nullopt;
   const bool is_checked = is_float_type(type.id) || name == "/" || name == "%";
   return Fragment{fmt::format("\"{}{}\"({}, {})", is_checked ? kFunctionPrefix : "", name,
                               convert_fragment(arguments[0], type).sql, convert_fragment(arguments[1], type).sql),
@@ -174,7 +169,8 @@ OptionalFragment ExpressionWriter::write_datetime_field(const Expression& call, 
   if (name != "extract" && name != "date_part" && name != "date_trunc") return std::nullopt;
   const std::string* unit_text = find_constant_text(*call.arguments[0]);
   const Fragment& value = arguments[1];
-  if (unit_text == nullptr || value.type.id == kInterval || (value.type.id == kTimestampTz && !is_in_utc()))
+  if (unit_text == nullptr || arguments.size() != 2 || !is_datetime_type(value.type.id) ||
+      (value.type.id == kTimestampTz && !is_in_utc()))
     return std::nullopt;
   const std::string unit = absl::AsciiStrToLower(*unit_text);
   const bool is_unit =
@@ -207,35 +203,13 @@ OptionalFragment ExpressionWriter::write_regular_expression(const Expression& ca
                                                             std::span<const Fragment> arguments) {
   const std::string_view name = call.function->name;
   const bool is_test = arguments.size() == 2 && (name == "~" || name == "~*" || name == "!~" || name == "!~*");
-  if (!is_test && name != "regexp_replace" && (name != "substring" || call.arguments[1]->type.id != kText))
-    return std::nullopt;
-  const auto write_text = [&](std::string text) {
-    return write_constant({kText}, Value::make_string(std::move(text))).sql;
-  };
-  const std::string flags = arguments.size() == 4 ? evaluate_text(*call.arguments[3], "a regular expression flag") : "";
-  if (flags.find_first_not_of("gi") != std::string::npos)
-    throw_unsupported_error("a regular expression flag other than g and i");
-  const std::string source = evaluate_text(*call.arguments[1], "a regular expression");
-  const TranslatedPattern pattern =
-      get_or_throw(translate_pattern(source, name.ends_with('*') || flags.find('i') != std::string::npos));
-  const std::string operands = fmt::format("{}, {}", arguments[0].sql, write_text(pattern.text));
-  if (is_test)
-    return Fragment{fmt::format("({}regexp_matches({}))", name.starts_with('!') ? "NOT " : "", operands), {kBoolean}};
-  if (!pattern.has_same_extent) {
-    throw_unsupported_error(fmt::format("{} with alternatives, quantified groups or non-greedy quantifiers", name));
-  }
-  if (name == "substring") {
-    return Fragment{fmt::format("CASE WHEN regexp_matches({0}) THEN regexp_extract({0}, {1}) END", operands,
-                                std::min<size_t>(pattern.group_count, 1)),
-                    {kText}};
-  }
-  const bool is_global = flags.find('g') != std::string::npos;
-  if (is_global && pattern.required_atom_count == 0)
-    throw_unsupported_error("regexp_replace of every match of a pattern that matches the empty string");
-  const std::string replacement =
-      get_or_throw(translate_replacement(evaluate_text(*call.arguments[2], "a replacement"), pattern.group_count));
-  return Fragment{fmt::format("regexp_replace({}, {}, '{}')", operands, write_text(replacement), is_global ? "g" : "c"),
-                  {kText}};
+  const std::string* source = is_test ? find_constant_text(*call.arguments[1]) : nullptr;
+  const std::string_view flags = name.ends_with('*') ? "i" : "";
+  if (source == nullptr || !RegularExpression::compile_pattern(*source, flags)) return std::nullopt;
+  const Fragment pattern = write_constant({kText}, Value::make_string(translate_pattern(*source, flags)->root.text));
+  return Fragment{
+      fmt::format("({}regexp_matches({}, {}))", name.starts_with('!') ? "NOT " : "", arguments[0].sql, pattern.sql),
+      {kBoolean}};
 }
 
 }  // namespace sidedb

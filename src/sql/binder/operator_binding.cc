@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/named_arguments.h"
 
 namespace sidedb {
 namespace {
@@ -14,6 +15,14 @@ bool is_aggregate_name(std::string_view name) {
 bool is_null_literal(const ExpressionPointer& expression) {
   return expression->kind == ExpressionKind::kConstant && expression->type.id == TypeId::kUnknown &&
          expression->constant.is_null();
+}
+
+Status prepend_current_date(BindContext& context, ExpressionList& arguments) {
+  if (arguments[0]->type.id == TypeId::kXid) return make_unsupported_error("age(xid)");
+  SIDEDB_ASSIGN(ExpressionPointer date,
+                context.coerce_expression(make_builtin_call("now", {}), {TypeId::kDate}, CastContext::kExplicit));
+  arguments.insert(arguments.begin(), std::move(date));
+  return Ok{};
 }
 
 }  // namespace
@@ -143,13 +152,26 @@ Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__Fu
   if (is_aggregate_name(name)) return bind_aggregate_call(call, name);
   const bool takes_sequence = name == "nextval" || name == "currval" || name == "setval";
   ExpressionList arguments;
-  for (const ParseNode* node : SIDEDB_NODE_LIST(call, args)) {
+  SIDEDB_ASSIGN(const auto argument_nodes, order_arguments(name, SIDEDB_NODE_LIST(call, args)));
+  for (const ParseNode* node : argument_nodes) {
+    if (node == nullptr) {
+      arguments.push_back(make_constant({TypeId::kInteger}, Value::make_integer(0)));
+      continue;
+    }
     const bool is_sequence = takes_sequence && arguments.empty();
     SIDEDB_ASSIGN(arguments.emplace_back(), is_sequence ? bind_sequence_argument(*node) : bind_expression(*node));
   }
   // The functions behind SQL syntax rely on the binder for their argument types.
   if (std::ranges::any_of(name, [](char character) { return character >= 'A' && character <= 'Z'; })) {
     return make_error(ErrorCode::kUndefinedFunction, "function \"{}\" does not exist", name);
+  }
+  if (arguments.size() == 1) {
+    // The name of a type, as in date(x), is a cast.
+    const Result<SqlType> type = resolve_type_name(name);
+    if (type && get_catalog_type_name(type->id) == name && type->id != TypeId::kUnknown &&
+        is_cast_allowed(arguments[0]->type.id, type->id, CastContext::kExplicit))
+      return context_.coerce_expression(arguments[0], *type, CastContext::kExplicit);
+    if (name == "age") SIDEDB_TRY(prepend_current_date(context_, arguments));
   }
   SIDEDB_ASSIGN(ExpressionPointer expression, make_resolved_call(name, std::move(arguments), CallSyntax::kFunction));
   if (call.agg_star != 0 || call.agg_distinct != 0) {

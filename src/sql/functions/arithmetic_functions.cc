@@ -2,6 +2,7 @@
 #include <cmath>
 #include <functional>
 
+#include <numeric>
 #include "sql/functions/function.h"
 
 namespace sidedb {
@@ -53,6 +54,15 @@ Result<Value> compute_remainder(TypeId type, const Value& left, const Value& rig
   return make_checked_integer(type, Int128{left.get_integer()} % right.get_integer());
 }
 
+template <bool kIsMultiple>
+Result<Value> compute_common_divisor_or_multiple(TypeId type, const Value& left, const Value& right) {
+  const auto get_magnitude = [](Int128 integer) { return static_cast<uint64_t>(integer < 0 ? -integer : integer); };
+  const uint64_t divisor = std::gcd(get_magnitude(left.get_integer()), get_magnitude(right.get_integer()));
+  if (!kIsMultiple || divisor == 0) return make_checked_integer(type, divisor);
+  return make_checked_integer(type,
+                              Int128{get_magnitude(left.get_integer()) / divisor} * get_magnitude(right.get_integer()));
+}
+
 template <Result<Value> (*kOperation)(TypeId, const Value&, const Value&)>
 Result<Value> compute_binary_operation(const FunctionCall& call) {
   return kOperation(call.get_result_type(), call.arguments[0], call.arguments[1]);
@@ -101,40 +111,6 @@ Result<Value> round_number(const FunctionCall& call) {
   return Value::make_float(kRounding == Rounding::kTowardZero ? std::trunc(value) : std::rint(value));
 }
 
-Result<Value> compute_square_root(const FunctionCall& call) {
-  if (call.get_float(0) < 0) {
-    return Error{ErrorCode::kInvalidArgumentForPower, "cannot take square root of a negative number"};
-  }
-  return Value::make_float(std::sqrt(call.get_float(0)));
-}
-
-Result<Value> compute_power(const FunctionCall& call) {
-  const double base = call.get_float(0);
-  const double exponent = call.get_float(1);
-  if (base == 0 && exponent < 0) {
-    return Error{ErrorCode::kInvalidArgumentForPower, "zero raised to a negative power is undefined"};
-  }
-  if (base < 0 && !std::isnan(exponent) && std::floor(exponent) != exponent) {
-    return Error{ErrorCode::kInvalidArgumentForPower,
-                 "a negative number raised to a non-integer power yields a complex result"};
-  }
-  const bool has_infinity = has_infinite_operand(call.arguments[0], call.arguments[1]);
-  return make_checked_float(kDouble, std::pow(base, exponent), has_infinity, has_infinity || base == 0);
-}
-
-Result<Value> compute_exponential(const FunctionCall& call) {
-  const bool is_infinite = std::isinf(call.get_float(0));
-  return make_checked_float(kDouble, std::exp(call.get_float(0)), is_infinite, is_infinite);
-}
-
-Result<Value> compute_logarithm(const FunctionCall& call) {
-  if (call.get_float(0) <= 0) {
-    return make_error(ErrorCode::kInvalidArgumentForLogarithm, "cannot take logarithm of {}",
-                      call.get_float(0) == 0 ? "zero" : "a negative number");
-  }
-  return Value::make_float(std::log(call.get_float(0)));
-}
-
 void register_basic_operators(FunctionRegistry& registry, TypeId left, TypeId right, TypeId result) {
   registry.add_function({"+", {left, right}, result, compute_binary_operation<add_values>});
   registry.add_function({"-", {left, right}, result, compute_binary_operation<subtract_values>});
@@ -165,6 +141,7 @@ void register_arithmetic_functions(FunctionRegistry& registry) {
     register_basic_operators(registry, type, type, type);
     registry.add_function({"+", {type}, type, return_argument});
     registry.add_function({"-", {type}, type, negate_number});
+    registry.add_function({"@", {type}, type, compute_absolute_value});
     registry.add_function({"abs", {type}, type, compute_absolute_value});
     if (is_float_type(type)) continue;
     registry.add_function({"%", {type, type}, type, compute_binary_operation<compute_remainder>});
@@ -174,11 +151,16 @@ void register_arithmetic_functions(FunctionRegistry& registry) {
     registry.add_function({"|", {type, type}, type, compute_bitwise_operation<std::bit_or<>>});
     registry.add_function({"#", {type, type}, type, compute_bitwise_operation<std::bit_xor<>>});
   }
+  for (const TypeId type : {kInteger, kBigint}) {
+    registry.add_function(
+        {"gcd", {type, type}, type, compute_binary_operation<compute_common_divisor_or_multiple<false>>});
+    registry.add_function(
+        {"lcm", {type, type}, type, compute_binary_operation<compute_common_divisor_or_multiple<true>>});
+  }
+  for (const std::string_view name : {"gcd", "lcm"}) registry.add_function({name, {kNumeric, kNumeric}, kNumeric});
   register_basic_operators(registry, kReal, kDouble, kDouble);
   register_basic_operators(registry, kDouble, kReal, kDouble);
   registry.add_function({"+", {kInterval, kInterval}, kInterval, compute_binary_operation<add_values>});
-  registry.add_function({"-", {kJsonb, kText}, kJsonb});
-  registry.add_function({"-", {kJsonb, kInteger}, kJsonb});
 
   for (const TypeId type : {kNumeric, kDouble}) {
     registry.add_function({"sign", {type}, type, compute_sign});
@@ -187,13 +169,6 @@ void register_arithmetic_functions(FunctionRegistry& registry) {
     registry.add_function({"floor", {type}, type, round_number<Rounding::kFloor>});
     registry.add_function({"ceil", {type}, type, round_number<Rounding::kCeiling>});
     registry.add_function({"ceiling", {type}, type, round_number<Rounding::kCeiling>});
-    const bool is_double = type == kDouble;
-    registry.add_function({"sqrt", {type}, type, is_double ? compute_square_root : nullptr});
-    registry.add_function({"exp", {type}, type, is_double ? compute_exponential : nullptr});
-    registry.add_function({"ln", {type}, type, is_double ? compute_logarithm : nullptr});
-    for (const std::string_view name : {"^", "power", "pow"}) {
-      registry.add_function({name, {type, type}, type, is_double ? compute_power : nullptr});
-    }
   }
   // PostgreSQL's trunc(macaddr) makes an untyped argument ambiguous. So does an overload of any other category.
   registry.add_function({"trunc", {kAnyType}, kAnyType});

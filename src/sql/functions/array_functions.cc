@@ -126,15 +126,15 @@ Result<Value> fill_array(const FunctionCall& call) {
   for (size_t i = 1; i < call.arguments.size(); ++i) {
     if (call.arguments[i].is_null())
       return Error{ErrorCode::kNullValueNotAllowed, "dimension array or low bound array cannot be null"};
-    ArrayReader reader(call.get_string(i));
-    if (reader.get_dimensions().size() > 1 || (i == 2 && reader.get_element_count() != std::ssize(dimensions)))
+    const bool is_list = ArrayReader(call.get_string(i)).get_dimensions().size() <= 1;
+    const std::vector<Value> values = list_array_elements(kInteger, call.arguments[i]);
+    if (is_list && std::ranges::any_of(values, &Value::is_null))
+      return Error{ErrorCode::kNullValueNotAllowed, "dimension values cannot be null"};
+    if (!is_list || (i == 2 && values.size() != dimensions.size()))
       return Error{ErrorCode::kArraySubscriptError, "wrong number of array subscripts"};
-    dimensions.resize(reader.get_element_count());
-    for (ArrayDimension& dimension : dimensions) {
-      const Cell cell = reader.read_cell();
-      if (is_null_cell(cell)) return Error{ErrorCode::kNullValueNotAllowed, "dimension values cannot be null"};
-      (i == 1 ? dimension.length : dimension.lower_bound) = cell.integer;
-    }
+    dimensions.resize(values.size());
+    for (size_t j = 0; j < values.size(); ++j)
+      (i == 1 ? dimensions[j].length : dimensions[j].lower_bound) = values[j].get_integer();
     SIDEDB_TRY(check_dimension_count(dimensions.size()));
   }
   size_t element_count = dimensions.empty() ? 0 : 1;

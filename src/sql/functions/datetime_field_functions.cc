@@ -1,16 +1,23 @@
 // extract, date_part and date_trunc.
-#include <absl/strings/ascii.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_split.h>
 
+#include <numeric>
 #include "sql/functions/function.h"
 #include "sql/parser/parse_nodes.h"
+#include "types/calendar.h"
+#include "types/datetime_text.h"
+#include "types/input_error.h"
 
 namespace sidedb {
 namespace {
 
 using enum TypeId;
 
-// The first three apply to no date.
+// Those up to kHour apply to no date, and date_trunc takes those up to kMillennium.
 enum class Field : uint8_t {
+  kMicrosecond,
+  kMillisecond,
   kSecond,
   kMinute,
   kHour,
@@ -19,134 +26,230 @@ enum class Field : uint8_t {
   kMonth,
   kQuarter,
   kYear,
+  kDecade,
+  kCentury,
+  kMillennium,
+  kZoneOffset,
+  kZoneHour,
+  kZoneMinute,
   kDow,
   kIsoDow,
   kDoy,
-  kEpoch
+  kIsoYear,
+  kJulian,
+  kEpoch,
 };
+using enum Field;
 
-constexpr std::string_view kFieldNames[] = {"second",  "minute", "hour", "day",    "week", "month",
-                                            "quarter", "year",   "dow",  "isodow", "doy",  "epoch"};
+// The spellings of each field. Only their first kSignificantLetterCount letters count.
+constexpr std::string_view kFieldNames[] = {"microsecon us usec usecs usecond useconds",
+                                            "millisecon ms msec msecs msecond mseconds",
+                                            "second seconds s sec secs",
+                                            "minute minutes m min mins",
+                                            "hour hours h hr hrs",
+                                            "day days d",
+                                            "week weeks w",
+                                            "month months mon mons",
+                                            "quarter qtr",
+                                            "year years y yr yrs",
+                                            "decade decades dec decs",
+                                            "century centuries c cent",
+                                            "millennium millennia mil mils",
+                                            "timezone",
+                                            "timezone_h",
+                                            "timezone_m",
+                                            "dow",
+                                            "isodow",
+                                            "doy",
+                                            "isoyear",
+                                            "julian j jd",
+                                            "epoch"};
+constexpr size_t kSignificantLetterCount = 10;
 constexpr int32_t kMicrosecondScale = 6;
+
+// field is at most kHour.
+int64_t get_unit_microseconds(Field field) {
+  constexpr int64_t kUnits[] = {1, 1000, kMicrosecondsPerSecond, kMicrosecondsPerMinute, kMicrosecondsPerHour};
+  return kUnits[static_cast<size_t>(field)];
+}
+
+// field is from kMonth to kMillennium.
+int32_t get_unit_months(Field field) {
+  constexpr int32_t kUnits[] = {1, 3, 12, 120, 1200, 12'000};
+  return kUnits[static_cast<size_t>(field) - static_cast<size_t>(kMonth)];
+}
 
 Error make_unit_error(const FunctionCall& call) {
   return make_unsupported_error(
       fmt::format("unit \"{}\" for type {}", call.get_string(0), format_type_name(call.get_argument_type(1))));
 }
 
-Result<Field> parse_field(const FunctionCall& call) {
-  const std::string name = absl::AsciiStrToLower(call.get_string(0));
-  const auto* found = std::ranges::find(kFieldNames, name);
-  if (found == std::end(kFieldNames)) return make_unit_error(call);
-  return static_cast<Field>(found - std::begin(kFieldNames));
+Result<Field> parse_field(const FunctionCall& call, Field last_field) {
+  static const auto kFields = [] {
+    absl::flat_hash_map<std::string_view, Field> fields;
+    for (size_t i = 0; i < std::size(kFieldNames); ++i) {
+      for (const std::string_view name : absl::StrSplit(kFieldNames[i], ' ')) fields[name] = static_cast<Field>(i);
+    }
+    return fields;
+  }();
+  const auto found = kFields.find(absl::AsciiStrToLower(call.get_string(0).substr(0, kSignificantLetterCount)));
+  if (found != kFields.end() && found->second <= last_field) return found->second;
+  return make_input_error(ErrorCode::kInvalidParameterValue, "unit \"{}\" not recognized", call.get_string(0));
 }
 
-// 1 for Monday to 7 for Sunday.
-int get_iso_weekday(absl::CivilDay day) { return static_cast<int>(absl::GetWeekday(day)) + 1; }
-
-// field is a calendar field other than kEpoch.
 int64_t get_calendar_field(Field field, absl::CivilDay day) {
   switch (field) {
-    case Field::kDay:
+    case kDay:
       return day.day();
-    case Field::kWeek:  // the week belongs to the year of its Thursday
-      return (absl::GetYearDay(day + (4 - get_iso_weekday(day))) + 6) / 7;
-    case Field::kMonth:
+    case kWeek:
+      return get_iso_week(day);
+    case kMonth:
       return day.month();
-    case Field::kQuarter:
+    case kQuarter:
       return (day.month() + 2) / 3;
-    case Field::kYear:
-      return day.year() > 0 ? day.year() : day.year() - 1;
-    case Field::kDow:
+    case kYear:
+      return skip_year_zero(day.year());
+    case kDecade:
+      return (day.year() - (day.year() < 0 ? 9 : 0)) / 10;
+    case kCentury:
+    case kMillennium:
+      return get_period_number(day.year(), get_unit_months(field) / 12);
+    case kDow:
       return get_iso_weekday(day) % 7;
-    case Field::kIsoDow:
+    case kIsoDow:
       return get_iso_weekday(day);
-    default:
+    case kDoy:
       return absl::GetYearDay(day);
+    case kIsoYear:
+      return skip_year_zero(get_iso_year(day));
+    default:
+      return convert_civil_day_to_date(day) + kEpochJulianDay;
   }
 }
 
-// field is kSecond, kMinute or kHour.
-Numeric get_time_field(Field field, int64_t microseconds) {
-  if (field == Field::kSecond) return Numeric(microseconds % kMicrosecondsPerMinute, kMicrosecondScale);
-  if (field == Field::kMinute) return Numeric(microseconds % kMicrosecondsPerHour / kMicrosecondsPerMinute);
-  return Numeric(microseconds / kMicrosecondsPerHour);
+// whole + fraction / 10^scale, in the result type. As a floating-point number it is rounded as in PostgreSQL.
+Value make_number(const FunctionCall& call, int64_t whole, Int128 fraction = 0, int32_t scale = 0) {
+  const Int128 unit = get_power_of_ten(scale);
+  if (call.get_result_type() == kNumeric) return Value::make_numeric(Numeric(whole * unit + fraction, scale));
+  return Value::make_float(static_cast<double>(whole) + static_cast<double>(fraction) / static_cast<double>(unit));
 }
 
-Result<Numeric> extract_interval_field(const FunctionCall& call, Field field) {
-  const Interval& interval = call.get_interval(1);
-  if (field <= Field::kHour) return get_time_field(field, interval.microseconds);
-  if (field == Field::kDay) return Numeric(interval.days);
-  if (field == Field::kMonth) return Numeric(interval.months % 12);
-  if (field == Field::kYear) return Numeric(interval.months / 12);
-  if (field != Field::kEpoch) return make_unit_error(call);
-  // A year counts as 365.25 days and a month as 30.
-  const Int128 quarter_days =
-      Int128{interval.months / 12} * 1461 + interval.months % 12 * 120 + Int128{interval.days} * 4;
-  return Numeric(quarter_days * (kMicrosecondsPerDay / 4) + interval.microseconds, kMicrosecondScale);
+// field is at most kHour.
+Value extract_time_field(const FunctionCall& call, Field field, int64_t microseconds) {
+  const int64_t unit = get_unit_microseconds(field);
+  if (field >= kMinute) return make_number(call, field == kHour ? microseconds / unit : microseconds / unit % 60);
+  const int64_t fraction = microseconds % kMicrosecondsPerSecond;
+  return make_number(call, (microseconds % kMicrosecondsPerMinute - fraction) / unit, fraction,
+                     3 * static_cast<int32_t>(field));
 }
 
-Result<int64_t> get_local_timestamp(const FunctionCall& call) {
-  if (call.get_argument_type(1) == kTimestamp) return call.get_integer(1);
-  return convert_utc_to_local(call.get_integer(1), call.context.get_time_zone());
+Result<Value> extract_interval_field(const FunctionCall& call, Field field, const Interval& interval) {
+  if (field <= kHour) return extract_time_field(call, field, interval.microseconds);
+  if (field == kEpoch) {  // a year counts as 365.25 days and a month as 30
+    const std::array<int64_t, 3> terms = {interval.months / 12 * int64_t{31'557'600},
+                                          interval.months % 12 * int64_t{2'592'000}, interval.days * int64_t{86'400}};
+    if (call.get_result_type() == kNumeric)
+      return make_number(call, terms[0] + terms[1] + terms[2], interval.microseconds, kMicrosecondScale);
+    return Value::make_float(
+        std::accumulate(terms.begin(), terms.end(), static_cast<double>(interval.microseconds) / 1e6));
+  }
+  if (field > kMillennium || field == kWeek || call.get_argument_type(1) == kTime) return make_unit_error(call);
+  if (field >= kYear) return make_number(call, interval.months / get_unit_months(field));
+  return make_number(call, field == kDay     ? interval.days
+                           : field == kMonth ? interval.months % 12
+                                             : interval.months % 12 / 3 + 1);
 }
 
-Result<Numeric> extract_field(const FunctionCall& call) {
-  SIDEDB_ASSIGN(const Field field, parse_field(call));
+// A field that grows with time is infinite, and a periodic one is NULL.
+Result<Value> extract_infinite_field(const FunctionCall& call, Field field) {
+  if (field < kYear || (field > kMillennium && field < kIsoYear)) return Value();
+  return parse_text_value(call.get_result_type(), call.get_integer(1) > 0 ? "Infinity" : "-Infinity");
+}
+
+Result<Value> extract_date_field(const FunctionCall& call, Field field, int64_t date) {
+  if (field <= kHour || (field >= kZoneOffset && field <= kZoneMinute)) return make_unit_error(call);
+  if (!is_finite_date(date)) return extract_infinite_field(call, field);
+  if (field != kEpoch) return make_number(call, get_calendar_field(field, convert_date_to_civil_day(date)));
+  return make_number(call, (date + kUnixEpochOffsetDays) * (kMicrosecondsPerDay / kMicrosecondsPerSecond));
+}
+
+Result<Value> extract_timestamp_field(const FunctionCall& call, Field field, int64_t timestamp) {
+  if (!is_finite_timestamp(timestamp)) return extract_infinite_field(call, field);
+  if (field == kEpoch) return make_number(call, 0, Int128{timestamp} + kUnixEpochOffsetMicroseconds, kMicrosecondScale);
+  const bool has_time_zone = call.get_argument_type(1) == kTimestampTz;
+  const int64_t offset = has_time_zone ? get_utc_offset(timestamp, call.context.get_time_zone()) : 0;
+  if (field >= kZoneOffset && field <= kZoneMinute) {
+    if (!has_time_zone) return make_unit_error(call);
+    return make_number(call, field == kZoneOffset ? offset : field == kZoneHour ? offset / 3600 : offset / 60 % 60);
+  }
+  const int64_t local = timestamp + offset * kMicrosecondsPerSecond;
+  const int64_t time_of_day = get_time_of_day(local);
+  if (field <= kHour) return extract_time_field(call, field, time_of_day);
+  const Value number =
+      make_number(call, get_calendar_field(field, convert_date_to_civil_day(convert_timestamp_to_date(local))));
+  if (field != kJulian) return number;
+  if (call.get_result_type() == kDouble)
+    return Value::make_float(number.get_float() + static_cast<double>(time_of_day) / kMicrosecondsPerDay);
+  SIDEDB_ASSIGN(const Numeric fraction, divide_numerics(Numeric(time_of_day), Numeric(kMicrosecondsPerDay)));
+  return wrap_result(add_numerics(number.get_numeric(), fraction));
+}
+
+Result<Value> extract_field(const FunctionCall& call) {
+  SIDEDB_ASSIGN(const Field field, parse_field(call, kEpoch));
   const TypeId type = call.get_argument_type(1);
-  if (type == kInterval) return extract_interval_field(call, field);
-  const int64_t value = call.get_integer(1);
-  if (!(type == kDate ? is_finite_date(value) : is_finite_timestamp(value))) {
-    return make_unsupported_error("extracting a field of an infinite value");
-  }
-  if (type == kDate) {
-    if (field <= Field::kHour) return make_unit_error(call);
-    if (field != Field::kEpoch) return Numeric(get_calendar_field(field, convert_date_to_civil_day(value)));
-    return Numeric((value + kUnixEpochOffsetDays) * (kMicrosecondsPerDay / kMicrosecondsPerSecond));
-  }
-  if (field == Field::kEpoch) return Numeric(Int128{value} + kUnixEpochOffsetMicroseconds, kMicrosecondScale);
-  SIDEDB_ASSIGN(const int64_t timestamp, get_local_timestamp(call));
-  if (field <= Field::kHour) return get_time_field(field, get_time_of_day(timestamp));
-  return Numeric(get_calendar_field(field, convert_date_to_civil_day(convert_timestamp_to_date(timestamp))));
-}
-
-Result<Value> compute_extract(const FunctionCall& call) {
-  SIDEDB_ASSIGN(Numeric number, extract_field(call));
-  return cast_value(kNumeric, call.expression.type, Value::make_numeric(std::move(number)), CastContext::kImplicit);
+  if (type == kInterval) return extract_interval_field(call, field, call.get_interval(1));
+  if (type == kTime) return extract_interval_field(call, field, {.microseconds = call.get_integer(1)});
+  if (type != kDate) return extract_timestamp_field(call, field, call.get_integer(1));
+  if (call.get_result_type() == kNumeric) return extract_date_field(call, field, call.get_integer(1));
+  SIDEDB_ASSIGN(const int64_t midnight, convert_date_to_timestamp(call.get_integer(1)));
+  return extract_timestamp_field(call, field, midnight);
 }
 
 absl::CivilDay truncate_day(Field field, absl::CivilDay day) {
-  if (field == Field::kWeek) return day - (get_iso_weekday(day) - 1);
-  if (field == Field::kMonth) return absl::CivilDay(day.year(), day.month());
-  if (field == Field::kQuarter) return absl::CivilDay(day.year(), (day.month() - 1) / 3 * 3 + 1);
-  return field == Field::kYear ? absl::CivilDay(day.year()) : day;
+  if (field <= kWeek) return field == kDay ? day : day - (get_iso_weekday(day) - 1);
+  const int32_t month_count = get_unit_months(field);
+  if (field <= kYear) return absl::CivilDay(day.year(), (day.month() - 1) / month_count * month_count + 1);
+  const int64_t period = get_calendar_field(field, day);
+  return absl::CivilDay(field == kDecade ? period * 10 : (period > 0 ? period - 1 : period) * (month_count / 12) + 1);
+}
+
+Result<Value> truncate_interval(const FunctionCall& call) {
+  SIDEDB_ASSIGN(const Field field, parse_field(call, kZoneMinute));
+  if (field > kMillennium || field == kWeek) return make_unit_error(call);
+  Interval interval = call.get_interval(1);
+  interval.microseconds -=
+      field <= kHour ? interval.microseconds % get_unit_microseconds(field) : interval.microseconds;
+  if (field > kDay) interval = {interval.months - interval.months % get_unit_months(field)};
+  return Value::make_interval(interval);
 }
 
 Result<Value> truncate_timestamp(const FunctionCall& call) {
-  SIDEDB_ASSIGN(const Field field, parse_field(call));
-  if (field > Field::kYear) return make_unit_error(call);
-  if (!is_finite_timestamp(call.get_integer(1))) return call.arguments[1];
-  SIDEDB_ASSIGN(const int64_t timestamp, get_local_timestamp(call));
-  if (field <= Field::kHour) {
-    constexpr int64_t kUnits[] = {kMicrosecondsPerSecond, kMicrosecondsPerMinute, kMicrosecondsPerHour};
-    return Value::make_integer(call.get_integer(1) - get_time_of_day(timestamp) % kUnits[static_cast<size_t>(field)]);
+  TimeZone time_zone = call.get_result_type() == kTimestampTz ? call.context.get_time_zone() : TimeZone();
+  const int64_t timestamp = call.get_integer(1);
+  if (!is_finite_timestamp(timestamp)) return call.arguments[1];
+  if (call.arguments.size() == 3) {
+    SIDEDB_ASSIGN(time_zone, resolve_time_zone(call.get_string(2)));
   }
-  const absl::CivilDay day = truncate_day(field, convert_date_to_civil_day(convert_timestamp_to_date(timestamp)));
-  return cast_value(kDate, call.expression.type, Value::make_integer(convert_civil_day_to_date(day)),
-                    CastContext::kImplicit, call.context.get_time_zone());
+  SIDEDB_ASSIGN(const Field field, parse_field(call, kZoneMinute));
+  if (field > kMillennium) return make_unit_error(call);
+  SIDEDB_ASSIGN(const int64_t local, convert_utc_to_local(timestamp, time_zone));
+  if (field <= kHour) return Value::make_integer(timestamp - get_time_of_day(local) % get_unit_microseconds(field));
+  const absl::CivilDay day = truncate_day(field, convert_date_to_civil_day(convert_timestamp_to_date(local)));
+  SIDEDB_ASSIGN(const int64_t midnight, convert_date_to_timestamp(convert_civil_day_to_date(day)));
+  return wrap_result(convert_local_to_utc(midnight, time_zone));
 }
 
 }  // namespace
 
 void register_datetime_field_functions(FunctionRegistry& registry) {
-  for (const TypeId type : {kDate, kTimestamp, kTimestampTz, kInterval}) {
+  for (const TypeId type : {kDate, kTime, kTimestamp, kTimestampTz, kInterval}) {
     const uint8_t flags = type == kTimestampTz ? Function::kStable : 0;
-    registry.add_function({"extract", {kText, type}, kNumeric, compute_extract, flags});
-    registry.add_function({"date_part", {kText, type}, kDouble, compute_extract, flags});
-    if (type == kDate) continue;
-    registry.add_function({"date_trunc", {kText, type}, type, type == kInterval ? nullptr : truncate_timestamp, flags});
+    registry.add_function({"extract", {kText, type}, kNumeric, extract_field, flags});
+    registry.add_function({"date_part", {kText, type}, kDouble, extract_field, flags});
+    if (is_timestamp_type(type)) registry.add_function({"date_trunc", {kText, type}, type, truncate_timestamp, flags});
   }
-  registry.add_function({"date_trunc", {kText, kTimestampTz, kText}, kTimestampTz});
+  registry.add_function({"date_trunc", {kText, kInterval}, kInterval, truncate_interval});
+  registry.add_function({"date_trunc", {kText, kTimestampTz, kText}, kTimestampTz, truncate_timestamp});
 }
 
 }  // namespace sidedb

@@ -1,7 +1,8 @@
-// Arithmetic of dates, timestamps and intervals, and time zone conversion.
+// Arithmetic of dates, times, timestamps and intervals, and time zone conversion.
 #include <cmath>
 
 #include "sql/functions/function.h"
+#include "types/datetime_text.h"
 
 namespace sidedb {
 namespace {
@@ -53,9 +54,19 @@ Result<Value> compute_interval_quotient(const FunctionCall& call) {
 }
 
 Result<Value> convert_time_zone(const FunctionCall& call) {
-  SIDEDB_ASSIGN(const TimeZone time_zone, load_time_zone(call.get_string(0)));
+  SIDEDB_ASSIGN(const TimeZone time_zone, resolve_time_zone(call.get_string(0)));
   const auto convert = call.get_result_type() == kTimestamp ? convert_utc_to_local : convert_local_to_utc;
   return wrap_result(convert(call.get_integer(1), time_zone));
+}
+
+Result<Value> convert_by_offset(const FunctionCall& call) {
+  if (!is_finite_timestamp(call.get_integer(1))) return call.arguments[1];
+  const Interval& offset = call.get_interval(0);
+  if (offset.months != 0 || offset.days != 0)
+    return Error{ErrorCode::kInvalidParameterValue, "an interval time zone must not include months or days"};
+  const Int128 sign = call.get_result_type() == kTimestamp ? 1 : -1;
+  return wrap_result(check_timestamp_range(
+      call.get_integer(1) + sign * (offset.microseconds - offset.microseconds % kMicrosecondsPerSecond)));
 }
 
 Result<Value> convert_unix_seconds(const FunctionCall& call) {
@@ -69,15 +80,19 @@ Result<Value> convert_unix_seconds(const FunctionCall& call) {
   return Value::make_integer(static_cast<int64_t>(microseconds));
 }
 
-Result<Value> make_date_from_fields(const FunctionCall& call) {
-  const int64_t year = call.get_integer(0);
-  const absl::CivilDay day(year < 0 ? year + 1 : year, call.get_integer(1), call.get_integer(2));
-  const int64_t date = convert_civil_day_to_date(day);
-  if (year == 0 || day.month() != call.get_integer(1) || day.day() != call.get_integer(2) || !is_date_in_range(date)) {
-    return make_error(ErrorCode::kDatetimeFieldOverflow, "date field value out of range: {}-{:02}-{:02}", year,
-                      call.get_integer(1), call.get_integer(2));
-  }
-  return Value::make_integer(date);
+template <size_t kTimeIndex, int64_t kSign>
+Result<Value> shift_time(const FunctionCall& call) {
+  const int64_t shift = call.get_interval(1 - kTimeIndex).microseconds % kMicrosecondsPerDay;
+  return Value::make_integer(get_time_of_day(call.get_integer(kTimeIndex) + kSign * shift));
+}
+
+Result<Value> subtract_times(const FunctionCall& call) {
+  return Value::make_interval({.microseconds = call.get_integer(0) - call.get_integer(1)});
+}
+
+template <size_t kDateIndex>
+Result<Value> add_time_to_date(const FunctionCall& call) {
+  return shift_timestamp(call, kDateIndex, {.microseconds = call.get_integer(1 - kDateIndex)});
 }
 
 }  // namespace
@@ -101,11 +116,16 @@ void register_datetime_functions(FunctionRegistry& registry) {
   registry.add_function({"/", {kInterval, kDouble}, kInterval, compute_interval_quotient});
   for (const auto& [source, target] : {std::pair{kTimestampTz, kTimestamp}, {kTimestamp, kTimestampTz}}) {
     registry.add_function({"timezone", {kText, source}, target, convert_time_zone});
-    registry.add_function({"timezone", {kInterval, source}, target});
+    registry.add_function({"timezone", {kInterval, source}, target, convert_by_offset});
+    registry.add_function({"timezone", {source}, target});
   }
   registry.add_function({"to_timestamp", {kDouble}, kTimestampTz, convert_unix_seconds});
-  registry.add_function({"to_timestamp", {kText, kText}, kTimestampTz});
-  registry.add_function({"make_date", {kInteger, kInteger, kInteger}, kDate, make_date_from_fields});
+  registry.add_function({"+", {kTime, kInterval}, kTime, shift_time<0, 1>});
+  registry.add_function({"+", {kInterval, kTime}, kTime, shift_time<1, 1>});
+  registry.add_function({"-", {kTime, kInterval}, kTime, shift_time<0, -1>});
+  registry.add_function({"-", {kTime, kTime}, kInterval, subtract_times});
+  registry.add_function({"+", {kDate, kTime}, kTimestamp, add_time_to_date<0>});
+  registry.add_function({"+", {kTime, kDate}, kTimestamp, add_time_to_date<1>});
 }
 
 }  // namespace sidedb

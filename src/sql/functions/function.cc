@@ -7,10 +7,18 @@ void register_scalar_functions(FunctionRegistry& registry) {
   register_arithmetic_functions(registry);
   register_array_functions(registry);
   register_array_search_functions(registry);
+  register_calendar_functions(registry);
   register_comparison_functions(registry);
   register_datetime_functions(registry);
   register_datetime_field_functions(registry);
+  register_encoding_functions(registry);
+  register_formatting_functions(registry);
+  register_json_functions(registry);
+  register_jsonb_modification_functions(registry);
+  register_mathematical_functions(registry);
   register_pattern_functions(registry);
+  register_quoting_functions(registry);
+  register_regular_expression_functions(registry);
   register_string_functions(registry);
 }
 

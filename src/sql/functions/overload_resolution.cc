@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/functions/postgres_names.h"
 #include "sql/parser/parse_nodes.h"
 
 namespace sidedb {
@@ -139,12 +140,16 @@ Result<const Function*> resolve_overload(const FunctionRegistry& registry, std::
                                          std::span<const TypeId> argument_types, CallSyntax syntax) {
   const auto describe_call = [&] { return format_signature(name, argument_types, syntax); };
   const std::deque<Function>* overloads = registry.find_overloads(name);
-  if (overloads == nullptr) return make_unsupported_error(describe_call());
+  const auto make_undefined_error = [&] {
+    return make_error(ErrorCode::kUndefinedFunction, "{} does not exist", describe_call());
+  };
+  if (overloads == nullptr)
+    return is_postgres_function_or_operator(name) ? make_unsupported_error(describe_call()) : make_undefined_error();
   Candidates candidates;
   for (const Function& overload : *overloads) {
     if (accepts_arguments(overload, argument_types)) candidates.push_back(&overload);
   }
-  if (candidates.empty()) return make_error(ErrorCode::kUndefinedFunction, "{} does not exist", describe_call());
+  if (candidates.empty()) return make_undefined_error();
   narrow_candidates(candidates, argument_types, syntax);
   if (candidates.size() > 1) return make_error(ErrorCode::kAmbiguousFunction, "{} is not unique", describe_call());
   const Function* function = candidates.front();

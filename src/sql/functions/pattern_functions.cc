@@ -78,6 +78,7 @@ void register_pattern_functions(FunctionRegistry& registry) {
   }
   registry.add_function({"~~", {kBytea, kBytea}, kBoolean});
   registry.add_function({"!~~", {kBytea, kBytea}, kBoolean});
+  registry.add_function({"like_escape", {kBytea, kBytea}, kBytea});
   registry.add_function({"like_escape", {kText, kText}, kText, normalize_escape_character});
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
+#include <absl/strings/str_cat.h>
 #include "sql/functions/function.h"
 #include "types/utf8.h"
 
@@ -34,6 +35,10 @@ Result<Value> compute_length(const FunctionCall& call) {
 
 Result<Value> compute_octet_length(const FunctionCall& call) {
   return Value::make_integer(count_units(kBytea, call.get_string(0)));
+}
+
+Result<Value> compute_bit_length(const FunctionCall& call) {
+  return Value::make_integer(8 * count_units(kBytea, call.get_string(0)));
 }
 
 Result<Value> convert_to_lower_case(const FunctionCall& call) {
@@ -95,7 +100,7 @@ Result<Value> extract_left(const FunctionCall& call) {
 Result<Value> extract_right(const FunctionCall& call) {
   const int64_t count = call.get_integer(1);
   const std::string_view text = call.get_string(0);
-  const int64_t skipped_count = count >= 0 ? count_units(kText, text) - count : -count;
+  const int64_t skipped_count = count >= 0 ? count_units(kText, text) - count : static_cast<int32_t>(-count);
   return make_text(text.substr(get_unit_prefix(kText, text, skipped_count).size()));
 }
 
@@ -183,6 +188,43 @@ Result<Value> extract_field(const FunctionCall& call) {
   return make_text(index >= 0 && index < std::ssize(fields) ? fields[index] : "");
 }
 
+Result<Value> capitalize_words(const FunctionCall& call) {
+  std::string text = absl::AsciiStrToLower(call.get_string(0));
+  bool is_in_word = false;
+  for (char& character : text) {
+    if (!std::exchange(is_in_word, absl::ascii_isalnum(character))) character = absl::ascii_toupper(character);
+  }
+  return Value::make_string(std::move(text));
+}
+
+Result<Value> translate_characters(const FunctionCall& call) {
+  const std::string_view sources = call.get_string(1);
+  // By the offset of the character in sources.
+  absl::InlinedVector<std::string_view, 32> replacements;
+  for (std::string_view remaining = sources, targets = call.get_string(2); !remaining.empty();)
+    replacements.insert(replacements.end(), consume_first_character(remaining).size(),
+                        consume_first_character(targets));
+  std::string result;
+  for (std::string_view text = call.get_string(0); !text.empty();) {
+    const std::string_view character = consume_first_character(text);
+    const size_t offset = character.size() == 1 ? sources.find(character[0]) : sources.find(character);
+    for (const char byte : offset == std::string_view::npos ? character : replacements[offset]) result.push_back(byte);
+  }
+  return make_checked_string(std::move(result));
+}
+
+Result<Value> overlay_string(const FunctionCall& call) {
+  const TypeId type = call.get_result_type();
+  const std::string_view string = call.get_string(0);
+  const int64_t start = call.get_integer(2);
+  if (start <= 0) return Error{ErrorCode::kSubstringError, "negative substring length not allowed"};
+  const int64_t end =
+      start + (call.arguments.size() == 4 ? call.get_integer(3) : count_units(type, call.get_string(1)));
+  SIDEDB_TRY(check_integer_range(kInteger, end));
+  return make_checked_string(absl::StrCat(get_unit_prefix(type, string, start - 1), call.get_string(1),
+                                          string.substr(get_unit_prefix(type, string, end - 1).size())));
+}
+
 }  // namespace
 
 void register_string_functions(FunctionRegistry& registry) {
@@ -190,6 +232,8 @@ void register_string_functions(FunctionRegistry& registry) {
     registry.add_function({"||", {type, type}, type, concatenate_operands});
     registry.add_function({"length", {type}, kInteger, compute_length});
     registry.add_function({"octet_length", {type}, kInteger, compute_octet_length});
+    registry.add_function({"bit_length", {type}, kInteger, compute_bit_length});
+    registry.add_with_optional_parameters({"overlay", {type, type, kInteger, kInteger}, type, overlay_string}, 1);
     registry.add_function({"position", {type, type}, kInteger, find_substring});
     for (const std::string_view name : {"substring", "substr"}) {
       registry.add_function({name, {type, kInteger}, type, extract_substring});
@@ -198,12 +242,12 @@ void register_string_functions(FunctionRegistry& registry) {
   }
   registry.add_function({"||", {kText, kAnyNonArray}, kText, concatenate_operands, Function::kStable});
   registry.add_function({"||", {kAnyNonArray, kText}, kText, concatenate_operands, Function::kStable});
-  registry.add_function({"||", {kJsonb, kJsonb}, kJsonb});
   constexpr uint8_t kConcatFlags = Function::kStable | Function::kAcceptsNull | Function::kVariadic;
   registry.add_function({"concat", {kAnyType}, kText, concatenate_arguments, kConcatFlags});
   registry.add_function({"concat_ws", {kText, kAnyType}, kText, concatenate_with_separator, kConcatFlags});
-  registry.add_function({"substring", {kText, kText}, kText});
-  registry.add_function({"substring", {kText, kText, kText}, kText});
+  registry.add_function({"initcap", {kText}, kText, capitalize_words});
+  registry.add_function({"translate", {kText, kText, kText}, kText, translate_characters});
+  registry.add_function({"^@", {kText, kText}, kBoolean, test_prefix});
   registry.add_function({"octet_length", {kChar}, kInteger, compute_octet_length});
   registry.add_function({"char_length", {kText}, kInteger, compute_length});
   registry.add_function({"character_length", {kText}, kInteger, compute_length});

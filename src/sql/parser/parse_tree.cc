@@ -3,9 +3,38 @@
 #include <absl/cleanup/cleanup.h>
 #include <pg_query.h>
 
+#include <algorithm>
 #include "sql/parser/nesting_limit.h"
+#include "sql/parser/tokens.h"
+#include "types/utf8.h"
 
 namespace sidedb {
+namespace {
+
+// Since version 16, PostgreSQL needs no alias for a subquery in FROM. This gives one to the subquery whose opening
+// parenthesis is the character at position, counted from 1.
+Status insert_subquery_alias(std::string& query, size_t position) {
+  constexpr std::string_view kAliasPrefix = "unnamed_subquery_";
+  // The query is parsed again for each alias.
+  constexpr size_t kMaximumAliasCount = 100;
+  const size_t offset = get_character_prefix(query, position - 1).size();
+  SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(query));
+  const size_t alias_count = std::ranges::count_if(tokens, [&](const Token& token) {
+    return std::string_view(query).substr(token.begin).starts_with(kAliasPrefix);
+  });
+  int depth = 0;
+  const auto closing = std::ranges::find_if(tokens, [&](const Token& token) {
+    if (token.begin >= offset && token.kind == PG_QUERY__TOKEN__ASCII_40) ++depth;
+    return token.begin >= offset && token.kind == PG_QUERY__TOKEN__ASCII_41 && --depth == 0;
+  });
+  if (closing == tokens.end() || alias_count >= kMaximumAliasCount || alias_count * tokens.size() > kMaximumQueryTokens)
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "more than {} subqueries in FROM without an alias are not supported", alias_count);
+  query.insert(closing->end, fmt::format(" {}{} ", kAliasPrefix, alias_count + 1));
+  return Ok{};
+}
+
+}  // namespace
 
 Result<std::shared_ptr<const ParseTree>> ParseTree::parse(std::string_view query) {
   if (query.size() > kMaximumQueryBytes) {
@@ -16,9 +45,9 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::parse(std::string_view query
   SIDEDB_TRY(check_nesting_limit(text));
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
-  // Later versions of PostgreSQL's grammar allow it.
   if (result.error != nullptr && std::string_view(result.error->message).ends_with("in FROM must have an alias")) {
-    return Error{ErrorCode::kFeatureNotSupported, "a subquery in FROM without an alias is not supported"};
+    SIDEDB_TRY(insert_subquery_alias(text, result.error->cursorpos));
+    return parse(text);
   }
   if (result.error != nullptr) return Error{ErrorCode::kSyntaxError, result.error->message};
   PgQuery__ParseResult* root = pg_query__parse_result__unpack(nullptr, result.parse_tree.len,
