@@ -61,7 +61,9 @@ uint64_t get_heap_limit(const NodeConfig& config) {
   constexpr uint64_t kRetainedFreeBytes = uint64_t{48} << 20;
   const bool has_cache =
       config.role == Role::kPrimary || config.role == Role::kStandby || config.role == Role::kPageServer;
-  return config.settings.memory_bytes + (has_cache ? config.settings.cache_bytes : kRetainedFreeBytes);
+  const uint64_t chunk_cache_bytes = config.role == Role::kScanWorker ? config.settings.chunk_cache_bytes : 0;
+  return config.settings.memory_bytes + chunk_cache_bytes +
+         (has_cache ? config.settings.cache_bytes : kRetainedFreeBytes);
 }
 
 Status serve_node(const ClusterConfig& cluster, const std::string& name) {

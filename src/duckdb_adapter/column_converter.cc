@@ -1,9 +1,12 @@
 #include "duckdb_adapter/column_converter.h"
 
+#include <emmintrin.h>
+
 #include <duckdb/common/vector_operations/vector_operations.hpp>
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/type_mapping.h"
+#include "storage/vectorization.h"
 
 namespace sidedb {
 namespace {
@@ -15,16 +18,56 @@ constexpr size_t kMaximumCachedDictionaries = 128;
 
 template <typename T, typename Function>
 void transform_integers(std::span<const int64_t> integers, duckdb::Vector& vector, size_t offset, Function convert) {
-  T* __restrict const output = reinterpret_cast<T*>(vector.GetData()) + offset;
-  for (size_t i = 0; i < integers.size(); ++i) output[i] = static_cast<T>(convert(integers[i]));
+  T* const output = reinterpret_cast<T*>(vector.GetData()) + offset;
+  run_vectorized([=] {
+    for (size_t i = 0; i < integers.size(); ++i) output[i] = static_cast<T>(convert(integers[i]));
+  });
 }
 
 // Without an early exit, so that it is vectorized.
 template <typename Predicate>
 bool contains_integer(std::span<const int64_t> integers, Predicate is_match) {
-  int64_t match_count = 0;
-  for (const int64_t integer : integers) match_count += is_match(integer) ? 1 : 0;
-  return match_count != 0;
+  return run_vectorized([=] {
+    int64_t match_count = 0;
+    for (const int64_t integer : integers) match_count += is_match(integer) ? 1 : 0;
+    return match_count != 0;
+  });
+}
+
+// Calls visit with each row that does not have `kind`. It tests 16 rows at once.
+void visit_other_rows(std::span<const CellKind> kinds, CellKind kind, auto visit) {
+  size_t row = 0;
+  for (; row + 64 <= kinds.size(); row += 64) {
+    uint64_t matches = 0;
+    for (size_t i = 0; i < 64; i += 16) {
+      const __m128i group = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&kinds[row + i]));
+      matches |= static_cast<uint64_t>(_mm_movemask_epi8(_mm_cmpeq_epi8(group, _mm_set1_epi8(static_cast<char>(kind)))))
+                 << i;
+    }
+    for (uint64_t others = ~matches; others != 0; others &= others - 1) visit(row + std::countr_zero(others));
+  }
+  for (; row < kinds.size(); ++row) {
+    if (kinds[row] != kind) visit(row);
+  }
+}
+
+void write_strings(std::span<const std::string_view> strings, duckdb::Vector& vector, size_t offset,
+                   StringOwnership ownership) {
+  auto* output = reinterpret_cast<duckdb::string_t*>(vector.GetData()) + offset;
+  if (ownership == StringOwnership::kView) {
+    for (const std::string_view bytes : strings) *output++ = duckdb::string_t(bytes.data(), bytes.size());
+    return;
+  }
+  size_t size_bytes = 0;
+  for (const std::string_view bytes : strings) size_bytes += bytes.size();
+  auto* copy =
+      reinterpret_cast<char*>(duckdb::StringVector::GetStringBuffer(vector).AllocateShrinkableBuffer(size_bytes + 1));
+  for (const std::string_view bytes : strings) {
+    duckdb::string_t& string = *output++ = duckdb::string_t(bytes.data(), bytes.size());
+    if (string.IsInlined()) continue;
+    string.SetPointer(copy);
+    copy += bytes.copy(copy, bytes.size());
+  }
 }
 
 void copy_dictionary_rows(ConvertedDictionary& dictionary, const uint32_t* codes, size_t row_count,
@@ -54,15 +97,17 @@ void ColumnConverter::convert_cells(DecodedColumn& cells, size_t row_count, duck
   const CellKind kind = get_cell_kind(type_);
   const bool has_values = cells.has_kind(kind);
   const bool has_nulls = !cells.has_only_kind(kind);
-  for (size_t row = 0; has_nulls && row < row_count; ++row) {
-    if (has_values && cells.kinds[row] == kind) continue;
-    duckdb::FlatVector::Validity(vector).SetInvalid(offset + row);
+  const auto set_null = [&, &validity = duckdb::FlatVector::Validity(vector)](size_t row) {
+    validity.SetInvalid(offset + row);
     if (has_values && kind == CellKind::kInteger) cells.integers[row] = 0;
-  }
+    if (has_values && kind == CellKind::kBytes) cells.strings[row] = "";
+  };
+  if (has_nulls) visit_other_rows({cells.kinds.data(), row_count}, kind, set_null);
   if (!has_values) return;
   if (kind == CellKind::kInteger) return convert_integers({cells.integers.data(), row_count}, vector, offset);
+  if (is_plain_string_) return write_strings({cells.strings.data(), row_count}, vector, offset, ownership);
   for (size_t row = 0; row < row_count; ++row) {
-    if (!has_nulls || cells.kinds[row] == kind) convert_bytes(cells.strings[row], vector, offset + row, ownership);
+    if (!has_nulls || cells.kinds[row] == kind) convert_bytes(cells.strings[row], vector, offset + row);
   }
 }
 
@@ -96,13 +141,13 @@ void ColumnConverter::convert_integers(std::span<const int64_t> integers, duckdb
   }
 }
 
-void ColumnConverter::convert_bytes(std::string_view bytes, duckdb::Vector& vector, size_t row,
-                                    StringOwnership ownership) const {
-  if (!is_plain_string_) return write_value(vector, row, convert_cell_to_value(type_, Cell::make_bytes(bytes)));
-  const duckdb::string_t view(bytes.data(), bytes.size());
-  reinterpret_cast<duckdb::string_t*>(vector.GetData())[row] =
-      ownership == StringOwnership::kView || view.IsInlined() ? view
-                                                              : duckdb::StringVector::AddStringOrBlob(vector, view);
+void ColumnConverter::convert_bytes(std::string_view bytes, duckdb::Vector& vector, size_t row) const {
+  if (is_plain_string_) return write_strings({&bytes, 1}, vector, row, StringOwnership::kCopy);
+  if (type_.id == TypeId::kUuid && bytes.size() == sizeof(duckdb::hugeint_t)) {
+    reinterpret_cast<duckdb::hugeint_t*>(vector.GetData())[row] = convert_stored_uuid(bytes.data());
+  } else {
+    write_value(vector, row, convert_cell_to_value(type_, Cell::make_bytes(bytes)));
+  }
 }
 
 const std::shared_ptr<ConvertedDictionary>& ColumnConverter::convert_dictionary(DecodedColumn& cells,
@@ -112,8 +157,7 @@ const std::shared_ptr<ConvertedDictionary>& ColumnConverter::convert_dictionary(
   if (!dictionary) {
     const std::span<const std::string_view> values = cells.dictionary->get_values();
     duckdb::Vector vector(logical_type_, /*create_data=*/true, /*initialize_to_zero=*/true, values.size() + 1);
-    for (size_t code = 0; code < values.size(); ++code)
-      convert_bytes(values[code], vector, code, StringOwnership::kCopy);
+    for (size_t code = 0; code < values.size(); ++code) convert_bytes(values[code], vector, code);
     duckdb::FlatVector::SetNull(vector, values.size(), true);
     dictionary = std::make_shared<ConvertedDictionary>(
         ConvertedDictionary{cells.dictionary->get_id(), static_cast<uint32_t>(values.size()), std::move(vector)});
@@ -144,6 +188,11 @@ void VectorBuilder::append_cells(DecodedColumn& cells, size_t row_count, duckdb:
   } else {
     converter_.convert_cells(cells, row_count, vector, offset, StringOwnership::kCopy);
   }
+}
+
+void VectorBuilder::set_constant(int64_t cell, duckdb::Vector& vector) const {
+  converter_.convert_integers({&cell, 1}, vector, 0);
+  vector.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);
 }
 
 void VectorBuilder::finish_vector(duckdb::Vector& vector, size_t row_count) {

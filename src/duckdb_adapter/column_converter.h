@@ -31,10 +31,10 @@ class ColumnConverter {
                      StringOwnership ownership) const;
   // For cells that have a dictionary: returns it, and gives the NULL rows its null_code.
   const std::shared_ptr<ConvertedDictionary>& convert_dictionary(DecodedColumn& cells, size_t row_count);
+  void convert_integers(std::span<const int64_t> integers, duckdb::Vector& vector, size_t offset) const;
 
  private:
-  void convert_integers(std::span<const int64_t> integers, duckdb::Vector& vector, size_t offset) const;
-  void convert_bytes(std::string_view bytes, duckdb::Vector& vector, size_t row, StringOwnership ownership) const;
+  void convert_bytes(std::string_view bytes, duckdb::Vector& vector, size_t row) const;
 
   SqlType type_;
   duckdb::LogicalType logical_type_;
@@ -53,6 +53,8 @@ class VectorBuilder {
 
   // vector is flat and empty when offset is 0.
   void append_cells(DecodedColumn& cells, size_t row_count, duckdb::Vector& vector, size_t offset);
+  // Instead of append_cells(): makes the flat and empty vector a constant one.
+  void set_constant(int64_t cell, duckdb::Vector& vector) const;
   void finish_vector(duckdb::Vector& vector, size_t row_count);
 
  private:

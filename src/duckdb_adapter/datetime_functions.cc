@@ -16,7 +16,7 @@ using duckdb::LogicalTypeId;
 // std::chrono::year covers 32,767 years in each direction.
 constexpr int32_t kMaximumChronoDays = 11'000'000;
 
-int32_t truncate_to_month(int32_t date) {
+[[gnu::always_inline]] inline int32_t truncate_to_month(int32_t date) {
   if (date < -kMaximumChronoDays || date > kMaximumChronoDays) [[unlikely]] {
     const duckdb::date_t distant_date(date);
     return duckdb::Date::IsFinite(distant_date) ? date + 1 - duckdb::Date::ExtractDay(distant_date) : date;
@@ -25,13 +25,15 @@ int32_t truncate_to_month(int32_t date) {
   return date + 1 - static_cast<int32_t>(static_cast<unsigned>(civil_day.day()));
 }
 
-int32_t add_days(int32_t date, int64_t day_count) {
+[[noreturn, gnu::noinline]] void throw_date_overflow() {
+  throw_error({ErrorCode::kDatetimeFieldOverflow, "date out of range"});
+}
+
+[[gnu::always_inline]] inline int32_t add_days(int32_t date, int64_t day_count) {
   const int64_t sum = date + day_count;
   if (date == kDateInfinity || date == -kDateInfinity) [[unlikely]]
     return date;
-  if (!is_date_in_range(sum - kUnixEpochOffsetDays)) [[unlikely]] {
-    throw_error({ErrorCode::kDatetimeFieldOverflow, "date out of range"});
-  }
+  if (!is_date_in_range(sum - kUnixEpochOffsetDays)) throw_date_overflow();
   return static_cast<int32_t>(sum);
 }
 

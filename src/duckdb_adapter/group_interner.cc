@@ -149,6 +149,28 @@ bool ValueInterner::intern_inlined_strings(const duckdb::UnifiedVectorFormat& fo
   return entry.number;
 }
 
+// DuckDB slices a join's build side only when it joins through an array, which is immutable from then on. Any other
+// vector of such a column has no index beyond one chunk.
+bool ValueInterner::intern_joined_strings(const duckdb::UnifiedVectorFormat& format, std::span<uint32_t> numbers) {
+  if (!is_join_column_ || !format.sel->IsSet()) return false;
+  const duckdb::sel_t* const indexes = format.sel->data();
+  duckdb::sel_t maximum_index = 0;
+  for (size_t row = 0; row < numbers.size(); ++row) maximum_index = std::max(maximum_index, indexes[row]);
+  if (maximum_index < STANDARD_VECTOR_SIZE) return false;
+  if (std::exchange(join_array_, format.data) != format.data) join_numbers_.clear();
+  if (maximum_index >= join_numbers_.size()) join_numbers_.resize(size_t{maximum_index} + 1, kNoNumber);
+  const auto* const values = reinterpret_cast<const duckdb::string_t*>(format.data);
+  uint32_t* const known_numbers = join_numbers_.data();
+  for (size_t row = 0; row < numbers.size(); ++row) {
+    const size_t index = indexes[row];
+    if (known_numbers[index] == kNoNumber) [[unlikely]] {
+      known_numbers[index] = format.validity.RowIsValid(index) ? intern_value(values[index]) : intern_null();
+    }
+    numbers[row] = known_numbers[index];
+  }
+  return true;
+}
+
 template <typename Value>
 void ValueInterner::intern_rows(duckdb::Vector& vector, std::span<uint32_t> numbers) {
   const bool has_known_dictionary = vector.GetVectorType() == duckdb::VectorType::DICTIONARY_VECTOR &&
@@ -166,6 +188,7 @@ void ValueInterner::intern_rows(duckdb::Vector& vector, std::span<uint32_t> numb
   };
   if (!has_known_dictionary) {
     if constexpr (std::is_same_v<Value, duckdb::string_t>) {
+      if (intern_joined_strings(format, numbers)) return;
       if (format.validity.AllValid() && intern_inlined_strings(format, numbers)) return;
       prefetch_strings(format, numbers.size());
     } else if (format.validity.AllValid()) {
@@ -178,9 +201,9 @@ void ValueInterner::intern_rows(duckdb::Vector& vector, std::span<uint32_t> numb
     return;
   }
   uint32_t* const known_numbers = dictionary_numbers_.data();
-  const duckdb::SelectionVector selection = *format.sel;
+  const duckdb::sel_t* const indexes = format.sel->data();
   for (size_t row = 0; row < numbers.size(); ++row) {
-    const size_t index = selection.get_index(row);
+    const size_t index = indexes == nullptr ? row : indexes[row];
     if (known_numbers[index] == kNoNumber) [[unlikely]]
       known_numbers[index] = intern_entry(index);
     numbers[row] = known_numbers[index];

@@ -66,6 +66,9 @@ class IntegerInterner {
 // Numbers the values of one column, NULL included.
 class ValueInterner {
  public:
+  // is_join_column: the vectors come straight from the build side of a hash join.
+  explicit ValueInterner(bool is_join_column) : is_join_column_(is_join_column) {}
+
   static bool supports_type(const duckdb::LogicalType& type);
 
   // Writes the number of each row.
@@ -90,6 +93,8 @@ class ValueInterner {
   void intern_rows(duckdb::Vector& vector, std::span<uint32_t> numbers);
   // Returns false, and does nothing, unless all strings are stored inside their string_t.
   bool intern_inlined_strings(const duckdb::UnifiedVectorFormat& format, std::span<uint32_t> numbers);
+  // Returns false, and does nothing, unless the vector is a slice of a join's large array.
+  bool intern_joined_strings(const duckdb::UnifiedVectorFormat& format, std::span<uint32_t> numbers);
   uint32_t intern_null();
   uint32_t intern_value(int64_t value);
   uint32_t intern_value(const duckdb::string_t& value);
@@ -105,13 +110,19 @@ class ValueInterner {
   // For the latest dictionary vector: the number of each entry, or kNoNumber if it is not known yet.
   std::string dictionary_id_;
   std::vector<uint32_t> dictionary_numbers_;
+  bool is_join_column_;
+  // The same for the array of the join.
+  const void* join_array_ = nullptr;
+  std::vector<uint32_t> join_numbers_;
 };
 
 class GroupInterner {
  public:
-  explicit GroupInterner(size_t column_count) : columns_(column_count), prefixes_(column_count - 1) {}
+  // join_columns has the argument of each column's ValueInterner.
+  explicit GroupInterner(const std::vector<bool>& join_columns)
+      : columns_(join_columns.begin(), join_columns.end()), prefixes_(join_columns.size() - 1) {}
 
-  // Writes the group number of each row of the first column_count columns. Returns a row of each new group, in the
+  // Writes the group number of each row of the leading columns. Returns a row of each new group, in the
   // order of their numbers.
   std::vector<uint32_t> intern_groups(duckdb::DataChunk& columns, std::span<uint32_t> groups);
   size_t get_memory_bytes() const;

@@ -8,6 +8,7 @@
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_extension_operator.hpp>
 #include <duckdb/planner/operator/logical_projection.hpp>
 
@@ -160,6 +161,20 @@ bool can_aggregate_partially(const duckdb::LogicalAggregate& aggregate) {
          std::ranges::all_of(aggregate.expressions, is_mergeable);
 }
 
+// Whether an expression over the output of `input` is a column of a hash join's build side.
+bool is_join_column(const duckdb::Expression& expression, duckdb::LogicalOperator& input) {
+  if (expression.GetExpressionClass() != duckdb::ExpressionClass::BOUND_COLUMN_REF) return false;
+  const duckdb::ColumnBinding binding = expression.Cast<duckdb::BoundColumnRefExpression>().binding;
+  if (input.type == duckdb::LogicalOperatorType::LOGICAL_PROJECTION) {
+    return is_join_column(*input.expressions[binding.column_index], *input.children[0]);
+  }
+  if (input.type != duckdb::LogicalOperatorType::LOGICAL_COMPARISON_JOIN) return false;
+  const auto& join = input.Cast<duckdb::LogicalComparisonJoin>();
+  return join.join_type == duckdb::JoinType::INNER && join.conditions.size() == 1 &&
+         join.conditions[0].comparison == duckdb::ExpressionType::COMPARE_EQUAL &&
+         std::ranges::count(input.children[1]->GetColumnBindings(), binding) > 0;
+}
+
 void insert_partial_aggregate(duckdb::Binder& binder, duckdb::LogicalAggregate& aggregate) {
   const idx_t table_index = binder.GenerateTableIndex();
   const auto specification = std::make_shared<GroupingSpecification>();
@@ -167,6 +182,7 @@ void insert_partial_aggregate(duckdb::Binder& binder, duckdb::LogicalAggregate& 
   idx_t column = 0;
   for (auto& group : aggregate.groups) {
     const LogicalType& type = specification->group_types.emplace_back(group->return_type);
+    specification->join_columns.push_back(is_join_column(*group, *aggregate.children[0]));
     inputs.push_back(std::move(group));
     group = duckdb::make_uniq<duckdb::BoundColumnRefExpression>(type, duckdb::ColumnBinding(table_index, column++));
   }

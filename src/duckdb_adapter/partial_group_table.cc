@@ -3,6 +3,8 @@
 #include <duckdb/storage/buffer_manager.hpp>
 #include <numeric>
 
+#include "storage/vectorization.h"
+
 namespace sidedb {
 namespace {
 
@@ -22,7 +24,7 @@ PartialGroupTable::PartialGroupTable(duckdb::ClientContext& context, const Group
       allocator_(duckdb::BufferAllocator::Get(context)),
       arena_(allocator_),
       state_offsets_{0},
-      interner_(specification.group_types.size()) {
+      interner_(specification.join_columns) {
   for (const AggregatePointer& aggregate : specification.aggregates) {
     state_offsets_.push_back(state_offsets_.back() +
                              duckdb::AlignValue(aggregate->function.state_size(aggregate->function)));
@@ -31,7 +33,7 @@ PartialGroupTable::PartialGroupTable(duckdb::ClientContext& context, const Group
 
 void PartialGroupTable::clear_groups() {
   if (interner_ && row_count_ >= group_count_ * kMinimumRowsPerGroup) {
-    interner_.emplace(specification_.group_types.size());
+    interner_.emplace(specification_.join_columns);
   } else {
     interner_.reset();
   }
@@ -43,7 +45,12 @@ void PartialGroupTable::add_rows(duckdb::DataChunk& input) {
   if (emitted_chunk_count_ > 0) clear_groups();
   if (input.size() == 0) return;
   uint32_t storage[STANDARD_VECTOR_SIZE];
-  const std::span groups(storage, input.size());
+  const auto is_constant = [](const duckdb::Vector& vector) {
+    return vector.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR;
+  };
+  const bool has_one_group =
+      interner_ && std::ranges::all_of(std::span(input.data.data(), specification_.group_types.size()), is_constant);
+  const std::span groups(storage, has_one_group ? 1 : input.size());
   std::vector<uint32_t> first_rows;
   if (interner_) {
     first_rows = interner_->intern_groups(input, groups);
@@ -87,20 +94,24 @@ void PartialGroupTable::append_groups(duckdb::DataChunk& input, std::span<uint32
 }
 
 void PartialGroupTable::update_states(duckdb::DataChunk& input, std::span<const uint32_t> groups) {
-  uint32_t differing_bits = 0;
-  for (const uint32_t group : groups) differing_bits |= group ^ groups[0];
+  const bool has_one_group = run_vectorized([groups] {
+    uint32_t differing_bits = 0;
+    for (const uint32_t group : groups) differing_bits |= group ^ groups[0];
+    return differing_bits == 0;
+  });
   duckdb::Vector* arguments = input.data.data() + specification_.group_types.size();
   for (size_t i = 0; i < specification_.aggregates.size(); ++i) {
     const auto& [function, bind_data, argument_count] = *specification_.aggregates[i];
     duckdb::AggregateInputData data(bind_data.get(), arena_);
-    if (differing_bits == 0 && function.simple_update != nullptr) {
-      function.simple_update(arguments, data, argument_count, get_state(groups[0], i), groups.size());
+    if (has_one_group && function.simple_update != nullptr) {
+      function.simple_update(arguments, data, argument_count, get_state(groups[0], i), input.size());
     } else {
-      auto* const __restrict addresses = duckdb::FlatVector::GetData<duckdb::data_ptr_t>(addresses_);
-      const duckdb::data_ptr_t first_state = get_state(0, i);
-      const auto stride = static_cast<uint32_t>(state_offsets_.back());
-      for (size_t row = 0; row < groups.size(); ++row) addresses[row] = first_state + uint64_t{groups[row]} * stride;
-      function.update(arguments, data, argument_count, addresses_, groups.size());
+      auto* const addresses = duckdb::FlatVector::GetData<duckdb::data_ptr_t>(addresses_);
+      run_vectorized([=, first_state = get_state(0, i), stride = static_cast<uint32_t>(state_offsets_.back())] {
+        for (size_t row = 0; row < groups.size(); ++row) addresses[row] = first_state + uint64_t{groups[row]} * stride;
+      });
+      std::fill(addresses + groups.size(), addresses + input.size(), addresses[0]);
+      function.update(arguments, data, argument_count, addresses_, input.size());
     }
     arguments += argument_count;
   }

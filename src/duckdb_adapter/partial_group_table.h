@@ -18,6 +18,7 @@ using AggregatePointer = std::shared_ptr<const PartialAggregate>;
 
 struct GroupingSpecification {
   duckdb::vector<duckdb::LogicalType> group_types;
+  std::vector<bool> join_columns;  // for each grouping column: see ValueInterner
   std::vector<AggregatePointer> aggregates;
 };
 
@@ -38,6 +39,7 @@ class PartialGroupTable {
  private:
   void clear_groups();
   void append_groups(duckdb::DataChunk& input, std::span<uint32_t> first_rows);
+  // groups has an element per row, or one for all rows.
   void update_states(duckdb::DataChunk& input, std::span<const uint32_t> groups);
   duckdb::data_ptr_t get_state(size_t group, size_t aggregate) {
     return states_.get() + group * state_offsets_.back() + state_offsets_[aggregate];

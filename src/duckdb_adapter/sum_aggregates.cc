@@ -8,6 +8,7 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "storage/vectorization.h"
 
 namespace sidedb {
 namespace {
@@ -80,9 +81,42 @@ void update_groups(Vector inputs[], AggregateInputData& /*data*/, idx_t /*input_
   add_rows<Input>(inputs[0], row_count, [=](idx_t row) -> State& { return *pointers[row]; });
 }
 
+// The halves of the values are added apart, which one chunk cannot overflow.
+template <typename Input>
+Int128 sum_integers(const Input* values, idx_t row_count) {
+  return run_vectorized([=] {
+    int64_t high_sum = 0;
+    int64_t low_sum = 0;
+    for (idx_t row = 0; row < row_count; ++row) {
+      high_sum += int64_t{values[row]} >> 32;
+      low_sum += int64_t{values[row]} & UINT32_MAX;
+    }
+    return Int128{high_sum} * (Int128{1} << 32) + low_sum;
+  });
+}
+
+// Returns false, and does nothing, unless input is flat or constant, and has no NULL.
+template <typename Input>
+bool try_add_vector(Vector& input, idx_t row_count, IntegerSum& total) {
+  const auto* values = reinterpret_cast<const Input*>(input.GetData());
+  if (input.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR && !duckdb::ConstantVector::IsNull(input)) {
+    total.sum += Int128{values[0]} * row_count;
+  } else if (input.GetVectorType() == duckdb::VectorType::FLAT_VECTOR &&
+             duckdb::FlatVector::Validity(input).AllValid()) {
+    total.sum += sum_integers(values, row_count);
+  } else {
+    return false;
+  }
+  total.row_count += static_cast<int64_t>(row_count);
+  return true;
+}
+
 template <typename State, typename Input>
 void update_total(Vector inputs[], AggregateInputData& /*data*/, idx_t /*input_count*/, duckdb::data_ptr_t state,
                   idx_t row_count) {
+  if constexpr (std::is_same_v<State, IntegerSum>) {
+    if (try_add_vector<Input>(inputs[0], row_count, *reinterpret_cast<State*>(state))) return;
+  }
   State total = std::move(*reinterpret_cast<State*>(state));  // a local variable stays in registers
   const absl::Cleanup store_total = [&] { *reinterpret_cast<State*>(state) = std::move(total); };
   add_rows<Input>(inputs[0], row_count, [&](idx_t) -> State& { return total; });

@@ -17,6 +17,13 @@ using duckdb::ClientContext;
 
 // How soon a thread that waits for a batch notices an interrupt.
 constexpr Duration kInterruptPollInterval = 20ms;
+// A block of this many rows makes a chunk by itself, in which a constant column is a constant vector.
+constexpr size_t kMinimumWholeChunkRows = STANDARD_VECTOR_SIZE / 2;
+constexpr auto kAllRows = [] {
+  std::array<uint32_t, kMaximumBlockRows> rows{};
+  std::iota(rows.begin(), rows.end(), 0);
+  return rows;
+}();
 
 struct TableBinding : duckdb::TableFunctionData {
   std::shared_ptr<const Table> table;
@@ -54,12 +61,18 @@ class ScanThread : public duckdb::LocalTableFunctionState {
     size_t row_count = 0;
     while ((!rows_.empty() || select_next_rows()) && row_count + rows_.size() <= STANDARD_VECTOR_SIZE) {
       if (std::exchange(is_new_batch_, false) && row_count > 0) break;
+      const bool is_whole_chunk = row_count == 0 && rows_.size() >= kMinimumWholeChunkRows;
       for (Output& output : outputs_) {
-        output.builder.append_cells(decode_rows(output.column), rows_.size(), chunk.data[output.vector_index],
-                                    row_count);
+        duckdb::Vector& vector = chunk.data[output.vector_index];
+        if (const auto constant = is_whole_chunk ? batch_->find_constant(block_, output.column) : std::nullopt) {
+          output.builder.set_constant(*constant, vector);
+        } else {
+          output.builder.append_cells(decode_rows(output.column), rows_.size(), vector, row_count);
+        }
       }
       row_count += rows_.size();
       rows_.clear();
+      if (is_whole_chunk) break;
     }
     for (Output& output : outputs_) output.builder.finish_vector(chunk.data[output.vector_index], row_count);
     chunk.SetCardinality(row_count);
@@ -88,8 +101,8 @@ class ScanThread : public duckdb::LocalTableFunctionState {
       while (!batch_ || block_ >= batch_->get_block_count()) {
         if (!read_next_batch()) return false;
       }
-      rows_.resize(batch_->get_row_count(block_));
-      std::iota(rows_.begin(), rows_.end(), 0);
+      rows_.assign(kAllRows.begin(), kAllRows.begin() + batch_->get_row_count(block_));
+      located_row_count_ = 0;
       for (Cells& cells : cells_) cells.row_count = 0;
       for (const Filter& filter : filters_) {
         if (!rows_.empty()) filter.evaluator->filter_rows(decode_rows(filter.column), rows_);
@@ -117,9 +130,13 @@ class ScanThread : public duckdb::LocalTableFunctionState {
     Cells& cells = cells_[column];
     // rows_ only shrinks within a block, so an equal size means the same rows.
     if (std::exchange(cells.row_count, rows_.size()) == rows_.size()) return cells.decoded;
-    get_or_throw(rows_.size() == batch_->get_row_count(block_)
-                     ? batch_->decode_column(block_, column, cells.decoded)
-                     : batch_->decode_rows(block_, column, rows_, cells.decoded));
+    if (rows_.size() == batch_->get_row_count(block_)) {
+      get_or_throw(batch_->decode_column(block_, column, cells.decoded));
+    } else {
+      if (std::exchange(located_row_count_, rows_.size()) != rows_.size())
+        batch_->locate_rows(block_, rows_, located_rows_);
+      get_or_throw(batch_->decode_rows(located_rows_, column, cells.decoded));
+    }
     return cells.decoded;
   }
 
@@ -132,6 +149,8 @@ class ScanThread : public duckdb::LocalTableFunctionState {
   bool is_new_batch_ = false;  // no row of batch_ is in a chunk yet
   size_t block_ = 0;
   std::vector<uint32_t> rows_;  // those of block_ that passed the filters and are not yet in a chunk
+  LocatedRows located_rows_;
+  size_t located_row_count_ = 0;  // as Cells::row_count
 };
 
 duckdb::unique_ptr<duckdb::FunctionData> bind_scan(ClientContext& context, duckdb::TableFunctionBindInput& input,

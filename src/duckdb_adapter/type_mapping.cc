@@ -151,6 +151,11 @@ int64_t convert_stored_timestamp(int64_t timestamp) {
   return timestamp > 0 ? kTimestampInfinity : -kTimestampInfinity;
 }
 
+duckdb::hugeint_t convert_stored_uuid(const char* bytes) {
+  const auto upper = static_cast<int64_t>(load_big_endian<uint64_t>(bytes) ^ kSignBit);
+  return {upper, load_big_endian<uint64_t>(bytes + sizeof upper)};
+}
+
 std::string_view get_numeric_key(std::string_view exact_numeric) {
   return exact_numeric.substr(0, get_key_part_size(exact_numeric, kNumericKeyFormat).value_or(0));
 }
@@ -236,11 +241,8 @@ void write_value(duckdb::Vector& vector, size_t row, const Value& value) {
     case LogicalTypeId::TIMESTAMP:
     case LogicalTypeId::TIMESTAMP_TZ:
       return set_element(vector, row, convert_stored_timestamp(value.get_integer()));
-    case LogicalTypeId::UUID: {
-      const char* bytes = value.get_string().data();
-      const auto upper = static_cast<int64_t>(load_big_endian<uint64_t>(bytes) ^ kSignBit);
-      return set_element(vector, row, duckdb::hugeint_t(upper, load_big_endian<uint64_t>(bytes + sizeof upper)));
-    }
+    case LogicalTypeId::UUID:
+      return set_element(vector, row, convert_stored_uuid(value.get_string().data()));
     case LogicalTypeId::BLOB:
       if (vector.GetType() == get_interval_type()) return write_interval(vector, row, value.get_interval());
       if (vector.GetType().HasAlias()) return write_exact_numeric(vector, row, value.get_numeric());

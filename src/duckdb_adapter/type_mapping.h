@@ -39,6 +39,7 @@ constexpr bool is_extreme_timestamp(int64_t timestamp) {
 }
 // Throws kFeatureNotSupported in the last 30 years of PostgreSQL's range, which DuckDB's does not reach.
 int64_t convert_stored_timestamp(int64_t timestamp);
+duckdb::hugeint_t convert_stored_uuid(const char* bytes);
 
 inline Int128 convert_hugeint(duckdb::hugeint_t value) { return Int128{value.upper} << 64 | value.lower; }
 inline std::string_view get_view(const duckdb::string_t& string) { return {string.GetData(), string.GetSize()}; }

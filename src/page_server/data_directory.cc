@@ -34,7 +34,10 @@ DataDirectory::DataDirectory(Environment& environment, const NodeConfig& config)
       config_(config),
       segment_directory_(config.data_directory + "/segments"),
       file_system_(environment),
-      page_cache_(config.settings.cache_bytes) {}
+      page_cache_(config.settings.cache_bytes) {
+  // Scan workers cache chunks by segment id, across servers and restarts.
+  page_cache_.next_segment_id = get_environment().draw_random();
+}
 
 Result<std::vector<std::string>> DataDirectory::open_directory() {
   SIDEDB_TRY(file_system_.create_directories(config_.data_directory));

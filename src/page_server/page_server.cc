@@ -250,6 +250,8 @@ class PageServer : public Node {
         {"swept_index_entries", sweeper_.get_swept_entry_count()},
         {"index_versions", count_index_versions(*view)},
         {"cache_capacity_bytes", config_.settings.cache_bytes},
+        {"index_cache_bytes", cache.pages.get_high_priority_bytes()},
+        {"scan_cache_bytes", cache.stripe_columns.get_size_bytes()},
         {"cache_hits", cache.pages.get_hit_count() + cache.stripe_columns.get_hit_count()},
         {"cache_misses", cache.pages.get_miss_count() + cache.stripe_columns.get_miss_count()},
         {"disk_read_bytes", file_system.get_read_bytes()},

@@ -78,6 +78,9 @@ Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSche
                                            ServerScan server) {
   scan.request.range = server.ranges.front().range;
   scan.request.known_dictionaries = list_dictionary_ids(server.dictionaries);
+  const ChunkCache::Source source{server.name, scan.map};
+  const KnownChunks known_chunks = context.chunk_cache.find_chunks(source, scan.request.columns);
+  scan.request.known_columns = list_known_columns(known_chunks);
   scan.replica_index = server.ranges.front().replica_index;
   scan.unread_ranges.clear();
   for (size_t i = 0; i < std::min(server.ranges.size(), kMaximumOfferedRanges); ++i) {
@@ -88,7 +91,10 @@ Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSche
       !scan.request.bounds.empty() && response.batch.size() < ScanRequest().target_bytes / kSelectiveBatchFactor;
   scan.request.target_bytes = ScanRequest().target_bytes * (is_selective ? kSelectiveBatchFactor : 1);
   context.metrics.received_bytes += response.batch.size();
-  SIDEDB_CO_ASSIGN(ScanBatchPointer batch, ScanBatch::parse_bytes(std::move(response.batch), server.dictionaries));
+  SIDEDB_CO_ASSIGN(ScanBatchPointer batch,
+                   ScanBatch::parse_bytes(std::move(response.batch), server.dictionaries, known_chunks));
+  context.chunk_cache.add_batch(source, *batch, get_monotonic_time());
+  context.metrics.chunk_cache_bytes = context.chunk_cache.get_size_bytes();
   uint64_t row_count = 0;
   for (size_t block = 0; block < batch->get_block_count(); ++block) row_count += batch->get_row_count(block);
   scan.has_sparse_matches = is_selective && row_count <= kMaximumSparseRowCount;

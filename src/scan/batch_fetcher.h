@@ -4,6 +4,7 @@
 #include "duckdb_adapter/table_source.h"
 #include "page_client/page_client.h"
 #include "scan/scan_metrics.h"
+#include "storage/chunk_cache.h"
 
 namespace sidedb {
 
@@ -12,6 +13,7 @@ struct FetchContext {
   EventLoop& loop;  // page_client's
   PageClient& page_client;
   ScanMetrics& metrics;
+  ChunkCache& chunk_cache;             // belongs to the loop
   size_t concurrent_server_count = 1;  // per scan
 };
 

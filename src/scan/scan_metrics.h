@@ -16,13 +16,15 @@ struct ScanMetrics {
   std::atomic<uint64_t> completed_queries = 0;
   std::atomic<uint64_t> scanned_rows = 0;
   std::atomic<uint64_t> received_bytes = 0;
+  std::atomic<uint64_t> chunk_cache_bytes = 0;
 
   std::map<std::string, uint64_t> list_values() const {
     return {{"connections", connections},
             {kActiveQueriesMetric, active_queries},
             {"completed_queries", completed_queries},
             {"scanned_rows", scanned_rows},
-            {"received_bytes", received_bytes}};
+            {"received_bytes", received_bytes},
+            {"chunk_cache_bytes", chunk_cache_bytes}};
   }
 };
 

@@ -83,7 +83,7 @@ ScanSchedule::ScanSchedule(const ShardMap& shards, const KeyRange& range, uint64
   for (const Shard& shard : shards.find_overlapping_shards(range)) {
     const uint32_t replica_index = assignment.get_replica_index(shard);
     const auto [entry, is_new] = server_indexes.try_emplace(shard.replicas[replica_index], idle_servers_.size());
-    if (is_new) idle_servers_.emplace_back();
+    if (is_new) idle_servers_.push_back({.name = shard.replicas[replica_index]});
     idle_servers_[entry->second].ranges.push_back({intersect_ranges(shard.range, range), replica_index});
   }
   std::ranges::rotate(idle_servers_, idle_servers_.begin() + first_server % idle_servers_.size());

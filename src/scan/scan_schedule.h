@@ -22,6 +22,7 @@ struct ServerScan {
 
   std::deque<UnreadRange> ranges;  // in cyclic key order, from the end of the previous batch
   DictionaryMap dictionaries;      // of the previous batch
+  NodeName name;
 };
 
 // All scans of a table read a shard from the same replica, take one batch from each page server in turn, and cycle

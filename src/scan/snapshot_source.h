@@ -31,6 +31,7 @@ class SnapshotSource {
   ReadLease& lease_;
   std::unique_ptr<LogReader> log_reader_;
   std::unique_ptr<PageClient> page_client_;
+  ChunkCache chunk_cache_;
   FetchContext fetch_context_;
   // The newest catalog seen, and the catalogs of the snapshots, which may have tables that it has lost.
   CatalogPointer newest_catalog_ = std::make_shared<Catalog>();

@@ -49,7 +49,34 @@ constexpr auto kGroupLayouts = [] {
   return index;
 }
 
+// Returns the number of values moved. Eight indexes that are within 16 consecutive values take two permutations.
+[[gnu::target("avx2")]] size_t select_groups(uint32_t* values, const uint16_t* indexes, size_t count) {
+  size_t i = 0;
+  for (; i + 8 <= count; i += 8) {
+    const int first = indexes[i];
+    if (indexes[i + 7] - first >= 16) [[unlikely]] {
+      for (size_t j = i; j < i + 8; ++j) values[j] = values[indexes[j]];
+      continue;
+    }
+    const __m256i offsets =
+        _mm256_sub_epi32(_mm256_cvtepu16_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(indexes + i))),
+                         _mm256_set1_epi32(first));
+    const auto* const source = reinterpret_cast<const __m256i*>(values + first);
+    const __m256i low = _mm256_permutevar8x32_epi32(_mm256_loadu_si256(source), offsets);
+    const __m256i high = _mm256_permutevar8x32_epi32(_mm256_loadu_si256(source + 1), offsets);
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(values + i),
+                        _mm256_blendv_epi8(low, high, _mm256_cmpgt_epi32(offsets, _mm256_set1_epi32(7))));
+  }
+  return i;
+}
+
 }  // namespace
+
+void select_values(uint32_t* values, const uint16_t* indexes, size_t count) {
+  const bool is_dense = count * 3 >= size_t{indexes[count - 1]} * 2;
+  size_t i = is_dense && __builtin_cpu_supports("avx2") ? select_groups(values, indexes, count) : 0;
+  for (; i < count; ++i) values[i] = values[indexes[i]];
+}
 
 void unpack_narrow_values(const char* data, uint32_t width, size_t count, uint32_t* output) {
   size_t index = __builtin_cpu_supports("avx2") ? unpack_groups(data, width, count, output) : 0;

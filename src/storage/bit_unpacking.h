@@ -14,4 +14,10 @@ constexpr size_t kUnpackingGroupSize = 8;  // values that end at a byte boundary
 // count, rounded up to a multiple of kUnpackingGroupSize.
 void unpack_narrow_values(const char* data, uint32_t width, size_t count, uint32_t* output);
 
+constexpr size_t kSelectionPadding = 16;
+
+// Moves values[indexes[i]] to values[i]. indexes strictly ascends, and is not empty. kSelectionPadding values after the
+// last selected one must be readable.
+void select_values(uint32_t* values, const uint16_t* indexes, size_t count);
+
 }  // namespace sidedb

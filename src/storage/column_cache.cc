@@ -3,7 +3,6 @@
 namespace sidedb {
 namespace {
 
-constexpr uint64_t kEntryOverheadBytes = 192;
 // Low-priority entries may always use this fraction of the capacity.
 constexpr uint64_t kLowPriorityShareDivisor = 8;
 constexpr uint64_t kMaximumEntryShareDivisor = 4;
@@ -23,17 +22,15 @@ bool ColumnCache::find_columns(uint64_t segment_id, uint32_t stripe, std::span<c
   return std::ranges::count(output, nullptr) == 0;
 }
 
-bool ColumnCache::contains_columns(uint64_t segment_id, uint32_t stripe, std::span<const ColumnId> columns) {
+bool ColumnCache::contains_column(const CacheKey& key) {
   const std::lock_guard lock(mutex_);
-  return std::ranges::all_of(
-      columns, [&](ColumnId column) { return entries_.contains(CacheKey{segment_id, stripe, column.value}); });
+  return entries_.contains(key);
 }
 
 void ColumnCache::insert_column(const CacheKey& key, StripeColumnPointer column, CachePriority priority,
                                 const SegmentLifetime& lifetime) {
   ++miss_count_;
-  const uint64_t size_bytes =
-      column->bytes.size() + column->end_offsets.size() * sizeof(uint32_t) + kEntryOverheadBytes;
+  const uint64_t size_bytes = column->get_memory_bytes();
   Queue detached;  // allocated and freed outside the lock
   detached.push_back({key, std::move(column), lifetime, size_bytes, priority});
   const std::lock_guard lock(mutex_);

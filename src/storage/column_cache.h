@@ -2,25 +2,12 @@
 #pragma once
 
 #include <span>
-#include <string>
 
 #include "common/ids.h"
 #include "storage/lru_cache.h"
+#include "storage/stripe_column.h"
 
 namespace sidedb {
-
-// The verified chunks of one column in the pages of one stripe.
-struct StripeColumn {
-  std::string bytes;
-  std::vector<uint32_t> end_offsets;  // one per page
-
-  // Empty if the column is absent from all rows of the page.
-  std::string_view get_chunk(size_t page_in_stripe) const {
-    const uint32_t begin = page_in_stripe == 0 ? 0 : end_offsets[page_in_stripe - 1];
-    return std::string_view(bytes).substr(begin, end_offsets[page_in_stripe] - begin);
-  }
-};
-using StripeColumnPointer = std::shared_ptr<const StripeColumn>;
 
 // Thread-safe. It evicts in insertion order, so what remains of a pass over a table is one key range, which a later
 // scan reads first (cached_ranges.h). High-priority entries are evicted only while they exceed 7/8 of the capacity.
@@ -37,7 +24,7 @@ class ColumnCache {
   bool find_columns(uint64_t segment_id, uint32_t stripe, std::span<const ColumnId> columns,
                     std::span<StripeColumnPointer> output);
   // Does not count as a use.
-  bool contains_columns(uint64_t segment_id, uint32_t stripe, std::span<const ColumnId> columns);
+  bool contains_column(const CacheKey& key);
   // Replaces any entry of key. Does nothing if the column exceeds a quarter of the capacity.
   void insert_column(const CacheKey& key, StripeColumnPointer column, CachePriority priority,
                      const SegmentLifetime& lifetime);

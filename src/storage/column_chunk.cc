@@ -6,6 +6,7 @@
 #include "storage/segment_metadata.h"
 #include "storage/shared_symbols.h"
 #include "storage/symbol_table.h"
+#include "storage/vectorization.h"
 
 namespace sidedb {
 namespace {
@@ -23,31 +24,37 @@ char* allocate_codes(size_t code_count, DecodedColumn& column) {
 
 }  // namespace
 
+ColumnChunk::ColumnChunk(int64_t constant) : kind_mask_(get_kind_bit(CellKind::kInteger)), integers_(constant) {}
+
 std::optional<ColumnChunk> ColumnChunk::parse_bytes(std::string_view chunk, size_t row_count,
                                                     const Dictionary* dictionary) {
   ColumnChunk result;
-  if (chunk.empty()) return result;
+  return result.assign_bytes(chunk, row_count, dictionary) ? std::optional(result) : std::nullopt;
+}
+
+bool ColumnChunk::assign_bytes(std::string_view chunk, size_t row_count, const Dictionary* dictionary) {
+  if (chunk.empty()) return true;
   ByteReader reader(get_chunk_payload(chunk));
   const auto header = reader.read_fixed<uint8_t>();
-  result.kind_mask_ = header & 0xf;
-  result.encoding_ = static_cast<BytesEncoding>(header >> 4);
-  result.dictionary_ = dictionary;
-  if (!std::has_single_bit(result.kind_mask_)) result.kinds_ = PackedIntegers(reader, row_count);
-  if (result.has_kind(CellKind::kInteger)) result.integers_ = PackedIntegers(reader, row_count);
-  if (result.has_kind(CellKind::kBytes)) result.codes_or_sizes_ = PackedIntegers(reader, row_count);
-  result.data_ = reader.get_remaining();
-  if (reader.has_failed() || result.kind_mask_ == 0) return std::nullopt;
-  switch (result.encoding_) {
+  kind_mask_ = header & 0xf;
+  encoding_ = static_cast<BytesEncoding>(header >> 4);
+  dictionary_ = dictionary;
+  if (!std::has_single_bit(kind_mask_)) kinds_ = PackedIntegers(reader, row_count);
+  if (has_kind(CellKind::kInteger)) integers_ = PackedIntegers(reader, row_count);
+  if (has_kind(CellKind::kBytes)) codes_or_sizes_ = PackedIntegers(reader, row_count);
+  data_ = reader.get_remaining();
+  if (reader.has_failed() || kind_mask_ == 0) return false;
+  switch (encoding_) {
     case BytesEncoding::kPlain:
-      return result;
+      return true;
     case BytesEncoding::kDictionary:
-      if (dictionary != nullptr && !dictionary->get_values().empty()) return result;
+      if (dictionary != nullptr && !dictionary->get_values().empty()) return true;
       break;
     case BytesEncoding::kSymbols:
-      if (dictionary != nullptr && dictionary->get_symbol_table() != nullptr) return result;
+      if (dictionary != nullptr && dictionary->get_symbol_table() != nullptr) return true;
       break;
   }
-  return std::nullopt;
+  return false;
 }
 
 bool ColumnChunk::has_kind(CellKind kind) const { return (kind_mask_ & get_kind_bit(kind)) != 0; }
@@ -61,16 +68,21 @@ void ColumnChunk::decode_kinds(RowSelection rows, CellKind* output) const {
   kinds_.decode_values(rows, kinds);
   // A kind outside kind_mask_ has no data, so it decodes as the first kind inside it.
   const uint32_t first_kind = std::countr_zero(kind_mask_);
-  for (size_t i = 0; i < rows.count; ++i) {
-    const uint32_t kind = kinds[i] & 3;
-    output[i] = static_cast<CellKind>((kind_mask_ >> kind & 1) != 0 ? kind : first_kind);
-  }
+  run_vectorized([&kinds, output, first_kind, kind_mask = uint32_t{kind_mask_}, row_count = rows.count] {
+    for (size_t i = 0; i < row_count; ++i) {
+      const uint32_t kind = kinds[i] & 3;
+      output[i] = static_cast<CellKind>((kind_mask >> kind & 1) != 0 ? kind : first_kind);
+    }
+  });
 }
 
 bool ColumnChunk::decode_codes(RowSelection rows, uint32_t* output) const {
   codes_or_sizes_.decode_values(rows, output);
-  uint32_t maximum_code = 0;
-  for (size_t i = 0; i < rows.count; ++i) maximum_code = std::max(maximum_code, output[i]);
+  const uint32_t maximum_code = run_vectorized([output, row_count = rows.count] {
+    uint32_t maximum = 0;
+    for (size_t i = 0; i < row_count; ++i) maximum = std::max(maximum, output[i]);
+    return maximum;
+  });
   return maximum_code < dictionary_->get_values().size();
 }
 

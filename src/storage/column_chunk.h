@@ -18,8 +18,13 @@ enum class BytesEncoding : uint8_t { kPlain, kDictionary, kSymbols };
 // read out of bounds. A default-constructed chunk has only absent cells.
 class ColumnChunk {
  public:
+  ColumnChunk() = default;
+  // Every cell is this integer.
+  explicit ColumnChunk(int64_t constant);
   // chunk includes its checksum; an empty one has only absent cells. Returns nullopt if it is malformed.
   static std::optional<ColumnChunk> parse_bytes(std::string_view chunk, size_t row_count, const Dictionary* dictionary);
+  // As parse_bytes(), into a default-constructed object, which saves a copy. Returns false if chunk is malformed.
+  bool assign_bytes(std::string_view chunk, size_t row_count, const Dictionary* dictionary);
 
   // The cell may point into scratch. Returns nullopt if the chunk is malformed.
   std::optional<Cell> read_cell(size_t row, std::string& scratch) const;

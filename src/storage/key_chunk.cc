@@ -100,14 +100,26 @@ std::optional<KeyChunk> KeyChunk::parse_bytes(std::string_view chunk, size_t row
 void KeyChunk::expand_keys(ByteReader& reader) {
   const PackedIntegers prefix_sizes(reader, row_count_);
   const PackedIntegers suffix_sizes(reader, row_count_);
+  if (reader.has_failed()) return;
+  uint32_t prefixes[kMaximumPageRows];
+  uint32_t suffixes[kMaximumPageRows];
+  prefix_sizes.decode_values({nullptr, row_count_}, prefixes);
+  suffix_sizes.decode_values({nullptr, row_count_}, suffixes);
   key_offsets_.resize(row_count_ + 1);
-  for (size_t row = 0; row < row_count_ && !reader.has_failed(); ++row) {
-    const size_t previous_offset = key_offsets_[row == 0 ? 0 : row - 1];
-    const size_t prefix_size = prefix_sizes.get_value(row);
-    if (prefix_size > expanded_keys_.size() - previous_offset) return reader.set_failed();
-    expanded_keys_.append(expanded_keys_, previous_offset, prefix_size);
-    expanded_keys_ += reader.read_bytes(suffix_sizes.get_value(row));
-    key_offsets_[row + 1] = expanded_keys_.size();
+  size_t suffix_bytes = 0;
+  for (size_t row = 0, key_size = 0; row < row_count_; ++row) {
+    if (prefixes[row] > key_size) return reader.set_failed();
+    key_size = size_t{prefixes[row]} + suffixes[row];
+    key_offsets_[row + 1] = key_offsets_[row] + key_size;
+    suffix_bytes += suffixes[row];
+  }
+  const char* suffix = reader.read_bytes(suffix_bytes).data();
+  if (reader.has_failed()) return;
+  expanded_keys_.resize(key_offsets_.back());
+  const char* previous_key = expanded_keys_.data();
+  for (size_t row = 0; row < row_count_; suffix += suffixes[row++]) {
+    char* const key = expanded_keys_.data() + key_offsets_[row];
+    std::copy_n(suffix, suffixes[row], std::copy_n(std::exchange(previous_key, key), prefixes[row], key));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <memory_resource>
 #include <numeric>
 
+#include "storage/key_order.h"
 #include "storage/segment_metadata.h"
 
 namespace sidedb {
@@ -14,6 +15,12 @@ using DoubleWord = __int128;
 
 DoubleWord combine_words(int64_t high, int64_t low) {
   return DoubleWord{high} * (DoubleWord{1} << 64) + get_sort_prefix(low);
+}
+
+size_t count_source_rows(const MergeSource& source) {
+  size_t row_count = source.entries.size();
+  for (const MergePage& page : source.pages) row_count += page.end_row;
+  return row_count;
 }
 
 // Compares two versions of one key, without reading their stamps if the bounds of their sources decide.
@@ -32,8 +39,8 @@ class Candidates {
   // arena stores the bytes of keys. It leaves out the pages whose is_consecutive is set.
   Candidates(MergeSource& source, Lsn lsn, std::pmr::memory_resource& arena)
       : source_(&source),
-        keys_(std::make_unique_for_overwrite<Key[]>(source.selection.size())),
-        positions_(std::make_unique_for_overwrite<uint32_t[]>(source.selection.size())) {
+        keys_(std::make_unique_for_overwrite<Key[]>(count_source_rows(source))),
+        positions_(std::make_unique_for_overwrite<uint32_t[]>(count_source_rows(source))) {
     for (const MergePage& page : source.pages) {
       if (!page.is_consecutive) add_page(page, lsn, arena);
     }
@@ -148,8 +155,8 @@ class Candidates {
     constexpr size_t kWindow = 8;
     if constexpr (std::is_same_v<Key, std::string_view>) {
       // Comparisons are costly, and in runs of similar size the result is near.
-      for (const size_t end = std::min(count_, begin + kWindow / 2); begin < end; ++begin) {
-        if (keys_[begin] >= key) return begin;
+      for (const size_t end = std::min(count_, begin + kWindow); begin < end; ++begin) {
+        if (compare_keys(keys_[begin], key) >= 0) return begin;
       }
     } else {
       if (begin + kWindow <= count_ && keys_[begin + kWindow - 1] >= key) {

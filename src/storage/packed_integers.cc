@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "storage/bit_unpacking.h"
+#include "storage/vectorization.h"
 
 namespace sidedb {
 namespace {
@@ -19,19 +20,18 @@ constexpr size_t kMaximumUnpackedCount = 1024;
 // A selection of fewer than one in this many rows locates its values instead of unpacking all.
 constexpr size_t kSparseSelectionRatio = 8;
 
-#ifndef __SANITIZE_THREAD__  // it would instrument the resolver, which runs before its own initialization
-[[gnu::target_clones("avx2", "default")]]
-#endif
 IntegerRange find_residual_range(std::span<const int64_t> values, int64_t slope) {
-  int64_t minimum = INT64_MAX;
-  int64_t maximum = INT64_MIN;
-  int64_t line = 0;
-  for (const int64_t value : values) {
-    minimum = std::min(minimum, value - line);
-    maximum = std::max(maximum, value - line);
-    line += slope;
-  }
-  return {minimum, maximum};
+  return run_vectorized([=] {
+    int64_t minimum = INT64_MAX;
+    int64_t maximum = INT64_MIN;
+    int64_t line = 0;
+    for (const int64_t value : values) {
+      minimum = std::min(minimum, value - line);
+      maximum = std::max(maximum, value - line);
+      line += slope;
+    }
+    return IntegerRange{minimum, maximum};
+  });
 }
 
 // The greatest common divisor of the differences between values and minimum, some of which are not zero.
@@ -116,6 +116,11 @@ IntegerRange append_packed_integers(std::string& output, std::span<int64_t> valu
   return range;
 }
 
+PackedIntegers::PackedIntegers(int64_t constant) : base_(constant) {
+  static constexpr char kPadding[sizeof(uint64_t)] = {};
+  data_ = kPadding;
+}
+
 PackedIntegers::PackedIntegers(ByteReader& reader, size_t count) {
   const auto header = reader.read_fixed<uint8_t>();
   width_ = header & kFullWidthCode;
@@ -141,8 +146,9 @@ void PackedIntegers::decode_into(RowSelection rows, Output* output) const {
              end_row > std::min(kMaximumUnpackedCount, rows.count * kSparseSelectionRatio)) {
     for (size_t i = 0; i < rows.count; ++i) output[i] = static_cast<Output>(array.get_value(rows.get_row(i)));
   } else {
-    uint32_t packed[kMaximumUnpackedCount];
+    uint32_t packed[kMaximumUnpackedCount + kSelectionPadding];
     unpack_narrow_values(data_, width_, end_row, packed);
+    if (rows.indexes != nullptr && slope_ == 0) select_values(packed, std::exchange(rows.indexes, nullptr), rows.count);
     const auto write_values = [&](auto get_value) {
       if (rows.indexes == nullptr) {
         for (size_t row = 0; row < rows.count; ++row) output[row] = static_cast<Output>(get_value(row));
@@ -160,7 +166,11 @@ void PackedIntegers::decode_into(RowSelection rows, Output* output) const {
   }
 }
 
-void PackedIntegers::decode_values(RowSelection rows, int64_t* output) const { decode_into(rows, output); }
-void PackedIntegers::decode_values(RowSelection rows, uint32_t* output) const { decode_into(rows, output); }
+void PackedIntegers::decode_values(RowSelection rows, int64_t* output) const {
+  run_vectorized([&] { decode_into(rows, output); });
+}
+void PackedIntegers::decode_values(RowSelection rows, uint32_t* output) const {
+  run_vectorized([&] { decode_into(rows, output); });
+}
 
 }  // namespace sidedb

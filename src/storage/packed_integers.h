@@ -29,6 +29,8 @@ IntegerRange append_packed_integers(std::string& output, std::span<int64_t> valu
 class PackedIntegers {
  public:
   PackedIntegers() = default;
+  // Any number of equal values.
+  explicit PackedIntegers(int64_t constant);
   // Malformed input sets reader.has_failed(); the object must then not be used.
   PackedIntegers(ByteReader& reader, size_t count);
 

@@ -4,17 +4,25 @@
 //   for (size_t block = 0; block < batch->get_block_count(); ++block) {
 //     SIDEDB_TRY(batch->decode_column(block, filter_column_index, filter_column));
 //     ... compute surviving_rows ...
-//     SIDEDB_TRY(batch->decode_rows(block, other_column_index, surviving_rows, other_column));
+//     batch->locate_rows(block, surviving_rows, located_rows);
+//     SIDEDB_TRY(batch->decode_rows(located_rows, other_column_index, other_column));
 //   }
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "common/result.h"
 #include "storage/decoded_column.h"
+#include "storage/packed_integers.h"
+#include "storage/scan_request.h"
+#include "storage/stripe_column.h"
 
 namespace sidedb {
 
@@ -25,13 +33,27 @@ using DictionaryMap = absl::btree_map<uint64_t, DictionaryPointer>;  // by id
 // The value of ScanRequest::known_dictionaries.
 std::vector<uint64_t> list_dictionary_ids(const DictionaryMap& dictionaries);
 
+using StripeColumnMap = absl::btree_map<uint32_t, StripeColumnPointer>;  // by stripe index; not empty
+using KnownChunks = absl::btree_map<SegmentColumnId, std::shared_ptr<const StripeColumnMap>>;
+
+// Some rows of one block, as rows of its pages. It points into itself and into the batch.
+struct LocatedRows {
+  static constexpr size_t kTypicalPageCount = 16;
+
+  size_t block = 0;
+  absl::InlinedVector<RowSelection, kTypicalPageCount> pages;  // from the block's first page on
+  std::array<uint16_t, kMaximumBlockRows> indexes;
+};
+
 // A batch is a sequence of blocks. A block has 1 to kMaximumBlockRows rows, numbered from 0, all of which exist at the
 // scan's LSN. A column index is a position in ScanRequest::columns. Immutable, so threads may share it. Decoded
 // strings and dictionaries are valid only as long as the batch. Damage is kDataCorrupted.
 class ScanBatch {
  public:
-  // available holds the request's known_dictionaries. A chunk's checksum is verified when it is decoded.
-  static Result<std::shared_ptr<const ScanBatch>> parse_bytes(std::string bytes, DictionaryMap available = {});
+  // available and known_chunks hold the request's known_dictionaries and known_columns. A chunk's checksum is verified
+  // when it is decoded.
+  static Result<std::shared_ptr<const ScanBatch>> parse_bytes(std::string bytes, DictionaryMap available = {},
+                                                              const KnownChunks& known_chunks = {});
   ~ScanBatch();
 
   const DictionaryMap& get_dictionaries() const;
@@ -40,8 +62,18 @@ class ScanBatch {
 
   // Decodes every row of the block.
   Status decode_column(size_t block, size_t column_index, DecodedColumn& output) const;
-  // Decodes row rows[i] into position i of output. rows must strictly ascend.
-  Status decode_rows(size_t block, size_t column_index, std::span<const uint32_t> rows, DecodedColumn& output) const;
+  // rows must strictly ascend. decode_rows() then decodes row rows[i] into position i of its output.
+  void locate_rows(size_t block, std::span<const uint32_t> rows, LocatedRows& output) const;
+  Status decode_rows(const LocatedRows& rows, size_t column_index, DecodedColumn& output) const;
+  // If there is a result, it is the cell of every row of the block.
+  std::optional<int64_t> find_constant(size_t block, size_t column_index) const;
+
+  // Takes a column, a stripe index, the size of the chunks, and a function that copies them. That returns null if they
+  // are damaged or the batch lacks some.
+  using StripeColumnVisitor =
+      absl::FunctionRef<void(const SegmentColumnId&, uint32_t, size_t, absl::FunctionRef<StripeColumnPointer()>)>;
+  // Visits the columns that a ChunkCache can hold.
+  void visit_stripe_columns(StripeColumnVisitor visit) const;
 
  private:
   struct Contents;

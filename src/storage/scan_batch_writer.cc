@@ -39,6 +39,7 @@ ScanBatchWriter::ScanBatchWriter(const ScanRequest& request, size_t expected_byt
 void ScanBatchWriter::begin_section(const Segment* segment) {
   section_segment_ = segment;
   BatchSection& section = directory_.sections.emplace_back();
+  if (segment != nullptr) section.segment_id = segment->get_id();
   for (const ColumnId column : request_.columns) {
     const Dictionary* dictionary = segment == nullptr ? nullptr : segment->find_dictionary(column);
     section.dictionary_ids.push_back(dictionary == nullptr ? 0 : dictionary->get_id());
@@ -49,20 +50,54 @@ void ScanBatchWriter::begin_section(const Segment* segment) {
   }
 }
 
-void ScanBatchWriter::append_page(const Segment& segment, size_t page, size_t page_in_stripe,
-                                  std::span<const StripeColumnPointer> columns, std::string_view selection) {
-  const uint32_t row_count = segment.get_page_row_count(page);
-  const size_t selected_count = selection.empty() ? row_count : count_selected_rows(selection);
-  if (selected_count == 0) return;
+bool ScanBatchWriter::is_column_known(const SegmentColumnId& id, size_t stripe) const {
+  const auto found = std::ranges::lower_bound(request_.known_columns, id, {}, &KnownColumn::id);
+  return found != request_.known_columns.end() && found->id == id && test_bitmap_bit(found->stripes, stripe);
+}
 
+void ScanBatchWriter::append_chunks(const StripeColumn& column, std::span<const BatchPage> pages) {
+  std::vector<uint32_t>& chunk_sizes = directory_.sections.back().chunk_sizes;
+  // Adjacent chunks are copied together.
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  for (size_t i = 0; i < pages.size(); ++i) {
+    if (pages[i].row_count == 0) {
+      bytes_.append(column.bytes, begin, end - begin);
+      begin = end = column.end_offsets[i];
+    }
+    chunk_sizes.push_back(column.end_offsets[i] - end);
+    end = column.end_offsets[i];
+  }
+  bytes_.append(column.bytes, begin, end - begin);
+}
+
+void ScanBatchWriter::append_stripe(const Segment& segment, size_t stripe, std::span<const StripeColumnPointer> columns,
+                                    std::span<const PageSelection> selections) {
+  const auto has_rows = [](const PageSelection& rows) {
+    return rows && (rows->empty() || count_selected_rows(*rows) > 0);
+  };
+  if (std::ranges::none_of(selections, has_rows)) return;
   if (section_segment_ != &segment) begin_section(&segment);
   BatchSection& section = directory_.sections.back();
-  section.pages.push_back({static_cast<uint32_t>(page), row_count, selected_count < row_count});
-  if (selected_count < row_count) section.selections += selection;
-  for (const StripeColumnPointer& column : columns.first(request_.columns.size())) {
-    const std::string_view chunk = column->get_chunk(page_in_stripe);
-    section.chunk_sizes.push_back(chunk.size());
-    bytes_ += chunk;
+  const size_t first_page = segment.get_first_page(stripe);
+  section.stripes.emplace_back(stripe, first_page, selections.size());
+  for (size_t i = 0; i < selections.size(); ++i) {
+    BatchPage& page = section.pages.emplace_back();
+    if (!has_rows(selections[i])) continue;
+    page.row_count = segment.get_page_row_count(first_page + i);
+    page.has_selection = !selections[i]->empty() && count_selected_rows(*selections[i]) < page.row_count;
+    if (page.has_selection) section.selections += *selections[i];
+  }
+  for (size_t i = 0; i < request_.columns.size(); ++i) {
+    if (columns[i]->constant) {
+      section.sources.push_back(ChunkSource::kConstant);
+      section.constants.push_back(*columns[i]->constant);
+    } else if (is_column_known({segment.get_id(), request_.columns[i]}, stripe)) {
+      section.sources.push_back(ChunkSource::kKnownColumn);
+    } else {
+      section.sources.push_back(ChunkSource::kBatch);
+      append_chunks(*columns[i], std::span(section.pages).last(selections.size()));
+    }
   }
 }
 
@@ -75,9 +110,8 @@ Status ScanBatchWriter::add_page_rows(const Segment& segment, size_t page, size_
     for (ColumnId previous_column; const size_t index : column_order_) {
       const ColumnId column = request_.columns[index];
       if (std::exchange(previous_column, column) == column) continue;
-      const auto chunk = ColumnChunk::parse_bytes(columns[index]->get_chunk(page_in_stripe),
-                                                  segment.get_page_row_count(page), segment.find_dictionary(column));
-      const std::optional<Cell> cell = chunk ? chunk->read_cell(row, scratch) : std::nullopt;
+      SIDEDB_ASSIGN(const ColumnChunk chunk, segment.parse_chunk(*columns[index], column, page, page_in_stripe));
+      const std::optional<Cell> cell = chunk.read_cell(row, scratch);
       if (!cell) return segment.make_chunk_error(page, column);
       writer.append_cell(column, *cell);
     }
@@ -108,7 +142,9 @@ Status ScanBatchWriter::encode_rows(std::span<const std::string_view> rows) {
       }
       if (reader.has_failed()) return make_error(ErrorCode::kDataCorrupted, "a row in a memtable is malformed");
     }
-    section.pages.push_back({0, static_cast<uint32_t>(row_count)});
+    section.stripes.push_back({.page_count = 1});
+    section.pages.emplace_back(row_count);
+    section.sources.insert(section.sources.end(), columns.size(), ChunkSource::kBatch);
     for (size_t i = 0; i < columns.size(); ++i) {
       const size_t offset = bytes_.size();
       ColumnStatistics statistics;

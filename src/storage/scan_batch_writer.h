@@ -14,10 +14,11 @@ class ScanBatchWriter {
   // request must outlive the writer.
   ScanBatchWriter(const ScanRequest& request, size_t expected_bytes);
 
-  // columns starts with the request's columns for the page's stripe. selection is a bitmap of the page's rows;
-  // an empty one selects all rows.
-  void append_page(const Segment& segment, size_t page, size_t page_in_stripe,
-                   std::span<const StripeColumnPointer> columns, std::string_view selection);
+  // A bitmap of a page's rows, which is empty if all are selected; or nullopt if none is.
+  using PageSelection = std::optional<std::string_view>;
+  // columns starts with the request's columns for the stripe. selections has an element per page of the stripe.
+  void append_stripe(const Segment& segment, size_t stripe, std::span<const StripeColumnPointer> columns,
+                     std::span<const PageSelection> selections);
   // These three add single rows, which are encoded as pages at the end. A row has the format of common/row.h; that of
   // add_row() must outlive the writer.
   void add_row(std::string_view row) { rows_.push_back(row); }
@@ -29,6 +30,8 @@ class ScanBatchWriter {
 
  private:
   void begin_section(const Segment* segment);
+  bool is_column_known(const SegmentColumnId& id, size_t stripe) const;
+  void append_chunks(const StripeColumn& column, std::span<const BatchPage> pages);
   Status encode_rows(std::span<const std::string_view> rows);
 
   const ScanRequest& request_;

@@ -52,7 +52,7 @@ std::optional<uint64_t> get_comparable_prefix(const std::optional<ColumnBounds::
 }
 
 bool is_outside_bounds(const StripeMetadata& stripe, const ColumnBounds& bounds) {
-  const ColumnStatistics* statistics = find_column_entry(stripe.columns, bounds.column);
+  const ColumnStatistics* statistics = find_statistics(stripe, bounds.column);
   return statistics != nullptr &&
          (get_comparable_prefix(bounds.minimum, *statistics).value_or(0) > statistics->maximum ||
           get_comparable_prefix(bounds.maximum, *statistics).value_or(UINT64_MAX) < statistics->minimum);
@@ -65,8 +65,7 @@ PlannedStripe describe_stripe(size_t run_index, const Segment& segment, size_t s
   result.is_skipped = is_stripe_skipped(metadata, request.bounds);
   if (result.is_skipped) return result;
   for (const ColumnId column : request.columns) {
-    if (const auto* statistics = find_column_entry(metadata.columns, column))
-      result.column_bytes += statistics->size_bytes;
+    if (const auto* statistics = find_statistics(metadata, column)) result.column_bytes += statistics->size_bytes;
   }
   return result;
 }

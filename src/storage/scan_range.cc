@@ -46,13 +46,14 @@ Status load_columns(const ScanRequest& request, StripeFilter& filter,
   return has_few_matches && has_keys ? Status(Ok{}) : read_columns(0);
 }
 
-// Writes the matches of a page that are in selection, which is empty if all rows are.
+// Takes the matches of a page that are in selection, which is empty if all rows are. If they are few, it writes them as
+// rows; otherwise it sets matched_selection to their bitmap.
 Status write_matches(const LoadedStripe& stripe, size_t page, size_t page_in_stripe, std::string_view selection,
-                     ScanBatchWriter& writer) {
+                     ScanBatchWriter& writer, std::string& matched_selection) {
   const Segment& segment = *stripe.plan->segment;
   absl::InlinedVector<uint16_t, 32> rows;
   for (const uint16_t row : stripe.matches->get_page_rows(page_in_stripe)) {
-    if (selection.empty() || (selection[row / 8] >> row % 8 & 1) != 0) rows.push_back(row);
+    if (selection.empty() || test_bitmap_bit(selection, row)) rows.push_back(row);
   }
   if (rows.empty()) return Ok{};
   if (std::ranges::count(stripe.columns, nullptr) > 0) {
@@ -67,25 +68,29 @@ Status write_matches(const LoadedStripe& stripe, size_t page, size_t page_in_str
   if (rows.size() * kMinimumRowsPerSparseMatch <= row_count) {
     return writer.add_page_rows(segment, page, page_in_stripe, stripe.columns, rows);
   }
-  std::string matched_selection(get_selection_bytes(row_count), 0);
-  for (const uint16_t row : rows)
-    matched_selection[row / 8] = static_cast<char>(matched_selection[row / 8] | 1 << row % 8);
-  writer.append_page(segment, page, page_in_stripe, stripe.columns, matched_selection);
+  matched_selection.resize(get_selection_bytes(row_count));
+  for (const uint16_t row : rows) set_bitmap_bit(matched_selection.data(), row);
   return Ok{};
 }
 
 Status write_stripe(const LoadedStripe& stripe, size_t stripe_index, const BatchSelection& selections,
                     ScanBatchWriter& writer) {
   const Segment& segment = *stripe.plan->segment;
+  const size_t first_page = segment.get_first_page(stripe.plan->stripe);
+  const size_t page_count = segment.get_first_page(stripe.plan->stripe + 1) - first_page;
+  absl::InlinedVector<ScanBatchWriter::PageSelection, 32> page_selections(page_count);
+  std::vector<std::string> matched_selections(stripe.matches ? page_count : 0);
   for (size_t page = stripe.plan->begin_page; page < stripe.plan->end_page; ++page) {
     const std::string_view selection = selections.get_page_selection(stripe_index, page);
-    const size_t page_in_stripe = page - segment.get_first_page(stripe.plan->stripe);
+    const size_t index = page - first_page;
     if (stripe.matches) {
-      SIDEDB_TRY(write_matches(stripe, page, page_in_stripe, selection, writer));
+      SIDEDB_TRY(write_matches(stripe, page, index, selection, writer, matched_selections[index]));
+      if (!matched_selections[index].empty()) page_selections[index] = matched_selections[index];
     } else {
-      writer.append_page(segment, page, page_in_stripe, stripe.columns, selection);
+      page_selections[index] = selection;
     }
   }
+  writer.append_stripe(segment, stripe.plan->stripe, stripe.columns, page_selections);
   return Ok{};
 }
 

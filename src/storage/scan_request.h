@@ -23,6 +23,18 @@ struct ColumnBounds {
   bool has_condition() const { return minimum || maximum || !substring.empty(); }
 };
 
+struct SegmentColumnId {
+  uint64_t segment_id = 0;  // distinct across page servers and their restarts
+  ColumnId column;
+
+  auto operator<=>(const SegmentColumnId&) const = default;
+};
+
+struct KnownColumn {
+  SegmentColumnId id;
+  std::string stripes;  // a bitmap by stripe index
+};
+
 struct ScanRequest {
   KeyRange range;
   Lsn lsn;
@@ -31,6 +43,8 @@ struct ScanRequest {
   uint32_t target_bytes = 1 << 20;  // approximate size of one batch
   // The ids of the dictionaries that the caller kept from earlier batches: these are not sent again.
   std::vector<uint64_t> known_dictionaries;
+  // The chunks that the caller has cached, ascending by id: these are not sent either.
+  std::vector<KnownColumn> known_columns;
 };
 
 // Every row that exists at the LSN in [begin_key, resume_key), each once, in no particular order.

@@ -33,6 +33,15 @@ bool is_metadata_valid(const SegmentMetadata& metadata, uint64_t metadata_offset
   return end_page > 0 && end_page == metadata.pages.size() && previous->end_offset == metadata_offset;
 }
 
+std::optional<int64_t> find_constant(const StripeMetadata& stripe, ColumnId column) {
+  const ColumnStatistics* statistics = find_statistics(stripe, column);
+  if (statistics == nullptr || statistics->kind_mask != get_kind_bit(CellKind::kInteger) ||
+      statistics->minimum != statistics->maximum) {
+    return std::nullopt;
+  }
+  return static_cast<int64_t>(statistics->minimum ^ get_sort_prefix(int64_t{0}));
+}
+
 }  // namespace
 
 // The blocks that cover a range of the file.
@@ -260,9 +269,37 @@ Status Segment::read_stripe_columns(size_t stripe, std::span<const ColumnId> col
   return extract_columns(stripe, columns, prefetched_columns, output);
 }
 
+bool Segment::find_cached_columns(size_t stripe, std::span<const ColumnId> columns,
+                                  std::span<StripeColumnPointer> output) const {
+  if (cache_.stripe_columns.find_columns(id_, stripe, columns, output)) return true;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (output[i] != nullptr) continue;
+    if (const std::optional<int64_t> constant = find_constant(metadata_.stripes[stripe], columns[i])) {
+      output[i] = std::make_shared<StripeColumn>(StripeColumn{.constant = constant});
+    }
+  }
+  return std::ranges::count(output, nullptr) == 0;
+}
+
+bool Segment::has_cached_columns(size_t stripe, std::span<const ColumnId> columns) const {
+  return std::ranges::all_of(columns, [&](ColumnId column) {
+    return cache_.stripe_columns.contains_column({id_, static_cast<uint32_t>(stripe), column.value}) ||
+           find_constant(metadata_.stripes[stripe], column);
+  });
+}
+
+Result<ColumnChunk> Segment::parse_chunk(const StripeColumn& chunks, ColumnId column, size_t page,
+                                         size_t page_in_stripe) const {
+  if (chunks.constant) return ColumnChunk(*chunks.constant);
+  const auto chunk =
+      ColumnChunk::parse_bytes(chunks.get_chunk(page_in_stripe), get_page_row_count(page), find_dictionary(column));
+  if (!chunk) return make_chunk_error(page, column);
+  return *chunk;
+}
+
 StripeColumnPointer Segment::find_cached_selections(size_t stripe) const {
   StripeColumnPointer selections;
-  find_cached_columns(stripe, {&kSelectionColumn, 1}, {&selections, 1});
+  cache_.stripe_columns.find_columns(id_, stripe, {&kSelectionColumn, 1}, {&selections, 1});
   return selections;
 }
 

@@ -15,6 +15,7 @@
 
 namespace sidedb {
 
+class ColumnChunk;
 class Segment;
 using SegmentPointer = std::shared_ptr<const Segment>;
 using PagePointer = std::shared_ptr<const Page>;
@@ -75,18 +76,17 @@ class Segment {
   Result<std::vector<std::shared_ptr<Page>>> read_stripe_pages(size_t stripe) const;
   // Fills the null elements of output, which is parallel to columns. It uses PageCache::stripe_columns, and reads the
   // disk at most once; concurrent calls share that read. That read also caches prefetched_columns, and the keys where
-  // they are narrow.
+  // they are narrow. A column that the stripe's statistics show to be constant needs neither the cache nor the disk.
   Status read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
                              std::span<const PrefetchedColumn> prefetched_columns,
                              std::span<StripeColumnPointer> output) const;
   // As read_stripe_columns(), from the cache only. Returns true if no null element is left.
   bool find_cached_columns(size_t stripe, std::span<const ColumnId> columns,
-                           std::span<StripeColumnPointer> output) const {
-    return cache_.stripe_columns.find_columns(id_, stripe, columns, output);
-  }
-  bool has_cached_columns(size_t stripe, std::span<const ColumnId> columns) const {
-    return cache_.stripe_columns.contains_columns(id_, stripe, columns);
-  }
+                           std::span<StripeColumnPointer> output) const;
+  bool has_cached_columns(size_t stripe, std::span<const ColumnId> columns) const;
+  // The result points into chunks, which belongs to the page's stripe.
+  Result<ColumnChunk> parse_chunk(const StripeColumn& chunks, ColumnId column, size_t page,
+                                  size_t page_in_stripe) const;
   // The cache holds one entry of batch_selection.h per stripe. Null if there is none.
   StripeColumnPointer find_cached_selections(size_t stripe) const;
   void cache_selections(size_t stripe, StripeColumnPointer selections) const;

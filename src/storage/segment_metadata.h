@@ -99,4 +99,11 @@ const Entry* find_column_entry(const Entries& entries, ColumnId column) {
   return found != entries.end() && found->column == column ? &*found : nullptr;
 }
 
+// Null if the column is absent from all rows. Most tables have consecutive column ids, which saves the search.
+inline const ColumnStatistics* find_statistics(const StripeMetadata& stripe, ColumnId column) {
+  const size_t index = column.value - 1;
+  if (index < stripe.columns.size() && stripe.columns[index].column == column) return &stripe.columns[index];
+  return find_column_entry(stripe.columns, column);
+}
+
 }  // namespace sidedb

@@ -32,16 +32,16 @@ Status StripeFilter::match_page(const Segment& segment, size_t page, size_t page
   const size_t row_count = segment.get_page_row_count(page);
   // Later conditions read their chunks sparsely, which the processor's own prefetcher does not anticipate.
   for (const Condition& condition : std::span(conditions_).subspan(1)) {
-    prefetch_bytes(columns[condition.column_index]->get_chunk(page_in_stripe));
+    const StripeColumn& chunks = *columns[condition.column_index];
+    if (!chunks.constant) prefetch_bytes(chunks.get_chunk(page_in_stripe));
   }
   uint16_t candidates[kMaximumPageRows];
   std::iota(candidates, candidates + row_count, 0);
   size_t count = row_count;
   for (auto& [column, column_index, filter, statistics] : conditions_) {
-    const auto chunk = ColumnChunk::parse_bytes(columns[column_index]->get_chunk(page_in_stripe), row_count,
-                                                segment.find_dictionary(column));
-    const ColumnChunk::Slice slice{chunk ? &*chunk : nullptr, {count == row_count ? nullptr : candidates, count}};
-    if (!chunk || !ColumnChunk::decode_slices({&slice, 1}, cells_)) return segment.make_chunk_error(page, column);
+    SIDEDB_ASSIGN(const ColumnChunk chunk, segment.parse_chunk(*columns[column_index], column, page, page_in_stripe));
+    const ColumnChunk::Slice slice{&chunk, {count == row_count ? nullptr : candidates, count}};
+    if (!ColumnChunk::decode_slices({&slice, 1}, cells_)) return segment.make_chunk_error(page, column);
     count = filter.filter_rows(cells_, std::span(candidates, count));
     statistics.record_rows(cells_, slice.rows.count, count);
     if (count == 0) break;

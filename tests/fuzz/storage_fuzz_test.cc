@@ -78,11 +78,15 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
       mutator.mutate_value(directory);
     } else {
       const BatchSection& section = directory.sections.front();
-      const size_t chunk = mutator.draw_integer(section.chunk_sizes.size());
+      const BatchStripe& stripe = section.stripes.front();
+      std::vector<ColumnId> sent_columns;
+      for (size_t i = 0; i < directory.columns.size(); ++i) {
+        if (section.sources[i] == ChunkSource::kBatch) sent_columns.push_back(directory.columns[i]);
+      }
+      const size_t chunk = mutator.draw_integer(sent_columns.size() * stripe.page_count);
       const size_t offset = std::reduce(section.chunk_sizes.begin(), section.chunk_sizes.begin() + chunk);
-      const size_t column_count = directory.columns.size();
-      mutate_chunk(bytes, offset, section.chunk_sizes[chunk], section.pages[chunk / column_count].page,
-                   directory.columns[chunk % column_count]);
+      mutate_chunk(bytes, offset, section.chunk_sizes[chunk], stripe.first_page + chunk % stripe.page_count,
+                   sent_columns[chunk / stripe.page_count]);
     }
     const std::string directory_bytes = serialize(directory);
     trailer.directory_checksum = compute_checksum(directory_bytes);
@@ -142,10 +146,12 @@ TEST_P(StorageFuzzTest, ParsedScanBatchIsSafeToDecode) {
     const auto batch = ScanBatch::parse_bytes(mutate_batch(intact_batch));
     for (size_t block = 0; batch && block < (*batch)->get_block_count(); ++block) {
       const uint32_t row = mutator.draw_integer((*batch)->get_row_count(block));
+      LocatedRows located_row;
+      (*batch)->locate_rows(block, {&row, 1}, located_row);
       for (size_t column = 0; column < columns.size(); ++column) {
         DecodedColumn all_rows;
         DecodedColumn one_row;
-        const bool has_one_row = (*batch)->decode_rows(block, column, {&row, 1}, one_row).is_ok();
+        const bool has_one_row = (*batch)->decode_rows(located_row, column, one_row).is_ok();
         if (!(*batch)->decode_column(block, column, all_rows) || !has_one_row) continue;
         ASSERT_TRUE(all_rows.get_cell(row) == one_row.get_cell(0));
         ++decoded_count;

@@ -62,7 +62,7 @@ class FetchAndLeaseTest : public testing::Test {
                                      {.range = {"b", "c"}, .replicas = {"page-2"}},
                                      {.range = {"c", "e"}, .replicas = {"page-1"}},
                                      {.range = {"e", ""}, .replicas = {"page-2"}}}};
-    return start_fetching({loop, page_client, metrics, 2}, shards, {MapId(1), {.range = {"a", "d"}}});
+    return start_fetching({loop, page_client, metrics, chunk_cache, 2}, shards, {MapId(1), {.range = {"a", "d"}}});
   }
 
   // The fake never suspends, so the fetchers are blocked or finished once the loop is idle.
@@ -96,6 +96,7 @@ class FetchAndLeaseTest : public testing::Test {
   EventLoop& loop = environment->create_event_loop("test", Priority::kForeground);
   FakePageClient page_client;
   ScanMetrics metrics;
+  ChunkCache chunk_cache{0};
   ReadLease lease;
 };
 

@@ -299,7 +299,7 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
         required.insert(make_row(cells));
       }
     }
-    std::vector<std::string> actual = *scan_all_rows(view, request);
+    std::vector<std::string> actual = *scan_all_rows(view, request, &chunk_cache_, time_ += 5s);
     std::ranges::sort(actual);
     ASSERT_TRUE(std::ranges::includes(existing, actual)) << "a row is stale or repeated";
     ASSERT_TRUE(std::ranges::includes(actual, required)) << "a row is missing";
@@ -309,6 +309,8 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
   KeyShape key_shape_;
   uint64_t key_count_ = 0;
   Lsn lsn_{1};
+  ChunkCache chunk_cache_{GetParam() % 3 * (uint64_t{128} << 10)};
+  TimePoint time_;
   RetentionHorizons horizons_;
   std::vector<Shard> shards_;
   std::map<std::string, std::map<VersionStamp, RowVersion>> history_;

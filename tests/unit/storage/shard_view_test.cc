@@ -163,7 +163,9 @@ TEST_F(ShardViewTest, CachedRangeIsTheEndOfThePreviousPassAndNeedsNoDiskRead) {
 }
 
 TEST_F(ShardViewTest, ConcurrentScansReadEachStripeOnceAndPrefetchNarrowColumns) {
-  const ShardView view{{}, {}, {build_load(0, 100'000, 1, 10)}};
+  // The merge makes column 2 narrow but not constant.
+  const ShardView loads{{}, {}, {build_load(0, 100'000, 2, 10), build_load(1, 100'000, 2, 20)}};
+  const ShardView view{{}, {}, {merge_view(loads, {}, {})}};
   const auto scan_column = [&](ColumnId column) {
     EXPECT_TRUE(scan_range(view, {{}, kLatest, {column}}, std::vector<PrefetchedColumn>{{ColumnId(2)}, {ColumnId(3)}}));
   };

@@ -12,9 +12,11 @@ Status append_block_rows(const ScanBatch& batch, size_t block, size_t column_cou
   for (uint32_t row = block % 3; row < row_count; row += 1 + row % 7) some_rows.push_back(row);
   std::vector<DecodedColumn> columns(column_count);
   DecodedColumn selected;
+  LocatedRows located_rows;
+  batch.locate_rows(block, some_rows, located_rows);
   for (size_t i = 0; i < column_count; ++i) {
     SIDEDB_TRY(batch.decode_column(block, i, columns[i]));
-    SIDEDB_TRY(batch.decode_rows(block, i, some_rows, selected));
+    SIDEDB_TRY(batch.decode_rows(located_rows, i, selected));
     for (size_t position = 0; position < some_rows.size(); ++position) {
       const Cell cell = selected.get_cell(position);
       SIDEDB_CHECK(cell == columns[i].get_cell(some_rows[position]) && selected.has_kind(cell.kind));
@@ -74,13 +76,17 @@ Result<std::vector<KeyedVersion>> read_all_rows(const ShardView& view) {
   return std::move(result.rows);
 }
 
-Result<std::vector<std::string>> scan_all_rows(const ShardView& view, ScanRequest request) {
+Result<std::vector<std::string>> scan_all_rows(const ShardView& view, ScanRequest request, ChunkCache* chunk_cache,
+                                               TimePoint now) {
   std::vector<std::string> rows;
   std::shared_ptr<const ScanBatch> batch;
   do {
+    const KnownChunks known_chunks = chunk_cache ? chunk_cache->find_chunks({}, request.columns) : KnownChunks();
+    request.known_columns = list_known_columns(known_chunks);
     SIDEDB_ASSIGN(ScanResponse response, scan_range(view, request));
-    SIDEDB_ASSIGN(
-        batch, ScanBatch::parse_bytes(std::move(response.batch), batch ? batch->get_dictionaries() : DictionaryMap()));
+    SIDEDB_ASSIGN(batch, ScanBatch::parse_bytes(std::move(response.batch),
+                                                batch ? batch->get_dictionaries() : DictionaryMap(), known_chunks));
+    if (chunk_cache) chunk_cache->add_batch({}, *batch, now);
     for (size_t block = 0; block < batch->get_block_count(); ++block) {
       SIDEDB_TRY(append_block_rows(*batch, block, request.columns.size(), rows));
     }

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "simulator/simulated_disk.h"
+#include "storage/chunk_cache.h"
 #include "storage/compaction.h"
 
 namespace sidedb {
@@ -26,7 +27,8 @@ Result<std::vector<KeyedVersion>> read_all_rows(const ShardView& view);
 
 // Scans the request's range up to the end of the view. Each result is a row whose column i + 1 is request.columns[i].
 // Also checks decode_rows() against decode_column().
-Result<std::vector<std::string>> scan_all_rows(const ShardView& view, ScanRequest request);
+Result<std::vector<std::string>> scan_all_rows(const ShardView& view, ScanRequest request,
+                                               ChunkCache* chunk_cache = nullptr, TimePoint now = {});
 
 // Keeps the segments of a builder in memory, and checks the contract of SegmentSink.
 class MemorySink : public SegmentSink {
