@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "catalog/name_resolution.h"
 #include "duckdb_adapter/table_source.h"
 #include "pgwire/backend_messages.h"
 #include "sql/parser/parse_tree.h"
@@ -22,6 +23,7 @@ struct QueryRequest {
   TextOptions text_options;
   // The results of functions without arguments that depend on the session, such as now().
   std::map<std::string_view, Value> session_functions;
+  SearchPath search_path = get_default_search_path();
 };
 
 struct QueryDescription {

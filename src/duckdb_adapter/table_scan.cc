@@ -157,10 +157,8 @@ duckdb::unique_ptr<duckdb::FunctionData> bind_scan(ClientContext& context, duckd
                                                    duckdb::vector<duckdb::LogicalType>& types,
                                                    duckdb::vector<std::string>& names) {
   const TableSource& tables = *QueryState::get_request(context).tables;
-  const std::string name = input.inputs[0].ToString();
   auto binding = duckdb::make_uniq<TableBinding>();
-  binding->table = tables.get_catalog().find_table(name);
-  if (!binding->table) throw_error(make_error(ErrorCode::kUndefinedTable, "relation \"{}\" does not exist", name));
+  binding->table = tables.get_catalog().find_table(MapId(input.inputs[0].GetValue<uint32_t>()));
   if (binding->table->columns.empty()) throw_error(make_unsupported_error("a scan of a table without columns"));
   binding->estimated_row_count = tables.estimate_row_count(binding->table->id);
   for (const Column& column : binding->table->columns) {
@@ -200,7 +198,7 @@ duckdb::unique_ptr<duckdb::GlobalTableFunctionState> start_scan(ClientContext& c
 }
 
 duckdb::TableFunction make_scan_function() {
-  duckdb::TableFunction function(kTableScanFunction, {duckdb::LogicalType::VARCHAR}, nullptr, bind_scan, start_scan);
+  duckdb::TableFunction function(kTableScanFunction, {duckdb::LogicalType::BIGINT}, nullptr, bind_scan, start_scan);
   function.init_local =
       [](duckdb::ExecutionContext& context, duckdb::TableFunctionInitInput&,
          duckdb::GlobalTableFunctionState* scan) -> duckdb::unique_ptr<duckdb::LocalTableFunctionState> {

@@ -40,6 +40,8 @@ class Session final : public EngineSession {
 
   Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override;
   Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
+  Task<Result<std::vector<RowBatch>>> read_ranges(MapId map, std::span<const KeyRange> ranges, Direction direction,
+                                                  size_t row_limit) override;
   Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) override;
   Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
   bool has_written(MapId map) const override;

@@ -12,6 +12,18 @@ Task<Result<RowBatch>> Session::read_range(MapId map, KeyRange range, Direction 
   return read_range_at(map, std::move(range), direction, row_limit, snapshot_, reads_.get());
 }
 
+Task<Result<std::vector<RowBatch>>> Session::read_ranges(MapId map, std::span<const KeyRange> ranges,
+                                                         Direction direction, size_t row_limit) {
+  SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map, snapshot_));
+  SIDEDB_CO_ASSIGN(std::vector<RowBatch> batches,
+                   co_await loop_.ranges.read_ranges(transaction_, *state, ranges, direction, row_limit, snapshot_));
+  if (!reads_) co_return batches;
+  for (size_t i = 0; i < ranges.size(); ++i)
+    reads_->add_range(*state, batches[i].get_covered_range(ranges[i], direction));
+  SIDEDB_CO_TRY(reserve_transaction_memory());
+  co_return batches;
+}
+
 Task<Result<RowPointer>> Session::read_latest_row(MapId map, std::string_view key) {
   return read_row_at(map, key, shared_.sequencer.get_visible_lsn(), nullptr);
 }
@@ -56,9 +68,7 @@ Task<Result<RowBatch>> Session::read_range_at(MapId map, KeyRange range, Directi
   Result<RowBatch> batch =
       co_await loop_.ranges.read_range(transaction_, *state, std::move(range), direction, row_limit, lsn);
   if (batch && reads) {
-    if (batch->remaining && direction == Direction::kForward) covered.end = batch->remaining->begin;
-    if (batch->remaining && direction == Direction::kBackward) covered.begin = batch->remaining->end;
-    reads->add_range(*state, std::move(covered));
+    reads->add_range(*state, batch->get_covered_range(std::move(covered), direction));
     SIDEDB_CO_TRY(reserve_transaction_memory());
   }
   co_return batch;

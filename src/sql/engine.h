@@ -40,6 +40,13 @@ struct KeyedRow {
 struct RowBatch {
   std::vector<KeyedRow> rows;         // in the requested direction; may be empty although remaining is set
   std::optional<KeyRange> remaining;  // the part of the range still to be read
+
+  // The part of range that rows come from, if this is the result of reading it in direction.
+  KeyRange get_covered_range(KeyRange range, Direction direction) const {
+    if (remaining && direction == Direction::kForward) range.end = remaining->begin;
+    if (remaining && direction == Direction::kBackward) range.begin = remaining->end;
+    return range;
+  }
 };
 
 // A commit that deleted a row or changed its key.
@@ -98,8 +105,17 @@ class EngineSession {
 
   virtual Task<Result<RowPointer>> read_row(MapId map, std::string_view key) = 0;
   virtual Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) = 0;
-  // For constraint checks: as the two above, but at the newest commit instead of the snapshot. kSerializable does not
-  // validate them, so the caller's locks must keep their results true.
+  // The result of read_range() for each of ranges. An engine may read them concurrently.
+  virtual Task<Result<std::vector<RowBatch>>> read_ranges(MapId map, std::span<const KeyRange> ranges,
+                                                          Direction direction, size_t row_limit) {
+    std::vector<RowBatch> batches;
+    for (const KeyRange& range : ranges) {
+      SIDEDB_CO_ASSIGN(batches.emplace_back(), co_await read_range(map, range, direction, row_limit));
+    }
+    co_return batches;
+  }
+  // For constraint checks: as read_row() and read_range(), but at the newest commit instead of the snapshot.
+  // kSerializable does not validate them, so the caller's locks must keep their results true.
   virtual Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) = 0;
   virtual Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, Direction direction,
                                                    size_t row_limit) = 0;

@@ -1,5 +1,6 @@
 #include "types/value.h"
 
+#include <bit>
 #include <cmath>
 
 #include "types/array.h"
@@ -16,6 +17,14 @@ std::weak_ordering compare_floats(double left, double right) {
 }
 
 }  // namespace
+
+bool Value::is_identical_to(const Value& other) const {
+  if (state_.index() != other.state_.index()) return false;
+  if (const auto* number = std::get_if<double>(&state_))
+    return std::bit_cast<uint64_t>(*number) == std::bit_cast<uint64_t>(other.get_float());
+  const auto* number = std::get_if<Numeric>(&state_);
+  return *this == other && (number == nullptr || number->get_scale() == other.get_numeric().get_scale());
+}
 
 std::weak_ordering compare_values(TypeId type, const Value& left, const Value& right) {
   if (left.is_null() || right.is_null()) return left.is_null() <=> right.is_null();

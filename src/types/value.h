@@ -46,6 +46,8 @@ class Value {
 
   // By representation, so NULL equals NULL. SQL's comparison is compare_values().
   bool operator==(const Value&) const = default;
+  // Unlike ==, it tells 1.0 from 1.00 and 0 from -0, and finds a NaN identical to itself.
+  bool is_identical_to(const Value& other) const;
 
  private:
   template <typename T>

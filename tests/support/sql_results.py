@@ -1,6 +1,7 @@
 """Everything that a client can observe of a statement, in a form that compares equal between servers."""
 
 import dataclasses
+import re
 
 from psycopg import pq
 
@@ -16,6 +17,16 @@ class Outcome:
     message: str = dataclasses.field(default="", compare=False)
 
 
+def is_ordered(statement):
+    """Whether statement has ORDER BY outside parentheses."""
+    depth = 0
+    for token in re.findall(r"'[^']*'|[()]|ORDER BY", statement):
+        depth += {"(": 1, ")": -1}.get(token, 0)
+        if token == "ORDER BY" and depth == 0:
+            return True
+    return False
+
+
 def read_outcome(connection, result, statement):
     outcome = Outcome(transaction_status=connection.pgconn.transaction_status)
     if result.status == pq.ExecStatus.FATAL_ERROR:
@@ -26,7 +37,7 @@ def read_outcome(connection, result, statement):
     outcome.command_tag = result.command_status
     outcome.columns = [(result.fname(i), result.ftype(i), result.fmod(i)) for i in fields]
     outcome.rows = [tuple(result.get_value(row, i) for i in fields) for row in range(result.ntuples)]
-    if "ORDER BY" not in statement:
+    if not is_ordered(statement):
         outcome.rows.sort(key=repr)
     return outcome
 

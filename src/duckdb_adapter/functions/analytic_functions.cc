@@ -25,10 +25,7 @@ Result<Value> compute_numeric_variance(const FunctionCall& call) {
 void register_analytic_functions(FunctionRegistry& registry) {
   using enum TypeId;
   const auto add_signature = [&](std::string_view name, std::vector<TypeId> parameter_types, TypeId result_type) {
-    registry.add_function({.name = name,
-                           .parameter_types = std::move(parameter_types),
-                           .result_type = result_type,
-                           .aggregate = Aggregate()});
+    registry.add_aggregate(name, std::move(parameter_types), result_type, {});
   };
   for (const std::string_view name : {"stddev", "stddev_pop", "stddev_samp", "variance", "var_pop", "var_samp"}) {
     for (const TypeId type : {kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble})
@@ -36,9 +33,6 @@ void register_analytic_functions(FunctionRegistry& registry) {
   }
   for (const std::string_view name : {"corr", "covar_pop", "covar_samp", "regr_intercept", "regr_slope"})
     add_signature(name, {kDouble, kDouble}, kDouble);
-  for (const std::string_view name : {"bit_and", "bit_or"}) {
-    for (const TypeId type : {kSmallint, kInteger, kBigint}) add_signature(name, {type}, type);
-  }
   add_signature("string_agg", {kText, kText}, kText);
   registry.add_function({"string_agg", {kBytea, kBytea}, kBytea});
   registry.add_function({kNumericVarianceFunction,

@@ -1,29 +1,19 @@
-// Translates tables, subqueries, joins and generate_series in FROM.
+// Translates tables, views, subqueries, joins and generate_series in FROM.
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/functions/scan_functions.h"
 #include "duckdb_adapter/table_scan.h"
 #include "duckdb_adapter/translation/scan_binder.h"
+#include "sql/binder/name_scope.h"
+#include "sql/binder/view_expansion.h"
+#include "sql/stack_limit.h"
 
 namespace sidedb {
 namespace {
 
 using enum TypeId;
 
-// Makes the columns and range variables of right visible in left.
-void append_names(Relation& left, const Relation& right) {
-  for (const RangeVariable& range : right.ranges) {
-    if (std::ranges::count(left.ranges, range.name, &RangeVariable::name) != 0) {
-      throw_error(make_error(ErrorCode::kDuplicateAlias, "table name \"{}\" specified more than once", range.name));
-    }
-    left.ranges.push_back(range);
-  }
-  left.columns.insert(left.columns.end(), right.columns.begin(), right.columns.end());
-}
-
 Relation apply_alias(Relation relation, const PgQuery__Alias* alias, std::string_view default_name) {
-  if (alias != nullptr)
-    rename_columns(std::span(relation.columns), SIDEDB_NODE_LIST(*alias, colnames), alias->aliasname);
-  relation.ranges = {{std::string(alias == nullptr ? default_name : alias->aliasname), relation.columns}};
+  get_or_throw(relation.apply_alias(alias, default_name));
   return relation;
 }
 
@@ -31,31 +21,6 @@ std::string_view get_join_keyword(PgQuery__JoinType type) {
   if (type == PG_QUERY__JOIN_TYPE__JOIN_LEFT) return "LEFT";
   if (type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT) return "RIGHT";
   return type == PG_QUERY__JOIN_TYPE__JOIN_FULL ? "FULL" : "INNER";
-}
-
-std::vector<std::string> list_join_columns(const PgQuery__JoinExpr& join, const Relation& left, const Relation& right) {
-  std::vector<std::string> names;
-  for (const ParseNode* node : SIDEDB_NODE_LIST(join, using_clause)) {
-    if (std::ranges::count(names, get_string(*node)) != 0) {
-      throw_error(make_error(ErrorCode::kDuplicateColumn, "column name \"{}\" appears more than once in USING clause",
-                             get_string(*node)));
-    }
-    names.emplace_back(get_string(*node));
-  }
-  for (const Target& column : left.columns) {
-    if (join.is_natural != 0 && find_column(right.columns, column.name) != nullptr) names.push_back(column.name);
-  }
-  return names;
-}
-
-ExpressionPointer take_join_column(Relation& relation, const std::string& name) {
-  const Target* column = find_column(relation.columns, name);
-  if (column == nullptr)
-    throw_error(
-        make_error(ErrorCode::kUndefinedColumn, "column \"{}\" specified in USING clause does not exist", name));
-  ExpressionPointer expression = column->expression;
-  relation.columns.erase(relation.columns.begin() + (column - relation.columns.data()));
-  return expression;
 }
 
 // Each method takes the items before its own, which LATERAL can refer to.
@@ -67,7 +32,7 @@ class FromTranslator {
     const QueryScope lateral_scope{.parent = parent_, .input = &preceding_items};
     switch (node.node_case) {
       case PG_QUERY__NODE__NODE_RANGE_VAR:
-        return apply_alias(translate_table(*node.range_var), node.range_var->alias, node.range_var->relname);
+        return translate_named_relation(*node.range_var);
       case PG_QUERY__NODE__NODE_RANGE_SUBSELECT: {
         const PgQuery__RangeSubselect& item = *node.range_subselect;
         const Subquery query =
@@ -84,23 +49,37 @@ class FromTranslator {
   }
 
  private:
-  Relation translate_table(const PgQuery__RangeVar& reference) {
+  Relation translate_named_relation(const PgQuery__RangeVar& reference) {
     ++context_.table_reference_count;
-    const std::string name(get_or_throw(get_relation_name(reference)));
-    for (const QueryScope* scope = parent_; scope != nullptr && *reference.schemaname == '\0'; scope = scope->parent) {
-      const auto table = std::ranges::find(scope->common_tables, name, &CommonTable::name);
+    const QualifiedName name = get_or_throw(read_relation_name(reference));
+    for (const QueryScope* scope = parent_; scope != nullptr && name.schema_name.empty(); scope = scope->parent) {
+      const auto table = std::ranges::find(scope->common_tables, name.name, &CommonTable::name);
       if (table == scope->common_tables.end()) continue;
       if (!table->definition) throw_unsupported_error(fmt::format("this reference to \"{}\" in WITH RECURSIVE", name));
       ++table->reference_count;
       if (table->is_recursive_term_open) ++context_.recursive_reference_count;
       ++context_.union_count;
-      return context_.make_relation(table->definition->sql, table->definition->columns);
+      return apply_alias(context_.make_relation(table->definition->sql, table->definition->columns), reference.alias,
+                         name.name);
     }
-    if (!context_.catalog.find_table(name) &&
-        (name.starts_with("pg_") || context_.catalog.find_sequence(name) != nullptr)) {
-      throw_unsupported_error("a system catalog or a sequence on the scan endpoint");
-    }
-    const std::shared_ptr<const Table> table = get_or_throw(resolve_table_name(context_.catalog, name));
+    const NamedRelation named = get_or_throw(resolve_named_relation(context_.binding, context_.expanded_view, name));
+    Relation relation =
+        named.relation.view ? translate_view(*named.relation.view) : translate_table(named.relation.table);
+    get_or_throw(named.expose_columns(relation, reference.alias));
+    return relation;
+  }
+
+  Relation translate_view(const View& view) {
+    get_or_throw(check_stack_depth());
+    get_or_throw(context_.binding.get_query_state().count_relation());
+    const auto tree = get_or_throw(ParseTree::parse(view.definition));
+    const View* enclosing_view = std::exchange(context_.expanded_view, &view);
+    const Subquery query = translate_select(context_, nullptr, *tree->get_statement(0).select_stmt);
+    context_.expanded_view = enclosing_view;
+    return context_.make_relation(query);
+  }
+
+  Relation translate_table(const std::shared_ptr<const Table>& table) {
     std::vector<size_t> key_slots;
     for (const KeyColumn& key : table->primary_key)
       key_slots.push_back(context_.writer.get_slot_count() + table->get_column_index(key.column));
@@ -109,8 +88,7 @@ class FromTranslator {
       relation.columns.push_back({column.name, context_.add_column(column.name, column.type,
                                                                    VectorType::convert_from(column.type), key_slots)});
     }
-    const std::string argument = context_.writer.write_constant({kText}, Value::make_string(name)).sql;
-    relation.sql = context_.write_alias(fmt::format("{}({})", kTableScanFunction, argument), relation.columns);
+    relation.sql = context_.write_alias(fmt::format("{}({})", kTableScanFunction, table->id.value), relation.columns);
     return relation;
   }
 
@@ -122,36 +100,18 @@ class FromTranslator {
   }
 
   Relation translate_join(const PgQuery__JoinExpr& join, const Relation& preceding_items) {
-    if (join.join_using_alias != nullptr) throw_unsupported_error("an alias of USING");
     Relation left = translate_operand(
         *join.larg, preceding_items,
         join.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER && join.jointype != PG_QUERY__JOIN_TYPE__JOIN_LEFT);
     Relation lateral_items = preceding_items;
-    append_names(lateral_items, left);
+    get_or_throw(lateral_items.append_names(left));
     Relation right = translate_operand(
         *join.rarg, lateral_items,
         join.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER && join.jointype != PG_QUERY__JOIN_TYPE__JOIN_RIGHT);
-    Relation result;
+    auto [names, conditions] = get_or_throw(merge_join_names(context_.binding, join, left, right));
+    Relation result{std::move(names)};
     const QueryScope scope{.parent = parent_, .input = &result};
     ScanBinder binder(context_, scope);
-    ExpressionList conditions;
-    for (const std::string& name : list_join_columns(join, left, right)) {
-      ExpressionList columns = {take_join_column(left, name), take_join_column(right, name)};
-      const ExpressionList operands = columns;
-      const SqlType type = get_or_throw(context_.binding.coerce_to_common_type(columns, "JOIN/USING"));
-      conditions.push_back(binder.make_operation("=", operands));
-      // An inner join prefers the side that needs no conversion.
-      const bool prefers_right =
-          join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER && operands[0]->type != type && operands[1]->type == type;
-      const ExpressionPointer merged =
-          join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL
-              ? make_expression({.kind = ExpressionKind::kCoalesce, .type = type, .arguments = columns})
-              : columns[prefers_right || join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT ? 1 : 0];
-      result.columns.push_back(
-          {name, get_or_throw(context_.binding.coerce_expression(merged, type, CastContext::kExplicit))});
-    }
-    append_names(result, left);
-    append_names(result, right);
     if (join.quals != nullptr) {
       conditions.push_back(binder.bind_filter(join.quals, "JOIN/ON"));
       context_.check_no_aggregate(*conditions.back(), "JOIN conditions");
@@ -224,11 +184,11 @@ class FromTranslator {
 }  // namespace
 
 Relation translate_from_clause(TranslationContext& context, const QueryScope* parent, ParseNodeList items) {
-  Relation result{items.empty() ? kSingleRow : ""};
+  Relation result{{}, items.empty() ? kSingleRow : ""};
   for (const ParseNode* node : items) {
     const Relation item = FromTranslator(context, parent).translate_item(*node, result);
     result.sql += (result.sql.empty() ? "" : ", ") + item.sql;
-    append_names(result, item);
+    get_or_throw(result.append_names(item));
   }
   return result;
 }

@@ -91,7 +91,7 @@ class QueryBlockTranslator {
   // The expression of a key of ORDER BY, GROUP BY or DISTINCT ON, which may name an output column.
   ExpressionPointer bind_key(const ParseNode& node, std::string_view clause_name) {
     const auto is_input_column = [&](std::string_view name) {
-      return clause_name == "GROUP BY" && find_column(input_.columns, name) != nullptr;
+      return clause_name == "GROUP BY" && get_or_throw(find_column(input_.columns, name)) != nullptr;
     };
     Target* const target =
         get_or_throw(find_key_target(std::span(targets_).first(output_count_), node, clause_name, is_input_column));
@@ -130,13 +130,9 @@ class QueryBlockTranslator {
     }
     for (const ParseNode* node : SIDEDB_NODE_LIST(select_, distinct_clause))
       distinct_targets_.insert(add_key_target(*node, "DISTINCT ON"));
-    std::set<size_t> unsorted_targets = distinct_targets_;
-    for (const TargetOrder& order : ordering_) {
-      unsorted_targets.erase(order.target_index);
-      if (unsorted_targets.empty() || distinct_targets_.contains(order.target_index)) continue;
-      throw_error({ErrorCode::kInvalidColumnReference,
-                   "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"});
-    }
+    std::vector<size_t> sorted_targets;
+    std::ranges::transform(ordering_, std::back_inserter(sorted_targets), &TargetOrder::target_index);
+    get_or_throw(check_distinct_on_order(distinct_targets_, sorted_targets));
   }
 
   std::string bind_row_count(const ParseNode* node, std::string_view clause_name, ErrorCode negative_count_code) {

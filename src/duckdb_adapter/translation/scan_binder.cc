@@ -6,24 +6,15 @@
 namespace sidedb {
 namespace {
 
-const RangeVariable* find_range(const QueryScope* scope, std::string_view name) {
+const RangeVariable* find_range(const QueryScope* scope, const QualifiedName& name) {
   for (; scope != nullptr; scope = scope->parent) {
     if (scope->input == nullptr) continue;
-    const auto range = std::ranges::find(scope->input->ranges, name, &RangeVariable::name);
-    if (range != scope->input->ranges.end()) return &*range;
+    if (const RangeVariable* range = get_or_throw(scope->input->find_range(name))) return range;
   }
   return nullptr;
 }
 
 }  // namespace
-
-const Target* find_column(std::span<const Target> columns, std::string_view name) {
-  if (std::ranges::count(columns, name, &Target::name) > 1) {
-    throw_error(make_error(ErrorCode::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name));
-  }
-  const auto column = std::ranges::find(columns, name, &Target::name);
-  return column == columns.end() ? nullptr : &*column;
-}
 
 ExpressionPointer ScanBinder::bind_value(const ParseNode& node) { return get_or_throw(bind_expression(node)); }
 
@@ -63,10 +54,9 @@ ExpressionPointer ScanBinder::bind_scan_node(const ParseNode& node) {
 }
 
 const RangeVariable& ScanBinder::resolve_range(const PgQuery__ColumnRef& column) const {
-  const std::string_view name =
-      get_or_throw(get_relation_name(SIDEDB_NODE_LIST(column, fields).first(column.n_fields - 1)));
+  const QualifiedName name = get_or_throw(get_qualifier(column));
   if (const RangeVariable* range = find_range(&scope_, name)) return *range;
-  throw_error(make_error(ErrorCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name));
+  throw_error(make_missing_range_error(name));
 }
 
 std::vector<Target> ScanBinder::expand_star(const PgQuery__ColumnRef& star) {
@@ -78,15 +68,14 @@ std::vector<Target> ScanBinder::expand_star(const PgQuery__ColumnRef& star) {
 ExpressionPointer ScanBinder::bind_column(const PgQuery__ColumnRef& column) {
   const std::string_view name = get_string(*SIDEDB_NODE_LIST(column, fields).back());
   const bool is_qualified = column.n_fields > 1;
-  const Target* target = is_qualified ? find_column(resolve_range(column).columns, name) : nullptr;
+  const Target* target = is_qualified ? get_or_throw(find_column(resolve_range(column).columns, name)) : nullptr;
   for (const QueryScope* scope = &scope_; !is_qualified && target == nullptr && scope != nullptr;
        scope = scope->parent) {
-    if (scope->input != nullptr) target = find_column(scope->input->columns, name);
+    if (scope->input != nullptr) target = get_or_throw(find_column(scope->input->columns, name));
   }
   if (target != nullptr) return context_.referenced_columns.emplace_back(target->expression);
-  if (!is_qualified && find_range(&scope_, name) != nullptr) throw_unsupported_error("a whole-row reference");
-  if (is_system_column_name(name)) throw_unsupported_error(fmt::format("system column \"{}\"", name));
-  throw_error(make_error(ErrorCode::kUndefinedColumn, "column \"{}\" does not exist", name));
+  throw_error(
+      make_missing_column_error(name, true, !is_qualified && find_range(&scope_, {"", std::string(name)}) != nullptr));
 }
 
 // As constants, parameters are pushed into scans and can be arguments that must be constant.

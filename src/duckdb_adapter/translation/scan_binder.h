@@ -59,7 +59,4 @@ class ScanBinder final : public ExpressionBinder {
   const QueryScope& scope_;
 };
 
-// The one of columns that has name, or null. kAmbiguousColumn if there are several.
-const Target* find_column(std::span<const Target> columns, std::string_view name);
-
 }  // namespace sidedb

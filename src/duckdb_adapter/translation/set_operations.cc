@@ -131,7 +131,7 @@ Subquery translate_recursive_union(TranslationContext& context, const QueryScope
     const SqlType type = column.untyped_value ? SqlType{TypeId::kText} : column.type;
     recursion.columns.push_back({column.name, type, {type.id}});
   }
-  rename_columns(std::span(recursion.columns), SIDEDB_NODE_LIST(expression, aliascolnames), table.name);
+  get_or_throw(rename_columns(recursion.columns, SIDEDB_NODE_LIST(expression, aliascolnames), table.name));
   table.definition = recursion;
   table.is_recursive_term_open = true;
   const Subquery right = translate_select(context, &scope, *select.rarg, /*keeps_unknown_types=*/true);
@@ -160,7 +160,7 @@ std::string define_common_table(TranslationContext& context, QueryScope& scope,
                               check_supported_fields(select.base, {"op", "all", "larg", "rarg"});
   Subquery query = is_recursive && is_plain_union ? translate_recursive_union(context, scope, expression, *find_table())
                                                   : translate_select(context, &scope, select);
-  rename_columns(std::span(query.columns), SIDEDB_NODE_LIST(expression, aliascolnames), expression.ctename);
+  get_or_throw(rename_columns(query.columns, SIDEDB_NODE_LIST(expression, aliascolnames), expression.ctename));
   if (!is_recursive) scope.common_tables.push_back({expression.ctename});
   const std::string name = context.generate_name("cte");
   find_table()->definition = Subquery{name, query.columns};

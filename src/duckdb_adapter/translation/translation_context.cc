@@ -14,7 +14,8 @@ TranslationContext::TranslationContext(const QueryRequest& request, std::span<co
       binding(catalog,
               {.time_zone = request.text_options.time_zone,
                .parameter_types = parameter_types,
-               .functions = &get_scan_functions()},
+               .functions = &get_scan_functions(),
+               .search_path = &request.search_path},
               plan),
       writer(request) {}
 
@@ -53,9 +54,10 @@ Relation TranslationContext::make_relation(std::string_view source, std::span<co
 Subquery TranslationContext::project_targets(std::span<const Target> targets, std::string_view input) {
   Subquery query;
   std::vector<Fragment> fragments;
-  for (const auto& [name, expression] : targets) {
+  for (const Target& target : targets) {
+    const ExpressionPointer& expression = target.expression;
     fragments.push_back(writer.write_expression(*expression));
-    query.columns.push_back({name, expression->type, fragments.back().type,
+    query.columns.push_back({target.name, expression->type, fragments.back().type,
                              expression->type.id == TypeId::kUnknown ? expression : nullptr});
   }
   query.sql = fmt::format("SELECT {} FROM {}", targets.empty() ? "true" : join_fragments(fragments), input);
@@ -93,7 +95,7 @@ bool TranslationContext::contains_aggregate(const Expression& expression) const 
 
 void TranslationContext::check_no_window(const Expression& expression, std::string_view clause_name) const {
   if (!contains_slot(expression, SlotKind::kWindow)) return;
-  throw_error(make_error(kWindowingError, "window functions are not allowed in {}", clause_name));
+  throw_error(make_error(ErrorCode::kWindowingError, "window functions are not allowed in {}", clause_name));
 }
 
 void TranslationContext::check_no_aggregate(const Expression& expression, std::string_view clause_name) const {

@@ -21,17 +21,9 @@ struct Subquery {
   bool may_contain_union = false;
 };
 
-// A table, join or subquery under the name that qualifies its columns.
-struct RangeVariable {
-  std::string name;
-  std::vector<Target> columns;
-};
-
 // An item of a FROM clause, or several.
-struct Relation {
+struct Relation : RelationNames {
   std::string sql;
-  std::vector<Target> columns;  // those that * and unqualified names denote
-  std::vector<RangeVariable> ranges;
 };
 
 struct CommonTable {
@@ -87,6 +79,7 @@ struct TranslationContext {
   ExpressionWriter writer;
   ExpressionList referenced_columns;  // in the order in which names were resolved
   const PgQuery__SelectStmt* outermost_select = nullptr;
+  const View* expanded_view = nullptr;  // the one whose definition is being translated
   size_t table_reference_count = 0;
   size_t union_count = 0;                // of set operations, and of references to common tables, which may contain one
   size_t recursive_reference_count = 0;  // to the recursive queries that are being translated
@@ -108,20 +101,8 @@ class SlotBuilder {
   ExpressionList arguments_;
 };
 
-// Applies the column aliases of a table to Targets or OutputColumns.
-template <typename NamedColumn>
-void rename_columns(std::span<NamedColumn> columns, ParseNodeList names, std::string_view table_name) {
-  if (names.size() > columns.size()) {
-    throw_error(make_error(ErrorCode::kInvalidColumnReference,
-                           "table \"{}\" has {} columns available but {} columns specified", table_name, columns.size(),
-                           names.size()));
-  }
-  for (size_t i = 0; i < names.size(); ++i) columns[i].name = get_string(*names[i]);
-}
-
 // The FROM item of a query that has none.
 constexpr const char* kSingleRow = "(SELECT true)";
-constexpr ErrorCode kWindowingError{pack_sqlstate("42P20")};
 
 // With keeps_unknown_types, untyped targets are left for the caller to coerce; otherwise they become text.
 Subquery translate_select(TranslationContext& context, const QueryScope* parent, const PgQuery__SelectStmt& select,

@@ -3,56 +3,27 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/translation/scan_binder.h"
+#include "sql/binder/window_definition.h"
 
 namespace sidedb {
 namespace {
 
 using enum TypeId;
 
-// PostgreSQL's FRAMEOPTION bits. The bit of a frame's end is twice that of its start.
-constexpr int32_t kExplicitFrame = 0x1;
-constexpr int32_t kRangeMode = 0x2;
-constexpr int32_t kRowsMode = 0x4;
-constexpr std::pair<int32_t, std::string_view> kFrameStarts[] = {{0x20, "UNBOUNDED PRECEDING"},
-                                                                 {0x80, "UNBOUNDED FOLLOWING"},
-                                                                 {0x200, "CURRENT ROW"},
-                                                                 {0x800, " PRECEDING"},
-                                                                 {0x2000, " FOLLOWING"}};
-constexpr std::pair<int32_t, std::string_view> kExclusions[] = {
-    {0x8000, " EXCLUDE CURRENT ROW"}, {0x10000, " EXCLUDE GROUP"}, {0x20000, " EXCLUDE TIES"}};
+constexpr std::pair<int32_t, std::string_view> kFrameStarts[] = {{kStartsUnboundedPreceding, "UNBOUNDED PRECEDING"},
+                                                                 {kStartsUnboundedFollowing, "UNBOUNDED FOLLOWING"},
+                                                                 {kStartsAtCurrentRow, "CURRENT ROW"},
+                                                                 {kStartsOffsetPreceding, " PRECEDING"},
+                                                                 {kStartsOffsetFollowing, " FOLLOWING"}};
+constexpr std::pair<int32_t, std::string_view> kExclusions[] = {{kExcludesCurrentRow, " EXCLUDE CURRENT ROW"},
+                                                                {kExcludesGroup, " EXCLUDE GROUP"},
+                                                                {kExcludesTies, " EXCLUDE TIES"}};
 // Adding it to a row number cannot overflow.
 constexpr int64_t kMaximumRowOffset = int64_t{1} << 60;
 
 std::string_view find_frame_text(std::span<const std::pair<int32_t, std::string_view>> options, int32_t bits) {
   const auto option = std::ranges::find_if(options, [&](const auto& entry) { return (entry.first & bits) != 0; });
   return option == options.end() ? "" : option->second;
-}
-
-// Applies OVER name and OVER (name ...). Only the earlier definitions are visible to a named one.
-PgQuery__WindowDef resolve_window(PgQuery__WindowDef window, ParseNodeList definitions, bool is_definition) {
-  const bool is_reference = !is_definition && *window.name != '\0';
-  const std::string_view name = is_reference ? window.name : window.refname;
-  if (name.empty()) return window;
-  const auto has_name = [&](const ParseNode* node) { return node->window_def->name == name; };
-  const auto found = std::ranges::find_if(definitions, has_name);
-  if (found == definitions.end())
-    throw_error(make_error(ErrorCode::kUndefinedObject, "window \"{}\" does not exist", name));
-  if (std::ranges::count_if(definitions, has_name) > 1)
-    throw_error(make_error(kWindowingError, "window \"{}\" is already defined", name));
-  const PgQuery__WindowDef base = resolve_window(*(*found)->window_def, {definitions.begin(), found}, true);
-  if (is_reference) return base;
-  if (window.n_partition_clause != 0 || (window.n_order_clause != 0 && base.n_order_clause != 0) ||
-      (base.frame_options & kExplicitFrame) != 0) {
-    throw_error(
-        make_error(kWindowingError, "cannot override the PARTITION BY, ORDER BY or frame of window \"{}\"", name));
-  }
-  window.partition_clause = base.partition_clause;
-  window.n_partition_clause = base.n_partition_clause;
-  if (window.n_order_clause == 0) {
-    window.order_clause = base.order_clause;
-    window.n_order_clause = base.n_order_clause;
-  }
-  return window;
 }
 
 // Converts sort_key to a type in which DuckDB's arithmetic is exact. Returns nullopt if there is none.
@@ -82,8 +53,6 @@ std::optional<std::string> write_range_offset(const Value& offset, Fragment& sor
 
 std::string ScanBinder::bind_frame_offset(const ParseNode& node, int32_t frame_options, Fragment* sort_key) {
   const bool is_range = (frame_options & kRangeMode) != 0;
-  if (is_range && sort_key == nullptr)
-    throw_error({kWindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column"});
   const TypeId key_type = is_range ? sort_key->type.id : kBigint;
   const TypeId type = is_integer_type(key_type) ? kBigint : is_datetime_type(key_type) ? kInterval : key_type;
   const ExpressionPointer expression = bind_value(node);
@@ -101,7 +70,7 @@ std::string ScanBinder::bind_frame_offset(const ParseNode& node, int32_t frame_o
 }
 
 std::string ScanBinder::bind_window(const PgQuery__WindowDef& reference, SlotBuilder& builder) {
-  const PgQuery__WindowDef window = resolve_window(reference, scope_.windows, false);
+  const PgQuery__WindowDef window = get_or_throw(resolve_window(reference, scope_.windows));
   // Without definitions in scope, a window function in a key cannot refer back to its own window.
   const QueryScope key_scope{.parent = scope_.parent, .input = scope_.input, .first_slot = scope_.first_slot};
   const auto bind_key = [&](const ParseNode& node) {
@@ -117,8 +86,6 @@ std::string ScanBinder::bind_window(const PgQuery__WindowDef& reference, SlotBui
     sort_keys.push_back(bind_key(*node->sort_by->node));
   const int32_t options = window.frame_options;
   const char* mode = (options & kRangeMode) != 0 ? "RANGE" : (options & kRowsMode) != 0 ? "ROWS" : "GROUPS";
-  if (sort_keys.empty() && (options & (kRangeMode | kRowsMode)) == 0)
-    throw_error({kWindowingError, "GROUPS mode requires an ORDER BY clause"});
   const auto write_bound = [&](const ParseNode* offset, int32_t bits) {
     const std::string offset_sql =
         offset == nullptr

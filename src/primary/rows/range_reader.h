@@ -16,8 +16,18 @@ class RangeReader {
   // As EngineSession::read_range(). It advances transaction.observed_lsn.
   Task<Result<RowBatch>> read_range(TransactionState& transaction, MapState& map, KeyRange range, Direction direction,
                                     size_t row_limit, Lsn snapshot);
+  // The same for several ranges, none of them empty, whose page reads run concurrently. row_limit is positive.
+  Task<Result<std::vector<RowBatch>>> read_ranges(TransactionState& transaction, MapState& map,
+                                                  std::span<const KeyRange> ranges, Direction direction,
+                                                  size_t row_limit, Lsn snapshot);
 
  private:
+  struct PendingRange;
+
+  // Collects the versions in memory. Returns the read of the stored rows, unless the map has none.
+  std::optional<Task<Result<RangeReadResult>>> begin_read(TransactionState& transaction, MapState& map,
+                                                          PendingRange& read, Lsn snapshot);
+
   PageClient& page_client_;
   LoopMetrics& metrics_;
 };

@@ -2,21 +2,31 @@
 
 #include <algorithm>
 
+#include "sql/binder/clause_binder.h"
+
 namespace sidedb {
 namespace {
 
-// The node that a SET item assigns: for "(a, b) = (1, 2)", its element of the row.
-Result<const ParseNode*> get_assigned_node(const PgQuery__ResTarget& target) {
-  if (target.val->node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return target.val;
-  const PgQuery__MultiAssignRef& assignment = *target.val->multi_assign_ref;
-  if (assignment.source->node_case != PG_QUERY__NODE__NODE_ROW_EXPR) {
-    return make_unsupported_error("a multiple-column assignment from anything but a row constructor");
+// The value of a SET item, or null for DEFAULT. The first item of "(a, b) = (SELECT ...)" fills subquery_columns.
+Result<ExpressionPointer> bind_assigned_value(ClauseBinder& binder, const ParseNode& node,
+                                              ExpressionList& subquery_columns) {
+  if (node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) return nullptr;
+  if (node.node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return binder.bind_expression(node);
+  const PgQuery__MultiAssignRef& assignment = *node.multi_assign_ref;
+  const ParseNode& source = *assignment.source;
+  const bool is_row = source.node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
+  if (!is_row && (source.node_case != PG_QUERY__NODE__NODE_SUB_LINK ||
+                  source.sub_link->sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK)) {
+    return make_unsupported_error("a multiple-column assignment from anything but a row constructor or a subquery");
   }
-  const ParseNodeList values = SIDEDB_NODE_LIST(*assignment.source->row_expr, args);
-  if (std::ssize(values) != assignment.ncolumns) {
+  if (!is_row && assignment.colno == 1) {
+    SIDEDB_ASSIGN(subquery_columns, binder.bind_subquery_columns(*source.sub_link));
+  }
+  if (std::cmp_not_equal(is_row ? source.row_expr->n_args : subquery_columns.size(), assignment.ncolumns)) {
     return Error{ErrorCode::kSyntaxError, "number of columns does not match number of values"};
   }
-  return values[assignment.colno - 1];
+  if (!is_row) return subquery_columns[assignment.colno - 1];
+  return bind_assigned_value(binder, *source.row_expr->args[assignment.colno - 1], subquery_columns);
 }
 
 bool is_key_column(const Table& table, ColumnId column) {
@@ -57,9 +67,10 @@ Result<ExpressionPointer> bind_column_default(BindContext& context, const Column
   }
 }
 
-Result<RowAssignments> bind_assignments(BindContext& context, const Scope& scope, const Table& table,
+Result<RowAssignments> bind_assignments(BindContext& context, const NameScope& scope, const Table& table,
                                         ParseNodeList nodes) {
-  ExpressionBinder binder(context, scope);
+  ClauseBinder binder(context, scope, {"UPDATE"});
+  ExpressionList subquery_columns;
   RowAssignments assignments{ExpressionList(table.columns.size()), false};
   for (const ParseNode* node : nodes) {
     const PgQuery__ResTarget& target = *node->res_target;
@@ -68,10 +79,8 @@ Result<RowAssignments> bind_assignments(BindContext& context, const Scope& scope
     const Column& column = table.columns[column_index];
     ExpressionPointer& value = assignments.column_values[column_index];
     if (value) return make_error(ErrorCode::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
-    SIDEDB_ASSIGN(const ParseNode* value_node, get_assigned_node(target));
-    const bool is_default = value_node->node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT;
-    SIDEDB_ASSIGN(value, is_default ? bind_column_default(context, column) : binder.bind_expression(*value_node));
-    SIDEDB_ASSIGN(value, coerce_to_column(context, value, column));
+    SIDEDB_ASSIGN(value, bind_assigned_value(binder, *target.val, subquery_columns));
+    SIDEDB_ASSIGN(value, value ? coerce_to_column(context, value, column) : bind_column_default(context, column));
     assignments.changes_keys |= is_key_column(table, column.id);
   }
   for (const ExpressionPointer& value : assignments.column_values) context.add_constant_check(value);

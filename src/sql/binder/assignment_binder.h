@@ -14,8 +14,10 @@ Result<ExpressionPointer> bind_default_expression(BindContext& context, const Pa
 // The column's stored default, or NULL.
 Result<ExpressionPointer> bind_column_default(BindContext& context, const Column& column);
 
+struct NameScope;
+
 // The SET list of an UPDATE or of ON CONFLICT DO UPDATE.
-Result<RowAssignments> bind_assignments(BindContext& context, const Scope& scope, const Table& table,
+Result<RowAssignments> bind_assignments(BindContext& context, const NameScope& scope, const Table& table,
                                         ParseNodeList nodes);
 
 }  // namespace sidedb

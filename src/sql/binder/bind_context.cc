@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/name_scope.h"
 #include "sql/functions/overload_resolution.h"
 #include "types/text_format.h"
 
@@ -34,15 +35,31 @@ size_t BindContext::allocate_slots(size_t slot_count) {
   return std::exchange(plan_.slot_count, plan_.slot_count + slot_count);
 }
 
-Result<TableReference*> BindContext::add_table_reference(const PgQuery__RangeVar& relation) {
-  SIDEDB_ASSIGN(const std::string_view name, get_relation_name(relation));
-  if (name.starts_with("pg_") && !catalog_.has_relation(name)) {
+QueryBindingState& BindContext::get_query_state() {
+  if (!query_state_) query_state_ = std::make_shared<QueryBindingState>(Planner(plan_, options_.newest_usable_index));
+  return *query_state_;
+}
+
+Result<CatalogRelation> BindContext::resolve_relation(const QualifiedName& name) {
+  Result<CatalogRelation> relation = sidedb::resolve_relation(catalog_, name, get_search_path());
+  if (!relation && (name.name.starts_with("pg_") || name.schema_name == "information_schema")) {
     return make_unsupported_error(fmt::format("system catalog \"{}\"", name));
   }
-  SIDEDB_ASSIGN(auto table, resolve_table_name(catalog_, name));
-  if (relation.alias == nullptr) return &add_table_reference(std::move(table), std::string(name));
-  SIDEDB_TRY(check_supported_fields(relation.alias->base, {"aliasname"}));
-  return &add_table_reference(std::move(table), relation.alias->aliasname);
+  if (!relation || !name.schema_name.empty()) return relation;
+  const std::string found_schema_name = relation->get_qualified_name().schema_name;
+  for (const std::string& schema_name : get_search_path()) {
+    if (schema_name == found_schema_name) break;
+    plan_.shadowing_names.push_back({schema_name, name.name});
+  }
+  return relation;
+}
+
+Result<TableReference*> BindContext::add_table_reference(const PgQuery__RangeVar& relation) {
+  SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(relation));
+  SIDEDB_ASSIGN(const CatalogRelation found, resolve_relation(name));
+  if (found.view) return make_unsupported_error("INSERT, UPDATE or DELETE on a view");
+  if (found.kind != RelationKind::kTable) return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name);
+  return &add_table_reference(found.table, relation.alias == nullptr ? name.name : relation.alias->aliasname);
 }
 
 TableReference& BindContext::add_table_reference(std::shared_ptr<const Table> table, std::string name) {

@@ -13,7 +13,10 @@ struct BindOptions {
   std::optional<std::span<const TypeId>> parameter_types;
   MapId newest_usable_index = MapId::get_maximum();
   const FunctionRegistry* functions = &FunctionRegistry::get_instance();
+  const SearchPath* search_path = &get_default_search_path();
 };
+
+struct QueryBindingState;
 
 // Fills a plan, which must outlive it, as must the catalog.
 class BindContext {
@@ -23,9 +26,15 @@ class BindContext {
   const Catalog& get_catalog() const { return catalog_; }
   const BindOptions& get_options() const { return options_; }
   Plan& get_plan() const { return plan_; }
+  const SearchPath& get_search_path() const { return *options_.search_path; }
+  QueryBindingState& get_query_state();
+
+  // Searches the path, and makes the plan invalid once name denotes another relation.
+  Result<CatalogRelation> resolve_relation(const QualifiedName& name);
 
   // Returns the first of slot_count new, consecutive slots.
   size_t allocate_slots(size_t slot_count = 1);
+  // For the target of a modification.
   Result<TableReference*> add_table_reference(const PgQuery__RangeVar& relation);
   TableReference& add_table_reference(std::shared_ptr<const Table> table, std::string name);
   ExpressionPointer bind_column(TableReference& reference, size_t column_index);
@@ -58,6 +67,7 @@ class BindContext {
   const Catalog& catalog_;
   BindOptions options_;
   Plan& plan_;
+  std::shared_ptr<QueryBindingState> query_state_;  // created on first use
 };
 
 // kUndefinedTable, or kWrongObjectType for an index or sequence.

@@ -7,11 +7,10 @@
 
 namespace sidedb {
 
-// What the expressions of one clause can refer to.
+// What an expression outside a query, such as a default, can refer to.
 struct Scope {
   std::string_view clause_name;  // for error messages
   std::vector<TableReference*> tables;
-  std::vector<AggregateCall>* aggregate_calls = nullptr;  // null: aggregates are not allowed
 };
 
 class ExpressionBinder {
@@ -29,7 +28,7 @@ class ExpressionBinder {
                                                CallSyntax syntax = CallSyntax::kOperator);
 
  protected:
-  // The scan endpoint overrides it for columns, subqueries, aggregates and window functions.
+  // The binders of queries override it for columns, subqueries, aggregates and window functions.
   virtual Result<ExpressionPointer> bind_node(const ParseNode& node);
   Result<ExpressionList> bind_expressions(ParseNodeList nodes);
   Result<ExpressionPointer> bind_condition(const ParseNode& node, std::string_view construct);
@@ -71,7 +70,6 @@ class ExpressionBinder {
   Result<ExpressionPointer> bind_between(PgQuery__AExprKind kind, const ExpressionList& operands);
   Result<ExpressionPointer> bind_nullif(ExpressionList operands);
   Result<ExpressionPointer> bind_function_call(const PgQuery__FuncCall& call);
-  Result<ExpressionPointer> bind_aggregate_call(const PgQuery__FuncCall& call, std::string_view name);
   Result<ExpressionPointer> bind_sequence_argument(const ParseNode& node);
 
   BindContext& context_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sql/binder/assignment_binder.h"
+#include "sql/binder/clause_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/executor/modification_nodes.h"
 
@@ -12,8 +13,10 @@ namespace {
 
 class InsertBinder {
  public:
-  InsertBinder(BindContext& context, const PgQuery__InsertStmt& statement, TableReference& target)
+  InsertBinder(BindContext& context, const NameScope& scope, const PgQuery__InsertStmt& statement,
+               TableReference& target)
       : context_(context),
+        scope_(scope),
         statement_(statement),
         target_(target),
         table_(*target.table),
@@ -21,21 +24,21 @@ class InsertBinder {
 
   Result<PlanNodePointer> bind_statement() {
     SIDEDB_TRY(bind_column_list());
-    PlanNodePointer input = make_single_row_node();
-    bool is_single_row = true;
+    PlanNodePointer input;
     if (statement_.select_stmt == nullptr) {
       SIDEDB_TRY(add_row({}));
-    } else if (const PgQuery__SelectStmt& source = *statement_.select_stmt->select_stmt; source.n_values_lists > 0) {
+    } else if (const PgQuery__SelectStmt& source = *statement_.select_stmt->select_stmt;
+               source.n_values_lists > 0 && check_supported_fields(source.base, {"values_lists"})) {
       SIDEDB_TRY(bind_values(source));
     } else {
-      SIDEDB_ASSIGN(BoundQuery query, bind_select(context_, source, true));
+      SIDEDB_ASSIGN(BoundQuery query, bind_select(context_, scope_, source, true));
       ExpressionList values;
       for (const Target& target : query.targets) values.push_back(target.expression);
       SIDEDB_TRY(add_row(values));
-      input = make_sort_node(std::move(query.root), {});
-      is_single_row = false;
+      input = materialize_query(std::move(query));
     }
-    add_constant_checks(is_single_row && rows_.size() == 1);
+    add_constant_checks(!input && rows_.size() == 1);
+    if (!input) input = context_.get_query_state().planner.describe_node(make_single_row_node(), 0, "Result");
     SIDEDB_ASSIGN(ConflictClause conflict_clause, bind_conflict_clause());
     context_.add_constant_check(conflict_clause.predicate);
     return make_insert_node(std::move(input), target_, std::move(rows_), std::move(conflict_clause));
@@ -57,8 +60,7 @@ class InsertBinder {
   }
 
   Status bind_values(const PgQuery__SelectStmt& source) {
-    SIDEDB_TRY(check_supported_fields(source.base, {"values_lists"}));
-    ExpressionBinder binder(context_, {"VALUES"});
+    ClauseBinder binder(context_, scope_, {"VALUES"});
     for (const ParseNode* row : SIDEDB_NODE_LIST(source, values_lists)) {
       if (row->list->n_items != source.values_lists[0]->list->n_items) {
         return Error{ErrorCode::kSyntaxError, "VALUES lists must all be the same length"};
@@ -143,15 +145,18 @@ class InsertBinder {
                    "ON CONFLICT DO UPDATE requires inference specification or constraint name"};
     }
     TableReference& excluded = context_.add_table_reference(target_.table, "excluded");
-    const Scope scope{"ON CONFLICT DO UPDATE", {&target_, &excluded}};
+    RelationNames names = list_table_names(target_);
+    SIDEDB_TRY(names.append_names(list_table_names(excluded)));
+    const NameScope scope{.parent = &scope_, .names = &names};
     ConflictClause result{ConflictAction::kUpdate, &excluded};
     SIDEDB_ASSIGN(result.assignments,
                   bind_assignments(context_, scope, table_, SIDEDB_NODE_LIST(*clause, target_list)));
-    SIDEDB_ASSIGN(result.predicate, ExpressionBinder(context_, scope).bind_predicate(clause->where_clause));
+    SIDEDB_ASSIGN(result.predicate, ClauseBinder(context_, scope, {"WHERE"}).bind_predicate(clause->where_clause));
     return result;
   }
 
   BindContext& context_;
+  const NameScope& scope_;
   const PgQuery__InsertStmt& statement_;
   TableReference& target_;
   const Table& table_;
@@ -162,9 +167,9 @@ class InsertBinder {
 
 }  // namespace
 
-Result<PlanNodePointer> bind_insert(BindContext& context, const PgQuery__InsertStmt& statement,
+Result<PlanNodePointer> bind_insert(BindContext& context, const NameScope& scope, const PgQuery__InsertStmt& statement,
                                     TableReference& target) {
-  return InsertBinder(context, statement, target).bind_statement();
+  return InsertBinder(context, scope, statement, target).bind_statement();
 }
 
 }  // namespace sidedb

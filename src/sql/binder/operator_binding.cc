@@ -149,7 +149,8 @@ Result<ExpressionPointer> ExpressionBinder::bind_nullif(ExpressionList operands)
 Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__FuncCall& call) {
   SIDEDB_TRY(check_supported_fields(call.base, {"funcname", "args", "agg_star", "agg_distinct", "funcformat"}));
   SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(call, funcname)));
-  if (is_aggregate_name(name)) return bind_aggregate_call(call, name);
+  if (is_aggregate_name(name))
+    return make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}", scope_.clause_name);
   const bool takes_sequence = name == "nextval" || name == "currval" || name == "setval";
   ExpressionList arguments;
   SIDEDB_ASSIGN(const auto argument_nodes, order_arguments(name, SIDEDB_NODE_LIST(call, args)));
@@ -174,38 +175,14 @@ Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__Fu
     if (name == "age") SIDEDB_TRY(prepend_current_date(context_, arguments));
   }
   SIDEDB_ASSIGN(ExpressionPointer expression, make_resolved_call(name, std::move(arguments), CallSyntax::kFunction));
+  if (expression->function != nullptr && expression->function->set_returning) {
+    return make_unsupported_error(fmt::format("set-returning function {} at this position", name));
+  }
   if (call.agg_star != 0 || call.agg_distinct != 0) {
     return make_error(ErrorCode::kWrongObjectType, "* or DISTINCT specified, but {} is not an aggregate function",
                       name);
   }
   return expression;
-}
-
-Result<ExpressionPointer> ExpressionBinder::bind_aggregate_call(const PgQuery__FuncCall& call, std::string_view name) {
-  if (scope_.aggregate_calls == nullptr) {
-    return make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}", scope_.clause_name);
-  }
-  ExpressionBinder argument_binder(context_, {"the arguments of an aggregate", scope_.tables});
-  SIDEDB_ASSIGN(ExpressionList arguments, argument_binder.bind_expressions(SIDEDB_NODE_LIST(call, args)));
-  SIDEDB_ASSIGN(const Function* function, resolve_call(name, arguments, CallSyntax::kFunction));
-  if (arguments.empty() && call.agg_star == 0) {
-    return make_error(ErrorCode::kWrongObjectType, "{}(*) must be used to call a parameterless aggregate", name);
-  }
-  AggregateCall aggregate{function, arguments.empty() ? nullptr : arguments[0], call.agg_distinct != 0};
-  if (aggregate.is_distinct) SIDEDB_TRY(check_comparable_type(aggregate.argument->type.id));
-  if (const TypeId state_type = function->aggregate->state_type; state_type != kAnyType) {
-    SIDEDB_ASSIGN(aggregate.argument, context_.coerce_expression(aggregate.argument, {state_type}));
-  }
-  std::vector<AggregateCall>& calls = *scope_.aggregate_calls;
-  auto existing = std::ranges::find_if(calls, [&](const AggregateCall& other) {
-    return other.function == function && other.is_distinct == aggregate.is_distinct &&
-           (!other.argument || are_expressions_equal(*other.argument, *aggregate.argument));
-  });
-  if (existing == calls.end()) {
-    aggregate.slot = context_.allocate_slots();
-    existing = calls.insert(calls.end(), std::move(aggregate));
-  }
-  return make_slot_reference({function->result_type}, existing->slot);
 }
 
 // A constant name is resolved now, and any other at execution.

@@ -1,30 +1,49 @@
 #include "sql/binder/query_binder.h"
 
-#include "pgwire/result_limits.h"
-#include "sql/parser/column_name.h"
+#include "sql/binder/select_binder.h"
 
 namespace sidedb {
+namespace {
 
-Result<std::vector<Target>> bind_target_list(BindContext& context, const Scope& scope, ParseNodeList nodes) {
-  ExpressionBinder binder(context, scope);
-  std::vector<Target> targets;
-  for (const ParseNode* node : nodes) {
-    const PgQuery__ResTarget& target = *node->res_target;
-    if (is_star(*target.val)) {
-      SIDEDB_ASSIGN(const auto references, binder.resolve_qualifier(*target.val->column_ref));
-      if (references.empty()) return Error{ErrorCode::kSyntaxError, "SELECT * with no tables specified is not valid"};
-      for (TableReference* reference : references) {
-        const std::vector<Column>& columns = reference->table->columns;
-        for (size_t i = 0; i < columns.size(); ++i)
-          targets.push_back({columns[i].name, context.bind_column(*reference, i)});
-      }
-    } else {
-      SIDEDB_ASSIGN(ExpressionPointer expression, binder.bind_expression(*target.val));
-      targets.push_back({*target.name == '\0' ? choose_column_name(*target.val) : target.name, std::move(expression)});
-    }
-    SIDEDB_TRY(check_result_column_count(targets.size()));
+// Gives the targets of query consecutive slots, and returns what computes them.
+std::vector<Projection> assign_output_slots(BindContext& context, BoundQuery& query) {
+  query.first_output_slot = context.allocate_slots(query.targets.size());
+  std::vector<Projection> projections;
+  for (size_t i = 0; i < query.targets.size(); ++i) {
+    ExpressionPointer& expression = query.targets[i].expression;
+    if (expression->type.id == TypeId::kUnknown) continue;
+    projections.push_back({expression, query.first_output_slot + i});
+    expression = make_slot_reference(expression->type, query.first_output_slot + i);
   }
-  return targets;
+  return projections;
+}
+
+}  // namespace
+
+Result<BoundQuery> bind_select(BindContext& context, const NameScope& scope, const PgQuery__SelectStmt& statement,
+                               bool keeps_unknown_types) {
+  SIDEDB_ASSIGN(const QueryBlockPointer block, bind_query(context, scope, statement, {keeps_unknown_types}));
+  // PostgreSQL may never evaluate the constants of a nested query.
+  for (const ExpressionPointer& expression : block->list_expressions()) context.add_constant_check(expression);
+  BoundQuery query;
+  for (size_t i = 0; i < block->targets.size(); ++i)
+    query.targets.push_back({block->target_names[i], block->targets[i]});
+  SIDEDB_ASSIGN(PlannedRows rows,
+                context.get_query_state().planner.plan_query(*block, assign_output_slots(context, query)));
+  query.root = std::move(rows.root);
+  return query;
+}
+
+BoundQuery project_targets(BindContext& context, PlanNodePointer input, std::vector<Target> targets) {
+  BoundQuery query{.targets = std::move(targets)};
+  query.root = make_projection_node(std::move(input), assign_output_slots(context, query));
+  return query;
+}
+
+PlanNodePointer materialize_query(BoundQuery query) {
+  FrameLayout layout;
+  for (size_t i = 0; i < query.targets.size(); ++i) layout.slots.push_back(query.first_output_slot + i);
+  return make_sort_node(std::move(query.root), {}, std::move(layout));
 }
 
 Status resolve_target_types(BindContext& context, std::span<Target> targets) {
@@ -68,29 +87,15 @@ bool are_nulls_first(const PgQuery__SortBy& sort_by) {
              : sort_by.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
 }
 
-BoundQuery project_targets(BindContext& context, PlanNodePointer input, std::vector<Target> targets) {
-  const size_t first_slot = context.allocate_slots(targets.size());
-  std::vector<Projection> projections;
-  for (size_t i = 0; i < targets.size(); ++i) {
-    ExpressionPointer& expression = targets[i].expression;
-    if (expression->type.id == TypeId::kUnknown) continue;
-    projections.push_back({expression, first_slot + i});
-    expression = make_slot_reference(expression->type, first_slot + i);
+Status check_distinct_on_order(const std::set<size_t>& distinct_keys, std::span<const size_t> sort_keys) {
+  std::set<size_t> unsorted_keys = distinct_keys;
+  for (const size_t key : sort_keys) {
+    unsorted_keys.erase(key);
+    if (unsorted_keys.empty() || distinct_keys.contains(key)) continue;
+    return Error{ErrorCode::kInvalidColumnReference,
+                 "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"};
   }
-  return {make_projection_node(std::move(input), std::move(projections)), std::move(targets), first_slot};
-}
-
-TableScan plan_table_scan(BindContext& context, const TableReference& reference, AccessRequest request) {
-  request.newest_usable_index = context.get_options().newest_usable_index;
-  AccessPath path = choose_access_path(reference, request);
-  Plan& plan = context.get_plan();
-  if (const std::optional<size_t> position = path.search.index_position) {
-    plan.newest_scanned_index = std::max(plan.newest_scanned_index, reference.table->indexes[*position].id);
-  }
-  const bool is_single_key = path.search.is_single_key();
-  if (is_single_key) plan.add_key_prefetch(reference.table->id, path.search.equalities);
-  return {make_filter_node(make_scan_node(reference, std::move(path.search)), std::move(path.residual_predicate)),
-          path.provides_order, is_single_key};
+  return Ok{};
 }
 
 }  // namespace sidedb

@@ -2,89 +2,104 @@
 
 #include <algorithm>
 
-#include "sql/binder/assignment_binder.h"
-#include "sql/binder/insert_binder.h"
-#include "sql/binder/query_binder.h"
-#include "sql/executor/modification_nodes.h"
+#include "sql/binder/modification_binder.h"
+#include "sql/binder/name_scope.h"
+#include "sql/executor/original_rows.h"
+#include "sql/executor/plan_description.h"
 
 namespace sidedb {
 namespace {
 
-void set_result(Plan& plan, BoundQuery query) {
-  plan.root = std::move(query.root);
-  plan.first_output_slot = query.first_output_slot;
-  for (Target& target : query.targets) plan.columns.push_back({std::move(target.name), target.expression->type});
+// Runs the data-modifying WITH queries: first those whose results are read, and the others last, as PostgreSQL does.
+PlanNodePointer add_modifying_queries(QueryBindingState& state, PlanNodePointer root) {
+  if (state.modifying_queries.empty()) return root;
+  std::vector<std::shared_ptr<const Materialization>> earlier;
+  std::vector<std::shared_ptr<const Materialization>> later;
+  for (const auto& query : state.modifying_queries)
+    (query->reference_count > 0 ? earlier : later).push_back(query->rows);
+  root = make_side_effect_node(std::move(root), std::move(earlier), std::move(later));
+  return state.planner.describe_node(std::move(root), state.modifying_queries.size() + 1, "With");
 }
 
-Status plan_select(BindContext& context, const PgQuery__SelectStmt& statement) {
-  SIDEDB_ASSIGN(BoundQuery query, bind_select(context, statement, false));
-  Plan& plan = context.get_plan();
-  plan.command_tag = "SELECT";
-  plan.returns_rows = true;
-  set_result(plan, std::move(query));
-  return Ok{};
+bool reads_written_table(const Plan& plan) {
+  return std::ranges::any_of(plan.table_references, [&](const TableReference& written) {
+    const auto is_other_scan = [&](const TableReference& other) {
+      return other.is_scanned && other.table == written.table && &other != &written;
+    };
+    return written.lock_mode == TableLockMode::kRowExclusive &&
+           std::ranges::any_of(plan.table_references, is_other_scan);
+  });
 }
 
-Status finish_modification(BindContext& context, std::string_view command_tag, PlanNodePointer root,
-                           TableReference& target, ParseNodeList returning_list,
-                           const ExpressionPointer& predicate = nullptr) {
-  SIDEDB_ASSIGN(std::vector<Target> targets, bind_target_list(context, {"RETURNING", {&target}}, returning_list));
-  SIDEDB_TRY(resolve_target_types(context, targets));
-  target.returns_written_rows = !targets.empty();
-  for (const Target& returned : targets) context.add_constant_check(returned.expression);
-  context.add_constant_check(predicate);
-  Plan& plan = context.get_plan();
-  plan.command_tag = command_tag;
-  plan.writing_command = command_tag.substr(0, command_tag.find(' '));
-  plan.returns_rows = !returning_list.empty();
-  set_result(plan, project_targets(context, std::move(root), std::move(targets)));
-  return Ok{};
-}
-
-// Locks all matching rows before it produces the first, so that no row that the statement writes is found again.
-PlanNodePointer plan_locked_rows(BindContext& context, TableReference& target, const ExpressionPointer& predicate) {
-  TableScan scan = plan_table_scan(context, target, {predicate});
-  PlanNodePointer root = make_lock_node(std::move(scan.root), target, predicate, LockConflictAction::kWait);
-  if (scan.is_single_key) return root;
-  return make_sort_node(std::move(root), {});
-}
-
-Status plan_insert(BindContext& context, const PgQuery__InsertStmt& statement) {
-  SIDEDB_TRY(check_supported_fields(statement.base,
-                                    {"relation", "cols", "select_stmt", "on_conflict_clause", "returning_list"}));
-  SIDEDB_ASSIGN(TableReference* const target, context.add_table_reference(*statement.relation));
-  SIDEDB_ASSIGN(PlanNodePointer root, bind_insert(context, statement, *target));
-  return finish_modification(context, "INSERT 0", std::move(root), *target,
-                             SIDEDB_NODE_LIST(statement, returning_list));
-}
-
-Status plan_update(BindContext& context, const PgQuery__UpdateStmt& statement) {
-  SIDEDB_TRY(check_supported_fields(statement.base, {"relation", "target_list", "where_clause", "returning_list"}));
-  SIDEDB_ASSIGN(TableReference* const target, context.add_table_reference(*statement.relation));
-  SIDEDB_ASSIGN(const ExpressionPointer predicate,
-                ExpressionBinder(context, {"WHERE", {target}}).bind_predicate(statement.where_clause));
-  PlanNodePointer input = plan_locked_rows(context, *target, predicate);
-  SIDEDB_ASSIGN(RowAssignments assignments, bind_assignments(context, {"UPDATE", {target}}, *target->table,
-                                                             SIDEDB_NODE_LIST(statement, target_list)));
-  return finish_modification(context, "UPDATE", make_update_node(std::move(input), *target, std::move(assignments)),
-                             *target, SIDEDB_NODE_LIST(statement, returning_list), predicate);
-}
-
-Status plan_delete(BindContext& context, const PgQuery__DeleteStmt& statement) {
-  SIDEDB_TRY(check_supported_fields(statement.base, {"relation", "where_clause", "returning_list"}));
-  SIDEDB_ASSIGN(TableReference* const target, context.add_table_reference(*statement.relation));
-  SIDEDB_ASSIGN(const ExpressionPointer predicate,
-                ExpressionBinder(context, {"WHERE", {target}}).bind_predicate(statement.where_clause));
-  PlanNodePointer input = plan_locked_rows(context, *target, predicate);
-  return finish_modification(context, "DELETE", make_delete_node(std::move(input), *target), *target,
-                             SIDEDB_NODE_LIST(statement, returning_list), predicate);
+// Returns its WITH clause.
+const PgQuery__WithClause* describe_command(const ParseNode& statement, Plan& plan) {
+  const auto describe_modification = [&](const auto& modification, std::string_view command_tag) {
+    plan.command_tag = command_tag;
+    plan.returns_rows = modification.n_returning_list != 0;
+    return modification.with_clause;
+  };
+  switch (statement.node_case) {
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+      return describe_modification(*statement.insert_stmt, "INSERT 0");
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+      return describe_modification(*statement.update_stmt, "UPDATE");
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+      return describe_modification(*statement.delete_stmt, "DELETE");
+    default:
+      plan.command_tag = "SELECT";
+      plan.returns_rows = true;
+      return statement.select_stmt->with_clause;
+  }
 }
 
 Status fill_plan(BindContext& context, const ParseNode& statement) {
-  if (statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT) return plan_insert(context, *statement.insert_stmt);
-  if (statement.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT) return plan_update(context, *statement.update_stmt);
-  if (statement.node_case == PG_QUERY__NODE__NODE_DELETE_STMT) return plan_delete(context, *statement.delete_stmt);
-  return plan_select(context, *statement.select_stmt);
+  Plan& plan = context.get_plan();
+  QueryBindingState& state = context.get_query_state();
+  state.top_level_with_clause = describe_command(statement, plan);
+  SIDEDB_ASSIGN(BoundQuery query, statement.node_case == PG_QUERY__NODE__NODE_SELECT_STMT
+                                      ? bind_select(context, {}, *statement.select_stmt, false)
+                                      : bind_modification(context, {}, statement));
+  plan.root = add_modifying_queries(state, std::move(query.root));
+  if (reads_written_table(plan)) plan.root = make_original_rows_node(std::move(plan.root));
+  plan.first_output_slot = query.first_output_slot;
+  for (Target& target : query.targets) plan.columns.push_back({std::move(target.name), target.expression->type});
+  return state.planner.plan_subqueries();
+}
+
+Result<ExplainOptions> bind_explain_options(ParseNodeList nodes) {
+  // SideDB has none of the details that these select.
+  constexpr std::string_view kIgnoredOptions[] = {"verbose", "costs", "settings", "buffers", "wal"};
+  ExplainOptions options;
+  for (const ParseNode* node : nodes) {
+    const std::string_view name = node->def_elem->defname;
+    SIDEDB_ASSIGN(const std::string text,
+                  node->def_elem->arg == nullptr ? "on" : get_constant_text(*node->def_elem->arg));
+    if (name == "format" && text == "text") continue;
+    bool* option = name == "analyze" ? &options.runs_statement : name == "timing" ? &options.shows_times : nullptr;
+    if (name == "summary") option = &options.shows_summary;
+    if (option == nullptr && std::ranges::count(kIgnoredOptions, name) == 0) {
+      return make_unsupported_error(fmt::format("EXPLAIN ({} {})", name, text));
+    }
+    const Result<Value> value = parse_text_value(TypeId::kBoolean, text);
+    if (!value) return make_error(ErrorCode::kSyntaxError, "{} requires a Boolean value", name);
+    if (option != nullptr) *option = value->get_boolean();
+  }
+  return options;
+}
+
+Status fill_explain_plan(BindContext& context, const PgQuery__ExplainStmt& statement) {
+  if (!is_plannable_statement(*statement.query)) return make_unsupported_error(*statement.query);
+  SIDEDB_ASSIGN(const ExplainOptions options, bind_explain_options(SIDEDB_NODE_LIST(statement, options)));
+  Plan& plan = context.get_plan();
+  plan.description = std::make_shared<PlanDescription>();
+  SIDEDB_TRY(fill_plan(context, *statement.query));
+  plan.first_output_slot = context.allocate_slots();
+  plan.root = plan.description->make_explain_node(std::move(plan.root), options, plan.first_output_slot);
+  plan.command_tag = "EXPLAIN";
+  plan.returns_rows = true;
+  plan.columns = {{"QUERY PLAN", {TypeId::kText}}};
+  if (!options.runs_statement) plan.writing_command = {};
+  return Ok{};
 }
 
 }  // namespace
@@ -93,14 +108,17 @@ bool is_plannable_statement(const ParseNode& statement) {
   return statement.node_case == PG_QUERY__NODE__NODE_SELECT_STMT ||
          statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ||
          statement.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT ||
-         statement.node_case == PG_QUERY__NODE__NODE_DELETE_STMT;
+         statement.node_case == PG_QUERY__NODE__NODE_DELETE_STMT ||
+         statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT;
 }
 
 Result<std::shared_ptr<const Plan>> plan_statement(const ParseNode& statement, const Catalog& catalog,
                                                    const BindOptions& options) {
   auto plan = std::make_shared<Plan>();
   BindContext context(catalog, options, *plan);
-  SIDEDB_TRY(fill_plan(context, statement));
+  SIDEDB_TRY(statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT
+                 ? fill_explain_plan(context, *statement.explain_stmt)
+                 : fill_plan(context, statement));
   SIDEDB_TRY(context.check_parameter_types());
   return plan;
 }

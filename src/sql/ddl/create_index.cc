@@ -2,6 +2,7 @@
 
 #include "sql/binder/bind_context.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/executor/scan_node.h"
 #include "sql/executor/table_writer.h"
 
 namespace sidedb {

@@ -40,7 +40,11 @@ const TextOptions& ExecutionContext::get_text_options() const {
 
 Status ExecutionContext::count_examined_rows(uint64_t row_count) {
   examined_row_count += row_count;
-  if (examined_row_count <= session->settings.statement_row_budget) return Ok{};
+  return check_row_budget(examined_row_count);
+}
+
+Status ExecutionContext::check_row_budget(uint64_t row_count) const {
+  if (row_count <= session->settings.statement_row_budget) return Ok{};
   Error error = make_error(ErrorCode::kProgramLimitExceeded,
                            "statement exceeds the primary's row budget of {} rows; run it on the scan endpoint",
                            session->settings.statement_row_budget);
@@ -56,18 +60,12 @@ Status ExecutionContext::count_buffered_bytes(uint64_t byte_count) {
                     session->settings.memory_bytes);
 }
 
-Result<RowFrame> ExecutionContext::save_frame() {
-  uint64_t byte_count = sizeof(RowFrame);
-  for (const Value& value : frame.slots) byte_count += value.get_memory_bytes();
-  for (const KeyedRow& row : frame.rows) byte_count += row.key.size() + row.row.get_memory_bytes();
-  SIDEDB_TRY(count_buffered_bytes(byte_count));
-  return frame;
-}
-
 Task<Status> ExecutionContext::yield_and_check_interruption() const {
   co_await yield_to_loop();
   if (session->interruption) co_return *session->interruption;
-  co_return Ok{};
+  // A row in memory costs far less than one that may have to be fetched.
+  constexpr uint64_t kMemoryRowsPerExaminedRow = 100;
+  co_return check_row_budget(memory_row_count / kMemoryRowsPerExaminedRow);
 }
 
 int64_t get_current_timestamp() { return convert_wall_time_to_timestamp(get_environment().get_wall_time()); }

@@ -54,7 +54,9 @@ class LockTimeoutScope {
   bool has_expired_ = false;
 };
 
-// The current row of a plan. Nodes that buffer rows save and restore it as a whole.
+class OriginalRows;
+
+// The current row of a plan, with the values of all its relations and subqueries.
 struct RowFrame {
   absl::InlinedVector<Value, 8> slots;
   absl::InlinedVector<KeyedRow, 2> rows;  // the stored row of each table reference
@@ -69,17 +71,30 @@ struct ExecutionContext {
   uint64_t examined_row_count = 0;
   uint64_t buffered_bytes = 0;
   TextOptions sessionless_text_options;  // used if session is null
+  uint64_t memory_row_count = 0;
+  OriginalRows* original_rows = nullptr;  // null unless the statement reads a table that it writes
+  absl::flat_hash_map<const void*, std::shared_ptr<void>> node_states;
+
+  // The state that a part of the plan keeps between its executions. It is created on first use.
+  template <typename State>
+  State& get_node_state(const void* owner) {
+    std::shared_ptr<void>& state = node_states[owner];
+    if (!state) state = std::make_shared<State>();
+    return *static_cast<State*>(state.get());
+  }
+  // Counts a row that is generated or read from a buffer. If it returns true, await yield_and_check_interruption().
+  bool count_memory_row() { return ++memory_row_count % 1024 == 0; }
 
   EngineSession& get_engine() const { return session->engine; }
   const TextOptions& get_text_options() const;
   TimeZone get_time_zone() const { return get_text_options().time_zone; }
   // Counts rows against Settings::statement_row_budget.
   Status count_examined_rows(uint64_t row_count);
+  Status check_row_budget(uint64_t row_count) const;
   // Counts memory that is held until the statement ends against Settings::memory_bytes.
   Status count_buffered_bytes(uint64_t byte_count);
-  // A copy of frame, counted as buffered.
-  Result<RowFrame> save_frame();
-  // Lets the loop serve other connections, then fails if the statement was interrupted. For long loops.
+  // Lets the loop serve other connections, then fails if the statement was interrupted or memory_row_count exceeds its
+  // limit. For long loops.
   Task<Status> yield_and_check_interruption() const;
 };
 

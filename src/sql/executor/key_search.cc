@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/executor/row_buffer.h"
 #include "sql/expression/evaluator.h"
+#include "types/array.h"
 
 namespace sidedb {
 namespace {
@@ -26,6 +28,12 @@ std::optional<KeyPart> encode_key_part(const KeyPartFormat& format, Value value)
   return part;
 }
 
+void append_equal_part(const KeyPartFormat& format, Value&& value, KeyList& parts) {
+  if (value.is_null()) return;
+  std::optional<KeyPart> part = encode_key_part(format, std::move(value));
+  if (part && part->is_exact) parts.push_back(std::move(part->bytes));
+}
+
 Result<KeyList> encode_equality_values(const KeyEquality& equality, ExecutionContext& context) {
   KeyList parts;
   if (equality.values.empty() && equality.format.is_nullable) {
@@ -33,9 +41,14 @@ Result<KeyList> encode_equality_values(const KeyEquality& equality, ExecutionCon
   }
   for (const ExpressionPointer& expression : equality.values) {
     SIDEDB_ASSIGN(Value value, evaluate_synchronously(*expression, context));
-    if (value.is_null()) continue;
-    std::optional<KeyPart> part = encode_key_part(equality.format, std::move(value));
-    if (part && part->is_exact) parts.push_back(std::move(part->bytes));
+    if (!equality.is_array || value.is_null()) {
+      append_equal_part(equality.format, std::move(value), parts);
+      continue;
+    }
+    const TypeId element_type = get_element_type(expression->type.id);
+    ArrayReader reader(value.get_string());
+    SIDEDB_TRY(BufferedByteCount(context).add_bytes(reader.get_element_count() * sizeof(std::string)));
+    while (!reader.is_at_end()) append_equal_part(equality.format, reader.read_value(element_type), parts);
   }
   std::ranges::sort(parts);
   parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
@@ -50,11 +63,30 @@ bool restrict_range(KeyRange& range, const std::string& key, bool keeps_later_ke
   return !range.is_empty();
 }
 
+// Extends key, which ends with the exact value of bound, while the values are exact.
+Status append_following_parts(const KeyBound& bound, ExecutionContext& context, std::string& key) {
+  for (const auto& [format, expression] : bound.following_parts) {
+    SIDEDB_ASSIGN(Value value, evaluate_synchronously(*expression, context));
+    KeyList parts;
+    append_equal_part(format, std::move(value), parts);
+    if (parts.empty()) break;
+    key += parts[0];
+  }
+  return Ok{};
+}
+
 }  // namespace
 
+void KeySearch::visit_values(absl::FunctionRef<void(ExpressionPointer&)> visit) {
+  for (KeyEquality& equality : equalities) std::ranges::for_each(equality.values, visit);
+  for (KeyBound& bound : bounds) {
+    if (bound.value) visit(bound.value);
+    for (auto& [format, value] : bound.following_parts) visit(value);
+  }
+}
+
 bool KeySearch::is_single_key() const {
-  return is_point_lookup &&
-         std::ranges::all_of(equalities, [](const KeyEquality& equality) { return equality.values.size() <= 1; });
+  return is_point_lookup && std::ranges::all_of(equalities, &KeyEquality::has_single_value);
 }
 
 Result<KeyList> compute_key_prefixes(std::span<const KeyEquality> equalities, ExecutionContext& context) {
@@ -63,11 +95,11 @@ Result<KeyList> compute_key_prefixes(std::span<const KeyEquality> equalities, Ex
   for (const KeyEquality& equality : equalities.subspan(1)) {
     SIDEDB_ASSIGN(const KeyList parts, encode_equality_values(equality, context));
     KeyList combinations;
+    BufferedByteCount bytes(context);
     for (const std::string& prefix : prefixes) {
       for (const std::string& part : parts) {
         combinations.push_back(prefix + part);
-        if (combinations.size() > 1)
-          SIDEDB_TRY(context.count_buffered_bytes(sizeof(std::string) + combinations.back().size()));
+        if (combinations.size() > 1) SIDEDB_TRY(bytes.add_bytes(sizeof(std::string) + combinations.back().size()));
       }
     }
     prefixes = std::move(combinations);
@@ -88,8 +120,10 @@ Result<std::optional<KeyRange>> compute_key_range(const KeySearch& search, const
     SIDEDB_ASSIGN(Value value, evaluate_synchronously(*bound.value, context));
     if (value.is_null()) return std::nullopt;
     const std::optional<KeyPart> part = encode_key_part(format, std::move(value));
-    if (part && !restrict_range(range, prefix + part->bytes, bound.is_lower != format.is_descending,
-                                bound.is_inclusive || !part->is_exact)) {
+    if (!part) continue;
+    std::string key = prefix + part->bytes;
+    if (part->is_exact) SIDEDB_TRY(append_following_parts(bound, context, key));
+    if (!restrict_range(range, key, bound.is_lower != format.is_descending, bound.is_inclusive || !part->is_exact)) {
       return std::nullopt;
     }
   }

@@ -1,6 +1,8 @@
 // The keys and key ranges that a scan reads, computed from expressions that are constant during the scan.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "sql/executor/execution_context.h"
 #include "sql/expression/expression.h"
 #include "types/key_encoding.h"
@@ -11,6 +13,10 @@ namespace sidedb {
 struct KeyEquality {
   KeyPartFormat format;
   ExpressionList values;
+  bool is_array = false;  // values has one array, which stands for its elements
+
+  bool has_single_value() const { return !is_array && values.size() <= 1; }
+  size_t estimate_value_count() const { return is_array ? 10 : std::max<size_t>(values.size(), 1); }
 };
 
 // A limit of a key part, in SQL order. Every bound excludes NULL; one without a value does nothing else.
@@ -18,6 +24,8 @@ struct KeyBound {
   ExpressionPointer value;
   bool is_lower = false;
   bool is_inclusive = false;
+  // An inclusive bound may continue with the next key parts, which have the same direction.
+  std::vector<std::pair<KeyPartFormat, ExpressionPointer>> following_parts;
 };
 
 // Equalities select exactly their rows. Bounds may select more, so their conditions are also filtered.
@@ -28,7 +36,9 @@ struct KeySearch {
   std::vector<KeyBound> bounds;
   Direction direction = Direction::kForward;
   bool is_point_lookup = false;  // equalities cover the primary key
+  bool reads_slots = false;      // a value comes from an outer row
 
+  void visit_values(absl::FunctionRef<void(ExpressionPointer&)> visit);
   // True if the search selects at most one row.
   bool is_single_key() const;
 };

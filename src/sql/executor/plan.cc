@@ -27,13 +27,19 @@ bool Plan::is_valid_for(const Catalog& catalog) const {
     const auto found = catalog.sequences.find(sequence.first);
     return found != catalog.sequences.end() && found->second.name == sequence.second;
   };
-  return std::ranges::all_of(table_references, is_table_current) && std::ranges::all_of(sequences, is_sequence_current);
+  const auto is_view_current = [&](const auto& view) { return catalog.find_view(view->id) == view; };
+  const auto is_defined = [&](const QualifiedName& name) {
+    return catalog.find_schema(name.schema_name) != nullptr && find_relation(catalog, name);
+  };
+  if (catalog.schemas.size() > 1 && std::ranges::any_of(shadowing_names, is_defined)) return false;
+  return std::ranges::all_of(table_references, is_table_current) && std::ranges::all_of(views, is_view_current) &&
+         std::ranges::all_of(sequences, is_sequence_current);
 }
 
 void Plan::add_key_prefetch(MapId table, std::vector<KeyEquality> equalities) {
   const auto is_known_in_advance = [](const KeyEquality& equality) {
-    return equality.values.size() == 1 && equality.values[0]->volatility == Volatility::kImmutable &&
-           !equality.values[0]->reads_slots;
+    return equality.values.size() == 1 && !equality.is_array &&
+           equality.values[0]->volatility == Volatility::kImmutable && !equality.values[0]->reads_slots;
   };
   if (key_prefetches.size() == kMaximumKeyPrefetches || !std::ranges::all_of(equalities, is_known_in_advance)) return;
   for (const KeyEquality& equality : equalities) collect_parameters(*equality.values[0], prefetch_parameters);

@@ -1,6 +1,7 @@
 // The bound and planned form of a SELECT, INSERT, UPDATE or DELETE. Immutable once built.
 #pragma once
 
+#include "catalog/name_resolution.h"
 #include "sql/executor/plan_node.h"
 
 namespace sidedb {
@@ -11,12 +12,18 @@ struct KeyPrefetch {
   std::vector<KeyEquality> equalities;
 };
 
+class PlanDescription;
+
 struct Plan {
   std::deque<TableReference> table_references;
   std::vector<std::pair<SequenceId, std::string>> sequences;  // those resolved by name
+  std::vector<std::shared_ptr<const View>> views;
+  std::vector<QualifiedName> shadowing_names;  // the search path would prefer these to a relation that the plan uses
   MapId newest_scanned_index;
 
   PlanNodePointer root;
+  std::vector<std::shared_ptr<const Function>> subqueries;  // those that its expressions call
+  std::shared_ptr<PlanDescription> description;             // only for EXPLAIN
   size_t slot_count = 0;
   std::vector<TypeId> parameter_types;
   std::vector<KeyPrefetch> key_prefetches;
@@ -29,8 +36,8 @@ struct Plan {
   std::vector<ResultColumn> columns;
   size_t first_output_slot = 0;  // the result columns are consecutive
 
-  // True if every table and sequence has the definition that the plan was built for. Tables are compared by identity,
-  // which also tells a transaction's uncommitted definition from any later one.
+  // True if every table, view and sequence has the definition that the plan was built for. Tables are compared by
+  // identity, which also tells a transaction's uncommitted definition from any later one.
   bool is_valid_for(const Catalog& catalog) const;
   // Adds a prefetch if the equalities need no session, row or volatile function, and the plan's limit is not reached.
   void add_key_prefetch(MapId table, std::vector<KeyEquality> equalities);

@@ -6,6 +6,7 @@
 
 #include "sql/executor/key_search.h"
 #include "sql/executor/table_reference.h"
+#include "sql/expression/slot_usage.h"
 
 namespace sidedb {
 
@@ -25,9 +26,16 @@ class PlanNode {
 };
 using PlanNodePointer = std::unique_ptr<const PlanNode>;
 
-struct Projection {
-  ExpressionPointer expression;
-  size_t slot = 0;
+// The parts of the frame that a node saves for each row.
+struct FrameLayout {
+  std::vector<size_t> slots;
+  std::vector<size_t> row_indexes;  // in RowFrame::rows
+
+  size_t get_position(size_t slot) const { return std::ranges::find(slots, slot) - slots.begin(); }
+  void append_layout(const FrameLayout& other) {
+    slots.insert(slots.end(), other.slots.begin(), other.slots.end());
+    row_indexes.insert(row_indexes.end(), other.row_indexes.begin(), other.row_indexes.end());
+  }
 };
 
 struct SortKey {
@@ -35,14 +43,15 @@ struct SortKey {
   TypeId type = TypeId::kUnspecified;
   bool is_descending = false;
   bool are_nulls_first = false;
+
+  bool operator==(const SortKey&) const = default;
 };
 
-struct AggregateCall {
-  const Function* function = nullptr;
-  ExpressionPointer argument;  // cast to the aggregate's state type; null for count(*)
-  bool is_distinct = false;
-  size_t slot = 0;  // receives the result
-};
+inline void collect_key_slots(std::span<const SortKey> keys, SlotSet& slots) {
+  for (const SortKey& key : keys) slots.insert(key.slot);
+}
+
+Task<Status> compute_projections(std::span<const Projection> projections, ExecutionContext& context);
 
 enum class LockConflictAction : uint8_t { kWait, kFail, kSkip };
 
@@ -51,20 +60,19 @@ enum class LockConflictAction : uint8_t { kWait, kFail, kSkip };
 
 // One row without columns: the input of a statement without FROM.
 PlanNodePointer make_single_row_node();
-PlanNodePointer make_scan_node(const TableReference& reference, KeySearch search);
 PlanNodePointer make_filter_node(PlanNodePointer input, ExpressionPointer predicate);
 PlanNodePointer make_projection_node(PlanNodePointer input, std::vector<Projection> projections);
-// Reads all of input before its first row. The sort is stable, so without keys it only materializes.
-PlanNodePointer make_sort_node(PlanNodePointer input, std::vector<SortKey> keys);
+// Reads all of input before its first row, and keeps layout, which has the keys. The sort is stable, so without keys it
+// only materializes.
+PlanNodePointer make_sort_node(PlanNodePointer input, std::vector<SortKey> keys, FrameLayout layout);
 PlanNodePointer make_distinct_node(PlanNodePointer input, std::vector<SortKey> keys);
-// Produces the first row of each group, with the aggregates' slots set. Without keys there is exactly one group.
-PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<SortKey> group_keys,
-                                    std::vector<AggregateCall> calls);
+// Undoes what its consumer does to layout before input continues.
+PlanNodePointer make_restoring_node(PlanNodePointer input, FrameLayout layout);
 // limit and offset are bigint expressions, or null.
 PlanNodePointer make_limit_node(PlanNodePointer input, ExpressionPointer limit, ExpressionPointer offset);
 // Locks each row and continues with its newest version, which may have another key, if that exists and still satisfies
 // predicate (may be null).
 PlanNodePointer make_lock_node(PlanNodePointer input, const TableReference& reference, ExpressionPointer predicate,
-                               LockConflictAction conflict_action);
+                               RowLockMode mode, LockConflictAction conflict_action);
 
 }  // namespace sidedb

@@ -1,42 +1,46 @@
-// Reads a table by primary keys, by ranges of its primary key, or through an index.
+#include "sql/executor/scan_node.h"
+
 #include <algorithm>
 #include <ranges>
 
-#include "sql/executor/plan_node.h"
+#include "sql/executor/original_rows.h"
 
 namespace sidedb {
 namespace {
 
 // Also the number of rows that are fetched concurrently, and that are processed without yielding to the loop.
 constexpr uint64_t kMaximumBatchRows = 256;
+// The rows of each range that are read ahead.
+constexpr uint64_t kMaximumPrefetchedRangeRows = 32;
 
-class ScanNode : public PlanNode {
+Result<KeyList> compute_ordered_prefixes(const KeySearch& search, ExecutionContext& context) {
+  SIDEDB_ASSIGN(KeyList prefixes, compute_key_prefixes(search.equalities, context));
+  if (search.direction == Direction::kBackward) std::ranges::reverse(prefixes);
+  return prefixes;
+}
+
+// Reads a row as it was when the statement started.
+Task<Result<RowPointer>> read_original_row(ExecutionContext& context, MapId map, std::string_view key) {
+  const RowPointer* row = context.original_rows == nullptr ? nullptr : context.original_rows->find_row(map, key);
+  if (row == nullptr) return context.get_engine().read_row(map, key);
+  return [](RowPointer original) -> Task<Result<RowPointer>> { co_return original; }(*row);
+}
+
+class KeyScanNode : public PrefetchableScan {
  public:
-  ScanNode(const TableReference& reference, KeySearch search)
-      : reference_(reference), table_(*reference.table), search_(std::move(search)) {}
+  KeyScanNode(const TableReference& reference, KeySearch search)
+      : reference_(reference), map_(reference.table->id), search_(std::move(search)) {}
 
-  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
                             RowConsumer consume_row) const override {
-    return search_.is_point_lookup ? read_keys(context, consume_row)
-                                   : read_ranges(context, expected_row_count, consume_row);
-  }
-
- private:
-  Result<KeyList> compute_ordered_prefixes(ExecutionContext& context) const {
-    SIDEDB_ASSIGN(KeyList prefixes, compute_key_prefixes(search_.equalities, context));
-    if (search_.direction == Direction::kBackward) std::ranges::reverse(prefixes);
-    return prefixes;
-  }
-
-  Task<Status> read_keys(ExecutionContext& context, RowConsumer consume_row) const {
-    SIDEDB_CO_ASSIGN(KeyList keys, compute_ordered_prefixes(context));
+    SIDEDB_CO_ASSIGN(KeyList keys, compute_ordered_prefixes(search_, context));
     for (size_t i = 0; i < keys.size(); ++i) {
       if (i % kMaximumBatchRows == 0) {
         if (i > 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
         if (i + 1 < keys.size()) prefetch_first_batch(context, std::span(keys).subspan(i + 1));
       }
       SIDEDB_CO_TRY(context.count_examined_rows(1));
-      SIDEDB_CO_ASSIGN(RowPointer row, co_await context.get_engine().read_row(table_.id, keys[i]));
+      SIDEDB_CO_ASSIGN(RowPointer row, co_await read_original_row(context, map_, keys[i]));
       if (!row) continue;
       SIDEDB_CO_TRY(reference_.load_row(context.frame, {std::move(keys[i]), std::move(row)}));
       SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
@@ -45,24 +49,55 @@ class ScanNode : public PlanNode {
     co_return Ok{};
   }
 
+  void append_reads(ExecutionContext& context, PendingReads& reads) const override {
+    Result<KeyList> keys = compute_ordered_prefixes(search_, context);
+    if (!keys) return;
+    for (std::string& key : *keys | std::views::take(kMaximumBatchRows - reads.keys.size())) {
+      reads.keys.push_back({map_, std::move(key)});
+    }
+  }
+
+  Task<Status> prefetch_reads(ExecutionContext& context, const PendingReads& reads,
+                              uint64_t /*expected_row_count*/) const override {
+    context.get_engine().prefetch_rows(reads.keys);
+    co_return Ok{};
+  }
+
+ private:
   void prefetch_first_batch(ExecutionContext& context, std::span<const std::string> keys) const {
     RowKeyList batch;
-    for (const std::string& key : keys | std::views::take(kMaximumBatchRows - 1)) batch.push_back({table_.id, key});
+    for (const std::string& key : keys | std::views::take(kMaximumBatchRows - 1)) batch.push_back({map_, key});
     context.get_engine().prefetch_rows(batch);
   }
 
-  Task<Status> read_ranges(ExecutionContext& context, uint64_t expected_row_count, RowConsumer consume_row) const {
-    const MapId map = search_.index_position ? table_.indexes[*search_.index_position].id : table_.id;
+  const TableReference& reference_;
+  MapId map_;
+  KeySearch search_;
+};
+
+class RangeScanNode : public PrefetchableScan {
+ public:
+  RangeScanNode(const TableReference& reference, KeySearch search)
+      : reference_(reference),
+        table_(*reference.table),
+        search_(std::move(search)),
+        map_(search_.index_position ? table_.indexes[*search_.index_position].id : table_.id) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
     uint64_t batch_size = std::clamp<uint64_t>(expected_row_count, 1, kMaximumBatchRows);
-    SIDEDB_CO_ASSIGN(const KeyList prefixes, compute_ordered_prefixes(context));
+    SIDEDB_CO_ASSIGN(const KeyList prefixes, compute_ordered_prefixes(search_, context));
     bool is_first_batch = true;
-    for (const std::string& prefix : prefixes) {
-      SIDEDB_CO_ASSIGN(std::optional<KeyRange> range, compute_key_range(search_, prefix, context));
+    for (size_t i = 0; i < prefixes.size(); ++i) {
+      if (i % kMaximumPrefetchedRanges == 0 && i + 1 < prefixes.size()) {
+        SIDEDB_CO_TRY(co_await prefetch_prefixes(context, std::span(prefixes).subspan(i), expected_row_count));
+      }
+      SIDEDB_CO_ASSIGN(std::optional<KeyRange> range, compute_key_range(search_, prefixes[i], context));
       while (range) {
         if (!std::exchange(is_first_batch, false)) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
-        SIDEDB_CO_ASSIGN(RowBatch batch, co_await context.get_engine().read_range(map, *std::move(range),
-                                                                                  search_.direction, batch_size));
-        if (batch.rows.empty() && prefixes.size() > 1) SIDEDB_CO_TRY(context.count_examined_rows(1));
+        SIDEDB_CO_ASSIGN(RowBatch batch, co_await read_batch(context, *std::move(range), batch_size));
+        if (batch.rows.empty() && (prefixes.size() > 1 || search_.reads_slots))
+          SIDEDB_CO_TRY(context.count_examined_rows(1));
         SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_batch(context, batch.rows, consume_row));
         if (flow == Flow::kStop) co_return Ok{};
         range = std::move(batch.remaining);
@@ -70,6 +105,64 @@ class ScanNode : public PlanNode {
       }
     }
     co_return Ok{};
+  }
+
+  void append_reads(ExecutionContext& context, PendingReads& reads) const override {
+    const Result<KeyList> prefixes = compute_ordered_prefixes(search_, context);
+    // An execution with several prefixes reads them concurrently by itself.
+    if (prefixes && prefixes->size() == 1) append_ranges(context, *prefixes, reads);
+  }
+
+  Task<Status> prefetch_reads(ExecutionContext& context, const PendingReads& reads,
+                              uint64_t expected_row_count) const override {
+    const uint64_t row_limit = std::clamp<uint64_t>(expected_row_count, 1, kMaximumPrefetchedRangeRows);
+    SIDEDB_CO_ASSIGN(std::vector<RowBatch> batches,
+                     co_await context.get_engine().read_ranges(map_, reads.ranges, search_.direction, row_limit));
+    auto& prefetched_batches = context.get_node_state<PrefetchedBatches>(this);
+    prefetched_batches.clear();
+    for (size_t i = 0; i < batches.size(); ++i) {
+      if (search_.index_position) SIDEDB_CO_TRY(prefetch_indexed_rows(context, batches[i].rows));
+      prefetched_batches.emplace_back(reads.ranges[i], std::move(batches[i]));
+    }
+    co_return Ok{};
+  }
+
+ private:
+  using PrefetchedBatch = std::pair<KeyRange, RowBatch>;
+  using PrefetchedBatches = std::vector<PrefetchedBatch>;
+
+  void append_ranges(ExecutionContext& context, std::span<const std::string> prefixes, PendingReads& reads) const {
+    for (const std::string& prefix : prefixes | std::views::take(kMaximumPrefetchedRanges - reads.ranges.size())) {
+      Result<std::optional<KeyRange>> range = compute_key_range(search_, prefix, context);
+      if (range && *range && std::ranges::count(reads.ranges, **range) == 0) reads.ranges.push_back(std::move(**range));
+    }
+  }
+
+  Task<Status> prefetch_prefixes(ExecutionContext& context, std::span<const std::string> prefixes,
+                                 uint64_t expected_row_count) const {
+    PendingReads reads;
+    append_ranges(context, prefixes, reads);
+    co_return co_await prefetch_reads(context, reads, expected_row_count);
+  }
+
+  Task<Result<RowBatch>> read_batch(ExecutionContext& context, KeyRange range, uint64_t row_limit) const {
+    if (context.node_states.empty())
+      return context.get_engine().read_range(map_, std::move(range), search_.direction, row_limit);
+    return read_batch_with_state(context, std::move(range), row_limit);
+  }
+
+  // Uses the prefetched batches and the original rows.
+  Task<Result<RowBatch>> read_batch_with_state(ExecutionContext& context, KeyRange range, uint64_t row_limit) const {
+    const auto& prefetched_batches = context.get_node_state<PrefetchedBatches>(this);
+    const auto prefetched = std::ranges::find(prefetched_batches, range, &PrefetchedBatch::first);
+    RowBatch batch;
+    if (prefetched != prefetched_batches.end()) {
+      batch = prefetched->second;
+    } else {
+      SIDEDB_CO_ASSIGN(batch, co_await context.get_engine().read_range(map_, range, search_.direction, row_limit));
+    }
+    if (context.original_rows != nullptr) context.original_rows->restore_batch(map_, range, search_.direction, batch);
+    co_return batch;
   }
 
   Task<Result<Flow>> consume_batch(ExecutionContext& context, std::span<KeyedRow> batch,
@@ -101,7 +194,7 @@ class ScanNode : public PlanNode {
   // The row is null if the entry is stale.
   Task<Result<KeyedRow>> read_indexed_row(ExecutionContext& context, std::string_view entry_key) const {
     SIDEDB_CO_ASSIGN(const auto key, reference_.codec.extract_primary_key(*search_.index_position, entry_key));
-    SIDEDB_CO_ASSIGN(RowPointer row, co_await context.get_engine().read_row(table_.id, key));
+    SIDEDB_CO_ASSIGN(RowPointer row, co_await read_original_row(context, table_.id, key));
     if (!row) co_return KeyedRow{};
     SIDEDB_CO_ASSIGN(const bool is_current, is_entry_current(entry_key, key, *row));
     co_return is_current ? KeyedRow{std::string(key), std::move(row)} : KeyedRow{};
@@ -119,12 +212,14 @@ class ScanNode : public PlanNode {
   const TableReference& reference_;
   const Table& table_;
   KeySearch search_;
+  MapId map_;
 };
 
 }  // namespace
 
-PlanNodePointer make_scan_node(const TableReference& reference, KeySearch search) {
-  return std::make_unique<ScanNode>(reference, std::move(search));
+std::unique_ptr<const PrefetchableScan> make_scan_node(const TableReference& reference, KeySearch search) {
+  if (search.is_point_lookup) return std::make_unique<KeyScanNode>(reference, std::move(search));
+  return std::make_unique<RangeScanNode>(reference, std::move(search));
 }
 
 }  // namespace sidedb

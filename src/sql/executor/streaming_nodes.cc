@@ -91,11 +91,12 @@ class LimitNode : public PlanNode {
 
 class LockNode : public PlanNode {
  public:
-  LockNode(PlanNodePointer input, const TableReference& reference, ExpressionPointer predicate,
+  LockNode(PlanNodePointer input, const TableReference& reference, ExpressionPointer predicate, RowLockMode mode,
            LockConflictAction conflict_action)
       : input_(std::move(input)),
         reference_(reference),
         predicate_(std::move(predicate)),
+        mode_(mode),
         conflict_action_(conflict_action) {}
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
@@ -126,7 +127,7 @@ class LockNode : public PlanNode {
       std::optional<LockTimeoutScope> timeout;
       if (conflict_action_ == LockConflictAction::kWait) timeout.emplace(*context.session);
       const LockWaitPolicy policy = timeout ? LockWaitPolicy::kWait : LockWaitPolicy::kFail;
-      Result<RowPointer> locked_row = co_await engine.lock_row(map, key, policy, false);
+      Result<RowPointer> locked_row = co_await engine.lock_row(map, key, policy, false, mode_);
       if (conflict_action_ == LockConflictAction::kSkip && locked_row.has_error(ErrorCode::kLockNotAvailable)) {
         co_return Flow::kContinue;
       }
@@ -146,10 +147,18 @@ class LockNode : public PlanNode {
   PlanNodePointer input_;
   const TableReference& reference_;
   ExpressionPointer predicate_;
+  RowLockMode mode_;
   LockConflictAction conflict_action_;
 };
 
 }  // namespace
+
+Task<Status> compute_projections(std::span<const Projection> projections, ExecutionContext& context) {
+  for (const auto& [expression, slot] : projections) {
+    SIDEDB_CO_ASSIGN(context.frame.slots[slot], co_await evaluate_expression(*expression, context));
+  }
+  co_return Ok{};
+}
 
 PlanNodePointer make_single_row_node() { return std::make_unique<SingleRowNode>(); }
 
@@ -169,8 +178,8 @@ PlanNodePointer make_limit_node(PlanNodePointer input, ExpressionPointer limit, 
 }
 
 PlanNodePointer make_lock_node(PlanNodePointer input, const TableReference& reference, ExpressionPointer predicate,
-                               LockConflictAction conflict_action) {
-  return std::make_unique<LockNode>(std::move(input), reference, std::move(predicate), conflict_action);
+                               RowLockMode mode, LockConflictAction conflict_action) {
+  return std::make_unique<LockNode>(std::move(input), reference, std::move(predicate), mode, conflict_action);
 }
 
 }  // namespace sidedb

@@ -21,6 +21,10 @@ struct TableReference {
   TableCodec codec;
   std::vector<ColumnSlot> column_slots;  // in column order
   bool returns_written_rows = false;     // the statement has RETURNING
+  bool is_scanned = false;
+  TableLockMode lock_mode = TableLockMode::kAccessShare;  // kRowShare if it locks rows, kRowExclusive if it writes them
+
+  bool are_rows_locked() const { return lock_mode != TableLockMode::kAccessShare; }
 
   // As load_row(), for a row that the statement has just written. Does nothing if no expression will read it.
   Status load_written_row(RowFrame& frame, KeyedRow row) const {

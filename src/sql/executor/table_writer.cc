@@ -1,5 +1,6 @@
 #include "sql/executor/table_writer.h"
 
+#include "sql/executor/original_rows.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -65,7 +66,7 @@ Error TableWriter::make_duplicate_key_error(std::string_view row) {
 Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const RowAssignments& assignments) {
   KeyedRow new_row{old_row.key};
   SIDEDB_CO_ASSIGN(new_row.row, co_await build_row(assignments.column_values, *old_row.row));
-  if (!assignments.changes_keys) {
+  if (!assignments.changes_keys && context_.original_rows == nullptr) {
     SIDEDB_CO_TRY(context_.get_engine().write_row(table_.id, new_row.key, new_row.row));
     co_return new_row;
   }
@@ -81,6 +82,8 @@ Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const Ro
 }
 
 Status TableWriter::replace_row(const KeyedRow& old_row, const KeyedRow& new_row) {
+  if (context_.original_rows != nullptr)
+    SIDEDB_TRY(context_.original_rows->record_write(reference_, old_row, new_row, context_));
   EngineSession& engine = context_.get_engine();
   if (old_row.row && old_row.key != new_row.key) {
     SIDEDB_TRY(engine.write_row(table_.id, old_row.key, nullptr));

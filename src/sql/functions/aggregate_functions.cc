@@ -1,4 +1,4 @@
-// count, sum, avg, min, max, bool_and and bool_or.
+// The aggregates whose state is one value.
 #include "sql/functions/function.h"
 
 namespace sidedb {
@@ -26,19 +26,16 @@ Result<Value> finalize_average(TypeId type, const AggregateState& state) {
   return wrap_result(divide_numerics(state.value.get_numeric(), Numeric(state.input_count)));
 }
 
-void register_aggregate(FunctionRegistry& registry, std::string_view name, std::vector<TypeId> parameter_types,
-                        TypeId result_type, Aggregate aggregate) {
-  registry.add_function({.name = name,
-                         .parameter_types = std::move(parameter_types),
-                         .result_type = result_type,
-                         .aggregate = aggregate});
+template <typename Operation>
+Result<Value> combine_bits(TypeId /*type*/, const Value& state, const Value& input) {
+  return Value::make_integer(Operation()(state.get_integer(), input.get_integer()));
 }
 
 }  // namespace
 
 void register_aggregate_functions(FunctionRegistry& registry) {
-  register_aggregate(registry, "count", {}, kBigint, {.finalize = finalize_count});
-  register_aggregate(registry, "count", {kAnyType}, kBigint, {.finalize = finalize_count});
+  registry.add_aggregate("count", {}, kBigint, {.finalize = finalize_count});
+  registry.add_aggregate("count", {kAnyType}, kBigint, {.finalize = finalize_count});
 
   struct SummationTypes {
     TypeId input, sum, average;
@@ -50,18 +47,22 @@ void register_aggregate_functions(FunctionRegistry& registry) {
                                            {kReal, kReal, kDouble},
                                            {kDouble, kDouble, kDouble},
                                            {kInterval, kInterval, kInterval}}) {
-    register_aggregate(registry, "sum", {input}, sum, {add_values, nullptr, sum});
-    register_aggregate(registry, "avg", {input}, average, {add_values, finalize_average, average});
+    registry.add_aggregate("sum", {input}, sum, {add_values, nullptr, sum});
+    registry.add_aggregate("avg", {input}, average, {add_values, finalize_average, average});
   }
 
   for (const TypeId type : {kSmallint, kInteger, kBigint, kNumeric, kReal, kDouble, kText, kChar, kDate, kTimestamp,
-                            kTimestampTz, kInterval}) {
-    register_aggregate(registry, "min", {type}, type, {select_minimum});
-    register_aggregate(registry, "max", {type}, type, {select_maximum});
+                            kTimestampTz, kInterval, kTime, kOid}) {
+    registry.add_aggregate("min", {type}, type, {select_minimum});
+    registry.add_aggregate("max", {type}, type, {select_maximum});
   }
-  register_aggregate(registry, "bool_and", {kBoolean}, kBoolean, {select_minimum});
-  register_aggregate(registry, "every", {kBoolean}, kBoolean, {select_minimum});
-  register_aggregate(registry, "bool_or", {kBoolean}, kBoolean, {select_maximum});
+  for (const TypeId type : {kSmallint, kInteger, kBigint}) {
+    registry.add_aggregate("bit_and", {type}, type, {combine_bits<std::bit_and<>>});
+    registry.add_aggregate("bit_or", {type}, type, {combine_bits<std::bit_or<>>});
+  }
+  registry.add_aggregate("bool_and", {kBoolean}, kBoolean, {select_minimum});
+  registry.add_aggregate("every", {kBoolean}, kBoolean, {select_minimum});
+  registry.add_aggregate("bool_or", {kBoolean}, kBoolean, {select_maximum});
 }
 
 }  // namespace sidedb

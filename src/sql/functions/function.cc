@@ -26,9 +26,12 @@ const FunctionRegistry& FunctionRegistry::get_instance() {
   static const FunctionRegistry instance = [] {
     FunctionRegistry registry;
     register_aggregate_functions(registry);
+    register_collecting_aggregates(registry);
     register_scalar_functions(registry);
     register_sequence_functions(registry);
     register_session_functions(registry);
+    register_set_returning_functions(registry);
+    register_window_functions(registry);
     return registry;
   }();
   return instance;
@@ -46,6 +49,14 @@ void FunctionRegistry::add_with_optional_parameters(Function function, size_t op
     function.parameter_types.pop_back();
   }
   add_function(std::move(function));
+}
+
+void FunctionRegistry::add_aggregate(std::string_view name, std::vector<TypeId> parameter_types, TypeId result_type,
+                                     Aggregate aggregate) {
+  add_function({.name = name,
+                .parameter_types = std::move(parameter_types),
+                .result_type = result_type,
+                .aggregate = aggregate});
 }
 
 const std::deque<Function>* FunctionRegistry::find_overloads(std::string_view name) const {

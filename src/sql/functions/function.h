@@ -42,12 +42,19 @@ struct AggregateState {
   Value value;
 };
 
+struct SetReturningFunction;
+struct WindowRow;
+
 struct Aggregate {
   // Called for every input but the first, which becomes the state's value. Null if only the count matters.
   Result<Value> (*combine)(TypeId type, const Value& state, const Value& input) = nullptr;
   // Null: the result is the state's value.
   Result<Value> (*finalize)(TypeId type, const AggregateState& state) = nullptr;
   TypeId state_type = kAnyType;  // inputs are cast to it
+  // In place of the above. call.arguments has the arguments of every row, of which there is at least one.
+  Result<Value> (*collect)(const FunctionCall& call) = nullptr;
+  // In place of the above, for a function that needs an OVER clause.
+  Result<Value> (*compute_in_window)(const WindowRow& row) = nullptr;
 };
 
 struct Function {
@@ -56,12 +63,13 @@ struct Function {
   std::string_view name;  // of an operator: its symbol
   std::vector<TypeId> parameter_types;
   TypeId result_type = kAnyType;
-  // At most one of compute, compute_asynchronously and aggregate is set. With none, the entry is an overload that
-  // PostgreSQL has and SideDB refuses.
+  // At most one of compute, compute_asynchronously, aggregate and set_returning is set. With none, the entry is an
+  // overload that PostgreSQL has and SideDB refuses.
   Result<Value> (*compute)(const FunctionCall& call) = nullptr;
   uint8_t flags = 0;
   Task<Result<Value>> (*compute_asynchronously)(FunctionCall call) = nullptr;
   std::optional<Aggregate> aggregate;
+  std::shared_ptr<const SetReturningFunction> set_returning;
 
   Volatility get_volatility() const {
     if ((flags & kVolatile) != 0) return Volatility::kVolatile;
@@ -79,6 +87,8 @@ class FunctionRegistry {
   void add_function(Function function);
   // Also adds the overloads that lack up to optional_count of the last parameters.
   void add_with_optional_parameters(Function function, size_t optional_count);
+  void add_aggregate(std::string_view name, std::vector<TypeId> parameter_types, TypeId result_type,
+                     Aggregate aggregate);
   // Null for an unknown name.
   const std::deque<Function>* find_overloads(std::string_view name) const;
   // For a function that has one overload.
@@ -115,6 +125,7 @@ void register_arithmetic_functions(FunctionRegistry& registry);
 void register_array_functions(FunctionRegistry& registry);
 void register_array_search_functions(FunctionRegistry& registry);
 void register_calendar_functions(FunctionRegistry& registry);
+void register_collecting_aggregates(FunctionRegistry& registry);
 void register_comparison_functions(FunctionRegistry& registry);
 void register_datetime_functions(FunctionRegistry& registry);
 void register_datetime_field_functions(FunctionRegistry& registry);
@@ -128,7 +139,9 @@ void register_quoting_functions(FunctionRegistry& registry);
 void register_regular_expression_functions(FunctionRegistry& registry);
 void register_sequence_functions(FunctionRegistry& registry);
 void register_session_functions(FunctionRegistry& registry);
+void register_set_returning_functions(FunctionRegistry& registry);
 void register_string_functions(FunctionRegistry& registry);
+void register_window_functions(FunctionRegistry& registry);
 
 // Converts the result of a types/ function.
 inline Result<Value> wrap_result(Result<int64_t> result) {
@@ -149,6 +162,9 @@ Result<Value> make_checked_string(Result<std::string> result);
 // Rounds value to type, which is real or double precision. An infinite or zero result is an error unless the operands
 // explain it.
 Result<Value> make_checked_float(TypeId type, double value, bool is_infinity_valid, bool is_zero_valid);
+
+// stack_arrays() with the stricter rules of array_agg and ARRAY(subquery).
+Result<Value> accumulate_arrays(std::span<const Value> arrays);
 
 // The sum of two values of a number type or of interval.
 Result<Value> add_values(TypeId type, const Value& left, const Value& right);

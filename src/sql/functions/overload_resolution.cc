@@ -153,7 +153,8 @@ Result<const Function*> resolve_overload(const FunctionRegistry& registry, std::
   narrow_candidates(candidates, argument_types, syntax);
   if (candidates.size() > 1) return make_error(ErrorCode::kAmbiguousFunction, "{} is not unique", describe_call());
   const Function* function = candidates.front();
-  if (function->compute == nullptr && function->compute_asynchronously == nullptr && !function->aggregate) {
+  if (function->compute == nullptr && function->compute_asynchronously == nullptr && !function->aggregate &&
+      !function->set_returning) {
     return make_unsupported_error(describe_call());
   }
   return function;

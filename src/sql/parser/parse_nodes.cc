@@ -16,10 +16,7 @@ constexpr std::pair<std::string_view, std::string_view> kFeatureNames[] = {
     {"CreateTrigStmt", "CREATE TRIGGER"},
     {"CurrentOfExpr", "WHERE CURRENT OF"},
     {"GroupingSet", "GROUPING SETS, ROLLUP or CUBE"},
-    {"JoinExpr", "JOIN"},
     {"NamedArgExpr", "named argument"},
-    {"RangeFunction", "function in FROM"},
-    {"RangeSubselect", "subquery in FROM"},
     {"RangeTableSample", "TABLESAMPLE"},
     {"RowExpr", "row constructor"},
     {"SubLink", "subquery"},
@@ -38,11 +35,10 @@ constexpr std::pair<std::string_view, std::string_view> kFeatureNames[] = {
     {"CreateStmt.options", "WITH (storage parameters)"},
     {"CreateStmt.partspec", "PARTITION BY"},
     {"CreateStmt.tablespacename", "TABLESPACE"},
-    {"DeleteStmt.using_clause", "DELETE with USING"},
-    {"DeleteStmt.with_clause", "WITH"},
     {"DropStmt.concurrent", "DROP INDEX CONCURRENTLY"},
     {"FuncCall.agg_filter", "FILTER"},
     {"FuncCall.agg_order", "ORDER BY in an aggregate"},
+    {"FuncCall.agg_within_group", "WITHIN GROUP"},
     {"FuncCall.func_variadic", "VARIADIC"},
     {"FuncCall.over", "window function"},
     {"IndexElem.collation", "COLLATE"},
@@ -57,19 +53,8 @@ constexpr std::pair<std::string_view, std::string_view> kFeatureNames[] = {
     {"IndexStmt.where_clause", "partial index"},
     {"InferClause.where_clause", "index predicate in ON CONFLICT"},
     {"InsertStmt.override", "OVERRIDING"},
-    {"InsertStmt.with_clause", "WITH"},
     {"ResTarget.indirection", "subscripting or field selection"},
-    {"SelectStmt.into_clause", "SELECT INTO"},
-    {"SelectStmt.limit_count", "LIMIT on VALUES"},
-    {"SelectStmt.limit_offset", "OFFSET on VALUES"},
-    {"SelectStmt.sort_clause", "ORDER BY on VALUES"},
-    {"SelectStmt.op", "UNION, INTERSECT or EXCEPT"},
-    {"SelectStmt.values_lists", "VALUES as a query"},
-    {"SelectStmt.window_clause", "WINDOW"},
-    {"SelectStmt.with_clause", "WITH"},
     {"SortBy.use_op", "ORDER BY with USING"},
-    {"UpdateStmt.from_clause", "UPDATE with FROM"},
-    {"UpdateStmt.with_clause", "WITH"},
 };
 
 // "AlterTableStmt" becomes "ALTER TABLE".
@@ -130,6 +115,16 @@ Result<std::string_view> get_builtin_name(ParseNodeList name_parts) {
     return make_unsupported_error(fmt::format("a function, operator or type in \"{}\"", get_string(*name_parts[0])));
   }
   return get_string(*name_parts.back());
+}
+
+Result<QualifiedName> read_relation_name(const PgQuery__RangeVar& relation) {
+  if (*relation.catalogname != '\0') return make_unsupported_error("a database-qualified name");
+  return QualifiedName{relation.schemaname, relation.relname};
+}
+
+Result<QualifiedName> read_relation_name(ParseNodeList name_parts) {
+  if (name_parts.size() > 2) return make_unsupported_error("a database-qualified name");
+  return QualifiedName{name_parts.size() == 2 ? name_parts[0]->string->sval : "", name_parts.back()->string->sval};
 }
 
 Status check_schema_name(std::string_view schema_name) {

@@ -3,6 +3,7 @@
 
 #include <initializer_list>
 
+#include "catalog/name_resolution.h"
 #include "sql/parser/parse_tree.h"
 #include "types/sql_type.h"
 
@@ -27,6 +28,9 @@ inline std::string_view get_string(const ParseNode& node) { return node.string->
 
 // The last part of the name of a built-in function, operator or type, which may be qualified with pg_catalog.
 Result<std::string_view> get_builtin_name(ParseNodeList name_parts);
+
+Result<QualifiedName> read_relation_name(const PgQuery__RangeVar& relation);
+Result<QualifiedName> read_relation_name(ParseNodeList name_parts);
 
 // Fails unless schema_name is empty or "public", the only schema for user objects.
 Status check_schema_name(std::string_view schema_name);

@@ -26,7 +26,7 @@ Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& state
     }
     PlanPointer plan = statement.plan;
     for (const TableReference& reference : plan->table_references) {
-      SIDEDB_CO_TRY(co_await session.engine.lock_table(reference.table->id, TableLockMode::kShared));
+      SIDEDB_CO_TRY(co_await session.engine.lock_table(reference.table->id, reference.lock_mode));
     }
     if (plan->is_valid_for(*session.engine.get_catalog())) co_return plan;
   }
@@ -52,6 +52,7 @@ Task<Result<ExecutionResult>> buffer_and_write_rows(const Plan& plan, ExecutionC
                                                     ResultWriter& writer) {
   auto result = std::make_unique<BufferedResult>();
   result->command_tag = plan.command_tag;
+  result->has_row_count = !plan.description;
   const auto buffer_row = [&]() -> Task<Result<Flow>> {
     const std::span<const Value> values = get_output_values(plan, context);
     for (const Value& value : values) SIDEDB_CO_TRY(context.count_buffered_bytes(value.get_memory_bytes()));
@@ -99,7 +100,7 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
     co_return Flow::kContinue;
   };
   SIDEDB_CO_TRY(co_await plan->root->produce_rows(context, kAllRows, write_row));
-  co_return ExecutionResult{plan->command_tag, row_count};
+  co_return ExecutionResult{plan->command_tag, plan->description ? std::nullopt : std::optional(row_count)};
 }
 
 Task<Result<ExecutionResult>> write_buffered_rows(BufferedResult& result, ResultWriter& writer) {

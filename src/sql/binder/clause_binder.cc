@@ -1,0 +1,116 @@
+#include "sql/binder/clause_binder.h"
+
+#include "pgwire/result_limits.h"
+#include "sql/binder/query_binder.h"
+#include "sql/functions/set_returning_functions.h"
+#include "sql/parser/column_name.h"
+
+namespace sidedb {
+namespace {
+
+bool is_row_subquery_comparison(const PgQuery__AExpr& expression) {
+  return expression.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP && expression.lexpr != nullptr &&
+         expression.lexpr->node_case == PG_QUERY__NODE__NODE_ROW_EXPR &&
+         expression.rexpr->node_case == PG_QUERY__NODE__NODE_SUB_LINK &&
+         expression.rexpr->sub_link->sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK;
+}
+
+}  // namespace
+
+Result<ExpressionPointer> ClauseBinder::bind_node(const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) return resolve_column(context_, scope_, *node.column_ref);
+  if (node.node_case == PG_QUERY__NODE__NODE_SUB_LINK) return bind_shared_subquery(node);
+  if (node.node_case == PG_QUERY__NODE__NODE_A_EXPR && is_row_subquery_comparison(*node.a_expr)) {
+    return bind_subquery_comparison(*node.a_expr->lexpr, SIDEDB_NODE_LIST(*node.a_expr, name),
+                                    *node.a_expr->rexpr->sub_link, SubqueryKind::kScalar);
+  }
+  if (clause_.allows_set_calls &&
+      (node.node_case == PG_QUERY__NODE__NODE_CASE_EXPR || node.node_case == PG_QUERY__NODE__NODE_COALESCE_EXPR)) {
+    Clause conditional_clause = clause_;
+    conditional_clause.allows_set_calls = false;
+    return ClauseBinder(context_, scope_, conditional_clause).bind_node(node);
+  }
+  const Function* function = find_called_function(node);
+  if (function == nullptr) return ExpressionBinder::bind_node(node);
+  const PgQuery__FuncCall& call = *node.func_call;
+  if (function->aggregate)
+    return call.over != nullptr ? bind_window_call(call, *function) : bind_aggregate(call, *function);
+  if (call.over != nullptr || call.agg_filter != nullptr || call.n_agg_order != 0) {
+    return make_error(ErrorCode::kWrongObjectType,
+                      "OVER, FILTER or ORDER BY specified, but {} is not an aggregate function", function->name);
+  }
+  return function->set_returning != nullptr ? bind_set_call(node) : ExpressionBinder::bind_node(node);
+}
+
+const Function* ClauseBinder::find_called_function(const ParseNode& node) const {
+  if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return nullptr;
+  const Result<std::string_view> name = get_builtin_name(SIDEDB_NODE_LIST(*node.func_call, funcname));
+  const std::deque<Function>* overloads = name ? context_.get_options().functions->find_overloads(*name) : nullptr;
+  return overloads == nullptr ? nullptr : &overloads->front();
+}
+
+Result<std::vector<Target>> ClauseBinder::bind_target_list(ParseNodeList nodes) {
+  std::vector<Target> targets;
+  for (const ParseNode* node : nodes) {
+    const PgQuery__ResTarget& target = *node->res_target;
+    if (is_star(*target.val)) {
+      SIDEDB_ASSIGN(std::vector<Target> columns, expand_star(context_, scope_, *target.val->column_ref));
+      std::ranges::move(columns, std::back_inserter(targets));
+    } else {
+      SIDEDB_ASSIGN(ExpressionPointer expression, bind_expression(*target.val));
+      targets.push_back({*target.name == '\0' ? choose_column_name(*target.val) : target.name, std::move(expression)});
+    }
+    SIDEDB_TRY(check_result_column_count(targets.size()));
+  }
+  return targets;
+}
+
+Result<ExpressionPointer> ClauseBinder::bind_table_function(const ParseNode& node) {
+  const Function* function = find_called_function(node);
+  if (function == nullptr || function->set_returning == nullptr) return bind_expression(node);
+  SIDEDB_TRY(check_supported_fields(node.func_call->base, {"funcname", "args", "funcformat"}));
+  SIDEDB_ASSIGN(ExpressionList arguments, bind_expressions(SIDEDB_NODE_LIST(*node.func_call, args)));
+  SIDEDB_ASSIGN(function, resolve_call(function->name, arguments, CallSyntax::kFunction));
+  return make_call(*function, std::move(arguments));
+}
+
+Result<ExpressionPointer> ClauseBinder::bind_set_call(const ParseNode& node) {
+  if (!clause_.allows_set_calls) {
+    return make_unsupported_error(fmt::format("a set-returning function at this position in {}", clause_.name));
+  }
+  SIDEDB_ASSIGN(const ExpressionPointer call, bind_table_function(node));
+  if (call->function->set_returning->columns.size() > 1) {
+    return make_unsupported_error(fmt::format("function {} outside of FROM", call->function->name));
+  }
+  SetCallLevels& levels = clause_.select->query.set_calls;
+  size_t level = 0;
+  for (size_t i = 0; i < levels.size(); ++i) {
+    for (const SetCall& other : levels[i]) {
+      if (are_expressions_equal(*other.expression, *call)) return make_slot_reference(call->type, other.first_slot);
+      if (reads_any_slot(call, {other.first_slot})) level = i + 1;
+    }
+  }
+  if (level == levels.size()) levels.emplace_back();
+  return make_slot_reference(call->type, levels[level].emplace_back(call, context_.allocate_slots()).first_slot);
+}
+
+ExpressionPointer add_projection(BindContext& context, std::vector<Projection>& projections,
+                                 const ExpressionPointer& expression) {
+  if (expression->kind == ExpressionKind::kSlot) return expression;
+  auto projection = std::ranges::find_if(projections, [&](const Projection& other) {
+    return expression->volatility != Volatility::kVolatile && are_expressions_equal(*other.expression, *expression);
+  });
+  if (projection == projections.end())
+    projection = projections.insert(projection, {expression, context.allocate_slots()});
+  return make_slot_reference(expression->type, projection->slot);
+}
+
+Result<SortKey> make_sort_key(const Expression& slot, const PgQuery__SortBy* sort_by) {
+  SIDEDB_TRY(check_comparable_type(slot.type.id));
+  if (sort_by == nullptr) return SortKey{slot.index, slot.type.id};
+  SIDEDB_TRY(check_supported_fields(sort_by->base, {"node", "sortby_dir", "sortby_nulls"}));
+  return SortKey{slot.index, slot.type.id, sort_by->sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC,
+                 are_nulls_first(*sort_by)};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,15 @@
+// The rules for the expressions of a query with GROUP BY or aggregates.
+#pragma once
+
+#include "sql/binder/name_scope.h"
+
+namespace sidedb {
+
+// Fails if key contains an aggregate or a window function of query.
+Status check_group_key(const QueryBlock& query, const ExpressionPointer& key);
+
+// Makes the expressions after the aggregation read the group keys' slots. kGroupingError if one still needs a column
+// that the keys do not determine. names are those of the query's FROM clause.
+Status apply_grouping(QueryBlock& query, const RelationNames& names);
+
+}  // namespace sidedb

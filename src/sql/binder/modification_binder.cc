@@ -1,0 +1,106 @@
+#include "sql/binder/modification_binder.h"
+
+#include "sql/binder/assignment_binder.h"
+#include "sql/binder/clause_binder.h"
+#include "sql/binder/insert_binder.h"
+#include "sql/binder/select_binder.h"
+#include "sql/executor/modification_nodes.h"
+#include "sql/executor/original_rows.h"
+
+namespace sidedb {
+namespace {
+
+class ModificationBinder {
+ public:
+  ModificationBinder(BindContext& context, const NameScope& parent)
+      : context_(context), planner_(context.get_query_state().planner), with_scope_{.parent = &parent} {}
+
+  Result<BoundQuery> bind_statement(const PgQuery__InsertStmt& statement) {
+    SIDEDB_TRY(bind_target(statement, "INSERT"));
+    SIDEDB_ASSIGN(PlanNodePointer root, bind_insert(context_, with_scope_, statement, *target_));
+    SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
+    return finish_statement(std::move(root), "Insert");
+  }
+
+  Result<BoundQuery> bind_statement(const PgQuery__UpdateStmt& statement) {
+    SIDEDB_TRY(bind_target(statement, "UPDATE"));
+    SIDEDB_TRY(bind_input(SIDEDB_NODE_LIST(statement, from_clause), statement.where_clause));
+    SIDEDB_ASSIGN(RowAssignments assignments,
+                  bind_assignments(context_, scope_, *target_->table, SIDEDB_NODE_LIST(statement, target_list)));
+    SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
+    SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(RowLockMode::kNoKeyUpdate));
+    return finish_statement(make_update_node(std::move(input), *target_, std::move(assignments)), "Update");
+  }
+
+  Result<BoundQuery> bind_statement(const PgQuery__DeleteStmt& statement) {
+    SIDEDB_TRY(bind_target(statement, "DELETE"));
+    SIDEDB_TRY(bind_input(SIDEDB_NODE_LIST(statement, using_clause), statement.where_clause));
+    SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
+    SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(RowLockMode::kUpdate));
+    return finish_statement(make_delete_node(std::move(input), *target_), "Delete");
+  }
+
+ private:
+  Status bind_target(const auto& statement, std::string_view command) {
+    SIDEDB_TRY(bind_with_clause(context_, with_scope_, statement.with_clause));
+    SIDEDB_ASSIGN(target_, context_.add_table_reference(*statement.relation));
+    target_->lock_mode = TableLockMode::kRowExclusive;
+    context_.get_plan().writing_command = command;
+    input_ = {make_row_source(BaseTableSource{target_}), list_table_names(*target_)};
+    return Ok{};
+  }
+
+  Status bind_input(ParseNodeList from_items, const ParseNode* where_clause) {
+    SIDEDB_ASSIGN(const FromItem joined_items, bind_from_clause(context_, with_scope_, from_items));
+    SIDEDB_ASSIGN(input_, make_cross_join(std::move(input_), joined_items));
+    SIDEDB_ASSIGN(predicate_, ClauseBinder(context_, scope_, {"WHERE"}).bind_predicate(where_clause));
+    return Ok{};
+  }
+
+  Status bind_returning_list(ParseNodeList nodes) {
+    SIDEDB_ASSIGN(returned_targets_, ClauseBinder(context_, scope_, {"RETURNING"}).bind_target_list(nodes));
+    SIDEDB_TRY(resolve_target_types(context_, returned_targets_));
+    target_->returns_written_rows = !returned_targets_.empty();
+    for (const Target& returned : returned_targets_) context_.add_constant_check(returned.expression);
+    context_.add_constant_check(predicate_);
+    return Ok{};
+  }
+
+  // Locks all matching rows before it produces the first, so that no row that the statement writes is found again.
+  Result<PlanNodePointer> plan_locked_rows(RowLockMode mode) {
+    QueryBlock query{.source = input_.source, .predicate = predicate_, .locks = {{target_, mode}}};
+    planner_.convert_to_semi_joins(query);
+    SIDEDB_ASSIGN(PlannedRows rows, planner_.plan_query(query, {}));
+    if (query.source->relation_count > 1 || !context_.get_query_state().modifying_queries.empty()) {
+      rows.root = make_unmodified_row_node(std::move(rows.root), *target_);
+    }
+    if (rows.is_single_row) return std::move(rows.root);
+    return make_sort_node(std::move(rows.root), {}, make_output_layout(*query.source));
+  }
+
+  BoundQuery finish_statement(PlanNodePointer root, std::string_view operation) {
+    root = planner_.describe_node(std::move(root), 1, fmt::format("{} on {}", operation, target_->table->name));
+    return project_targets(context_, std::move(root), std::move(returned_targets_));
+  }
+
+  BindContext& context_;
+  Planner& planner_;
+  FromItem input_;
+  NameScope with_scope_;
+  const NameScope scope_{.parent = &with_scope_, .names = &input_.names};
+  TableReference* target_ = nullptr;
+  ExpressionPointer predicate_;
+  std::vector<Target> returned_targets_;
+};
+
+}  // namespace
+
+Result<BoundQuery> bind_modification(BindContext& context, const NameScope& scope, const ParseNode& statement) {
+  ModificationBinder binder(context, scope);
+  if (statement.node_case == PG_QUERY__NODE__NODE_INSERT_STMT) return binder.bind_statement(*statement.insert_stmt);
+  if (statement.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT) return binder.bind_statement(*statement.update_stmt);
+  if (statement.node_case == PG_QUERY__NODE__NODE_DELETE_STMT) return binder.bind_statement(*statement.delete_stmt);
+  return make_unsupported_error(statement);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,115 @@
+#include "sql/binder/name_scope.h"
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kMaximumRelationCount = 1000;
+
+// The value that expression has in owner, as an expression of its descendant scope.
+ExpressionPointer import_value(BindContext& context, const NameScope& scope, const NameScope& owner,
+                               ExpressionPointer expression) {
+  if (&scope == &owner) return expression;
+  expression = import_value(context, *scope.parent, owner, std::move(expression));
+  if (scope.parameters != nullptr) {
+    auto parameter = std::ranges::find_if(*scope.parameters, [&](const Projection& other) {
+      return are_expressions_equal(*other.expression, *expression);
+    });
+    if (parameter == scope.parameters->end()) {
+      parameter = scope.parameters->insert(parameter, {expression, context.allocate_slots()});
+    }
+    expression = make_slot_reference(expression->type, parameter->slot);
+  }
+  if (scope.query != nullptr) collect_slots(expression, scope.query->outer_slots);
+  return expression;
+}
+
+struct ScopedColumns {
+  const NameScope* owner = nullptr;
+  std::span<const Target> columns;
+  bool is_scalar = false;
+};
+
+Result<ScopedColumns> resolve_range(const NameScope& scope, const QualifiedName& name) {
+  for (const NameScope* owner = &scope; owner != nullptr; owner = owner->parent) {
+    if (owner->names == nullptr) continue;
+    SIDEDB_ASSIGN(const RangeVariable* range, owner->names->find_range(name));
+    if (range != nullptr) return ScopedColumns{owner, range->columns, range->is_scalar};
+  }
+  return make_missing_range_error(name);
+}
+
+Result<ScopedColumns> resolve_qualifier(const NameScope& scope, const PgQuery__ColumnRef& reference) {
+  SIDEDB_ASSIGN(const QualifiedName name, get_qualifier(reference));
+  return resolve_range(scope, name);
+}
+
+}  // namespace
+
+Status QueryBindingState::count_relation() {
+  if (++relation_count <= kMaximumRelationCount) return Ok{};
+  return make_error(ErrorCode::kStatementTooComplex,
+                    "statement exceeds the limit of {} subqueries, FROM items and windows", kMaximumRelationCount);
+}
+
+Result<ExpressionPointer> resolve_column(BindContext& context, const NameScope& scope,
+                                         const PgQuery__ColumnRef& reference) {
+  const ParseNode& last_field = *SIDEDB_NODE_LIST(reference, fields).back();
+  if (last_field.node_case != PG_QUERY__NODE__NODE_STRING) return make_unsupported_error("a whole-row reference");
+  const std::string_view name = get_string(last_field);
+  std::vector<ScopedColumns> candidates;
+  if (reference.n_fields > 1) {
+    SIDEDB_ASSIGN(candidates.emplace_back(), resolve_qualifier(scope, reference));
+  }
+  for (const NameScope* owner = &scope; reference.n_fields == 1 && owner != nullptr; owner = owner->parent) {
+    if (owner->names == nullptr || owner->names->ranges.empty()) continue;
+    candidates.push_back({owner, owner->names->columns});
+  }
+  for (const auto& [owner, columns, is_scalar] : candidates) {
+    SIDEDB_ASSIGN(const Target* column, find_column(columns, name));
+    if (column != nullptr) return import_value(context, scope, *owner, reference_column(context, *column));
+  }
+  const Result<ScopedColumns> row = resolve_range(scope, {"", std::string(name)});
+  const bool is_range_name = reference.n_fields == 1 && row;
+  if (!is_range_name || !row->is_scalar) return make_missing_column_error(name, !candidates.empty(), is_range_name);
+  return import_value(context, scope, *row->owner, reference_column(context, row->columns[0]));
+}
+
+Result<std::vector<Target>> expand_star(BindContext& context, const NameScope& scope, const PgQuery__ColumnRef& star) {
+  ScopedColumns source{&scope, scope.names->columns};
+  if (star.n_fields > 1) {
+    SIDEDB_ASSIGN(source, resolve_qualifier(scope, star));
+  } else if (scope.names->ranges.empty()) {
+    return Error{ErrorCode::kSyntaxError, "SELECT * with no tables specified is not valid"};
+  }
+  std::vector<Target> targets;
+  for (const Target& column : source.columns) {
+    targets.push_back({column.name, import_value(context, scope, *source.owner, reference_column(context, column))});
+  }
+  return targets;
+}
+
+ExpressionPointer reference_column(BindContext& context, const Target& column) {
+  if (column.table != nullptr) return context.bind_column(*column.table, column.column_index);
+  context.get_query_state().planner.mark_referenced(column.expression);
+  return column.expression;
+}
+
+void add_dependency(const NameScope& scope, const NameScope& owner, size_t slot) {
+  for (const NameScope* link = &scope; link != &owner; link = link->parent) {
+    if (link->query != nullptr) link->query->outer_slots.insert(slot);
+    if (link->parameters != nullptr) link->parameters->push_back({make_slot_reference({}, slot), slot});
+  }
+}
+
+RelationNames list_table_names(TableReference& reference) {
+  const Table& table = *reference.table;
+  RelationNames names;
+  for (size_t i = 0; i < table.columns.size(); ++i) names.columns.push_back({table.columns[i].name, {}, &reference, i});
+  names.ranges.push_back({reference.name, names.columns});
+  if (reference.name == table.name) names.ranges[0].schema_name = table.schema_name;
+  return names;
+}
+
+}  // namespace sidedb

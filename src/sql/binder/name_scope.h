@@ -1,0 +1,57 @@
+// The names that the expressions of a query can refer to.
+#pragma once
+
+#include "catalog/name_resolution.h"
+#include "sql/binder/relation_names.h"
+#include "sql/planner/planner.h"
+
+namespace sidedb {
+
+// What the binders of one statement's queries share.
+struct QueryBindingState {
+  Planner planner;
+  const PgQuery__WithClause* top_level_with_clause = nullptr;
+  std::vector<std::shared_ptr<WithQuery>> modifying_queries;  // its INSERT, UPDATE and DELETE items
+  size_t relation_count = 0;
+
+  // Counts a query block, FROM item or window against a limit, which bounds the depth of the plan.
+  Status count_relation();
+};
+
+// A table or view that a query names.
+struct RelationUse {
+  QualifiedName written_name;
+  CatalogRelation relation;
+  const TableReference* reference = nullptr;  // of a table
+};
+
+// One link of a chain from the innermost query outward. A link sets only some of the fields, and what they point to
+// must outlive it.
+struct NameScope {
+  const NameScope* parent = nullptr;
+  const RelationNames* names = nullptr;
+  std::vector<std::shared_ptr<WithQuery>> with_queries;
+  QueryBlock* query = nullptr;  // at the start of a query block: it collects the outer slots that are read inside
+  // At the start of a subquery in an expression: the outer values that are read inside, and their slots there.
+  std::vector<Projection>* parameters = nullptr;
+
+  // Only without a parent.
+  const View* view = nullptr;  // the one that is being expanded
+  std::vector<RelationUse>* relation_uses = nullptr;
+
+  const NameScope& get_root() const { return parent == nullptr ? *this : parent->get_root(); }
+};
+
+Result<ExpressionPointer> resolve_column(BindContext& context, const NameScope& scope,
+                                         const PgQuery__ColumnRef& reference);
+// The columns of * or table.*.
+Result<std::vector<Target>> expand_star(BindContext& context, const NameScope& scope, const PgQuery__ColumnRef& star);
+// The expression of a column of a relation, in the relation's own query.
+ExpressionPointer reference_column(BindContext& context, const Target& column);
+// Records that the queries from scope up to its ancestor owner must run again when slot changes.
+void add_dependency(const NameScope& scope, const NameScope& owner, size_t slot);
+
+// The columns of a table under the name of reference. They get slots when they are referenced.
+RelationNames list_table_names(TableReference& reference);
+
+}  // namespace sidedb

@@ -1,0 +1,83 @@
+// Binds the FROM items that name a relation.
+#include <algorithm>
+
+#include "sql/binder/from_binder.h"
+#include "sql/binder/select_binder.h"
+#include "sql/binder/view_expansion.h"
+
+namespace sidedb {
+namespace {
+
+Result<FromItem> bind_with_query_reference(BindContext& context, const NameScope& scope, const NameScope& owner,
+                                           const std::shared_ptr<WithQuery>& definition) {
+  ++definition->reference_count;
+  RowSource::Definition source = WithQuerySource{definition};
+  if (definition->working_table) {
+    bool is_in_subquery = false;
+    for (const NameScope* link = &scope; link != &owner; link = link->parent)
+      is_in_subquery |= link->parameters != nullptr;
+    if (is_in_subquery || definition->reference_count > 1) {
+      return make_error(ErrorCode::kInvalidRecursion,
+                        "recursive reference to query \"{}\" must not appear within a subquery or more than once",
+                        definition->name);
+    }
+    source = WorkingTableSource{definition->working_table};
+  } else if (definition->is_being_bound) {
+    return make_error(ErrorCode::kInvalidRecursion,
+                      "recursive query \"{}\" does not have the form non-recursive-term UNION [ALL] recursive-term",
+                      definition->name);
+  } else if (!definition->query && definition->columns.empty()) {
+    return make_unsupported_error(fmt::format(
+        "a reference to WITH query \"{}\", which is defined later or has no RETURNING clause,", definition->name));
+  }
+  FromItem item = make_from_item(context, std::move(source), definition->columns);
+  for (const size_t slot : item.source->outer_slots) add_dependency(scope, owner, slot);
+  return item;
+}
+
+Result<FromItem> bind_view_query(BindContext& context, std::string_view text, const View* view) {
+  SIDEDB_ASSIGN(const auto tree, ParseTree::parse(text));
+  SIDEDB_ASSIGN(const QueryBlockPointer query,
+                bind_query(context, {.view = view}, *tree->get_statement(0).select_stmt));
+  return make_from_item(context, SubquerySource{query}, list_result_columns(*query));
+}
+
+// The source is null if name is that of neither a WITH query nor a system relation.
+Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope& scope, const QualifiedName& name) {
+  for (const NameScope* owner = &scope; owner != nullptr && name.schema_name.empty(); owner = owner->parent) {
+    const auto definition = std::ranges::find(owner->with_queries, name.name, &WithQuery::name);
+    if (definition != owner->with_queries.end()) return bind_with_query_reference(context, scope, *owner, *definition);
+  }
+  const SystemRelation* relation = find_system_relation(name, context.get_search_path());
+  if (relation == nullptr) return FromItem();
+  if (relation->generate_rows == nullptr) return bind_view_query(context, relation->view_query, nullptr);
+  return make_from_item(context, SystemSource{relation}, relation->columns);
+}
+
+}  // namespace
+
+Result<FromItem> bind_relation(BindContext& context, const NameScope& scope, const PgQuery__RangeVar& relation) {
+  SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(relation));
+  SIDEDB_ASSIGN(FromItem item, bind_uncataloged_relation(context, scope, name));
+  if (item.source) {
+    SIDEDB_TRY(item.names.apply_alias(relation.alias, name.name));
+    if (relation.alias == nullptr) item.names.ranges[0].schema_name = name.schema_name;
+    return item;
+  }
+  const NameScope& root = scope.get_root();
+  SIDEDB_ASSIGN(const NamedRelation named, resolve_named_relation(context, root.view, name));
+  TableReference* reference = nullptr;
+  if (const std::shared_ptr<const View>& view = named.relation.view) {
+    context.get_plan().views.push_back(view);
+    SIDEDB_ASSIGN(item, bind_view_query(context, view->definition, view.get()));
+  } else {
+    reference = &context.add_table_reference(named.relation.table,
+                                             relation.alias == nullptr ? name.name : relation.alias->aliasname);
+    item = {make_row_source(BaseTableSource{reference}), list_table_names(*reference)};
+  }
+  if (root.relation_uses != nullptr) root.relation_uses->push_back({name, named.relation, reference});
+  SIDEDB_TRY(named.expose_columns(item.names, relation.alias));
+  return item;
+}
+
+}  // namespace sidedb

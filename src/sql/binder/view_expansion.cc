@@ -1,0 +1,45 @@
+#include "sql/binder/view_expansion.h"
+
+#include <algorithm>
+
+namespace sidedb {
+
+Status NamedRelation::expose_columns(RelationNames& names, const PgQuery__Alias* alias) const {
+  const std::vector<Column>& definitions = relation.view ? relation.view->columns : relation.table->columns;
+  if (names.columns.size() != definitions.size()) {
+    return make_error(ErrorCode::kInternalError, "the columns of view \"{}\" differ from its definition", written_name);
+  }
+  for (size_t i = 0; i < definitions.size(); ++i) names.columns[i].name = definitions[i].name;
+  if (view_binding != nullptr) {
+    const std::vector<Target> current_columns = std::exchange(names.columns, {});
+    for (const ViewColumn& column : view_binding->columns) {
+      const auto definition = std::ranges::find(definitions, column.id, &Column::id);
+      // A dropped column is not referenced, but column aliases are assigned by position.
+      names.columns.push_back(definition == definitions.end() ? Target{"", make_constant({TypeId::kText}, {})}
+                                                              : current_columns[definition - definitions.begin()]);
+      names.columns.back().name = column.name;
+    }
+  }
+  SIDEDB_TRY(names.apply_alias(alias, written_name.name));
+  if (alias == nullptr) {
+    names.ranges[0].schema_name = (view_binding != nullptr ? written_name : relation.get_qualified_name()).schema_name;
+  }
+  return Ok{};
+}
+
+Result<NamedRelation> resolve_named_relation(BindContext& context, const View* view, const QualifiedName& name) {
+  if (view != nullptr) {
+    for (const ViewRelation& binding : view->relations) {
+      if (binding.written_name != name.name || binding.written_schema_name != name.schema_name) continue;
+      const CatalogRelation relation = find_relation(context.get_catalog(), binding.object_id);
+      if (relation) return NamedRelation{name, relation, &binding};
+    }
+    return make_error(ErrorCode::kUndefinedTable, R"(relation "{}" of view "{}" does not exist)", name, view->name);
+  }
+  SIDEDB_ASSIGN(const CatalogRelation relation, context.resolve_relation(name));
+  if (relation.kind == RelationKind::kSequence) return make_unsupported_error("a sequence in FROM");
+  if (relation.kind == RelationKind::kTable || relation.view) return NamedRelation{name, relation};
+  return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,127 @@
+#include "sql/executor/aggregate_node.h"
+
+namespace sidedb {
+namespace {
+
+class AggregateNode : public PlanNode {
+ public:
+  AggregateNode(PlanNodePointer input, std::vector<SortKey> group_keys, std::vector<AggregateCall> calls,
+                FrameLayout layout)
+      : input_(std::move(input)),
+        group_keys_(std::move(group_keys)),
+        calls_(std::move(calls)),
+        layout_(std::move(layout)) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
+                            RowConsumer consume_row) const override {
+    Groups groups{{group_keys_, context}, {layout_, context}, BufferedByteCount(context)};
+    if (group_keys_.empty()) SIDEDB_CO_TRY(add_group(groups));
+    const auto accumulate_row = [&]() -> Task<Result<Flow>> {
+      SIDEDB_CO_TRY(add_current_row(groups, context));
+      co_return Flow::kContinue;
+    };
+    SIDEDB_CO_TRY(co_await input_->produce_rows(context, kAllRows, accumulate_row));
+    const Accumulator* accumulator = groups.accumulators.data();
+    for (size_t i = 0; i < groups.first_rows.get_row_count(); ++i) {
+      if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+      groups.first_rows.move_row_to_frame(i);
+      for (const AggregateCall& call : calls_) {
+        SIDEDB_CO_ASSIGN(context.frame.slots[call.slot], co_await accumulator->compute_result(context));
+        ++accumulator;
+      }
+      SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
+      if (flow == Flow::kStop) break;
+    }
+    co_return Ok{};
+  }
+
+ private:
+  struct Groups {
+    KeyTable keys;
+    RowBuffer first_rows;
+    BufferedByteCount accumulator_bytes;
+    std::vector<Accumulator> accumulators;  // by group, then by call
+  };
+
+  Status add_group(Groups& groups) const {
+    for (const AggregateCall& call : calls_) groups.accumulators.emplace_back(call);
+    SIDEDB_TRY(groups.accumulator_bytes.add_bytes(calls_.size() * sizeof(Accumulator)));
+    return groups.first_rows.append_current_row();
+  }
+
+  Status add_current_row(Groups& groups, ExecutionContext& context) const {
+    size_t group_index = 0;
+    if (!group_keys_.empty()) {
+      SIDEDB_ASSIGN(const auto insertion, groups.keys.insert_current_key());
+      if (insertion.second) SIDEDB_TRY(add_group(groups));
+      group_index = insertion.first;
+    }
+    for (size_t i = 0; i < calls_.size(); ++i) {
+      SIDEDB_TRY(groups.accumulators[group_index * calls_.size() + i].add_current_row(context));
+    }
+    return Ok{};
+  }
+
+  PlanNodePointer input_;
+  std::vector<SortKey> group_keys_;
+  std::vector<AggregateCall> calls_;
+  FrameLayout layout_;
+};
+
+}  // namespace
+
+Status Accumulator::add_current_row(ExecutionContext& context) {
+  const auto& slots = context.frame.slots;
+  if (call_.filter_slot && slots[*call_.filter_slot] != Value::make_boolean(true)) return Ok{};
+  if (call_.order.empty() && call_.call->function->aggregate->collect == nullptr) {
+    return advance_state(state_, call_.inputs.slots.empty() ? nullptr : &slots[call_.inputs.slots[0]]);
+  }
+  if (!inputs_) inputs_ = std::make_unique<RowBuffer>(call_.inputs, context);
+  return inputs_->append_current_row();
+}
+
+Status Accumulator::advance_state(AggregateState& state, const Value* input) const {
+  if (input != nullptr && input->is_null()) return Ok{};
+  const auto combine = call_.call->function->aggregate->combine;
+  ++state.input_count;
+  if (combine == nullptr) return Ok{};
+  SIDEDB_ASSIGN(state.value, state.input_count == 1 ? Result<Value>(*input)
+                                                    : combine(call_.call->arguments[0]->type.id, state.value, *input));
+  return Ok{};
+}
+
+Result<Value> Accumulator::finalize_state(const AggregateState& state) const {
+  const Expression& call = *call_.call;
+  const auto finalize = call.function->aggregate->finalize;
+  if (finalize == nullptr) return state.value;
+  return finalize(call.arguments.empty() ? kAnyType : call.arguments[0]->type.id, state);
+}
+
+Task<Result<Value>> Accumulator::compute_result(ExecutionContext& context) const {
+  if (!inputs_) co_return finalize_state(state_);
+  const RowOrder order(*inputs_, call_.order);
+  std::vector<size_t> row_indexes = order.list_row_indexes();
+  SIDEDB_CO_TRY(co_await order.sort_rows(row_indexes, context));
+  const auto collect = call_.call->function->aggregate->collect;
+  AggregateState state;
+  std::vector<Value> arguments;
+  for (size_t i = 0; i < row_indexes.size(); ++i) {
+    if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+    if (call_.is_distinct && i > 0 && order.compare_rows(row_indexes[i - 1], row_indexes[i]) == 0) continue;
+    const std::span<const Value> row = inputs_->get_row(row_indexes[i]).first(call_.call->arguments.size());
+    if (collect != nullptr) {
+      arguments.insert(arguments.end(), row.begin(), row.end());
+    } else {
+      SIDEDB_CO_TRY(advance_state(state, row.data()));
+    }
+  }
+  co_return collect != nullptr ? collect({arguments, *call_.call, context}) : finalize_state(state);
+}
+
+PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<SortKey> group_keys,
+                                    std::vector<AggregateCall> calls, FrameLayout layout) {
+  if (group_keys.empty()) layout = {};
+  return std::make_unique<AggregateNode>(std::move(input), std::move(group_keys), std::move(calls), std::move(layout));
+}
+
+}  // namespace sidedb

@@ -1,0 +1,145 @@
+#include "sql/executor/join_nodes.h"
+
+#include "sql/expression/evaluator.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kMaximumBatchRows = kMaximumPrefetchedRanges;
+constexpr uint64_t kMaximumBatchBytes = uint64_t{1} << 20;
+
+class NestedLoopNode : public PlanNode {
+ public:
+  NestedLoopNode(PlanNodePointer outer, PlanNodePointer inner, NestedLoopOptions options)
+      : outer_(std::move(outer)), inner_(std::move(inner)), options_(std::move(options)) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    Flow flow = Flow::kContinue;
+    bool has_match = false;
+    const auto consume_match = [&]() -> Task<Result<Flow>> {
+      has_match = true;
+      SIDEDB_CO_ASSIGN(flow, co_await consume_row());
+      co_return options_.kind == JoinKind::kSemi ? Flow::kStop : flow;
+    };
+    const auto join_row = [&]() -> Task<Result<Flow>> {
+      has_match = false;
+      SIDEDB_CO_TRY(co_await inner_->produce_rows(context, estimate_inner_rows(expected_row_count), consume_match));
+      if (has_match || options_.kind != JoinKind::kLeft) co_return flow;
+      for (const size_t slot : options_.inner_slots) context.frame.slots[slot] = Value();
+      co_return co_await consume_row();
+    };
+    if (options_.inner_scan != nullptr) co_return co_await join_batches(context, expected_row_count, join_row);
+    co_return co_await outer_->produce_rows(context, expected_row_count, join_row);
+  }
+
+ private:
+  uint64_t estimate_inner_rows(uint64_t expected_row_count) const {
+    return options_.kind == JoinKind::kSemi ? 1 : expected_row_count;
+  }
+
+  // A batch ends with the outer side's current row, so the outer side finds the frame as it left it.
+  Task<Status> join_batches(ExecutionContext& context, uint64_t expected_row_count, RowConsumer join_row) const {
+    RowBuffer batch(options_.outer_layout, context);
+    PendingReads reads;
+    uint64_t batch_size = std::clamp<uint64_t>(expected_row_count, 1, kMaximumBatchRows);
+    const auto join_batch = [&]() -> Task<Result<Flow>> {
+      if (batch.get_row_count() > 1) {
+        SIDEDB_CO_TRY(
+            co_await options_.inner_scan->prefetch_reads(context, reads, estimate_inner_rows(expected_row_count)));
+      }
+      Flow flow = Flow::kContinue;
+      for (size_t i = 0; i < batch.get_row_count() && flow == Flow::kContinue; ++i) {
+        batch.move_row_to_frame(i);
+        SIDEDB_CO_ASSIGN(flow, co_await join_row());
+      }
+      reads = {};
+      batch.clear_rows();
+      batch_size = std::min(batch_size * 2, kMaximumBatchRows);
+      co_return flow;
+    };
+    const auto buffer_row = [&]() -> Task<Result<Flow>> {
+      options_.inner_scan->append_reads(context, reads);
+      SIDEDB_CO_TRY(batch.append_current_row());
+      if (batch.get_row_count() < batch_size && batch.get_byte_count() < kMaximumBatchBytes) co_return Flow::kContinue;
+      co_return co_await join_batch();
+    };
+    SIDEDB_CO_TRY(co_await outer_->produce_rows(context, expected_row_count, buffer_row));
+    SIDEDB_CO_TRY(co_await join_batch());
+    co_return Ok{};
+  }
+
+  PlanNodePointer outer_;
+  PlanNodePointer inner_;
+  NestedLoopOptions options_;
+};
+
+class FullJoinNode : public PlanNode {
+ public:
+  FullJoinNode(PlanNodePointer outer, SlotSet outer_slots, Materialization inner, FullJoinCondition condition)
+      : outer_(std::move(outer)),
+        outer_slots_(std::move(outer_slots)),
+        inner_(std::move(inner)),
+        condition_(std::move(condition)) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    SIDEDB_CO_ASSIGN(const MaterializedRows* inner, co_await MaterializedRows::load_rows(inner_, context));
+    std::vector<bool> is_matched(inner->get_rows().get_row_count());
+    Flow flow = Flow::kContinue;
+    const auto join_row = [&]() -> Task<Result<Flow>> {
+      SIDEDB_CO_ASSIGN(flow, co_await join_outer_row(context, *inner, is_matched, consume_row));
+      co_return flow;
+    };
+    SIDEDB_CO_TRY(co_await outer_->produce_rows(context, expected_row_count, join_row));
+    for (size_t i = 0; i < is_matched.size() && flow == Flow::kContinue; ++i) {
+      if (is_matched[i]) continue;
+      if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+      for (const size_t slot : outer_slots_) context.frame.slots[slot] = Value();
+      inner->get_rows().restore_row(i);
+      SIDEDB_CO_ASSIGN(flow, co_await consume_row());
+    }
+    co_return Ok{};
+  }
+
+ private:
+  Task<Result<Flow>> join_outer_row(ExecutionContext& context, const MaterializedRows& inner,
+                                    std::vector<bool>& is_matched, RowConsumer consume_row) const {
+    SIDEDB_CO_TRY(co_await compute_projections(condition_.probes, context));
+    bool has_match = false;
+    for (size_t i = inner.find_first_match(); i != MaterializedRows::kNoRow; i = inner.find_next_match(i)) {
+      if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+      inner.get_rows().restore_row(i);
+      if (condition_.residual) {
+        SIDEDB_CO_ASSIGN(const Value condition, co_await evaluate_expression(*condition_.residual, context));
+        if (!is_true(condition)) continue;
+      }
+      has_match = true;
+      is_matched[i] = true;
+      SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
+      if (flow == Flow::kStop) co_return flow;
+    }
+    if (has_match) co_return Flow::kContinue;
+    for (const size_t slot : inner_.layout.slots) context.frame.slots[slot] = Value();
+    co_return co_await consume_row();
+  }
+
+  PlanNodePointer outer_;
+  SlotSet outer_slots_;
+  Materialization inner_;
+  FullJoinCondition condition_;
+};
+
+}  // namespace
+
+PlanNodePointer make_nested_loop_node(PlanNodePointer outer, PlanNodePointer inner, NestedLoopOptions options) {
+  return std::make_unique<NestedLoopNode>(std::move(outer), std::move(inner), std::move(options));
+}
+
+PlanNodePointer make_full_join_node(PlanNodePointer outer, SlotSet outer_slots, Materialization inner,
+                                    FullJoinCondition condition) {
+  return std::make_unique<FullJoinNode>(std::move(outer), std::move(outer_slots), std::move(inner),
+                                        std::move(condition));
+}
+
+}  // namespace sidedb

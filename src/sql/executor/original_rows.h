@@ -1,0 +1,32 @@
+// The engine's reads see a transaction's latest writes, but a statement must not see its own. One that reads a table
+// while it writes it therefore keeps the rows that it replaces, and its scans use those.
+#pragma once
+
+#include <map>
+
+#include "sql/executor/plan_node.h"
+
+namespace sidedb {
+
+// It lives for one execution of a statement.
+class OriginalRows {
+ public:
+  // Call it before old_row is replaced by new_row. Either may be null.
+  Status record_write(const TableReference& reference, const KeyedRow& old_row, const KeyedRow& new_row,
+                      ExecutionContext& context);
+  // Null unless the statement has written key.
+  const RowPointer* find_row(MapId map, std::string_view key) const;
+  // Undoes the statement's writes in batch, which is the result of reading range in direction.
+  void restore_batch(MapId map, KeyRange range, Direction direction, RowBatch& batch) const;
+
+ private:
+  // New index entries are not recorded: they are stale for the original rows.
+  std::map<MapId, std::map<std::string, RowPointer, std::less<>>> rows_;
+};
+
+// Sets ExecutionContext::original_rows while input runs.
+PlanNodePointer make_original_rows_node(PlanNodePointer input);
+// Skips a row of reference that it has already produced, or that the statement has already written.
+PlanNodePointer make_unmodified_row_node(PlanNodePointer input, const TableReference& reference);
+
+}  // namespace sidedb

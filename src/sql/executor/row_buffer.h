@@ -1,0 +1,123 @@
+// Rows that a plan node keeps in memory. Each class refers to its constructor's arguments, which must outlive it, and
+// counts its memory against the statement's limit for as long as it holds it.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "sql/executor/plan_node.h"
+
+namespace sidedb {
+
+// A share of ExecutionContext::buffered_bytes.
+class BufferedByteCount {
+ public:
+  explicit BufferedByteCount(ExecutionContext& context) : context_(context) {}
+  BufferedByteCount(const BufferedByteCount&) = delete;
+  BufferedByteCount& operator=(const BufferedByteCount&) = delete;
+  ~BufferedByteCount() { release_bytes(); }
+
+  Status add_bytes(uint64_t byte_count) {
+    byte_count_ += byte_count;
+    return context_.count_buffered_bytes(byte_count);
+  }
+  void release_bytes() { context_.buffered_bytes -= std::exchange(byte_count_, 0); }
+  uint64_t get_byte_count() const { return byte_count_; }
+
+ private:
+  ExecutionContext& context_;
+  uint64_t byte_count_ = 0;
+};
+
+class RowBuffer {
+ public:
+  RowBuffer(const FrameLayout& layout, ExecutionContext& context)
+      : layout_(layout), frame_(context.frame), bytes_(context) {}
+
+  const FrameLayout& get_layout() const { return layout_; }
+  size_t get_row_count() const { return row_count_; }
+  uint64_t get_byte_count() const { return bytes_.get_byte_count(); }
+  // One value for each slot of the layout.
+  std::span<const Value> get_row(size_t row_index) const {
+    return {values_.data() + row_index * layout_.slots.size(), layout_.slots.size()};
+  }
+
+  Status append_current_row();
+  Task<Status> append_all_rows(const PlanNode& input, ExecutionContext& context);
+  // Copies a row to the frame.
+  void restore_row(size_t row_index) const;
+  // The same, for a row that is not read again.
+  void move_row_to_frame(size_t row_index);
+  void clear_rows();
+
+ private:
+  const FrameLayout& layout_;
+  RowFrame& frame_;
+  BufferedByteCount bytes_;
+  size_t row_count_ = 0;
+  std::vector<Value> values_;
+  std::vector<KeyedRow> stored_rows_;
+};
+
+// The order of two values of key.
+std::weak_ordering compare_by_key(const SortKey& key, const Value& left, const Value& right);
+
+// Compares the rows of a buffer by their indexes. The buffer's layout has the slots of keys.
+class RowOrder {
+ public:
+  RowOrder(const RowBuffer& rows, std::span<const SortKey> keys);
+
+  std::weak_ordering compare_rows(size_t left_index, size_t right_index) const;
+  // Equal rows keep the order of their indexes.
+  bool operator()(size_t left_index, size_t right_index) const {
+    const std::weak_ordering order = compare_rows(left_index, right_index);
+    return order == 0 ? left_index < right_index : order < 0;
+  }
+  // The index of every row, ascending.
+  std::vector<size_t> list_row_indexes() const;
+  // Yields to the loop between its steps.
+  Task<Status> sort_rows(std::span<size_t> row_indexes, ExecutionContext& context) const;
+
+ private:
+  const RowBuffer& rows_;
+  absl::InlinedVector<SortKey, 4> keys_;  // slot is a position in the layout
+};
+
+// Numbers the distinct combinations of the keys' values from 0. NULL equals NULL.
+class KeyTable {
+ public:
+  KeyTable(std::span<const SortKey> keys, ExecutionContext& context);
+
+  size_t get_key_count() const { return rows_.get_row_count(); }
+  // The number of the key in the frame, and whether it is new.
+  Result<std::pair<size_t, bool>> insert_current_key();
+  std::optional<size_t> find_current_key() const;
+
+ private:
+  struct Entry {
+    size_t hash = 0;
+    size_t key_index = 0;
+  };
+  struct CurrentKey {
+    size_t hash = 0;
+    const KeyTable& table;
+  };
+  struct EntryHash {
+    using is_transparent = void;
+    size_t operator()(const auto& entry) const { return entry.hash; }
+  };
+  struct EntryEquality {
+    using is_transparent = void;
+    bool operator()(const Entry& left, const Entry& right) const { return left.key_index == right.key_index; }
+    bool operator()(const Entry& entry, const CurrentKey& key) const;
+  };
+
+  CurrentKey hash_current_key() const;
+
+  std::span<const SortKey> keys_;
+  const RowFrame& frame_;
+  FrameLayout layout_;
+  RowBuffer rows_;
+  absl::flat_hash_set<Entry, EntryHash, EntryEquality> entries_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,28 @@
+// Reads a table by primary keys, by ranges of its primary key, or through an index.
+#pragma once
+
+#include "sql/executor/plan_node.h"
+
+namespace sidedb {
+
+constexpr size_t kMaximumPrefetchedRanges = 64;
+
+// The reads of future executions of one scan.
+struct PendingReads {
+  std::vector<RowKey> keys;
+  std::vector<KeyRange> ranges;
+};
+
+class PrefetchableScan : public PlanNode {
+ public:
+  // Adds, up to a bound, what an execution with the current frame would read first. It leaves errors to that execution.
+  virtual void append_reads(ExecutionContext& context, PendingReads& reads) const = 0;
+  // Runs reads concurrently, so that the executions find their results in memory.
+  virtual Task<Status> prefetch_reads(ExecutionContext& context, const PendingReads& reads,
+                                      uint64_t expected_row_count) const = 0;
+};
+
+// The expressions of search are not asynchronous.
+std::unique_ptr<const PrefetchableScan> make_scan_node(const TableReference& reference, KeySearch search);
+
+}  // namespace sidedb

@@ -1,0 +1,25 @@
+// Recognizes the conjuncts that restrict a column in a way that a key search can use.
+#pragma once
+
+#include "sql/executor/key_search.h"
+#include "sql/executor/table_reference.h"
+
+namespace sidedb {
+
+struct ColumnValue {
+  size_t column_index = 0;
+  ExpressionPointer value;
+};
+
+// What one conjunct says about one column: it has an equality or bounds.
+struct ColumnCondition {
+  size_t column_index = 0;
+  std::optional<KeyEquality> equality;  // without its format
+  std::vector<KeyBound> bounds;
+  std::vector<ColumnValue> following_columns;  // of a row comparison, which has one inclusive bound
+};
+
+// The values of the result read no column of reference.
+std::optional<ColumnCondition> extract_column_condition(const TableReference& reference, const Expression& conjunct);
+
+}  // namespace sidedb

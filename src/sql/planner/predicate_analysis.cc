@@ -1,0 +1,125 @@
+#include "sql/planner/predicate_analysis.h"
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+// Bounds the size and the depth of a condition that passes through many levels of subqueries.
+constexpr size_t kMaximumInlinedNodes = 500;
+
+bool yields_null(const Expression& expression, const SlotSet& null_slots) {
+  if (expression.kind == ExpressionKind::kSlot) return null_slots.contains(expression.index);
+  const bool is_strict = expression.kind == ExpressionKind::kCast ||
+                         (expression.kind == ExpressionKind::kCall && expression.function->is_strict());
+  return is_strict && std::ranges::any_of(expression.arguments,
+                                          [&](const auto& argument) { return yields_null(*argument, null_slots); });
+}
+
+bool reads_only_keys(const ExpressionPointer& expression, std::span<const SortKey> keys, SlotSet outer_slots) {
+  for (const SortKey& key : keys) outer_slots.insert(key.slot);
+  return reads_only_slots(expression, outer_slots);
+}
+
+bool reads_set_call(const ExpressionPointer& expression, const SetCallLevels& levels) {
+  SlotSet slots;
+  for (const std::vector<SetCall>& level : levels) {
+    for (const SetCall& call : level) slots.insert(call.first_slot);
+  }
+  return reads_any_slot(expression, slots);
+}
+
+// An expression that sets slots to NULL and yields true.
+ExpressionPointer make_null_extension(const SlotSet& slots) {
+  constexpr SqlType kType{TypeId::kBoolean};
+  ExpressionList assignments = {make_constant(kType, Value::make_boolean(true))};
+  for (const size_t slot : slots) {
+    const ExpressionPointer is_null =
+        make_call(FunctionRegistry::get_instance().get_function(kIsNullFunction), {make_slot_reference(kType, slot)});
+    assignments.push_back(make_expression({.kind = ExpressionKind::kLet,
+                                           .type = kType,
+                                           .arguments = {make_constant(kType, {}), is_null},
+                                           .index = slot}));
+  }
+  return make_conjunction(std::move(assignments));
+}
+
+void append_join_rechecks(const RowSource& source, ExpressionList& conjuncts) {
+  const auto* join = std::get_if<JoinSource>(&source.definition);
+  if (join == nullptr || join->kind == JoinKind::kFull) return;
+  append_join_rechecks(*join->left, conjuncts);
+  if (join->kind != JoinKind::kLeft) {
+    append_join_rechecks(*join->right, conjuncts);
+    std::ranges::move(split_conjuncts(join->condition), std::back_inserter(conjuncts));
+  } else if (join->condition) {
+    conjuncts.push_back(make_logical_expression(
+        ExpressionKind::kOr, {join->condition, make_null_extension(list_output_slots(*join->right))}));
+  }
+}
+
+}  // namespace
+
+std::optional<HashEquality> match_hash_equality(const Expression& conjunct, const SlotSet& hashed_slots) {
+  if (conjunct.kind != ExpressionKind::kCall || conjunct.function->name != "=" ||
+      conjunct.volatility == Volatility::kVolatile) {
+    return std::nullopt;
+  }
+  for (size_t i = 0; i < 2; ++i) {
+    const ExpressionPointer& key = conjunct.arguments[i];
+    const ExpressionPointer& probe = conjunct.arguments[1 - i];
+    const bool have_same_order =
+        key->type.id == probe->type.id || (is_float_type(key->type.id) && is_float_type(probe->type.id));
+    if (have_same_order && key->reads_slots && reads_only_slots(key, hashed_slots) &&
+        !reads_any_slot(probe, hashed_slots)) {
+      return HashEquality{key, probe, conjunct.function};
+    }
+  }
+  return std::nullopt;
+}
+
+bool rejects_nulls(const Expression& conjunct, const SlotSet& slots) {
+  const auto operand_rejects_nulls = [&](const ExpressionPointer& operand) { return rejects_nulls(*operand, slots); };
+  if (conjunct.kind == ExpressionKind::kAnd) return std::ranges::any_of(conjunct.arguments, operand_rejects_nulls);
+  if (conjunct.kind == ExpressionKind::kOr) return std::ranges::all_of(conjunct.arguments, operand_rejects_nulls);
+  const bool needs_operand = conjunct.kind == ExpressionKind::kIn ||
+                             (conjunct.kind == ExpressionKind::kAny && conjunct.function->is_strict()) ||
+                             (conjunct.kind == ExpressionKind::kCall && conjunct.function->name == kIsNotNullFunction);
+  return yields_null(needs_operand ? *conjunct.arguments[0] : conjunct, slots);
+}
+
+double estimate_selectivity(std::span<const ExpressionPointer> conjuncts) {
+  double selectivity = 1;
+  for (const ExpressionPointer& conjunct : conjuncts) {
+    const bool is_equality =
+        conjunct->kind == ExpressionKind::kIn || (conjunct->function != nullptr && conjunct->function->name == "=");
+    selectivity *= is_equality ? 0.01 : 0.3;
+  }
+  return selectivity;
+}
+
+ExpressionPointer push_into_query(const ExpressionPointer& conjunct, const QueryBlock& query,
+                                  std::span<const Projection> outputs) {
+  if (query.limit || query.offset || (query.is_aggregated && query.group_keys.empty())) return nullptr;
+  SlotSet outer_slots = query.outer_slots;
+  collect_slots(conjunct, outer_slots);
+  ExpressionPointer pushed = inline_projections(conjunct, outputs);
+  if (query.distinct_keys && !reads_only_keys(pushed, *query.distinct_keys, outer_slots)) return nullptr;
+  pushed = inline_projections(pushed, query.key_projections);
+  if (reads_set_call(pushed, query.set_calls)) return nullptr;
+  for (const Window& window : query.windows) {
+    if (!reads_only_keys(pushed, window.partition_keys, outer_slots)) return nullptr;
+  }
+  if (query.is_aggregated && !reads_only_keys(pushed, query.group_keys, outer_slots)) return nullptr;
+  pushed = inline_projections(pushed, query.group_projections);
+  if (reads_set_call(pushed, query.group_set_calls) || pushed->volatility == Volatility::kVolatile) return nullptr;
+  return pushed->node_count <= std::max(conjunct->node_count, kMaximumInlinedNodes) ? pushed : nullptr;
+}
+
+ExpressionPointer make_recheck_predicate(const RowSource& source, const ExpressionList& conjuncts) {
+  ExpressionList rechecks;
+  append_join_rechecks(source, rechecks);
+  rechecks.insert(rechecks.end(), conjuncts.begin(), conjuncts.end());
+  return make_conjunction(std::move(rechecks));
+}
+
+}  // namespace sidedb

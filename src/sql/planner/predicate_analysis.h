@@ -1,0 +1,33 @@
+// What the planner derives from the conjuncts of WHERE and ON clauses.
+#pragma once
+
+#include "sql/planner/query_block.h"
+
+namespace sidedb {
+
+// The sides of an equality that a hash table can evaluate.
+struct HashEquality {
+  ExpressionPointer key;    // reads the hashed rows only
+  ExpressionPointer probe;  // does not read them
+  const Function* function = nullptr;
+};
+
+// hashed_slots are those of the hashed rows.
+std::optional<HashEquality> match_hash_equality(const Expression& conjunct, const SlotSet& hashed_slots);
+
+// True only if conjunct cannot be true while all of slots are NULL.
+bool rejects_nulls(const Expression& conjunct, const SlotSet& slots);
+
+// The assumed share of rows that satisfy conjuncts.
+double estimate_selectivity(std::span<const ExpressionPointer> conjuncts);
+
+// Turns a condition on the result of query, which outputs compute, into one on the rows of its source. Null if that
+// could change the result.
+ExpressionPointer push_into_query(const ExpressionPointer& conjunct, const QueryBlock& query,
+                                  std::span<const Projection> outputs);
+
+// The condition that a row of source must still satisfy after a lock has replaced one of its table rows by a newer
+// version. Like PostgreSQL, it keeps the joined rows, and sets them to NULL where an outer join no longer matches.
+ExpressionPointer make_recheck_predicate(const RowSource& source, const ExpressionList& conjuncts);
+
+}  // namespace sidedb

@@ -1,0 +1,176 @@
+// The methods of Planner that stack the nodes of a query block.
+#include <algorithm>
+
+#include "sql/executor/plan_description.h"
+#include "sql/planner/join_planner.h"
+#include "sql/planner/predicate_analysis.h"
+#include "sql/stack_limit.h"
+
+namespace sidedb {
+namespace {
+
+// Replaces the slots that projections set by those that they read.
+void trace_projections(std::span<const Projection> projections, SlotSet& slots) {
+  for (const Projection& projection : projections) slots.erase(projection.slot);
+  for (const Projection& projection : projections) collect_slots(projection.expression, slots);
+}
+
+// The slots that each buffering step of a query has to keep.
+struct BufferedSlots {
+  SlotSet sort;
+  SlotSet windows;
+  SlotSet aggregation;
+};
+
+BufferedSlots list_buffered_slots(const QueryBlock& query, std::span<const Projection> outputs,
+                                  const ExpressionPointer& recheck) {
+  BufferedSlots buffered;
+  SlotSet slots;
+  trace_projections(outputs, slots);
+  collect_slots(recheck, slots);
+  collect_key_slots(query.sort_keys, slots);
+  if (query.distinct_keys) collect_key_slots(*query.distinct_keys, slots);
+  buffered.sort = slots;
+  trace_projections(query.key_projections, slots);
+  for (const std::vector<SetCall>& level : query.set_calls) {
+    for (const SetCall& call : level) collect_slots(call.expression, slots);
+  }
+  for (const Window& window : query.windows) window.collect_input_slots(slots);
+  buffered.windows = slots;
+  trace_projections(query.window_projections, slots);
+  collect_slots(query.having_predicate, slots);
+  buffered.aggregation = std::move(slots);
+  return buffered;
+}
+
+FrameLayout make_layout(const SlotSet& slots, std::span<const RowLockRequest> locks = {}) {
+  FrameLayout layout{{slots.begin(), slots.end()}};
+  for (const RowLockRequest& lock : locks) layout.row_indexes.push_back(lock.reference->row_index);
+  return layout;
+}
+
+bool is_volatile(const ExpressionPointer& expression) { return expression->volatility == Volatility::kVolatile; }
+
+// The order whose first row decides the query's result, if its only aggregate is the min or max of a column.
+std::optional<SortKey> find_extreme_order(const QueryBlock& query) {
+  if (query.aggregate_calls.size() != 1 || !query.group_keys.empty() || !query.group_projections.empty()) return {};
+  const AggregateCall& aggregate = query.aggregate_calls[0];
+  const std::string_view name = aggregate.call->function->name;
+  if ((name != "min" && name != "max") || aggregate.filter_slot) return std::nullopt;
+  const Expression& column = *aggregate.call->arguments[0];
+  return SortKey{column.index, column.type.id, name == "max", name == "max"};
+}
+
+}  // namespace
+
+RowRequest make_input_request(const QueryBlock& query, RowRequest request) {
+  const ExpressionList conjuncts = split_conjuncts(query.predicate);
+  request.conjuncts.insert(request.conjuncts.begin(), conjuncts.begin(), conjuncts.end());
+  if (!query.is_row_by_row()) return {std::move(request.conjuncts)};
+  if (!query.sort_keys.empty()) request.order = query.sort_keys;
+  request.has_limit |= query.limit != nullptr;
+  return request;
+}
+
+Result<PlannedRows> Planner::plan_input(const QueryBlock& query, RowRequest request) {
+  if (query.source) return plan_joins(*this, *query.source, std::move(request));
+  const ExpressionPointer predicate = make_conjunction(std::move(request.conjuncts));
+  return PlannedRows{describe_node(make_filter_node(make_single_row_node(), predicate), 0, "Result"), true, true};
+}
+
+Result<PlannedRows> Planner::plan_aggregation(const QueryBlock& query, ExpressionList conjuncts,
+                                              const SlotSet& used_slots) {
+  RowRequest request{std::move(conjuncts)};
+  if (const std::optional<SortKey> order = find_extreme_order(query)) {
+    request.conjuncts.push_back(make_call(FunctionRegistry::get_instance().get_function(kIsNotNullFunction),
+                                          query.aggregate_calls[0].call->arguments));
+    request.order = {*order};
+    request.has_limit = true;
+  }
+  SIDEDB_ASSIGN(PlannedRows rows, plan_input(query, request));
+  if (request.has_limit && rows.provides_order) {
+    const ExpressionPointer one = make_constant({TypeId::kBigint}, Value::make_integer(1));
+    rows.root = describe_node(make_limit_node(std::move(rows.root), one, nullptr), 1, "Limit");
+  }
+  PlanNodePointer root =
+      make_projection_node(plan_set_calls(std::move(rows.root), query.group_set_calls), query.group_projections);
+  SlotSet slots = used_slots;
+  for (const AggregateCall& call : query.aggregate_calls) slots.erase(call.slot);
+  root = make_aggregate_node(std::move(root), query.group_keys, query.aggregate_calls, make_layout(slots));
+  root = describe_node(make_filter_node(std::move(root), query.having_predicate), 1,
+                       query.group_keys.empty() ? "Aggregate" : "HashAggregate");
+  return PlannedRows{std::move(root), false, query.group_keys.empty(), rows.first_scan};
+}
+
+PlanNodePointer Planner::plan_set_calls(PlanNodePointer input, const SetCallLevels& levels) {
+  for (const std::vector<SetCall>& calls : levels) {
+    if (calls.empty()) continue;
+    input = describe_node(make_nested_loop_node(std::move(input), make_function_node(calls)), 1, "ProjectSet");
+  }
+  return input;
+}
+
+PlanNodePointer Planner::plan_locks(PlanNodePointer input, const QueryBlock& query, const ExpressionPointer& recheck) {
+  // A join continues with the versions that it read, not with those that the lock finds.
+  if (query.source->relation_count > 1)
+    input = make_restoring_node(std::move(input), make_output_layout(*query.source));
+  const bool is_single_lock = query.locks.size() == 1;
+  for (const RowLockRequest& lock : query.locks) {
+    input = make_lock_node(std::move(input), *lock.reference, is_single_lock ? recheck : nullptr, lock.mode,
+                           lock.conflict_action);
+  }
+  if (!is_single_lock) {  // the rows must be compared in the versions that are all locked
+    ExpressionList conjuncts = split_conjuncts(recheck);
+    std::erase_if(conjuncts, is_volatile);
+    input = make_filter_node(std::move(input), make_conjunction(std::move(conjuncts)));
+  }
+  return describe_node(std::move(input), 1, "LockRows");
+}
+
+Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Projection> outputs, RowRequest request) {
+  SIDEDB_TRY(check_stack_depth());
+  request = make_input_request(query, std::move(request));
+  ExpressionPointer recheck;
+  if (!query.locks.empty()) {
+    recheck = make_recheck_predicate(*query.source, request.conjuncts);
+    // The result shows the locked version of a row, even if it was sorted by an older one.
+    std::vector<Projection> keys = query.key_projections;
+    std::erase_if(keys, [](const Projection& key) { return is_volatile(key.expression); });
+    for (Projection& output : outputs) output.expression = inline_projections(output.expression, keys);
+  }
+  const BufferedSlots buffered = list_buffered_slots(query, outputs, recheck);
+  SIDEDB_ASSIGN(PlannedRows rows, query.is_aggregated
+                                      ? plan_aggregation(query, std::move(request.conjuncts), buffered.aggregation)
+                                      : plan_input(query, std::move(request)));
+  rows.is_single_row &= query.set_calls.empty();
+  rows.provides_order = rows.is_single_row || (rows.provides_order && query.is_row_by_row());
+
+  PlanNodePointer root = make_projection_node(std::move(rows.root), query.window_projections);
+  for (const Window& window : query.windows) {
+    root = describe_node(make_window_node(std::move(root), window, make_layout(buffered.windows)), 1, "WindowAgg");
+  }
+  root = make_projection_node(plan_set_calls(std::move(root), query.set_calls), query.key_projections);
+  const auto remove_duplicates = [&] {
+    root = describe_node(make_distinct_node(std::move(root), *query.distinct_keys), 1, "Unique");
+  };
+  if (query.distinct_keys && !query.is_distinct_on && !rows.is_single_row) remove_duplicates();
+  if (!query.sort_keys.empty() && !rows.provides_order) {
+    root = make_sort_node(std::move(root), query.sort_keys, make_layout(buffered.sort, query.locks));
+    root = describe_node(std::move(root), 1, "Sort");
+  }
+  if (query.is_distinct_on) remove_duplicates();
+  if (!query.locks.empty()) root = plan_locks(std::move(root), query, recheck);
+  root = make_projection_node(std::move(root), std::move(outputs));
+  if (query.limit || query.offset) {
+    root = describe_node(make_limit_node(std::move(root), query.limit, query.offset), 1, "Limit");
+  }
+  rows.root = std::move(root);
+  return rows;
+}
+
+PlanNodePointer Planner::describe_node(PlanNodePointer node, size_t input_count, std::string_view label) {
+  if (!plan_.description) return node;
+  return plan_.description->add_node(std::move(node), input_count, std::string(label));
+}
+
+}  // namespace sidedb
