@@ -48,6 +48,7 @@ enum class TypeId : uint32_t {
   kRegprocedure = 2202,
   kRegclass = 2205,
   kRegtype = 2206,
+  kRecord = 2249,
   kVoid = 2278,
   kUuid = 2950,
   kJsonb = 3802,
