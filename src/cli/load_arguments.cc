@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "cli/pipe_input.h"
+#include "types/datetime_text.h"
 
 namespace sidedb {
 namespace {
@@ -87,10 +88,19 @@ Status convert_input_options(ReadOptions& options, const LoadArguments& argument
   return Ok{};
 }
 
+// A number is an LSN.
 Status parse_since(const std::string& text, LoadOptions& options) {
   if (absl::SimpleAtoi(text, &options.since_lsn.value) && options.since_lsn) return Ok{};
-  return make_error(ErrorCode::kFeatureNotSupported,
-                    "--since {} is not a positive LSN, and timestamps are not supported", text);
+  const std::string& zone_name = options.read_options.value_format.time_zone;
+  SIDEDB_ASSIGN(const TimeZone time_zone, zone_name.empty() ? TimeZone() : load_time_zone(zone_name));
+  const Result<int64_t> timestamp = parse_datetime(TypeId::kTimestampTz, text, time_zone);
+  if (!timestamp ||
+      __builtin_add_overflow(*timestamp, kUnixEpochOffsetMicroseconds, &options.since_unix_microseconds.emplace())) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--since {:?} is neither a positive LSN nor a timestamp such as \"2024-01-31 22:00:00+01\"",
+                      text);
+  }
+  return Ok{};
 }
 
 }  // namespace
@@ -118,6 +128,11 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
   command.add_option("--duplicates", arguments.duplicates, "For a key that occurs twice in the input")
       ->check(CLI::IsMember({"fail", "last"}))
       ->capture_default_str();
+  command
+      .add_option("--resume-window", arguments.resume_window_seconds,
+                  "If the command is killed, keep its work this long after its lease lapses")
+      ->type_name("SECONDS")
+      ->capture_default_str();
   command.add_flag("--on-workers", arguments.options.is_on_workers,
                    "The loaders read the files from their import directories");
   command.add_flag("--dry-run", arguments.options.is_dry_run, "Run every check, but publish nothing");
@@ -133,6 +148,7 @@ Result<LoadOptions> make_load_options(const LoadArguments& arguments, const std:
   options.policy =
       kPoliciesByName.at(arguments.policy.value_or(options.mode == LoadMode::kUpsert ? "fail" : "replace"));
   options.keeps_last_duplicate = arguments.duplicates == "last";
+  options.resume_window = std::chrono::seconds(arguments.resume_window_seconds);
   if (arguments.since) SIDEDB_TRY(parse_since(*arguments.since, options));
   SIDEDB_TRY(convert_input_options(options.read_options, arguments));
   SIDEDB_TRY(add_inputs(options, arguments));

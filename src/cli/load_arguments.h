@@ -18,6 +18,7 @@ struct LoadArguments {
   std::optional<std::string> format;
   std::optional<std::string> delimiter;
   std::vector<std::string> null_texts;  // at most one; the parser would take an empty optional string for none
+  uint32_t resume_window_seconds = 15;
   bool has_no_header = false;
   bool is_json = false;
   LoadOptions options;  // the fields that need no conversion

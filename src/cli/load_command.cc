@@ -51,6 +51,10 @@ Task<Status> run_load_command(const ClusterConfig& cluster, const LoadArguments&
   options.label = label;
   LoadProgressDisplay display;
   options.report_progress = [&](const LoadProgress& progress) { display.show_progress(progress); };
+  options.report_notice = [&](std::string_view notice) {
+    display.clear_line();
+    fmt::print(stderr, "notice: {}\n", notice);
+  };
   cancel_on_signals();
 
   const TimePoint start_time = get_monotonic_time();

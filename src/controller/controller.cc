@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "controller/load_leases.h"
 #include "controller/page_server_monitor.h"
 #include "log_client/log_reader.h"
 #include "primary/messages.h"
@@ -34,6 +35,8 @@ class Controller final : public Node {
       co_return NodeStatus{.is_active = is_active(), .metrics = {{"epoch", epoch_.value}, {"changes", change_count_}}};
     });
     server_.add_handler<RenewLoadLease>([this](RenewLoadLease request) { return renew_load_lease(request.load); });
+    server_.add_handler<SaveLoadCheckpoint>([this](auto request) { return save_load_checkpoint(std::move(request)); });
+    server_.add_handler<GetLapsedLoad>([this](GetLapsedLoad request) { return find_lapsed_load(request.load); });
     server_.add_handler<PrepareShards>([this](PrepareShards request) { return prepare_shards(std::move(request)); });
     SIDEDB_TRY(server_.listen(config_.get_rpc_address()));
     spawn(run_rounds());
@@ -58,11 +61,18 @@ class Controller final : public Node {
 
   Task<Status> renew_load_lease(LoadId load) {
     SIDEDB_CO_TRY(check_active());
-    if (load.value <= catalog_->lsn.value && !catalog_->find_open_load(load)) {
-      co_return make_error(ErrorCode::kLoadAborted, "load {} is not open", load);
-    }
-    load_renewals_[load] = get_monotonic_time();
-    co_return Ok{};
+    co_return load_leases_.renew_lease(*catalog_, load);
+  }
+
+  Task<Status> save_load_checkpoint(SaveLoadCheckpoint request) {
+    SIDEDB_CO_TRY(check_active());
+    co_return load_leases_.save_checkpoint(*catalog_, std::move(request));
+  }
+
+  Task<Result<GetLapsedLoad::Response>> find_lapsed_load(LoadId load) const {
+    SIDEDB_CO_TRY(check_active());
+    if (get_monotonic_time() - last_round_ > kMaximumRoundGap) co_return std::nullopt;
+    co_return load_leases_.find_lapsed_load(load);
   }
 
   Task<Result<Lsn>> prepare_shards(PrepareShards request) {
@@ -78,7 +88,6 @@ class Controller final : public Node {
   }
 
   Task<> run_rounds() {
-    TimePoint last_round = get_monotonic_time();
     for (;; co_await work_available_.wait_for(preparations_.empty() ? kIdleInterval : kBusyInterval)) {
       // Taken before the catalog is read, so that the catalog has their tables and loads.
       std::ranges::move(std::exchange(new_preparations_, {}), std::back_inserter(preparations_));
@@ -90,13 +99,13 @@ class Controller final : public Node {
         co_await claim_role_if_vacant();
         if (!is_active()) continue;
         if (!co_await refresh_catalog()) continue;
-        last_round = {};
+        last_round_ = {};
       }
-      if (get_monotonic_time() - std::exchange(last_round, get_monotonic_time()) > kMaximumRoundGap) {
-        load_renewals_.clear();
+      if (get_monotonic_time() - std::exchange(last_round_, get_monotonic_time()) > kMaximumRoundGap) {
+        load_leases_.renew_all_leases();
         monitor_.reset_timeouts();
       }
-      std::vector<CatalogChange> changes = plan_load_aborts();
+      std::vector<CatalogChange> changes = load_leases_.plan_aborts(*catalog_);
       plan_time_record(changes);
       plan_shard_changes(co_await monitor_.poll_servers(catalog_->lsn), changes);
       co_await propose_changes(std::move(changes));
@@ -122,20 +131,6 @@ class Controller final : public Node {
     if (!claim) co_return;
     epoch_ = claim->lsn;
     spdlog::info("active controller at epoch {}", epoch_);
-  }
-
-  std::vector<CatalogChange> plan_load_aborts() {
-    const TimePoint now = get_monotonic_time();
-    std::erase_if(load_renewals_, [&](const auto& entry) {
-      return entry.first.value <= catalog_->lsn.value && !catalog_->find_open_load(entry.first);
-    });
-    std::vector<CatalogChange> changes;
-    for (const auto& [id, load] : catalog_->open_loads) {
-      if (now - load_renewals_.try_emplace(id, now).first->second <= config_.settings.load_lease_ms * 1ms) continue;
-      spdlog::warn("aborting load \"{}\": its lease expired", load.begin.label);
-      changes.emplace_back(AbortLoad{id});
-    }
-    return changes;
   }
 
   void plan_time_record(std::vector<CatalogChange>& changes) const {
@@ -199,7 +194,8 @@ class Controller final : public Node {
   CatalogPointer catalog_ = std::make_shared<Catalog>();
   Lsn epoch_;
   TimePoint holder_last_seen_ = get_monotonic_time();
-  std::map<LoadId, TimePoint> load_renewals_;
+  TimePoint last_round_ = get_monotonic_time();
+  LoadLeases load_leases_{config_.settings.load_lease_ms * 1ms};
   std::vector<Preparation> new_preparations_;
   std::vector<Preparation> preparations_;
   uint64_t change_count_ = 0;

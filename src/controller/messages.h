@@ -1,6 +1,7 @@
 // The RPCs that the active controller offers on its RPC address. Any other answers kUnavailable.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "common/ids.h"
@@ -12,6 +13,22 @@ namespace sidedb {
 struct RenewLoadLease {
   static constexpr std::string_view kMethod = "controller.renew_load_lease";
   using Response = Ok;
+  LoadId load;
+};
+
+// Renews the lease, and keeps checkpoint for the load's next driver. A load that has one stays open for
+// BeginLoad::resume_window_ms after its lease has lapsed.
+struct SaveLoadCheckpoint {
+  static constexpr std::string_view kMethod = "controller.save_load_checkpoint";
+  using Response = Ok;
+  LoadId load;
+  std::string checkpoint;
+};
+
+// The load's last checkpoint, which may be empty. nullopt unless its lease has lapsed.
+struct GetLapsedLoad {
+  static constexpr std::string_view kMethod = "controller.get_lapsed_load";
+  using Response = std::optional<std::string>;
   LoadId load;
 };
 

@@ -7,6 +7,7 @@
 #include "loader/driver/load_opening.h"
 #include "loader/driver/planning_stage.h"
 #include "loader/driver/publish_stage.h"
+#include "loader/driver/resumption.h"
 #include "loader/input/value_spelling.h"
 
 namespace sidedb {
@@ -32,11 +33,17 @@ Status check_options(const LoadOptions& options) {
     return make_error(ErrorCode::kInvalidParameterValue, "the label has {} bytes; it must have 1 to {}",
                       options.label.size(), kMaximumLabelBytes);
   }
-  if (options.since_lsn && options.policy != ConflictPolicy::kKeepNewer) {
+  if ((options.since_lsn || options.since_unix_microseconds) && options.policy != ConflictPolicy::kKeepNewer) {
     return make_error(ErrorCode::kInvalidParameterValue, "--since requires --on-conflict keep-newer");
   }
-  if (options.mode != LoadMode::kUpsert)
-    return make_error(ErrorCode::kFeatureNotSupported, "only --mode upsert is supported");
+  if (options.mode != LoadMode::kUpsert && options.policy == ConflictPolicy::kFail) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--on-conflict fail requires --mode upsert: the other modes change existing rows");
+  }
+  if (options.mode == LoadMode::kReplaceTable && options.policy == ConflictPolicy::kKeepNewer) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--mode replace-table keeps no row, so it excludes --on-conflict keep-newer");
+  }
   return check_read_options(options.read_options);
 }
 
@@ -46,11 +53,15 @@ Task<Result<LoadResult>> run_stages(std::shared_ptr<LoadContext> context) {
   spawn(renew_load_lease(context));
   spawn(watch_catalog(context));
   SIDEDB_CO_TRY(co_await context->source->plan_splits(*context));
-  SIDEDB_CO_TRY(co_await assign_sequence_values(*context));
-  SIDEDB_CO_TRY(co_await choose_partitions(*context));
+  SIDEDB_CO_ASSIGN(std::shared_ptr<BuildStage> build_stage, co_await resume_build_stage(*context));
+  if (!build_stage) {
+    SIDEDB_CO_TRY(co_await assign_sequence_values(*context));
+    SIDEDB_CO_TRY(co_await choose_partitions(*context));
+    build_stage = std::make_shared<BuildStage>(*context);
+  }
   context->enter_phase(LoadPhase::kMapping);
-  BuildStage build_stage(*context);
-  co_return co_await build_and_publish(*context, build_stage);
+  if (context->options.resume_window > 0ms) spawn(save_checkpoints(context, build_stage));
+  co_return co_await build_and_publish(*context, *build_stage);
 }
 
 Task<> run_stages_to_end(std::shared_ptr<LoadContext> context) { context->end_load(co_await run_stages(context)); }
@@ -113,6 +124,10 @@ class ClusterLoadDriver : public LoadDriver {
     }
     spawn(run_stages_to_end(context));
     Result<LoadResult> result = co_await wait_for_outcome(*context);
+    if (context->is_taken_over) {
+      if (context->loaders) context->loaders->close();
+      co_return result;
+    }
     if (context->loaders) co_await release_loaders(*context);
     if (!context->load || (result && result->state == LoadState::kPublished)) co_return result;
     co_return co_await abort_unless_published(*context, std::move(result));

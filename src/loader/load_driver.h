@@ -51,14 +51,20 @@ struct LoadOptions {
   std::shared_ptr<InputSource> source;  // if set, it is read instead of inputs; see driver/input_source.h
   std::string label;                    // required; see generate_load_label()
   LoadMode mode = LoadMode::kUpsert;
-  ConflictPolicy policy = ConflictPolicy::kFail;  // kFail only with kUpsert; kReplace with kReplaceTable
-  bool keeps_last_duplicate = false;              // otherwise a key that occurs twice fails the load
-  Lsn since_lsn;                                  // kKeepNewer: the extract position; zero means the load's begin
-  bool is_on_workers = false;                     // the loaders read the files, from their import directories
-  bool is_dry_run = false;                        // runs every check and aborts instead of publishing
+  ConflictPolicy policy = ConflictPolicy::kFail;   // kFail only with kUpsert; kReplace with kReplaceTable
+  bool keeps_last_duplicate = false;               // otherwise a key that occurs twice fails the load
+  Lsn since_lsn;                                   // kKeepNewer: the extract position; zero means the load's begin
+  std::optional<int64_t> since_unix_microseconds;  // instead of since_lsn
+  bool is_on_workers = false;                      // the loaders read the files, from their import directories
+  bool is_dry_run = false;                         // runs every check and aborts instead of publishing
+
+  // If the driver dies, a run of the same command reuses its work until this long after its lease has lapsed.
+  std::chrono::milliseconds resume_window{0};
 
   // Optional. Called on the driver's loop, several times a second and at every change of phase.
   std::function<void(const LoadProgress&)> report_progress;
+  // Optional. Called on the driver's loop, with a sentence for the user.
+  std::function<void(std::string_view)> report_notice;
   // Optional. Any thread or signal handler may set it; the load then aborts with kLoadAborted, unless it has already
   // been published.
   const std::atomic<bool>* is_canceled = nullptr;

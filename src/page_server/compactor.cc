@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/deferred_runs.h"
+
 namespace sidedb {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr CompactionPolicy kUrgentPolicy{.maximum_run_count = 2 * CompactionPoli
 // Merges the overlay of a refresh, which replaces about a fifth of the rows.
 constexpr CompactionPolicy kLoadPolicy{.maximum_obsolete_percent = 15};
 // While the table's next load is open, whose rows would make the merge necessary again.
-constexpr CompactionPolicy kDeferredPolicy{.maximum_obsolete_percent = 55};
+constexpr CompactionPolicy kPostponedPolicy{.maximum_obsolete_percent = 55};
 constexpr uint64_t kLargeLoadPercent = 5;
 
 bool has_open_load(const Catalog& catalog, MapId table) {
@@ -58,6 +60,7 @@ Task<> Compactor::run_worker(CompactionClass compaction_class, Executor& pool) {
 }
 
 RetentionHorizons Compactor::compute_horizons(const Replica& replica, Lsn history_horizon) const {
+  history_horizon = std::min(history_horizon, find_deferred_base_lsn(replica.contents));
   const Lsn load_horizon = store_.get_view()->catalog->tombstone_horizon;
   return {history_horizon, replica.is_index ? history_horizon : std::min(history_horizon, load_horizon)};
 }
@@ -70,24 +73,41 @@ std::vector<RunPointer> Compactor::list_busy_runs(ShardId shard) const {
   return runs;
 }
 
-std::vector<RunPointer> Compactor::pick_bulk_runs(const Replica& replica, Lsn history_horizon, bool is_deferred) const {
+// After a restart, the runs may be ahead of the log that has been applied.
+RunPointer Compactor::pick_deferred_run(const Replica& replica) const {
+  const Lsn base_lsn = find_deferred_base_lsn(replica.contents);
+  if (base_lsn >= store_.get_applied_lsn()) return nullptr;
+  return *std::ranges::find_if(replica.contents.runs, [&](const RunPointer& run) {
+    return run->is_deferred() && run->load_stamp->visibility.value == base_lsn.value + 1;
+  });
+}
+
+std::vector<RunPointer> Compactor::pick_bulk_runs(const Replica& replica, Lsn history_horizon,
+                                                  bool is_postponed) const {
+  if (RunPointer run = pick_deferred_run(replica)) return {std::move(run)};
   ShardView candidates = replica.contents;
   // Until the horizon passes a publish, a merge would keep every replaced row, and a second one would have to follow.
   std::erase_if(candidates.runs, [&](const RunPointer& run) {
-    return is_loaded_run(run) && run->load_stamp->visibility > history_horizon;
+    return run->is_deferred() || (is_loaded_run(run) && run->load_stamp->visibility > history_horizon);
   });
-  // A large load that the horizon has yet to pass defers the merge as an open one does.
-  is_deferred |= estimate_view_size(candidates).size_bytes * 100 <
-                 estimate_view_size(replica.contents).size_bytes * (100 - kLargeLoadPercent);
+  // A large load that the horizon has yet to pass postpones the merge as an open one does.
+  is_postponed |= estimate_view_size(candidates).size_bytes * 100 <
+                  estimate_view_size(replica.contents).size_bytes * (100 - kLargeLoadPercent);
   CompactionPolicy policy;
-  if (std::ranges::any_of(candidates.runs, is_loaded_run)) policy = is_deferred ? kDeferredPolicy : kLoadPolicy;
+  if (std::ranges::any_of(candidates.runs, is_loaded_run)) policy = is_postponed ? kPostponedPolicy : kLoadPolicy;
   return pick_runs(candidates, compute_horizons(replica, history_horizon), policy);
 }
 
 std::vector<RunPointer> Compactor::pick_urgent_runs(const Replica& replica) const {
   const std::vector<RunPointer> busy_runs = list_busy_runs(replica.shard);
   ShardView candidates = replica.contents;
-  std::erase_if(candidates.runs, [&](const RunPointer& run) { return contains_run(busy_runs, run); });
+  std::erase_if(candidates.runs,
+                [&](const RunPointer& run) { return run->is_deferred() || contains_run(busy_runs, run); });
+  // Deferred runs cannot be merged, and each costs a read as much as any other run.
+  if (busy_runs.empty() &&
+      replica.contents.runs.size() - candidates.runs.size() > CompactionPolicy{}.maximum_run_count) {
+    if (RunPointer run = pick_deferred_run(replica)) return {std::move(run)};
+  }
   return pick_runs(candidates, {}, kUrgentPolicy);
 }
 
@@ -96,17 +116,19 @@ std::optional<Compactor::Compaction> Compactor::pick_next_compaction(CompactionC
   const Lsn history_horizon = store_.get_retention().get_collection_horizon();
   std::vector<ReplicaPointer> replicas = store_.get_view()->replicas;
   std::ranges::sort(replicas, {}, [&](const ReplicaPointer& replica) {
-    return std::pair(replica->shard <= previous_shard, replica->shard);
+    // Scans are slow while a replica has a deferred run.
+    return std::tuple(!pick_deferred_run(*replica), replica->shard <= previous_shard, replica->shard);
   });
   for (const ReplicaPointer& replica : replicas) {
     const bool is_urgent = compaction_class == CompactionClass::kUrgent;
     if (!can_compact(*replica) || (!is_urgent && !list_busy_runs(replica->shard).empty())) continue;
-    // An open load does not defer an index: it is small, and a lookup reads a page of each of its runs.
-    const bool is_deferred = has_open_load(*store_.get_view()->catalog, replica->map);
+    // An open load does not postpone an index: it is small, and a lookup reads a page of each of its runs.
+    const bool is_postponed = has_open_load(*store_.get_view()->catalog, replica->map);
     std::vector<RunPointer> runs =
-        is_urgent ? pick_urgent_runs(*replica) : pick_bulk_runs(*replica, history_horizon, is_deferred);
+        is_urgent ? pick_urgent_runs(*replica) : pick_bulk_runs(*replica, history_horizon, is_postponed);
     if (runs.empty()) continue;
     ShardView others = replica->contents;
+    if (runs.front()->is_deferred()) return Compaction{replica->shard, {others.range, {}, std::move(runs)}, others};
     std::erase_if(others.runs, [&](const RunPointer& run) { return contains_run(runs, run); });
     return Compaction{replica->shard,
                       {replica->contents.range, {}, std::move(runs)},
@@ -118,7 +140,16 @@ std::optional<Compactor::Compaction> Compactor::pick_next_compaction(CompactionC
 
 Task<Status> Compactor::run_compaction(const Compaction& compaction, Executor& pool) {
   const auto merge_runs = [&]() -> Result<SortedRun> {
-    SIDEDB_TRY(directory_.check_space_for_rewrite(estimate_view_size(compaction.inputs).size_bytes));
+    const RunPointer& run = compaction.inputs.runs.front();
+    SIDEDB_TRY(directory_.check_space_for_rewrite(
+        estimate_view_size(run->is_deferred() ? compaction.others : compaction.inputs).size_bytes));
+    if (run->is_deferred()) {
+      SIDEDB_ASSIGN(SortedRun output, directory_.write_segments([&](SegmentBuilder& builder) {
+        return materialize_run(compaction.others, run, builder);
+      }));
+      output.load_stamp = run->load_stamp;
+      return output;
+    }
     return directory_.write_run(compaction.inputs, compaction.others, compaction.horizons);
   };
   SIDEDB_CO_ASSIGN(SortedRun output, co_await run_blocking(pool, merge_runs));
@@ -150,7 +181,7 @@ PendingCompactions Compactor::count_pending_compactions() const {
   for (const ReplicaPointer& replica : view->replicas) {
     std::vector<RunPointer> runs = list_busy_runs(replica->shard);
     if (can_compact(*replica)) {
-      std::ranges::copy(pick_bulk_runs(*replica, history_horizon, /*is_deferred=*/false), std::back_inserter(runs));
+      std::ranges::copy(pick_bulk_runs(*replica, history_horizon, /*is_postponed=*/false), std::back_inserter(runs));
     }
     pending.total_count += !runs.empty();
     pending.load_count += std::ranges::any_of(runs, is_loaded_run);

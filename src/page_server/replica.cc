@@ -25,9 +25,9 @@ SegmentPointer Replica::find_segment(std::string_view file_name) const {
 
 void Replica::add_run(const SortedRun& run) {
   const std::span<const SegmentPointer> segments = run.find_segments(contents.range);
-  if (segments.empty()) return;
-  contents.runs.insert(contents.runs.begin(),
-                       std::make_shared<SortedRun>(SortedRun{{segments.begin(), segments.end()}, run.load_stamp}));
+  if (!run.overlaps_range(contents.range)) return;
+  contents.runs.insert(contents.runs.begin(), std::make_shared<SortedRun>(SortedRun{
+                                                  {segments.begin(), segments.end()}, run.load_stamp, run.kind}));
 }
 
 Replica make_replica(ReplicaMetadata metadata, KeyRange range) {

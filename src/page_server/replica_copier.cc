@@ -147,7 +147,7 @@ Task<Status> ReplicaCopier::replace_corrupt_ranges(const Replica& initial, const
   }
   std::erase_if(replica.contents.runs, is_replaced);
   for (const SortedRun& run : new_runs) {
-    if (!run.segments.empty()) replica.contents.runs.push_back(std::make_shared<SortedRun>(run));
+    if (run.overlaps_range(replica.contents.range)) replica.contents.runs.push_back(std::make_shared<SortedRun>(run));
   }
   install_runs(std::move(replica), source, fetched);
   co_return Ok{};
@@ -204,7 +204,7 @@ Result<Replica> ReplicaCopier::get_target_replica(const Replica& initial, const 
 
 void ReplicaCopier::install_runs(Replica replica, const ReplicaExport& source, const FetchedSegments& fetched) {
   for (const StoredRun& stored_run : source.runs) {
-    auto run = std::make_shared<SortedRun>(SortedRun{.load_stamp = stored_run.load_stamp});
+    auto run = std::make_shared<SortedRun>(SortedRun{.load_stamp = stored_run.load_stamp, .kind = stored_run.kind});
     for (const StoredSegment& segment : stored_run.segments) run->segments.push_back(fetched.at(segment.file_name));
     replica.contents.runs.push_back(std::move(run));
   }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/row_update.h"
+
 namespace sidedb {
 namespace {
 
@@ -66,10 +68,14 @@ void adopt_load(std::vector<ReplicaPointer>& replicas, const Result<PreparedLoad
     const ShardMap* shard_map = transition.new_catalog.find_map(replica->map);
     if (!shard_map || std::ranges::count(load.begin.tables, shard_map->table) == 0) continue;
     const VersionStamp stamp = load.get_stamp(replica->map, transition.record_lsn);
-    const Result<SortedRun> run =
+    Result<SortedRun> run =
         prepared ? (*prepared)->make_run(replica->map, replica->contents.range, stamp) : prepared.get_error();
     auto updated = std::make_shared<Replica>(*replica);
     if (run) {
+      if (load.begin.mode == LoadMode::kUpdate && replica->map == shard_map->table) run->kind = RunKind::kColumnUpdates;
+      if (load.begin.mode == LoadMode::kReplaceTable) {
+        updated->add_run({{}, make_replacement_stamp(transition.record_lsn), RunKind::kDeleteAll});
+      }
       updated->add_run(*run);
     } else {
       spdlog::info("the replica of shard {} is incomplete: {}", replica->shard, run.get_error());

@@ -22,7 +22,7 @@ Result<std::vector<SortedRun>> rewrite_runs(DataDirectory& directory, const std:
   std::vector<SortedRun> outputs;
   std::vector<std::string> new_file_names;
   for (const RunPointer& run : runs) {
-    SortedRun& output = outputs.emplace_back(SortedRun{.load_stamp = run->load_stamp});
+    SortedRun& output = outputs.emplace_back(SortedRun{.load_stamp = run->load_stamp, .kind = run->kind});
     for (const SegmentPointer& segment : run->segments) {
       if (!needs_rewrite(segment)) {
         output.segments.push_back(segment);

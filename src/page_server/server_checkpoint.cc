@@ -10,7 +10,7 @@ Result<ReplicaPointer> recover_replica(DataDirectory& directory, const StoredRep
                                        std::map<std::string, Result<SegmentPointer>>& open_segments) {
   Replica replica = make_replica(stored.metadata, stored.range);
   for (auto stored_run = stored.runs.rbegin(); stored_run != stored.runs.rend(); ++stored_run) {
-    SortedRun run{.load_stamp = stored_run->load_stamp};
+    SortedRun run{.load_stamp = stored_run->load_stamp, .kind = stored_run->kind};
     for (const auto& [file_name, size_bytes] : stored_run->segments) {
       if (!open_segments.contains(file_name)) open_segments.emplace(file_name, directory.open_segment(file_name));
       const Result<SegmentPointer>& segment = open_segments.at(file_name);
@@ -32,7 +32,7 @@ Result<ReplicaPointer> recover_replica(DataDirectory& directory, const StoredRep
 std::vector<StoredRun> make_stored_runs(const Replica& replica) {
   std::vector<StoredRun> stored_runs;
   for (const RunPointer& run : replica.contents.runs) {
-    StoredRun& stored_run = stored_runs.emplace_back(StoredRun{.load_stamp = run->load_stamp});
+    StoredRun& stored_run = stored_runs.emplace_back(StoredRun{.load_stamp = run->load_stamp, .kind = run->kind});
     for (const SegmentPointer& segment : run->segments) {
       stored_run.segments.push_back({get_file_name(*segment), segment->get_summary().size_bytes});
     }

@@ -18,6 +18,7 @@ struct StoredSegment {
 struct StoredRun {
   std::vector<StoredSegment> segments;
   std::optional<VersionStamp> load_stamp;
+  RunKind kind = RunKind::kVersions;
 };
 
 struct StoredReplica {

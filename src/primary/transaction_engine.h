@@ -30,6 +30,8 @@ class TransactionEngine {
   Task<> warm_cache(std::vector<HotKey> keys);
   // Thread-safe.
   HotKeySlice list_hot_keys(const ListHotKeys& request) const;
+  // On the maintenance loop. The position is durable.
+  Task<Result<TimedLsn>> find_lsn_at_time(FindLsnAtTime request);
   MetricValues get_metrics() const;
   ForegroundLatencies get_latencies() const;
 

@@ -1,5 +1,6 @@
 // scan_range(): plans a batch, reads its stripes, merges their keys and writes the selected pages.
 #include "storage/batch_selection.h"
+#include "storage/deferred_runs.h"
 #include "storage/page.h"
 #include "storage/scan_batch_writer.h"
 #include "storage/scan_plan.h"
@@ -102,6 +103,7 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
     if (column != kKeyColumn && column != kSelectionColumn) continue;
     return make_error(ErrorCode::kInvalidParameterValue, "scan request names the reserved column id {}", column);
   }
+  if (has_deferred_versions(view, request)) return scan_resolved_rows(view, request);
   const ScanPlan plan = plan_scan(view, request);
   std::vector<LoadedStripe> stripes(plan.stripes.size());
   StripeFilter filter(request);

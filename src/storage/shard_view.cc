@@ -22,6 +22,8 @@ class KeyLookup {
       }
     }
     for (const RunPointer& run : view.runs) {
+      if (run->is_deferred() && may_win(*run)) [[unlikely]]
+        return resolve_versions(view);
       const Segment* segment = run->find_segment(key_);
       if (segment == nullptr || !run->has_visible_version(*segment, lsn_) ||
           !is_better(run->get_maximum_stamp(*segment)) || !segment->get_metadata().key_filter.may_contain(key_)) {
@@ -36,6 +38,34 @@ class KeyLookup {
 
  private:
   bool is_better(VersionStamp stamp) const { return !winner_ || stamp > winner_->header.stamp; }
+
+  bool may_hold_key(const SortedRun& run) const {
+    const Segment* segment = run.find_segment(key_);
+    return run.kind == RunKind::kDeleteAll ||
+           (segment != nullptr && segment->get_metadata().key_filter.may_contain(key_));
+  }
+
+  bool may_win(const SortedRun& deferred_run) const {
+    return deferred_run.load_stamp->is_visible_at(lsn_) && is_better(*deferred_run.load_stamp) &&
+           may_hold_key(deferred_run);
+  }
+
+  // Finds the winner among all versions of the key.
+  Status resolve_versions(ShardView view) {
+    std::erase_if(view.runs, [&](const RunPointer& run) { return !may_hold_key(*run); });
+    const CursorOptions options{.range = {std::string(key_), make_next_key(key_)},
+                                .minimum_lsn = lsn_,
+                                .maximum_lsn = lsn_,
+                                .load_page = load_page_};
+    SIDEDB_ASSIGN(const auto cursor, VersionCursor::open_cursor(view, options));
+    if (cursor->has_next_key()) SIDEDB_TRY(cursor->read_next_key());
+    if (const VersionReference* winner = cursor->find_winner(lsn_)) {
+      SIDEDB_ASSIGN(RowVersion version, winner->read_version());
+      resolved_row_ = std::move(version.row);
+      winner_ = {winner->header, resolved_row_};
+    }
+    return Ok{};
+  }
 
   // The stamps of a key descend, so its first visible version is the segment's best. They may span several pages.
   Status search_segment(const SortedRun& run, const Segment& segment) {
@@ -61,6 +91,7 @@ class KeyLookup {
   PageLoader load_page_;
   std::optional<VersionReference> winner_;
   PagePointer winner_page_;
+  std::string resolved_row_;
 };
 
 }  // namespace

@@ -15,11 +15,25 @@
 
 namespace sidedb {
 
+// Stored: append enumerators only. The versions of a deferred run are a function of the rows that exist just before its
+// publish. Reads compute them until a compaction replaces the run: see deferred_runs.h.
+enum class RunKind : uint8_t {
+  kVersions,
+  kColumnUpdates,  // deferred: each row holds new cells for the row of its key, and has no effect if there is none
+  kDeleteAll,      // deferred, and without segments: a tombstone for each row
+};
+
 // The output of one flush, compaction, load or index sweep.
 struct SortedRun {
   std::vector<SegmentPointer> segments;    // ascending, with disjoint key ranges
   std::optional<VersionStamp> load_stamp;  // if set: the stamp of all versions, which have none of their own
+  RunKind kind = RunKind::kVersions;
 
+  bool is_deferred() const { return kind != RunKind::kVersions && load_stamp; }
+  // False if the run has no version in range.
+  bool overlaps_range(const KeyRange& range) const {
+    return kind == RunKind::kDeleteAll || !find_segments(range).empty();
+  }
   // The segments whose key ranges overlap range.
   std::span<const SegmentPointer> find_segments(const KeyRange& range) const;
   // Null if key is outside the key ranges of all segments.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/row_update.h"
+#include "storage/deferred_runs.h"
 #include "storage/key_order.h"
 
 namespace sidedb {
@@ -12,6 +14,7 @@ class VersionCursor::Source {
 
   // The next key in the cursor's range and direction; empty after the last.
   std::string_view get_key() const { return key_; }
+  virtual bool is_deferred() const { return false; }
   // Appends the versions of `key`, which is a copy of get_key(), and moves to the next key.
   virtual Status pop_versions(std::string_view key, std::vector<VersionReference>& versions) = 0;
 
@@ -64,6 +67,8 @@ class RunSource : public VersionCursor::Source {
  public:
   RunSource(const SortedRun& run, const CursorOptions& options, std::vector<PagePointer>& passed_pages)
       : Source(options), run_(run), segments_(run.find_segments(options.range)), passed_pages_(passed_pages) {}
+
+  bool is_deferred() const override { return run_.is_deferred(); }
 
   // Moves to the next segment. If the range includes the segment's first key in the cursor's direction, no page is read
   // before that key is popped, so a read with a limit does not touch the runs that it does not reach.
@@ -171,12 +176,17 @@ VersionCursor::~VersionCursor() = default;
 
 Result<std::unique_ptr<VersionCursor>> VersionCursor::open_cursor(const ShardView& view, CursorOptions options) {
   options.range = intersect_ranges(options.range, view.range);
+  options.minimum_lsn = std::min(options.minimum_lsn, find_deferred_base_lsn(view));
   std::unique_ptr<VersionCursor> cursor(new VersionCursor(std::move(options)));
   if (cursor->options_.range.is_empty()) return cursor;
   for (const MemtablePointer& memtable : view.memtables) {
     cursor->sources_.push_back(std::make_unique<MemtableSource>(*memtable, cursor->options_));
   }
   for (const RunPointer& run : view.runs) {
+    if (run->is_deferred() && run->kind == RunKind::kDeleteAll &&
+        run->load_stamp->is_visible_at(cursor->options_.maximum_lsn)) {
+      cursor->delete_all_versions_.push_back({{VersionKind::kTombstone, *run->load_stamp}});
+    }
     auto source = std::make_unique<RunSource>(*run, cursor->options_, cursor->passed_pages_);
     SIDEDB_TRY(source->enter_next_segment());
     if (!source->get_key().empty()) cursor->sources_.push_back(std::move(source));
@@ -201,19 +211,51 @@ Status VersionCursor::read_next_key() {
   versions_.clear();
   passed_pages_.clear();
   for (const auto& source : sources_) {
-    if (compare_keys(source->get_key(), key_) == 0) SIDEDB_TRY(source->pop_versions(key_, versions_));
+    if (compare_keys(source->get_key(), key_) != 0) continue;
+    SIDEDB_TRY(source->pop_versions(key_, source->is_deferred() ? deferred_versions_ : versions_));
   }
+  if (!deferred_versions_.empty() || !delete_all_versions_.empty()) SIDEDB_TRY(resolve_deferred_versions());
   if (versions_.size() > 1) {
     std::ranges::sort(versions_, std::greater(), [](const VersionReference& version) { return version.header.stamp; });
   }
   return Ok{};
 }
 
-const VersionReference* VersionCursor::find_existing_row(Lsn lsn) const {
-  for (const VersionReference& version : versions_) {
-    if (version.header.stamp.is_visible_at(lsn)) return version.header.kind == VersionKind::kRow ? &version : nullptr;
+Status VersionCursor::resolve_deferred_versions() {
+  resolved_rows_.clear();
+  std::ranges::copy(delete_all_versions_, std::back_inserter(deferred_versions_));
+  // A later load may depend on the result of an earlier one.
+  std::ranges::sort(deferred_versions_, {},
+                    [](const VersionReference& version) { return version.header.stamp.visibility; });
+  for (const VersionReference& deferred : deferred_versions_) {
+    const VersionReference* base = nullptr;
+    for (const VersionReference& version : versions_) {
+      if (version.header.stamp.visibility >= deferred.header.stamp.visibility) continue;
+      if (base == nullptr || version.header.stamp > base->header.stamp) base = &version;
+    }
+    if (base == nullptr || base->header.kind == VersionKind::kTombstone || base->header.stamp > deferred.header.stamp)
+      continue;
+    std::string_view row;
+    if (deferred.header.kind == VersionKind::kRow) {
+      SIDEDB_ASSIGN(const RowVersion old_version, base->read_version());
+      SIDEDB_ASSIGN(const RowVersion new_cells, deferred.read_version());
+      row = resolved_rows_.emplace_front(update_row_columns(old_version.row, new_cells.row));
+    }
+    versions_.push_back({deferred.header, row});
   }
-  return nullptr;
+  deferred_versions_.clear();
+  return Ok{};
+}
+
+const VersionReference* VersionCursor::find_winner(Lsn lsn) const {
+  const auto winner =
+      std::ranges::find_if(versions_, [&](const auto& version) { return version.header.stamp.is_visible_at(lsn); });
+  return winner == versions_.end() ? nullptr : &*winner;
+}
+
+const VersionReference* VersionCursor::find_existing_row(Lsn lsn) const {
+  const VersionReference* winner = find_winner(lsn);
+  return winner != nullptr && winner->header.kind == VersionKind::kRow ? winner : nullptr;
 }
 
 }  // namespace sidedb

@@ -1,6 +1,8 @@
 // Iterates over the keys of a view in order, with the versions of each key from all memtables and runs.
 #pragma once
 
+#include <forward_list>
+
 #include "storage/page.h"
 #include "storage/shard_view.h"
 #include "storage/shared_symbols.h"
@@ -11,7 +13,7 @@ namespace sidedb {
 struct VersionReference {
   VersionHeader header;
   std::string_view memtable_row;
-  const Page* page = nullptr;  // null for a version in a memtable
+  const Page* page = nullptr;  // null for a version in a memtable, and for a resolved one
   size_t page_row = 0;
 
   Result<RowVersion> read_version() const;
@@ -47,8 +49,11 @@ class VersionCursor {
 
   // These describe the current key, and are valid until the next move.
   const std::string& get_key() const { return key_; }
-  // Greatest stamp first. A version that several sources hold is repeated.
+  // Greatest stamp first. A version that several sources hold is repeated. The versions of deferred runs are
+  // resolved, which may leave none.
   std::span<const VersionReference> get_versions() const { return versions_; }
+  // Null if no version is visible at lsn.
+  const VersionReference* find_winner(Lsn lsn) const;
   // Null if no row exists at lsn.
   const VersionReference* find_existing_row(Lsn lsn) const;
 
@@ -58,11 +63,17 @@ class VersionCursor {
  private:
   explicit VersionCursor(CursorOptions options);
 
+  // Replaces deferred_versions_ by what they stand for, in versions_.
+  Status resolve_deferred_versions();
+
   CursorOptions options_;
   std::vector<std::unique_ptr<Source>> sources_;
   std::string key_;
   std::vector<VersionReference> versions_;
-  std::vector<PagePointer> passed_pages_;  // keeps the pages of versions_ alive
+  std::vector<PagePointer> passed_pages_;              // keeps the pages of versions_ alive
+  std::vector<VersionReference> delete_all_versions_;  // one per RunKind::kDeleteAll run
+  std::vector<VersionReference> deferred_versions_;
+  std::forward_list<std::string> resolved_rows_;
 };
 
 }  // namespace sidedb

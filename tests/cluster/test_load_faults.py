@@ -1,6 +1,7 @@
 """`sidedb load` with little memory, and while its driver, loaders, page servers or primary fail."""
 
 import contextlib
+import gzip
 import os
 import signal
 
@@ -28,14 +29,18 @@ def rows():
     return generate_items(range(ROW_COUNT), 1, note_bytes=300)
 
 
+def fill_cluster(cluster, rows):
+    with cluster.connect_primary() as connection:
+        create_items_table(connection, "items")
+        connection.execute("INSERT INTO items VALUES (0, 0, 0, 0, NULL)")
+    return write_csv(cluster.import_directory / "items.csv", rows)
+
+
 @pytest.fixture
 def cluster(create_cluster, rows):
     """Its loaders have far less memory than the input, which is items.csv in their import directory."""
     started_cluster = create_cluster("--page-servers=4", "--scan-workers=1", settings=SETTINGS)
-    write_csv(started_cluster.import_directory / "items.csv", rows)
-    with started_cluster.connect_primary() as connection:
-        create_items_table(connection, "items")
-        connection.execute("INSERT INTO items VALUES (0, 0, 0, 0, NULL)")
+    fill_cluster(started_cluster, rows)
     return started_cluster
 
 
@@ -133,6 +138,47 @@ def test_a_killed_driver_leaves_nothing_and_its_label_is_taken_over(cluster, row
         load.kill()
     assert run_load(cluster, *list_load_arguments(cluster))["state"] == "published"
     check_rows(cluster, rows)
+
+
+def kill_sealed_load(cluster, arguments):
+    with lock_row(cluster, "items", 0), start_load(cluster, *arguments) as load:
+        wait_until(lambda: get_load_state(cluster, "night") == "sealed", "the load is sealed")
+        load.kill()
+        # Otherwise the pending publish request would succeed once the row is unlocked.
+        primary_log = cluster.directory / "logs/primary-1.log"
+        wait_until(lambda: 'publish of load "night"' in primary_log.read_text(), "the publish has timed out")
+
+
+@pytest.mark.parametrize("is_input_edited", [False, True])
+def test_a_second_run_reuses_the_work_of_a_killed_one_unless_the_input_changed(create_cluster, rows, is_input_edited):
+    cluster = create_cluster("--scan-workers=1", settings=[*SETTINGS, "publish_timeout_ms=1000"])
+    path = fill_cluster(cluster, rows)
+    arguments = list_load_arguments(cluster, "--resume-window=600")
+    kill_sealed_load(cluster, arguments)
+    check_rows(cluster, [(0, 0, 0, 0, None)])
+    finished_work = [sum_loader_metric(cluster, name) for name in ("mapped_rows", "built_segments")]
+    if is_input_edited:
+        # The size stays, and the byte is in none of the samples that a label's fingerprint covers.
+        rows = [*rows[:1000], (*rows[1000][:2], 9, *rows[1000][3:]), *rows[1001:]]
+        write_csv(path, rows)
+    notice = cluster.run_command("load", *arguments).stderr
+    assert ("has changed" if is_input_edited else f"{ROW_COUNT} are built") in notice
+    total_work = [sum_loader_metric(cluster, name) for name in ("mapped_rows", "built_segments")]
+    assert (total_work != finished_work) == is_input_edited
+    check_rows(cluster, rows)
+    wait_until_collected(cluster)
+
+
+def test_a_decoded_file_is_decoded_again_after_its_loader_dies(cluster, rows):
+    path = cluster.import_directory / "items.csv"
+    path.write_bytes(gzip.compress(path.read_bytes(), 1))
+    with start_load_until_mapped(cluster, "--on-workers") as (load, resume_load):
+        (decoder,) = [node for node in cluster.list_nodes("loader") if node["metrics"]["mapped_rows"] > 0]
+        cluster.kill_node(decoder["name"])
+        resume_load()
+        wait_for_load(load)
+    check_rows(cluster, rows)
+    wait_until_collected(cluster)
 
 
 def test_a_load_waits_until_a_dead_page_server_is_replaced(cluster, rows):

@@ -18,7 +18,7 @@ lines, ""quoted""",,,,,,,,,,
 
 @pytest.fixture(scope="module")
 def primary(cluster):
-    with cluster.connect_primary() as connection:
+    with cluster.connect_primary(prepare_threshold=None) as connection:
         create_items_table(connection, "empty_items")
         yield connection
         assert read_rows(connection, "empty_items") == []
@@ -124,6 +124,13 @@ def test_missing_columns_take_their_defaults(cluster, primary, tmp_path):
         ("id integer PRIMARY KEY, name text", "id;name\n1;a\n", [], "delimiter"),
         ("id integer PRIMARY KEY", "1\n2\n", [], "is not a column"),
         ("id integer PRIMARY KEY", "", [], "no header"),
+        ("id integer", "id\n1\n", ["--mode", "delete"], "by their primary key"),
+        ("id integer PRIMARY KEY, name text", "name\na\n", ["--mode", "delete"], 'lacks column "id"'),
+        ("id integer PRIMARY KEY, name text", "id\n1\n", ["--mode", "update"], "outside the primary key"),
+        ("id integer PRIMARY KEY", "id\n1\n", ["--mode=delete", "--on-conflict=fail"], "requires --mode upsert"),
+        ("id integer PRIMARY KEY", "id\n1\n", ["--mode=replace-table", "--on-conflict=keep-newer"], "excludes"),
+        ("id integer PRIMARY KEY", "id\n1\n", ["--on-conflict=keep-newer", "--since=2999-01-01"], "in the future"),
+        ("id integer PRIMARY KEY", "id\n1\n", ["--on-conflict=keep-newer", "--since=soon"], "neither"),
         ("id integer", "id\n1\n", ["--encoding", "latin1//IGNORE"], "is unknown"),
         ("id integer", "id\n1\n", ["--delimiter", '"'], "cannot be a delimiter"),
         ("id integer", "id\n1\n", ["--date-format", "DD/MM/YYYY"], "%d/%m/%Y"),

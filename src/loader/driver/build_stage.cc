@@ -9,7 +9,7 @@ namespace sidedb {
 BuildStage::BuildStage(LoadContext& context)
     : context_(context),
       map_stage_(context, MapStage::Mode::kPartitionRecords),
-      partitions_(context.plan.partitions.size()) {}
+      partitions_(context.plan.partitions.size(), {.attempt_count = context.first_attempt}) {}
 
 Task<Result<LoadManifest>> BuildStage::run() {
   for (auto unbuilt = list_unbuilt_partitions(); !unbuilt.empty(); unbuilt = list_unbuilt_partitions()) {
@@ -50,6 +50,26 @@ void BuildStage::discard_objects(uint32_t task) {
     if (partition.objects && std::ranges::any_of(*partition.objects, is_lost)) partition.objects.reset();
   }
   count_built_rows();
+}
+
+LoadCheckpoint BuildStage::make_checkpoint() const {
+  LoadCheckpoint checkpoint{context_.command_hash, context_.plan, map_stage_.get_progress()};
+  for (uint32_t i = 0; i < partitions_.size(); ++i) {
+    const PartitionState& partition = partitions_[i];
+    if (partition.objects) checkpoint.built_partitions[i] = {*partition.objects, partition.dropped_entry_count};
+  }
+  return checkpoint;
+}
+
+Task<Result<bool>> BuildStage::restore_progress(const LoadCheckpoint& checkpoint) {
+  SIDEDB_CO_ASSIGN(const bool is_restored, co_await map_stage_.restore_progress(checkpoint.map_progress));
+  if (!is_restored) co_return false;
+  for (const auto& [index, built] : checkpoint.built_partitions) {
+    partitions_[index].objects = built.objects;
+    partitions_[index].dropped_entry_count = built.dropped_entry_count;
+  }
+  count_built_rows();
+  co_return true;
 }
 
 std::vector<size_t> BuildStage::list_unbuilt_partitions() const {

@@ -16,6 +16,10 @@ class BuildStage {
   // Makes the next run() build the task again, and every other task that has an object on no further page server.
   void discard_objects(uint32_t task);
 
+  LoadCheckpoint make_checkpoint() const;
+  // Before run(), with the plan of checkpoint. Returns false, without any effect, if the input has changed.
+  Task<Result<bool>> restore_progress(const LoadCheckpoint& checkpoint);
+
  private:
   struct PartitionState {
     uint32_t attempt_count = 0;

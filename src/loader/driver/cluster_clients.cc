@@ -34,6 +34,10 @@ Task<Result<CatalogPointer>> ClusterClients::read_latest_catalog() {
   co_return catalog_;
 }
 
+Task<Result<TimedLsn>> ClusterClients::find_lsn_at_time(int64_t unix_microseconds) {
+  return primary_.call(FindLsnAtTime{unix_microseconds}, kProposalAttemptTimeout, kProposalTimeout);
+}
+
 Task<Result<ProposalResult>> ClusterClients::propose_change(CatalogChange change) {
   const bool is_publish = std::holds_alternative<PublishLoad>(change);
   return primary_.call(ProposeChange{std::move(change)}, is_publish ? kPublishAttemptTimeout : kProposalAttemptTimeout,

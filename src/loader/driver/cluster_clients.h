@@ -25,6 +25,7 @@ class ClusterClients {
 
   // The change may commit more than once, and may have committed after any retryable error.
   Task<Result<ProposalResult>> propose_change(CatalogChange change);
+  Task<Result<TimedLsn>> find_lsn_at_time(int64_t unix_microseconds);
 
  private:
   const ClusterConfig& cluster_;

@@ -38,10 +38,12 @@ Task<Status> decode_on_driver(LoadContext& context, ListedFile& listed) {
 }
 
 Task<Status> decode_on_loader(LoadContext& context, ListedFile& listed) {
+  const auto file = std::make_shared<InputFile>(*listed.file);
+  file->driver_token = context.driver_token;
   for (RetryLimit retry_limit;;) {
     SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context.loaders->acquire_slot(listed.readers));
     listed.decoder = LoaderPool::get_loader(slot);
-    DecodeImportFile request{context.load, listed.file};
+    DecodeImportFile request{context.load, file};
     const auto description = co_await context.loaders->call(*listed.decoder, std::move(request));
     if (description || !LoaderPool::is_task_retryable(description.get_error().code)) {
       SIDEDB_CO_ASSIGN(listed.file, description);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "loader/driver/cluster_clients.h"
-#include "loader/driver/load_plan.h"
+#include "loader/driver/load_checkpoint.h"
 #include "loader/driver/loader_pool.h"
 #include "loader/worker/spill_file.h"
 #include "runtime/synchronization.h"
@@ -25,11 +25,17 @@ struct LoadContext {
   std::shared_ptr<InputSource> source = options.source;
   LoadProgress progress;
   LoadId load;  // zero until the load is open
+  uint64_t driver_token = 0;
+  uint64_t command_hash = 0;   // see LoadCheckpoint
+  uint32_t first_attempt = 0;  // above the attempts of the load's earlier drivers
+  std::optional<LoadCheckpoint> earlier_checkpoint;
   LoadPlan plan;
   std::vector<const NodeConfig*> loader_nodes;  // not empty once the load is open
   std::shared_ptr<LoaderPool> loaders;          // null until use_loaders()
   bool has_proposed_publish = false;
+  bool is_taken_over = false;           // another driver has resumed the load
   std::atomic<bool> has_ended = false;  // pool threads may read it
+  Notifier phase_changed;
   Future<Result<LoadResult>> outcome;
 
   // Lets tasks run on up to loader_count loaders.
@@ -48,9 +54,14 @@ struct LoadContext {
     return Ok{};
   }
 
-  // Ends the load unless catalog, which was read after the load began, has it open.
+  // Ends the load unless catalog, which was read after the load began, has it open under this driver.
   Status check_is_open(const Catalog& catalog) {
     if (auto logged_outcome = find_logged_outcome(catalog)) end_load(*std::move(logged_outcome));
+    if (const OpenLoad* open = catalog.find_open_load(load);
+        open != nullptr && open->begin.driver_token != driver_token) {
+      is_taken_over = true;
+      end_load(make_error(ErrorCode::kOutcomeUnknown, "another run has taken over load \"{}\"", options.label));
+    }
     return check_is_running();
   }
 
@@ -58,9 +69,14 @@ struct LoadContext {
     if (options.report_progress && !has_ended) options.report_progress(progress);
   }
 
+  void report_notice(std::string_view notice) const {
+    if (options.report_notice && !has_ended) options.report_notice(notice);
+  }
+
   void enter_phase(LoadPhase phase) {
     if (std::exchange(progress.phase, phase) == phase) return;
     progress.delay_reason.clear();
+    phase_changed.notify();
     report_progress();
   }
 

@@ -11,6 +11,9 @@ constexpr Duration kLabelPollInterval = 200ms;
 constexpr Duration kCatalogPollInterval = 1s;
 constexpr Duration kAdmissionTimeout = 5s;
 constexpr uint64_t kRenewalsPerLease = 5;
+// Each driver of a load numbers its attempts in a range of its own, so that their outputs cannot collide.
+constexpr int kAttemptBits = 24;
+constexpr uint32_t kMaximumResumeCount = UINT32_MAX >> kAttemptBits;
 
 Result<LoadResult> check_published_input(const PublishedLoad& published, const std::string& label,
                                          uint64_t input_fingerprint) {
@@ -38,13 +41,63 @@ GenerationSeed draw_generation_seed(LoadId load) {
           {environment.draw_random(), environment.draw_random()}};
 }
 
+uint64_t compute_command_hash(const LoadOptions& options, uint64_t input_fingerprint) {
+  std::string description;
+  const auto append_fields = [&](const auto&... fields) { (append_serialized(description, fields), ...); };
+  append_fields(options.read_options, options.mode, options.policy, options.keeps_last_duplicate, options.since_lsn,
+                options.since_unix_microseconds, options.is_on_workers);
+  return compute_checksum(description, input_fingerprint);
+}
+
+Task<Result<Lsn>> find_since_lsn(LoadContext& context) {
+  const std::optional<int64_t>& time = context.options.since_unix_microseconds;
+  if (!time) co_return context.options.since_lsn;
+  SIDEDB_CO_ASSIGN(const TimedLsn position, co_await context.resources.clients.find_lsn_at_time(*time));
+  if (position.unix_microseconds < *time) {
+    context.report_notice(
+        fmt::format("--since precedes the start of the primary, so the rows written up to {} s before it are kept too",
+                    std::chrono::ceil<std::chrono::seconds>((*time - position.unix_microseconds) * 1us).count()));
+  }
+  co_return position.lsn;
+}
+
+Task<Result<ProposalResult>> propose_begin(LoadContext& context) {
+  const LoadOptions& options = context.options;
+  BeginLoad begin{.label = options.label,
+                  .tables = context.plan.list_tables(),
+                  .policy = options.policy,
+                  .driver_token = context.driver_token,
+                  .mode = options.mode,
+                  .resume_window_ms = static_cast<uint64_t>(options.resume_window.count())};
+  SIDEDB_CO_ASSIGN(begin.since_lsn, co_await find_since_lsn(context));
+  co_return co_await context.resources.clients.propose_change(std::move(begin));
+}
+
+// If the lease of another driver's load has lapsed, proposes to resume it, or to abort it if it is of another command.
+// The next catalog shows whether that has succeeded.
+Task<> take_over_if_lapsed(LoadContext& context, const OpenLoad& open) {
+  ClusterClients& clients = context.resources.clients;
+  const auto lapsed =
+      co_await clients.get_controller().call(GetLapsedLoad{open.id}, kCatalogPollInterval, kCatalogPollInterval);
+  if (!lapsed || !*lapsed || context.has_ended) co_return;
+  Result<LoadCheckpoint> checkpoint = deserialize<LoadCheckpoint>(**lapsed);
+  CatalogChange change = AbortLoad{open.id};
+  if (checkpoint && checkpoint->command_hash == context.command_hash && open.resume_count < kMaximumResumeCount &&
+      open.begin.tables == context.plan.list_tables()) {
+    context.earlier_checkpoint = *std::move(checkpoint);
+    change = ResumeLoad{open.id, open.begin.driver_token, context.driver_token};
+  }
+  std::ignore = co_await clients.propose_change(std::move(change));
+}
+
 }  // namespace
 
 Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
   ClusterClients& clients = context.resources.clients;
   const LoadOptions& options = context.options;
   SIDEDB_CO_ASSIGN(context.plan.input_fingerprint, co_await context.source->list_input(context));
-  const uint64_t driver_token = get_environment().draw_random();
+  context.driver_token = get_environment().draw_random();
+  context.command_hash = compute_command_hash(options, context.plan.input_fingerprint);
   const TimePoint admission_deadline = get_monotonic_time() + kAdmissionTimeout;
 
   while (true) {
@@ -56,7 +109,7 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
     }
     SIDEDB_CO_TRY(context.check_is_running());
     const OpenLoad* open = catalog->find_open_load(options.label);
-    const bool is_own_load = open != nullptr && open->begin.driver_token == driver_token;
+    const bool is_own_load = open != nullptr && open->begin.driver_token == context.driver_token;
     if (is_own_load) context.load = open->id;
     // A change of a table aborts its open loads, so a catalog that has the load has its final schemas.
     SIDEDB_CO_TRY(bind_tables(context, *catalog));
@@ -64,6 +117,8 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
     if (context.loader_nodes.empty()) co_return make_error(ErrorCode::kConfigFileError, "the cluster has no loader");
 
     if (is_own_load) {
+      if (open->resume_count == 0) context.earlier_checkpoint.reset();
+      context.first_attempt = open->resume_count << kAttemptBits;
       context.plan.seed = draw_generation_seed(context.load);
       context.enter_phase(LoadPhase::kPlanning);
       co_return std::nullopt;
@@ -71,11 +126,11 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
     if (open != nullptr) {
       context.enter_phase(LoadPhase::kWaitingForLabel);
       context.progress.delay_reason = fmt::format("another run has label \"{}\" open", options.label);
+      co_await take_over_if_lapsed(context, *open);
       co_await sleep_for(kLabelPollInterval);
       continue;
     }
-    BeginLoad begin{options.label, context.plan.list_tables(), options.policy, options.since_lsn, driver_token};
-    const Result<ProposalResult> result = co_await clients.propose_change(std::move(begin));
+    const Result<ProposalResult> result = co_await propose_begin(context);
     if (result.has_error(ErrorCode::kInsufficientResources) && get_monotonic_time() < admission_deadline) {
       context.progress.delay_reason = result.get_error().message;
       co_await sleep_for(kLabelPollInterval);

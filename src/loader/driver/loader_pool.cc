@@ -125,9 +125,18 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const SlotRequest& req
   return occupy_slot(*least_busy);
 }
 
+LoaderHandle LoaderPool::adopt_loader(const NodeName& name) {
+  const auto state = std::ranges::find(loaders_, name, [](const LoaderState& loader) { return loader.config->name; });
+  return state == loaders_.end() || is_closed_ ? LoaderHandle{0, UINT64_MAX} : start_health_checks(*state);
+}
+
 LoaderHandle LoaderPool::occupy_slot(LoaderState& state) {
-  const size_t index = &state - loaders_.data();
   ++state.running_task_count;
+  return start_health_checks(state);
+}
+
+LoaderHandle LoaderPool::start_health_checks(LoaderState& state) {
+  const size_t index = &state - loaders_.data();
   if (!std::exchange(state.is_used, true)) {
     spawn(check_health(shared_from_this(), index));
     spawn(check_task_connection(shared_from_this(), index));

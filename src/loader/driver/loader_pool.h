@@ -36,6 +36,9 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   // A slot on one of candidates that runs no task. Null if there is none, or if tasks wait for slots.
   Slot try_acquire_idle_slot(const std::vector<NodeName>& candidates);
 
+  // For a loader that holds map outputs of an earlier driver. The handle of an unknown name is never current.
+  LoaderHandle adopt_loader(const NodeName& name);
+
   void set_preferred_count(size_t count) { preferred_count_ = count; }
   void set_host_core_count(LoaderHandle loader, uint64_t count) {
     host_core_counts_[loaders_[loader.index].host_index] = count;
@@ -96,6 +99,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   }
 
   Task<Result<Slot>> wait_for_slot(SlotRequest request);
+  LoaderHandle start_health_checks(LoaderState& state);
   LoaderHandle occupy_slot(LoaderState& state);
   void release_slot(size_t index);
   void assign_slots();

@@ -3,6 +3,11 @@
 #include "loader/input/input_errors.h"
 
 namespace sidedb {
+namespace {
+
+constexpr size_t kMaskWordBits = 64;
+
+}  // namespace
 
 MapStage::MapStage(LoadContext& context, Mode mode)
     : context_(context),
@@ -10,6 +15,7 @@ MapStage::MapStage(LoadContext& context, Mode mode)
       splits_(context.plan.splits.size()),
       partition_sizes_(context.plan.partitions.size()) {
   for (size_t i = 0; i < splits_.size(); ++i) {
+    splits_[i].attempt_count = context.first_attempt;
     if (context.plan.splits[i].continues_previous) continue;
     splits_[i].starts_in_quotes = false;
     splits_[i].first_line = context.plan.splits[i].first_line;
@@ -26,6 +32,42 @@ Task<Status> MapStage::run(std::span<const size_t> needed_partitions) {
     SIDEDB_CO_TRY(co_await run_load_tasks(context_, std::move(attempts)));
     SIDEDB_CO_TRY(co_await retry_limit_.end_round());
   }
+}
+
+MapProgress MapStage::get_progress() const {
+  MapProgress progress{.partition_sizes = partition_sizes_};
+  for (uint32_t i = 0; i < splits_.size(); ++i) {
+    const SplitState& split = splits_[i];
+    if (!split.input_checksum) continue;
+    progress.splits[i] = {*split.input_checksum, split.record_count, split.partition_mask,
+                          context_.loaders->get_name(split.loader), split.attempt};
+  }
+  return progress;
+}
+
+Task<Result<bool>> MapStage::restore_progress(const MapProgress& progress) {
+  // The quote state of a split follows from all earlier ones.
+  MapStage verification(context_, Mode::kCountRecords);
+  verification.splits_.resize(progress.splits.empty() ? 0 : progress.splits.rbegin()->first + 1);
+  SIDEDB_CO_TRY(co_await verification.run({}));
+  for (const auto& [index, mapped] : progress.splits) {
+    if (verification.splits_[index].input_checksum != mapped.input_checksum) co_return false;
+  }
+  for (size_t i = 0; i < verification.splits_.size(); ++i) {
+    splits_[i].summary = verification.splits_[i].summary;
+    SIDEDB_CO_TRY(verify_attempts_from(i));
+  }
+  for (const auto& [index, mapped] : progress.splits) {
+    SplitState& split = splits_[index];
+    split.input_checksum = mapped.input_checksum;
+    split.record_count = mapped.record_count;
+    split.partition_mask = mapped.partition_mask;
+    split.loader = context_.loaders->adopt_loader(mapped.loader);
+    split.attempt = mapped.attempt;
+    context_.progress.mapped_row_count += mapped.record_count;
+  }
+  partition_sizes_ = progress.partition_sizes;
+  co_return true;
 }
 
 std::optional<std::vector<LocatedSource>> MapStage::locate_sources(size_t partition_index) const {
@@ -51,8 +93,9 @@ std::string MapStage::format_origin(const RecordOrigin& origin) const {
 
 bool MapStage::has_entries(size_t split_index, size_t partition_index) const {
   const size_t table_index = get_table_index(split_index);
-  return context_.plan.partitions[partition_index].table_index == table_index &&
-         splits_[split_index].has_entries[partition_index - context_.plan.tables[table_index].first_partition];
+  if (context_.plan.partitions[partition_index].table_index != table_index) return false;
+  const size_t bit = partition_index - context_.plan.tables[table_index].first_partition;
+  return (splits_[split_index].partition_mask[bit / kMaskWordBits] >> bit % kMaskWordBits & 1) != 0;
 }
 
 bool MapStage::needs_attempt(size_t split_index, std::span<const size_t> needed_partitions) const {
@@ -134,13 +177,15 @@ Status MapStage::accept_attempt(size_t split_index, const Attempt& attempt) {
   const size_t table_index = get_table_index(split_index);
   for (size_t i = context_.plan.tables[table_index].first_partition;
        i < partition_sizes_.size() && context_.plan.partitions[i].table_index == table_index; ++i) {
-    if (split.has_entries.size() == result.partition_sizes.size()) {
+    const size_t bit = i - context_.plan.tables[table_index].first_partition;
+    if (bit == result.partition_sizes.size()) {
       return make_error(ErrorCode::kProtocolViolation, "the result of split {} lacks partitions", split_index);
     }
-    const PartitionSize& size = result.partition_sizes[split.has_entries.size()];
+    const PartitionSize& size = result.partition_sizes[bit];
     partition_sizes_[i].entry_count += size.entry_count;
     partition_sizes_[i].entry_bytes += size.entry_bytes;
-    split.has_entries.push_back(size.entry_count > 0);
+    if (bit % kMaskWordBits == 0) split.partition_mask.push_back(0);
+    split.partition_mask.back() |= uint64_t{size.entry_count > 0} << bit % kMaskWordBits;
   }
   return Ok{};
 }

@@ -22,6 +22,10 @@ class MapStage {
   // needed_partitions holds indexes into LoadPlan::partitions.
   Task<Status> run(std::span<const size_t> needed_partitions);
 
+  MapProgress get_progress() const;
+  // Before run(). Reads the splits of progress again, and accepts their outputs unless one of them has changed.
+  Task<Result<bool>> restore_progress(const MapProgress& progress);
+
   // The following require a successful run().
   uint64_t get_record_count(size_t split_index) const { return splits_[split_index].record_count; }
   const PartitionSize& get_partition_size(size_t partition_index) const { return partition_sizes_[partition_index]; }
@@ -46,7 +50,7 @@ class MapStage {
     // Set by the first accepted attempt; later ones must agree.
     std::optional<uint64_t> input_checksum;
     uint64_t record_count = 0;
-    std::vector<bool> has_entries;  // per partition of the table
+    std::vector<uint64_t> partition_mask;  // as in MappedSplit
     // The last accepted attempt.
     LoaderHandle loader;
     uint32_t attempt = 0;

@@ -22,6 +22,7 @@ struct InputFile {
   Compression compression = Compression::kNone;
   std::string encoding;  // empty for UTF-8
   std::optional<ParquetRows> parquet_rows;
+  uint64_t driver_token = 0;  // a loader decodes the file again for each driver, because it may have been edited
 
   // These describe the text.
   TextSyntax syntax;

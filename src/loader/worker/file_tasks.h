@@ -31,7 +31,7 @@ class FileTasks {
 
   TaskResources& resources_;
   const std::span<const std::string> import_directories_;
-  std::map<std::pair<std::string, uint64_t>, CacheEntry> decoded_files_;  // by path and first row
+  std::map<std::tuple<uint64_t, std::string, uint64_t>, CacheEntry> decoded_files_;  // by driver, path and first row
   std::atomic<bool> is_canceled_ = false;
 };
 

@@ -1,5 +1,6 @@
 #include "loader/worker/map_task.h"
 
+#include "common/serialization.h"
 #include "loader/input/record_encoder.h"
 
 namespace sidedb {
@@ -14,6 +15,7 @@ class MapTask {
  public:
   MapTask(const MapSplit& request, const FileSplit& split, RecordEncoder encoder, CodedColumns coded_columns)
       : coded_columns_(std::move(coded_columns)), encoder_(std::move(encoder)) {
+    result_.input_checksum = compute_checksum(serialize(split.layout.field_names) + serialize(split.file->syntax));
     encoder_.set_coded_columns(coded_columns_);
     if (request.boundaries) partitioner_.emplace(request, (split.range.end - split.range.begin) / kTextBytesPerRowByte);
   }

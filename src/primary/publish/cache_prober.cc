@@ -136,7 +136,7 @@ void CacheProber::store_results(const ProbeLoad& request, const ProbeLoad::Respo
     loop_.metrics.publish_probes.add();
     // An absence without a precedence may be inferred, and hide a tombstone that wins against the loaded row.
     if (!entry->revalidate(table) || (loaded_row && needs_precedence && !entry->version.stamp.precedence)) continue;
-    entry->set_load_check(request.seal_lsn, std::move(loaded_row));
+    entry->set_load_check(publish_.get_load(), std::move(loaded_row));
   }
 }
 

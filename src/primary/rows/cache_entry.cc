@@ -1,6 +1,22 @@
 #include "primary/rows/cache_entry.h"
 
+#include "common/row_update.h"
+
 namespace sidedb {
+namespace {
+
+void apply_loaded_row(const AppliedPublish& publish, RowPointer loaded_row, VisibleVersion& version) {
+  if (publish.stamp <= version.stamp) return;
+  if (publish.mode == LoadMode::kUpdate) {
+    if (version.row) version = {RowPointer(update_row_columns(*version.row, *loaded_row)), publish.stamp};
+  } else if (publish.mode == LoadMode::kReplaceTable && !loaded_row) {
+    if (version.row) version = {nullptr, make_replacement_stamp(publish.stamp.visibility)};
+  } else {
+    version = {std::move(loaded_row), publish.stamp};
+  }
+}
+
+}  // namespace
 
 void CacheEntry::record_access(TransactionId transaction) {
   const TransactionId previous_reader = std::exchange(last_reader, transaction);
@@ -12,9 +28,9 @@ bool CacheEntry::revalidate(const MapState& map_state) {
   if (valid_lsn >= map_state.get_publish_lsn()) return true;
   const AppliedPublish publish = map_state.get_last_publish();
   if (checked_seal_lsn != publish.seal_lsn || valid_lsn < publish.previous_publish_lsn) return false;
-  if (is_in_load && publish.stamp > version.stamp) version = {std::move(staged_row), publish.stamp};
+  if (is_in_load) apply_loaded_row(publish, std::move(staged_row), version);
   valid_lsn = publish.stamp.visibility;
-  set_load_check(Lsn(), std::nullopt);
+  clear_load_check();
   return true;
 }
 
@@ -24,9 +40,15 @@ void CacheEntry::set_version(VisibleVersion new_version, Lsn lsn) {
   valid_lsn = lsn;
 }
 
-void CacheEntry::set_load_check(Lsn seal_lsn, std::optional<RowPointer> loaded_row) {
-  checked_seal_lsn = seal_lsn;
-  is_in_load = loaded_row.has_value();
+void CacheEntry::clear_load_check() {
+  checked_seal_lsn = Lsn();
+  is_in_load = false;
+  staged_row = nullptr;
+}
+
+void CacheEntry::set_load_check(const OpenLoad& load, std::optional<RowPointer> loaded_row) {
+  checked_seal_lsn = load.seal_lsn;
+  is_in_load = loaded_row || load.begin.mode == LoadMode::kReplaceTable;
   staged_row = std::move(loaded_row).value_or(nullptr);
 }
 

@@ -31,7 +31,8 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   Lsn valid_lsn;  // zero if version is not set
   std::shared_ptr<RowFetch> fetch;
 
-  // The load with this seal was searched for the key; staged_row is its row, if is_in_load.
+  // The load with this seal was searched for the key; staged_row is its row, if is_in_load. A load that replaces its
+  // table has every key: those that are not in its input have a null row.
   Lsn checked_seal_lsn;
   RowPointer staged_row;
   bool is_in_load = false;
@@ -58,8 +59,9 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   bool revalidate(const MapState& map_state);
   // Ignored if the entry already reflects a later position than lsn.
   void set_version(VisibleVersion new_version, Lsn lsn);
-  // loaded_row is nullopt if the load does not have the key. A zero seal_lsn clears the result.
-  void set_load_check(Lsn seal_lsn, std::optional<RowPointer> loaded_row);
+  // loaded_row is nullopt if the load does not have the key.
+  void set_load_check(const OpenLoad& load, std::optional<RowPointer> loaded_row);
+  void clear_load_check();
 };
 
 }  // namespace sidedb

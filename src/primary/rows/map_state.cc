@@ -11,7 +11,7 @@ void MapState::apply_publish(const OpenLoad& load, Lsn publish_lsn) {
   const auto bound = load.seal.key_upper_bounds.find(id_);
   recent_versions_.apply_publish(publish_lsn, bound == load.seal.key_upper_bounds.end() ? nullptr : &bound->second);
   const std::scoped_lock lock(mutex_);
-  last_publish_ = {load.seal_lsn, load.get_stamp(id_, publish_lsn), get_publish_lsn()};
+  last_publish_ = {load.seal_lsn, load.get_stamp(id_, publish_lsn), get_publish_lsn(), load.begin.mode};
   publish_lsn_.store(publish_lsn, std::memory_order_release);
 }
 

@@ -11,6 +11,7 @@ struct AppliedPublish {
   Lsn seal_lsn;
   VersionStamp stamp;        // of the load's versions; its visibility is the publish LSN
   Lsn previous_publish_lsn;  // zero if there was none
+  LoadMode mode = LoadMode::kUpsert;
 };
 
 // Thread-safe.

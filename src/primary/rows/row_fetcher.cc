@@ -34,14 +34,14 @@ bool RowFetcher::resolve_locally(MapState& map, CacheEntry& entry) {
   if (!lookup.version) return false;
   entry.set_version(*std::move(lookup.version), lsn);
   // An inferred absence has no precedence that a loaded row could be compared with.
-  entry.set_load_check(Lsn(), std::nullopt);
+  entry.clear_load_check();
   return entry.revalidate(map);
 }
 
 bool RowFetcher::check_load_locally(const OpenLoad& load, CacheEntry& entry) {
   if (entry.is_checked_against(load)) return true;
   if (may_contain_key(load, entry.map, entry.key)) return false;
-  entry.set_load_check(load.seal_lsn, std::nullopt);
+  entry.set_load_check(load, std::nullopt);
   return true;
 }
 
@@ -92,9 +92,9 @@ Task<> RowFetcher::run_fetch(MapStatePointer map, CacheEntry* pinned_entry, bool
       entry->set_version(is_recent ? *std::move(lookup.version) : convert_version(response->version), lsn);
     }
     if (publish && publish->get_phase() != PublishPhase::kFinished) {
-      entry->set_load_check(publish->get_load().seal_lsn, convert_staged_version(response->staged_version));
+      entry->set_load_check(publish->get_load(), convert_staged_version(response->staged_version));
     } else {
-      entry->set_load_check(Lsn(), std::nullopt);
+      entry->clear_load_check();
     }
     if (entry->revalidate(*map)) fetch->result = entry->version;
   } else if (!probes_load) {

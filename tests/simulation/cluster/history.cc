@@ -91,6 +91,21 @@ class HistoryChecker {
     write_times_[write.lsn] = {transaction.commit_time, transaction.acknowledged_time};
   }
 
+  RowValues list_load_writes(const LoadRecord& load, Lsn lsn) {
+    RowValues writes;
+    std::set<size_t> tables;
+    for (const auto& [key, value] : load.rows) {
+      tables.insert(key.table);
+      if (load.mode == LoadMode::kUpdate && !get_value(key, lsn)) continue;
+      writes[key] = load.mode == LoadMode::kDelete ? std::nullopt : value;
+    }
+    for (const auto& [key, history] : keys_) {
+      if (load.mode == LoadMode::kReplaceTable && tables.contains(key.table) && get_value(key, lsn))
+        writes.try_emplace(key);
+    }
+    return writes;
+  }
+
   void replay_load(const LoggedWrite& write) {
     const LoadRecord& load = history_.loads.at(write.index);
     if (!logged_loads_.insert(write.index).second || load.was_refused ||
@@ -103,7 +118,8 @@ class HistoryChecker {
         report("load {} overwrote table {} key {} although its policy is fail", write.index, key.table, key.key);
       }
     }
-    write_rows(load.rows, write.lsn, load.policy == ConflictPolicy::kKeepNewer ? write.load_begin_lsn : write.lsn);
+    write_rows(list_load_writes(load, write.lsn), write.lsn,
+               load.policy == ConflictPolicy::kKeepNewer ? write.load_begin_lsn : write.lsn);
     write_times_[write.lsn] = {load.begin_time, load.acknowledged_time};
   }
 

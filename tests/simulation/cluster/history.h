@@ -46,9 +46,11 @@ struct TransactionRecord {
 
 struct LoadRecord {
   ConflictPolicy policy = ConflictPolicy::kFail;
-  RowValues rows;
+  LoadMode mode = LoadMode::kUpsert;
+  RowValues rows;  // the records of the input, whatever the mode
   Duration begin_time{};
   Duration acknowledged_time = kNever;
+  uint64_t split_bytes = 0;      // of most of its runs, which can then resume each other
   Lsn acknowledged_lsn;          // zero if only abort_load() has reported the publish
   bool was_refused = false;      // with a permanent error
   std::set<LoadId> aborted_ids;  // of the runs whose abort_load() succeeded

@@ -5,9 +5,18 @@
 namespace sidedb {
 namespace {
 
+constexpr auto kResumeWindow = 3s;
+
+uint64_t draw_task_bytes(EventQueue& events) { return 2000 + events.draw_integer(20'000); }
+
 LoadRecord draw_load(Workload& workload) {
   EventQueue& events = workload.events;
   LoadRecord load{.policy = static_cast<ConflictPolicy>(events.draw_integer(3)), .begin_time = events.get_time()};
+  load.split_bytes = draw_task_bytes(events);
+  if (load.policy != ConflictPolicy::kFail && events.draw_chance(0.5)) {
+    load.mode = events.draw_chance(0.7) ? LoadMode::kUpdate : LoadMode::kDelete;
+    if (load.policy == ConflictPolicy::kReplace && events.draw_chance(0.4)) load.mode = LoadMode::kReplaceTable;
+  }
   const size_t first_table = events.draw_integer(kDataTableCount);
   for (size_t table = first_table; table < kDataTableCount && (table == first_table || events.draw_chance(0.5));
        ++table) {
@@ -30,9 +39,12 @@ std::vector<LoadInput> write_input_files(const LoadRecord& load) {
   SIDEDB_CHECK(file_system.create_directories("/input"));
   std::vector<LoadInput> inputs;
   for (const auto& [table, keys_by_value] : keys_by_table_and_value) {
-    std::string contents = "key,value,padding\n";
-    for (const auto& [value, key] : keys_by_value)
-      contents += fmt::format("{},{},{}\n", key, value, make_padding(value));
+    const bool is_update = load.mode == LoadMode::kUpdate;
+    std::string contents = is_update ? "key,value,padding" : "key,value,padding,key_copy";
+    for (const auto& [value, key] : keys_by_value) {
+      contents += fmt::format("\n{},{},{}", key, value, make_padding(value));
+      if (!is_update) contents += fmt::format(",{}", key);
+    }
     inputs.push_back({get_table_name(table), {fmt::format("/input/{}.csv", table)}});
     SIDEDB_CHECK(replace_file(file_system, inputs.back().patterns.front(), contents));
   }
@@ -80,13 +92,19 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
       history.loads.push_back(draw_load(workload));
     }
     LoadRecord& load = history.loads[*unfinished_load];
-    const Result<LoadResult> result =
-        co_await driver.run_load({.inputs = write_input_files(load),
-                                  .label = std::to_string(*unfinished_load),
-                                  .policy = load.policy,
-                                  .report_progress = make_progress_handler(workload, driver, *unfinished_load),
-                                  .split_bytes = 2000 + events.draw_integer(20'000),
-                                  .partition_bytes = 2000 + events.draw_integer(20'000)});
+    const Result<LoadResult> result = co_await driver.run_load(
+        {.inputs = write_input_files(load),
+         .label = std::to_string(*unfinished_load),
+         .mode = load.mode,
+         .policy = load.policy,
+         .resume_window = kResumeWindow,
+         .report_progress = make_progress_handler(workload, driver, *unfinished_load),
+         .report_notice =
+             [&](std::string_view notice) {
+               workload.event_counts.add_event(ProtocolEvent::kReusedWork, notice.starts_with("resuming"));
+             },
+         .split_bytes = events.draw_chance(0.8) ? load.split_bytes : draw_task_bytes(events),
+         .partition_bytes = draw_task_bytes(events)});
     if (result) {
       if (result->row_count != load.rows.size() ||
           (load.acknowledged_lsn && load.acknowledged_lsn != result->publish_lsn)) {

@@ -18,6 +18,11 @@ void count_events(const CatalogChange& change, const Catalog& catalog, ProtocolE
   if (const auto* seal = std::get_if<SealLoad>(&change)) {
     counts.add_event(kSeal);
     counts.add_event(kRepeatedSeal, catalog.find_open_load(seal->load)->seal.load == seal->load);
+  } else if (const auto* publish = std::get_if<PublishLoad>(&change)) {
+    const LoadMode mode = catalog.find_open_load(publish->load)->begin.mode;
+    counts.add_event(kPublishedUpdate, mode == LoadMode::kUpdate);
+    counts.add_event(kPublishedDelete, mode == LoadMode::kDelete);
+    counts.add_event(kPublishedReplacement, mode == LoadMode::kReplaceTable);
   } else if (const auto* put = std::get_if<PutTable>(&change)) {
     for (const auto& [id, load] : catalog.open_loads) {
       counts.add_event(kLoadAbortedByDdl, std::ranges::count(load.begin.tables, put->table.id));

@@ -13,10 +13,11 @@ namespace sidedb {
 BOOST_DEFINE_ENUM_CLASS(ProtocolEvent,
                         // Seen by the clients.
                         kAcknowledgment, kSealRequest, kPublishRequest, kAbortBeforePublish, kAbortAfterPublish,
-                        kRefusedLoad, kRepeatedLabel, kLeasedScanAcrossPromotion, kCollectedHistory,
+                        kRefusedLoad, kRepeatedLabel, kReusedWork, kLeasedScanAcrossPromotion, kCollectedHistory,
                         // Seen in the log.
-                        kFailover, kSeal, kRepeatedSeal, kPublish, kSplit, kJoin, kPromotion, kEviction,
-                        kLoadAbortedByDdl, kDroppedTable, kTruncation,
+                        kFailover, kSeal, kRepeatedSeal, kPublish, kPublishedUpdate, kPublishedDelete,
+                        kPublishedReplacement, kSplit, kJoin, kPromotion, kEviction, kLoadAbortedByDdl, kDroppedTable,
+                        kTruncation,
                         // Seen in the nodes' statuses.
                         kCompaction, kLogNodeRebuild, kPageServerRebuild, kRecoveryWithoutLostMachine, kRangeRepair,
                         kEvictionRefusedForCorruption, kSweptIndexEntry, kWarmedKey)

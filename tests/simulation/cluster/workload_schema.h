@@ -1,6 +1,7 @@
-// The simulated workload's tables. Each has the columns (key bigint PRIMARY KEY, value bigint, padding text). The data
-// tables have an index on value. Each transaction also inserts (a sequence value, its index) into the event table.
-// DDL replaces the data tables and their indexes, so clients look up their ids by name.
+// The simulated workload's tables. Each has the columns (key bigint PRIMARY KEY, value bigint, padding text,
+// key_copy bigint). No update writes key_copy. The data tables have an index on value. Each transaction also inserts (a
+// sequence value, its index) into the event table. DDL replaces the data tables and their indexes, so clients look up
+// their ids by name.
 #pragma once
 
 #include "catalog/catalog.h"
@@ -42,10 +43,11 @@ inline Table make_table(size_t table, MapId id) {
                    .name = get_table_name(table),
                    .columns = {{ColumnId(1), "key", {TypeId::kBigint}, true},
                                {ColumnId(2), "value", {TypeId::kBigint}, true},
-                               {ColumnId(3), "padding", {TypeId::kText}, true}},
+                               {ColumnId(3), "padding", {TypeId::kText}, true},
+                               {ColumnId(4), "key_copy", {TypeId::kBigint}, true}},
                    .primary_key = {{ColumnId(1)}},
                    .primary_key_name = fmt::format("table_{}_pkey", table),
-                   .last_column_id = ColumnId(3)};
+                   .last_column_id = ColumnId(4)};
   if (table != kEventTable)
     definition.indexes = {{MapId(id.value + 1), fmt::format("index_{}", table), {{ColumnId(2)}}}};
   return definition;
@@ -63,7 +65,8 @@ struct EncodedRow {
   EncodedRow(int64_t key_value, int64_t value) {
     static const TableCodec codec(make_table(0, MapId(1)));
     const std::string padding = make_padding(value);
-    const Cell cells[] = {Cell::make_integer(key_value), Cell::make_integer(value), Cell::make_bytes(padding)};
+    const Cell cells[] = {Cell::make_integer(key_value), Cell::make_integer(value), Cell::make_bytes(padding),
+                          Cell::make_integer(key_value)};
     codec.append_row(row, cells);
     SIDEDB_CHECK(codec.append_primary_key(key, cells) && codec.append_index_key(index_key, 0, cells, key));
   }

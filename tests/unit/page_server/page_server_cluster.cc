@@ -123,16 +123,23 @@ void PageServerCluster::truncate_log(const std::vector<NodeName>& servers) {
   log.truncate_before(lsn);
 }
 
-TestLoad PageServerCluster::begin_load(uint64_t first_key_number, uint64_t key_count, ConflictPolicy policy) {
-  const Lsn begin_lsn = append_change(BeginLoad{fmt::format("label-{}", log.get_end_lsn()), {kTable}, policy});
+TestLoad PageServerCluster::begin_load(uint64_t first_key_number, uint64_t key_count, ConflictPolicy policy,
+                                       LoadMode mode) {
+  const Lsn begin_lsn =
+      append_change(BeginLoad{fmt::format("label-{}", log.get_end_lsn()), {kTable}, policy, Lsn(), 0, mode});
   TestLoad load{{LoadId(begin_lsn.value)}};
   for (const MapId map : {kTable, kIndex}) {
     LoadSink sink(load, map);
     SegmentBuilder builder(sink);
     for (uint64_t i = 0; i < key_count; ++i) {
       const std::string key = make_key(first_key_number + i);
-      const std::string row = map == kTable ? make_row(key) : "";
-      EXPECT_TRUE(builder.append_row(key, VersionKind::kRow, {}, row));
+      const bool is_deleted = map == kTable && mode == LoadMode::kDelete;
+      std::string row = map == kTable && !is_deleted ? make_row(key) : "";
+      if (map == kTable && mode == LoadMode::kUpdate) {
+        const Cell cell = Cell::make_bytes(row);
+        row = begin_lsn.value % 2 == 0 ? encode_row(cell, {}) : encode_row({}, cell);
+      }
+      EXPECT_TRUE(builder.append_row(key, is_deleted ? VersionKind::kTombstone : VersionKind::kRow, {}, row));
       load.rows.emplace_back(map, key, row);
       if (i + 1 == key_count / 2 || i + 1 == key_count) {
         EXPECT_TRUE(builder.finish());
@@ -172,8 +179,28 @@ Lsn PageServerCluster::publish_load(const TestLoad& load) {
   const OpenLoad open_load = *log.get_catalog().find_open_load(id);
   const Lsn seal_lsn = append_change(SealLoad{id, manifest_hash, log.get_end_lsn()});
   const Lsn publish_lsn = append_change(PublishLoad{id, {kTable}, manifest_hash, seal_lsn});
+  const LoadMode mode = open_load.begin.mode;
+  for (auto& [map, versions_by_key] : model_) {
+    for (auto& [key, versions] : versions_by_key) {
+      if (mode != LoadMode::kReplaceTable || get_expected_version(map, key, seal_lsn).kind != VersionKind::kRow)
+        continue;
+      versions.push_back({VersionKind::kTombstone, {Lsn(publish_lsn.value - 1), publish_lsn}});
+    }
+  }
   for (const auto& [map, key, row] : load.rows) {
-    model_[map][key].push_back({VersionKind::kRow, open_load.get_stamp(map, publish_lsn), row});
+    std::vector<RowVersion>& versions = model_[map][key];
+    RowVersion version{VersionKind::kRow, open_load.get_stamp(map, publish_lsn), row};
+    if (map == kTable && mode == LoadMode::kDelete) version.kind = VersionKind::kTombstone;
+    if (map == kTable && mode == LoadMode::kUpdate) {
+      const RowVersion base = get_expected_version(map, key, seal_lsn);
+      if (base.kind != VersionKind::kRow) continue;
+      std::map<ColumnId, Cell> cells;
+      for (const std::string_view source : {std::string_view(base.row), std::string_view(row)}) {
+        for (RowReader reader(source); reader.read_next();) cells[reader.get_column()] = reader.get_cell();
+      }
+      version.row = encode_row(cells[ColumnId(1)], cells[ColumnId(2)]);
+    }
+    versions.push_back(std::move(version));
   }
   return publish_lsn;
 }

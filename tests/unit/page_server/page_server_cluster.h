@@ -67,8 +67,9 @@ class PageServerCluster {
 
   // ---- Loads ----
 
-  // Begins a load and builds its objects, two per map.
-  TestLoad begin_load(uint64_t first_key_number, uint64_t key_count, ConflictPolicy policy = ConflictPolicy::kReplace);
+  // Begins a load and builds its objects, two per map. The rows of an update have only one of the two columns.
+  TestLoad begin_load(uint64_t first_key_number, uint64_t key_count, ConflictPolicy policy = ConflictPolicy::kReplace,
+                      LoadMode mode = LoadMode::kUpsert);
   Status upload_object(const NodeName& server, const TestLoad& load, size_t object_index);
   Status upload_objects(const NodeName& server, const TestLoad& load);
   Status prepare_load(const NodeName& server, const TestLoad& load);

@@ -11,7 +11,8 @@ class RandomFaultScenario : public PageServerCluster {
  public:
   using PageServerCluster::PageServerCluster;
 
-  void run_scenario() {
+  void run_scenario(bool draws_modes) {
+    draws_modes_ = draws_modes;
     for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
       for (uint64_t count = draw_below(4); count > 0; --count) write_random_rows();
       run_random_action();
@@ -101,7 +102,8 @@ class RandomFaultScenario : public PageServerCluster {
 
   void run_load() {
     const ConflictPolicy policy = draw_below(2) == 0 ? ConflictPolicy::kReplace : ConflictPolicy::kKeepNewer;
-    const TestLoad load = begin_load(draw_below(kKeyCount), 2 + draw_below(200), policy);
+    const auto mode = static_cast<LoadMode>(draws_modes_ ? draw_below(policy == ConflictPolicy::kReplace ? 4 : 3) : 0);
+    const TestLoad load = begin_load(draw_below(kKeyCount), 2 + draw_below(200), policy, mode);
     write_random_rows();
     bool is_prepared = upload_objects(draw_server(), load).is_ok();
     for (const NodeName& server : servers_) {
@@ -150,12 +152,13 @@ class RandomFaultScenario : public PageServerCluster {
   std::vector<NodeName> servers_{kServerA, kServerB, kServerC};
   std::map<NodeName, SimulatedDisk::Image> old_images_;
   std::vector<Lsn> snapshots_;
+  bool draws_modes_ = false;  // otherwise every load is an upsert
 };
 
 TEST(PageServerRandomFaultTest, NoFaultChangesAnAnswer) {
   for (const uint64_t seed : list_simulation_seeds(5)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    RandomFaultScenario(seed).run_scenario();
+    for (const bool draws_modes : {false, true}) RandomFaultScenario(seed).run_scenario(draws_modes);
     if (HasFailure()) break;
   }
 }

@@ -1,0 +1,21 @@
+// The bulk operations on deferred runs (see RunKind). VersionCursor resolves their versions.
+#pragma once
+
+#include "storage/shard_view.h"
+
+namespace sidedb {
+
+// The least LSN at which a deferred run of view reads the other versions, or the maximum if there is no such run. A
+// merge must keep the history from there on.
+Lsn find_deferred_base_lsn(const ShardView& view);
+
+// Whether a deferred run may affect the rows of request.
+bool has_deferred_versions(const ShardView& view, const ScanRequest& request);
+// As scan_range(), but row by row. Blocks.
+Result<ScanResponse> scan_resolved_rows(const ShardView& view, const ScanRequest& request);
+
+// Writes the rows and tombstones that run, a deferred run of view, stands for, without stamps, and finishes output. The
+// view must hold everything that is visible at the run's publish. Blocks, and bypasses the cache.
+Status materialize_run(const ShardView& view, const RunPointer& run, SegmentBuilder& output);
+
+}  // namespace sidedb

@@ -1,0 +1,148 @@
+"""`sidedb load --mode` and `--since TIMESTAMP`, compared with the equivalent statements on PostgreSQL."""
+
+import concurrent.futures
+import itertools
+import threading
+
+import psycopg
+import pytest
+from support.cluster import wait_until
+from support.loading import (
+    ITEM_COLUMNS,
+    create_items_table,
+    generate_items,
+    get_load_state,
+    lock_row,
+    read_rows,
+    run_failing_load,
+    run_load,
+    start_load,
+    wait_for_load,
+    write_csv,
+)
+
+TABLE_NUMBERS = itertools.count()
+INITIAL_ROWS = sorted(generate_items(range(3000), 0))
+# By mode: the columns of the file, and the statements with the same effect, which read it as the table "input".
+MODES = {
+    "update": (
+        ("category", "id", "note"),
+        "UPDATE {0} SET category = input.category, note = input.note FROM input WHERE input.id = {0}.id",
+    ),
+    "delete": (("id",), "DELETE FROM {0} WHERE id IN (SELECT id FROM input)"),
+    "replace-table": (ITEM_COLUMNS[:4], "DELETE FROM {0}; INSERT INTO {0} SELECT * FROM input"),
+}
+
+
+@pytest.fixture(scope="module")
+def primary(cluster):
+    with cluster.connect_primary() as connection:
+        yield connection
+
+
+@pytest.fixture
+def table(cluster, primary, tmp_path):
+    name = f"items_{next(TABLE_NUMBERS)}"
+    create_items_table(primary, name)
+    run_load(cluster, "--table", name, write_csv(tmp_path / "initial.csv", INITIAL_ROWS))
+    return name
+
+
+def write_input(tmp_path, mode, ids):
+    columns = MODES[mode][0]
+    rows = [[row[ITEM_COLUMNS.index(column)] for column in columns] for row in generate_items(ids, 1)]
+    return write_csv(tmp_path / "input.csv", rows, columns)
+
+
+def read_by_every_path(connection, table):
+    """The rows as a range read, index lookups and cached point reads find them."""
+    conditions = ["true", *(f"category = {i}" for i in range(50)), *(f"id = {i}" for i in range(0, 4000, 37))]
+    return [read_rows(connection, f"{table} WHERE {condition}") for condition in conditions]
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_a_mode_has_the_effect_of_its_statements(cluster, primary, postgres, table, tmp_path, mode):
+    path = write_input(tmp_path, mode, range(1000, 4000, 2))
+    with postgres.connect() as reference, cluster.connect_scan() as scan, cluster.connect_primary() as reader:
+        create_items_table(reference, table)
+        reference.execute(f"CREATE TEMPORARY TABLE input AS SELECT {', '.join(MODES[mode][0])} FROM {table}")
+        for target, source in ((table, tmp_path / "initial.csv"), ("input", path)):
+            with reference.cursor().copy(f"COPY {target} FROM STDIN (FORMAT csv, HEADER)") as copy:
+                copy.write(source.read_bytes())
+        for connection in (primary, reference):
+            connection.execute(f"UPDATE {table} SET counter = id, category = 3 WHERE id % 5 = 0")
+            connection.execute(f"DELETE FROM {table} WHERE id % 7 = 0")
+        old_rows = read_rows(reference, table)
+
+        assert run_load(cluster, "--table", table, "--mode", mode, "--dry-run", path)["state"] == "validated"
+        assert read_by_every_path(primary, table) == read_by_every_path(reference, table)
+        for connection in (scan, reader):
+            connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            assert read_rows(connection, table) == old_rows
+        assert run_load(cluster, "--table", table, "--mode", mode, path)["rows"] == 1500
+        reference.execute(MODES[mode][1].format(table))
+
+        assert read_by_every_path(primary, table) == read_by_every_path(reference, table)
+        assert read_rows(scan, table) == read_rows(reader, table) == old_rows
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            reader.execute(f"UPDATE {table} SET counter = 1 WHERE id = {1 if mode == 'replace-table' else 1000}")
+        scan.execute("COMMIT")
+        assert read_rows(scan, table) == read_rows(reference, table)
+
+
+def test_updates_and_transactions_keep_each_others_columns(cluster, primary, table, tmp_path):
+    stop_event = threading.Event()
+
+    def increment_counters():
+        with cluster.connect_primary() as connection:
+            for count in itertools.count():
+                if stop_event.is_set():
+                    return count
+                connection.execute(f"UPDATE {table} SET counter = counter + 1 WHERE id = %s", [count * 7 % 300])
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        clients = [executor.submit(increment_counters) for _ in range(3)]
+        try:
+            for generation in range(1, 11):
+                path = write_csv(tmp_path / "a.csv", [(i, generation) for i in range(3000)], ["id", "generation"])
+                run_load(cluster, "--table", table, "--mode=update", path)
+                assert read_rows(primary, f"{table} WHERE generation <> {generation}") == []
+        finally:
+            stop_event.set()
+    with cluster.connect_scan() as scan:
+        totals = scan.execute(f"SELECT sum(generation), sum(counter) FROM {table}").fetchone()
+    assert totals == (30_000, sum(client.result() for client in clients))
+
+
+def test_replace_table_waits_for_a_transaction_on_a_key_that_it_lacks(cluster, primary, table, tmp_path):
+    arguments = ["--table", table, "--label", table, "--mode=replace-table", write_input(tmp_path, "replace-table", [])]
+    with lock_row(cluster, table, 5) as locker, start_load(cluster, *arguments) as load:
+        wait_until(lambda: get_load_state(cluster, table) == "sealed", "the load is sealed")
+        assert locker.execute(f"UPDATE {table} SET counter = 1 WHERE id = 5").rowcount == 1
+        locker.commit()
+        wait_for_load(load)
+    assert not any(read_by_every_path(primary, table))
+
+
+@pytest.mark.parametrize("mode", ["upsert", "update", "delete"])
+def test_since_a_timestamp_keeps_exactly_the_later_writes(cluster, primary, table, tmp_path, mode):
+    primary.execute(f"UPDATE {table} SET generation = 7 WHERE id = 0")
+    primary.execute("SELECT pg_sleep(0.001)")
+    (extract_time,) = primary.execute("SELECT now()::text").fetchone()
+    primary.execute(f"UPDATE {table} SET generation = 7 WHERE id = 1")
+    primary.execute(f"DELETE FROM {table} WHERE id = 2")
+    path = write_csv(tmp_path / "a.csv", generate_items(range(3), 1))
+    run_load(cluster, "--table", table, "--mode", mode, "--on-conflict=keep-newer", "--since", extract_time, path)
+    generations = [row[:2] for row in read_rows(primary, f"{table} WHERE id < 3")]
+    assert generations == ([(1, 7)] if mode == "delete" else [(0, 1), (1, 7)])
+
+
+def test_an_update_that_could_break_the_schema_is_refused(cluster, primary, table, tmp_path):
+    def update_columns(*headers):
+        paths = [write_csv(tmp_path / f"{name}.csv", [(1, None)], ["id", name]) for name in headers]
+        return run_failing_load(cluster, "--table", table, "--mode=update", *paths)
+
+    assert 'line 2: column "counter", value NULL' in update_columns("counter")
+    assert "must have the same columns" in update_columns("note", "counter")
+    primary.execute(f"CREATE INDEX by_generation ON {table} (generation, note)")
+    assert 'lacks column "generation"; --mode update must set all columns of index' in update_columns("note")

@@ -1,0 +1,85 @@
+#include "storage/deferred_runs.h"
+
+#include <ranges>
+
+#include "common/row_update.h"
+#include "storage_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+std::string make_integer_row(std::optional<int64_t> first, std::optional<int64_t> second) {
+  return make_row({first ? Cell::make_integer(*first) : Cell(), second ? Cell::make_integer(*second) : Cell()});
+}
+
+class DeferredRunsTest : public StorageTest {
+ protected:
+  void add_updates(const std::vector<KeyedVersion>& updates, VersionStamp stamp) {
+    view.runs.push_back(std::make_shared<SortedRun>(build_run(updates)->segments, stamp, RunKind::kColumnUpdates));
+  }
+
+  // Calls check before and after each deferred run is materialized, newest first.
+  void check_while_materializing(const std::function<void()>& check) {
+    check();
+    for (RunPointer& run : view.runs | std::views::reverse) {
+      if (!run->is_deferred()) continue;
+      MemorySink sink;
+      SegmentBuilder builder(sink);
+      ASSERT_TRUE(materialize_run(view, run, builder));
+      run = open_run(sink, run->load_stamp);
+      check();
+    }
+  }
+
+  std::string read_key(uint64_t key, uint64_t lsn) const {
+    return read_row(view, make_integer_key(key), Lsn(lsn))->row;
+  }
+  std::vector<std::string> scan_keys_below(uint64_t end, uint64_t lsn) const {
+    return *scan_all_rows(view, {{"", make_integer_key(end)}, Lsn(lsn), {ColumnId(1), ColumnId(2)}, {}, 1});
+  }
+
+  ShardView view;
+};
+
+TEST_F(DeferredRunsTest, UpdatesApplyInOrderAndOnlyToExistingRows) {
+  // The larger table makes the updates sparse.
+  for (const uint64_t end_key : {6, 20'000}) {
+    std::vector<KeyedVersion> rows;
+    for (uint64_t key = 0; key < end_key; key += 2)
+      rows.push_back(make_row_version(key, {}, make_integer_row(key, 10)));
+    view.runs = {build_run(rows, make_stamp(10))};
+    add_updates({make_row_version(1, {}, make_integer_row(-1, {})), make_row_version(2, {}, make_integer_row(-2, {}))},
+                make_stamp(20));
+    add_updates({make_row_version(2, {}, make_integer_row({}, 30))}, make_stamp(30));
+    add_updates({make_row_version(2, {}, make_integer_row({}, 40)), make_row_version(4, {}, make_integer_row({}, 40))},
+                {Lsn(25), Lsn(40)});
+    // The update of key 1 had no effect, so it does not hide this older extract.
+    view.runs.push_back(build_run({make_row_version(1, {}, make_integer_row(1, 50))}, VersionStamp{Lsn(15), Lsn(50)}));
+    check_while_materializing([&] {
+      EXPECT_THAT((std::vector{read_key(2, 19), read_key(2, 20), read_key(2, 50), read_key(1, 40)}),
+                  ElementsAre(make_integer_row(2, 10), make_integer_row(-2, 10), make_integer_row(-2, 30), ""));
+      EXPECT_THAT(scan_keys_below(6, 50), UnorderedElementsAre(make_integer_row(0, 10), make_integer_row(1, 50),
+                                                               make_integer_row(-2, 30), make_integer_row(4, 40)));
+    });
+  }
+}
+
+TEST_F(DeferredRunsTest, DeleteAllHidesOnlyEarlierRows) {
+  const auto memtable = std::make_shared<Memtable>();
+  memtable->insert_version(make_integer_key(7), VersionKind::kRow, Lsn(15), make_integer_row(7, 15));
+  memtable->insert_version(make_integer_key(0), VersionKind::kRow, Lsn(25), make_integer_row(0, 25));
+  const SortedRun delete_all{{}, make_replacement_stamp(Lsn(20)), RunKind::kDeleteAll};
+  view = {{}, {memtable}, {build_load(0, 3, 1, 10), std::make_shared<SortedRun>(delete_all), build_load(2, 3, 1, 20)}};
+  check_while_materializing([&] {
+    EXPECT_EQ(scan_keys_below(9, 19).size(), 4);
+    EXPECT_THAT(scan_keys_below(9, 25), UnorderedElementsAre(make_integer_row(0, 25), make_integer_row(2, 20)));
+    EXPECT_EQ(read_key(7, 20), "");
+    EXPECT_EQ((*find_first_common_key(view, build_load(0, 9, 1, 1), {}, Lsn(20)))->key, make_integer_key(2));
+  });
+}
+
+}  // namespace
+}  // namespace sidedb
