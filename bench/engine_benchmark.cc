@@ -209,6 +209,7 @@ Task<> report_intervals(const Options& options, TransactionEngine& engine) {
 
 void run_benchmark(const Options& options) {
   const std::unique_ptr<SystemEnvironment> environment = SystemEnvironment::create();
+  const ClusterConfig cluster{{{"page", Role::kPageServer}}};
   std::optional<DelayLog> log;
   std::optional<TransactionEngine> engine;
   std::atomic<uint64_t> last_id = options.table_rows;
@@ -217,7 +218,7 @@ void run_benchmark(const Options& options) {
     co_return;
   });
   run_synchronously(environment->create_event_loop("maintenance", Priority::kForeground), [&]() -> Task<> {
-    engine.emplace(options.settings, *log, std::vector<NodeName>{"page"}, [&](const RoutingCatalogSource&) {
+    engine.emplace(options.settings, *log, cluster, [&](const RoutingCatalogSource&) {
       return std::make_unique<DelayPageClient>(*log, options.table_rows);
     });
     for (size_t i = 0; i < options.settings.thread_count; ++i) {

@@ -23,8 +23,8 @@ class LocalCluster:
     def run_command(self, subcommand: str, *arguments: object) -> str:
         return run_program(self.executable, subcommand, f"--cluster={self.directory}/cluster.toml", *arguments)
 
-    def get_status(self) -> dict[str, Any]:
-        return json.loads(self.run_command("status", "--json"))
+    def get_status(self, *options: str) -> dict[str, Any]:
+        return json.loads(self.run_command("status", "--json", *options))
 
 
 def format_page_cache_setting(table_rows: int, page_server_count: int) -> str:

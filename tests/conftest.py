@@ -1,23 +1,8 @@
 import contextlib
-import shutil
 
 import pytest
-from support.cluster import Cluster
+from support.cluster import run_cluster
 from support.postgres import run_postgres
-
-
-@contextlib.contextmanager
-def run_cluster(directory, *options, settings=()):
-    """Yields a started Cluster, and afterwards fails if a node broke an invariant. Only the logs are kept."""
-    cluster = Cluster(directory)
-    try:
-        cluster.start(*options, settings=settings)
-        yield cluster
-    finally:
-        cluster.stop()
-        for path in (cluster.directory / "data", cluster.import_directory):
-            shutil.rmtree(path, ignore_errors=True)
-    assert not cluster.list_failed_checks()
 
 
 @pytest.fixture(scope="module")

@@ -93,22 +93,4 @@ size_t Catalog::count_under_replicated_shards() const {
   return shard_count;
 }
 
-std::vector<NodeName> choose_page_servers(const Catalog& catalog, MapId map, std::vector<NodeName> candidates,
-                                          size_t count) {
-  std::map<NodeName, std::pair<size_t, size_t>> shard_counts;  // of map, and of all maps
-  for (const auto& [id, shard_map] : catalog.maps) {
-    for (const Shard& shard : shard_map->shards) {
-      for (const std::vector<NodeName>* servers : {&shard.replicas, &shard.joining}) {
-        for (const NodeName& server : *servers) {
-          shard_counts[server].first += id == map;
-          shard_counts[server].second += 1;
-        }
-      }
-    }
-  }
-  std::ranges::stable_sort(candidates, {}, [&](const NodeName& server) { return shard_counts[server]; });
-  candidates.resize(std::min(count, candidates.size()));
-  return candidates;
-}
-
 }  // namespace sidedb

@@ -84,8 +84,4 @@ struct Catalog {
   size_t count_under_replicated_shards() const;
 };
 
-// Up to count of candidates, those with the fewest shards first: of map, then of all maps.
-std::vector<NodeName> choose_page_servers(const Catalog& catalog, MapId map, std::vector<NodeName> candidates,
-                                          size_t count);
-
 }  // namespace sidedb

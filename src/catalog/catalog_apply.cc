@@ -4,7 +4,8 @@
 #include <chrono>
 #include <set>
 
-#include "catalog/catalog.h"
+#include "catalog/placement_summary.h"
+#include "common/cluster_config.h"
 
 namespace sidedb {
 namespace {
@@ -126,13 +127,6 @@ class ChangeApplier {
     return Ok{};
   }
 
-  Status apply(const PutMember& change) {
-    auto members = std::make_shared<Members>(*catalog_.members);
-    members->insert_or_assign(change.member.name, std::make_shared<Member>(change.member));
-    catalog_.members = std::move(members);
-    return Ok{};
-  }
-
   Status apply(const DropSequence& change) {
     SIDEDB_TRY(get_sequence(change.sequence));
     catalog_.sequences.erase(change.sequence);
@@ -167,7 +161,7 @@ class ChangeApplier {
         return make_error(ErrorCode::kInvalidParameterValue, "split_keys do not ascend inside shard {}", change.shard);
       }
     }
-    map->shards.insert(map->shards.erase(shard), children.begin(), children.end());
+    map->shards.replace_shard(change.shard, children);
     return Ok{};
   }
 
@@ -178,6 +172,7 @@ class ChangeApplier {
       return make_error(ErrorCode::kPreconditionFailed, "shard {} has version {}, not {}", shard->id, shard->version,
                         change.expected_version);
     }
+    SIDEDB_TRY(check_servers_are_not_removed(change.joining));
     std::set<NodeName> servers(change.replicas.begin(), change.replicas.end());
     servers.insert(change.joining.begin(), change.joining.end());
     if (servers.size() != change.replicas.size() + change.joining.size() ||
@@ -191,9 +186,9 @@ class ChangeApplier {
         return make_error(ErrorCode::kPreconditionFailed, "{} is not known to hold all of shard {}", server, shard->id);
       }
     }
-    shard->replicas = change.replicas;
-    shard->joining = change.joining;
-    shard->version = map->placement_lsn = catalog_.lsn;
+    const Shard changed{shard->id, shard->range, change.replicas, change.joining, catalog_.lsn};
+    map->shards.replace_shard(change.shard, {&changed, 1});
+    map->placement_lsn = catalog_.lsn;
     for (auto& [id, load] : catalog_.open_loads) {
       if (loads_table(load, map->table)) load.seal_lsn = {};
     }
@@ -309,7 +304,41 @@ class ChangeApplier {
     return Ok{};
   }
 
+  Status apply(const PutMember& change) {
+    const auto member = std::make_shared<Member>(change.member);
+    SIDEDB_TRY(check_role_is_elastic(member->role));
+    if (const auto entry = catalog_.members->find(member->name); entry != catalog_.members->end()) {
+      const Member& existing = *entry->second;
+      if (existing.state == MemberState::kRemoved && member->state != MemberState::kRemoved) {
+        return make_error(ErrorCode::kDuplicateObject, "{} was removed, and its name cannot be used again",
+                          existing.name);
+      }
+      if (std::tie(existing.role, existing.host, existing.port) != std::tie(member->role, member->host, member->port)) {
+        return make_error(ErrorCode::kDuplicateObject, "{} has another role or address", existing.name);
+      }
+      if (existing.state == member->state) return Ok{};
+    }
+    if (member->state == MemberState::kRemoved && count_replicas_by_server(catalog_).contains(member->name)) {
+      return make_error(ErrorCode::kObjectInUse, "{} still holds replicas", member->name);
+    }
+    member->version = catalog_.lsn;
+    auto members = std::make_shared<Members>(*catalog_.members);
+    members->insert_or_assign(member->name, member);
+    catalog_.members = std::move(members);
+    return Ok{};
+  }
+
  private:
+  // The servers were chosen under an earlier catalog.
+  Status check_servers_are_not_removed(const std::vector<NodeName>& servers) const {
+    for (const NodeName& server : servers) {
+      if (is_removed_member(*catalog_.members, server)) {
+        return make_error(ErrorCode::kSerializationFailure, "page server {} was removed concurrently", server);
+      }
+    }
+    return Ok{};
+  }
+
   ShardId allocate_shard_id() { return ShardId(++catalog_.last_shard_id.value); }
 
   void record_object_id(ObjectId id) { catalog_.last_object_id = std::max(catalog_.last_object_id, id.value); }
@@ -324,11 +353,12 @@ class ChangeApplier {
     if (id.value <= previous_last_id || catalog_.find_map(id) != nullptr || change.initial_replicas.empty()) {
       return make_error(ErrorCode::kPreconditionFailed, "map id {} was used before or has no replicas", id);
     }
+    SIDEDB_TRY(check_servers_are_not_removed(change.initial_replicas));
     uint32_t& last_id = change.table.is_staging ? catalog_.last_staging_map.value : catalog_.last_object_id;
     last_id = std::max(last_id, id.value);
     const Shard shard{.id = allocate_shard_id(), .replicas = change.initial_replicas, .version = catalog_.lsn};
     catalog_.maps[id] =
-        std::make_shared<ShardMap>(change.table.id, std::vector{shard}, change.replica_count, catalog_.lsn);
+        std::make_shared<ShardMap>(change.table.id, ShardList{shard}, change.replica_count, catalog_.lsn);
     return Ok{};
   }
 
@@ -360,12 +390,12 @@ class ChangeApplier {
     return *copy;
   }
 
-  Result<std::pair<ShardMap*, std::vector<Shard>::iterator>> edit_shard(MapId map_id, ShardId shard_id) {
+  Result<std::pair<ShardMap*, const Shard*>> edit_shard(MapId map_id, ShardId shard_id) {
     if (!catalog_.find_map(map_id) || !catalog_.find_map(map_id)->find_shard(shard_id)) {
       return make_error(ErrorCode::kPreconditionFailed, "map {} has no shard {}", map_id, shard_id);
     }
     ShardMap& map = edit_map(map_id);
-    return std::pair(&map, std::ranges::find(map.shards, shard_id, &Shard::id));
+    return std::pair(&map, map.find_shard(shard_id));
   }
 
   Catalog& catalog_;

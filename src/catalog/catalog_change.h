@@ -71,7 +71,8 @@ struct DropView {
   ObjectId view;
 };
 
-// Adds a node to the cluster, or replaces the member of the same name.
+// Adds a page server, loader or scan worker, or changes its state. A name keeps its role and address, and a removal is
+// final. A removed page server has no replica, and never gets one.
 struct PutMember {
   Member member;
 };

@@ -2,23 +2,17 @@
 
 namespace sidedb {
 
-bool Shard::has_replica(const NodeName& server) const { return std::ranges::count(replicas, server) > 0; }
-
-bool Shard::has_joining_replica(const NodeName& server) const { return std::ranges::count(joining, server) > 0; }
-
-const Shard& ShardMap::find_shard_for_key(std::string_view key) const {
-  return *std::ranges::partition_point(shards, [&](const Shard& shard) { return !shard.range.is_before_end(key); });
-}
+const Shard& ShardMap::find_shard_for_key(std::string_view key) const { return *shards.find_by_key(key); }
 
 const Shard* ShardMap::find_shard(ShardId id) const {
-  const auto shard = std::ranges::find(shards, id, &Shard::id);
+  const auto shard = shards.find_by_id(id);
   return shard == shards.end() ? nullptr : &*shard;
 }
 
-std::span<const Shard> ShardMap::find_overlapping_shards(const KeyRange& range) const {
+ShardRange ShardMap::find_overlapping_shards(const KeyRange& range) const {
   if (range.is_empty()) return {};
-  const Shard* first = &find_shard_for_key(range.begin);
-  return {first, std::partition_point(first, shards.data() + shards.size(),
+  const auto first = shards.find_by_key(range.begin);
+  return {first, std::partition_point(first, shards.end(),
                                       [&](const Shard& shard) { return range.is_before_end(shard.range.begin); })};
 }
 

@@ -22,3 +22,4 @@ install(TARGETS sidedb
         LIBRARY DESTINATION lib)
 install(CODE "execute_process(COMMAND \"${SIDEDB_ENVIRONMENT}/bin/patchelf\" --force-rpath --set-rpath [[$ORIGIN/../lib]]
                                       \"\${CMAKE_INSTALL_PREFIX}/bin/sidedb\" COMMAND_ERROR_IS_FATAL ANY)")
+install(DIRECTORY "${CMAKE_SOURCE_DIR}/deploy/systemd" DESTINATION share)

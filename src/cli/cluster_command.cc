@@ -1,91 +1,18 @@
 #include "cli/cluster_command.h"
 
-#include <sys/wait.h>
-
-#include <filesystem>
-#include <fstream>
-#include <thread>
-
+#include "cli/cluster_directory.h"
 #include "cli/local_cluster_layout.h"
 #include "cli/node_process.h"
-#include "controller/cluster_observer.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {
 namespace {
-
-constexpr Duration kStartTimeout = 120s;
-
-// The directory of a cluster on this machine.
-struct ClusterDirectory {
-  std::string path;
-
-  std::string get_cluster_path() const { return std::filesystem::absolute(path) / "cluster.toml"; }
-  std::string get_log_path(const NodeName& node) const { return fmt::format("{}/logs/{}.log", path, node); }
-};
 
 Status create_cluster_directory(const ClusterDirectory& directory, const LocalClusterOptions& options) {
   SIDEDB_ASSIGN(const ClusterConfig cluster, plan_local_cluster(options));
   FileSystem& file_system = get_system_file_system();
   SIDEDB_TRY(file_system.create_directories(directory.path + "/import"));
   return replace_file(file_system, directory.get_cluster_path(), format_cluster_config(cluster));
-}
-
-std::string read_last_line(const std::string& path) {
-  std::ifstream file(path);
-  std::string last_line;
-  for (std::string line; std::getline(file, line);) last_line = line;
-  return last_line;
-}
-
-// Returns what the start still waits for, or nothing once nodes answer and, if needs_sql is set, SQL works.
-std::string find_missing_service(const ClusterConfig& cluster, const std::vector<NodeConfig>& nodes,
-                                 const NodeStatuses& statuses, bool needs_sql) {
-  for (const NodeConfig& node : nodes) {
-    if (!statuses.at(node.name)) return fmt::format("{} does not answer", node.name);
-  }
-  if (!needs_sql) return "";
-  const auto has_node = [&](const std::vector<const NodeConfig*>& candidates, bool NodeStatus::* flag, bool value) {
-    return std::ranges::any_of(candidates,
-                               [&](const NodeConfig* node) { return (*statuses.at(node->name)).*flag == value; });
-  };
-  if (!has_node(cluster.list_primary_candidates(), &NodeStatus::is_active, true)) return "no primary is elected";
-  for (const Role role : {Role::kPageServer, Role::kGateway, Role::kScanWorker}) {
-    if (has_node(cluster.list_nodes(role), &NodeStatus::is_recovering, true)) {
-      return fmt::format("a {} is recovering", format_role(role));
-    }
-  }
-  return "";
-}
-
-// Starts those of nodes that are not running, and waits for them.
-Status start_nodes(const ClusterDirectory& directory, const ClusterConfig& cluster,
-                   const std::vector<NodeConfig>& nodes, bool needs_sql) {
-  SIDEDB_TRY(get_system_file_system().create_directories(directory.path + "/logs"));
-  std::map<pid_t, NodeName> children;
-  for (const NodeConfig& node : nodes) {
-    if (find_node_process(node)) continue;
-    SIDEDB_ASSIGN(const pid_t child,
-                  start_node_process(directory.get_cluster_path(), node, directory.get_log_path(node.name)));
-    children.emplace(child, node.name);
-  }
-
-  const auto deadline = std::chrono::steady_clock::now() + kStartTimeout;
-  for (;; std::this_thread::sleep_for(20ms)) {
-    const NodeStatuses statuses = run_synchronously(get_main_loop(), [&] { return poll_node_statuses(nodes); });
-    if (const pid_t child = waitpid(-1, nullptr, WNOHANG); children.contains(child)) {
-      const std::string log_path = directory.get_log_path(children[child]);
-      return Error{ErrorCode::kObjectNotInPrerequisiteState,
-                   fmt::format("{} exited while starting; its log is {}", children[child], log_path),
-                   read_last_line(log_path)};
-    }
-    const std::string missing_service = find_missing_service(cluster, nodes, statuses, needs_sql);
-    if (missing_service.empty()) return Ok{};
-    if (std::chrono::steady_clock::now() > deadline) {
-      return make_error(ErrorCode::kTimeout, "after {} s, {}; the nodes keep running, and their logs are in {}/logs",
-                        kStartTimeout / 1s, missing_service, directory.path);
-    }
-  }
 }
 
 Status start_cluster(const ClusterDirectory& directory, const LocalClusterOptions& options, bool has_layout_options) {
@@ -97,7 +24,7 @@ Status start_cluster(const ClusterDirectory& directory, const LocalClusterOption
                directory.get_cluster_path());
   }
   SIDEDB_ASSIGN(const ClusterConfig cluster, read_cluster_config(directory.get_cluster_path()));
-  SIDEDB_TRY(start_nodes(directory, cluster, cluster.nodes, true));
+  SIDEDB_TRY(start_nodes(directory, cluster.nodes, true));
   fmt::print("{} nodes are up; the cluster file is {}\n  transactions: psql '{}'\n  scans:        psql '{}'\n",
              cluster.nodes.size(), directory.get_cluster_path(), cluster.format_primary_url(),
              cluster.format_scan_url());
@@ -107,7 +34,7 @@ Status start_cluster(const ClusterDirectory& directory, const LocalClusterOption
 Status start_single_node(const ClusterDirectory& directory, const NodeName& name) {
   SIDEDB_ASSIGN(const ClusterConfig cluster, read_cluster_config(directory.get_cluster_path()));
   SIDEDB_ASSIGN(const NodeConfig* node, cluster.get_node(name));
-  return start_nodes(directory, cluster, {*node}, false);
+  return start_nodes(directory, {*node}, false);
 }
 
 Status stop_cluster(const ClusterDirectory& directory) {

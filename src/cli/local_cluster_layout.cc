@@ -43,6 +43,18 @@ Settings choose_settings(Role role, size_t node_count) {
   return settings;
 }
 
+NodeName format_node_name(Role role, size_t number) {
+  const std::string_view role_name = format_role(role);
+  return fmt::format("{}-{}", role_name.substr(0, role_name.find('_')), number);
+}
+
+NodeConfig make_node(const NodeName& name, Role role, size_t node_count) {
+  NodeConfig node{.name = name, .role = role, .data_directory = "data/" + name};
+  node.settings = choose_settings(role, node_count);
+  if (role == Role::kLoader) node.import_directories = {"import"};
+  return node;
+}
+
 Status apply_override(ClusterConfig& cluster, const std::string& setting_override) {
   const std::pair<std::string_view, std::string_view> assignment = absl::StrSplit(setting_override, '=');
   const std::vector<std::string_view> path = absl::StrSplit(assignment.first, '.');
@@ -62,7 +74,9 @@ Status apply_override(ClusterConfig& cluster, const std::string& setting_overrid
                     "--set {}: expected [ROLE.]NAME=INTEGER with a role of the cluster", setting_override);
 }
 
-Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count) {
+// An automatic range also avoids the ports of existing_nodes, which may be stopped.
+Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count,
+                                      std::vector<const NodeConfig*> existing_nodes) {
   if (requested_port != 0) {
     SIDEDB_CO_TRY(check_ports_free(NodeConfig().host, requested_port, port_count));
     co_return requested_port;
@@ -75,6 +89,10 @@ Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count) 
   const size_t first_range = get_environment().draw_random();
   for (size_t i = 0; i < range_count; ++i) {
     const size_t base_port = kFirstAutomaticPort + (first_range % range_count + i) % range_count * port_count;
+    const auto overlaps_range = [&](const NodeConfig* node) {
+      return node->port < base_port + port_count && base_port < size_t{node->port} + NodeConfig::kPortsPerNode;
+    };
+    if (std::ranges::any_of(existing_nodes, overlaps_range)) continue;
     if (check_ports_free(NodeConfig().host, base_port, port_count)) co_return base_port;
   }
   co_return make_error(ErrorCode::kInsufficientResources, "found no {} consecutive free ports; pass --base-port",
@@ -85,32 +103,44 @@ Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count) 
 
 Result<ClusterConfig> plan_local_cluster(const LocalClusterOptions& options) {
   ClusterConfig cluster;
-  const auto add_nodes = [&](Role role, std::string_view prefix, size_t count) {
+  const auto add_nodes = [&](Role role, size_t count) {
     for (size_t number = 1; number <= count; ++number) {
-      NodeConfig node{.name = fmt::format("{}-{}", prefix, number), .role = role};
-      node.data_directory = "data/" + node.name;
-      node.settings = choose_settings(role, role == Role::kStandby ? 1 : count);
-      if (role == Role::kLoader) node.import_directories = {"import"};
-      cluster.nodes.push_back(std::move(node));
+      cluster.nodes.push_back(make_node(format_node_name(role, number), role, role == Role::kStandby ? 1 : count));
     }
   };
-  add_nodes(Role::kLogNode, "log", options.log_node_count);
-  add_nodes(Role::kPageServer, "page", options.page_server_count);
-  add_nodes(Role::kPrimary, "primary", 1);
-  add_nodes(Role::kStandby, "standby", options.standby_count);
-  add_nodes(Role::kController, "controller", 1);
-  add_nodes(Role::kGateway, "gateway", 1);
-  add_nodes(Role::kLoader, "loader", options.loader_count);
-  add_nodes(Role::kScanWorker, "scan", options.scan_worker_count);
+  add_nodes(Role::kLogNode, options.log_node_count);
+  add_nodes(Role::kPageServer, options.page_server_count);
+  add_nodes(Role::kPrimary, 1);
+  add_nodes(Role::kStandby, options.standby_count);
+  add_nodes(Role::kController, 1);
+  add_nodes(Role::kGateway, 1);
+  add_nodes(Role::kLoader, options.loader_count);
+  add_nodes(Role::kScanWorker, options.scan_worker_count);
   for (const std::string& setting_override : options.setting_overrides) {
     SIDEDB_TRY(apply_override(cluster, setting_override));
   }
 
   SIDEDB_ASSIGN(size_t port, run_synchronously(get_main_loop(), [&] {
-                  return choose_base_port(options.base_port, cluster.nodes.size() * NodeConfig::kPortsPerNode);
+                  return choose_base_port(options.base_port, cluster.nodes.size() * NodeConfig::kPortsPerNode, {});
                 }));
   for (NodeConfig& node : cluster.nodes) node.port = std::exchange(port, port + NodeConfig::kPortsPerNode);
   return cluster;
+}
+
+Result<NodeConfig> plan_local_node(const ClusterConfig& cluster, Role role, NodeName name, uint16_t port) {
+  for (size_t number = 1; name.empty(); ++number) {
+    if (!cluster.find_node(format_node_name(role, number))) name = format_node_name(role, number);
+  }
+  NodeConfig node = make_node(name, role, cluster.list_nodes(role).size() + 1);
+  // A repeated command finds the node that it has added before.
+  if (const NodeConfig* existing = cluster.find_node(name)) {
+    node.port = port == 0 ? existing->port : port;
+    return node;
+  }
+  SIDEDB_ASSIGN(node.port, run_synchronously(get_main_loop(), [&] {
+                  return choose_base_port(port, NodeConfig::kPortsPerNode, cluster.list_nodes());
+                }));
+  return node;
 }
 
 }  // namespace sidedb

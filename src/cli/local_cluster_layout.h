@@ -18,4 +18,7 @@ struct LocalClusterOptions {
 // Sizes threads and memory to the machine. Directories are relative to the cluster file; loaders import from "import".
 Result<ClusterConfig> plan_local_cluster(const LocalClusterOptions& options);
 
+// One more node for a local cluster. An empty name or a zero port selects an unused one.
+Result<NodeConfig> plan_local_node(const ClusterConfig& cluster, Role role, NodeName name, uint16_t port);
+
 }  // namespace sidedb

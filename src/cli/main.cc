@@ -7,6 +7,7 @@
 #include "cli/cluster_command.h"
 #include "cli/load_command.h"
 #include "cli/loads_command.h"
+#include "cli/node_command.h"
 #include "cli/serve_command.h"
 #include "cli/status_command.h"
 #include "cli/url_command.h"
@@ -34,6 +35,7 @@ int main(int argc, char** argv) {
   sidedb::add_cluster_command(application);
   sidedb::add_load_command(application);
   sidedb::add_loads_command(application);
+  sidedb::add_node_command(application);
   sidedb::add_serve_command(application);
   sidedb::add_status_command(application);
   sidedb::add_url_command(application);

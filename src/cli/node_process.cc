@@ -37,6 +37,13 @@ Status lock_data_directory(const NodeConfig& node) {
                     find_node_process(node).value_or(0));
 }
 
+Status lock_cluster_directory(const std::string& path) {
+  const int descriptor = open((path + "/cluster.lock").c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600);
+  const flock lock{.l_type = F_WRLCK};
+  if (descriptor < 0 || fcntl(descriptor, F_SETLKW, &lock) != 0) return make_system_error("lock directory " + path);
+  return Ok{};
+}
+
 Status check_ports_free(const std::string& host, size_t first_port, size_t port_count) {
   if (first_port + port_count > 65'536) {
     return make_error(ErrorCode::kInvalidParameterValue, "{} ports do not fit after port {}", port_count, first_port);

@@ -13,6 +13,9 @@ namespace sidedb {
 // Creates the node's data directory and locks it until this process ends.
 Status lock_data_directory(const NodeConfig& node);
 
+// Waits until no other command edits the local cluster's file, and keeps them waiting until this process ends.
+Status lock_cluster_directory(const std::string& path);
+
 // Call it on an event loop.
 Status check_ports_free(const std::string& host, size_t first_port, size_t port_count);
 

@@ -11,6 +11,8 @@
 #include "cli/node_process.h"
 #include "controller/controller.h"
 #include "loader/loader.h"
+#include "log_client/log_reader.h"
+#include "log_client/membership_follower.h"
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
 #include "primary/primary.h"
@@ -21,6 +23,9 @@
 
 namespace sidedb {
 namespace {
+
+constexpr Duration kMembershipTimeout = 10s;
+constexpr Duration kRemovalCheckInterval = 1s;
 
 Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, const NodeConfig& config) {
   switch (config.role) {
@@ -66,11 +71,36 @@ uint64_t get_heap_limit(const NodeConfig& config) {
          (has_cache ? config.settings.cache_bytes : kRetainedFreeBytes);
 }
 
+// A node that was added after the cluster file was copied finds its definition in the log.
+Task<Status> read_added_nodes(const ClusterConfig& cluster, NodeName name) {
+  static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
+  const Result<Lsn> lsn = co_await log_reader->read_latest_lsn(kMembershipTimeout);
+  if (!lsn) {
+    co_return make_error(ErrorCode::kUnavailable, "the cluster file has no node \"{}\", and the log cannot be read: {}",
+                         name, lsn.get_error().message);
+  }
+  co_return co_await log_reader->refresh_members(*lsn, kMembershipTimeout);
+}
+
+Task<> exit_after_removal(const ClusterConfig& cluster, NodeName name) {
+  while (cluster.get_state(name) != MemberState::kRemoved) co_await sleep_for(kRemovalCheckInterval);
+  spdlog::info("{} was removed from the cluster", name);
+  std::_Exit(EXIT_SUCCESS);
+}
+
 Status serve_node(const ClusterConfig& cluster, const std::string& name) {
+  const bool is_in_file = cluster.find_node(name) != nullptr;
+  if (!is_in_file) SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return read_added_nodes(cluster, name); }));
   SIDEDB_ASSIGN(const NodeConfig* config, cluster.get_node(name));
   SIDEDB_TRY(lock_data_directory(*config));
   const Settings& settings = config->settings;
-  if (settings.core_count > 0) SIDEDB_TRY(restrict_current_thread(settings.first_core, settings.core_count));
+  if (settings.core_count > 0) {
+    const auto restrict_thread = [&] { return restrict_current_thread(settings.first_core, settings.core_count); };
+    SIDEDB_TRY(restrict_thread());
+    // The main loop, from which all later threads inherit their cores, then exists already.
+    if (!is_in_file)
+      SIDEDB_TRY(run_synchronously(get_main_loop(), [&]() -> Task<Status> { co_return restrict_thread(); }));
+  }
   // A row cache grows to its limit, and would otherwise fault all the time until then.
   if (serves_transactions(config->role))
     start_heap_prefaulting(config->role == Role::kPrimary ? settings.cache_bytes : 0);
@@ -80,6 +110,10 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   std::signal(SIGHUP, SIG_IGN);
   std::signal(SIGPIPE, SIG_IGN);
   SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_for_free_ports(*config); }));
+  get_main_loop().post([&cluster, name] {
+    start_following_membership(cluster);
+    spawn(exit_after_removal(cluster, name));
+  });
   SIDEDB_ASSIGN(const auto node, run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config); }));
   spdlog::info("{} {} listens on {}", format_role(config->role), name, config->get_rpc_address());
   for (;;) pause();

@@ -1,5 +1,7 @@
 #include "cli/status_command.h"
 
+#include <boost/pfr/core.hpp>
+#include <boost/pfr/core_name.hpp>
 #include <nlohmann/json.hpp>
 
 #include "cli/node_process.h"
@@ -37,9 +39,14 @@ Json describe_bulk_classes(const ClusterSummary& summary) {
   return classes;
 }
 
+Json describe_replica_count(const NodeConfig& node, const ClusterSummary& summary) {
+  if (node.role != Role::kPageServer || !summary.shard_count) return {};
+  return summary.replica_counts.contains(node.name) ? summary.replica_counts.at(node.name) : 0;
+}
+
 Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summary) {
   Json nodes = Json::array();
-  for (const NodeConfig& node : cluster.nodes) {
+  for (const NodeConfig& node : summary.nodes) {
     const Result<NodeStatus>& status = summary.statuses.at(node.name);
     const std::optional<pid_t> process_id = find_node_process(node);
     const char* state = "down";
@@ -47,6 +54,9 @@ Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summar
     nodes.push_back({{"name", node.name},
                      {"role", format_role(get_current_role(node, status, summary))},
                      {"state", state},
+                     {"draining", cluster.get_state(node.name) == MemberState::kDraining},
+                     {"zone", node.zone.empty() ? Json() : Json(node.zone)},
+                     {"replicas", describe_replica_count(node, summary)},
                      {"pid", process_id ? Json(*process_id) : Json()},
                      {"address", format_as(node.get_rpc_address())},
                      {"data_directory", node.data_directory},
@@ -63,6 +73,20 @@ Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summar
           {"under_replicated_shards", summary.shard_count ? Json(summary.under_replicated_shard_count) : Json()},
           {"bulk_classes", describe_bulk_classes(summary)},
           {"nodes", std::move(nodes)}};
+}
+
+void add_process_usage(const ClusterSummary& summary, Json& nodes) {
+  std::vector<NodeConfig> running_nodes = summary.nodes;
+  std::erase_if(running_nodes, [&](const NodeConfig& node) { return !summary.statuses.at(node.name); });
+  const auto usage = run_synchronously(get_main_loop(), [&] { return poll_process_usage(running_nodes); });
+  for (Json& node : nodes) {
+    const auto node_usage = usage.find(node["name"].get<std::string>());
+    node["usage"] = Json::object();
+    if (node_usage == usage.end()) continue;
+    boost::pfr::for_each_field(node_usage->second, [&](uint64_t value, size_t index) {
+      node["usage"][std::string(boost::pfr::names_as_array<ProcessUsage>()[index])] = value;
+    });
+  }
 }
 
 std::string format_value(const Json& value) {
@@ -82,12 +106,14 @@ void print_table(const Json& description) {
                format_value(row["budget_threads"]), format_value(row["disk_threads"]),
                format_value(row["queue_delay_ms"]));
   }
-  constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<11} {:>8}  {}\n";
+  constexpr std::string_view kRowFormat = "{:<16} {:<12} {:<14} {:>8} {:>8}  {:<10} {}\n";
   fmt::print("\n");
-  fmt::print(kRowFormat, "NAME", "ROLE", "STATE", "PID", "ADDRESS");
+  fmt::print(kRowFormat, "NAME", "ROLE", "STATE", "PID", "REPLICAS", "ZONE", "ADDRESS");
   for (const Json& node : description["nodes"]) {
-    fmt::print(kRowFormat, format_value(node["name"]), format_value(node["role"]), format_value(node["state"]),
-               format_value(node["pid"]), format_value(node["address"]));
+    fmt::print(kRowFormat, format_value(node["name"]), format_value(node["role"]),
+               format_value(node["state"]) + (node["draining"].get<bool>() ? ",draining" : ""),
+               format_value(node["pid"]), format_value(node["replicas"]), format_value(node["zone"]),
+               format_value(node["address"]));
   }
 }
 
@@ -96,12 +122,15 @@ void print_table(const Json& description) {
 void add_status_command(CLI::App& application) {
   CLI::App* command = application.add_subcommand("status", "Show the state of every node");
   const CLI::Option* json = command->add_flag("--json", "Print one JSON object, with each node's metrics");
-  set_cluster_action(*command, [json](const ClusterConfig& cluster) -> Status {
+  const CLI::Option* usage =
+      command->add_flag("--usage", "Add each process's CPU, memory, disk and network totals")->needs("--json");
+  set_cluster_action(*command, [json, usage](const ClusterConfig& cluster) -> Status {
     const ClusterSummary summary = run_synchronously(get_main_loop(), [&] {
       static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
       return summarize_cluster(cluster, *log_reader);
     });
-    const Json description = describe_cluster(cluster, summary);
+    Json description = describe_cluster(cluster, summary);
+    if (*usage) add_process_usage(summary, description["nodes"]);
     if (*json) {
       fmt::print("{}\n", description.dump(2, ' ', false, Json::error_handler_t::replace));
     } else {

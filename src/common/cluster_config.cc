@@ -40,8 +40,10 @@ bool parse_node_field(std::string_view key, const toml::node& value, const std::
     config.name = text;
   } else if (key == "host" && !text.empty()) {
     config.host = text;
-  } else if (key == "role" && std::ranges::count(kRoleNames, text) > 0) {
-    config.role = static_cast<Role>(std::ranges::find(kRoleNames, text) - kRoleNames.begin());
+  } else if (key == "zone" && !text.empty()) {
+    config.zone = text;
+  } else if (const std::optional<Role> role = parse_role(text); key == "role" && role) {
+    config.role = *role;
   } else if (key == "port" && value.value_or(0) > 0 && value.value_or(0) <= 65536 - NodeConfig::kPortsPerNode) {
     config.port = value.value_or(0);
   } else if (key == "data_directory" && !text.empty()) {
@@ -108,9 +110,65 @@ std::string format_url(const std::vector<const NodeConfig*>& nodes, std::string_
   return fmt::format("postgresql://sidedb@{}/sidedb{}", fmt::join(addresses, ","), query);
 }
 
+Result<toml::table> parse_cluster_file(const std::string& path) {
+  try {
+    return toml::parse_file(path);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kConfigFileError, "{}:{}: {}", path, error.source().begin.line, error.description());
+  }
+}
+
+std::map<std::string, uint64_t> list_changed_settings(const Settings& settings) {
+  const auto default_values = boost::pfr::structure_to_tuple(Settings());
+  const auto defaults = std::apply([](auto... values) { return std::array{values...}; }, default_values);
+  std::map<std::string, uint64_t> changed_settings;
+  boost::pfr::for_each_field(settings, [&](uint64_t value, size_t index) {
+    if (value != defaults[index]) changed_settings.emplace(kSettingNames[index], value);
+  });
+  return changed_settings;
+}
+
+NodeConfig make_node_config(const Member& member) {
+  NodeConfig node{member.name, member.role, member.host, member.port, member.data_directory, member.import_directories};
+  node.zone = member.zone;
+  // A setting that this release does not have is ignored.
+  for (const auto& [name, value] : member.settings) {
+    std::ignore = assign_setting(node.settings, name, static_cast<int64_t>(value));
+  }
+  return node;
+}
+
+MemberState get_member_state(const MemberRegistry::Entries& entries, std::string_view name) {
+  const auto entry = entries.find(name);
+  return entry == entries.end() ? MemberState::kActive : entry->second.member->state;
+}
+
 }  // namespace
 
 std::string_view format_role(Role role) { return kRoleNames.at(static_cast<size_t>(role)); }
+
+std::optional<Role> parse_role(std::string_view name) {
+  const size_t index = std::ranges::find(kRoleNames, name) - kRoleNames.begin();
+  return index == kRoleNames.size() ? std::nullopt : std::optional(static_cast<Role>(index));
+}
+
+Status check_role_is_elastic(Role role) {
+  if (role == Role::kPageServer || role == Role::kLoader || role == Role::kScanWorker) return Ok{};
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "only page servers, loaders and scan workers can be added, drained and removed");
+}
+
+Member make_member(const NodeConfig& node) {
+  return {node.name,
+          MemberState::kActive,
+          node.role,
+          node.host,
+          node.port,
+          node.zone,
+          node.data_directory,
+          node.import_directories,
+          list_changed_settings(node.settings)};
+}
 
 Status assign_setting(Settings& settings, std::string_view name, int64_t value) {
   const size_t setting_index = std::ranges::find(kSettingNames, name) - kSettingNames.begin();
@@ -130,21 +188,72 @@ Status assign_setting(Settings& settings, std::string_view name, int64_t value) 
   return Ok{};
 }
 
+MemberRegistry& MemberRegistry::operator=(const MemberRegistry& other) {
+  if (this == &other) return *this;
+  const std::scoped_lock lock(mutex_, other.mutex_);
+  entries_ = other.entries_;
+  version_ = other.get_version();
+  return *this;
+}
+
+void MemberRegistry::update_members(const Members& members) {
+  const std::scoped_lock lock(mutex_);
+  std::shared_ptr<Entries> entries;
+  Lsn version = get_version();
+  for (const auto& [name, member] : members) {
+    if (member->version <= get_version()) continue;
+    if (!entries) entries = std::make_shared<Entries>(*entries_);
+    Entry& entry = (*entries)[name];
+    entry.member = member;
+    if (!entry.config) entry.config = std::make_shared<NodeConfig>(make_node_config(*member));
+    version = std::max(version, member->version);
+  }
+  if (entries) entries_ = std::move(entries);
+  version_ = version;
+}
+
+std::shared_ptr<const MemberRegistry::Entries> MemberRegistry::get_entries() const {
+  const std::scoped_lock lock(mutex_);
+  return entries_;
+}
+
+MemberState ClusterConfig::get_state(std::string_view name) const {
+  return get_member_state(*members.get_entries(), name);
+}
+
 const NodeConfig* ClusterConfig::find_node(std::string_view name) const {
-  const auto node = std::ranges::find(nodes, name, &NodeConfig::name);
-  return node == nodes.end() ? nullptr : &*node;
+  if (const auto node = std::ranges::find(nodes, name, &NodeConfig::name); node != nodes.end()) return &*node;
+  const auto entries = members.get_entries();
+  const auto entry = entries->find(name);
+  return entry == entries->end() ? nullptr : entry->second.config.get();
 }
 
 Result<const NodeConfig*> ClusterConfig::get_node(std::string_view name) const {
   if (const NodeConfig* node = find_node(name)) return node;
-  return make_error(ErrorCode::kUndefinedObject, "the cluster file has no node \"{}\"", name);
+  return make_error(ErrorCode::kUndefinedObject, "the cluster has no node \"{}\"", name);
 }
 
-std::vector<const NodeConfig*> ClusterConfig::list_nodes(Role role) const {
+std::vector<const NodeConfig*> ClusterConfig::list_nodes(std::optional<Role> role) const {
+  const auto entries = members.get_entries();
   std::vector<const NodeConfig*> matches;
+  const auto add_if_matching = [&](const NodeConfig& node) {
+    if (role.value_or(node.role) != node.role || get_member_state(*entries, node.name) == MemberState::kRemoved) return;
+    matches.push_back(&node);
+  };
+  std::set<std::string_view> members_in_file;
   for (const NodeConfig& node : nodes) {
-    if (node.role == role) matches.push_back(&node);
+    add_if_matching(node);
+    if (entries->contains(node.name)) members_in_file.insert(node.name);
   }
+  for (const auto& [name, entry] : *entries) {
+    if (!members_in_file.contains(name)) add_if_matching(*entry.config);
+  }
+  return matches;
+}
+
+std::vector<const NodeConfig*> ClusterConfig::list_active_nodes(Role role) const {
+  std::vector<const NodeConfig*> matches = list_nodes(role);
+  std::erase_if(matches, [&](const NodeConfig* node) { return get_state(node->name) != MemberState::kActive; });
   return matches;
 }
 
@@ -169,16 +278,22 @@ std::string ClusterConfig::format_scan_url() const {
 }
 
 Result<ClusterConfig> read_cluster_config(const std::string& path) {
-  try {
-    return parse_cluster(toml::parse_file(path), std::filesystem::absolute(path).parent_path());
-  } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::kConfigFileError, "{}:{}: {}", path, error.source().begin.line, error.description());
+  SIDEDB_ASSIGN(const toml::table document, parse_cluster_file(path));
+  return parse_cluster(document, std::filesystem::absolute(path).parent_path());
+}
+
+Result<std::string> format_cluster_file_without_node(const std::string& path, std::string_view name) {
+  SIDEDB_ASSIGN(toml::table document, parse_cluster_file(path));
+  if (toml::array* nodes = document["node"].as_array()) {
+    const auto has_name = [&](const toml::node& node) {
+      return node.at_path("name").value<std::string_view>() == name;
+    };
+    if (const auto node = std::ranges::find_if(*nodes, has_name); node != nodes->end()) nodes->erase(node);
   }
+  return (std::ostringstream() << document << '\n').str();
 }
 
 std::string format_cluster_config(const ClusterConfig& config) {
-  const auto default_values = boost::pfr::structure_to_tuple(Settings());
-  const auto defaults = std::apply([](auto... values) { return std::array{values...}; }, default_values);
   toml::array nodes;
   for (const NodeConfig& node : config.nodes) {
     toml::table table{{"name", node.name},
@@ -186,13 +301,14 @@ std::string format_cluster_config(const ClusterConfig& config) {
                       {"host", node.host},
                       {"port", node.port},
                       {"data_directory", node.data_directory}};
+    if (!node.zone.empty()) table.insert("zone", node.zone);
     toml::array import_directories;
     for (const std::string& directory : node.import_directories) import_directories.push_back(directory);
     if (!import_directories.empty()) table.insert("import_directories", std::move(import_directories));
     toml::table settings;
-    boost::pfr::for_each_field(node.settings, [&](uint64_t value, size_t index) {
-      if (value != defaults[index]) settings.insert(kSettingNames[index], static_cast<int64_t>(value));
-    });
+    for (const auto& [name, value] : list_changed_settings(node.settings)) {
+      settings.insert(name, static_cast<int64_t>(value));
+    }
     settings.is_inline(true);
     if (!settings.empty()) table.insert("settings", std::move(settings));
     nodes.push_back(std::move(table));

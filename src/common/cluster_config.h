@@ -1,10 +1,13 @@
-// The cluster file: every node's role, address, directory and settings. Immutable once parsed.
+// Every node's role, address, directory and settings: the cluster file, and the membership changes in the log.
 #pragma once
 
+#include <atomic>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "common/ids.h"
+#include "common/member.h"
 #include "common/result.h"
 #include "common/settings.h"
 
@@ -14,6 +17,9 @@ namespace sidedb {
 enum class Role : uint8_t { kPrimary, kStandby, kLogNode, kPageServer, kController, kGateway, kLoader, kScanWorker };
 
 std::string_view format_role(Role role);
+std::optional<Role> parse_role(std::string_view name);
+// Succeeds for the roles whose nodes can be added, drained and removed while the cluster runs.
+Status check_role_is_elastic(Role role);
 
 struct Address {
   std::string host;
@@ -31,6 +37,7 @@ struct NodeConfig {
   std::string data_directory;
   std::vector<std::string> import_directories;  // loaders: where --on-workers loads may read
   Settings settings;
+  std::string zone;  // page servers: the replicas of a shard are in different zones; empty if unknown
 
   static constexpr uint16_t kPortsPerNode = 3;
   // RPCs of transactions, leases and status.
@@ -43,14 +50,46 @@ struct NodeConfig {
   Address get_repair_address() const { return get_sql_address(); }
 };
 
-struct ClusterConfig {
-  std::vector<NodeConfig> nodes;
+// The members that a process has learned from the log. Thread-safe. A copy is independent of its source.
+class MemberRegistry {
+ public:
+  struct Entry {
+    std::shared_ptr<const Member> member;
+    std::shared_ptr<const NodeConfig> config;  // never replaced, so pointers to it stay valid
+  };
+  using Entries = std::map<NodeName, Entry, std::less<>>;
 
+  MemberRegistry() = default;
+  MemberRegistry(const MemberRegistry& other) { *this = other; }
+  MemberRegistry& operator=(const MemberRegistry& other);
+
+  // members is committed, and has every member that changed between get_version() and its own greatest version.
+  void update_members(const Members& members);
+  // The greatest Member::version. It takes no lock.
+  Lsn get_version() const { return version_; }
+  std::shared_ptr<const Entries> get_entries() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Entries> entries_ = std::make_shared<Entries>();
+  std::atomic<Lsn> version_;
+};
+
+// The log decides whether a node is a member. Its address and settings come from the file if that has the node, and
+// otherwise from the log. The const functions are thread-safe, and their pointers live as long as the ClusterConfig.
+struct ClusterConfig {
+  std::vector<NodeConfig> nodes;  // those of the file; immutable once parsed
+  mutable MemberRegistry members;
+
+  MemberState get_state(std::string_view name) const;
+  // Also finds a removed node.
   const NodeConfig* find_node(std::string_view name) const;
   // Like find_node(), for names that a user typed.
   Result<const NodeConfig*> get_node(std::string_view name) const;
-  // In file order.
-  std::vector<const NodeConfig*> list_nodes(Role role) const;
+  // The nodes that are not removed: those of the file in its order, then the added ones by name.
+  std::vector<const NodeConfig*> list_nodes(std::optional<Role> role = std::nullopt) const;
+  // Like list_nodes(), without the draining ones.
+  std::vector<const NodeConfig*> list_active_nodes(Role role) const;
   // The nodes that can be the primary: kPrimary, then kStandby.
   std::vector<const NodeConfig*> list_primary_candidates() const;
   std::string format_primary_url() const;
@@ -62,8 +101,12 @@ struct ClusterConfig {
 // Sets the field of settings called name. value must be positive.
 Status assign_setting(Settings& settings, std::string_view name, int64_t value);
 
+Member make_member(const NodeConfig& node);
+
 // Relative directories are resolved against the directory of path. Unknown keys are errors.
 Result<ClusterConfig> read_cluster_config(const std::string& path);
 std::string format_cluster_config(const ClusterConfig& config);
+// The text of the cluster file at path without the node called name. Comments are lost.
+Result<std::string> format_cluster_file_without_node(const std::string& path, std::string_view name);
 
 }  // namespace sidedb

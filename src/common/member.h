@@ -1,4 +1,4 @@
-// What the log says about a page server, loader or scan worker. It overrides the node's entry in any cluster file.
+// What the log says about a page server, loader or scan worker that has been added, drained or removed.
 // Stored in the log and in checkpoints: see common/serialization.h before changing it.
 #pragma once
 
@@ -29,10 +29,14 @@ struct Member {
   std::string data_directory;
   std::vector<std::string> import_directories;
   std::map<std::string, uint64_t> settings;  // those that differ from the defaults, by name
-
-  bool operator==(const Member&) const = default;
+  Lsn version;                               // the record that last changed the state
 };
 
 using Members = std::map<NodeName, std::shared_ptr<const Member>>;
+
+inline bool is_removed_member(const Members& members, const NodeName& name) {
+  const auto member = members.find(name);
+  return member != members.end() && member->second->state == MemberState::kRemoved;
+}
 
 }  // namespace sidedb

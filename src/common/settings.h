@@ -55,6 +55,8 @@ struct Settings {
   uint64_t page_server_timeout_ms = 15'000;  // after it, a silent page server's replicas are replaced
   uint64_t minimum_shard_bytes = uint64_t{8} << 20;
   uint64_t maximum_shard_bytes = uint64_t{512} << 20;
+  uint64_t hot_shard_requests_per_second = 5'000;  // above it, a shard may be split and a server's shards spread
+  uint64_t hot_shard_window_ms = 60'000;           // request rates are averaged over about this long
 };
 
 }  // namespace sidedb

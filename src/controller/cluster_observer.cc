@@ -7,6 +7,7 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kResponseTimeout = 1s;
+constexpr Duration kLogTimeout = 2s;
 constexpr size_t kMaximumCountAttempts = 3;
 
 template <typename Request>
@@ -26,34 +27,47 @@ Task<std::map<NodeName, Response>> call_nodes(const std::vector<NodeConfig>& nod
   co_return responses_by_node;
 }
 
-// Sets the shard counts of summary: a copy counts if it is complete and catalog lists it as a replica. Returns the
-// greatest LSN at which a server has described its replicas.
-Task<Lsn> count_shards(const ClusterConfig& cluster, const Catalog& catalog, ClusterSummary& summary) {
+// Omits the page servers that do not answer or have not applied minimum_lsn.
+Task<std::map<NodeName, IncompleteReplicas>> poll_incomplete_replicas(const ClusterSummary& summary, Lsn minimum_lsn) {
   std::vector<NodeConfig> servers;
-  for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) {
-    if (summary.statuses.at(node->name)) servers.push_back(*node);
+  std::ranges::copy_if(summary.nodes, std::back_inserter(servers), [&](const NodeConfig& node) {
+    return node.role == Role::kPageServer && summary.statuses.at(node.name);
+  });
+  auto responses = co_await call_nodes(servers, ListIncompleteReplicas{minimum_lsn});
+  std::map<NodeName, IncompleteReplicas> replicas;
+  for (auto& [server, response] : responses) {
+    if (response) replicas.emplace(server, *std::move(response));
   }
-  const auto reports = co_await call_nodes(servers, GetServerReport{catalog.lsn});
-  Lsn report_lsn;
-  std::map<ShardId, size_t> replica_counts;
-  for (const auto& [server, report] : reports) {
-    if (!report) continue;
-    report_lsn = std::max(report_lsn, report->progress.applied_lsn);
-    for (const ReplicaReport& replica : report->replicas) {
-      const ShardMap* map = catalog.find_map(replica.map);
-      const Shard* shard = map ? map->find_shard(replica.shard) : nullptr;
-      replica_counts[replica.shard] += replica.is_complete && shard && shard->has_replica(server);
-    }
+  co_return replicas;
+}
+
+// A shard that is split or moved between the reports and their evaluation can seem to lack a replica, so it then counts
+// again.
+Task<Result<PlacementSummary>> count_shards(const ClusterSummary& summary, LogReader& log_reader) {
+  SIDEDB_CO_ASSIGN(PlacementSummary placement,
+                   co_await log_reader.summarize_placement(summary.commit_lsn, {}, kLogTimeout));
+  for (size_t attempt = 0; attempt < kMaximumCountAttempts; ++attempt) {
+    const Lsn catalog_lsn = placement.catalog_lsn;
+    auto servers = co_await poll_incomplete_replicas(summary, catalog_lsn);
+    Lsn report_lsn = catalog_lsn;
+    for (const auto& [name, server] : servers) report_lsn = std::max(report_lsn, server.applied_lsn);
+    SIDEDB_CO_ASSIGN(placement, co_await log_reader.summarize_placement(report_lsn, std::move(servers), kLogTimeout));
+    if (placement.under_replicated_shard_count == 0 || placement.catalog_lsn == catalog_lsn) break;
   }
-  summary.shard_count = 0;
-  summary.under_replicated_shard_count = 0;
-  for (const auto& [id, map] : catalog.maps) {
-    *summary.shard_count += map->shards.size();
-    for (const Shard& shard : map->shards) {
-      summary.under_replicated_shard_count += replica_counts[shard.id] < map->replica_count;
-    }
+  co_return placement;
+}
+
+// Makes summary.nodes the current members, and polls those that have no status yet.
+Task<> poll_members(const ClusterConfig& cluster, ClusterSummary& summary) {
+  summary.nodes.clear();
+  std::vector<NodeConfig> new_nodes;
+  for (const NodeConfig* node : cluster.list_nodes()) {
+    summary.nodes.push_back(*node);
+    if (!summary.statuses.contains(node->name)) new_nodes.push_back(*node);
   }
-  co_return report_lsn;
+  std::erase_if(summary.statuses,
+                [&](const auto& entry) { return cluster.get_state(entry.first) == MemberState::kRemoved; });
+  summary.statuses.merge(co_await poll_node_statuses(new_nodes));
 }
 
 }  // namespace
@@ -72,28 +86,28 @@ Task<std::map<NodeName, ProcessUsage>> poll_process_usage(const std::vector<Node
 }
 
 Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& log_reader) {
-  ClusterSummary summary{co_await poll_node_statuses(cluster.nodes)};
-  for (const NodeConfig& node : cluster.nodes) {
-    Result<NodeStatus>& status = summary.statuses.at(node.name);
+  ClusterSummary summary;
+  co_await poll_members(cluster, summary);
+  for (const auto& [name, status] : summary.statuses) {
+    if (status) summary.commit_lsn = std::max(summary.commit_lsn, Lsn(status->get_metric("commit_lsn")));
+  }
+  const Status log_status = co_await log_reader.refresh_members(summary.commit_lsn, kLogTimeout);
+  co_await poll_members(cluster, summary);
+  for (const NodeConfig& node : summary.nodes) {
+    const Result<NodeStatus>& status = summary.statuses.at(node.name);
     if (!status) continue;
-    summary.commit_lsn = std::max(summary.commit_lsn, Lsn(status->get_metric("commit_lsn")));
     if (node.role == Role::kLogNode) summary.end_lsn = std::max(summary.end_lsn, Lsn(status->get_metric("flush_lsn")));
     if (node.role == Role::kPageServer) {
       summary.stored_bytes += status->get_metric("stored_bytes");
       summary.staged_bytes += status->get_metric("staged_bytes");
     }
   }
-
-  // A shard that is split or moved between the catalog and the reports seems to lack a replica, so then count again.
-  Lsn minimum_lsn = summary.commit_lsn;
-  std::optional<Lsn> counted_lsn;
-  for (size_t attempt = 0; attempt < kMaximumCountAttempts; ++attempt) {
-    const Result<CatalogPointer> catalog = co_await log_reader.read_catalog(minimum_lsn, 2 * kResponseTimeout);
-    if (!catalog || std::exchange(counted_lsn, (*catalog)->lsn) == (*catalog)->lsn) break;
-    summary.primary = (*catalog)->primary;
-    minimum_lsn = co_await count_shards(cluster, **catalog, summary);
-    if (summary.under_replicated_shard_count == 0) break;
-    minimum_lsn = std::max(minimum_lsn, (*catalog)->lsn);
+  if (!log_status) co_return summary;
+  if (Result<PlacementSummary> placement = co_await count_shards(summary, log_reader)) {
+    summary.primary = placement->primary;
+    summary.shard_count = placement->shard_count;
+    summary.under_replicated_shard_count = placement->under_replicated_shard_count;
+    summary.replica_counts = std::move(placement->replica_counts);
   }
   co_return summary;
 }

@@ -19,6 +19,7 @@ Task<NodeStatuses> poll_node_statuses(const std::vector<NodeConfig>& nodes);
 Task<std::map<NodeName, ProcessUsage>> poll_process_usage(const std::vector<NodeConfig>& nodes);
 
 struct ClusterSummary {
+  std::vector<NodeConfig> nodes;  // the current members; those of the cluster file if no log node answers
   NodeStatuses statuses;
   NodeName primary;  // the winner of the newest term; empty if no log node answers
   Lsn commit_lsn;
@@ -27,6 +28,7 @@ struct ClusterSummary {
   uint64_t staged_bytes = 0;
   std::optional<size_t> shard_count;        // nullopt if no log node answers
   size_t under_replicated_shard_count = 0;  // those with too few complete replicas on page servers that answer
+  ReplicaCounts replica_counts;
 };
 
 Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& log_reader);

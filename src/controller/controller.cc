@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/load_leases.h"
+#include "controller/load_splits.h"
 #include "controller/page_server_monitor.h"
+#include "controller/placement_planner.h"
 #include "log_client/log_reader.h"
 #include "primary/messages.h"
 #include "runtime/failover_channel.h"
@@ -28,11 +30,15 @@ class Controller final : public Node {
         config_(config),
         log_reader_(LogReader::create(cluster)),
         primary_(cluster.list_primary_candidates()),
-        monitor_(cluster, config.settings.page_server_timeout_ms * 1ms) {}
+        monitor_(cluster, config.settings) {}
 
   Status start() {
     server_.add_handler<GetNodeStatus>([this](GetNodeStatus) -> Task<Result<NodeStatus>> {
-      co_return NodeStatus{.is_active = is_active(), .metrics = {{"epoch", epoch_.value}, {"changes", change_count_}}};
+      co_return NodeStatus{.is_active = is_active(),
+                           .metrics = {{"epoch", epoch_.value},
+                                       {"changes", change_count_},
+                                       {"rounds", round_count_},
+                                       {"catalog_bytes", measure_catalog_bytes()}}};
     });
     server_.add_handler<RenewLoadLease>([this](RenewLoadLease request) { return renew_load_lease(request.load); });
     server_.add_handler<SaveLoadCheckpoint>([this](auto request) { return save_load_checkpoint(std::move(request)); });
@@ -48,11 +54,17 @@ class Controller final : public Node {
   struct Preparation {
     PrepareShards request;
     TimePoint deadline;
-    bool is_split = false;
+    SplitStage stage = SplitStage::kBeforeSpreading;
     Future<Lsn> result;
   };
 
   bool is_active() const { return epoch_ && catalog_->controller_epoch <= epoch_; }
+
+  uint64_t measure_catalog_bytes() {
+    if (std::exchange(measured_catalog_lsn_, catalog_->lsn) != catalog_->lsn)
+      catalog_bytes_ = serialize(*catalog_).size();
+    return catalog_bytes_;
+  }
 
   Status check_active() const {
     if (is_active()) return Ok{};
@@ -81,7 +93,8 @@ class Controller final : public Node {
       co_return make_error(ErrorCode::kInvalidParameterValue, "sample_keys are not sorted");
     }
     const Future<Lsn> result;
-    new_preparations_.push_back({std::move(request), get_monotonic_time() + kPrepareShardsTimeout, false, result});
+    new_preparations_.push_back(
+        {std::move(request), get_monotonic_time() + kPrepareShardsTimeout, SplitStage::kBeforeSpreading, result});
     work_available_.notify();
     if (const std::optional<Lsn> lsn = co_await result.wait_for(2 * kPrepareShardsTimeout)) co_return *lsn;
     co_return make_error(ErrorCode::kTimeout, "the controller cannot reach the log or the primary");
@@ -107,7 +120,9 @@ class Controller final : public Node {
       }
       std::vector<CatalogChange> changes = load_leases_.plan_aborts(*catalog_);
       plan_time_record(changes);
-      plan_shard_changes(co_await monitor_.poll_servers(catalog_->lsn), changes);
+      ++round_count_;
+      co_await monitor_.poll_servers(catalog_->lsn);
+      plan_shard_changes(changes);
       co_await propose_changes(std::move(changes));
     }
   }
@@ -142,12 +157,11 @@ class Controller final : public Node {
   }
 
   // Also answers the preparations whose map needs no further change.
-  void plan_shard_changes(const PageServerViews& servers, std::vector<CatalogChange>& changes) {
-    PlacementInput input{*catalog_, servers, config_.settings};
-    for (Preparation& preparation : preparations_) {
-      input.preparing_maps.insert(preparation.request.map);
-      if (std::exchange(preparation.is_split, true)) continue;
-      std::vector<CatalogChange> splits = plan_load_splits(input, preparation.request);
+  void plan_shard_changes(std::vector<CatalogChange>& changes) {
+    PlacementInput input{*catalog_, monitor_.get_views(), monitor_.get_shard_rates(), config_.settings};
+    for (const Preparation& preparation : preparations_) {
+      std::vector<CatalogChange> splits = plan_load_splits(input, preparation.request, preparation.stage);
+      if (splits.empty()) input.preparing_maps.insert(preparation.request.map);
       std::ranges::move(splits, std::back_inserter(changes));
     }
     std::ranges::move(plan_placement_changes(input), std::back_inserter(changes));
@@ -157,15 +171,19 @@ class Controller final : public Node {
       if (const auto* split = std::get_if<SplitShard>(&change)) changing_maps.insert(split->map);
       if (const auto* move = std::get_if<ChangeReplicas>(&change)) changing_maps.insert(move->map);
     }
-    std::erase_if(preparations_, [&](const Preparation& preparation) {
+    for (Preparation& preparation : std::exchange(preparations_, {})) {
       const ShardMap* map = catalog_->find_map(preparation.request.map);
       const bool is_changing =
           changing_maps.contains(preparation.request.map) ||
           (map && std::ranges::any_of(map->shards, [](const Shard& shard) { return !shard.joining.empty(); }));
-      if (is_changing && get_monotonic_time() < preparation.deadline) return false;
-      preparation.result.set_value(catalog_->lsn);
-      return true;
-    });
+      const bool is_finished =
+          !is_changing && std::exchange(preparation.stage, SplitStage::kFinal) == SplitStage::kFinal;
+      if (is_finished || get_monotonic_time() >= preparation.deadline) {
+        preparation.result.set_value(catalog_->lsn);
+      } else {
+        preparations_.push_back(std::move(preparation));
+      }
+    }
   }
 
   // A change that fails is out of date or met a failover; the next round plans again.
@@ -199,6 +217,9 @@ class Controller final : public Node {
   std::vector<Preparation> new_preparations_;
   std::vector<Preparation> preparations_;
   uint64_t change_count_ = 0;
+  uint64_t round_count_ = 0;
+  Lsn measured_catalog_lsn_;
+  uint64_t catalog_bytes_ = 0;
 };
 
 }  // namespace

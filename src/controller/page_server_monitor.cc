@@ -1,58 +1,98 @@
 #include "controller/page_server_monitor.h"
 
+#include <cmath>
+
 namespace sidedb {
 namespace {
 
 constexpr Duration kReportTimeout = 2s;
 constexpr Duration kPollWait = 300ms;
+constexpr double kNegligibleRate = 0.001;
 
 }  // namespace
 
-PageServerMonitor::PageServerMonitor(const ClusterConfig& cluster, Duration death_timeout)
-    : death_timeout_(death_timeout) {
-  for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) {
-    servers_.try_emplace(node->name, node->get_rpc_address());
-  }
-  reset_timeouts();
-}
-
 void PageServerMonitor::reset_timeouts() {
-  for (auto& [name, server] : servers_) server.last_response = get_monotonic_time();
+  for (auto& [name, connection] : connections_) connection.last_response = get_monotonic_time();
 }
 
-Task<Ok> PageServerMonitor::poll_server(Server& server, Lsn minimum_lsn) {
-  server.is_polling = true;
-  Result<ServerReport> report = co_await server.channel.call(GetServerReport{minimum_lsn}, kReportTimeout);
-  server.is_polling = false;
-  server.view = {};
-  // A server that is catching up is alive, although its replicas are unknown.
-  if (report || report.has_error(ErrorCode::kReplicaBehind)) server.last_response = get_monotonic_time();
-  if (!report) co_return Ok{};
-  server.view = {Liveness::kResponsive, report->progress.applied_lsn};
-  server.view.unflushed_log_bytes =
-      std::max(report->progress.applied_lsn, report->progress.flushed_lsn).value - report->progress.flushed_lsn.value;
-  for (ReplicaReport& replica : report->replicas) server.view.replicas.emplace(replica.shard, std::move(replica));
-  co_return Ok{};
-}
-
-Task<PageServerViews> PageServerMonitor::poll_servers(Lsn minimum_lsn) {
+Task<> PageServerMonitor::poll_servers(Lsn minimum_lsn) {
+  update_membership();
   std::vector<Future<>> expected_responses;
-  for (auto& [name, server] : servers_) {
-    if (server.is_polling) continue;
-    const bool was_responsive = server.view.liveness == Liveness::kResponsive;
-    const Future<> response = start_task(poll_server(server, minimum_lsn));
+  for (auto& [name, connection] : connections_) {
+    if (connection.is_polling) continue;
+    PageServerView& view = views_.at(name);
+    const bool was_responsive = view.liveness == Liveness::kResponsive;
+    const Future<> response = start_task(poll_server(connection, view, minimum_lsn));
     if (was_responsive) expected_responses.push_back(response);
   }
   const TimePoint deadline = get_monotonic_time() + kPollWait;
   for (const Future<>& response : expected_responses) co_await response.wait_for(deadline - get_monotonic_time());
 
-  PageServerViews views;
-  for (const auto& [name, server] : servers_) {
-    // The previous report of a server that has not answered yet may be out of date.
-    PageServerView& view = views[name] = server.is_polling ? PageServerView() : server.view;
-    if (get_monotonic_time() - server.last_response > death_timeout_) view.liveness = Liveness::kDead;
+  for (const auto& [name, connection] : connections_) {
+    // The reports of a server that has not answered yet may be out of date.
+    if (connection.is_polling) views_.at(name).liveness = judge_silent_server(connection);
   }
-  co_return views;
+  update_shard_rates();
+}
+
+void PageServerMonitor::update_membership() {
+  for (const NodeConfig* node : cluster_.list_nodes(Role::kPageServer)) {
+    if (connections_.try_emplace(node->name, node->get_rpc_address()).second) {
+      views_[node->name].location = {node->host, node->zone};
+    }
+  }
+  std::erase_if(connections_, [&](const auto& entry) {
+    const MemberState state = cluster_.get_state(entry.first);
+    views_.at(entry.first).is_draining = state != MemberState::kActive;
+    return state == MemberState::kRemoved && !entry.second.is_polling && views_.erase(entry.first) > 0;
+  });
+}
+
+Task<Ok> PageServerMonitor::poll_server(Connection& connection, PageServerView& view, Lsn minimum_lsn) const {
+  connection.is_polling = true;
+  const Status status = co_await fetch_changes(connection, view, minimum_lsn);
+  connection.is_polling = false;
+  view.liveness = status ? Liveness::kResponsive : judge_silent_server(connection);
+  co_return Ok{};
+}
+
+Task<Status> PageServerMonitor::fetch_changes(Connection& connection, PageServerView& view, Lsn minimum_lsn) {
+  for (;;) {
+    const PollReplicaChanges request{minimum_lsn, connection.report_token};
+    SIDEDB_CO_ASSIGN(ReplicaChanges changes, co_await connection.channel.call(request, kReportTimeout));
+    connection.last_response = get_monotonic_time();
+    connection.report_token = changes.token;
+    if (changes.is_reset) view.replicas.clear();
+    for (const ShardId shard : changes.removed) view.replicas.erase(shard);
+    for (ReplicaReport& replica : changes.changed) view.replicas[replica.shard] = std::move(replica);
+    const auto [applied_lsn, flushed_lsn] = changes.progress;
+    view.applied_lsn = applied_lsn;
+    view.unflushed_log_bytes = std::max(applied_lsn, flushed_lsn).value - flushed_lsn.value;
+    if (!changes.has_more) co_return Ok{};
+  }
+}
+
+Liveness PageServerMonitor::judge_silent_server(const Connection& connection) const {
+  const bool has_timed_out = get_monotonic_time() - connection.last_response > settings_.page_server_timeout_ms * 1ms;
+  return has_timed_out ? Liveness::kDead : Liveness::kSilent;
+}
+
+// The average is kept here and not on the servers, so that it survives a move of the shard.
+void PageServerMonitor::update_shard_rates() {
+  ShardRates current_rates;
+  for (const auto& [name, view] : views_) {
+    if (view.liveness != Liveness::kResponsive) continue;
+    for (const auto& [shard, replica] : view.replicas) {
+      if (replica.requests_per_second == 0) continue;
+      double& rate = current_rates[shard];
+      rate = std::max(rate, static_cast<double>(replica.requests_per_second));
+    }
+  }
+  const Duration elapsed = get_monotonic_time() - std::exchange(rate_update_time_, get_monotonic_time());
+  const double decay = std::exp(-elapsed / (static_cast<double>(settings_.hot_shard_window_ms) * 1ms));
+  for (auto& [shard, rate] : shard_rates_) rate *= decay;
+  for (const auto& [shard, rate] : current_rates) shard_rates_[shard] += rate * (1 - decay);
+  std::erase_if(shard_rates_, [](const auto& entry) { return entry.second < kNegligibleRate; });
 }
 
 }  // namespace sidedb

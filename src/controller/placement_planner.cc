@@ -1,182 +1,224 @@
+// Rebalancing ends because each move lowers one of these sums and raises none before it: the colocation cost; the
+// squared rates of hot servers; the squared weights of the shard's map per server; the squared total weights. The
+// margins keep fluctuating measurements from reversing a move. See journal/shard-placement.md.
 #include "controller/placement_planner.h"
+
+#include <cmath>
+
+#include "controller/placement_model.h"
 
 namespace sidedb {
 namespace {
 
 // Copies into one server at a time, not counting those of shards below minimum_shard_bytes.
 constexpr size_t kMaximumCopiesPerServer = 2;
-// A map that is large enough is divided into at least this many shards per page server.
-constexpr uint64_t kShardsPerServer = 2;
+// Of moves, repairs and splits. It bounds the burst of records that the primary appends.
+constexpr size_t kMaximumStartsPerRound = 256;
+// A move needs a difference between its servers above this multiple of what it moves, and above a share of the source.
+constexpr double kMoveMargin = 1.5;
+constexpr double kWeightTolerance = 0.2;
+constexpr double kEmptyShardTolerance = 0.1;  // before a load, when a move copies nothing
+constexpr double kRateTolerance = 0.25;
+// A shard is moved for its rate only above this share of hot_shard_requests_per_second.
+constexpr double kMovableRateShare = 1.0 / 16;
 
-const ReplicaReport* find_complete_report(const PageServerViews& servers, const NodeName& server, const Shard& shard) {
-  const auto view = servers.find(server);
-  if (view == servers.end() || view->second.liveness != Liveness::kResponsive) return nullptr;
-  const auto report = view->second.replicas.find(shard.id);
-  return report != view->second.replicas.end() && report->second.is_complete ? &report->second : nullptr;
+bool is_imbalanced(double source, double destination, double moved, double tolerance) {
+  return source - destination > std::max(kMoveMargin * moved, tolerance * source);
 }
 
-// The report of a complete replica, or null.
-const ReplicaReport* find_shard_report(const PageServerViews& servers, const Shard& shard) {
-  for (const NodeName& server : shard.replicas) {
-    if (const ReplicaReport* report = find_complete_report(servers, server, shard)) return report;
-  }
-  return nullptr;
+bool is_busy(const ShardModel& shard, const ServerModel& destination) {
+  return !shard.is_small && destination.copy_count >= kMaximumCopiesPerServer;
 }
-
-uint64_t get_shard_bytes(const PageServerViews& servers, const Shard& shard) {
-  const ReplicaReport* report = find_shard_report(servers, shard);
-  return report ? report->size_bytes : 0;
-}
-
-// The size at which shards of map are created; they are split at twice this size.
-uint64_t compute_target_shard_bytes(const PlacementInput& input, const ShardMap& map, uint64_t added_bytes) {
-  uint64_t map_bytes = added_bytes;
-  for (const Shard& shard : map.shards) map_bytes += get_shard_bytes(input.servers, shard);
-  const uint64_t even_share = map_bytes / (kShardsPerServer * std::max<size_t>(1, input.servers.size()));
-  return std::min(std::max(even_share, input.settings.minimum_shard_bytes), input.settings.maximum_shard_bytes / 2);
-}
-
-// The load of each server, counting the changes planned so far.
-struct ServerLoads {
-  std::map<NodeName, int64_t> map_shard_counts;  // of the map being planned
-  std::map<NodeName, int64_t> total_shard_counts;
-  std::map<NodeName, size_t> copy_counts;
-
-  std::pair<int64_t, int64_t> get_load(const NodeName& server) {
-    return {map_shard_counts[server], total_shard_counts[server]};
-  }
-  void add_shards(const NodeName& server, int64_t count) {
-    map_shard_counts[server] += count;
-    total_shard_counts[server] += count;
-  }
-};
 
 class PlacementPlanner {
  public:
-  explicit PlacementPlanner(const PlacementInput& input) : input_(input) {
-    for (const auto& [id, map] : input.catalog.maps) {
-      for (const Shard& shard : map->shards) {
-        for (const NodeName& server : shard.replicas) ++loads_.total_shard_counts[server];
-        for (const NodeName& server : shard.joining) loads_.copy_counts[server] += !is_small(shard);
-      }
-    }
-  }
+  explicit PlacementPlanner(const PlacementInput& input)
+      : input_(input), model_(input), hot_rate_(static_cast<double>(input.settings.hot_shard_requests_per_second)) {}
 
   std::vector<CatalogChange> plan_changes() && {
-    for (const auto& [id, map] : input_.catalog.maps) plan_map(id, *map);
+    for (const MapModel& map : model_.get_maps()) plan_map(map);
     return std::move(changes_);
   }
 
  private:
-  void plan_map(MapId id, const ShardMap& map) {
-    loads_.map_shard_counts.clear();
-    for (const Shard& shard : map.shards) {
-      for (const NodeName& server : shard.replicas) ++loads_.map_shard_counts[server];
+  void plan_map(const MapModel& map) {
+    map_ = &map;
+    model_.select_map(map);
+    for (const ShardModel& shard : map.shards) {
+      if (shard.joining) continue_join(shard);
     }
-    for (const Shard& shard : map.shards) {
-      if (!shard.joining.empty()) continue_join(id, map, shard);
+    least_load_ = find_least_load();
+    for (const ShardModel& shard : map.shards) {
+      if (start_count_ == kMaximumStartsPerRound) return;
+      if (!shard.joining && shard.report) plan_shard(shard);
     }
+  }
 
-    const bool has_open_load = std::ranges::any_of(input_.catalog.open_loads, [&](const auto& entry) {
-      return std::ranges::count(entry.second.begin.tables, map.table) > 0;
-    });
-    const uint64_t split_bytes = 2 * compute_target_shard_bytes(input_, map, 0);
-    for (const Shard& shard : map.shards) {
-      const ReplicaReport* report = find_shard_report(input_.servers, shard);
-      if (!shard.joining.empty() || !report) continue;
-      if (std::ranges::count_if(shard.replicas, [&](const NodeName& server) { return !is_dead(server); }) <
-          map.replica_count) {
-        if (const NodeName* destination = find_destination(shard)) start_join(id, shard, *destination);
-      } else if (report->size_bytes > split_bytes && report->middle_key > shard.range.begin &&
-                 shard.range.contains(report->middle_key)) {
-        changes_.emplace_back(SplitShard{id, shard.id, {report->middle_key}});
-      } else if (!has_open_load || (input_.preparing_maps.contains(id) && is_small(shard))) {
-        rebalance_shard(id, shard);
-      }
+  void plan_shard(const ShardModel& shard) {
+    const size_t replica_count = map_->map.replica_count;
+    if (shard.replicas.size() - std::ranges::count_if(shard.replicas, &ServerModel::is_dead) < replica_count) {
+      if (ServerModel* destination = find_destination(shard, nullptr)) start_join(shard, nullptr, *destination);
+    } else if (needs_split(shard)) {
+      ++start_count_;
+      changes_.emplace_back(SplitShard{map_->id, shard.shard->id, {shard.report->middle_key}});
+    } else if (shard.replicas.size() > replica_count) {
+      if (shard.complete_count < replica_count || map_->has_finishing_load) return;
+      ServerModel& source = choose_source(shard);
+      shard.transfer_load(&source, nullptr);
+      add_replica_change(shard, &source);
+    } else if (shard.complete_count == replica_count && !map_->has_finishing_load) {
+      plan_move(shard);
     }
+  }
+
+  // A hot shard is split only if moves alone cannot even out the rates.
+  bool needs_split(const ShardModel& shard) {
+    const std::string& middle_key = shard.report->middle_key;
+    const double even_rate = model_.get_total_rate() / static_cast<double>(model_.get_servers().size());
+    const bool is_hot = !shard.is_small && shard.rate > std::max(hot_rate_, even_rate);
+    return (is_hot || shard.report->size_bytes > 2 * map_->target_shard_bytes) &&
+           middle_key > shard.shard->range.begin && shard.shard->range.contains(middle_key);
+  }
+
+  void plan_move(const ShardModel& shard) {
+    ServerModel& source = choose_source(shard);
+    const int cost = shard.compute_colocation_cost(source);
+    // Most shards end here, without a search through the servers.
+    if (!source.view.is_draining && !(cost > 0 && has_several_locations_) &&
+        !improves_balance(shard, source.load, least_load_)) {
+      return;
+    }
+    ServerModel* destination = find_destination(shard, &source);
+    if (!destination || destination->view.is_draining) return;
+    if (source.view.is_draining || shard.compute_colocation_cost(*destination, &source) < cost ||
+        improves_balance(shard, source.load, destination->load)) {
+      start_join(shard, &source, *destination);
+    }
+  }
+
+  // Monotonic: if it holds for a destination, it holds for any that has less load.
+  bool improves_balance(const ShardModel& shard, const ServerLoad& source, const ServerLoad& destination) const {
+    if (map_->has_open_load && !(shard.is_small && input_.preparing_maps.contains(map_->id))) return false;
+    if (is_placed_by_rate(shard)) return is_imbalanced(source.rate, destination.rate, shard.rate, kRateTolerance);
+    if (has_movable_rate(shard) && destination.rate + shard.rate > std::max(source.rate, hot_rate_ / 2)) return false;
+    const double tolerance = map_->has_open_load ? kEmptyShardTolerance : kWeightTolerance;
+    if (is_imbalanced(source.map_weight, destination.map_weight, shard.weight, tolerance)) return true;
+    return !shard.is_small && source.map_weight - destination.map_weight >= shard.weight &&
+           is_imbalanced(source.total_weight, destination.total_weight, shard.weight, kWeightTolerance);
   }
 
   // Promotes or cancels the joining replica when it is time; otherwise accounts for its expected outcome.
-  void continue_join(MapId id, const ShardMap& map, const Shard& shard) {
-    const NodeName& server = shard.joining.front();
-    const auto is_complete = [&](const NodeName& replica) { return has_complete_replica(replica, shard); };
-    if (is_dead(server) || (!is_responsive(server) && shard.replicas.size() >= map.replica_count &&
-                            std::ranges::all_of(shard.replicas, is_complete))) {
-      changes_.emplace_back(ChangeReplicas{id, shard.id, shard.version, shard.replicas, {}});
+  void continue_join(const ShardModel& shard) {
+    ServerModel& server = *shard.joining;
+    ServerModel* source = shard.replicas.size() >= map_->map.replica_count ? &choose_source(shard) : nullptr;
+    const bool is_unneeded = shard.complete_count >= map_->map.replica_count;
+    // Another replica has failed since the join began, or a zone has returned.
+    const int cost = shard.compute_colocation_cost(server, source);
+    const bool is_misplaced = shard.report && cost > 0 && cost > find_least_colocation_cost(shard, source);
+    if (server.is_dead() || is_misplaced || (is_unneeded && (!server.is_responsive() || server.view.is_draining))) {
+      add_replica_change(shard, nullptr);
       return;
     }
-    std::vector<NodeName> replicas = shard.replicas;
-    if (replicas.size() >= map.replica_count) {
-      const NodeName source = choose_replica_to_drop(shard);
-      // With one copy the catalog requires the old replica to stay for this step; rebalance_shard() then drops it.
-      if (replicas.size() > 1) std::erase(replicas, source);
-      loads_.add_shards(source, -1);
-    }
-    replicas.push_back(server);
-    loads_.add_shards(server, 1);
-    const Lsn ready_lsn = input_.servers.at(server).applied_lsn;
-    if (is_complete(server) && ready_lsn >= std::max(shard.version, map.last_publish_lsn)) {
-      changes_.emplace_back(ChangeReplicas{id, shard.id, shard.version, std::move(replicas), {}, ready_lsn});
-    }
+    shard.transfer_load(source, &server);
+    const Lsn ready_lsn = server.view.applied_lsn;
+    if (!shard.is_complete_on(server) || ready_lsn < std::max(shard.shard->version, map_->map.last_publish_lsn)) return;
+    // With one copy the catalog requires the old replica to stay for this step; plan_shard() then drops it.
+    ChangeReplicas& change = add_replica_change(shard, shard.replicas.size() > 1 ? source : nullptr);
+    change.replicas.push_back(server.name);
+    change.ready_lsn = ready_lsn;
   }
 
-  void rebalance_shard(MapId id, const Shard& shard) {
-    if (!std::ranges::all_of(shard.replicas,
-                             [&](const NodeName& server) { return has_complete_replica(server, shard); })) {
-      return;
-    }
-    if (shard.replicas.size() > input_.catalog.find_map(id)->replica_count) {
-      loads_.add_shards(shard.replicas.front(), -1);
-      changes_.emplace_back(
-          ChangeReplicas{id, shard.id, shard.version, {shard.replicas.begin() + 1, shard.replicas.end()}});
-      return;
-    }
-    const NodeName source = choose_replica_to_drop(shard);
-    const NodeName* destination = find_destination(shard);
-    if (!destination || loads_.map_shard_counts[source] - loads_.map_shard_counts[*destination] < 2) return;
-    loads_.add_shards(source, -1);
-    start_join(id, shard, *destination);
+  void start_join(const ShardModel& shard, ServerModel* source, ServerModel& destination) {
+    if (is_busy(shard, destination)) return;
+    destination.copy_count += !shard.is_small;
+    ++start_count_;
+    shard.transfer_load(source, &destination);
+    add_replica_change(shard, nullptr).joining = {destination.name};
   }
 
-  void start_join(MapId id, const Shard& shard, const NodeName& destination) {
-    loads_.add_shards(destination, 1);
-    loads_.copy_counts[destination] += !is_small(shard);
-    changes_.emplace_back(ChangeReplicas{id, shard.id, shard.version, shard.replicas, {destination}});
+  // A change to the shard's replicas without dropped, and without a joining one.
+  ChangeReplicas& add_replica_change(const ShardModel& shard, const ServerModel* dropped) {
+    ChangeReplicas change{map_->id, shard.shard->id, shard.shard->version, shard.shard->replicas};
+    if (dropped) std::erase(change.replicas, dropped->name);
+    return std::get<ChangeReplicas>(changes_.emplace_back(std::move(change)));
   }
 
-  // The least loaded server that could take the shard, or null if there is none or it is busy with other copies.
-  const NodeName* find_destination(const Shard& shard) {
-    const NodeName* best = nullptr;
-    for (const auto& [server, view] : input_.servers) {
-      if (view.liveness != Liveness::kResponsive || shard.has_replica(server)) continue;
-      // The primary would evict it at once: its disk is full or too slow.
-      if (view.unflushed_log_bytes > input_.settings.log_retention_limit_bytes) continue;
-      if (!best || loads_.get_load(server) < loads_.get_load(*best)) best = &server;
+  bool can_hold_replica(const ShardModel& shard, const ServerModel& server) const {
+    // Above the limit the primary would evict it at once: its disk is full or too slow.
+    return !server.is_dead() && std::ranges::count(shard.replicas, &server) == 0 &&
+           server.view.unflushed_log_bytes <= input_.settings.log_retention_limit_bytes;
+  }
+
+  // Among source and the servers that could replace it. Silent servers count, so a short outage of a zone is awaited.
+  int find_least_colocation_cost(const ShardModel& shard, const ServerModel* source) {
+    int least_cost = std::numeric_limits<int>::max();
+    for (const ServerModel& server : model_.get_servers()) {
+      if (&server == source ? !server.is_dead() : can_hold_replica(shard, server)) {
+        least_cost = std::min(least_cost, shard.compute_colocation_cost(server, source));
+      }
     }
-    return best && (is_small(shard) || loads_.copy_counts[*best] < kMaximumCopiesPerServer) ? best : nullptr;
+    return least_cost;
   }
 
-  // A dead replica, else one that is not known to be complete, else the one on the most loaded server.
-  NodeName choose_replica_to_drop(const Shard& shard) {
-    return *std::ranges::max_element(shard.replicas, {}, [&](const NodeName& server) {
-      return std::tuple(is_dead(server), !has_complete_replica(server, shard), loads_.get_load(server));
+  // The least loaded of the responsive servers that have the least colocation cost in place of source, or null.
+  ServerModel* find_destination(const ShardModel& shard, const ServerModel* source) {
+    const int least_cost = find_least_colocation_cost(shard, source);
+    const auto get_rank = [&](const ServerModel& server) {
+      // A move waits for the best server, but a repair takes any that can copy now.
+      return std::tuple(server.view.is_draining, !source && is_busy(shard, server), get_load_rank(shard, server));
+    };
+    ServerModel* best = nullptr;
+    for (ServerModel& server : model_.get_servers()) {
+      if (server.is_responsive() && can_hold_replica(shard, server) && (!best || get_rank(server) < get_rank(*best)) &&
+          shard.compute_colocation_cost(server, source) == least_cost) {
+        best = &server;
+      }
+    }
+    return best;
+  }
+
+  // The replica to give up. A move and its later promotion both use this rule, so the catalog need not name it.
+  ServerModel& choose_source(const ShardModel& shard) const {
+    return **std::ranges::max_element(shard.replicas, {}, [&](const ServerModel* server) {
+      const bool is_incomplete = shard.complete_count < shard.replicas.size() && !shard.is_complete_on(*server);
+      int cost = shard.compute_colocation_cost(*server);
+      if (shard.joining) cost += compute_colocation_cost(server->view.location, shard.joining->view.location);
+      return std::tuple(server->is_dead(), is_incomplete, server->view.is_draining, cost,
+                        get_load_rank(shard, *server));
     });
   }
 
-  Liveness get_liveness(const NodeName& server) const {
-    return input_.servers.contains(server) ? input_.servers.at(server).liveness : Liveness::kDead;
+  std::tuple<double, double, double> get_load_rank(const ShardModel& shard, const ServerModel& server) const {
+    return {is_placed_by_rate(shard) ? server.load.rate : 0, server.load.map_weight, server.load.total_weight};
   }
-  bool is_dead(const NodeName& server) const { return get_liveness(server) == Liveness::kDead; }
-  bool is_responsive(const NodeName& server) const { return get_liveness(server) == Liveness::kResponsive; }
-  bool is_small(const Shard& shard) const {
-    return get_shard_bytes(input_.servers, shard) < input_.settings.minimum_shard_bytes;
+
+  bool has_movable_rate(const ShardModel& shard) const { return shard.rate >= kMovableRateShare * hot_rate_; }
+  bool is_placed_by_rate(const ShardModel& shard) const {
+    return has_movable_rate(shard) && std::ranges::any_of(shard.replicas, [&](const ServerModel* server) {
+             return server->load.rate > hot_rate_;
+           });
   }
-  bool has_complete_replica(const NodeName& server, const Shard& shard) const {
-    return find_complete_report(input_.servers, server, shard) != nullptr;
+
+  // A lower bound of every possible destination's load.
+  ServerLoad find_least_load() {
+    ServerLoad least{INFINITY, INFINITY, INFINITY};
+    for (const ServerModel& server : model_.get_servers()) {
+      if (!server.is_responsive() || server.view.is_draining) continue;
+      least = {std::min(least.map_weight, server.load.map_weight),
+               std::min(least.total_weight, server.load.total_weight), std::min(least.rate, server.load.rate)};
+    }
+    return least;
   }
 
   const PlacementInput& input_;
-  ServerLoads loads_;
+  PlacementModel model_;
+  const double hot_rate_;
+  const bool has_several_locations_ = std::ranges::any_of(input_.servers, [this](const auto& server) {
+    return server.second.location != input_.servers.begin()->second.location;
+  });
+  const MapModel* map_ = nullptr;  // the one being planned
+  ServerLoad least_load_;
+  size_t start_count_ = 0;
   std::vector<CatalogChange> changes_;
 };
 
@@ -184,31 +226,6 @@ class PlacementPlanner {
 
 std::vector<CatalogChange> plan_placement_changes(const PlacementInput& input) {
   return PlacementPlanner(input).plan_changes();
-}
-
-std::vector<CatalogChange> plan_load_splits(const PlacementInput& input, const PrepareShards& request) {
-  const ShardMap* map = input.catalog.find_map(request.map);
-  if (!map || request.sample_keys.empty()) return {};
-  const uint64_t target_bytes = std::max<uint64_t>(1, compute_target_shard_bytes(input, *map, request.added_bytes));
-  std::vector<CatalogChange> changes;
-  for (const Shard& shard : map->shards) {
-    const auto first_sample = std::ranges::lower_bound(request.sample_keys, shard.range.begin);
-    const size_t sample_count = std::partition_point(first_sample, request.sample_keys.end(),
-                                                     [&](const auto& key) { return shard.range.is_before_end(key); }) -
-                                first_sample;
-    const uint64_t added_bytes = request.added_bytes / request.sample_keys.size() * sample_count;
-    const size_t part_count = std::min((added_bytes + target_bytes / 2) / target_bytes, sample_count);
-    // A filled shard is also cut at the first sample: a load that extends the table then goes to new, empty shards.
-    const size_t first_part = get_shard_bytes(input.servers, shard) >= target_bytes / 2 ? 0 : 1;
-    SplitShard split{request.map, shard.id};
-    for (size_t part = first_part; part < part_count; ++part) {
-      const std::string& key = first_sample[part * sample_count / part_count];
-      if (key > (split.split_keys.empty() ? shard.range.begin : split.split_keys.back()))
-        split.split_keys.push_back(key);
-    }
-    if (!split.split_keys.empty()) changes.emplace_back(std::move(split));
-  }
-  return changes;
 }
 
 }  // namespace sidedb

@@ -30,7 +30,8 @@ std::invoke_result_t<Function, Duration> retry_until_timeout(Duration timeout, F
 class ReplicatedLogReader : public LogReader {
  public:
   explicit ReplicatedLogReader(const ClusterConfig& cluster)
-      : state_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
+      : cluster_(cluster),
+        state_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
         read_channels_(create_log_node_channels(cluster, &NodeConfig::get_bulk_address)),
         node_count_(read_channels_.size()),
         reader_id_(get_environment().draw_random()),
@@ -44,9 +45,24 @@ class ReplicatedLogReader : public LogReader {
   }
 
   Task<Result<CatalogPointer>> read_catalog(Lsn minimum_lsn, Duration timeout) override {
-    return retry_until_timeout(timeout, [this, minimum_lsn](Duration attempt_timeout) {
-      return call_with_hedging(ReadCatalog{minimum_lsn, convert_to_milliseconds(attempt_timeout)}, attempt_timeout);
-    });
+    const CatalogPointer known_catalog = catalog_;
+    const ReadCatalog request{.minimum_lsn = minimum_lsn, .known_lsn = known_catalog->lsn};
+    SIDEDB_CO_ASSIGN(const CatalogUpdate update, co_await call_until_timeout(request, timeout));
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog, update.apply_to(known_catalog));
+    if (catalog->lsn > catalog_->lsn) catalog_ = catalog;
+    cluster_.members.update_members(*catalog->members);
+    co_return catalog;
+  }
+
+  Task<Status> refresh_members(Lsn minimum_lsn, Duration timeout) override {
+    SIDEDB_CO_ASSIGN(const Members members, co_await call_until_timeout(ReadMembers{minimum_lsn}, timeout));
+    cluster_.members.update_members(members);
+    co_return Ok{};
+  }
+
+  Task<Result<PlacementSummary>> summarize_placement(Lsn minimum_lsn, std::map<NodeName, IncompleteReplicas> servers,
+                                                     Duration timeout) override {
+    return call_until_timeout(SummarizePlacement{.minimum_lsn = minimum_lsn, .servers = std::move(servers)}, timeout);
   }
 
   Task<Result<std::pair<Lsn, CatalogPointer>>> read_checkpoint(Duration timeout) override {
@@ -131,6 +147,14 @@ class ReplicatedLogReader : public LogReader {
     co_return earliest;
   }
 
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_until_timeout(Request request, Duration timeout) {
+    return retry_until_timeout(timeout, [this, request = std::move(request)](Duration attempt_timeout) mutable {
+      request.timeout_ms = convert_to_milliseconds(attempt_timeout);
+      return call_with_hedging(request, attempt_timeout);
+    });
+  }
+
   // The first successful response, or the last error.
   template <typename Request>
   Task<Result<typename Request::Response>> call_with_hedging(Request request, Duration timeout) {
@@ -188,6 +212,8 @@ class ReplicatedLogReader : public LogReader {
     TimePoint deadline;  // by which the current node must have delivered commit_lsn
   };
 
+  const ClusterConfig& cluster_;
+  CatalogPointer catalog_ = std::make_shared<Catalog>();  // the newest that was read
   LogNodeChannels state_channels_;
   LogNodeChannels read_channels_;
   const size_t node_count_;

@@ -1,7 +1,7 @@
 // Reads committed state from the log nodes, without the primary.
 #pragma once
 
-#include "catalog/catalog.h"
+#include "catalog/placement_summary.h"
 #include "common/cluster_config.h"
 #include "runtime/task.h"
 
@@ -32,13 +32,20 @@ struct LogBatch {
 class LogReader {
  public:
   virtual ~LogReader() = default;
+  // cluster must outlive the reader.
   static std::unique_ptr<LogReader> create(const ClusterConfig& cluster);
 
   // A committed position at or after every commit acknowledged before this call. Needs a majority of log nodes.
   virtual Task<Result<Lsn>> read_latest_lsn(Duration timeout) = 0;
 
-  // A committed catalog that includes every change up to minimum_lsn.
+  // A committed catalog that includes every change up to minimum_lsn. Only the changes since the previous call are
+  // transferred. It also updates the cluster's membership.
   virtual Task<Result<CatalogPointer>> read_catalog(Lsn minimum_lsn, Duration timeout) = 0;
+  // These two evaluate such a catalog on a log node, without transferring it.
+  virtual Task<Status> refresh_members(Lsn minimum_lsn, Duration timeout) = 0;
+  virtual Task<Result<PlacementSummary>> summarize_placement(Lsn minimum_lsn,
+                                                             std::map<NodeName, IncompleteReplicas> servers,
+                                                             Duration timeout) = 0;
 
   // A position from which read_batch() can start, as early as the log nodes still have, and the catalog there.
   virtual Task<Result<std::pair<Lsn, CatalogPointer>>> read_checkpoint(Duration timeout) = 0;

@@ -6,6 +6,9 @@ namespace {
 // A busy log is applied in batches of this duration.
 constexpr Duration kApplyInterval = 5ms;
 constexpr Duration kIdleInterval = 200ms;
+// A reader that is further behind gets the whole catalog.
+constexpr size_t kMaximumRecentRecords = 1024;
+constexpr size_t kMaximumRecentRecordBytes = size_t{1} << 20;
 
 }  // namespace
 
@@ -34,7 +37,9 @@ Task<Status> CatalogFollower::apply_next_records() {
   CatalogPointer catalog = catalog_;
   const auto apply_record = [&](Lsn lsn, std::string_view catalog_changes) -> Status {
     SIDEDB_ASSIGN(changes_[lsn], parse_catalog_changes(catalog_changes));
+    const Lsn previous_catalog_lsn = catalog->lsn;
     SIDEDB_ASSIGN(catalog, catalog->apply(changes_[lsn], lsn));
+    remember_record({previous_catalog_lsn, lsn, std::string(catalog_changes)});
     return Ok{};
   };
   const auto visit_record = [&](Lsn lsn, const LogRecord& record) {
@@ -65,21 +70,70 @@ Task<Status> CatalogFollower::advance_checkpoint() {
   co_return co_await store_.install_checkpoint(std::move(checkpoint));
 }
 
+void CatalogFollower::remember_record(RecentRecord record) {
+  const std::scoped_lock lock(mutex_);
+  // A checkpoint from a peer skips records, and a failed scan repeats them.
+  if (!recent_records_.empty() && recent_records_.back().lsn != record.previous_catalog_lsn) {
+    recent_records_.clear();
+    recent_record_bytes_ = 0;
+  }
+  recent_record_bytes_ += record.changes.size();
+  recent_records_.push_back(std::move(record));
+  while (recent_records_.size() > kMaximumRecentRecords || recent_record_bytes_ > kMaximumRecentRecordBytes) {
+    recent_record_bytes_ -= recent_records_.front().changes.size();
+    recent_records_.pop_front();
+  }
+}
+
 void CatalogFollower::publish_catalog(CatalogPointer catalog, Lsn applied_lsn) {
   {
     const std::scoped_lock lock(mutex_);
     catalog_.swap(catalog);
   }
   applied_watermark_.advance_to(applied_lsn);
+  if (catalog_->members == catalog->members) return;
+  for (const auto& [name, member] : *catalog_->members) membership_watermark_.advance_to(member->version);
 }
 
-Task<Result<CatalogPointer>> CatalogFollower::wait_for_catalog(Lsn minimum_lsn, Duration timeout) {
-  if (!co_await applied_watermark_.wait_until(minimum_lsn, timeout)) {
+Task<Result<CatalogPointer>> CatalogFollower::wait_for_catalog(Lsn minimum_lsn, uint32_t timeout_ms) {
+  if (!co_await applied_watermark_.wait_until(minimum_lsn, timeout_ms * 1ms)) {
     co_return make_error(ErrorCode::kTimeout, "the log node's catalog is at LSN {}, before minimum_lsn {}",
                          applied_watermark_.get_lsn(), minimum_lsn);
   }
   const std::scoped_lock lock(mutex_);
   co_return catalog_;
+}
+
+Task<Result<CatalogUpdate>> CatalogFollower::read_catalog(ReadCatalog request) {
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await wait_for_catalog(request.minimum_lsn, request.timeout_ms));
+  CatalogUpdate update;
+  if (catalog->lsn <= request.known_lsn) co_return update;
+  const std::scoped_lock lock(mutex_);
+  auto record = std::ranges::find(recent_records_, request.known_lsn, &RecentRecord::previous_catalog_lsn);
+  if (!request.known_lsn || record == recent_records_.end() || recent_records_.back().lsn < catalog->lsn) {
+    co_return CatalogUpdate{catalog};
+  }
+  for (; record != recent_records_.end(); ++record) update.changes.emplace_back(record->lsn, record->changes);
+  co_return update;
+}
+
+Task<Result<Members>> CatalogFollower::read_members(ReadMembers request) {
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await wait_for_catalog(request.minimum_lsn, request.timeout_ms));
+  co_return *catalog->members;
+}
+
+Task<Result<Members>> CatalogFollower::wait_for_members(WaitForMembers request) {
+  if (!co_await membership_watermark_.wait_until(Lsn(request.known_version.value + 1), request.timeout_ms * 1ms)) {
+    co_return Members();
+  }
+  SIDEDB_CO_ASSIGN(Members members, co_await read_members({}));
+  std::erase_if(members, [&](const auto& entry) { return entry.second->version <= request.known_version; });
+  co_return members;
+}
+
+Task<Result<PlacementSummary>> CatalogFollower::summarize_placement(SummarizePlacement request) {
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await wait_for_catalog(request.minimum_lsn, request.timeout_ms));
+  co_return sidedb::summarize_placement(*catalog, request.servers);
 }
 
 }  // namespace sidedb

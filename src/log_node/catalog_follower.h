@@ -1,6 +1,8 @@
 // Applies committed catalog changes, and moves the log's checkpoint forward as the primary allows.
 #pragma once
 
+#include <deque>
+
 #include "log_node/acceptor.h"
 #include "log_node/record_scanner.h"
 
@@ -13,10 +15,22 @@ class CatalogFollower {
 
   // Runs forever.
   Task<> follow_log();
-  // Thread-safe.
-  Task<Result<CatalogPointer>> wait_for_catalog(Lsn minimum_lsn, Duration timeout);
+
+  // The request handlers are thread-safe.
+  Task<Result<CatalogUpdate>> read_catalog(ReadCatalog request);
+  Task<Result<Members>> read_members(ReadMembers request);
+  Task<Result<Members>> wait_for_members(WaitForMembers request);
+  Task<Result<PlacementSummary>> summarize_placement(SummarizePlacement request);
 
  private:
+  struct RecentRecord {
+    Lsn previous_catalog_lsn;
+    Lsn lsn;
+    std::string changes;
+  };
+
+  Task<Result<CatalogPointer>> wait_for_catalog(Lsn minimum_lsn, uint32_t timeout_ms);
+  void remember_record(RecentRecord record);
   Task<Status> apply_next_records();
   Task<Status> advance_checkpoint();
   void publish_catalog(CatalogPointer catalog, Lsn applied_lsn);
@@ -27,7 +41,10 @@ class CatalogFollower {
   // The applied changes after the checkpoint, by record, from which the catalog of the next checkpoint is computed.
   std::map<Lsn, std::vector<CatalogChange>> changes_;
   LsnWatermark applied_watermark_;
+  LsnWatermark membership_watermark_;  // the greatest Member::version
   std::mutex mutex_;
+  std::deque<RecentRecord> recent_records_;  // consecutive
+  size_t recent_record_bytes_ = 0;
   CatalogPointer catalog_ = std::make_shared<Catalog>();  // changed only by follow_log()
 };
 

@@ -63,9 +63,14 @@ class LogNode : public Node {
     server.add_handler<FetchEntries>([this](auto request) { return fetch_entries(std::move(request)); });
     server.add_handler<WaitForCommit>([this](auto request) { return serve_reader(wait_for_commit(request)); });
     server.add_handler<ReadCheckpoint>([this](ReadCheckpoint) { return serve_reader(read_checkpoint()); });
-    server.add_handler<ReadCatalog>([this](auto request) {
-      return serve_reader(catalog_follower_.wait_for_catalog(request.minimum_lsn, request.timeout_ms * 1ms));
-    });
+    server.add_handler<ReadCatalog>(
+        [this](auto request) { return serve_reader(catalog_follower_.read_catalog(request)); });
+    server.add_handler<ReadMembers>(
+        [this](auto request) { return serve_reader(catalog_follower_.read_members(request)); });
+    server.add_handler<WaitForMembers>(
+        [this](auto request) { return serve_reader(catalog_follower_.wait_for_members(request)); });
+    server.add_handler<SummarizePlacement>(
+        [this](auto request) { return serve_reader(catalog_follower_.summarize_placement(std::move(request))); });
     server.add_handler<ReadLogBatch>(
         [this](auto request) { return serve_reader(subscriptions_.read_batch(std::move(request))); });
   }

@@ -3,6 +3,8 @@
 
 #include <optional>
 
+#include "catalog/catalog_update.h"
+#include "catalog/placement_summary.h"
 #include "log_client/log_reader.h"
 #include "log_node/log_entry.h"
 
@@ -116,9 +118,35 @@ struct WaitForCommit {
 
 struct ReadCatalog {
   static constexpr std::string_view kMethod = "log.read_catalog";
-  using Response = CatalogPointer;
+  using Response = CatalogUpdate;
   Lsn minimum_lsn;
   uint32_t timeout_ms = 0;
+  Lsn known_lsn;  // Catalog::lsn of a catalog that the caller has, or zero
+};
+
+// The members in a catalog that includes every change up to minimum_lsn.
+struct ReadMembers {
+  static constexpr std::string_view kMethod = "log.read_members";
+  using Response = Members;
+  Lsn minimum_lsn;
+  uint32_t timeout_ms = 0;
+};
+
+// The members whose version is after known_version. Empty if there is none within the timeout.
+struct WaitForMembers {
+  static constexpr std::string_view kMethod = "log.wait_for_members";
+  using Response = Members;
+  Lsn known_version;
+  uint32_t timeout_ms = 0;
+};
+
+// summarize_placement() of a catalog that includes every change up to minimum_lsn.
+struct SummarizePlacement {
+  static constexpr std::string_view kMethod = "log.summarize_placement";
+  using Response = PlacementSummary;
+  Lsn minimum_lsn;
+  uint32_t timeout_ms = 0;
+  std::map<NodeName, IncompleteReplicas> servers;
 };
 
 struct ReadCheckpoint {

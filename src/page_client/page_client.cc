@@ -43,17 +43,16 @@ Task<> wait_until_hedge_starts(ReplicaSelector& selector, Notifier& attempt_ende
 class RoutingPageClient final : public PageClient {
  public:
   RoutingPageClient(const ClusterConfig& cluster, RoutingCatalogSource catalog_source)
-      : catalog_source_(std::move(catalog_source)) {
-    for (const NodeConfig* node : cluster.list_nodes(Role::kPageServer)) page_servers_.emplace(node->name, node);
-  }
+      : cluster_(cluster), catalog_source_(std::move(catalog_source)) {}
 
   Task<Result<RowReadResult>> read_row(RowRead read) override {
     const CatalogPointer catalog = co_await catalog_source_(read.map, false);
     if (const ShardMap* map = catalog->find_map(read.map)) {
       const Shard& shard = map->find_shard_for_key(read.key);
+      const PageServers& servers = get_page_servers();
       const auto node =
-          page_servers_.find(foreground_.selector.choose_server(shard.replicas, shard.id.value, get_monotonic_time()));
-      if (node != page_servers_.end()) co_return co_await row_batcher_.read_row(*node->second, std::move(read));
+          servers.find(foreground_.selector.choose_server(shard.replicas, shard.id.value, get_monotonic_time()));
+      if (node != servers.end()) co_return co_await row_batcher_.read_row(*node->second, std::move(read));
     }
     co_return co_await retry_row_read(std::move(read));
   }
@@ -61,7 +60,7 @@ class RoutingPageClient final : public PageClient {
   Task<Result<RangeReadResult>> read_range(ReadRange read) override {
     if (read.range.is_empty()) co_return RangeReadResult{};
     co_return co_await call_shard(foreground_, std::move(read), [](const ShardMap& map, const ReadRange& request) {
-      const std::span<const Shard> shards = map.find_overlapping_shards(request.range);
+      const ShardRange shards = map.find_overlapping_shards(request.range);
       return request.direction == Direction::kForward ? &shards.front() : &shards.back();
     });
   }
@@ -95,11 +94,11 @@ class RoutingPageClient final : public PageClient {
 
   Task<Result<CatalogPointer>> read_catalog_at(Lsn lsn) override {
     const CatalogPointer known_catalog = last_catalog_;
-    const auto request = std::make_shared<const GetCatalogAt>(lsn, known_catalog ? known_catalog->lsn : Lsn());
-    SIDEDB_CO_ASSIGN(const std::optional<CatalogPointer> catalog, co_await retry_transient_errors([&](const Error*) {
+    const auto request = std::make_shared<const GetCatalogAt>(lsn, known_catalog->lsn);
+    SIDEDB_CO_ASSIGN(const CatalogUpdate update, co_await retry_transient_errors([&](const Error*) {
                        return call_hedged(foreground_, list_servers(), catalog_affinity_, request);
                      }));
-    last_catalog_ = catalog.value_or(known_catalog ? known_catalog : std::make_shared<Catalog>());
+    SIDEDB_CO_ASSIGN(last_catalog_, update.apply_to(known_catalog));
     co_return last_catalog_;
   }
 
@@ -113,6 +112,8 @@ class RoutingPageClient final : public PageClient {
   }
 
  private:
+  using PageServers = std::map<NodeName, const NodeConfig*>;
+
   // Starts at the replica after the one that the first attempt prefers.
   Task<Result<RowReadResult>> retry_row_read(RowRead read) {
     return call_shard(
@@ -121,21 +122,30 @@ class RoutingPageClient final : public PageClient {
         /*affinity_offset=*/1);
   }
 
-  std::vector<NodeName> list_servers() const {
-    const auto names = std::views::keys(page_servers_);
+  const PageServers& get_page_servers() {
+    if (const Lsn version = cluster_.members.get_version(); std::exchange(membership_version_, version) != version) {
+      page_servers_.clear();
+      for (const NodeConfig* node : cluster_.list_nodes(Role::kPageServer)) page_servers_.emplace(node->name, node);
+    }
+    return page_servers_;
+  }
+
+  std::vector<NodeName> list_servers() {
+    const auto names = std::views::keys(get_page_servers());
     return {names.begin(), names.end()};
   }
 
   template <typename Request, typename Response = Result<typename Request::Response>>
   Task<std::map<NodeName, Response>> call_all_servers(Request request, Duration timeout) {
     std::vector<Task<Response>> calls;
-    calls.reserve(page_servers_.size());
-    for (const auto& [name, node] : page_servers_) {
+    const PageServers servers = get_page_servers();
+    calls.reserve(servers.size());
+    for (const auto& [name, node] : servers) {
       calls.push_back(foreground_.channels.get_channel(node->get_rpc_address()).call(request, timeout));
     }
     std::vector<Response> responses = co_await wait_for_all(std::move(calls));
     std::map<NodeName, Response> by_server;
-    for (const auto& [name, node] : page_servers_) by_server.emplace(name, std::move(responses[by_server.size()]));
+    for (const auto& [name, node] : servers) by_server.emplace(name, std::move(responses[by_server.size()]));
     co_return by_server;
   }
 
@@ -182,11 +192,12 @@ class RoutingPageClient final : public PageClient {
     ++attempts->pending_count;
     request_class.selector.record_start(server, start);
     std::optional<ResultOf<Request>> result;
-    if (const auto node = page_servers_.find(server); node != page_servers_.end()) {
+    const PageServers& servers = get_page_servers();
+    if (const auto node = servers.find(server); node != servers.end()) {
       RpcChannel& channel = request_class.channels.get_channel((node->second->*request_class.get_address)());
       result = co_await send_request(channel, *request, request_class.attempt_timeout);
     } else {
-      result = make_error(ErrorCode::kUnavailable, "page server {} is not in the cluster file", server);
+      result = make_error(ErrorCode::kUnavailable, "page server {} is not a known member", server);
     }
     request_class.selector.record_end(server, start, get_monotonic_time(),
                                       !*result && is_server_failure(result->get_error()));
@@ -202,6 +213,7 @@ class RoutingPageClient final : public PageClient {
   template <typename Request>
   Task<ResultOf<Request>> call_hedged(RequestClass& request_class, std::vector<NodeName> servers, uint64_t affinity,
                                       std::shared_ptr<const Request> request) {
+    if (servers.empty()) co_return make_error(ErrorCode::kUnavailable, "no page server is a known member");
     const auto attempts = std::make_shared<Attempts<Request>>();
     servers = request_class.selector.order_servers(std::move(servers), affinity, get_monotonic_time());
     for (size_t i = 0; !attempts->is_decided() && (i < servers.size() || attempts->pending_count > 0); ++i) {
@@ -250,14 +262,16 @@ class RoutingPageClient final : public PageClient {
     });
   }
 
+  const ClusterConfig& cluster_;
   RoutingCatalogSource catalog_source_;
-  std::map<NodeName, const NodeConfig*> page_servers_;
+  PageServers page_servers_;  // as of membership_version_
+  Lsn membership_version_ = Lsn::get_maximum();
   RequestClass foreground_{&NodeConfig::get_rpc_address, 10s, ReplicaSelector(2ms, 50ms)};
   RequestClass bulk_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(1s, 20s)};
   RowReadBatcher row_batcher_{foreground_.channels, foreground_.selector, foreground_.attempt_timeout,
                               [this](RowRead read) { return retry_row_read(std::move(read)); }};
   uint64_t catalog_affinity_ = get_environment().draw_random();
-  CatalogPointer last_catalog_;
+  CatalogPointer last_catalog_ = std::make_shared<Catalog>();
 };
 
 }  // namespace

@@ -33,13 +33,19 @@ void CatalogHistory::discard_before(Lsn lsn) {
   while (versions_.size() > 1 && std::next(versions_.begin())->first <= lsn) versions_.erase(versions_.begin());
 }
 
-Result<CatalogPointer> CatalogHistory::get_catalog_at(Lsn lsn) const {
+Result<CatalogUpdate> CatalogHistory::make_update(Lsn known_lsn, Lsn lsn) const {
   const auto next_version = versions_.upper_bound(lsn);
   if (next_version == versions_.begin()) {
     return make_error(ErrorCode::kSnapshotTooOld, "the catalog at LSN {} was collected; history begins at LSN {}", lsn,
                       next_version->first);
   }
-  return std::prev(next_version)->second.catalog;
+  const CatalogPointer& catalog = std::prev(next_version)->second.catalog;
+  auto version = versions_.lower_bound(known_lsn);
+  if (!known_lsn || known_lsn > catalog->lsn || version->second.catalog->lsn != known_lsn)
+    return CatalogUpdate{catalog};
+  CatalogUpdate update;
+  while (++version != next_version) update.changes.emplace_back(version->first, version->second.changes);
+  return update;
 }
 
 }  // namespace sidedb

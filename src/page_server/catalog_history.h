@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/catalog.h"
+#include "catalog/catalog_update.h"
 
 namespace sidedb {
 
@@ -29,8 +29,8 @@ class CatalogHistory {
   void discard_before(Lsn lsn);
 
   const CatalogPointer& get_latest_catalog() const { return versions_.rbegin()->second.catalog; }
-  // kSnapshotTooOld if lsn was discarded.
-  Result<CatalogPointer> get_catalog_at(Lsn lsn) const;
+  // From the catalog whose own LSN is known_lsn to the one at lsn. kSnapshotTooOld if lsn was discarded.
+  Result<CatalogUpdate> make_update(Lsn known_lsn, Lsn lsn) const;
 
  private:
   struct Version {

@@ -11,6 +11,8 @@ constexpr Duration kReportTimeout = 2s;
 // is a fraction of the time since the last load.
 constexpr int kCheckIntervalDivisor = 4;
 constexpr Duration kMaximumCheckInterval = 600s;
+// A check reads the reports of all replicas. This further pause keeps its traffic independent of their number.
+constexpr Duration kPausePerReplica = 2ms;
 constexpr uint64_t kFilterMemoryDivisor = 4;  // of memory_bytes
 
 // True if index certainly has more than threshold_percent entries per 100 rows. It reads no page.
@@ -76,8 +78,10 @@ Task<> IndexSweeper::sweep_indexes() {
       load_time = check_time = now;
     }
     if (indexes.empty() || now < check_time) continue;
-    check_time = now + std::min((now - load_time) / kCheckIntervalDivisor, kMaximumCheckInterval);
     const auto reports = co_await page_client_->read_server_reports({}, kReportTimeout);
+    check_time = now + std::min((now - load_time) / kCheckIntervalDivisor, kMaximumCheckInterval);
+    for (const auto& [server, report] : reports)
+      check_time += kPausePerReplica * (report ? report->replicas.size() : 0);
     for (const MapId index : indexes) {
       if (!has_excess_entries(*catalog, index, reports, settings.index_sweep_percent)) continue;
       if (const Status status = co_await sweep_index(index); !status) {

@@ -73,6 +73,7 @@ void LogApplier::apply_mutations(const ServerView& view, const FilteredRecord& r
     const Replica* replica = view.find_replica_of_key(mutation.map, mutation.key);
     if (replica && record.lsn > replica->flushed_lsn) {
       replica->active_memtable->insert_version(mutation.key, mutation.kind, record.lsn, mutation.row);
+      replica->request_meter->add_mutation();
     }
   }
   SIDEDB_CHECK(!reader.has_failed(), "the committed record at LSN {} is malformed", record.lsn);
@@ -86,8 +87,10 @@ void LogApplier::apply_catalog_changes(Lsn record_lsn, std::string serialized_ch
 
   const CatalogTransition transition{*view->catalog, *history.get_latest_catalog(), store_.get_applied_lsn(),
                                      record_lsn};
-  std::vector<ReplicaPointer> replicas = reconcile_replicas(store_.get_config().name, *view, transition);
+  const NodeName& server = store_.get_config().name;
   const std::vector<CatalogChange> changes = *parse_catalog_changes(serialized_changes);
+  if (concerns_only_other_servers(server, *view, changes)) return store_.replace_replicas(view->replicas);
+  std::vector<ReplicaPointer> replicas = reconcile_replicas(server, *view, transition);
   for (const CatalogChange& change : changes) {
     if (const auto* publish = std::get_if<PublishLoad>(&change)) {
       adopt_load(replicas, prepared_loads_.publish_load(publish->load, publish->manifest_hash),

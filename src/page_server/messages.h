@@ -5,7 +5,8 @@
 // shard id, so splits do not affect them.
 #pragma once
 
-#include "catalog/catalog.h"
+#include "catalog/catalog_update.h"
+#include "catalog/placement_summary.h"
 #include "page_server/load_manifest.h"
 #include "storage/scan_request.h"
 #include "storage/segment_metadata.h"
@@ -77,10 +78,10 @@ struct RenewReadLease {
   Lsn lsn;
 };
 
-// The catalog at exactly lsn. A null result means that it is the caller's known_lsn catalog.
+// The catalog at exactly lsn.
 struct GetCatalogAt {
   static constexpr std::string_view kMethod = "page_server.get_catalog_at";
-  using Response = std::optional<CatalogPointer>;
+  using Response = CatalogUpdate;
   Lsn lsn;
   Lsn known_lsn;  // Catalog::lsn of a catalog that the caller has, or zero
 };
@@ -96,11 +97,19 @@ struct ReplicaReport {
   // From estimate_existing_row_bounds().
   uint64_t minimum_existing_rows = 0;
   uint64_t maximum_existing_rows = 0;
+  uint64_t requests_per_second = 0;  // of transactions; see RequestMeter
+};
+
+// Over a server's complete replicas of one map.
+struct MapTotals {
+  uint64_t replica_count = 0;
+  uint64_t row_count = 0;
 };
 
 struct ServerReport {
   ServerProgress progress;  // the replicas are described at progress.applied_lsn
   std::vector<ReplicaReport> replicas;
+  std::map<MapId, MapTotals> map_totals;
 };
 
 // Waits briefly until minimum_lsn is applied. The verification of shards_to_verify runs in the background, so the
@@ -110,6 +119,35 @@ struct GetServerReport {
   using Response = ServerReport;
   Lsn minimum_lsn;
   std::vector<ShardId> shards_to_verify;  // ascending
+  bool needs_only_totals = false;         // the report then has map_totals instead of replicas
+};
+
+constexpr size_t kMaximumReplicaChanges = 256;
+
+struct ReplicaChanges {
+  ServerProgress progress;
+  uint64_t token = 0;     // for the next poll
+  bool is_reset = false;  // the caller must first forget all replicas
+  bool has_more = false;  // otherwise the caller now knows the replicas at progress.applied_lsn
+  std::vector<ReplicaReport> changed;
+  std::vector<ShardId> removed;
+};
+
+// The controller's heartbeat: up to kMaximumReplicaChanges replicas that have changed since the response that had
+// previous_token. Small changes of a size or a rate are left out. Waits briefly until minimum_lsn is applied.
+struct PollReplicaChanges {
+  static constexpr std::string_view kMethod = "page_server.poll_replica_changes";
+  using Response = ReplicaChanges;
+  Lsn minimum_lsn;
+  uint64_t previous_token = 0;
+};
+
+// Joining replicas are not listed. kReplicaBehind if minimum_lsn is not applied after a short wait, or if the server is
+// still catching up after its start.
+struct ListIncompleteReplicas {
+  static constexpr std::string_view kMethod = "page_server.list_incomplete_replicas";
+  using Response = IncompleteReplicas;
+  Lsn minimum_lsn;
 };
 
 // The shared symbols of the server's largest segment of map, for a load to reuse. Empty if it has none.

@@ -14,11 +14,9 @@ Task<Result<ServerProgress>> MetadataService::renew_read_lease(RenewReadLease re
   co_return get_progress();
 }
 
-Task<Result<std::optional<CatalogPointer>>> MetadataService::get_catalog_at(GetCatalogAt request) {
+Task<Result<CatalogUpdate>> MetadataService::get_catalog_at(GetCatalogAt request) {
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.lsn, kApplyTimeout));
-  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, store_.get_catalog_history().get_catalog_at(request.lsn));
-  if (request.known_lsn && catalog->lsn == request.known_lsn) co_return std::nullopt;
-  co_return catalog;
+  co_return store_.get_catalog_history().make_update(request.known_lsn, request.lsn);
 }
 
 Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport request) {
@@ -29,16 +27,42 @@ Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport re
   for (const ReplicaPointer& replica : view->replicas) {
     if (replica->drop_lsn) continue;
     const SizeEstimate size = estimate_view_size(replica->contents);
-    const bool is_complete = replica->state == ReplicaState::kComplete && checkpointer_.is_caught_up() &&
-                             checkpointer_.is_durable(replica->required_checkpoint) &&
-                             !lacks_sealed_load(*view->catalog, *replica);
+    const bool is_complete = is_complete_copy(*view->catalog, *replica);
+    if (request.needs_only_totals) {
+      report.map_totals[replica->map].replica_count += is_complete;
+      report.map_totals[replica->map].row_count += is_complete ? size.row_count : 0;
+      continue;
+    }
     const bool is_verified = is_complete && std::ranges::binary_search(request.shards_to_verify, replica->shard) &&
                              verifier_.poll_verification(replica->shard);
     const auto [minimum_rows, maximum_rows] = estimate_existing_row_bounds(replica->contents);
     report.replicas.push_back({replica->map, replica->shard, is_complete, size.size_bytes, size.row_count,
-                               estimate_middle_key(replica->contents), is_verified, minimum_rows, maximum_rows});
+                               estimate_middle_key(replica->contents), is_verified, minimum_rows, maximum_rows,
+                               replica->request_meter->measure_rate(get_monotonic_time())});
   }
   co_return report;
+}
+
+Task<Result<ReplicaChanges>> MetadataService::poll_replica_changes(PollReplicaChanges request) {
+  SIDEDB_CO_ASSIGN(ServerReport report, co_await get_server_report({request.minimum_lsn}));
+  co_return report_tracker_.extract_changes(std::move(report), request.previous_token,
+                                            get_environment().draw_random() | 1);
+}
+
+Task<Result<IncompleteReplicas>> MetadataService::list_incomplete_replicas(ListIncompleteReplicas request) {
+  SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.minimum_lsn, kApplyTimeout));
+  if (!checkpointer_.is_caught_up()) {
+    co_return make_error(ErrorCode::kReplicaBehind, "page server {} is catching up", store_.get_config().name);
+  }
+  IncompleteReplicas incomplete{store_.get_applied_lsn()};
+  const ServerViewPointer view = store_.get_view();
+  for (const ReplicaPointer& replica : view->replicas) {
+    if (!replica->drop_lsn && !is_complete_copy(*view->catalog, *replica) && !is_joining(*view->catalog, *replica)) {
+      incomplete.shards.push_back(replica->shard);
+    }
+  }
+  std::ranges::sort(incomplete.shards);
+  co_return incomplete;
 }
 
 Task<Result<GetSharedSymbols::Response>> MetadataService::get_shared_symbols(GetSharedSymbols request) {
@@ -55,10 +79,20 @@ Task<Result<GetSharedSymbols::Response>> MetadataService::get_shared_symbols(Get
   co_return largest ? list_shared_symbols(*largest) : GetSharedSymbols::Response();
 }
 
+bool MetadataService::is_complete_copy(const Catalog& catalog, const Replica& replica) const {
+  return replica.state == ReplicaState::kComplete && checkpointer_.is_caught_up() &&
+         checkpointer_.is_durable(replica.required_checkpoint) && !lacks_sealed_load(catalog, replica);
+}
+
+bool MetadataService::is_joining(const Catalog& catalog, const Replica& replica) const {
+  const Shard& shard = catalog.find_map(replica.map)->find_shard_for_key(replica.contents.range.begin);
+  return !shard.has_replica(store_.get_config().name);
+}
+
 bool MetadataService::lacks_sealed_load(const Catalog& catalog, const Replica& replica) const {
   const ShardMap& map = *catalog.find_map(replica.map);
   // No seal counts on a joining replica: its promotion invalidates the seal.
-  if (!map.find_shard(replica.shard)->has_replica(store_.get_config().name)) return false;
+  if (catalog.open_loads.empty() || is_joining(catalog, replica)) return false;
   return std::ranges::any_of(catalog.open_loads, [&](const auto& entry) {
     const auto& [id, load] = entry;
     return load.seal_lsn && std::ranges::count(load.begin.tables, map.table) > 0 &&

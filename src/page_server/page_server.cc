@@ -183,6 +183,8 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::renew_read_lease);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_catalog_at);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_server_report);
+    add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::poll_replica_changes);
+    add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::list_incomplete_replicas);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_shared_symbols);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::export_replica);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::release_export);

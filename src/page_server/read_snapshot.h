@@ -12,6 +12,9 @@ class ReadSnapshot {
       : store_(store), applied_lsn_(store.get_applied_lsn()), view_(store.get_view()) {}
 
   const Catalog& get_catalog() const { return *view_->catalog; }
+  void count_reads(MapId map, std::string_view key, uint64_t read_count) const {
+    if (const Replica* replica = view_->find_replica_of_key(map, key)) replica->request_meter->add_reads(read_count);
+  }
 
   // The contents of the replica that has key, for a read at lsn that needs the log up to required_lsn.
   Result<const ShardView*> get_contents(MapId map, std::string_view key, Lsn lsn, Lsn required_lsn) const {

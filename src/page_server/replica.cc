@@ -33,6 +33,7 @@ void Replica::add_run(const SortedRun& run) {
 Replica make_replica(ReplicaMetadata metadata, KeyRange range) {
   Replica replica{std::move(metadata), ShardView{std::move(range)}};
   replica.freeze_memtable();
+  replica.request_meter = std::make_shared<RequestMeter>();
   return replica;
 }
 

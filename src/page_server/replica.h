@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/catalog.h"
+#include "page_server/request_meter.h"
 #include "storage/shard_view.h"
 
 namespace sidedb {
@@ -32,7 +33,8 @@ struct Replica : ReplicaMetadata {
   // contents.memtables is active_memtable, then the frozen ones, newest first.
   ShardView contents;
   std::shared_ptr<Memtable> active_memtable;
-  uint64_t required_checkpoint = 0;  // the state is durable once the checkpoint with this number is
+  uint64_t required_checkpoint = 0;             // the state is durable once the checkpoint with this number is
+  std::shared_ptr<RequestMeter> request_meter;  // shared by the successive values of one replica
 
   // Starts a new active memtable, unless the current one is empty.
   void freeze_memtable();

@@ -27,6 +27,15 @@ void visit_shards(const NodeName& server, const Catalog& catalog, Lsn lsn, Visit
 
 }  // namespace
 
+bool concerns_only_other_servers(const NodeName& server, const ServerView& view,
+                                 std::span<const CatalogChange> changes) {
+  return std::ranges::all_of(changes, [&](const CatalogChange& change) {
+    if (const auto* split = std::get_if<SplitShard>(&change)) return !view.find_replica(split->shard);
+    const auto* move = std::get_if<ChangeReplicas>(&change);
+    return move && !view.find_replica(move->shard) && std::ranges::count(move->joining, server) == 0;
+  });
+}
+
 std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const ServerView& view,
                                                const CatalogTransition& transition) {
   if (transition.old_catalog.maps == transition.new_catalog.maps) return view.replicas;

@@ -13,6 +13,11 @@ struct CatalogTransition {
   Lsn record_lsn;  // of the record that made the change
 };
 
+// True if changes only split or move shards that server has neither before nor after them, as in most records of a
+// large cluster. It spares reconcile_replicas(), which visits every shard.
+bool concerns_only_other_servers(const NodeName& server, const ServerView& view,
+                                 std::span<const CatalogChange> changes);
+
 // The replicas of server after the transition. The shards of a new map start complete, the children of a split inherit
 // their parent's data, any other new shard starts incomplete, and the replicas of a dropped map get their drop_lsn.
 std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const ServerView& view,

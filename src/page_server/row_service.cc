@@ -28,7 +28,7 @@ Task<Result<std::vector<RowReadResult>>> RowService::read_rows(ReadRows request)
   const size_t read_count = request.reads.size();
   queued_read_count_ += read_count;
   const absl::Cleanup dequeue_reads = [&] { queued_read_count_ -= read_count; };
-  row_read_count_.fetch_add(read_count, std::memory_order_relaxed);
+  const uint64_t earlier_read_count = row_read_count_.fetch_add(read_count, std::memory_order_relaxed);
 
   Lsn required_lsn;
   for (const RowRead& read : request.reads) required_lsn = std::max(required_lsn, get_required_lsn(read.position));
@@ -37,6 +37,10 @@ Task<Result<std::vector<RowReadResult>>> RowService::read_rows(ReadRows request)
     std::ignore = co_await store_.wait_until_applied(required_lsn, kApplyTimeout);
 
   const ReadSnapshot snapshot(store_);
+  if (read_count > 0) {
+    const RowRead& sample = request.reads[earlier_read_count % read_count];
+    snapshot.count_reads(sample.map, sample.key, read_count);
+  }
   std::vector<RowReadResult> results(read_count);
   size_t remaining_count = read_count;
   size_t response_bytes = 0;
@@ -92,6 +96,7 @@ Task<Result<RangeReadResult>> RowService::read_range(ReadRange request) {
                    request.direction == Direction::kForward
                        ? snapshot.get_contents(request.map, request.range.begin, lsn, required_lsn)
                        : snapshot.get_contents_before(request.map, request.range.end, lsn, required_lsn));
+  snapshot.count_reads(request.map, contents->range.begin, 1);
   RangeLimits limits;
   if (request.row_limit > 0) limits.row_count = request.row_limit;
   const Direction direction = request.direction == Direction::kForward ? Direction::kForward : Direction::kBackward;

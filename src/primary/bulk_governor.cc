@@ -37,7 +37,12 @@ BulkClassValues compute_duty_cycles(const BulkClassValues& demands, double threa
 
 BulkGovernor::BulkGovernor(const ClusterConfig& cluster, const Settings& settings)
     : budget_(2, settings.latency_target_percent) {
-  for (const NodeConfig& node : cluster.nodes) {
+  add_nodes(cluster);
+}
+
+void BulkGovernor::add_nodes(const ClusterConfig& cluster) {
+  for (const NodeConfig* member : cluster.list_nodes()) {
+    const NodeConfig& node = *member;
     Machine& machine = machines_[node.host];
     machine.serves_transactions |=
         node.role != Role::kLoader && node.role != Role::kScanWorker && node.role != Role::kController;

@@ -19,6 +19,8 @@ class BulkGovernor {
  public:
   BulkGovernor(const ClusterConfig& cluster, const Settings& settings);
 
+  // Call it when the cluster has new members.
+  void add_nodes(const ClusterConfig& cluster);
   // Call it every BulkBudget::kTickInterval.
   void run_tick(const ForegroundLatencies& latencies, TimePoint now);
   Result<ReportBulkUsage::Response> accept_report(const ReportBulkUsage& report, TimePoint now);

@@ -15,12 +15,12 @@ namespace sidedb {
 
 // Every member is thread-safe.
 struct SharedState {
-  SharedState(const Settings& node_settings, LogWriter& log_writer, const std::vector<NodeName>& page_server_names)
+  SharedState(const Settings& node_settings, LogWriter& log_writer, const ClusterConfig& cluster)
       : settings(node_settings),
         log(log_writer),
         sequencer(log_writer),
         cache(settings.cache_bytes),
-        page_servers(page_server_names, settings.replica_count) {}
+        page_servers(cluster, settings.replica_count) {}
 
   const Settings settings;
   LogWriter& log;

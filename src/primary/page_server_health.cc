@@ -1,18 +1,20 @@
 #include "primary/page_server_health.h"
 
+#include "catalog/placement_summary.h"
+#include "common/failure_domain.h"
+
 namespace sidedb {
 
-PageServerHealth::PageServerHealth(const std::vector<NodeName>& servers, uint64_t replica_count)
-    : replica_count_(std::min<size_t>(replica_count, servers.size())) {
-  for (const NodeName& server : servers) states_.try_emplace(server);
+PageServerHealth::PageServerHealth(const ClusterConfig& cluster, uint64_t replica_count)
+    : cluster_(cluster), replica_count_(replica_count) {
+  for (const NodeConfig* server : cluster.list_nodes(Role::kPageServer)) states_.try_emplace(server->name);
 }
 
 void PageServerHealth::record_responses(const std::map<NodeName, Result<ServerProgress>>& responses) {
   const std::scoped_lock lock(mutex_);
-  for (auto& [server, state] : states_) {
-    const auto response = responses.find(server);
-    state.is_responsive = response != responses.end() && response->second.is_ok();
-    if (state.is_responsive) state.progress = *response->second;
+  for (auto& [server, state] : states_) state.is_responsive = false;
+  for (const auto& [server, response] : responses) {
+    if (response) states_[server] = {true, *response};
   }
 }
 
@@ -23,16 +25,33 @@ PageServerStates PageServerHealth::get_states() const {
 
 void PageServerHealth::assign_replicas(const Catalog& catalog, PutTable& change) const {
   const PageServerStates states = get_states();
-  change.replica_count = replica_count_;
-  change.initial_replicas.clear();
-  for (const bool is_responsive : {true, false}) {
-    std::vector<NodeName> candidates;
-    for (const auto& [server, state] : states) {
-      if (state.is_responsive == is_responsive) candidates.push_back(server);
+  ReplicaCounts total_counts = count_replicas_by_server(catalog);
+  ReplicaCounts table_counts;
+  if (const ShardMap* map = catalog.find_map(change.table.id)) {
+    for (const Shard& shard : map->shards) {
+      for (const NodeName& server : shard.replicas) ++table_counts[server];
     }
-    const size_t missing_count = replica_count_ - change.initial_replicas.size();
-    for (NodeName& server : choose_page_servers(catalog, change.table.id, std::move(candidates), missing_count)) {
-      change.initial_replicas.push_back(std::move(server));
+  }
+  std::map<NodeName, int> colocation_costs;
+  const auto get_rank = [&](const NodeConfig* server) {
+    const NodeName& name = server->name;
+    const bool is_responsive = states.contains(name) && states.at(name).is_responsive;
+    return std::tuple(colocation_costs[name], !is_responsive, cluster_.get_state(name), table_counts[name],
+                      total_counts[name]);
+  };
+  std::vector<const NodeConfig*> candidates = cluster_.list_nodes(Role::kPageServer);
+  // The catalog may be ahead of cluster_.
+  std::erase_if(candidates,
+                [&](const NodeConfig* server) { return is_removed_member(*catalog.members, server->name); });
+  change.replica_count = std::min<size_t>(replica_count_, candidates.size());
+  change.initial_replicas.clear();
+  while (change.initial_replicas.size() < change.replica_count) {
+    const NodeConfig* chosen = *std::ranges::min_element(candidates, {}, get_rank);
+    change.initial_replicas.push_back(chosen->name);
+    std::erase(candidates, chosen);
+    for (const NodeConfig* server : candidates) {
+      colocation_costs[server->name] +=
+          compute_colocation_cost({server->host, server->zone}, {chosen->host, chosen->zone});
     }
   }
 }

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "common/cluster_config.h"
 #include "page_server/messages.h"
 
 namespace sidedb {
@@ -17,14 +18,16 @@ using PageServerStates = std::map<NodeName, PageServerState>;
 // Thread-safe.
 class PageServerHealth {
  public:
-  PageServerHealth(const std::vector<NodeName>& servers, uint64_t replica_count);
+  PageServerHealth(const ClusterConfig& cluster, uint64_t replica_count);
 
   void record_responses(const std::map<NodeName, Result<ServerProgress>>& responses);
   PageServerStates get_states() const;
-  // Sets the replicas of the maps that change creates: responsive servers if there are enough.
+  // Sets the replicas of the maps that change creates: in different hosts and zones if there are enough, and
+  // among those on responsive, active and little used servers.
   void assign_replicas(const Catalog& catalog, PutTable& change) const;
 
  private:
+  const ClusterConfig& cluster_;
   const size_t replica_count_;
   mutable std::mutex mutex_;
   PageServerStates states_;

@@ -46,12 +46,10 @@ class Primary final : public PrimaryNode {
       statement_caches_.try_emplace(sql_loops.back());
     }
     get_environment().dedicate_cores(sql_loops);
-    std::vector<NodeName> page_servers;
-    for (const NodeConfig* server : cluster_.list_nodes(Role::kPageServer)) page_servers.push_back(server->name);
 
     spawn(hot_keys_.follow_primary(cluster_, config_.settings.standby_key_bytes));
     log_ = co_await LogWriter::win_election(cluster_, config_);
-    engine_.emplace(config_.settings, *log_, page_servers,
+    engine_.emplace(config_.settings, *log_, cluster_,
                     [this](RoutingCatalogSource source) { return PageClient::create(cluster_, std::move(source)); });
     Result<std::unique_ptr<Listener>> listener = get_environment().get_network().listen(config_.get_sql_address());
     if (!listener) co_return get_environment().terminate_node(listener.get_error().message);
@@ -78,6 +76,9 @@ class Primary final : public PrimaryNode {
 
   Task<Result<ReportBulkUsage::Response>> accept_bulk_report(ReportBulkUsage report) {
     if (!is_active_) co_return make_standby_error();
+    if (const Lsn version = cluster_.members.get_version(); std::exchange(governed_membership_, version) != version) {
+      governor_.add_nodes(cluster_);
+    }
     co_return governor_.accept_report(report, get_monotonic_time());
   }
 
@@ -109,6 +110,7 @@ class Primary final : public PrimaryNode {
   const ClusterConfig& cluster_;
   const NodeConfig& config_;
   BulkGovernor governor_;
+  Lsn governed_membership_;  // the version of the members that governor_ knows
   HotKeyCopy hot_keys_;
   std::unique_ptr<LogWriter> log_;
   std::optional<TransactionEngine> engine_;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/placement_summary.h"
 #include "runtime/memory_pressure.h"
 
 namespace sidedb {
@@ -14,17 +15,7 @@ constexpr Duration kEvictionInterval = 500ms;
 constexpr Duration kDropInterval = 3ms;  // short, because the log writer may share the core
 constexpr Duration kCacheResizeInterval = 200ms;
 constexpr size_t kCommitsPerDrop = 64;
-
-std::set<NodeName> list_servers_with_shards(const Catalog& catalog) {
-  std::set<NodeName> servers;
-  for (const auto& [id, map] : catalog.maps) {
-    for (const Shard& shard : map->shards) {
-      servers.insert(shard.replicas.begin(), shard.replicas.end());
-      servers.insert(shard.joining.begin(), shard.joining.end());
-    }
-  }
-  return servers;
-}
+constexpr size_t kEvictionsPerRecord = 32;
 
 std::optional<ServerProgress> find_progress(const PageServerStates& servers, const NodeName& server) {
   const auto found = servers.find(server);
@@ -32,9 +23,8 @@ std::optional<ServerProgress> find_progress(const PageServerStates& servers, con
 }
 
 // Zero if no server with a shard is responsive.
-Lsn compute_applied_lsn(const Catalog& catalog, const PageServerStates& servers) {
+Lsn compute_applied_lsn(const ReplicaCounts& holders, const PageServerStates& servers) {
   std::optional<Lsn> applied_lsn;
-  const std::set<NodeName> holders = list_servers_with_shards(catalog);
   for (const auto& [server, state] : servers) {
     if (!state.is_responsive || !state.progress || !holders.contains(server)) continue;
     applied_lsn = std::min(applied_lsn.value_or(Lsn::get_maximum()), state.progress->applied_lsn);
@@ -43,9 +33,9 @@ Lsn compute_applied_lsn(const Catalog& catalog, const PageServerStates& servers)
 }
 
 // The lowest flushed position of the servers that hold or join a shard; zero if one of them has not reported any.
-Lsn compute_truncation_lsn(const Catalog& catalog, const PageServerStates& servers) {
+Lsn compute_truncation_lsn(const ReplicaCounts& holders, const PageServerStates& servers) {
   Lsn truncation_lsn = Lsn::get_maximum();
-  for (const NodeName& server : list_servers_with_shards(catalog)) {
+  for (const auto& [server, replica_count] : holders) {
     truncation_lsn = std::min(truncation_lsn, find_progress(servers, server).value_or(ServerProgress{}).flushed_lsn);
   }
   return truncation_lsn;
@@ -108,16 +98,18 @@ Retention::Retention(SharedState& shared, LoopState& loop, ConflictCheckers& che
 }
 
 Task<> Retention::watch_page_servers() {
-  for (;; co_await sleep_for(kProgressInterval)) {
+  CatalogPointer counted_catalog = std::make_shared<Catalog>();
+  for (ReplicaCounts holders;; co_await sleep_for(kProgressInterval)) {
     co_await renew_read_lease();
     // Read first, so that a shard that the catalog does not have yet needs only the log after it.
     const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
     const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
     const PageServerStates servers = shared_.page_servers.get_states();
-    applied_lsn_ = std::max(applied_lsn_, compute_applied_lsn(*catalog, servers));
+    if (std::exchange(counted_catalog, catalog)->maps != catalog->maps) holders = count_replicas_by_server(*catalog);
+    applied_lsn_ = std::max(applied_lsn_, compute_applied_lsn(holders, servers));
     // The removal of a replica frees its log only once it is durable.
     if (!co_await shared_.log.get_commit_watermark().wait_until(catalog->lsn, kProgressTimeout)) continue;
-    const Lsn truncation_lsn = std::min(commit_lsn, compute_truncation_lsn(*catalog, servers));
+    const Lsn truncation_lsn = std::min(commit_lsn, compute_truncation_lsn(holders, servers));
     shared_.log.set_truncation_lsn(truncation_lsn);
     if (commit_lsn.value - truncation_lsn.value > shared_.settings.log_retention_limit_bytes) {
       co_await evict_lagging_servers(*catalog, servers);
@@ -151,7 +143,7 @@ Task<> Retention::evict_lagging_servers(const Catalog& catalog, const PageServer
   next_eviction_time_ = get_monotonic_time() + kEvictionInterval;
   const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
   std::set<NodeName> lagging_servers;
-  for (const NodeName& server : list_servers_with_shards(catalog)) {
+  for (const auto& [server, replica_count] : count_replicas_by_server(catalog)) {
     const std::optional<ServerProgress> progress = find_progress(servers, server);
     const Lsn flushed_lsn = progress ? progress->flushed_lsn : term_start_lsn_;
     if (commit_lsn.value > flushed_lsn.value + shared_.settings.log_retention_limit_bytes)
@@ -160,10 +152,14 @@ Task<> Retention::evict_lagging_servers(const Catalog& catalog, const PageServer
   const GetServerReport request{.shards_to_verify = list_shards_with_replica(catalog, lagging_servers)};
   const auto reports = co_await loop_.page_client->read_server_reports(request, kProgressTimeout);
   const std::vector<CatalogChange> changes = plan_evictions(catalog, lagging_servers, reports);
-  // If a shard has changed meanwhile, the next round plans again.
-  if (changes.empty() || !shared_.sequencer.append_changes(changes)) co_return;
-  spdlog::warn("evicted {} from {} shards: they lag by more than log_retention_limit_bytes",
-               fmt::join(lagging_servers, ", "), changes.size());
+  for (auto first = changes.begin(); first != changes.end();) {
+    const auto last = std::ranges::next(first, kEvictionsPerRecord, changes.end());
+    // If a shard has changed meanwhile, the next round plans again.
+    if (!shared_.sequencer.append_changes({first, last})) co_return;
+    spdlog::warn("evicted {} from {} shards: they lag by more than log_retention_limit_bytes",
+                 fmt::join(lagging_servers, ", "), last - first);
+    first = last;
+  }
 }
 
 Task<> Retention::resize_row_cache() {

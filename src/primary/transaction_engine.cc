@@ -33,9 +33,9 @@ struct LoopCatalogSource {
 }  // namespace
 
 struct TransactionEngine::Components {
-  Components(const Settings& settings, LogWriter& log, const std::vector<NodeName>& page_servers,
+  Components(const Settings& settings, LogWriter& log, const ClusterConfig& cluster,
              PageClientFactory page_client_factory)
-      : shared(settings, log, page_servers), create_page_client(std::move(page_client_factory)) {}
+      : shared(settings, log, cluster), create_page_client(std::move(page_client_factory)) {}
 
   // The state of the calling loop, which is created at its first use.
   LoopState& get_loop_state() {
@@ -77,9 +77,9 @@ struct TransactionEngine::Components {
   Retention retention{shared, maintenance_loop, checkers};
 };
 
-TransactionEngine::TransactionEngine(const Settings& settings, LogWriter& log,
-                                     const std::vector<NodeName>& page_servers, PageClientFactory create_page_client)
-    : components_(std::make_unique<Components>(settings, log, page_servers, std::move(create_page_client))) {}
+TransactionEngine::TransactionEngine(const Settings& settings, LogWriter& log, const ClusterConfig& cluster,
+                                     PageClientFactory create_page_client)
+    : components_(std::make_unique<Components>(settings, log, cluster, std::move(create_page_client))) {}
 
 TransactionEngine::~TransactionEngine() = default;
 

@@ -19,7 +19,7 @@ class TransactionEngine {
  public:
   // log has won its election and outlives the engine. create_page_client is called once on each loop that uses the
   // engine.
-  TransactionEngine(const Settings& settings, LogWriter& log, const std::vector<NodeName>& page_servers,
+  TransactionEngine(const Settings& settings, LogWriter& log, const ClusterConfig& cluster,
                     PageClientFactory create_page_client);
   ~TransactionEngine();
 

@@ -22,10 +22,12 @@ struct Backend {
 // Belongs to the event loop that created it and lives as long as its node.
 class BackendPool {
  public:
-  // With requires_active, only a node that reports NodeStatus::is_active is serving.
-  BackendPool(const std::vector<const NodeConfig*>& nodes, bool requires_active);
+  // With is_primary, the backends are the primary candidates, of which only one that reports NodeStatus::is_active is
+  // serving. Otherwise they are the scan workers, of which a draining one is used only if no other is serving.
+  BackendPool(const ClusterConfig& cluster, bool is_primary) : cluster_(cluster), is_primary_(is_primary) {}
 
-  void start_probing();
+  // Probes the current and future members, forever.
+  Task<> probe_members();
 
   // Decrements the backend's connection_count when it is destroyed.
   struct Releaser {
@@ -46,8 +48,9 @@ class BackendPool {
   Task<> probe_periodically(Backend& backend) const;
   Backend* find_least_busy_backend();
 
-  std::deque<Backend> backends_;
-  bool requires_active_;
+  const ClusterConfig& cluster_;
+  bool is_primary_;
+  std::deque<Backend> backends_;  // with the removed ones, to which connections may still refer
 };
 
 }  // namespace sidedb

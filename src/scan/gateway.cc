@@ -48,11 +48,10 @@ Task<Status> deliver_cancel_request(Address address, std::string packet) {
 // One listening address and the nodes behind it.
 class Proxy {
  public:
-  Proxy(const std::vector<const NodeConfig*>& nodes, bool is_primary)
-      : pool_(nodes, is_primary), is_primary_(is_primary) {}
+  Proxy(const ClusterConfig& cluster, bool is_primary) : pool_(cluster, is_primary), is_primary_(is_primary) {}
 
   void start_serving(std::unique_ptr<Listener> listener) {
-    pool_.start_probing();
+    spawn(pool_.probe_members());
     spawn(accept_connections(std::move(listener), {&get_current_loop()},
                              [this](std::unique_ptr<Stream> client) { return serve_client(std::move(client)); }));
   }
@@ -82,6 +81,7 @@ class Proxy {
   Task<> broadcast_cancel_request(std::string packet) const {
     std::vector<Task<Status>> deliveries;
     for (const Backend& backend : pool_.get_backends()) {
+      if (backend.connection_count == 0) continue;
       deliveries.push_back(deliver_cancel_request(backend.config.get_sql_address(), packet));
     }
     co_await wait_for_all(std::move(deliveries));
@@ -118,8 +118,7 @@ class Proxy {
 class Gateway final : public Node {
  public:
   explicit Gateway(const ClusterConfig& cluster)
-      : scan_proxy_(cluster.list_nodes(Role::kScanWorker), /*is_primary=*/false),
-        primary_proxy_(cluster.list_primary_candidates(), /*is_primary=*/true) {}
+      : scan_proxy_(cluster, /*is_primary=*/false), primary_proxy_(cluster, /*is_primary=*/true) {}
 
   Status start_serving(const NodeConfig& config) {
     Network& network = get_environment().get_network();

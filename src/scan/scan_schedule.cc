@@ -13,7 +13,7 @@ namespace {
 // assigned first and moved only when necessary, so that a split changes few choices and caches stay useful.
 class ReplicaAssignment {
  public:
-  explicit ReplicaAssignment(std::span<const Shard> shards) : shards_(shards), replica_indexes_(shards.size()) {
+  explicit ReplicaAssignment(const ShardList& shards) : shards_(shards), replica_indexes_(shards.size()) {
     for (const Shard& shard : shards) {
       for (const NodeName& server : shard.replicas) shards_by_server_.try_emplace(server);
     }
@@ -26,7 +26,7 @@ class ReplicaAssignment {
     }
   }
 
-  uint32_t get_replica_index(const Shard& shard) const { return replica_indexes_[&shard - shards_.data()]; }
+  uint32_t get_replica_index(size_t shard_index) const { return replica_indexes_[shard_index]; }
 
  private:
   // Searches for an augmenting path: a full server may pass one of its shards on to another replica.
@@ -51,7 +51,7 @@ class ReplicaAssignment {
     return false;
   }
 
-  std::span<const Shard> shards_;
+  const ShardList& shards_;
   std::vector<uint32_t> replica_indexes_;
   std::map<std::string_view, std::vector<size_t>> shards_by_server_;
   size_t shards_per_server_ = 0;
@@ -80,8 +80,9 @@ ScanSchedule::ScanSchedule(const ShardMap& shards, const KeyRange& range, uint64
   if (range.is_empty()) return;
   const ReplicaAssignment assignment(shards.shards);
   std::map<std::string_view, size_t> server_indexes;
-  for (const Shard& shard : shards.find_overlapping_shards(range)) {
-    const uint32_t replica_index = assignment.get_replica_index(shard);
+  const ShardRange scanned_shards = shards.find_overlapping_shards(range);
+  for (size_t index = scanned_shards.begin() - shards.shards.begin(); const Shard& shard : scanned_shards) {
+    const uint32_t replica_index = assignment.get_replica_index(index++);
     const auto [entry, is_new] = server_indexes.try_emplace(shard.replicas[replica_index], idle_servers_.size());
     if (is_new) idle_servers_.push_back({.name = shard.replicas[replica_index]});
     idle_servers_[entry->second].ranges.push_back({intersect_ranges(shard.range, range), replica_index});

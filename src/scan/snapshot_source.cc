@@ -21,13 +21,11 @@ class SnapshotSource::Snapshot final : public TableSource {
   const Catalog& get_catalog() const override { return *catalog_; }
 
   uint64_t estimate_row_count(MapId table) const override {
-    uint64_t total = 0;
+    const uint64_t shard_count = catalog_->find_map(table)->shards.size();
     const std::scoped_lock lock(source_.row_count_mutex_);
-    for (const Shard& shard : catalog_->find_map(table)->shards) {
-      const auto row_count = source_.row_counts_.find(shard.id);
-      total += row_count == source_.row_counts_.end() ? kDefaultShardRowCount : row_count->second;
-    }
-    return std::max<uint64_t>(total, 1);
+    const auto [replica_count, row_count] = source_.row_counts_[table];
+    if (replica_count == 0) return kDefaultShardRowCount * shard_count;
+    return std::max<uint64_t>(row_count * shard_count / replica_count, 1);
   }
 
   std::unique_ptr<BatchStream> start_scan(MapId table, ScanRequest request) const override {
@@ -79,15 +77,17 @@ Task<> SnapshotSource::refresh_row_counts(const Catalog& catalog) {
   const bool has_changed = std::ranges::any_of(catalog.maps, [&](const auto& map) {
     return std::max(map.second->placement_lsn, map.second->last_publish_lsn) > row_count_lsn_;
   });
-  if (!has_changed && get_monotonic_time() < row_count_expiry_) co_return;
-  const auto reports = co_await page_client_->read_server_reports({}, kReportTimeout);
+  const bool has_new_shards = std::exchange(row_count_last_shard_, catalog.last_shard_id) < catalog.last_shard_id;
+  if (!has_changed && !has_new_shards && get_monotonic_time() < row_count_expiry_) co_return;
+  const auto reports = co_await page_client_->read_server_reports({.needs_only_totals = true}, kReportTimeout);
   row_count_expiry_ = get_monotonic_time() + kRowCountLifetime;
   row_count_lsn_ = catalog.lsn;
-  std::map<ShardId, uint64_t> row_counts;
+  std::map<MapId, MapTotals> row_counts;
   for (const auto& [server, report] : reports) {
     if (!report) continue;
-    for (const ReplicaReport& replica : report->replicas) {
-      if (replica.is_complete) row_counts[replica.shard] = replica.row_count;
+    for (const auto& [map, totals] : report->map_totals) {
+      row_counts[map].replica_count += totals.replica_count;
+      row_counts[map].row_count += totals.row_count;
     }
   }
   const std::scoped_lock lock(row_count_mutex_);

@@ -38,9 +38,10 @@ class SnapshotSource {
   std::vector<std::weak_ptr<const Catalog>> pinned_catalogs_;
 
   TimePoint row_count_expiry_;
+  ShardId row_count_last_shard_;
   Lsn row_count_lsn_;
   std::mutex row_count_mutex_;
-  std::map<ShardId, uint64_t> row_counts_;
+  std::map<MapId, MapTotals> row_counts_;
 };
 
 }  // namespace sidedb

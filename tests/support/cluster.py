@@ -1,7 +1,9 @@
 """A SideDB cluster of real processes, driven through the installed command line."""
 
+import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -102,3 +104,17 @@ class Cluster:
             for line in path.read_text(errors="replace").splitlines()
             if any(marker in line for marker in markers)
         ]
+
+
+@contextlib.contextmanager
+def run_cluster(directory, *options, settings=()):
+    """Yields a started Cluster, and afterwards fails if a node broke an invariant. Only the logs are kept."""
+    cluster = Cluster(directory)
+    try:
+        cluster.start(*options, settings=settings)
+        yield cluster
+    finally:
+        cluster.stop()
+        for path in (cluster.directory / "data", cluster.import_directory):
+            shutil.rmtree(path, ignore_errors=True)
+    assert not cluster.list_failed_checks()

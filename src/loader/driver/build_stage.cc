@@ -130,7 +130,7 @@ Task<Result<BuildPartition>> BuildStage::make_request(size_t partition_index, st
   const PlannedTable& table = context_.plan.tables[partition.table_index];
   const Catalog& catalog = *context_.resources.clients.get_cached_catalog();
   SIDEDB_CO_TRY(context_.check_is_open(catalog));
-  const std::span<const Shard> shards = catalog.find_map(partition.map)->find_overlapping_shards(partition.range);
+  const ShardRange shards = catalog.find_map(partition.map)->find_overlapping_shards(partition.range);
 
   BuildPartition request{.load = context_.load,
                          .task = static_cast<uint32_t>(partition_index),

@@ -75,6 +75,18 @@ class FileSource final : public InputSource {
     co_return Ok{};
   }
 
+  // The active loaders, and the draining ones without which an imported file could not be read.
+  std::vector<const NodeConfig*> list_usable_loaders(const ClusterConfig& cluster) const override {
+    const auto is_active = [&](const NodeName& name) { return cluster.get_state(name) == MemberState::kActive; };
+    std::vector<const NodeConfig*> loaders = cluster.list_nodes(Role::kLoader);
+    std::erase_if(loaders, [&](const NodeConfig* loader) {
+      return !is_active(loader->name) && std::ranges::none_of(files_, [&](const ListedFile& file) {
+        return std::ranges::count(file.readers, loader->name) > 0 && std::ranges::none_of(file.readers, is_active);
+      });
+    });
+    return loaders;
+  }
+
   std::vector<NodeName> list_readers(LoadContext& context, size_t split_index) const override {
     const ListedFile& listed = get_file(split_index);
     if (listed.decoder) return {context.loaders->get_name(*listed.decoder)};

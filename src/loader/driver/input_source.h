@@ -19,6 +19,9 @@ class InputSource {
   // Sets the input_bytes of context.plan.tables, calls context.choose_task_sizes(), and fills context.plan.splits.
   virtual Task<Status> plan_splits(LoadContext& context) = 0;
 
+  virtual std::vector<const NodeConfig*> list_usable_loaders(const ClusterConfig& cluster) const {
+    return cluster.list_active_nodes(Role::kLoader);
+  }
   // The loaders that can run a task of the split, or an empty list if all can.
   virtual std::vector<NodeName> list_readers(LoadContext& /*context*/, size_t /*split_index*/) const { return {}; }
   virtual Task<Result<LoaderPool::Slot>> acquire_slot(LoadContext& context, size_t split_index) {

@@ -95,6 +95,8 @@ Task<> take_over_if_lapsed(LoadContext& context, const OpenLoad& open) {
 Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
   ClusterClients& clients = context.resources.clients;
   const LoadOptions& options = context.options;
+  // Loaders that the cluster file lacks may have input too.
+  if (options.is_on_workers) SIDEDB_CO_TRY(co_await clients.read_latest_catalog());
   SIDEDB_CO_ASSIGN(context.plan.input_fingerprint, co_await context.source->list_input(context));
   context.driver_token = get_environment().draw_random();
   context.command_hash = compute_command_hash(options, context.plan.input_fingerprint);
@@ -113,8 +115,9 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
     if (is_own_load) context.load = open->id;
     // A change of a table aborts its open loads, so a catalog that has the load has its final schemas.
     SIDEDB_CO_TRY(bind_tables(context, *catalog));
-    context.loader_nodes = clients.get_cluster().list_nodes(Role::kLoader);
-    if (context.loader_nodes.empty()) co_return make_error(ErrorCode::kConfigFileError, "the cluster has no loader");
+    context.loader_nodes = context.source->list_usable_loaders(clients.get_cluster());
+    if (context.loader_nodes.empty())
+      co_return make_error(ErrorCode::kConfigFileError, "the cluster has no active loader");
 
     if (is_own_load) {
       if (open->resume_count == 0) context.earlier_checkpoint.reset();

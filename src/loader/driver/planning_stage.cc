@@ -14,7 +14,7 @@ constexpr uint64_t kProbesPerPartition = 32;
 // The rows from which a table's shared symbols are trained come from at most this many splits, and total this size.
 constexpr uint64_t kMaximumRowSampleSplits = 64;
 constexpr uint64_t kRowSampleBytes = uint64_t{2} << 20;
-constexpr uint64_t kMaximumControllerSampleSize = 4096;
+constexpr uint64_t kMaximumControllerSampleSize = 65'536;
 constexpr uint64_t kSortBytesPerStoredByte = 4;
 constexpr Duration kPrepareShardsTimeout = 30s;
 constexpr Duration kSharedSymbolsTimeout = 1s;

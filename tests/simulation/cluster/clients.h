@@ -2,6 +2,8 @@
 // the workload's history.
 #pragma once
 
+#include <deque>
+
 #include "loader/load_driver.h"
 #include "primary/primary.h"
 #include "simulation/cluster/workload_schema.h"
@@ -16,6 +18,15 @@ Task<> run_transaction_client(Workload& workload, PrimaryNode& node, std::functi
 Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<size_t>& unfinished_load);
 
 Task<> run_scan_client(Workload& workload, const ClusterConfig& cluster);
+
+struct NodeReplacement {
+  NodeConfig new_node;
+  NodeName old_node;
+};
+
+// Adds the new node, then drains and removes the old one, and takes the replacement off the queue.
+Task<> run_membership_client(Workload& workload, const ClusterConfig& cluster,
+                             std::deque<NodeReplacement>& replacements);
 
 // Follows the log into History::log, Workload::catalog and Workload::log_start_lsn.
 Task<> run_log_observer(Workload& workload, const ClusterConfig& cluster);

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kFaultDuration = 20s;
 constexpr uint64_t kDefaultSeedCount = 200;
+constexpr uint64_t kMembershipSeedCount = 30;
 
 const char* get_event_name(ProtocolEvent event) { return boost::describe::enum_to_string(event, ""); }
 
@@ -29,6 +30,21 @@ TEST_P(ClusterSimulationTest, KeepsItsPromisesUnderFaults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, ClusterSimulationTest, testing::ValuesIn(list_simulation_seeds(kDefaultSeedCount)),
+                         testing::PrintToStringParamName());
+
+class MembershipSimulationTest : public testing::TestWithParam<uint64_t> {};
+
+// Every process starts from the original cluster file, whose page servers and loaders may all have been removed.
+TEST_P(MembershipSimulationTest, KeepsItsPromisesWhileNodesAreReplacedUnderFaults) {
+  SimulatedCluster cluster(GetParam(), [](ClusterShape& shape) {
+    shape.zone_count = GetParam() % 4;
+    shape.replacement_count = 6;
+  });
+  inject_faults(cluster, kFaultDuration);
+  EXPECT_THAT(cluster.finish_and_check(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, MembershipSimulationTest, testing::ValuesIn(list_simulation_seeds(kMembershipSeedCount)),
                          testing::PrintToStringParamName());
 
 TEST(ClusterCoverageTest, TheFirstSeedsReachEveryProtocolEvent) {

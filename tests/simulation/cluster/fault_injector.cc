@@ -167,7 +167,9 @@ class FaultInjector {
   // Only one that the others can replace.
   void lose_machine() {
     const NodeConfig& node = draw_element(cluster_.get_config().nodes);
-    const auto count_nodes = [&](Role role) { return cluster_.get_config().list_nodes(role).size(); };
+    const auto count_nodes = [&](Role role) -> size_t {
+      return std::ranges::count(cluster_.get_config().nodes, role, &NodeConfig::role);
+    };
     bool is_replaceable = count_nodes(node.role) > 1;
     if (node.role == Role::kPrimary || node.role == Role::kStandby) {
       is_replaceable = count_nodes(Role::kStandby) > 0;
@@ -265,9 +267,10 @@ class FaultInjector {
       corrupted_nodes_[Role::kPageServer] = survivor.get_name();
       const bool exceeds_limit = cluster_.wait_for_retained_log(1.25, kLagTimeout);
       const ClusterSummary summary = cluster_.summarize();
-      const auto& status = summary.statuses.at(survivor.get_name());
-      workload_.event_counts.add_event(ProtocolEvent::kEvictionRefusedForCorruption,
-                                       exceeds_limit && status && status->get_metric("incomplete_replicas") > 0);
+      const auto status = summary.statuses.find(survivor.get_name());  // absent if it was removed meanwhile
+      const bool is_incomplete =
+          status != summary.statuses.end() && status->second && status->second->get_metric("incomplete_replicas") > 0;
+      workload_.event_counts.add_event(ProtocolEvent::kEvictionRefusedForCorruption, exceeds_limit && is_incomplete);
     }
     restore_later(lagging_server);
   }

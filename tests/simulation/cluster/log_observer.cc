@@ -96,6 +96,7 @@ Task<> run_log_observer(Workload& workload, const ClusterConfig& cluster) {
   for (const NodeConfig* node : cluster.list_nodes(Role::kLogNode)) spawn(follow_log_node(workload, *node, event_ids));
   const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
   for (;; co_await sleep_for(200ms)) {
+    cluster.members.update_members(*workload.catalog->members);
     const auto checkpoint = co_await reader->read_checkpoint(1s);
     if (!checkpoint || checkpoint->first <= workload.log_start_lsn) continue;
     workload.log_start_lsn = checkpoint->first;

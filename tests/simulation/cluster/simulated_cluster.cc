@@ -2,6 +2,7 @@
 
 #include "controller/controller.h"
 #include "loader/loader.h"
+#include "log_client/membership_follower.h"
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
 #include "simulation/cluster/clients.h"
@@ -10,6 +11,7 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 180s;
+constexpr Duration kMembershipPollInterval = 300ms;
 constexpr size_t kWritersPerPrimary = 3;
 // The files in use and the preallocated ones.
 constexpr uint64_t kMaximumIdleLogFiles = 8;
@@ -54,9 +56,15 @@ ClusterConfig make_cluster_config(const ClusterShape& shape) {
     for (size_t number = 1; number <= count; ++number) {
       const std::string name = fmt::format("{}-{}", format_role(role), number);
       cluster.nodes.push_back({name, role, name, 1000, "/data", {}, shape.settings});
+      if (shape.zone_count > 0) cluster.nodes.back().zone = fmt::format("zone-{}", number % shape.zone_count);
     }
   }
   return cluster;
+}
+
+Task<> terminate_after_removal(const ClusterConfig& cluster, NodeName name) {
+  while (cluster.get_state(name) != MemberState::kRemoved) co_await sleep_for(kMembershipPollInterval);
+  get_environment().terminate_node("the node was removed");
 }
 
 // A node outlives its machine's coroutines, which refer to the driver.
@@ -73,14 +81,12 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const std::function<void(Clust
   config_ = make_cluster_config(shape);
   workload_.ddl_probability = workload_.events.draw_chance(0.4) ? 0.006 : 0;
   workload_.abort_probability = workload_.events.draw_chance(0.4) ? 0.3 : 0;
-  for (const NodeConfig& node : config_.nodes) {
-    simulation_->add_machine(node.name, [this, &node] { return boot_node(node); });
-    machine_names_.push_back(node.name);
-  }
+  for (const NodeConfig& node : config_.nodes) add_node_machine(node.name);
+  if (shape.replacement_count > 0) plan_replacements(shape.replacement_count);
   for (std::optional<size_t>& unfinished_load : unfinished_loads_) {
     add_client(fmt::format("driver-{}", &unfinished_load - unfinished_loads_ + 1), [this, &unfinished_load] {
       auto node = std::make_unique<DriverNode>();
-      node->driver = LoadDriver::create(config_);
+      node->driver = LoadDriver::create(read_cluster_file());
       spawn(run_load_client(workload_, *node->driver, unfinished_load));
       return node;
     });
@@ -99,6 +105,27 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, const std::function<void(Clust
 // The machines refer to the workload.
 SimulatedCluster::~SimulatedCluster() { simulation_.reset(); }
 
+void SimulatedCluster::add_node_machine(const NodeName& name) {
+  simulation_->add_machine(name, [this, name] { return boot_node(name); });
+  machine_names_.push_back(name);
+}
+
+void SimulatedCluster::plan_replacements(size_t count) {
+  std::vector<NodeConfig> nodes = config_.nodes;
+  std::erase_if(nodes, [](const NodeConfig& node) { return !check_role_is_elastic(node.role); });
+  for (size_t number = 1; number <= count; ++number) {
+    NodeConfig& node = nodes[workload_.events.draw_integer(nodes.size())];
+    const NodeName old_name = node.name;
+    node.name = node.host = fmt::format("added-{}-{}", format_role(node.role), number);
+    replacements_.push_back({node, old_name});
+    add_node_machine(node.name);
+  }
+  add_client("operator", [this] {
+    spawn(run_membership_client(workload_, read_cluster_file(), replacements_));
+    return std::make_unique<Node>();
+  });
+}
+
 void SimulatedCluster::add_client(const std::string& name, std::function<std::unique_ptr<Node>()> start_client) {
   machine_names_.push_back(name);
   simulation_->add_machine(name, [start_client = std::move(start_client)]() -> Task<Result<std::unique_ptr<Node>>> {
@@ -106,13 +133,19 @@ void SimulatedCluster::add_client(const std::string& name, std::function<std::un
   });
 }
 
-Task<Result<std::unique_ptr<Node>>> SimulatedCluster::boot_node(const NodeConfig& node) {
+Task<Result<std::unique_ptr<Node>>> SimulatedCluster::boot_node(NodeName name) {
+  if (config_.get_state(name) == MemberState::kRemoved) co_return std::make_unique<Node>();
+  const ClusterConfig& cluster = read_cluster_file();
+  start_following_membership(cluster);
+  while (!cluster.find_node(name)) co_await sleep_for(kMembershipPollInterval);
+  spawn(terminate_after_removal(cluster, name));
+  const NodeConfig& node = *cluster.find_node(name);
   SIDEDB_CO_TRY(get_environment().get_file_system().create_directories(node.data_directory));
-  if (node.role == Role::kLogNode) co_return co_await start_log_node(config_, node);
-  if (node.role == Role::kPageServer) co_return co_await start_page_server(config_, node);
-  if (node.role == Role::kController) co_return co_await start_controller(config_, node);
-  if (node.role == Role::kLoader) co_return co_await start_loader(config_, node);
-  SIDEDB_CO_ASSIGN(std::unique_ptr<Node> primary, co_await start_primary(config_, node));
+  if (node.role == Role::kLogNode) co_return co_await start_log_node(cluster, node);
+  if (node.role == Role::kPageServer) co_return co_await start_page_server(cluster, node);
+  if (node.role == Role::kController) co_return co_await start_controller(cluster, node);
+  if (node.role == Role::kLoader) co_return co_await start_loader(cluster, node);
+  SIDEDB_CO_ASSIGN(std::unique_ptr<Node> primary, co_await start_primary(cluster, node));
   for (size_t i = 0; i <= kWritersPerPrimary; ++i) {
     const auto is_read_only = [this, &node, i] {
       return i == kWritersPerPrimary || node.name == workload_.read_only_primary;
@@ -151,8 +184,11 @@ ClusterSummary SimulatedCluster::summarize() {
   ClusterConfig remaining_cluster = config_;
   std::erase_if(remaining_cluster.nodes,
                 [&](const NodeConfig& node) { return workload_.lost_machines.contains(node.name); });
-  return simulation_->run_task(simulation_->get_machine("observer"),
-                               [&] { return summarize_cluster(remaining_cluster, *log_reader_); });
+  ClusterSummary summary = simulation_->run_task(simulation_->get_machine("observer"),
+                                                 [&] { return summarize_cluster(remaining_cluster, *log_reader_); });
+  // The log may name a lost machine too.
+  for (const std::string& name : workload_.lost_machines) summary.statuses.erase(name);
+  return summary;
 }
 
 std::string SimulatedCluster::find_degradation() {
@@ -162,6 +198,23 @@ std::string SimulatedCluster::find_degradation() {
   }
   if (summary.shard_count.value_or(0) == 0) return "the catalog has no tables or cannot be read";
   return summary.under_replicated_shard_count == 0 ? "" : "shards are under-replicated";
+}
+
+std::string SimulatedCluster::find_colocated_replicas() const {
+  std::set<std::string> live_zones;
+  for (const NodeConfig* server : config_.list_nodes(Role::kPageServer)) {
+    if (!workload_.lost_machines.contains(server->name)) live_zones.insert(server->zone);
+  }
+  for (const auto& [id, map] : workload_.catalog->maps) {
+    for (const Shard& shard : map->shards) {
+      std::set<std::string> zones;
+      for (const NodeName& server : shard.replicas) zones.insert(config_.find_node(server)->zone);
+      if (zones.size() < std::min(live_zones.size(), shard.replicas.size())) {
+        return fmt::format("shard {} has replicas in only {} zones", shard.id, zones.size());
+      }
+    }
+  }
+  return "";
 }
 
 std::string SimulatedCluster::find_garbage() {
@@ -215,6 +268,7 @@ std::vector<std::string> SimulatedCluster::finish_and_check() {
   };
   const auto find_unfinished_work = [&]() -> std::string {
     if (unfinished_loads_[0] || unfinished_loads_[1]) return "a load has not ended";
+    if (!replacements_.empty()) return fmt::format("{} has not been replaced", replacements_.front().old_node);
     return summarize().staged_bytes == 0 ? find_degradation() : "staged objects remain";
   };
   const auto read_replicas = [&]() -> Task<Status> {
@@ -232,6 +286,7 @@ std::vector<std::string> SimulatedCluster::finish_and_check() {
   workload_.is_running = false;
   simulation_->run_for(8s);  // for the open transactions
   if (has_recovered && wait_for_recovery(find_unfinished_work) && wait_for_recovery(find_unreadable_replica) &&
+      wait_for_recovery([&] { return find_colocated_replicas(); }) &&
       wait_for_recovery([&] { return find_garbage(); })) {
     workload_.event_counts.add_event(ProtocolEvent::kRecoveryWithoutLostMachine, workload_.lost_machines.size());
   }

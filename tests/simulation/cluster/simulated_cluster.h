@@ -2,8 +2,10 @@
 // and settings small enough that flushes, compactions, splits, moves and truncations happen within seconds.
 #pragma once
 
+#include <list>
+
 #include "controller/cluster_observer.h"
-#include "simulation/cluster/workload_schema.h"
+#include "simulation/cluster/clients.h"
 #include "simulator/simulation.h"
 
 namespace sidedb {
@@ -11,6 +13,8 @@ namespace sidedb {
 struct ClusterShape {
   std::map<Role, size_t> node_counts;
   Settings settings;
+  size_t zone_count = 0;
+  size_t replacement_count = 0;  // of page servers and loaders, one after the other
 };
 
 class SimulatedCluster {
@@ -46,14 +50,22 @@ class SimulatedCluster {
   std::vector<std::string> finish_and_check();
 
  private:
-  Task<Result<std::unique_ptr<Node>>> boot_node(const NodeConfig& node);
+  Task<Result<std::unique_ptr<Node>>> boot_node(NodeName name);
+  // The original cluster file, for a starting process.
+  const ClusterConfig& read_cluster_file() { return process_configs_.emplace_back(config_.nodes); }
+  void add_node_machine(const NodeName& name);
+  void plan_replacements(size_t count);
   void add_client(const std::string& name, std::function<std::unique_ptr<Node>()> start_client);
+  // A shard with two replicas in one zone although another zone has none, or nothing.
+  std::string find_colocated_replicas() const;
   // What the nodes keep on disk although an idle cluster does not need it, or nothing.
   std::string find_garbage();
   // Adds a violation if find_obstacle still returns text after the recovery timeout.
   bool wait_for_recovery(const std::function<std::string()>& find_obstacle);
 
-  ClusterConfig config_;
+  ClusterConfig config_;  // its members are those that the observer has seen
+  std::list<ClusterConfig> process_configs_;
+  std::deque<NodeReplacement> replacements_;
   std::optional<size_t> unfinished_loads_[2];
   std::vector<std::string> machine_names_;
   LogReader* log_reader_ = nullptr;  // owned by a coroutine on the observer

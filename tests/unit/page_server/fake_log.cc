@@ -12,6 +12,14 @@ class FakeLog::Reader : public LogReader {
     co_return log_.records_.rbegin()->second.catalog;
   }
 
+  Task<Status> refresh_members(Lsn /*minimum_lsn*/, Duration /*timeout*/) override { co_return Ok{}; }
+
+  Task<Result<PlacementSummary>> summarize_placement(Lsn /*minimum_lsn*/,
+                                                     std::map<NodeName, IncompleteReplicas> servers,
+                                                     Duration /*timeout*/) override {
+    co_return sidedb::summarize_placement(*log_.records_.rbegin()->second.catalog, servers);
+  }
+
   Task<Result<std::pair<Lsn, CatalogPointer>>> read_checkpoint(Duration /*timeout*/) override {
     co_return std::pair(log_.begin_lsn_, log_.records_.at(log_.begin_lsn_).catalog);
   }

@@ -140,9 +140,13 @@ TEST_F(PageServerReadTest, DroppedTableIsReadableUntilTheHorizonPassesTheDrop) {
     simulation.run_for(1s);
   }
   EXPECT_TRUE(check_range(kServerA, kTable, {}, pinned_lsn));
-  EXPECT_TRUE(call(kServerA, GetCatalogAt{pinned_lsn})->value()->find_table(kTable));
-  EXPECT_FALSE(call(kServerA, GetCatalogAt{drop_lsn})->value()->find_table(kTable));
-  EXPECT_FALSE(*call(kServerA, GetCatalogAt{drop_lsn, drop_lsn}));
+  EXPECT_TRUE(call(kServerA, GetCatalogAt{pinned_lsn})->catalog.value()->find_table(kTable));
+  EXPECT_FALSE(call(kServerA, GetCatalogAt{drop_lsn})->catalog.value()->find_table(kTable));
+  EXPECT_FALSE(call(kServerA, GetCatalogAt{drop_lsn, drop_lsn})->catalog);
+  const CatalogPointer pinned_catalog = call(kServerA, GetCatalogAt{pinned_lsn})->catalog.value();
+  const CatalogUpdate update = *call(kServerA, GetCatalogAt{drop_lsn, pinned_catalog->lsn});
+  EXPECT_FALSE(update.catalog);
+  EXPECT_FALSE((*update.apply_to(pinned_catalog))->find_table(kTable));
   EXPECT_TRUE(read_row(kServerA, 0, drop_lsn).has_error(ErrorCode::kUndefinedTable));
 
   EXPECT_TRUE(wait_until([&] { return list_files(kServerA, "").empty(); }));

@@ -8,9 +8,14 @@ namespace sidedb {
 EngineFixture::EngineFixture(const Settings& settings) : settings_(settings) { start_new_term(); }
 
 void EngineFixture::start_new_term() {
+  static const ClusterConfig config = [] {
+    ClusterConfig servers;
+    for (const NodeName& name : FakeCluster::list_page_servers()) servers.nodes.push_back({name, Role::kPageServer});
+    return servers;
+  }();
   auto cluster = std::make_unique<FakeCluster>(terms_.empty() ? nullptr : &get_cluster());
   auto engine = std::make_unique<TransactionEngine>(
-      settings_, *cluster, FakeCluster::list_page_servers(),
+      settings_, *cluster, config,
       [servers = cluster.get()](const RoutingCatalogSource&) { return servers->create_page_client(); });
   terms_.push_back({std::move(cluster), std::move(engine)});
 }

@@ -12,8 +12,8 @@ ShardMap make_shard_map(const std::vector<std::vector<NodeName>>& replicas) {
   ShardMap map;
   for (size_t i = 0; i < replicas.size(); ++i) {
     const std::string begin(i == 0 ? 0 : 1, static_cast<char>('a' + i));
-    if (i > 0) map.shards.back().range.end = begin;
-    map.shards.push_back({ShardId(2 * i), {begin, ""}, replicas[i]});
+    const std::string end(i + 1 == replicas.size() ? 0 : 1, static_cast<char>('b' + i));
+    map.shards.insert(map.shards.end(), {ShardId(2 * i), {begin, end}, replicas[i]});
   }
   return map;
 }

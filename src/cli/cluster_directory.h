@@ -1,0 +1,20 @@
+// The directory of a cluster on this machine, and the starting of its nodes.
+#pragma once
+
+#include <filesystem>
+
+#include "common/cluster_config.h"
+
+namespace sidedb {
+
+struct ClusterDirectory {
+  std::string path;
+
+  std::string get_cluster_path() const { return std::filesystem::absolute(path) / "cluster.toml"; }
+  std::string get_log_path(const NodeName& node) const { return fmt::format("{}/logs/{}.log", path, node); }
+};
+
+// Starts those of nodes that are not running, and waits until they answer and, if needs_sql is set, until SQL works.
+Status start_nodes(const ClusterDirectory& directory, std::vector<NodeConfig> nodes, bool needs_sql);
+
+}  // namespace sidedb

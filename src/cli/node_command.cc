@@ -1,0 +1,191 @@
+#include "cli/node_command.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "cli/cluster_directory.h"
+#include "cli/local_cluster_layout.h"
+#include "cli/node_process.h"
+#include "controller/membership_editor.h"
+#include "runtime/file_system.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kDrainPollInterval = 200ms;
+
+struct NodeArguments {
+  ClusterDirectory directory;  // empty unless the command also manages the node's process
+  std::string cluster_path;
+  NodeName name;
+  std::string role;
+  std::string host;
+  uint16_t port = 0;
+  std::string data_directory;
+  std::string zone;
+  std::vector<std::string> import_directories;
+  std::vector<std::string> setting_overrides;
+  bool returns_at_once = false;
+  bool interrupts_work = false;
+
+  bool is_local() const { return !directory.path.empty(); }
+  std::string get_cluster_path() const { return is_local() ? directory.get_cluster_path() : cluster_path; }
+};
+
+using NodeAction = Status (*)(const ClusterConfig&, MembershipEditor&, const NodeArguments&);
+
+// Settings and import directories default to those of another node of the role.
+Result<NodeConfig> define_new_node(const ClusterConfig& cluster, const NodeArguments& arguments) {
+  const Role role = *parse_role(arguments.role);
+  NodeConfig node{.role = role};
+  if (arguments.is_local()) {
+    if (!arguments.host.empty()) return make_error(ErrorCode::kInvalidParameterValue, "--host requires --cluster");
+    SIDEDB_ASSIGN(node, plan_local_node(cluster, role, arguments.name, arguments.port));
+  } else if (arguments.name.empty() || arguments.host.empty() || arguments.port == 0 ||
+             !arguments.data_directory.starts_with('/')) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "with --cluster, a new node needs NAME, --host, --port and an absolute --data-directory");
+  } else {
+    node = {arguments.name, role, arguments.host, arguments.port};
+  }
+  if (const std::vector<const NodeConfig*> peers = cluster.list_nodes(role); !peers.empty()) {
+    node.settings = peers.front()->settings;
+    node.settings.first_core = node.settings.core_count = 0;
+    node.import_directories = peers.front()->import_directories;
+  }
+  node.zone = arguments.zone;
+  if (!arguments.data_directory.empty()) node.data_directory = arguments.data_directory;
+  if (!arguments.import_directories.empty()) node.import_directories = arguments.import_directories;
+  const std::filesystem::path base_directory = std::filesystem::absolute(arguments.get_cluster_path()).parent_path();
+  node.data_directory = (base_directory / node.data_directory).lexically_normal();
+  for (std::string& directory : node.import_directories) directory = (base_directory / directory).lexically_normal();
+  for (const std::string& setting_override : arguments.setting_overrides) {
+    const std::pair<std::string_view, std::string_view> assignment = absl::StrSplit(setting_override, '=');
+    int64_t value = 0;
+    SIDEDB_TRY(
+        assign_setting(node.settings, assignment.first, absl::SimpleAtoi(assignment.second, &value) ? value : -1));
+  }
+  return node;
+}
+
+Result<NodeConfig> define_node(const ClusterConfig& cluster, const NodeArguments& arguments) {
+  if (!arguments.role.empty()) return define_new_node(cluster, arguments);
+  if (const NodeConfig* existing = cluster.find_node(arguments.name)) return *existing;
+  return make_error(ErrorCode::kInvalidParameterValue, "pass --role, or the NAME of a node that the cluster file has");
+}
+
+// The file of a local cluster lists the processes that `cluster up` starts and `cluster down` stops.
+Status replace_file_entry(const ClusterDirectory& directory, const NodeName& name, std::optional<NodeConfig> node) {
+  SIDEDB_ASSIGN(std::string text, format_cluster_file_without_node(directory.get_cluster_path(), name));
+  if (node) {
+    // Relative paths keep the directory relocatable.
+    const std::string prefix = (std::filesystem::absolute(directory.path) / "").lexically_normal();
+    const auto remove_prefix = [&](std::string& path) { path.erase(0, path.starts_with(prefix) ? prefix.size() : 0); };
+    remove_prefix(node->data_directory);
+    std::ranges::for_each(node->import_directories, remove_prefix);
+    text += "\n" + format_cluster_config({{*node}});
+  }
+  return replace_file(get_system_file_system(), directory.get_cluster_path(), text);
+}
+
+Status add_node(const ClusterConfig& cluster, MembershipEditor& editor, const NodeArguments& arguments) {
+  SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return editor.refresh_catalog(); }));
+  SIDEDB_ASSIGN(const NodeConfig node, define_node(cluster, arguments));
+  SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return editor.add_node(node); }));
+  fmt::print("{} is an active {} at {}\n", node.name, format_role(node.role), node.get_rpc_address());
+  if (!arguments.is_local()) {
+    fmt::print("unless it runs already, start it on {}: sidedb serve --cluster FILE --node {}\n", node.host, node.name);
+    return Ok{};
+  }
+  if (std::ranges::count(cluster.nodes, node.name, &NodeConfig::name) == 0) {
+    SIDEDB_TRY(replace_file_entry(arguments.directory, node.name, node));
+  }
+  return start_nodes(arguments.directory, {node}, false);
+}
+
+Task<Status> wait_until_drained(const ClusterConfig& cluster, MembershipEditor& editor, NodeName name) {
+  for (std::string printed_work;; co_await sleep_for(kDrainPollInterval)) {
+    SIDEDB_CO_ASSIGN(const std::string work, co_await editor.describe_remaining_work(name));
+    if (cluster.get_state(name) == MemberState::kActive) {
+      co_return make_error(ErrorCode::kQueryCanceled, "\"sidedb node add\" has made {} active again", name);
+    }
+    if (work.empty()) co_return Ok{};
+    if (std::exchange(printed_work, work) != work) fmt::print(stderr, "{} {}\n", name, work);
+  }
+}
+
+Status drain_node(const ClusterConfig& cluster, MembershipEditor& editor, const NodeArguments& arguments) {
+  SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return editor.drain_node(arguments.name); }));
+  if (!arguments.returns_at_once) {
+    SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return wait_until_drained(cluster, editor, arguments.name); }));
+  }
+  fmt::print("{} is {}\n", arguments.name, arguments.returns_at_once ? "draining" : "drained");
+  return Ok{};
+}
+
+Status remove_node(const ClusterConfig& cluster, MembershipEditor& editor, const NodeArguments& arguments) {
+  SIDEDB_TRY(run_synchronously(get_main_loop(),
+                               [&] { return editor.remove_node(arguments.name, arguments.interrupts_work); }));
+  const NodeConfig& node = *cluster.find_node(arguments.name);
+  if (arguments.is_local()) {
+    SIDEDB_TRY(kill_node_processes({node}));
+    SIDEDB_TRY(replace_file_entry(arguments.directory, node.name, std::nullopt));
+  }
+  fmt::print("{} is removed; its data directory {} on {} can be deleted\n", node.name, node.data_directory, node.host);
+  return Ok{};
+}
+
+CLI::App& add_node_subcommand(CLI::App& parent, const std::string& name, const std::string& description,
+                              const std::shared_ptr<NodeArguments>& arguments, NodeAction action) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  CLI::App* target = command.add_option_group("Cluster")->require_option(1);
+  target->add_option("--cluster", arguments->cluster_path, "The cluster file; any older copy will do")
+      ->type_name("FILE");
+  target->add_option("--dir", arguments->directory.path, "A local cluster; its processes are started and stopped too")
+      ->type_name("DIR");
+  command.add_option("NAME", arguments->name, "The node's name")->required(action != add_node);
+  set_command_action(command, [=]() -> Status {
+    if (arguments->is_local() && action != drain_node) SIDEDB_TRY(lock_cluster_directory(arguments->directory.path));
+    // Static because coroutines on the main loop may refer to them until the process exits.
+    static const Result<ClusterConfig> cluster = read_cluster_config(arguments->get_cluster_path());
+    SIDEDB_TRY(cluster);
+    static const auto editor = run_synchronously(get_main_loop(), []() -> Task<std::unique_ptr<MembershipEditor>> {
+      co_return std::make_unique<MembershipEditor>(*cluster);
+    });
+    return action(*cluster, *editor, *arguments);
+  });
+  return command;
+}
+
+}  // namespace
+
+void add_node_command(CLI::App& application) {
+  const auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& node = *application.add_subcommand("node", "Add, drain or remove a page server, loader or scan worker");
+  node.require_subcommand(1);
+
+  CLI::App& add = add_node_subcommand(node, "add", "Add a node, or make a draining one active", arguments, add_node);
+  CLI::Option* role = add.add_option("--role", arguments->role, "The role of a node that the cluster file lacks")
+                          ->check(CLI::IsMember({"page_server", "loader", "scan_worker"}));
+  add.add_option("--host", arguments->host, "The address on which it listens (with --cluster)")->needs(role);
+  add.add_option("--port", arguments->port, "The first of its three ports")
+      ->check(CLI::Range(1, 65'536 - NodeConfig::kPortsPerNode))
+      ->needs(role);
+  add.add_option("--data-directory", arguments->data_directory, "Its data directory")->type_name("DIR")->needs(role);
+  add.add_option("--zone", arguments->zone, "A page server's zone")->needs(role);
+  add.add_option("--import-directory", arguments->import_directories, "Where a loader may read files")
+      ->type_name("DIR")
+      ->allow_extra_args(false)
+      ->needs(role);
+  add.add_option("--set", arguments->setting_overrides, "Override a setting")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false)
+      ->needs(role);
+
+  add_node_subcommand(node, "drain", "Move a node's shards away, and wait for its running work", arguments, drain_node)
+      .add_flag("--no-wait", arguments->returns_at_once, "Return once the drain has begun");
+  add_node_subcommand(node, "remove", "Remove a drained node for good", arguments, remove_node)
+      .add_flag("--force", arguments->interrupts_work, "Interrupt sessions and load tasks; replicas still refuse");
+}
+
+}  // namespace sidedb

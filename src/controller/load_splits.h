@@ -1,0 +1,20 @@
+// Splits a map's shards in advance for the keys of a load.
+#pragma once
+
+#include "controller/messages.h"
+#include "controller/placement_input.h"
+
+namespace sidedb {
+
+// Bounds the size of a log record.
+constexpr size_t kMaximumKeysPerSplit = 64;
+
+// Spreading costs up to two records per replica, which every page server applies. So a very large load is first cut
+// into a few parts per server, and these are cut to the target size only after they have been spread.
+enum class SplitStage : uint8_t { kBeforeSpreading, kFinal };
+
+// The next splits of stage. Once it returns none for kFinal, request's load fills shards of about the target size.
+std::vector<CatalogChange> plan_load_splits(const PlacementInput& input, const PrepareShards& request,
+                                            SplitStage stage);
+
+}  // namespace sidedb

@@ -1,0 +1,42 @@
+// Adds, drains and removes page servers, loaders and scan workers, for the command line. Each step is one log record.
+#pragma once
+
+#include "log_client/log_reader.h"
+#include "runtime/failover_channel.h"
+
+namespace sidedb {
+
+// Belongs to the event loop that created it, and lives as long as its process. Every call may be repeated.
+class MembershipEditor {
+ public:
+  explicit MembershipEditor(const ClusterConfig& cluster)
+      : cluster_(cluster), log_reader_(LogReader::create(cluster)), primary_(cluster.list_primary_candidates()) {}
+
+  // Brings the cluster's membership up to date.
+  Task<Status> refresh_catalog();
+
+  // Also makes a draining node active again.
+  Task<Status> add_node(NodeConfig node);
+  // Starts the drain. kObjectNotInPrerequisiteState if the other nodes cannot take the node's shards or work.
+  Task<Status> drain_node(NodeName name);
+  // What the node still holds or runs, as a phrase that follows its name; empty if it is drained.
+  Task<Result<std::string>> describe_remaining_work(NodeName name);
+  // Refuses what drain_node() refuses, and a node with remaining work. With interrupts_work, only replicas count.
+  Task<Status> remove_node(NodeName name, bool interrupts_work);
+
+ private:
+  Task<Result<const NodeConfig*>> get_elastic_node(NodeName name);
+  Status check_address_is_unused(const NodeConfig& node) const;
+  Status check_node_is_dispensable(const NodeConfig& node) const;
+  std::string describe_replicas(const NodeConfig& node) const;
+  Task<std::string> describe_running_work(const NodeConfig& node);
+  Task<Status> propose_state(const NodeConfig& node, MemberState state);
+
+  const ClusterConfig& cluster_;
+  std::unique_ptr<LogReader> log_reader_;
+  FailoverChannel primary_;
+  RpcChannelPool channels_;
+  CatalogPointer catalog_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,228 @@
+"""`sidedb node add|drain|remove`, zones, three replicas and hot shards, on real processes."""
+
+import contextlib
+import random
+import shutil
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support.cluster import REPOSITORY, SIDEDB, run_cluster, run_program, wait_until
+
+ROW_COUNT = 60_000
+WORKER_OPTIONS = ["--loaders=1", "--scan-workers=1"]
+SETTINGS = ["minimum_shard_bytes=65536", "page_server_timeout_ms=3000", "minimum_history_ms=1000"]
+
+
+def run_node_command(cluster, *arguments, **options):
+    return run_program(cluster.executable, "node", *arguments, "--dir", cluster.directory, **options)
+
+
+def assert_is_refused(cluster, expected_message, *arguments):
+    result = run_node_command(cluster, *arguments, check=False)
+    assert result.returncode == 1
+    assert expected_message in result.stderr
+
+
+def load_rates(cluster, price):
+    path = cluster.directory / f"rates-{price}.csv"
+    generator = random.Random(price)
+    rows = (f"{key},{price},{generator.randbytes(24).hex()}\n" for key in range(ROW_COUNT))
+    path.write_text("id,price,note\n" + "".join(rows))
+    cluster.run_command("load", "--table", "rates", "--on-conflict", "replace", path)
+
+
+def create_rates(cluster):
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE rates (id bigint PRIMARY KEY, price bigint, note text)")
+    load_rates(cluster, 1)
+
+
+def assert_scan_finds_price(cluster, price):
+    with cluster.connect_scan() as connection:
+        assert connection.execute("SELECT count(*), sum(price) FROM rates").fetchone() == (ROW_COUNT, ROW_COUNT * price)
+
+
+def get_replica_counts(cluster):
+    return {node["name"]: node["replicas"] for node in cluster.list_nodes("page_server")}
+
+
+@contextlib.contextmanager
+def repeat_in_background(*functions):
+    """Calls each function with 1, 2, 3 and so on, on a thread of its own. Their exceptions are raised at the end."""
+    is_stopped = threading.Event()
+
+    def repeat_function(function):
+        iteration = 0
+        while not is_stopped.is_set():
+            function(iteration := iteration + 1)
+
+    with ThreadPoolExecutor(len(functions)) as executor:
+        futures = [executor.submit(repeat_function, function) for function in functions]
+        try:
+            yield
+        finally:
+            is_stopped.set()
+            for future in futures:
+                future.result()
+
+
+def test_every_page_server_and_loader_is_replaced_during_transactions_loads_and_scans(tmp_path):
+    with (
+        run_cluster(tmp_path, "--page-servers=2", *WORKER_OPTIONS, settings=SETTINGS) as cluster,
+        cluster.connect_primary() as connection,
+    ):
+        create_rates(cluster)
+        connection.execute("CREATE TABLE events (id bigint PRIMARY KEY)")
+        old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+        assert_is_refused(cluster, "the number of page servers would be 1", "drain", "page-1")
+        assert_is_refused(cluster, "last active loader", "remove", "loader-1")
+        event_ids = []
+        prices = []
+
+        def insert_event(event_id):
+            connection.execute("INSERT INTO events VALUES (%s)", [event_id])
+            event_ids.append(event_id)
+            assert cluster.get_status()["under_replicated_shards"] == 0
+
+        def refresh_rates(price):
+            load_rates(cluster, price)
+            assert_scan_finds_price(cluster, price)
+            prices.append(price)
+
+        with repeat_in_background(insert_event, refresh_rates):
+            run_node_command(cluster, "add", "--role", "page_server")
+            assert_is_refused(cluster, "would lose data or redundancy", "remove", "--force", "page-1")
+            run_node_command(cluster, "add", "--role", "page_server")
+            run_node_command(cluster, "add", "--role", "loader")
+            for name in ["page-1", "loader-1", "page-2"]:
+                run_node_command(cluster, "drain", name)
+                run_node_command(cluster, "remove", name)
+                shutil.rmtree(cluster.directory / "data" / name)
+
+        table = run_program(cluster.executable, "status", "--cluster", old_file).stdout
+        assert "page-4" in table
+        assert "page-1" not in table
+        assert_is_refused(cluster, "was removed", "add", "--role", "page_server", "page-1")
+        cluster.stop()
+        cluster.start()
+        assert set(get_replica_counts(cluster)) == {"page-3", "page-4"}
+        assert_scan_finds_price(cluster, prices[-1])
+        with cluster.connect_scan() as scan:
+            assert [row[0] for row in scan.execute("SELECT id FROM events ORDER BY id")] == event_ids
+
+
+@pytest.fixture(scope="module")
+def loaded_cluster(tmp_path_factory):
+    settings = [*SETTINGS, "hot_shard_requests_per_second=50", "hot_shard_window_ms=1000"]
+    with run_cluster(tmp_path_factory.mktemp("membership"), *WORKER_OPTIONS, settings=settings) as cluster:
+        create_rates(cluster)
+        yield cluster
+
+
+def test_a_draining_scan_worker_keeps_its_sessions_and_gets_no_new_ones(loaded_cluster):
+    cluster = loaded_cluster
+    with cluster.connect_scan() as session:
+        run_node_command(cluster, "add", "--role", "scan_worker", "scan-new")
+
+        def is_served_by_new_worker():
+            with cluster.connect_scan():
+                return cluster.get_node("scan-new")["metrics"]["connections"] > 0
+
+        run_node_command(cluster, "drain", "--no-wait", "scan-1")
+        wait_until(is_served_by_new_worker, "the gateway uses the new worker")
+        assert cluster.get_node("scan-1")["draining"]
+        with cluster.connect_scan(), cluster.connect_scan(), cluster.connect_scan():
+            assert_is_refused(cluster, "scan-1 has 1 open sessions", "remove", "scan-1")
+        assert session.execute("SELECT count(*) FROM rates").fetchone() == (ROW_COUNT,)
+    run_node_command(cluster, "add", "scan-1")
+    assert not cluster.get_node("scan-1")["draining"]
+    run_node_command(cluster, "drain", "scan-1")
+    run_node_command(cluster, "remove", "scan-1")
+    assert_scan_finds_price(cluster, 1)
+
+
+def test_a_node_that_no_cluster_file_lists_is_served_and_exits_after_its_removal(loaded_cluster, tmp_path):
+    cluster = loaded_cluster
+    # Another loopback address stands for another machine, on which the ports of page-1 are free.
+    host, port = "127.0.0.2", cluster.get_node("page-1")["address"].split(":")[1]
+    definition = ["--role", "page_server", "--host", host, "--port", port, "--data-directory", tmp_path]
+    cluster.run_command("node add", *definition, "remote")
+    with subprocess.Popen(cluster.build_command("serve", "--node", "remote")) as process:
+        try:
+            wait_until(
+                lambda: get_replica_counts(cluster)["remote"] == cluster.get_status()["shards"],
+                "each shard has a replica on the second host",
+            )
+            assert_scan_finds_price(cluster, 1)
+            assert_is_refused(cluster, "the number of hosts would be 1", "drain", "remote")
+            successor = [*definition[:3], "127.0.0.3", "--port", port, "--data-directory", tmp_path / "successor"]
+            cluster.run_command("node add", *successor, "successor")
+            run_node_command(cluster, "add", "successor")
+            cluster.run_command("node drain", "remote")
+            cluster.run_command("node remove", "remote")
+            assert process.wait(timeout=120) == 0
+        finally:
+            process.kill()
+    assert_scan_finds_price(cluster, 1)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (["drain", "log-1"], "only page servers, loaders and scan workers"),
+        (["add", "log-1"], "only page servers, loaders and scan workers"),
+        (["remove", "unknown"], 'no node "unknown"'),
+        (["add"], "pass --role"),
+        (["add", "--role", "loader", "page-1"], "belongs to the page_server"),
+        (["add", "--role", "loader", "../loader"], "must start with a letter or digit"),
+        (["add", "--role", "loader", "--set", "threads=1"], "unknown setting"),
+        (["add", "--role", "loader", "--data-directory", "data/page-1"], "page-1 uses data directory"),
+    ],
+)
+def test_an_invalid_command_is_refused(loaded_cluster, arguments, expected_message):
+    assert_is_refused(loaded_cluster, expected_message, *arguments)
+
+
+def test_a_hot_shard_is_split(loaded_cluster):
+    cluster = loaded_cluster
+    shard_count = cluster.get_status()["shards"]
+    with cluster.connect_primary() as connection:
+
+        def read_first_rows(_iteration):
+            assert connection.execute("SELECT id FROM rates ORDER BY id LIMIT 2").fetchall() == [(0,), (1,)]
+
+        with repeat_in_background(read_first_rows):
+            wait_until(lambda: cluster.get_status()["shards"] >= shard_count + 2, "the first shard was split twice")
+    assert_scan_finds_price(cluster, 1)
+
+
+def test_three_replicas_in_three_zones_survive_the_loss_of_two_zones(tmp_path):
+    with run_cluster(tmp_path, *WORKER_OPTIONS, settings=[*SETTINGS, "replica_count=3"]) as cluster:
+        cluster.stop()
+        text = cluster.cluster_file.read_text()
+        cluster.cluster_file.write_text(text.replace("role = 'page_server'", "role = 'page_server'\nzone = 'a'"))
+        cluster.start()
+        create_rates(cluster)
+        for zone in "bc":
+            run_node_command(cluster, "add", "--role", "page_server", "--zone", zone, f"page-{zone}")
+
+        def has_one_replica_per_zone():
+            status = cluster.get_status()
+            counts = [sum(node["replicas"] for node in status["nodes"] if node["zone"] == zone) for zone in "abc"]
+            return counts == [status["shards"]] * 3
+
+        wait_until(has_one_replica_per_zone, "each zone has one replica of each shard")
+        assert_is_refused(cluster, "the number of zones would be 2", "drain", "page-c")
+        for name in ["page-1", "page-2", "page-3", "page-b"]:
+            cluster.kill_node(name)
+        assert_scan_finds_price(cluster, 1)
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+def test_the_systemd_units_are_valid(tmp_path):
+    for unit in (REPOSITORY / "deploy/systemd").iterdir():
+        (tmp_path / unit.name).write_text(unit.read_text().replace("/opt/sidedb/bin/sidedb", str(SIDEDB)))
+    result = run_program("systemd-analyze", "verify", tmp_path / "sidedb@page-1.service", tmp_path / "sidedb.target")
+    assert "sidedb" not in result.stderr
