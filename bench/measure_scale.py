@@ -1,6 +1,6 @@
 """Runs a large cluster with tiny shards on this machine, checks its answers, and prints each phase's costs as JSON.
 
-The defaults give the shard count of a 3 TB table. They need about 20 GB of memory and 12,000 threads.
+The defaults give the shard count of a 3 TB table. They need about 30 GB of memory and 14,000 threads.
 """
 
 import argparse
@@ -83,7 +83,9 @@ def measure_phase(cluster: LocalCluster, name: str) -> Iterator[dict[str, Any]]:
         "catalog_bytes": metrics["catalog_bytes"],
         "log_bytes": after["log_bytes_appended"] - before["log_bytes_appended"],
     }
-    figures |= {f"controller_{metric}": metrics[metric] - initial_metrics[metric] for metric in ("changes", "rounds")}
+    figures |= {
+        f"controller_{metric}": metrics[metric] - initial_metrics[metric] for metric in ("changes", "records", "rounds")
+    }
     print(json.dumps(figures | describe_roles(before, after, interval_seconds)), flush=True)
 
 

@@ -7,7 +7,7 @@
 #include "controller/page_server_monitor.h"
 #include "controller/placement_planner.h"
 #include "log_client/log_reader.h"
-#include "primary/messages.h"
+#include "primary/placement_messages.h"
 #include "runtime/failover_channel.h"
 #include "runtime/synchronization.h"
 
@@ -22,6 +22,32 @@ constexpr Duration kMaximumRoundGap = 3s;
 constexpr Duration kTakeoverTimeout = 3s;
 constexpr Duration kPrepareShardsTimeout = 10s;
 constexpr std::chrono::microseconds kTimeRecordInterval = 10min;
+// Each record with catalog changes costs every page server a round trip and a new catalog, so shard changes share
+// records of up to about this size.
+constexpr size_t kPlacementRecordBytes = 2048;
+
+void add_records(std::vector<ProposePlacement>& records, std::vector<CatalogChange> changes) {
+  size_t record_bytes = kPlacementRecordBytes;
+  for (CatalogChange& change : changes) {
+    if (record_bytes >= kPlacementRecordBytes) {
+      records.emplace_back();
+      record_bytes = 0;
+    }
+    record_bytes += serialize(change).size();
+    records.back().changes.push_back(std::move(change));
+  }
+}
+
+std::set<MapId> list_changed_maps(const std::vector<ProposePlacement>& records) {
+  std::set<MapId> maps;
+  for (const ProposePlacement& record : records) {
+    for (const CatalogChange& change : record.changes) {
+      if (const auto* split = std::get_if<SplitShard>(&change)) maps.insert(split->map);
+      if (const auto* move = std::get_if<ChangeReplicas>(&change)) maps.insert(move->map);
+    }
+  }
+  return maps;
+}
 
 class Controller final : public Node {
  public:
@@ -37,6 +63,7 @@ class Controller final : public Node {
       co_return NodeStatus{.is_active = is_active(),
                            .metrics = {{"epoch", epoch_.value},
                                        {"changes", change_count_},
+                                       {"records", record_count_},
                                        {"rounds", round_count_},
                                        {"catalog_bytes", measure_catalog_bytes()}}};
     });
@@ -122,8 +149,7 @@ class Controller final : public Node {
       plan_time_record(changes);
       ++round_count_;
       co_await monitor_.poll_servers(catalog_->lsn);
-      plan_shard_changes(changes);
-      co_await propose_changes(std::move(changes));
+      co_await propose_changes(std::move(changes), plan_shard_changes());
     }
   }
 
@@ -157,20 +183,18 @@ class Controller final : public Node {
   }
 
   // Also answers the preparations whose map needs no further change.
-  void plan_shard_changes(std::vector<CatalogChange>& changes) {
+  std::vector<ProposePlacement> plan_shard_changes() {
+    // Two plans may change the same shard, so they never share a record.
+    std::vector<ProposePlacement> records;
     PlacementInput input{*catalog_, monitor_.get_views(), monitor_.get_shard_rates(), config_.settings};
     for (const Preparation& preparation : preparations_) {
       std::vector<CatalogChange> splits = plan_load_splits(input, preparation.request, preparation.stage);
       if (splits.empty()) input.preparing_maps.insert(preparation.request.map);
-      std::ranges::move(splits, std::back_inserter(changes));
+      add_records(records, std::move(splits));
     }
-    std::ranges::move(plan_placement_changes(input), std::back_inserter(changes));
+    add_records(records, plan_placement_changes(input));
 
-    std::set<MapId> changing_maps;
-    for (const CatalogChange& change : changes) {
-      if (const auto* split = std::get_if<SplitShard>(&change)) changing_maps.insert(split->map);
-      if (const auto* move = std::get_if<ChangeReplicas>(&change)) changing_maps.insert(move->map);
-    }
+    const std::set<MapId> changing_maps = list_changed_maps(records);
     for (Preparation& preparation : std::exchange(preparations_, {})) {
       const ShardMap* map = catalog_->find_map(preparation.request.map);
       const bool is_changing =
@@ -184,22 +208,28 @@ class Controller final : public Node {
         preparations_.push_back(std::move(preparation));
       }
     }
+    return records;
   }
 
   // A change that fails is out of date or met a failover; the next round plans again.
-  Task<> propose_changes(std::vector<CatalogChange> changes) {
-    std::vector<Task<Result<ProposalResult>>> proposals;
-    proposals.reserve(changes.size());
-    for (CatalogChange& change : changes) {
-      proposals.push_back(primary_.call(ProposeChange{std::move(change), epoch_}, kRequestTimeout, kRequestTimeout));
+  Task<> propose_changes(std::vector<CatalogChange> changes, std::vector<ProposePlacement> records) {
+    std::vector<Task<Ok>> proposals;
+    proposals.reserve(changes.size() + records.size());
+    for (CatalogChange& change : changes) proposals.push_back(propose_record(ProposeChange{std::move(change)}, 1));
+    for (const ProposePlacement& record : records) proposals.push_back(propose_record(record, record.changes.size()));
+    co_await wait_for_all(std::move(proposals));
+  }
+
+  template <typename Proposal>
+  Task<Ok> propose_record(Proposal proposal, size_t change_count) {
+    proposal.controller_epoch = epoch_;
+    if (const auto result = co_await primary_.call(std::move(proposal), kRequestTimeout, kRequestTimeout)) {
+      change_count_ += change_count;
+      ++record_count_;
+    } else {
+      spdlog::debug("catalog change refused: {}", result.get_error());
     }
-    for (const Result<ProposalResult>& result : co_await wait_for_all(std::move(proposals))) {
-      if (result) {
-        ++change_count_;
-      } else {
-        spdlog::debug("catalog change refused: {}", result.get_error());
-      }
-    }
+    co_return Ok{};
   }
 
   const ClusterConfig& cluster_;
@@ -217,6 +247,7 @@ class Controller final : public Node {
   std::vector<Preparation> new_preparations_;
   std::vector<Preparation> preparations_;
   uint64_t change_count_ = 0;
+  uint64_t record_count_ = 0;
   uint64_t round_count_ = 0;
   Lsn measured_catalog_lsn_;
   uint64_t catalog_bytes_ = 0;

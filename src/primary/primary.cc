@@ -25,6 +25,8 @@ class Primary final : public PrimaryNode {
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
     rpc_server_.add_handler<ProposeChange>(
         [this](ProposeChange request) { return propose_change(std::move(request)); });
+    rpc_server_.add_handler<ProposePlacement>(
+        [this](ProposePlacement request) { return propose_change(std::move(request)); });
     rpc_server_.add_handler<ReportBulkUsage>(
         [this](ReportBulkUsage report) { return accept_bulk_report(std::move(report)); });
     rpc_server_.add_handler<FindLsnAtTime>([this](FindLsnAtTime request) { return find_lsn_at_time(request); });
@@ -102,7 +104,8 @@ class Primary final : public PrimaryNode {
     co_return status;
   }
 
-  Task<Result<ProposalResult>> propose_change(ProposeChange request) {
+  template <typename Proposal>
+  Task<Result<ProposalResult>> propose_change(Proposal request) {
     if (!is_active_) co_return make_standby_error();
     co_return co_await engine_->propose_change(std::move(request));
   }

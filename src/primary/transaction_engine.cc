@@ -67,6 +67,26 @@ struct TransactionEngine::Components {
     co_return ProposalResult{lsn};
   }
 
+  Result<ProposalResult> append_placement(const ProposePlacement& request) {
+    const auto is_placement = [](const CatalogChange& change) {
+      return std::holds_alternative<SplitShard>(change) || std::holds_alternative<ChangeReplicas>(change);
+    };
+    if (request.changes.empty() || !std::ranges::all_of(request.changes, is_placement)) {
+      return make_error(ErrorCode::kProtocolViolation, "{} takes one or more changes of shards",
+                        ProposePlacement::kMethod);
+    }
+    SIDEDB_ASSIGN(const Lsn lsn, shared.sequencer.append_changes(request.changes, request.controller_epoch));
+    return ProposalResult{lsn};
+  }
+
+  Task<Result<ProposalResult>> wait_until_durable(Result<ProposalResult> result) {
+    // An error, too, reflects the newest catalog, and a kUniqueViolation reflects a commit.
+    const Lsn observed_lsn = result ? result->lsn : shared.sequencer.get_visible_lsn();
+    const Status status = co_await maintenance_loop.durability.wait_until_durable(observed_lsn);
+    if (!status) co_return Error{ErrorCode::kUnavailable, status.get_error().message};
+    co_return result;
+  }
+
   SharedState shared;
   const PageClientFactory create_page_client;
   std::mutex loops_mutex;
@@ -88,12 +108,11 @@ std::unique_ptr<EngineSession> TransactionEngine::create_session() {
 }
 
 Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposeChange request) {
-  Result<ProposalResult> result = co_await components_->append_proposal(request);
-  // An error, too, reflects the newest catalog, and a kUniqueViolation reflects a commit.
-  const Lsn observed_lsn = result ? result->lsn : components_->shared.sequencer.get_visible_lsn();
-  const Status status = co_await components_->maintenance_loop.durability.wait_until_durable(observed_lsn);
-  if (!status) co_return Error{ErrorCode::kUnavailable, status.get_error().message};
-  co_return result;
+  co_return co_await components_->wait_until_durable(co_await components_->append_proposal(request));
+}
+
+Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposePlacement request) {
+  co_return co_await components_->wait_until_durable(components_->append_placement(request));
 }
 
 Task<Result<TimedLsn>> TransactionEngine::find_lsn_at_time(FindLsnAtTime request) {

@@ -6,8 +6,8 @@
 #include "common/settings.h"
 #include "log_client/log_writer.h"
 #include "page_client/page_client.h"
-#include "primary/messages.h"
 #include "primary/metrics.h"
+#include "primary/placement_messages.h"
 #include "sql/engine.h"
 
 namespace sidedb {
@@ -27,6 +27,7 @@ class TransactionEngine {
   std::unique_ptr<EngineSession> create_session();
   // For the maintenance loop.
   Task<Result<ProposalResult>> propose_change(ProposeChange request);
+  Task<Result<ProposalResult>> propose_change(ProposePlacement request);
   Task<> warm_cache(std::vector<HotKey> keys);
   // Thread-safe.
   HotKeySlice list_hot_keys(const ListHotKeys& request) const;

@@ -1,0 +1,16 @@
+// The RPC by which the controller changes shard maps, on the primary's RPC address. A standby answers kNotPrimary.
+#pragma once
+
+#include "primary/messages.h"
+
+namespace sidedb {
+
+// Like ProposeChange, for several changes in one record. If one of them fails, none applies.
+struct ProposePlacement {
+  static constexpr std::string_view kMethod = "primary.propose_placement";
+  using Response = ProposalResult;
+  std::vector<CatalogChange> changes;  // only SplitShard and ChangeReplicas; not empty
+  Lsn controller_epoch;
+};
+
+}  // namespace sidedb
