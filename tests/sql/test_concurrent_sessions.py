@@ -207,3 +207,54 @@ def test_error_in_a_pipeline_rolls_back_everything_since_the_last_sync(connect):
         for row_id in (4, 1, 5):
             session.execute("INSERT INTO cells VALUES (%s, 0)", [row_id])
     assert read_cells(session) == [(1, 10), (2, 20), (3, 0)]
+
+
+LIMITS = "(VALUES (1, 50), (2, 22), (2, 30)) l (id, maximum)"
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_rows"),
+    [
+        (
+            f"SELECT value, maximum FROM cells c JOIN {LIMITS} ON l.id = c.id AND value < maximum FOR UPDATE",
+            [(10, 50), (25, 30)],
+        ),
+        (
+            f"SELECT value, maximum FROM cells c LEFT JOIN {LIMITS} ON l.id = c.id AND value < maximum FOR UPDATE OF c",
+            [(10, 50), (25, 30), (25, None)],
+        ),
+        ("SELECT a.value, b.value FROM cells a JOIN cells b USING (id, value) FOR UPDATE", [(10, 10), (25, 25)]),
+        ("SELECT id, value + 1 FROM cells ORDER BY 2 FOR UPDATE", [(1, 11), (2, 26)]),
+        (
+            f"""UPDATE cells c SET value = value + maximum FROM {LIMITS} WHERE l.id = c.id AND value < maximum
+                RETURNING c.*""",
+            [(1, 60), (2, 55)],
+        ),
+        (
+            "UPDATE cells c SET value = value + (SELECT value FROM cells WHERE id = c.id) RETURNING *",
+            [(1, 20), (2, 45)],
+        ),
+        (
+            "DELETE FROM cells c WHERE EXISTS (SELECT FROM cells WHERE id = c.id AND value = c.value) RETURNING *",
+            [(1, 10)],
+        ),
+    ],
+)
+def test_join_rechecks_the_locked_row_against_the_same_joined_rows(connect, executor, statement, expected_rows):
+    writer = connect()
+    writer.execute("BEGIN; UPDATE cells SET value = 25 WHERE id = 2")
+    _, pending = start_blocked_statement(connect, executor, statement)
+    writer.execute("COMMIT")
+    assert sorted(pending.result().fetchall(), key=repr) == expected_rows
+
+
+def test_workers_claim_each_job_once(connect, executor):
+    connect().execute("INSERT INTO cells SELECT i, 0 FROM generate_series(3, 202) i")
+    statement = """WITH job AS (SELECT id FROM cells WHERE value = 0 ORDER BY id FOR UPDATE SKIP LOCKED LIMIT 1)
+        UPDATE cells SET value = 1 FROM job WHERE cells.id = job.id RETURNING job.id"""
+
+    def claim_jobs(connection):
+        return [job_id for (job_id,) in iter(lambda: connection.execute(statement).fetchone(), None)]
+
+    claims = executor.map(claim_jobs, [connect() for _ in range(4)])
+    assert sorted(job_id for job_ids in claims for job_id in job_ids) == list(range(3, 203))

@@ -98,7 +98,7 @@ def run_on_both(connections, statement):
     return [run_simple_query(connection, statement) for connection in connections]
 
 
-@pytest.mark.parametrize(("endpoint", "maximum_refused_share"), [("scan", 0.1), ("primary", 0.4)])
+@pytest.mark.parametrize(("endpoint", "maximum_refused_share"), [("scan", 0.1), ("primary", 0.05)])
 def test_random_expressions(cluster, postgres, seed, endpoint, maximum_refused_share):
     generator, comparison = QueryGenerator(seed, ["stored", "loaded"]), Comparison()
     connect = cluster.connect_scan if endpoint == "scan" else cluster.connect_primary
@@ -117,9 +117,11 @@ def test_random_expressions(cluster, postgres, seed, endpoint, maximum_refused_s
     comparison.check_counts(maximum_refused_share)
 
 
-def test_random_queries(cluster, postgres, seed):
-    generator, comparison = QueryGenerator(seed, ["stored", "loaded"]), Comparison()
-    with cluster.connect_scan() as connection, postgres.connect() as reference:
+@pytest.mark.parametrize(("endpoint", "maximum_refused_share"), [("scan", 0.1), ("primary", 0.02)])
+def test_random_queries(cluster, postgres, seed, endpoint, maximum_refused_share):
+    generator, comparison = QueryGenerator(seed, ["stored", "loaded"], is_analytic=endpoint == "scan"), Comparison()
+    connect = cluster.connect_scan if endpoint == "scan" else cluster.connect_primary
+    with connect() as connection, postgres.connect() as reference:
         run_on_both((connection, reference), f"SET TIME ZONE '{TIME_ZONES[seed % len(TIME_ZONES)]}'")
         reference.execute("SET jit = off")
         for _ in range(QUERY_COUNT):
@@ -132,4 +134,4 @@ def test_random_queries(cluster, postgres, seed):
                 elif not is_ordered:
                     outcome.rows.sort(key=repr)
             comparison.add_outcomes(query, *outcomes)
-    comparison.check_counts(maximum_refused_share=0.1)
+    comparison.check_counts(maximum_refused_share)

@@ -29,11 +29,17 @@ struct RangeReader::PendingRange {
   size_t row_limit;
   KeyRange covered = range;
   VersionsByKey versions;
+  RowBatch batch;
 
-  // Adds the stored rows to versions, except where versions has the key already.
+  // Adds the stored rows, except where versions has the key already.
   void merge_stored_rows(RangeReadResult stored) {
     if (stored.remaining && direction == Direction::kForward) covered.end = std::move(stored.remaining->begin);
     if (stored.remaining && direction == Direction::kBackward) covered.begin = std::move(stored.remaining->end);
+    if (versions.empty()) {
+      batch.rows.reserve(stored.rows.size());
+      for (auto& [key, version] : stored.rows) batch.rows.push_back({std::move(key), RowPointer(version.row)});
+      return;
+    }
     for (auto& [key, version] : stored.rows) {
       // The zero stamp records no dependency: whatever a page server has is durable.
       versions.try_emplace(std::move(key), VisibleVersion{RowPointer(version.row)});
@@ -41,14 +47,13 @@ struct RangeReader::PendingRange {
   }
 
   RowBatch build_batch(TransactionState& transaction) {
-    RowBatch batch;
     batch.rows.reserve(std::min(row_limit, versions.size()));
     visit_range(versions, covered, direction, row_limit, [&](const std::string& key, const VisibleVersion& version) {
       transaction.observe_lsn(version.stamp.visibility);
       if (version.row) batch.rows.push_back({key, version.row});
     });
     batch.remaining = get_remaining_range(range, covered, direction);
-    return batch;
+    return std::move(batch);
   }
 };
 

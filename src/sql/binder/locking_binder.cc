@@ -39,6 +39,10 @@ class LockingBinder {
       if (selected_sources_.empty() && !std::holds_alternative<SetOperationSource>(source.definition)) return Ok{};
       return make_unsupported_error("FOR UPDATE of a function, a set operation or a WITH query");
     }
+    if (subquery != nullptr) {
+      SIDEDB_TRY(LockingBinder(context_, *subquery->query, request_, {}).lock_query());
+      if (!subquery->query->is_volatile) return Ok{};  // it has no table
+    }
     if (is_nullable) return make_unsupported_error("FOR UPDATE of the nullable side of an outer join");
     if (table != nullptr) return lock_table(*table->reference);
     // A subquery locks each row that it produces, so it must not produce more than the result needs.
@@ -46,7 +50,7 @@ class LockingBinder {
       return make_unsupported_error("FOR UPDATE of a view or subquery that is joined, or is sorted and limited,");
     }
     source.is_volatile = true;
-    return LockingBinder(context_, *subquery->query, request_, {}).lock_query();
+    return Ok{};
   }
 
   Status lock_table(TableReference& reference) {

@@ -80,6 +80,20 @@ Status Accumulator::add_current_row(ExecutionContext& context) {
   return inputs_->append_current_row();
 }
 
+bool Accumulator::is_mergeable() const {
+  const Aggregate& aggregate = *call_.call->function->aggregate;
+  return call_.order.empty() && aggregate.collect == nullptr &&
+         (aggregate.combine != add_values || !is_float_type(call_.call->type.id));
+}
+
+Status Accumulator::merge_with(const Accumulator& other) {
+  if (other.state_.input_count == 0) return Ok{};
+  const int64_t input_count = state_.input_count + other.state_.input_count;
+  SIDEDB_TRY(advance_state(state_, &other.state_.value));
+  state_.input_count = input_count;
+  return Ok{};
+}
+
 Status Accumulator::advance_state(AggregateState& state, const Value* input) const {
   if (input != nullptr && input->is_null()) return Ok{};
   const auto combine = call_.call->function->aggregate->combine;

@@ -30,6 +30,11 @@ class Accumulator {
   // More rows can be added afterwards.
   Task<Result<Value>> compute_result(ExecutionContext& context) const;
 
+  // Whether merge_with() gives the result of adding the rows one by one. Floating-point sums depend on their order.
+  bool is_mergeable() const;
+  // Adds the rows of other.
+  Status merge_with(const Accumulator& other);
+
  private:
   // input is null for count(*).
   Status advance_state(AggregateState& state, const Value* input) const;

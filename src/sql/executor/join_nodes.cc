@@ -5,73 +5,36 @@
 namespace sidedb {
 namespace {
 
-constexpr uint64_t kMaximumBatchRows = kMaximumPrefetchedRanges;
-constexpr uint64_t kMaximumBatchBytes = uint64_t{1} << 20;
-
 class NestedLoopNode : public PlanNode {
  public:
-  NestedLoopNode(PlanNodePointer outer, PlanNodePointer inner, NestedLoopOptions options)
-      : outer_(std::move(outer)), inner_(std::move(inner)), options_(std::move(options)) {}
+  NestedLoopNode(PlanNodePointer outer, PlanNodePointer inner, JoinKind kind, SlotSet inner_slots)
+      : outer_(std::move(outer)), inner_(std::move(inner)), kind_(kind), inner_slots_(std::move(inner_slots)) {}
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
     Flow flow = Flow::kContinue;
     bool has_match = false;
+    const uint64_t inner_row_count = kind_ == JoinKind::kSemi ? 1 : expected_row_count;
     const auto consume_match = [&]() -> Task<Result<Flow>> {
       has_match = true;
       SIDEDB_CO_ASSIGN(flow, co_await consume_row());
-      co_return options_.kind == JoinKind::kSemi ? Flow::kStop : flow;
+      co_return kind_ == JoinKind::kSemi ? Flow::kStop : flow;
     };
     const auto join_row = [&]() -> Task<Result<Flow>> {
       has_match = false;
-      SIDEDB_CO_TRY(co_await inner_->produce_rows(context, estimate_inner_rows(expected_row_count), consume_match));
-      if (has_match || options_.kind != JoinKind::kLeft) co_return flow;
-      for (const size_t slot : options_.inner_slots) context.frame.slots[slot] = Value();
+      SIDEDB_CO_TRY(co_await inner_->produce_rows(context, inner_row_count, consume_match));
+      if (has_match || kind_ != JoinKind::kLeft) co_return flow;
+      for (const size_t slot : inner_slots_) context.frame.slots[slot] = Value();
       co_return co_await consume_row();
     };
-    if (options_.inner_scan != nullptr) co_return co_await join_batches(context, expected_row_count, join_row);
     co_return co_await outer_->produce_rows(context, expected_row_count, join_row);
   }
 
  private:
-  uint64_t estimate_inner_rows(uint64_t expected_row_count) const {
-    return options_.kind == JoinKind::kSemi ? 1 : expected_row_count;
-  }
-
-  // A batch ends with the outer side's current row, so the outer side finds the frame as it left it.
-  Task<Status> join_batches(ExecutionContext& context, uint64_t expected_row_count, RowConsumer join_row) const {
-    RowBuffer batch(options_.outer_layout, context);
-    PendingReads reads;
-    uint64_t batch_size = std::clamp<uint64_t>(expected_row_count, 1, kMaximumBatchRows);
-    const auto join_batch = [&]() -> Task<Result<Flow>> {
-      if (batch.get_row_count() > 1) {
-        SIDEDB_CO_TRY(
-            co_await options_.inner_scan->prefetch_reads(context, reads, estimate_inner_rows(expected_row_count)));
-      }
-      Flow flow = Flow::kContinue;
-      for (size_t i = 0; i < batch.get_row_count() && flow == Flow::kContinue; ++i) {
-        batch.move_row_to_frame(i);
-        SIDEDB_CO_ASSIGN(flow, co_await join_row());
-      }
-      reads = {};
-      batch.clear_rows();
-      batch_size = std::min(batch_size * 2, kMaximumBatchRows);
-      co_return flow;
-    };
-    const auto buffer_row = [&]() -> Task<Result<Flow>> {
-      options_.inner_scan->append_reads(context, reads);
-      SIDEDB_CO_TRY(batch.append_current_row());
-      if (batch.get_row_count() < batch_size && batch.get_byte_count() < kMaximumBatchBytes) co_return Flow::kContinue;
-      co_return co_await join_batch();
-    };
-    SIDEDB_CO_TRY(co_await outer_->produce_rows(context, expected_row_count, buffer_row));
-    SIDEDB_CO_TRY(co_await join_batch());
-    co_return Ok{};
-  }
-
   PlanNodePointer outer_;
   PlanNodePointer inner_;
-  NestedLoopOptions options_;
+  JoinKind kind_;
+  SlotSet inner_slots_;
 };
 
 class FullJoinNode : public PlanNode {
@@ -132,8 +95,9 @@ class FullJoinNode : public PlanNode {
 
 }  // namespace
 
-PlanNodePointer make_nested_loop_node(PlanNodePointer outer, PlanNodePointer inner, NestedLoopOptions options) {
-  return std::make_unique<NestedLoopNode>(std::move(outer), std::move(inner), std::move(options));
+PlanNodePointer make_nested_loop_node(PlanNodePointer outer, PlanNodePointer inner, JoinKind kind,
+                                      SlotSet inner_slots) {
+  return std::make_unique<NestedLoopNode>(std::move(outer), std::move(inner), kind, std::move(inner_slots));
 }
 
 PlanNodePointer make_full_join_node(PlanNodePointer outer, SlotSet outer_slots, Materialization inner,

@@ -10,6 +10,8 @@ namespace {
 
 // Also the number of rows that are fetched concurrently, and that are processed without yielding to the loop.
 constexpr uint64_t kMaximumBatchRows = 256;
+// A long scan of a table needs no further reads for its rows, so its batches grow to this size.
+constexpr uint64_t kMaximumTableBatchRows = 2048;
 // The rows of each range that are read ahead.
 constexpr uint64_t kMaximumPrefetchedRangeRows = 32;
 
@@ -101,7 +103,7 @@ class RangeScanNode : public PrefetchableScan {
         SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_batch(context, batch.rows, consume_row));
         if (flow == Flow::kStop) co_return Ok{};
         range = std::move(batch.remaining);
-        batch_size = std::min(batch_size * 2, kMaximumBatchRows);
+        batch_size = std::min(batch_size * 2, search_.index_position ? kMaximumBatchRows : kMaximumTableBatchRows);
       }
     }
     co_return Ok{};
@@ -168,7 +170,9 @@ class RangeScanNode : public PrefetchableScan {
   Task<Result<Flow>> consume_batch(ExecutionContext& context, std::span<KeyedRow> batch,
                                    RowConsumer consume_row) const {
     if (search_.index_position) SIDEDB_CO_TRY(prefetch_indexed_rows(context, batch));
-    for (KeyedRow& item : batch) {
+    for (size_t i = 0; i < batch.size(); ++i) {
+      if (i > 0 && i % kMaximumBatchRows == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+      KeyedRow& item = batch[i];
       SIDEDB_CO_TRY(context.count_examined_rows(1));
       if (search_.index_position) {
         SIDEDB_CO_ASSIGN(item, co_await read_indexed_row(context, item.key));

@@ -22,6 +22,12 @@ class PrefetchableScan : public PlanNode {
                                       uint64_t expected_row_count) const = 0;
 };
 
+// A scan whose keys are known before the plan that it is part of runs.
+struct FirstScan {
+  const PrefetchableScan* node = nullptr;  // null if there is none
+  uint64_t expected_row_count = kAllRows;
+};
+
 // The expressions of search are not asynchronous.
 std::unique_ptr<const PrefetchableScan> make_scan_node(const TableReference& reference, KeySearch search);
 

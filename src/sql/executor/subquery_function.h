@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sql/executor/materialization.h"
+#include "sql/executor/scan_node.h"
 #include "sql/functions/function.h"
 
 namespace sidedb {
@@ -20,6 +21,7 @@ struct SubqueryFunction : Function {
   ExpressionList results;
   // The query. Only an uncorrelated kAny or kAll materializes it; the others just run its input.
   Materialization rows;
+  FirstScan first_scan;
   std::vector<Projection> probes;  // if the comparison is an equality: store the operands in the slots of rows.keys
 };
 

@@ -28,9 +28,12 @@ Task<Result<int64_t>> evaluate_distance(const FrameBound& bound, ExecutionContex
 struct CallState {
   int64_t start_distance = 0;
   int64_t end_distance = 0;
-  // An aggregate continues from the previous row's frame if the new frame only extends it.
+  // A moving frame is aggregated in two parts, so that each row is added a constant number of times. accumulator has
+  // accumulated_rows, which reach to the frame's end, and suffixes[i] has the i + 1 rows before those.
   std::optional<Accumulator> accumulator;
   PositionRange accumulated_rows;
+  std::vector<Accumulator> suffixes;
+  int64_t frame_begin = 0;  // of result
   Value result;
 };
 
@@ -113,25 +116,56 @@ class WindowPartition {
                                                               get_argument});
   }
 
+  Status add_row(const AggregateCall& call, int64_t position, Accumulator& accumulator) const {
+    for (const size_t slot : call.inputs.slots) context_.frame.slots[slot] = get_value(position, slot);
+    if (call.filter_slot) context_.frame.slots[*call.filter_slot] = get_value(position, *call.filter_slot);
+    return accumulator.add_current_row(context_);
+  }
+
+  // Leaves accumulated_rows empty: at the end of frame if suffixes cover it, otherwise at its start.
+  Task<Status> restart_aggregation(const WindowCall& call, CallState& state, PositionRange frame) const {
+    const bool is_moving =
+        state.accumulator && call.exclusion == FrameExclusion::kNone && state.accumulator->is_mergeable();
+    const int64_t boundary = frame.begin + (is_moving ? frame.get_size() : 0);
+    state.accumulator.emplace(call.call);
+    state.accumulated_rows = {boundary, boundary};
+    state.suffixes.clear();
+    for (int64_t position = boundary - 1; position >= frame.begin; --position) {
+      if (context_.count_memory_row()) SIDEDB_CO_TRY(co_await context_.yield_and_check_interruption());
+      Accumulator suffix(call.call);
+      SIDEDB_CO_TRY(add_row(call.call, position, suffix));
+      if (!state.suffixes.empty()) SIDEDB_CO_TRY(suffix.merge_with(state.suffixes.back()));
+      state.suffixes.push_back(std::move(suffix));
+    }
+    co_return Ok{};
+  }
+
   Task<Status> aggregate_frame(const WindowCall& call, CallState& state) const {
     std::array<PositionRange, 3> new_rows = locate_frame(call, state);
-    const PositionRange previous_rows = std::exchange(state.accumulated_rows, new_rows[0]);
-    if (state.accumulator && call.exclusion == FrameExclusion::kNone && previous_rows.begin == new_rows[0].begin &&
-        previous_rows.end <= new_rows[0].end) {
-      if (previous_rows.end == new_rows[0].end) co_return Ok{};
-      new_rows[0].begin += previous_rows.get_size();
-    } else {
-      state.accumulator.emplace(call.call);
+    const PositionRange frame{new_rows[0].begin, new_rows[0].begin + new_rows[0].get_size()};
+    PositionRange& accumulated = state.accumulated_rows;
+    const int64_t previous_begin = std::exchange(state.frame_begin, frame.begin);
+    if (!state.accumulator || call.exclusion != FrameExclusion::kNone || frame.begin < previous_begin ||
+        frame.begin > accumulated.begin || frame.end < accumulated.end) {
+      SIDEDB_CO_TRY(co_await restart_aggregation(call, state, frame));
+    } else if (frame.begin == previous_begin && frame.end == accumulated.end) {
+      co_return Ok{};
     }
+    new_rows[0].begin = std::exchange(accumulated.end, frame.end);
     for (const PositionRange& range : new_rows) {
       for (int64_t position = range.begin; position < range.end; ++position) {
         if (context_.count_memory_row()) SIDEDB_CO_TRY(co_await context_.yield_and_check_interruption());
-        for (const size_t slot : call.call.inputs.slots) context_.frame.slots[slot] = get_value(position, slot);
-        if (const auto slot = call.call.filter_slot) context_.frame.slots[*slot] = get_value(position, *slot);
-        SIDEDB_CO_TRY(state.accumulator->add_current_row(context_));
+        SIDEDB_CO_TRY(add_row(call.call, position, *state.accumulator));
       }
     }
-    SIDEDB_CO_ASSIGN(state.result, co_await state.accumulator->compute_result(context_));
+    Accumulator merged(call.call);
+    const bool has_suffix = frame.begin < accumulated.begin;
+    if (has_suffix) {
+      SIDEDB_CO_TRY(merged.merge_with(state.suffixes[accumulated.begin - frame.begin - 1]));
+      SIDEDB_CO_TRY(merged.merge_with(*state.accumulator));
+    }
+    const Accumulator& whole_frame = has_suffix ? merged : *state.accumulator;
+    SIDEDB_CO_ASSIGN(state.result, co_await whole_frame.compute_result(context_));
     co_return Ok{};
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/executor/prefetch_node.h"
 #include "sql/planner/join_graph.h"
 #include "sql/planner/predicate_analysis.h"
 
@@ -74,14 +75,13 @@ class JoinPlanner {
       outer_layout.append_layout(make_output_layout(previous));
       is_outer_volatile |= previous.is_volatile;
       SIDEDB_ASSIGN(PlannedRows inner, plan_step(steps[i]));
-      NestedLoopOptions options{steps[i].kind, graph_.relations[steps[i].relation_index].output_slots};
-      if (!rows.is_single_row && !is_outer_volatile) {
-        options.inner_scan = inner.first_scan;
-        options.outer_layout = outer_layout;
-      }
+      if (steps[i].kind == JoinKind::kSemi) inner.first_scan.expected_row_count = 1;
+      if (!rows.is_single_row && !is_outer_volatile)
+        rows.root = make_prefetch_node(std::move(rows.root), outer_layout, inner.first_scan);
       rows.provides_order |= rows.is_single_row && inner.provides_order;
       rows.is_single_row &= inner.is_single_row || steps[i].kind == JoinKind::kSemi;
-      rows.root = make_nested_loop_node(std::move(rows.root), std::move(inner.root), std::move(options));
+      rows.root = make_nested_loop_node(std::move(rows.root), std::move(inner.root), steps[i].kind,
+                                        graph_.relations[steps[i].relation_index].output_slots);
       rows.root = make_filter_node(std::move(rows.root), make_conjunction(steps[i].later_conjuncts));
       rows.root = planner_.describe_node(std::move(rows.root), 2, get_join_label(steps[i].kind));
     }
@@ -247,7 +247,7 @@ class JoinPlanner {
     const std::string_view label = probes.empty() ? "Materialize" : "Hash Lookup";
     result.root = make_filter_node(make_hash_lookup_node(std::move(rows), std::move(probes)), std::move(residual));
     result.root = planner_.describe_node(std::move(result.root), 1, label);
-    result.first_scan = nullptr;
+    result.first_scan = {};
     return result;
   }
 

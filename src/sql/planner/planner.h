@@ -30,7 +30,7 @@ struct PlannedRows {
   PlanNodePointer root;
   bool provides_order = false;
   bool is_single_row = false;
-  const PrefetchableScan* first_scan = nullptr;  // one whose keys are known before root runs
+  FirstScan first_scan;
 };
 
 class Planner {
@@ -87,7 +87,7 @@ class Planner {
   static SubqueryRequest translate_request(const QueryBlock& query, const ExpressionList& columns,
                                            const RowRequest& request);
   AccessPath choose_path(const TableReference& reference, RowRequest request) const;
-  PlannedRows plan_table(const TableReference& reference, RowRequest request);
+  PlannedRows plan_table(const RowSource& source, RowRequest request);
   Result<PlannedRows> plan_subquery(const QueryBlock& query, const ExpressionList& columns, const RowRequest& request);
   Result<PlannedRows> plan_set_operation(const RowSource& source, const RowRequest& request);
   Result<PlanNodePointer> plan_unfiltered_source(const RowSource& source);

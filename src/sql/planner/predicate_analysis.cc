@@ -7,6 +7,7 @@ namespace {
 
 // Bounds the size and the depth of a condition that passes through many levels of subqueries.
 constexpr size_t kMaximumInlinedNodes = 500;
+constexpr size_t kMaximumPrefetchedSubqueries = 16;
 
 bool yields_null(const Expression& expression, const SlotSet& null_slots) {
   if (expression.kind == ExpressionKind::kSlot) return null_slots.contains(expression.index);
@@ -85,6 +86,21 @@ bool rejects_nulls(const Expression& conjunct, const SlotSet& slots) {
                              (conjunct.kind == ExpressionKind::kAny && conjunct.function->is_strict()) ||
                              (conjunct.kind == ExpressionKind::kCall && conjunct.function->name == kIsNotNullFunction);
   return yields_null(needs_operand ? *conjunct.arguments[0] : conjunct, slots);
+}
+
+ExpressionList list_correlated_subqueries(std::span<const ExpressionPointer> expressions) {
+  ExpressionList subqueries;
+  for (const ExpressionPointer& expression : expressions) {
+    if (!expression->is_asynchronous) continue;
+    const SubqueryFunction* function = find_subquery_function(*expression);
+    if (function != nullptr && function->is_correlated && expression->volatility != Volatility::kVolatile &&
+        std::ranges::none_of(expression->arguments, &Expression::is_asynchronous)) {
+      subqueries.push_back(expression);
+    }
+    std::ranges::move(list_correlated_subqueries(expression->arguments), std::back_inserter(subqueries));
+    if (subqueries.size() >= kMaximumPrefetchedSubqueries) break;
+  }
+  return subqueries;
 }
 
 double estimate_selectivity(std::span<const ExpressionPointer> conjuncts) {

@@ -18,6 +18,9 @@ std::optional<HashEquality> match_hash_equality(const Expression& conjunct, cons
 // True only if conjunct cannot be true while all of slots are NULL.
 bool rejects_nulls(const Expression& conjunct, const SlotSet& slots);
 
+// The correlated subqueries in expressions whose arguments can be evaluated ahead of time.
+ExpressionList list_correlated_subqueries(std::span<const ExpressionPointer> expressions);
+
 // The assumed share of rows that satisfy conjuncts.
 double estimate_selectivity(std::span<const ExpressionPointer> conjuncts);
 

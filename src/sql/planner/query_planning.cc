@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/executor/plan_description.h"
+#include "sql/executor/prefetch_node.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/predicate_analysis.h"
 #include "sql/stack_limit.h"
@@ -61,6 +62,19 @@ std::optional<SortKey> find_extreme_order(const QueryBlock& query) {
   return SortKey{column.index, column.type.id, name == "max", name == "max"};
 }
 
+PlanNodePointer prefetch_subqueries(PlanNodePointer input, std::span<const Projection> outputs) {
+  ExpressionList expressions;
+  std::ranges::transform(outputs, std::back_inserter(expressions), &Projection::expression);
+  return make_prefetch_node(std::move(input), make_layout(list_slots(expressions)), {},
+                            list_correlated_subqueries(expressions));
+}
+
+uint64_t estimate_limit(const QueryBlock& query) {
+  if (!query.limit || query.offset) return kAllRows;
+  const Value& limit = query.limit->constant;
+  return limit.is_null() ? static_cast<uint64_t>(kAssumedLimit) : limit.get_integer();
+}
+
 }  // namespace
 
 RowRequest make_input_request(const QueryBlock& query, RowRequest request) {
@@ -91,6 +105,7 @@ Result<PlannedRows> Planner::plan_aggregation(const QueryBlock& query, Expressio
   if (request.has_limit && rows.provides_order) {
     const ExpressionPointer one = make_constant({TypeId::kBigint}, Value::make_integer(1));
     rows.root = describe_node(make_limit_node(std::move(rows.root), one, nullptr), 1, "Limit");
+    rows.first_scan.expected_row_count = 1;
   }
   PlanNodePointer root =
       make_projection_node(plan_set_calls(std::move(rows.root), query.group_set_calls), query.group_projections);
@@ -160,9 +175,11 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
   }
   if (query.is_distinct_on) remove_duplicates();
   if (!query.locks.empty()) root = plan_locks(std::move(root), query, recheck);
+  if (!rows.is_single_row && !query.is_volatile) root = prefetch_subqueries(std::move(root), outputs);
   root = make_projection_node(std::move(root), std::move(outputs));
   if (query.limit || query.offset) {
     root = describe_node(make_limit_node(std::move(root), query.limit, query.offset), 1, "Limit");
+    if (rows.provides_order) rows.first_scan.expected_row_count = estimate_limit(query);
   }
   rows.root = std::move(root);
   return rows;

@@ -1,6 +1,7 @@
 // The methods of Planner for the items of a FROM clause.
 #include <algorithm>
 
+#include "sql/executor/prefetch_node.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/predicate_analysis.h"
 
@@ -21,6 +22,22 @@ std::string describe_scan(const TableReference& reference, const KeySearch& sear
 
 PlanNodePointer filter_rows(PlanNodePointer input, ExpressionList conjuncts) {
   return make_filter_node(std::move(input), make_conjunction(std::move(conjuncts)));
+}
+
+// The conjuncts with correlated subqueries come last, and their reads for several rows overlap.
+PlanNodePointer filter_table_rows(PlanNodePointer input, const RowSource& table, ExpressionList conjuncts,
+                                  bool is_single_row) {
+  const bool is_volatile = std::ranges::count(conjuncts, Volatility::kVolatile, &Expression::volatility) > 0;
+  if (is_single_row || is_volatile) return filter_rows(std::move(input), std::move(conjuncts));
+  ExpressionList simple_conjuncts;
+  ExpressionList subquery_conjuncts;
+  for (const ExpressionPointer& conjunct : conjuncts) {
+    (list_correlated_subqueries({&conjunct, 1}).empty() ? simple_conjuncts : subquery_conjuncts).push_back(conjunct);
+  }
+  input = filter_rows(std::move(input), std::move(simple_conjuncts));
+  input = make_prefetch_node(std::move(input), make_output_layout(table), {},
+                             list_correlated_subqueries(subquery_conjuncts));
+  return filter_rows(std::move(input), std::move(subquery_conjuncts));
 }
 
 }  // namespace
@@ -59,9 +76,7 @@ Planner::SubqueryRequest Planner::translate_request(const QueryBlock& query, con
 }
 
 Result<PlannedRows> Planner::plan_source(const RowSource& source, RowRequest request) {
-  if (const auto* table = std::get_if<BaseTableSource>(&source.definition)) {
-    return plan_table(*table->reference, std::move(request));
-  }
+  if (std::holds_alternative<BaseTableSource>(source.definition)) return plan_table(source, std::move(request));
   if (std::holds_alternative<JoinSource>(source.definition)) return plan_joins(*this, source, std::move(request));
   if (std::holds_alternative<SetOperationSource>(source.definition)) return plan_set_operation(source, request);
   if (const QueryBlock* query = find_inlined_query(source)) return plan_subquery(*query, source.columns, request);
@@ -74,7 +89,8 @@ AccessPath Planner::choose_path(const TableReference& reference, RowRequest requ
       reference, {std::move(request.conjuncts), std::move(request.order), request.has_limit, newest_usable_index_});
 }
 
-PlannedRows Planner::plan_table(const TableReference& reference, RowRequest request) {
+PlannedRows Planner::plan_table(const RowSource& source, RowRequest request) {
+  const TableReference& reference = *std::get<BaseTableSource>(source.definition).reference;
   AccessPath path = choose_path(reference, std::move(request));
   KeySearch& search = path.search;
   if (search.index_position) {
@@ -93,14 +109,16 @@ PlannedRows Planner::plan_table(const TableReference& reference, RowRequest requ
   const std::string label = plan_.description ? describe_scan(reference, search) : "";
   std::unique_ptr<const PrefetchableScan> scan = make_scan_node(reference, std::move(search));
   if (key_values.empty()) {
-    rows.first_scan = scan.get();
+    rows.first_scan.node = scan.get();
     rows.root = std::move(scan);
   } else {
     rows.root = make_nested_loop_node(make_projection_node(make_single_row_node(), key_values), std::move(scan));
   }
   rows.root = describe_node(std::move(rows.root), 0, label);
   if (path.residual_predicate) {
-    rows.root = describe_node(make_filter_node(std::move(rows.root), std::move(path.residual_predicate)), 1, "Filter");
+    rows.root = describe_node(
+        filter_table_rows(std::move(rows.root), source, split_conjuncts(path.residual_predicate), rows.is_single_row),
+        1, "Filter");
   }
   return rows;
 }

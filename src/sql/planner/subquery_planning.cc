@@ -132,6 +132,8 @@ Status Planner::plan_subqueries() {
     if (!match_hash_equalities(equalities, list_slots(columns))) equalities.clear();
     HashedRows hashed = hash_rows(std::move(rows.root), std::move(layout), equalities);
     function->rows = std::move(hashed.rows);
+    function->first_scan = rows.first_scan;
+    if (function->kind == SubqueryKind::kExists && query->is_row_by_row()) function->first_scan.expected_row_count = 1;
     function->probes = std::move(hashed.probes);
   }
   return Ok{};

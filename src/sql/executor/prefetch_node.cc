@@ -1,0 +1,97 @@
+#include "sql/executor/prefetch_node.h"
+
+#include "sql/executor/subquery_function.h"
+#include "sql/expression/evaluator.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kMaximumBatchRows = kMaximumPrefetchedRanges;
+constexpr uint64_t kMaximumBatchBytes = uint64_t{1} << 20;
+
+class PrefetchNode : public PlanNode {
+ public:
+  PrefetchNode(PlanNodePointer input, FrameLayout layout, FirstScan scan, ExpressionList subqueries)
+      : input_(std::move(input)), layout_(std::move(layout)), scan_(scan) {
+    if (scan.node != nullptr) readers_.push_back({&scan_});
+    for (const ExpressionPointer& call : subqueries) {
+      const SubqueryFunction& function = *find_subquery_function(*call);
+      Reader& reader = readers_.emplace_back(&function.first_scan);
+      for (size_t i = 0; i < call->arguments.size(); ++i)
+        reader.arguments.push_back({call->arguments[i], function.argument_slots[i]});
+    }
+  }
+
+  // A batch ends with the current row of input, so input finds the frame as it left it.
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    RowBuffer batch(layout_, context);
+    std::vector<PendingReads> reads(readers_.size());
+    uint64_t batch_size = std::clamp<uint64_t>(expected_row_count, 1, kMaximumBatchRows);
+    const auto produce_batch = [&]() -> Task<Result<Flow>> {
+      SIDEDB_CO_TRY(co_await start_reads(context, reads, expected_row_count));
+      Flow flow = Flow::kContinue;
+      for (size_t i = 0; i < batch.get_row_count() && flow == Flow::kContinue; ++i) {
+        batch.move_row_to_frame(i);
+        SIDEDB_CO_ASSIGN(flow, co_await consume_row());
+      }
+      batch.clear_rows();
+      batch_size = std::min(batch_size * 2, kMaximumBatchRows);
+      co_return flow;
+    };
+    const auto buffer_row = [&]() -> Task<Result<Flow>> {
+      for (size_t i = 0; i < readers_.size(); ++i) readers_[i].append_reads(context, reads[i]);
+      SIDEDB_CO_TRY(batch.append_current_row());
+      if (batch.get_row_count() < batch_size && batch.get_byte_count() < kMaximumBatchBytes) co_return Flow::kContinue;
+      co_return co_await produce_batch();
+    };
+    SIDEDB_CO_TRY(co_await input_->produce_rows(context, expected_row_count, buffer_row));
+    SIDEDB_CO_TRY(co_await produce_batch());
+    co_return Ok{};
+  }
+
+ private:
+  struct Reader {
+    const FirstScan* scan = nullptr;  // that of a subquery is planned after this node
+    std::vector<Projection> arguments;
+
+    void append_reads(ExecutionContext& context, PendingReads& reads) const {
+      if (scan->node == nullptr) return;
+      for (const auto& [expression, slot] : arguments) {
+        Result<Value> value = evaluate_synchronously(*expression, context);
+        if (!value) return;
+        context.frame.slots[slot] = *std::move(value);
+      }
+      scan->node->append_reads(context, reads);
+    }
+  };
+
+  // Empties reads.
+  Task<Status> start_reads(ExecutionContext& context, std::span<PendingReads> reads,
+                           uint64_t expected_row_count) const {
+    for (size_t i = 0; i < reads.size(); ++i) {
+      const PendingReads pending = std::exchange(reads[i], {});
+      if (pending.keys.size() + pending.ranges.size() < 2) continue;
+      const FirstScan& scan = *readers_[i].scan;
+      const uint64_t row_count =
+          &scan == &scan_ ? std::min(scan.expected_row_count, expected_row_count) : scan.expected_row_count;
+      SIDEDB_CO_TRY(co_await scan.node->prefetch_reads(context, pending, row_count));
+    }
+    co_return Ok{};
+  }
+
+  PlanNodePointer input_;
+  FrameLayout layout_;
+  FirstScan scan_;
+  std::vector<Reader> readers_;
+};
+
+}  // namespace
+
+PlanNodePointer make_prefetch_node(PlanNodePointer input, FrameLayout layout, FirstScan scan,
+                                   ExpressionList subqueries) {
+  if (scan.node == nullptr && subqueries.empty()) return input;
+  return std::make_unique<PrefetchNode>(std::move(input), std::move(layout), scan, std::move(subqueries));
+}
+
+}  // namespace sidedb

@@ -1,0 +1,13 @@
+// Overlaps the reads that the inner side of a join, or a correlated subquery, makes for consecutive outer rows.
+#pragma once
+
+#include "sql/executor/scan_node.h"
+
+namespace sidedb {
+
+// Buffers layout for batches of input rows, and starts the reads of a whole batch before it produces its first row.
+// They are those of scan, if it is set, and of the first scans of subqueries, whose arguments are not asynchronous.
+PlanNodePointer make_prefetch_node(PlanNodePointer input, FrameLayout layout, FirstScan scan,
+                                   ExpressionList subqueries = {});
+
+}  // namespace sidedb
