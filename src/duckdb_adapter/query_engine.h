@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include <functional>
 #include "catalog/name_resolution.h"
 #include "duckdb_adapter/table_source.h"
 #include "pgwire/backend_messages.h"
@@ -24,6 +25,8 @@ struct QueryRequest {
   // The results of functions without arguments that depend on the session, such as now().
   std::map<std::string_view, Value> session_functions;
   SearchPath search_path = get_default_search_path();
+  // For current_setting(). Only describe() and start() call it.
+  std::function<Result<std::string>(std::string_view name)> get_setting;
 };
 
 struct QueryDescription {

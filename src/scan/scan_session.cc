@@ -4,6 +4,7 @@
 
 #include "scan/running_query.h"
 #include "sql/session/base_session.h"
+#include "sql/session/setting_statements.h"
 
 namespace sidedb {
 namespace {
@@ -104,6 +105,12 @@ class ScanSession final : public BaseSession {
   std::unique_ptr<RunningQuery> create_query(const ScanStatement& statement, SnapshotPointer snapshot) {
     QueryRequest request{statement.tree, snapshot, get_connection().get_settings().get_text_options(),
                          list_session_functions(snapshot->get_lsn())};
+    request.get_setting = [this](std::string_view name) -> Result<std::string> {
+      SIDEDB_ASSIGN(SessionSettings::Setting setting,
+                    get_session_setting(get_connection().get_settings(),
+                                        {get_transaction().isolation_level, get_transaction().is_read_only}, name));
+      return std::move(setting.value);
+    };
     return std::make_unique<RunningQuery>(services_.engine.create_query(std::move(request)), services_.query_pool,
                                           services_.metrics);
   }

@@ -258,15 +258,17 @@ void append_binary_array(std::string& output, TypeId type, std::string_view arra
   }
   while (!reader.is_at_end()) {
     const Value element = reader.read_value(element_type);
-    append_big_endian<int32_t>(output, -1);
-    if (element.is_null()) {
-      store_big_endian<uint32_t>(&output[null_flag_offset], 1);
-      continue;
-    }
-    const size_t offset = output.size();
-    append_binary_value(output, element_type, element);
-    store_big_endian<uint32_t>(&output[offset - sizeof(uint32_t)], output.size() - offset);
+    if (element.is_null()) store_big_endian<uint32_t>(&output[null_flag_offset], 1);
+    append_sized_binary_value(output, element_type, element);
   }
+}
+
+void append_sized_binary_value(std::string& output, TypeId element_type, const Value& element) {
+  append_big_endian<int32_t>(output, -1);
+  if (element.is_null()) return;
+  const size_t offset = output.size();
+  append_binary_value(output, element_type, element);
+  store_big_endian<uint32_t>(&output[offset - sizeof(uint32_t)], output.size() - offset);
 }
 
 }  // namespace sidedb

@@ -16,5 +16,7 @@ void append_nested_elements(std::string& output, std::span<const ArrayDimension>
 
 Result<Value> parse_binary_array(TypeId type, std::string_view bytes);
 void append_binary_array(std::string& output, TypeId type, std::string_view array);
+// The size and the binary form of an element of any type, or -1 for NULL.
+void append_sized_binary_value(std::string& output, TypeId element_type, const Value& element);
 
 }  // namespace sidedb

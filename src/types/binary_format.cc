@@ -4,6 +4,7 @@
 #include "types/big_endian.h"
 #include "types/input_error.h"
 #include "types/object_reference.h"
+#include "types/record.h"
 #include "types/text_format.h"
 
 namespace sidedb {
@@ -145,6 +146,8 @@ void append_binary_value(std::string& output, TypeId type, const Value& value) {
       append_big_endian(output, value.get_interval().microseconds);
       append_big_endian(output, value.get_interval().days);
       return append_big_endian(output, value.get_interval().months);
+    case TypeId::kRecord:
+      return append_binary_record(output, value);
     case TypeId::kJsonb:
       output.push_back(kJsonbVersion);
       [[fallthrough]];

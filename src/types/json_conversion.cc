@@ -2,6 +2,7 @@
 
 #include "types/array_format.h"
 #include "types/json_text.h"
+#include "types/record.h"
 
 namespace sidedb {
 namespace {
@@ -26,6 +27,14 @@ void append_json_value(std::string& output, TypeId type, const Value& value, con
     output += value.get_string();
   } else if (is_string_type(type)) {
     append_json_string(output, value.get_string());
+  } else if (type == TypeId::kRecord) {
+    output += '{';
+    std::string_view separator;
+    for (const RecordField& field : list_record_fields(value)) {
+      append_json_string(output.append(std::exchange(separator, ",")), field.name);
+      append_json_value(output.append(":"), field.type, field.value, options);
+    }
+    output += '}';
   } else if (const TypeId element_type = get_element_type(type); element_type != TypeId::kUnspecified) {
     ArrayReader reader(value.get_string());
     append_nested_elements(output, reader.get_dimensions(), "[]",

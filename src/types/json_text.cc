@@ -50,16 +50,16 @@ JsonKind get_json_kind(std::string_view document) {
 }
 
 void JsonPartReader::skip_string() {
-  cursor_.skip_characters(1);
-  while (true) {
-    cursor_.read_while([](char character) { return character != '"' && character != '\\'; });
-    if (cursor_.consume_character('"')) return;
-    cursor_.skip_characters(2);
-  }
+  const std::string_view text = cursor_.get_remaining();
+  size_t quote_offset = text.find('"', 1);
+  // A quote is escaped if an odd number of backslashes precedes it.
+  while ((quote_offset - text.find_last_not_of('\\', quote_offset - 1)) % 2 == 0)
+    quote_offset = text.find('"', quote_offset + 1);
+  cursor_.skip_characters(quote_offset + 1);
 }
 
 std::string_view JsonPartReader::read_part() {
-  cursor_.read_while(is_separator);
+  cursor_.read_while([](char character) { return is_separator(character); });
   const std::string_view remaining = cursor_.get_remaining();
   if (remaining[0] != '"' && !is_json_container(remaining))
     return cursor_.read_while(
@@ -117,7 +117,7 @@ Result<std::string> read_json_string(TextCursor& cursor, bool decodes_unicode) {
   if (!cursor.consume_character('"')) return make_json_error(cursor, "a string");
   std::string text;
   while (true) {
-    text += cursor.read_while(is_plain_character);
+    text += cursor.read_while([](char character) { return is_plain_character(character); });
     if (cursor.consume_character('"')) return text;
     if (!cursor.consume_character('\\')) return make_json_error(cursor, "a closing quote");
     if (cursor.consume_character('u')) {
@@ -136,10 +136,11 @@ Result<std::string> read_json_string(TextCursor& cursor, bool decodes_unicode) {
 
 void append_json_string(std::string& output, std::string_view text) {
   output.push_back('"');
-  for (const char character : text) {
-    if (is_plain_character(character)) {
-      output.push_back(character);
-    } else if (const size_t index = kEscapedCharacters.find(character); index != std::string_view::npos) {
+  for (TextCursor cursor(text);; cursor.skip_characters(1)) {
+    output += cursor.read_while([](char character) { return is_plain_character(character); });
+    if (cursor.is_at_end()) break;
+    const char character = cursor.peek_character();
+    if (const size_t index = kEscapedCharacters.find(character); index != std::string_view::npos) {
       output += {'\\', kEscapeLetters[index]};
     } else {
       fmt::format_to(std::back_inserter(output), "\\u{:04x}", character);

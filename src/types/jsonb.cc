@@ -66,13 +66,18 @@ class Canonicalizer {
     const TextCursor start = cursor_;
     cursor_.consume_character('-');
     bool is_valid = cursor_.consume_character('0') || cursor_.read_digits().count > 0;
+    const std::string_view integer_part(start.get_remaining().data(), cursor_.get_remaining().data());
     if (cursor_.consume_character('.')) is_valid &= cursor_.read_digits().count > 0;
     if (cursor_.consume_character('e') || cursor_.consume_character('E')) {
       cursor_.consume_sign();
       is_valid &= cursor_.read_digits().count > 0;
     }
     if (!is_valid) return make_json_error(start, "a JSON value");
-    if (!is_jsonb_) return Ok{};
+    if (!is_jsonb_ || (integer_part.end() == cursor_.get_remaining().begin() && integer_part != "-0" &&
+                       integer_part.size() <= std::numeric_limits<int64_t>::digits10)) {
+      output_ += integer_part;
+      return Ok{};
+    }
     SIDEDB_ASSIGN(const Numeric number,
                   Numeric::parse_text({start.get_remaining().data(), cursor_.get_remaining().data()}));
     number.append_text(output_);
@@ -114,11 +119,14 @@ class Canonicalizer {
 
   // Rewrites the object at the end of the output. The last of several equal keys wins.
   void sort_members(std::vector<Member>& members) {
+    const auto get_order = [](const Member& member) {
+      return std::pair(member.key.size(), std::string_view(member.key));
+    };
+    if (std::ranges::adjacent_find(members, std::greater_equal(), get_order) == members.end()) return;
     const size_t object_offset = members.front().offset;
     const std::string unsorted_text = output_.substr(object_offset);
     output_.resize(object_offset);
-    std::ranges::stable_sort(
-        members, {}, [](const Member& member) { return std::pair(member.key.size(), std::string_view(member.key)); });
+    std::ranges::stable_sort(members, {}, get_order);
     for (size_t i = 0; i < members.size(); ++i) {
       const bool is_last = i + 1 == members.size();
       if (!is_last && members[i].key == members[i + 1].key) continue;

@@ -24,6 +24,9 @@ using LargeFloat =
     boost::multiprecision::number<boost::multiprecision::cpp_bin_float<kMaximumResultDigits + kGuardDigits>,
                                   boost::multiprecision::et_off>;
 
+// It has 34 digits, and is about 100 times as fast.
+using QuadFloat = _Float128;
+
 Error make_precision_error() {
   return make_error(ErrorCode::kFeatureNotSupported,
                     "a numeric power or logarithm with more than {} digits is not supported", kMaximumResultDigits);
@@ -41,6 +44,37 @@ Result<Numeric> round_float(const LargeFloat& value, int32_t scale) {
   const LargeFloat coefficient = round(value * pow(LargeFloat(10), scale));
   if (abs(coefficient) >= pow(LargeFloat(10), kMaximumResultDigits)) return make_precision_error();
   return Access::make_numeric(static_cast<LargeInteger>(coefficient), scale);
+}
+
+LargeFloat compute_log(const LargeFloat& value) { return log(value); }
+LargeFloat compute_exp(const LargeFloat& value) { return exp(value); }
+QuadFloat compute_log(QuadFloat value) {
+  // Near 1, too many digits cancel. NaN makes evaluate_formula() use LargeFloat.
+  return std::abs(static_cast<double>(value) - 1) < 1e-3 ? nanf128("") : logf128(value);
+}
+QuadFloat compute_exp(QuadFloat value) { return expf128(value); }
+
+QuadFloat convert_to_quad_float(const Numeric& number) {
+  const std::optional<Int128> coefficient = Access::get_small_coefficient(number, number.get_scale());
+  if (!coefficient || number.get_scale() > Access::kMaximumSmallDigits) return nanf128("");
+  return static_cast<QuadFloat>(*coefficient) / static_cast<QuadFloat>(get_power_of_ten(number.get_scale()));
+}
+
+double convert_to_double(const Numeric& number) {
+  const auto value = static_cast<double>(convert_to_quad_float(number));
+  return std::isnan(value) ? static_cast<double>(convert_to_float(number)) : value;
+}
+
+// formula takes the function that converts its operands. The relative error of its QuadFloat result is below 1e-28,
+// so that result is used if it has at most 24 digits and is not near a rounding tie.
+Result<Numeric> evaluate_formula(int32_t scale, auto formula) {
+  if (scale <= Access::kMaximumSmallDigits) {
+    const QuadFloat scaled = formula(convert_to_quad_float) * static_cast<QuadFloat>(get_power_of_ten(scale));
+    const QuadFloat rounded = roundf128(scaled);
+    if (std::abs(static_cast<double>(scaled)) < 1e24 && std::abs(static_cast<double>(scaled - rounded)) < 0.499)
+      return Numeric(static_cast<Int128>(rounded), scale);
+  }
+  return round_float(formula(convert_to_float), scale);
 }
 
 // magnitude estimates the decimal logarithm of the result.
@@ -68,14 +102,14 @@ int32_t estimate_logarithm_magnitude(const Numeric& number) {
   return static_cast<int32_t>(std::log10(std::fabs(std::log(mantissa) + exponent * std::numbers::ln10)));
 }
 
-Result<LargeFloat> compute_logarithm(const Numeric& number) {
+Status check_logarithm_argument(const Numeric& number) {
   if (number.get_sign() <= 0) {
     return make_error(ErrorCode::kInvalidArgumentForLogarithm, "cannot take logarithm of {}",
                       number.get_sign() == 0 ? "zero" : "a negative number");
   }
   // Near 1, the leading digits cancel.
   if (estimate_logarithm_magnitude(number) < -kGuardDigits / 2) return make_precision_error();
-  return log(convert_to_float(number));
+  return Ok{};
 }
 
 Result<Numeric> compute_integer_power(const Numeric& base, int32_t exponent, int32_t input_scale) {
@@ -116,23 +150,25 @@ Result<Numeric> compute_numeric_exponential(const Numeric& exponent) {
   if (exponent.is_nan()) return exponent;
   if (exponent >= Numeric(kMaximumExponent)) return Access::make_overflow_error();
   if (exponent <= Numeric(-kMaximumExponent)) return Numeric(0, kMaximumResultScale);
-  const LargeFloat value = convert_to_float(exponent);
-  return round_float(exp(value), choose_scale(static_cast<double>(value) * std::numbers::log10e, exponent.get_scale()));
+  const int32_t scale = choose_scale(convert_to_double(exponent) * std::numbers::log10e, exponent.get_scale());
+  return evaluate_formula(scale, [&](auto convert) { return compute_exp(convert(exponent)); });
 }
 
 Result<Numeric> compute_numeric_natural_logarithm(const Numeric& number) {
   if (number.is_nan()) return number;
-  SIDEDB_ASSIGN(const LargeFloat logarithm, compute_logarithm(number));
-  return round_float(logarithm, choose_scale(estimate_logarithm_magnitude(number), number.get_scale()));
+  SIDEDB_TRY(check_logarithm_argument(number));
+  return evaluate_formula(choose_scale(estimate_logarithm_magnitude(number), number.get_scale()),
+                          [&](auto convert) { return compute_log(convert(number)); });
 }
 
 Result<Numeric> compute_numeric_logarithm(const Numeric& base, const Numeric& number) {
   if (base.is_nan() || number.is_nan()) return Numeric::make_nan();
-  SIDEDB_ASSIGN(const LargeFloat divisor, compute_logarithm(base));
-  SIDEDB_ASSIGN(const LargeFloat dividend, compute_logarithm(number));
+  SIDEDB_TRY(check_logarithm_argument(base));
+  SIDEDB_TRY(check_logarithm_argument(number));
   if (base == Numeric(1)) return Error{ErrorCode::kDivisionByZero, "division by zero"};
   const int32_t magnitude = estimate_logarithm_magnitude(number) - estimate_logarithm_magnitude(base);
-  return round_float(dividend / divisor, choose_scale(magnitude, std::max(base.get_scale(), number.get_scale())));
+  return evaluate_formula(choose_scale(magnitude, std::max(base.get_scale(), number.get_scale())),
+                          [&](auto convert) { return compute_log(convert(number)) / compute_log(convert(base)); });
 }
 
 Result<Numeric> compute_numeric_power(const Numeric& base, const Numeric& exponent) {
@@ -152,17 +188,20 @@ Result<Numeric> compute_numeric_power(const Numeric& base, const Numeric& expone
                  "a negative number raised to a non-integer power yields a complex result"};
   }
   const bool is_negative = base.get_sign() < 0 && get_coefficient(exponent.round_to_scale(0)) % 2 != 0;
-  SIDEDB_ASSIGN(const LargeFloat base_logarithm, compute_logarithm(base.get_sign() < 0 ? base.negate() : base));
+  const Numeric magnitude = base.get_sign() < 0 ? base.negate() : base;
+  SIDEDB_TRY(check_logarithm_argument(magnitude));
   // PostgreSQL chooses the scale from a product with about 8 significant digits.
-  const int32_t estimate_scale =
-      std::max(8 - estimate_logarithm_magnitude(base.get_sign() < 0 ? base.negate() : base), 0);
-  SIDEDB_ASSIGN(const Numeric rounded_logarithm, round_float(base_logarithm, estimate_scale));
+  const int32_t estimate_scale = std::max(8 - estimate_logarithm_magnitude(magnitude), 0);
+  SIDEDB_ASSIGN(const Numeric rounded_logarithm,
+                evaluate_formula(estimate_scale, [&](auto convert) { return compute_log(convert(magnitude)); }));
   SIDEDB_ASSIGN(const Numeric estimate, multiply_numerics(rounded_logarithm, exponent));
-  const auto logarithm = static_cast<double>(convert_to_float(estimate.round_to_scale(estimate_scale)));
+  const double logarithm = convert_to_double(estimate.round_to_scale(estimate_scale));
   if (logarithm >= kMaximumExponent) return Access::make_overflow_error();
   if (logarithm <= -kMaximumExponent) return Numeric(0, kMaximumResultScale);
-  const LargeFloat power = exp(base_logarithm * convert_to_float(exponent));
-  return round_float(is_negative ? -power : power, choose_scale(logarithm * std::numbers::log10e, input_scale));
+  return evaluate_formula(choose_scale(logarithm * std::numbers::log10e, input_scale), [&](auto convert) {
+    const auto power = compute_exp(compute_log(convert(magnitude)) * convert(exponent));
+    return is_negative ? -power : power;
+  });
 }
 
 }  // namespace sidedb

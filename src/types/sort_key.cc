@@ -4,6 +4,7 @@
 #include "types/json_text.h"
 #include "types/key_encoding.h"
 #include "types/object_reference.h"
+#include "types/record.h"
 
 namespace sidedb {
 namespace {
@@ -49,6 +50,11 @@ void append_sort_key(std::string& key, TypeId type, const Value& value) {
     for (const int64_t field : list_shape_fields(reader)) append_integer_key(key, field);
     return;
   }
+  if (type == TypeId::kRecord) {
+    for (const RecordField& field : list_record_fields(value)) append_sort_key(key, field.type, field.value);
+    return append_marker(key, KeyMarker::kEndOfArray);
+  }
+  if (type == TypeId::kJson) type = TypeId::kText;  // the binder cannot see it inside a record
   CellArena arena;
   append_key_part(key, {{type}}, convert_value_to_cell({type}, value, arena));
 }

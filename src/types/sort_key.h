@@ -9,4 +9,10 @@ namespace sidedb {
 // The bytewise order of the keys is that of compare_values(), and no key is a prefix of another of the same type.
 void append_sort_key(std::string& key, TypeId type, const Value& value);
 
+inline std::string build_sort_key(TypeId type, const Value& value) {
+  std::string key;
+  append_sort_key(key, type, value);
+  return key;
+}
+
 }  // namespace sidedb

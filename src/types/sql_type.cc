@@ -49,16 +49,17 @@ constexpr auto kTypeDescriptors = std::to_array<TypeDescriptor>({
     {TypeId::kOidVector, "oidvector", "oidvector", "", -1, 1013},
     {TypeId::kAclItem, "aclitem", "aclitem", "", 16, 1034},
     {TypeId::kNodeTree, "pg_node_tree", "pg_node_tree", "", -1},
+    {TypeId::kRecord, "record", "record", "", -1, 2287},
     {TypeId::kVoid, "void", "void", "", 4},
     {TypeId::kUnknown, "unknown", "unknown", "", -2},
 });
 
 constexpr auto kUnsupportedTypeNames = std::to_array<std::string_view>(
-    {"bit",          "box",       "cid",      "cidr",        "circle", "daterange", "inet",
-     "int4range",    "int8range", "jsonpath", "line",        "lseg",   "macaddr",   "macaddr8",
-     "money",        "numrange",  "path",     "pg_lsn",      "point",  "polygon",   "record",
-     "regcollation", "regconfig", "regoper",  "regoperator", "tid",    "timetz",    "tsquery",
-     "tsrange",      "tstzrange", "tsvector", "varbit",      "void",   "xid8",      "xml"});
+    {"bit",       "box",       "cid",         "cidr",   "circle", "daterange", "inet",
+     "int4range", "int8range", "jsonpath",    "line",   "lseg",   "macaddr",   "macaddr8",
+     "money",     "numrange",  "path",        "pg_lsn", "point",  "polygon",   "regcollation",
+     "regconfig", "regoper",   "regoperator", "tid",    "timetz", "tsquery",   "tsrange",
+     "tstzrange", "tsvector",  "varbit",      "void",   "xid8",   "xml"});
 
 // By the OID of an array or vector type.
 constexpr auto kElementTypeOids = [] {
@@ -125,7 +126,7 @@ bool is_supported_type(TypeId id) {
 Status check_column_type(TypeId id) {
   const TypeId scalar = is_array_type(id) ? get_element_type(id) : id;
   if (is_supported_type(id) && !is_object_reference_type(scalar) && scalar != TypeId::kAclItem &&
-      scalar != TypeId::kNodeTree && scalar != TypeId::kUnknown)
+      scalar != TypeId::kNodeTree && scalar != TypeId::kRecord && scalar != TypeId::kUnknown)
     return Ok{};
   return make_error(ErrorCode::kFeatureNotSupported, "a column of type {} is not supported", format_type_name(id));
 }

@@ -5,6 +5,7 @@
 #include "types/input_error.h"
 #include "types/jsonb.h"
 #include "types/object_reference.h"
+#include "types/record.h"
 #include "types/scalar_text.h"
 #include "types/utf8.h"
 
@@ -91,6 +92,7 @@ Result<Value> parse_text_value(TypeId type, std::string_view text, TimeZone time
   if (type == TypeId::kTime) return make_value(parse_time(text), Value::make_integer);
   if (is_unsigned_type(type)) return make_value(parse_unsigned_integer(type, text), Value::make_integer);
   if (is_object_reference_type(type)) return parse_object_reference(text);
+  if (type == TypeId::kRecord) return Error{ErrorCode::kFeatureNotSupported, "input of type record is not supported"};
   if (is_array_type(type)) return parse_text_array(type, text, time_zone);
   std::string bytes;
   SIDEDB_TRY(parse_string_value(type, text, bytes));
@@ -116,6 +118,8 @@ void append_text_value(std::string& output, TypeId type, const Value& value, con
       return append_uuid(output, value.get_string());
     case TypeId::kBytea:
       return append_bytea(output, value.get_string());
+    case TypeId::kRecord:
+      return append_text_record(output, value, options);
     case TypeId::kTime:
       return append_clock_time(output, value.get_integer());
     case TypeId::kInternalChar:

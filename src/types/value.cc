@@ -6,6 +6,7 @@
 #include "types/array.h"
 #include "types/jsonb.h"
 #include "types/object_reference.h"
+#include "types/sort_key.h"
 #include "types/utf8.h"
 
 namespace sidedb {
@@ -39,6 +40,8 @@ std::weak_ordering compare_values(TypeId type, const Value& left, const Value& r
       return strip_trailing_spaces(left.get_string()) <=> strip_trailing_spaces(right.get_string());
     case TypeId::kJsonb:
       return compare_jsonb(left.get_string(), right.get_string());
+    case TypeId::kRecord:
+      return build_sort_key(type, left) <=> build_sort_key(type, right);
     default:
       if (is_array_type(type)) return compare_arrays(get_element_type(type), left.get_string(), right.get_string());
       if (is_object_reference_type(type)) return get_object_reference(left).oid <=> get_object_reference(right).oid;

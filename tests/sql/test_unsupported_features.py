@@ -43,7 +43,6 @@ UNSUPPORTED_STATEMENTS = {
     "SELECT b FROM t GROUP BY ROLLUP (b)": "ROLLUP",
     "SELECT a FROM t ORDER BY a USING <": "USING",
     "SELECT a FROM t ORDER BY a FETCH FIRST ROW WITH TIES": "WITH TIES",
-    "SELECT t FROM t": "whole-row",
     "SELECT xmin FROM t": "xmin",
     "SELECT current_time": "time",
 }

@@ -105,3 +105,22 @@ def test_load_parses_every_type(cluster, postgres, connections):
     load_query_result(cluster, postgres, "loaded", "TABLE samples")
     for connection in (primary, scan):
         assert run_simple_query(connection, "SELECT * FROM loaded") == run_simple_query(reference, "TABLE samples")
+
+
+@pytest.mark.parametrize(
+    ("expression", "sqlstate"),
+    [
+        ("array_fill(1, ARRAY[100000, 100000])", "54000"),
+        ("format('%2000000000s', 'a')", "54000"),
+        ("regexp_replace(repeat('a', 100000), 'a', repeat('b', 100000), 'g')", "54000"),
+        ("'a' ~ repeat('a', 200000)", "54000"),
+        ("'a' ~ repeat('(', 50000)", "0A000"),
+        ("to_char(1, repeat('9', 100000))", "54000"),
+        ("repeat('[', 100000)::json", "54001"),
+        ("repeat('{', 100000)::int[]", "54000"),
+        ("ROW(" * 40 + "'a b'" + ")" * 40, "54000"),
+    ],
+)
+def test_value_beyond_a_limit_is_refused(connections, expression, sqlstate):
+    for connection in connections[1:]:
+        assert run_simple_query(connection, f"SELECT {expression}").sqlstate == sqlstate

@@ -124,8 +124,8 @@ POLYMORPHIC_TYPES = {
     **dict.fromkeys(["any", "anyelement", "anynonarray", "anycompatible"], "{}"),
     **dict.fromkeys(["anyarray", "anycompatiblearray"], "_{}"),
 }
-# Their results depend on the server, can exceed the size limit of a value, or can be invalid UTF-8.
-EXCLUDED_FUNCTIONS = "^(pg_|has_|to_reg|current_|obj_|col_|shobj_|format_type|oidvectortypes|repeat|[lr]pad|char$)"
+# Their results depend on the server, can exceed the size limit of a value, or can be invalid text.
+EXCLUDED_FUNCTIONS = "^(pg_|has_|to_reg|current_|obj_|col_|shobj_|format_type|oidvectortypes|repeat|[lr]pad|(bp)?char$)"
 SIGNATURE_QUERY = """
     SELECT name, is_operator, (SELECT typname FROM pg_type WHERE oid = result),
            ARRAY(SELECT typname FROM unnest(types) WITH ORDINALITY u (oid, n) JOIN pg_type USING (oid) ORDER BY n)

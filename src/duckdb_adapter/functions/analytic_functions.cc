@@ -33,8 +33,6 @@ void register_analytic_functions(FunctionRegistry& registry) {
   }
   for (const std::string_view name : {"corr", "covar_pop", "covar_samp", "regr_intercept", "regr_slope"})
     add_signature(name, {kDouble, kDouble}, kDouble);
-  add_signature("string_agg", {kText, kText}, kText);
-  registry.add_function({"string_agg", {kBytea, kBytea}, kBytea});
   registry.add_function({kNumericVarianceFunction,
                          {kBigint, kNumeric, kNumeric, kBoolean, kBoolean},
                          kNumeric,

@@ -16,7 +16,7 @@ Result<Value> refuse_call(const FunctionCall& call) {
 void register_session_signatures(FunctionRegistry& registry) {
   for (const std::string_view name :
        {"now", "transaction_timestamp", "statement_timestamp", "version", "current_database", "current_schema",
-        "pg_backend_pid", "pg_is_in_recovery", "random", "gen_random_uuid"}) {
+        "current_setting", "pg_backend_pid", "pg_is_in_recovery", "random", "gen_random_uuid"}) {
     for (Function function : *FunctionRegistry::get_instance().find_overloads(name)) {
       if (function.compute != nullptr) function.compute = refuse_call;
       registry.add_function(std::move(function));
@@ -27,15 +27,10 @@ void register_session_signatures(FunctionRegistry& registry) {
 
 FunctionRegistry build_registry() {
   FunctionRegistry registry;
-  for (const auto register_functions : {register_aggregate_functions, register_scalar_functions,
-                                        register_analytic_functions, register_session_signatures}) {
+  for (const auto register_functions :
+       {register_aggregate_functions, register_scalar_functions, register_collecting_aggregates,
+        register_set_returning_functions, register_analytic_functions, register_session_signatures}) {
     register_functions(registry);
-  }
-  for (const TypeId type : {kInteger, kBigint, kNumeric, kTimestamp, kTimestampTz}) {
-    const bool has_number_step = is_number_type(type);
-    registry.add_function(
-        {kSeriesFunction, {type, type, has_number_step ? type : kInterval}, type, refuse_call, Function::kStable});
-    if (has_number_step) registry.add_function({kSeriesFunction, {type, type}, type, refuse_call, Function::kStable});
   }
   return registry;
 }

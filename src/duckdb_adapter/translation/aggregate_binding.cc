@@ -33,9 +33,8 @@ ExpressionPointer ScanBinder::bind_call(const PgQuery__FuncCall& call) {
   if (name == "nextval" || name == "setval") throw_error(make_read_only_error(fmt::format("{}()", name)));
   const std::deque<Function>* overloads = get_scan_functions().find_overloads(name);
   if (overloads == nullptr && FunctionRegistry::get_instance().find_overloads(name) == nullptr) return nullptr;
-  if (overloads == nullptr || name == kSeriesFunction)
-    throw_unsupported_error(fmt::format("function {} in a scan", name));
-  if (!overloads->front().aggregate) return nullptr;
+  if (overloads == nullptr) throw_unsupported_error(fmt::format("function {} in a scan", name));
+  if (!overloads->front().aggregate) return bind_set_call(call);
   if (call.func_variadic != 0) throw_unsupported_error("VARIADIC");
   const bool is_ordered_set = std::ranges::count(kOrderedSetAggregates, name) != 0;
   if (is_ordered_set != (call.agg_within_group != 0) ||
@@ -126,7 +125,14 @@ ScanBinder::CallClauses ScanBinder::bind_call_clauses(const PgQuery__FuncCall& c
 }
 
 ExpressionPointer ScanBinder::make_aggregate(std::string_view name, ExpressionList arguments, CallClauses clauses) {
-  const TypeId result_type = get_or_throw(resolve_call(name, arguments, CallSyntax::kFunction))->result_type;
+  const Function& overload = *get_or_throw(resolve_call(name, arguments, CallSyntax::kFunction));
+  const TypeId result_type = get_call_result_type(overload, arguments);
+  // DuckDB's own string_agg needs a constant delimiter.
+  const bool is_native =
+      result_type == kText && name == "string_agg" && !arguments[1]->constant.is_null() &&
+      (!clauses.is_distinct || (!clauses.ordering.empty() && clauses.ordering.find(',') == std::string::npos));
+  if (overload.aggregate->collect != nullptr && !is_native)
+    return make_collecting_aggregate(overload, arguments, clauses);
   const auto make_part = [&](std::string_view part_name, const ExpressionPointer& argument) {
     return make_aggregate(part_name, {argument}, clauses);
   };
@@ -146,14 +152,10 @@ ExpressionPointer ScanBinder::make_aggregate(std::string_view name, ExpressionLi
   const bool is_checked = !is_extreme && (is_float_type(result_type) || result_type == kInterval);
   if (is_checked && result_type == kDouble) arguments[0] = coerce_value(arguments[0], kDouble);
   std::vector<Fragment> inputs;
-  if (name == "string_agg") {  // DuckDB needs a constant delimiter
-    const Value delimiter = evaluate_constant(*arguments[1], "a delimiter of string_agg").value_or(Value());
-    arguments[1] = make_constant({kText}, delimiter.is_null() ? Value::make_string("") : delimiter);
-  }
   for (const ExpressionPointer& argument : arguments) inputs.push_back(clauses.builder.add_argument(argument));
   std::string function = fmt::format("{}{}", is_checked ? kFunctionPrefix : "", name);
   if (is_extreme) clauses.is_distinct = false;
-  if (is_extreme && result_type == kChar) {
+  if (is_extreme && (result_type == kChar || is_array_type(result_type))) {
     function = "arg_" + function;
     inputs.push_back({write_sort_key(inputs[0])});
   } else if (clauses.is_distinct && name == "count") {
@@ -164,14 +166,29 @@ ExpressionPointer ScanBinder::make_aggregate(std::string_view name, ExpressionLi
   std::string input_list = inputs.empty() ? "*" : join_fragments(inputs);
   // With DISTINCT, DuckDB requires the same text in the argument and in the sort key.
   if (clauses.is_distinct && !clauses.ordering.empty()) {
-    if (name != "string_agg" || clauses.ordering.find(',') != std::string::npos)
-      throw_unsupported_error(fmt::format("{} with DISTINCT and this ORDER BY", name));
+    if (!is_native) throw_unsupported_error(fmt::format("{} with DISTINCT and ORDER BY", name));
     input_list = "{0}, " + inputs[1].sql;
   }
   const std::string sql = fmt::format("{}({}{}{}){}", function, clauses.is_distinct ? "DISTINCT " : "", input_list,
                                       clauses.ordering, clauses.sql);
   return clauses.builder.add_slot({clauses.kind, {sql, is_extreme ? inputs[0].type : VectorType{result_type}}},
                                   {result_type});
+}
+
+// DuckDB lists the inputs, and the primary's aggregate combines them.
+ExpressionPointer ScanBinder::make_collecting_aggregate(const Function& function, const ExpressionList& arguments,
+                                                        CallClauses clauses) {
+  std::vector<Fragment> inputs;
+  for (const ExpressionPointer& argument : arguments) {
+    inputs.push_back(clauses.builder.add_argument(argument));
+    if (clauses.is_distinct)
+      clauses.ordering +=
+          fmt::format("{} {} NULLS LAST", clauses.ordering.empty() ? " ORDER BY" : ",", write_sort_key(inputs.back()));
+  }
+  const std::string list = fmt::format("list({}({}){}){}", inputs.size() == 1 ? "" : "row", join_fragments(inputs),
+                                       clauses.ordering, clauses.sql);
+  const Fragment result = context_.writer.write_collection(function, arguments, list, clauses.is_distinct);
+  return clauses.builder.add_slot({clauses.kind, result}, {result.type.id});
 }
 
 // sum(CASE WHEN ... THEN price ELSE 0 END) mixes scales, but need not leave DECIMAL: it is the sum at the largest
@@ -217,8 +234,8 @@ ExpressionPointer ScanBinder::make_ordered_set_aggregate(const PgQuery__FuncCall
   const SqlType type{arguments[0]->type.id};
   const Fragment value = clauses.builder.add_argument(arguments[0]);
   const std::string direction = write_sort_direction(*call.agg_order[0]->sort_by);
-  if (type.id == kJsonb || type.id == kChar || (name == "mode" && needs_grouping_key(value.type)) ||
-      (name == "percentile_cont" && type.id == kInterval)) {
+  if (is_json_type(type.id) || is_array_type(type.id) || type.id == kRecord || type.id == kChar ||
+      (name == "mode" && needs_grouping_key(value.type)) || (name == "percentile_cont" && type.id == kInterval)) {
     throw_unsupported_error(fmt::format("{} of type {}", name, format_type_name(type.id)));
   }
   const std::string list = fmt::format("list_sort(list({}){}, '{}', 'NULLS LAST')", value.sql, clauses.sql,

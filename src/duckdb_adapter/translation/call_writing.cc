@@ -4,7 +4,7 @@
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
 #include "duckdb_adapter/translation/expression_writer.h"
-#include "sql/functions/function.h"
+#include "sql/functions/set_returning_functions.h"
 #include "sql/regex/regular_expression.h"
 
 namespace sidedb {
@@ -81,8 +81,14 @@ Fragment ExpressionWriter::write_cast(const Expression& cast) {
 
 Fragment ExpressionWriter::write_call(const Expression& call) {
   if (OptionalFragment result = write_session_function(call)) return *result;
+  if (OptionalFragment result = write_setting(call)) return *result;
+  if (is_set_returning_call(call)) {
+    if (call.function->set_returning->columns.size() > 1)
+      throw_unsupported_error(fmt::format("function {} outside of FROM", call.function->name));
+    return {fmt::format("({}).field0", write_generated_rows(call)), {call.type.id}};
+  }
   const std::vector<Fragment> arguments = write_arguments(call.arguments);
-  if (call.function->is_strict() && std::ranges::any_of(arguments, &Fragment::is_null))
+  if (call.function->is_strict() && std::ranges::any_of(arguments, &Fragment::is_null) && !contains_set_call(call))
     return write_constant({call.type.id}, Value());
   for (const auto write_native_call :
        {&ExpressionWriter::write_comparison, &ExpressionWriter::write_arithmetic,
@@ -100,6 +106,17 @@ OptionalFragment ExpressionWriter::write_session_function(const Expression& call
   const auto value = request_.session_functions.find(name);
   if (value == request_.session_functions.end()) throw_unsupported_error(fmt::format("function {} in a scan", name));
   return write_constant({call.type.id}, value->second);
+}
+
+OptionalFragment ExpressionWriter::write_setting(const Expression& call) {
+  if (call.function->name != "current_setting") return std::nullopt;
+  std::vector<Value> arguments;
+  for (const ExpressionPointer& argument : call.arguments)
+    arguments.push_back(evaluate_constant(*argument, "an argument of current_setting").value_or(Value()));
+  if (std::ranges::any_of(arguments, &Value::is_null)) return write_constant({kText}, Value());
+  Result<std::string> value = request_.get_setting(arguments[0].get_string());
+  if (!value && arguments.size() == 2 && arguments[1].get_boolean()) return write_constant({kText}, Value());
+  return write_constant({kText}, Value::make_string(get_or_throw(std::move(value))));
 }
 
 OptionalFragment ExpressionWriter::write_comparison(const Expression& call, std::span<const Fragment> arguments) {

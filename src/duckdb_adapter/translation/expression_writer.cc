@@ -5,8 +5,10 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "sql/expression/array_comparison.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/overload_resolution.h"
+#include "sql/functions/set_returning_functions.h"
 #include "types/array.h"
 
 namespace sidedb {
@@ -16,6 +18,8 @@ using enum TypeId;
 
 // Some constructs repeat their operands, so nesting them grows the text exponentially.
 constexpr size_t kMaximumFragmentBytes = size_t{16} << 20;
+// DuckDB plans each item of an IN list for about 30 microseconds.
+constexpr int64_t kMaximumInListSize = 200;
 // The functions whose errors queries avoid with a preceding condition, as in x <> 0 AND y / x > 1.
 constexpr std::string_view kPartialFunctions[] = {"/", "%", "mod", "sqrt", "ln", "log", "log10", "^", "pow", "power"};
 // Filters with these can be evaluated in the table scan, on dictionaries.
@@ -51,7 +55,9 @@ bool can_fail(const Expression& expression) {
   return pattern.kind != ExpressionKind::kConstant || pattern.constant.get_string().ends_with('\\');
 }
 
-bool has_generic_sort_key(TypeId id) { return is_json_type(id) || is_array_type(id) || is_object_reference_type(id); }
+bool has_generic_sort_key(TypeId id) {
+  return is_json_type(id) || id == kRecord || is_array_type(id) || is_object_reference_type(id);
+}
 
 std::string write_equality_key(const Fragment& fragment) {
   const TypeId id = fragment.type.id;
@@ -78,6 +84,11 @@ Fragment write_native_cast(std::string_view sql, VectorType type) {
 }
 
 std::string write_bits_column_name(const Fragment& column) { return "\"bits#" + column.sql.substr(1); }
+
+bool contains_set_call(const Expression& expression) {
+  return is_set_returning_call(expression) ||
+         std::ranges::any_of(expression.arguments, [](const auto& argument) { return contains_set_call(*argument); });
+}
 
 bool needs_grouping_key(VectorType type) {
   return type.precision == 0 &&
@@ -145,8 +156,10 @@ std::string ExpressionWriter::write_predicate(const ExpressionPointer& predicate
 Fragment ExpressionWriter::write_constant(VectorType type, const Value& value) {
   const bool is_integer = !value.is_null() && (is_integer_type(type.id) || type.id == kBoolean);
   // DuckDB's optimizer folds a routine without inputs.
-  Fragment fragment = is_integer ? write_native_cast(std::to_string(value.get_integer()), type)
-                                 : add_routine(make_constant({type.id}, value), {}, type, false);
+  Fragment fragment =
+      is_integer
+          ? write_native_cast(std::to_string(value.get_integer()), type)
+          : Fragment{add_routine({make_constant({type.id}, value), {}, type.get_logical_type(), false}, {}), type};
   fragment.is_null = value.is_null();
   return fragment;
 }
@@ -156,7 +169,8 @@ Fragment ExpressionWriter::convert_fragment(Fragment fragment, VectorType target
     return {std::move(fragment.sql), target, fragment.is_null};
   if (fragment.is_null) return write_constant(target, Value());
   if (target.id != kNumeric || target.is_decimal()) return write_native_cast(fragment.sql, target);
-  return add_routine(make_slot_reference({kNumeric}, 0), {&fragment, 1}, target, false);
+  return {add_routine({make_slot_reference({kNumeric}, 0), {}, target.get_logical_type(), false}, {&fragment, 1}),
+          target};
 }
 
 VectorType ExpressionWriter::unify_fragments(std::span<Fragment> fragments, ScaleUse scale_use) {
@@ -207,6 +221,9 @@ Fragment ExpressionWriter::write_slot_reference(size_t slot) {
 
 Fragment ExpressionWriter::write_node(const Expression& expression) {
   const TypeId type = expression.type.id;
+  if ((expression.kind == ExpressionKind::kCase || expression.kind == ExpressionKind::kCoalesce) &&
+      contains_set_call(expression))
+    throw_unsupported_error("a set-returning function in CASE or COALESCE");
   switch (expression.kind) {
     case ExpressionKind::kConstant:
     case ExpressionKind::kParameter:  // the statement is only being described
@@ -242,12 +259,13 @@ Fragment ExpressionWriter::write_node(const Expression& expression) {
   }
 }
 
-// A search in a constant array becomes an IN list, which DuckDB hashes and pushes into table scans.
+// A search in a short constant array becomes an IN list, which DuckDB pushes into table scans.
 Fragment ExpressionWriter::write_array_comparison(const Expression& comparison) {
   const bool is_any = comparison.kind == ExpressionKind::kAny;
   const Expression& array = *comparison.arguments[1];
-  if (comparison.function->name != (is_any ? "=" : "<>") || array.constant.is_null() ||
-      ArrayReader(array.constant.get_string()).is_at_end())
+  const int64_t element_count =
+      array.constant.is_null() ? 0 : ArrayReader(array.constant.get_string()).get_element_count();
+  if (!is_membership_test(comparison) || element_count == 0 || element_count > kMaximumInListSize)
     return write_routine(comparison, write_arguments(comparison.arguments), {kBoolean});
   const TypeId element_type = get_element_type(array.type.id);
   Expression membership{.kind = ExpressionKind::kIn, .arguments = {comparison.arguments[0]}};
@@ -285,17 +303,34 @@ Fragment ExpressionWriter::write_case(const Expression& expression) {
   return {fmt::format("CASE {}ELSE {} END", branches, results.back().sql), type};
 }
 
-Fragment ExpressionWriter::add_routine(ExpressionPointer expression, std::span<const Fragment> inputs, VectorType type,
-                                       bool can_fail) {
-  Routine& routine = routines_.emplace_back(Routine{std::move(expression), {}, type.get_logical_type(), can_fail});
-  for (const Fragment& input : inputs) routine.argument_types.push_back(input.type.get_logical_type());
-  return {fmt::format("{}({}{}{})", kRoutineFunction, routines_.size() - 1, inputs.empty() ? "" : ", ",
-                      join_fragments(inputs)),
-          type};
+std::string ExpressionWriter::write_generated_rows(const Expression& call) {
+  duckdb::child_list_t<duckdb::LogicalType> fields;
+  for (const ResultColumn& column : call.function->set_returning->columns)
+    fields.emplace_back(fmt::format("field{}", fields.size()), get_logical_type({column.type.id}));
+  if (fields.empty()) fields.emplace_back("field0", get_logical_type({call.type.id}));
+  fields.emplace_back("ordinality", duckdb::LogicalType::BIGINT);
+  const auto type = duckdb::LogicalType::LIST(duckdb::LogicalType::STRUCT(std::move(fields)));
+  return fmt::format("unnest({})", write_routine_call(call, write_arguments(call.arguments), type));
 }
 
-Fragment ExpressionWriter::write_routine(const Expression& expression, std::span<const Fragment> arguments,
-                                         VectorType type) {
+Fragment ExpressionWriter::write_collection(const Function& function, const ExpressionList& arguments,
+                                            std::string_view list_sql, bool is_distinct) {
+  ExpressionList placeholders;
+  for (const ExpressionPointer& argument : arguments) placeholders.push_back(make_slot_reference(argument->type, 0));
+  const ExpressionPointer call = make_call(function, std::move(placeholders));
+  routines_.push_back({call, {}, get_logical_type(call->type), true, is_distinct});
+  return {fmt::format("{}({}, {})", kRoutineFunction, routines_.size() - 1, list_sql), {call->type.id}};
+}
+
+std::string ExpressionWriter::add_routine(Routine routine, std::span<const Fragment> inputs) {
+  for (const Fragment& input : inputs) routine.argument_types.push_back(input.type.get_logical_type());
+  routines_.push_back(std::move(routine));
+  return fmt::format("{}({}{}{})", kRoutineFunction, routines_.size() - 1, inputs.empty() ? "" : ", ",
+                     join_fragments(inputs));
+}
+
+std::string ExpressionWriter::write_routine_call(const Expression& expression, std::span<const Fragment> arguments,
+                                                 duckdb::LogicalType type) {
   Expression node = expression;
   std::vector<Fragment> inputs;
   for (size_t i = 0; i < arguments.size(); ++i) {
@@ -303,7 +338,8 @@ Fragment ExpressionWriter::write_routine(const Expression& expression, std::span
     node.arguments[i] = make_slot_reference(node.arguments[i]->type, inputs.size());
     inputs.push_back(arguments[i]);
   }
-  return add_routine(std::make_shared<Expression>(std::move(node)), inputs, type, can_fail(expression));
+  return add_routine({std::make_shared<Expression>(std::move(node)), {}, std::move(type), can_fail(expression)},
+                     inputs);
 }
 
 }  // namespace sidedb

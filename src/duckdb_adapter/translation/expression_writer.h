@@ -79,23 +79,34 @@ class ExpressionWriter {
   VectorType unify_fragments(std::span<Fragment> fragments, ScaleUse scale_use);
   // Keys that DuckDB compares as PostgreSQL compares the operands.
   std::vector<std::string> write_comparison_keys(std::vector<Fragment> operands);
+  std::vector<Fragment> write_arguments(const ExpressionList& arguments);
+  // A target that yields the STRUCTs (routine.h) of a call of a set-returning function.
+  std::string write_generated_rows(const Expression& call);
+  // Applies a collecting aggregate to the LIST (routine.h) that list_sql yields.
+  Fragment write_collection(const Function& function, const ExpressionList& arguments, std::string_view list_sql,
+                            bool is_distinct);
 
  private:
-  std::vector<Fragment> write_arguments(const ExpressionList& arguments);
   Fragment write_slot(const SlotDefinition& definition, std::string_view format);
   Fragment write_slot_reference(size_t slot);
   Fragment write_node(const Expression& expression);
   Fragment write_logical_operator(const Expression& expression);
   Fragment write_array_comparison(const Expression& comparison);
   Fragment write_case(const Expression& expression);
-  Fragment add_routine(ExpressionPointer expression, std::span<const Fragment> inputs, VectorType type, bool can_fail);
+  // routine lacks its argument types.
+  std::string add_routine(Routine routine, std::span<const Fragment> inputs);
   // expression is a call or a cast, and arguments are its own.
-  Fragment write_routine(const Expression& expression, std::span<const Fragment> arguments, VectorType type);
+  std::string write_routine_call(const Expression& expression, std::span<const Fragment> arguments,
+                                 duckdb::LogicalType type);
+  Fragment write_routine(const Expression& expression, std::span<const Fragment> arguments, VectorType type) {
+    return {write_routine_call(expression, arguments, type.get_logical_type()), type};
+  }
 
   Fragment write_cast(const Expression& cast);
   Fragment write_call(const Expression& call);
   // These return nullopt for a call that is not theirs, or that needs a routine.
   std::optional<Fragment> write_session_function(const Expression& call);
+  std::optional<Fragment> write_setting(const Expression& call);
   std::optional<Fragment> write_comparison(const Expression& call, std::span<const Fragment> arguments);
   std::optional<Fragment> write_arithmetic(const Expression& call, std::span<const Fragment> arguments);
   std::optional<Fragment> write_decimal_arithmetic(std::string_view symbol, const Fragment& left,
@@ -114,6 +125,7 @@ Fragment write_native_cast(std::string_view sql, VectorType type);
 // DuckDB evaluates a correlated subquery once for equal inputs, and 0 equals -0. So each floating-point column has a
 // second column with its bits, which subqueries read instead. Returns the name of that column.
 std::string write_bits_column_name(const Fragment& column);
+bool contains_set_call(const Expression& expression);
 // True if equal values of type can differ for DuckDB.
 bool needs_grouping_key(VectorType type);
 std::string write_grouping_key(const Fragment& fragment);

@@ -1,6 +1,5 @@
-// Translates tables, views, subqueries, joins and generate_series in FROM.
+// Translates tables, views, subqueries and joins in FROM.
 #include "duckdb_adapter/errors.h"
-#include "duckdb_adapter/functions/scan_functions.h"
 #include "duckdb_adapter/table_scan.h"
 #include "duckdb_adapter/translation/scan_binder.h"
 #include "sql/binder/name_scope.h"
@@ -9,8 +8,6 @@
 
 namespace sidedb {
 namespace {
-
-using enum TypeId;
 
 Relation apply_alias(Relation relation, const PgQuery__Alias* alias, std::string_view default_name) {
   get_or_throw(relation.apply_alias(alias, default_name));
@@ -40,7 +37,7 @@ class FromTranslator {
         return apply_alias(context_.make_relation(query), item.alias, "unnamed_subquery");
       }
       case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
-        return translate_function(*node.range_function, lateral_scope);
+        return ScanBinder(context_, lateral_scope).translate_function(*node.range_function);
       case PG_QUERY__NODE__NODE_JOIN_EXPR:
         return translate_join(*node.join_expr, preceding_items);
       default:
@@ -120,61 +117,6 @@ class FromTranslator {
         context_.writer.write_predicate(make_logical_expression(ExpressionKind::kAnd, std::move(conditions)));
     result.sql = fmt::format("({} {} JOIN {} ON {})", left.sql, get_join_keyword(join.jointype), right.sql, condition);
     return join.alias == nullptr ? result : apply_alias(std::move(result), join.alias, "");
-  }
-
-  Relation translate_function(const PgQuery__RangeFunction& item, const QueryScope& scope) {
-    const ParseNode& node = *item.functions[0]->list->items[0];
-    const bool is_series =
-        node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
-        get_or_throw(get_builtin_name(SIDEDB_NODE_LIST(*node.func_call, funcname))) == kSeriesFunction;
-    if (!is_series || item.ordinality != 0 || item.is_rowsfrom != 0 || item.n_coldeflist != 0)
-      throw_unsupported_error("a function in FROM other than a plain generate_series");
-    get_or_throw(check_supported_fields(node.func_call->base, {"funcname", "args", "funcformat"}));
-    const auto subquery_scope = context_.writer.enter_subquery();
-    ScanBinder binder(context_, scope);
-    ExpressionList arguments;
-    for (const ParseNode* argument : SIDEDB_NODE_LIST(*node.func_call, args)) {
-      arguments.push_back(binder.bind_value(*argument));
-      context_.check_no_aggregate(*arguments.back(), "functions in FROM");
-    }
-    arguments = binder.make_operation(kSeriesFunction, std::move(arguments), CallSyntax::kFunction)->arguments;
-    const SqlType type{arguments[0]->type.id};
-    if (arguments.size() == 2)
-      arguments.push_back(
-          get_or_throw(context_.binding.coerce_expression(make_constant({kInteger}, Value::make_integer(1)), type)));
-    const OutputColumn column{
-        item.alias == nullptr ? std::string(kSeriesFunction) : item.alias->aliasname, type, {type.id}};
-    return apply_alias(context_.make_relation({write_series(binder, arguments), {column}}), item.alias,
-                       kSeriesFunction);
-  }
-
-  // arguments are the start, the stop and the step.
-  std::string write_series(ScanBinder& binder, const ExpressionList& arguments) {
-    ExpressionWriter& writer = context_.writer;
-    const VectorType type{arguments[0]->type.id};
-    const ExpressionPointer& step = arguments[2];
-    const Value zero = get_or_throw(parse_text_value(step->type.id, "0"));
-    const Value step_value = evaluate_constant(*step, "a step of generate_series").value_or(Value());
-    const std::weak_ordering direction = compare_values(step->type.id, step_value, zero);
-    if (direction == 0) throw_error({ErrorCode::kInvalidParameterValue, "step size cannot equal zero"});
-    const auto write_value = [&](const ExpressionPointer& value) {
-      return writer.convert_fragment(writer.write_expression(*value), type);
-    };
-    if (is_integer_type(type.id)) {
-      const std::vector<Fragment> bounds = {write_value(arguments[0]), write_value(arguments[1]), write_value(step)};
-      return fmt::format("SELECT {} FROM generate_series({}) AS series(value)", write_native_cast("value", type).sql,
-                         join_fragments(bounds));
-    }
-    // Each value is the sum of the previous one and the step, in the session's time zone.
-    const auto write_term = [&](const ExpressionPointer& value, std::string_view input) {
-      const ExpressionPointer is_in_range = binder.make_operation(direction > 0 ? "<=" : ">=", {value, arguments[1]});
-      return fmt::format("SELECT {} FROM {} WHERE {}", write_value(value).sql, input,
-                         writer.write_predicate(is_in_range));
-    };
-    const std::string name = context_.generate_name("series");
-    const Relation previous = context_.make_relation(name, std::array{OutputColumn{"value", {type.id}, type}});
-    return fmt::format("WITH RECURSIVE {0} AS ({1} UNION ALL {2}) FROM {0}", name, write_term(arguments[0], kSingleRow),
-                       write_term(binder.make_operation("+", {previous.columns[0].expression, step}), previous.sql));
   }
 
   TranslationContext& context_;

@@ -38,8 +38,7 @@ Result<ExpressionPointer> ScanBinder::bind_node(const ParseNode& node) {
 ExpressionPointer ScanBinder::bind_scan_node(const ParseNode& node) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_COLUMN_REF:
-      if (is_star(node)) throw_unsupported_error("a whole-row reference");
-      return bind_column(*node.column_ref);
+      return is_star(node) ? bind_whole_row(resolve_range(*node.column_ref)) : bind_column(*node.column_ref);
     case PG_QUERY__NODE__NODE_PARAM_REF:
       return bind_parameter_value(node.param_ref->number);
     case PG_QUERY__NODE__NODE_SUB_LINK:
@@ -74,8 +73,14 @@ ExpressionPointer ScanBinder::bind_column(const PgQuery__ColumnRef& column) {
     if (scope->input != nullptr) target = get_or_throw(find_column(scope->input->columns, name));
   }
   if (target != nullptr) return context_.referenced_columns.emplace_back(target->expression);
-  throw_error(
-      make_missing_column_error(name, true, !is_qualified && find_range(&scope_, {"", std::string(name)}) != nullptr));
+  const RangeVariable* range = is_qualified ? nullptr : find_range(&scope_, {"", std::string(name)});
+  if (range == nullptr) throw_error(make_missing_column_error(name, true));
+  return bind_whole_row(*range);
+}
+
+ExpressionPointer ScanBinder::bind_whole_row(const RangeVariable& range) {
+  return make_whole_row(
+      range, [&](const Target& column) { return context_.referenced_columns.emplace_back(column.expression); });
 }
 
 // As constants, parameters are pushed into scans and can be arguments that must be constant.

@@ -1,5 +1,5 @@
 // Binds the expressions of a scan. It adds to the primary's binder: the columns of nested queries here, and
-// subquery_binding.cc, aggregate_binding.cc and window_binding.cc for the rest.
+// subquery_binding.cc, aggregate_binding.cc, window_binding.cc and table_functions.cc for the rest.
 #pragma once
 
 #include "duckdb_adapter/translation/translation_context.h"
@@ -19,6 +19,7 @@ class ScanBinder final : public ExpressionBinder {
                                    CallSyntax syntax = CallSyntax::kOperator);
   // The columns of * or table.*.
   std::vector<Target> expand_star(const PgQuery__ColumnRef& star);
+  Relation translate_function(const PgQuery__RangeFunction& item);
 
  private:
   // The FILTER and OVER clauses of a call, with which it can be decomposed into several aggregates.
@@ -35,6 +36,7 @@ class ScanBinder final : public ExpressionBinder {
   ExpressionPointer bind_scan_node(const ParseNode& node);
   const RangeVariable& resolve_range(const PgQuery__ColumnRef& column) const;
   ExpressionPointer bind_column(const PgQuery__ColumnRef& column);
+  ExpressionPointer bind_whole_row(const RangeVariable& range);
   ExpressionPointer bind_parameter_value(int32_t number);
   ExpressionPointer coerce_value(ExpressionPointer value, TypeId type);
 
@@ -43,10 +45,14 @@ class ScanBinder final : public ExpressionBinder {
                                                SlotDefinition definition);
 
   ExpressionPointer bind_call(const PgQuery__FuncCall& call);
+  // Returns null unless the function is set-returning.
+  ExpressionPointer bind_set_call(const PgQuery__FuncCall& call);
   ExpressionPointer bind_grouping_function(const PgQuery__GroupingFunc& function);
   CallClauses bind_call_clauses(const PgQuery__FuncCall& call, ExpressionList arguments);
   void check_aggregate_arguments(const ExpressionList& arguments) const;
   ExpressionPointer make_aggregate(std::string_view name, ExpressionList arguments, CallClauses clauses);
+  ExpressionPointer make_collecting_aggregate(const Function& function, const ExpressionList& arguments,
+                                              CallClauses clauses);
   ExpressionPointer make_conditional_sum(const ExpressionPointer& argument, const CallClauses& clauses);
   ExpressionPointer make_ordered_set_aggregate(const PgQuery__FuncCall& call, std::string_view name,
                                                ExpressionList arguments, CallClauses clauses);

@@ -21,16 +21,23 @@ ExpressionPointer ScanBinder::bind_subquery(const PgQuery__SubLink& link) {
     case PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK:
       definition.fragment = {fmt::format("EXISTS ({})", query.sql), {TypeId::kBoolean}};
       return SlotBuilder(context_).add_slot(std::move(definition), kBooleanType);
-    case PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK:
-      if (query.columns.size() != 1) throw_error({ErrorCode::kSyntaxError, "subquery must return only one column"});
-      definition.fragment = {fmt::format("({})", query.sql), query.columns[0].vector_type};
-      return SlotBuilder(context_).add_slot(std::move(definition), query.columns[0].type);
     case PG_QUERY__SUB_LINK_TYPE__ANY_SUBLINK:
     case PG_QUERY__SUB_LINK_TYPE__ALL_SUBLINK:
       return bind_quantified_comparison(link, query, std::move(definition));
     default:
-      throw_unsupported_error("ARRAY");
+      break;
   }
+  if (query.columns.size() != 1) throw_error({ErrorCode::kSyntaxError, "subquery must return only one column"});
+  SqlType type = query.columns[0].type;
+  definition.fragment = {fmt::format("({})", query.sql), query.columns[0].vector_type};
+  if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK) {
+    ExpressionList arguments = {make_constant(type, Value())};
+    const Function* function = get_or_throw(resolve_call("array_agg", arguments, CallSyntax::kFunction));
+    definition.fragment =
+        context_.writer.write_collection(*function, arguments, "ARRAY" + definition.fragment.sql, false);
+    type.id = definition.fragment.type.id;
+  }
+  return SlotBuilder(context_).add_slot(std::move(definition), type);
 }
 
 ExpressionPointer ScanBinder::bind_quantified_comparison(const PgQuery__SubLink& link, const Subquery& query,

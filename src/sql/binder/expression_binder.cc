@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <absl/strings/numbers.h>
+#include "sql/functions/record_functions.h"
 #include "sql/parser/literal_extraction.h"
 
 namespace sidedb {
@@ -102,6 +103,8 @@ Result<ExpressionPointer> ExpressionBinder::bind_node(const ParseNode& node) {
       return bind_collation(*node.collate_clause);
     case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
       return bind_array_constructor(*node.a_array_expr, {});
+    case PG_QUERY__NODE__NODE_ROW_EXPR:
+      return bind_row_constructor(node);
     case PG_QUERY__NODE__NODE_A_INDIRECTION:
       return bind_subscripts(*node.a_indirection);
     case PG_QUERY__NODE__NODE_A_EXPR:
@@ -210,6 +213,8 @@ Result<ExpressionPointer> ExpressionBinder::bind_logical_operator(const PgQuery_
 Result<ExpressionPointer> ExpressionBinder::bind_null_test(const PgQuery__NullTest& test) {
   SIDEDB_ASSIGN(ExpressionList columns, bind_row(*test.arg));
   const bool expects_null = test.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL;
+  if (test.arg->node_case != PG_QUERY__NODE__NODE_ROW_EXPR && columns[0]->type.id == TypeId::kRecord)
+    return make_builtin_call(expects_null ? kRowIsNullFunction : kRowIsNotNullFunction, std::move(columns));
   for (ExpressionPointer& column : columns) {
     SIDEDB_ASSIGN(column, make_resolved_call(expects_null ? kIsNullFunction : kIsNotNullFunction, {column}));
   }

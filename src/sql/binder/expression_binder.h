@@ -63,6 +63,8 @@ class ExpressionBinder {
   Result<ExpressionPointer> bind_jsonb_subscripts(ExpressionPointer document, ParseNodeList subscripts);
   Result<ExpressionPointer> bind_array_comparison(ExpressionKind kind, std::string_view symbol,
                                                   ExpressionList operands);
+  Result<ExpressionPointer> bind_row_constructor(const ParseNode& node);
+  // Returns null unless every operand is a row constructor.
   Result<ExpressionPointer> bind_row_operator(PgQuery__AExprKind kind, std::string_view symbol, ParseNodeList rows);
 
   Result<ExpressionPointer> bind_operator(const PgQuery__AExpr& expression);

@@ -28,14 +28,14 @@ ExpressionPointer import_value(BindContext& context, const NameScope& scope, con
 struct ScopedColumns {
   const NameScope* owner = nullptr;
   std::span<const Target> columns;
-  bool is_scalar = false;
+  const RangeVariable* range = nullptr;
 };
 
 Result<ScopedColumns> resolve_range(const NameScope& scope, const QualifiedName& name) {
   for (const NameScope* owner = &scope; owner != nullptr; owner = owner->parent) {
     if (owner->names == nullptr) continue;
     SIDEDB_ASSIGN(const RangeVariable* range, owner->names->find_range(name));
-    if (range != nullptr) return ScopedColumns{owner, range->columns, range->is_scalar};
+    if (range != nullptr) return ScopedColumns{owner, range->columns, range};
   }
   return make_missing_range_error(name);
 }
@@ -56,7 +56,15 @@ Status QueryBindingState::count_relation() {
 Result<ExpressionPointer> resolve_column(BindContext& context, const NameScope& scope,
                                          const PgQuery__ColumnRef& reference) {
   const ParseNode& last_field = *SIDEDB_NODE_LIST(reference, fields).back();
-  if (last_field.node_case != PG_QUERY__NODE__NODE_STRING) return make_unsupported_error("a whole-row reference");
+  const auto import_row = [&](const ScopedColumns& row) {
+    return make_whole_row(*row.range, [&](const Target& column) {
+      return import_value(context, scope, *row.owner, reference_column(context, column));
+    });
+  };
+  if (last_field.node_case != PG_QUERY__NODE__NODE_STRING) {
+    SIDEDB_ASSIGN(const ScopedColumns row, resolve_qualifier(scope, reference));
+    return import_row(row);
+  }
   const std::string_view name = get_string(last_field);
   std::vector<ScopedColumns> candidates;
   if (reference.n_fields > 1) {
@@ -66,14 +74,13 @@ Result<ExpressionPointer> resolve_column(BindContext& context, const NameScope& 
     if (owner->names == nullptr || owner->names->ranges.empty()) continue;
     candidates.push_back({owner, owner->names->columns});
   }
-  for (const auto& [owner, columns, is_scalar] : candidates) {
+  for (const auto& [owner, columns, range] : candidates) {
     SIDEDB_ASSIGN(const Target* column, find_column(columns, name));
     if (column != nullptr) return import_value(context, scope, *owner, reference_column(context, *column));
   }
   const Result<ScopedColumns> row = resolve_range(scope, {"", std::string(name)});
-  const bool is_range_name = reference.n_fields == 1 && row;
-  if (!is_range_name || !row->is_scalar) return make_missing_column_error(name, !candidates.empty(), is_range_name);
-  return import_value(context, scope, *row->owner, reference_column(context, row->columns[0]));
+  if (reference.n_fields > 1 || !row) return make_missing_column_error(name, !candidates.empty());
+  return import_row(*row);
 }
 
 Result<std::vector<Target>> expand_star(BindContext& context, const NameScope& scope, const PgQuery__ColumnRef& star) {

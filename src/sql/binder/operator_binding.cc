@@ -58,8 +58,8 @@ Result<ExpressionPointer> ExpressionBinder::bind_operator(const PgQuery__AExpr& 
   const bool has_list = expression.rexpr->node_case == PG_QUERY__NODE__NODE_LIST;
   std::ranges::copy(has_list ? SIDEDB_NODE_LIST(*expression.rexpr->list, items) : ParseNodeList(&expression.rexpr, 1),
                     std::back_inserter(operand_nodes));
-  if (operand_nodes.front()->node_case == PG_QUERY__NODE__NODE_ROW_EXPR)
-    return bind_row_operator(expression.kind, name, operand_nodes);
+  if (auto comparison = bind_row_operator(expression.kind, name, operand_nodes); !comparison || *comparison)
+    return comparison;
   SIDEDB_ASSIGN(ExpressionList operands, bind_expressions(operand_nodes));
 
   switch (expression.kind) {
@@ -194,7 +194,8 @@ Result<ExpressionPointer> ExpressionBinder::bind_sequence_argument(const ParseNo
   SIDEDB_ASSIGN(ExpressionPointer lookup, make_resolved_call(kSequenceIdFunction, {name}, CallSyntax::kFunction));
   name = lookup->arguments[0];
   if (name->kind != ExpressionKind::kConstant || name->constant.is_null()) return lookup;
-  SIDEDB_ASSIGN(const Sequence* sequence, resolve_sequence_name(context_.get_catalog(), name->constant.get_string()));
+  SIDEDB_ASSIGN(const Sequence* sequence,
+                resolve_sequence_name(context_.get_catalog(), name->constant.get_string(), context_.get_search_path()));
   return context_.bind_sequence(*sequence);
 }
 

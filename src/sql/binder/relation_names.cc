@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/name_scope.h"
+#include "sql/functions/record_functions.h"
 
 namespace sidedb {
 namespace {
@@ -100,12 +101,27 @@ Error make_missing_range_error(const QualifiedName& name) {
   return make_error(ErrorCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name.name);
 }
 
-Error make_missing_column_error(std::string_view name, bool has_relations, bool is_range_name) {
-  if (is_range_name) return make_unsupported_error("a whole-row reference");
+Error make_missing_column_error(std::string_view name, bool has_relations) {
   if (has_relations && is_system_column_name(name)) {
     return make_unsupported_error(fmt::format("system column \"{}\"", name));
   }
   return make_error(ErrorCode::kUndefinedColumn, "column \"{}\" does not exist", name);
+}
+
+ExpressionPointer make_whole_row(const RangeVariable& range,
+                                 absl::FunctionRef<ExpressionPointer(const Target&)> get_value) {
+  if (range.is_scalar) return get_value(range.columns[0]);
+  ExpressionList arguments;
+  for (const Target& column : range.columns) {
+    if (column.name.empty()) continue;  // dropped since a view was created
+    arguments.push_back(make_constant({TypeId::kText}, Value::make_string(column.name)));
+    arguments.push_back(get_value(column));
+  }
+  ExpressionPointer row = make_builtin_call(kRowFunction, std::move(arguments));
+  if (!range.is_nullable) return row;
+  return make_builtin_call(
+      kJoinedRowFunction,
+      {std::move(row), make_constant({TypeId::kBoolean}, Value::make_boolean(range.has_required_column))});
 }
 
 Result<JoinNames> merge_join_names(BindContext& context, const PgQuery__JoinExpr& join, RelationNames left,
@@ -121,6 +137,11 @@ Result<JoinNames> merge_join_names(BindContext& context, const PgQuery__JoinExpr
     SIDEDB_ASSIGN(result.conditions.emplace_back(), ExpressionBinder(context, {}).make_resolved_call("=", operands));
   }
   if (join.join_using_alias != nullptr) SIDEDB_TRY(result.names.apply_alias(join.join_using_alias, ""));
+  const bool is_full = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL;
+  for (RangeVariable& range : left.ranges)
+    range.is_nullable |= is_full || join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
+  for (RangeVariable& range : right.ranges)
+    range.is_nullable |= is_full || join.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT;
   SIDEDB_TRY(result.names.append_names(left));
   SIDEDB_TRY(result.names.append_names(right));
   return result;

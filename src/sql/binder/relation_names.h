@@ -23,7 +23,9 @@ struct RangeVariable {
   std::vector<Target> columns;
   std::optional<std::string> schema_name;  // of a table or view without an alias; empty matches every schema
   const RowSource* source = nullptr;
-  bool is_scalar = false;  // a function with one column, which its name also denotes
+  bool is_scalar = false;            // a function with one column, which its name also denotes
+  bool is_nullable = false;          // by an outer join
+  bool has_required_column = false;  // a table with a NOT NULL column
 };
 
 // Those of one item, or of several.
@@ -44,7 +46,10 @@ Result<const Target*> find_column(std::span<const Target> columns, std::string_v
 // The fields of a qualified reference before its last.
 Result<QualifiedName> get_qualifier(const PgQuery__ColumnRef& reference);
 Error make_missing_range_error(const QualifiedName& name);
-Error make_missing_column_error(std::string_view name, bool has_relations, bool is_range_name);
+Error make_missing_column_error(std::string_view name, bool has_relations);
+// The value of the range variable's name. get_value is called for each column.
+ExpressionPointer make_whole_row(const RangeVariable& range,
+                                 absl::FunctionRef<ExpressionPointer(const Target&)> get_value);
 
 // Applies the column aliases of a table to a range of anything that has a name.
 Status rename_columns(auto& columns, ParseNodeList names, std::string_view table_name) {

@@ -1,7 +1,9 @@
-// The methods of ExpressionBinder for comparisons of rows, which become comparisons of their columns.
+// The methods of ExpressionBinder for row constructors, whose comparisons become comparisons of their columns.
 #include <algorithm>
 
 #include "sql/binder/expression_binder.h"
+#include "sql/functions/record_functions.h"
+#include "sql/parser/column_name.h"
 
 namespace sidedb {
 namespace {
@@ -27,7 +29,20 @@ Result<ExpressionList> ExpressionBinder::bind_row(const ParseNode& node) {
   }
   if (node.row_expr->n_args == 0 || node.row_expr->n_args > kMaximumNestingDepth / 4)
     return make_unsupported_error("a row of this size");
+  if (std::ranges::any_of(SIDEDB_NODE_LIST(*node.row_expr, args),
+                          [](const ParseNode* column) { return is_star(*column); }))
+    return make_unsupported_error("* in a row constructor");
   return bind_expressions(SIDEDB_NODE_LIST(*node.row_expr, args));
+}
+
+Result<ExpressionPointer> ExpressionBinder::bind_row_constructor(const ParseNode& node) {
+  SIDEDB_ASSIGN(const ExpressionList columns, bind_row(node));
+  ExpressionList arguments;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    arguments.push_back(make_constant({TypeId::kText}, Value::make_string(fmt::format("f{}", i + 1))));
+    SIDEDB_ASSIGN(arguments.emplace_back(), context_.resolve_unknown_type(columns[i]));
+  }
+  return make_builtin_call(kRowFunction, std::move(arguments));
 }
 
 Result<ExpressionPointer> ExpressionBinder::compare_rows(std::string_view symbol, const ExpressionList& left,
@@ -57,9 +72,11 @@ Result<ExpressionPointer> ExpressionBinder::bind_row_operator(PgQuery__AExprKind
                                                               ParseNodeList rows) {
   const bool is_distinctness =
       kind == PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT || kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT;
-  if (rows.size() < 2 || !std::ranges::all_of(rows, is_row) ||
+  const size_t row_count = std::ranges::count_if(rows, is_row);
+  if (!is_row(rows.front()) || row_count == 1) return nullptr;
+  if (row_count < rows.size() ||
       (!is_distinctness && kind != PG_QUERY__A__EXPR__KIND__AEXPR_IN && kind != PG_QUERY__A__EXPR__KIND__AEXPR_OP))
-    return make_unsupported_error(*rows.front());
+    return make_unsupported_error("this comparison of row constructors");
   SIDEDB_ASSIGN(const ExpressionList left, bind_row(*rows.front()));
   ExpressionList operands;
   for (const ParseNode* row : rows.subspan(1)) {

@@ -21,6 +21,7 @@ Status NamedRelation::expose_columns(RelationNames& names, const PgQuery__Alias*
     }
   }
   SIDEDB_TRY(names.apply_alias(alias, written_name.name));
+  names.ranges[0].has_required_column = !relation.view && std::ranges::any_of(definitions, &Column::is_not_null);
   if (alias == nullptr) {
     names.ranges[0].schema_name = (view_binding != nullptr ? written_name : relation.get_qualified_name()).schema_name;
   }

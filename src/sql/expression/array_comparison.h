@@ -6,8 +6,15 @@
 
 namespace sidedb {
 
+// True for = ANY and <> ALL with an operand of the elements' type.
+bool is_membership_test(const Expression& comparison);
+
 // comparison is a kAny or kAll node, and operand and array are the values of its arguments.
 Result<Value> compare_with_elements(const Expression& comparison, const Value& operand, const Value& array,
                                     ExecutionContext& context);
+
+// Evaluates such a node, which is not asynchronous. An array that is the same for every row is evaluated once per
+// context, and hashed if it is searched repeatedly.
+Result<Value> evaluate_array_comparison(const Expression& comparison, ExecutionContext& context);
 
 }  // namespace sidedb

@@ -108,6 +108,7 @@ class NodeState {
 
 Result<Value> evaluate_synchronously(const Expression& expression, ExecutionContext& context) {
   if (const Value* leaf_value = find_leaf_value(expression, context)) return *leaf_value;
+  if (is_array_comparison(expression.kind)) return evaluate_array_comparison(expression, context);
   NodeState state(expression, context);
   while (const Expression* argument = state.find_next_argument()) {
     Result<Value> value = evaluate_synchronously(*argument, context);

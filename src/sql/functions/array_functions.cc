@@ -1,7 +1,7 @@
 // Functions that build arrays or read their shape and their parts.
 #include <absl/strings/str_split.h>
 
-#include "sql/functions/function.h"
+#include "sql/functions/set_returning_functions.h"
 #include "types/array_format.h"
 #include "types/input_error.h"
 #include "types/utf8.h"
@@ -188,6 +188,11 @@ Result<Value> split_string(const FunctionCall& call) {
   return builder.build_array();
 }
 
+Result<RowGenerator> start_fields(const FunctionCall& call) {
+  SIDEDB_ASSIGN(const Value fields, split_string(call));
+  return fields.is_null() ? make_list_generator({}) : make_element_generator(kText, fields.get_string());
+}
+
 }  // namespace
 
 void register_array_functions(FunctionRegistry& registry) {
@@ -219,6 +224,11 @@ void register_array_functions(FunctionRegistry& registry) {
       {"array_to_string", {kAnyArray, kText, kText}, kText, join_elements, kAcceptsNull | Function::kStable}, 1);
   registry.add_with_optional_parameters(
       {"string_to_array", {kText, kText, kText}, kTextArray, split_string, kAcceptsNull}, 1);
+  for (const size_t parameter_count : {2, 3}) {
+    add_set_returning_function(registry,
+                               {"string_to_table", std::vector(parameter_count, kText), kText, nullptr, kAcceptsNull},
+                               {start_fields});
+  }
 }
 
 }  // namespace sidedb

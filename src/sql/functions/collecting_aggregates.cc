@@ -34,7 +34,7 @@ Result<Value> collect_json_elements(const FunctionCall& call) {
   const TypeId type = call.get_argument_type(0);
   std::string text = "[";
   for (size_t i = 0; i < call.arguments.size() && text.size() <= kMaximumValueBytes; ++i) {
-    if (i > 0) text += is_array_type(type) && !call.arguments[i].is_null() ? ", \n " : ", ";
+    if (i > 0) text += (is_array_type(type) || type == kRecord) && !call.arguments[i].is_null() ? ", \n " : ", ";
     append_json_value(text, type, call.arguments[i], call.context.get_text_options());
   }
   return make_json_result(call, std::move(text) + "]");

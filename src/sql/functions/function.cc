@@ -1,4 +1,5 @@
 #include "sql/functions/function.h"
+#include "sql/functions/record_functions.h"
 #include "types/input_error.h"
 
 namespace sidedb {
@@ -18,6 +19,7 @@ void register_scalar_functions(FunctionRegistry& registry) {
   register_mathematical_functions(registry);
   register_pattern_functions(registry);
   register_quoting_functions(registry);
+  register_record_functions(registry);
   register_regular_expression_functions(registry);
   register_string_functions(registry);
 }

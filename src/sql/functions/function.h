@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "catalog/name_resolution.h"
 #include "sql/executor/execution_context.h"
 #include "sql/expression/expression.h"
 
@@ -170,6 +171,7 @@ Result<Value> accumulate_arrays(std::span<const Value> arrays);
 Result<Value> add_values(TypeId type, const Value& left, const Value& right);
 
 // The sequence that name, in the syntax of regclass, denotes.
-Result<const Sequence*> resolve_sequence_name(const Catalog& catalog, std::string_view name);
+Result<const Sequence*> resolve_sequence_name(const Catalog& catalog, std::string_view name,
+                                              const SearchPath& search_path);
 
 }  // namespace sidedb

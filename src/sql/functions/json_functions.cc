@@ -66,7 +66,7 @@ Result<Value> count_elements(const FunctionCall& call) {
 
 // A text that equal scalars share.
 std::string_view normalize_scalar(std::string_view scalar) {
-  if (scalar.starts_with('"') || !absl::StrContains(scalar, '.')) return scalar;
+  if (!is_decimal_digit(scalar.back()) || !absl::StrContains(scalar, '.')) return scalar;
   const size_t last_offset = scalar.find_last_not_of('0');
   return scalar.substr(0, scalar[last_offset] == '.' ? last_offset : last_offset + 1);
 }
@@ -85,16 +85,21 @@ bool contains_members(JsonPartReader object, JsonPartReader members) {
 }
 
 bool contains_elements(std::string_view array, std::string_view elements) {
-  std::vector<std::string_view> containers = split_json_container(array);
+  // Beyond this size of elements, the scalars of array are hashed.
+  constexpr size_t kMaximumLinearSearchBytes = 64;
+  const bool is_hashed = elements.size() > kMaximumLinearSearchBytes;
   absl::flat_hash_set<std::string_view> scalars;
-  std::erase_if(containers, [&](std::string_view element) {
-    if (!is_json_container(element)) scalars.insert(normalize_scalar(element));
-    return !is_json_container(element);
-  });
-  return std::ranges::all_of(split_json_container(elements), [&](std::string_view element) {
-    if (!is_json_container(element)) return scalars.contains(normalize_scalar(element));
-    return std::ranges::any_of(containers, [&](std::string_view other) { return contains_document(other, element); });
-  });
+  if (is_hashed)
+    std::ranges::transform(split_json_container(array), std::inserter(scalars, scalars.end()), normalize_scalar);
+  JsonPartReader reader(elements);
+  for (std::string_view element = reader.read_part(); !element.empty(); element = reader.read_part()) {
+    if (is_hashed && scalars.contains(normalize_scalar(element))) continue;
+    JsonPartReader candidates(array);
+    std::string_view candidate = candidates.read_part();
+    while (!candidate.empty() && !contains_document(candidate, element)) candidate = candidates.read_part();
+    if (candidate.empty()) return false;
+  }
+  return true;
 }
 
 bool contains_document(std::string_view document, std::string_view part) {
@@ -255,6 +260,8 @@ void register_json_functions(FunctionRegistry& registry) {
   for (const TypeId type : {kJson, kJsonb}) register_common_functions(registry, type);
   registry.add_function({"array_to_json", {kAnyArray}, kJson, convert_to_json, Function::kStable});
   registry.add_function({"array_to_json", {kAnyArray, kBoolean}, kJson});
+  registry.add_function({"row_to_json", {kRecord}, kJson, convert_to_json, Function::kStable});
+  registry.add_function({"row_to_json", {kRecord, kBoolean}, kJson});
   registry.add_function({"jsonb_pretty", {kJsonb}, kText, format_with_indentation});
   registry.add_function({"@>", {kJsonb, kJsonb}, kBoolean, test_containment<0>});
   registry.add_function({"<@", {kJsonb, kJsonb}, kBoolean, test_containment<1>});

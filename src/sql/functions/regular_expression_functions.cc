@@ -1,5 +1,5 @@
 // The regular expression operators, SIMILAR TO and the regexp_ functions. Each takes a text and then a pattern.
-#include "sql/functions/function.h"
+#include "sql/functions/set_returning_functions.h"
 #include "sql/regex/regular_expression.h"
 #include "types/array.h"
 #include "types/text_cursor.h"
@@ -169,6 +169,26 @@ Result<Value> split_at_matches(const FunctionCall& call) {
   return builder.build_array();
 }
 
+Result<RowGenerator> start_fields(const FunctionCall& call) {
+  SIDEDB_ASSIGN(const Value fields, split_at_matches(call));
+  return make_element_generator(kText, fields.get_string());
+}
+
+Result<RowGenerator> start_matches(const FunctionCall& call) {
+  std::string flags(get_flags(call));
+  const bool is_global = std::erase(flags, 'g') != 0;
+  ArrayBuilder builder;
+  Result<Value> match = Value();
+  SIDEDB_TRY(visit_matches(call, {flags, true}, [&](const MatchGroups& groups) {
+    match = make_group_array(groups);
+    if (match) builder.append_value(kTextArray, *match);
+    return is_global && match && !builder.is_full();
+  }));
+  SIDEDB_TRY(match);
+  SIDEDB_ASSIGN(const Value matches, builder.build_array());
+  return make_element_generator(kTextArray, matches.get_string());
+}
+
 }  // namespace
 
 void register_regular_expression_functions(FunctionRegistry& registry) {
@@ -184,6 +204,11 @@ void register_regular_expression_functions(FunctionRegistry& registry) {
   registry.add_function({"regexp_replace", {kText, kText, kText, kText}, kText, replace_matches});
   registry.add_with_optional_parameters(
       {"regexp_replace", {kText, kText, kText, kInteger, kInteger, kText}, kText, replace_matches}, 3);
+  for (const size_t parameter_count : {2, 3}) {
+    const std::vector parameter_types(parameter_count, kText);
+    add_set_returning_function(registry, {"regexp_matches", parameter_types, kTextArray}, {start_matches});
+    add_set_returning_function(registry, {"regexp_split_to_table", parameter_types, kText}, {start_fields});
+  }
   for (const Function& function : {
            Function{"regexp_like", {kText, kText, kText}, kBoolean, test_match<false, false>},
            {"regexp_match", {kText, kText, kText}, kTextArray, extract_groups},

@@ -1,38 +1,20 @@
 // nextval, currval, setval and lastval. The binder replaces the sequence's name with its id.
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-
 #include "sql/functions/function.h"
-#include "sql/parser/parse_nodes.h"
 
 namespace sidedb {
 namespace {
 
 using enum TypeId;
 
-// Splits at unquoted dots, removes quotes, and folds unquoted letters to lower case.
-std::vector<std::string> split_qualified_name(std::string_view name) {
-  std::vector<std::string> parts(1);
-  bool is_quoted = false;
-  for (size_t i = 0; i < name.size(); ++i) {
-    if (is_quoted && name.substr(i).starts_with("\"\"")) {
-      parts.back() += name[i++];
-    } else if (name[i] == '"') {
-      is_quoted = !is_quoted;
-    } else if (!is_quoted && name[i] == '.') {
-      parts.emplace_back();
-    } else {
-      parts.back() += is_quoted ? name[i] : absl::ascii_tolower(name[i]);
-    }
-  }
-  return parts;
-}
-
 SequenceId get_sequence_id(const FunctionCall& call) { return SequenceId(static_cast<uint32_t>(call.get_integer(0))); }
 
 Result<Value> find_sequence_id(const FunctionCall& call) {
+  SessionContext& connection = call.context.session->connection;
+  SIDEDB_ASSIGN(const SearchPath search_path,
+                parse_search_path(connection.get_settings().get_setting("search_path")->value,
+                                  connection.get_startup_request().user));
   SIDEDB_ASSIGN(const Sequence* sequence,
-                resolve_sequence_name(*call.context.get_engine().get_catalog(), call.get_string(0)));
+                resolve_sequence_name(*call.context.get_engine().get_catalog(), call.get_string(0), search_path));
   return Value::make_integer(sequence->id.value);
 }
 
@@ -68,15 +50,12 @@ Result<Value> get_current_value(const FunctionCall& call) {
 
 }  // namespace
 
-Result<const Sequence*> resolve_sequence_name(const Catalog& catalog, std::string_view name) {
-  const std::vector<std::string> parts = split_qualified_name(absl::StripAsciiWhitespace(name));
-  if (parts.size() > 2) return make_unsupported_error("a database-qualified name");
-  if (parts.size() == 2) SIDEDB_TRY(check_schema_name(parts.front()));
-  if (const Sequence* sequence = catalog.find_sequence(parts.back())) return sequence;
-  if (catalog.has_relation(parts.back())) {
-    return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a sequence", parts.back());
-  }
-  return make_error(ErrorCode::kUndefinedTable, "relation \"{}\" does not exist", parts.back());
+Result<const Sequence*> resolve_sequence_name(const Catalog& catalog, std::string_view name,
+                                              const SearchPath& search_path) {
+  SIDEDB_ASSIGN(const QualifiedName qualified_name, parse_qualified_name(name));
+  SIDEDB_ASSIGN(const CatalogRelation relation, resolve_relation(catalog, qualified_name, search_path));
+  if (relation.sequence != nullptr) return relation.sequence;
+  return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a sequence", qualified_name.name);
 }
 
 void register_sequence_functions(FunctionRegistry& registry) {

@@ -65,14 +65,7 @@ Result<RowGenerator> start_subscripts(const FunctionCall& call) {
 }
 
 Result<RowGenerator> start_unnest(const FunctionCall& call) {
-  auto array = std::make_unique<const std::string>(call.get_string(0));
-  const ArrayReader start(*array);
-  return [array = std::move(array), reader = start,
-          type = call.get_result_type()](std::span<Value> columns) mutable -> Result<bool> {
-    if (reader.is_at_end()) return false;
-    columns[0] = reader.read_value(type);
-    return true;
-  };
+  return make_element_generator(call.get_result_type(), call.get_string(0));
 }
 
 Result<Value> convert_json_part(std::string_view part, bool is_text) {
@@ -129,6 +122,16 @@ RowGenerator make_list_generator(std::vector<Value> values) {
   return [values = std::move(values), index = size_t{0}](std::span<Value> columns) mutable -> Result<bool> {
     if (index == values.size()) return false;
     for (Value& column : columns) column = std::move(values[index++]);
+    return true;
+  };
+}
+
+RowGenerator make_element_generator(TypeId element_type, std::string_view array) {
+  auto copy = std::make_unique<const std::string>(array);
+  const ArrayReader start(*copy);
+  return [copy = std::move(copy), reader = start, element_type](std::span<Value> columns) mutable -> Result<bool> {
+    if (reader.is_at_end()) return false;
+    columns[0] = reader.read_value(element_type);
     return true;
   };
 }

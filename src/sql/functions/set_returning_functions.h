@@ -22,6 +22,8 @@ inline bool is_set_returning_call(const Expression& expression) {
 
 // Generates values, as many in each row as it has columns.
 RowGenerator make_list_generator(std::vector<Value> values);
+// Generates the elements of a copy of an encoded array.
+RowGenerator make_element_generator(TypeId element_type, std::string_view array);
 
 // function needs only its name, its types and its flags.
 void add_set_returning_function(FunctionRegistry& registry, Function function, SetReturningFunction definition);

@@ -27,6 +27,8 @@ std::string_view find_inherited_name(const ParseNode* node) {
       return find_inherited_name(node->type_cast->arg);
     case PG_QUERY__NODE__NODE_CASE_EXPR:
       return find_inherited_name(node->case_expr->defresult);
+    case PG_QUERY__NODE__NODE_ROW_EXPR:
+      return "row";
     case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
       return "array";
     case PG_QUERY__NODE__NODE_A_INDIRECTION:

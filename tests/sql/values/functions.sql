@@ -16,3 +16,7 @@ SELECT 7 // 2; -- error 42883
 SELECT 7 / id, -7 / id, 7 % -id, amount / id, id / 3.0, id::float8 / 3 FROM events;
 SELECT 1 / (id - 1) FROM events; -- error 22012
 SELECT 1 / amount FROM events; -- error 22012
+SELECT 'ä', * FROM (SELECT (1) AS a), (SELECT * FROM (VALUES (2)));
+SET tenant.id = '2';
+SELECT id, current_setting('TimeZone'), current_setting($1, true), current_setting('transaction_isolation') FROM events WHERE id = current_setting('tenant.id')::int \bind tenant.name
+SELECT current_setting('missing'); -- error 42704

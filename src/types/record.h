@@ -1,0 +1,24 @@
+// Values of type record, which name and type their own fields. The Value is encoded as an array (types/array.h): the
+// nesting depth, and then the name, the type and the value of each field. It is never stored.
+#pragma once
+
+#include "types/array.h"
+#include "types/text_format.h"
+
+namespace sidedb {
+
+struct RecordField {
+  std::string_view name;
+  TypeId type = TypeId::kUnspecified;
+  Value value;
+};
+
+// kProgramLimitExceeded if the text form could be too long, because each level of nesting doubles its quotes.
+Result<Value> make_record(std::span<const RecordField> fields);
+// The names view record, which is not NULL.
+std::vector<RecordField> list_record_fields(const Value& record);
+
+void append_text_record(std::string& output, const Value& record, const TextOptions& options);
+void append_binary_record(std::string& output, const Value& record);
+
+}  // namespace sidedb
