@@ -143,6 +143,19 @@ def test_a_draining_scan_worker_keeps_its_sessions_and_gets_no_new_ones(loaded_c
     assert_scan_finds_price(cluster, 1)
 
 
+def test_a_load_includes_the_files_that_only_an_added_and_draining_loader_sees(loaded_cluster, tmp_path):
+    cluster = loaded_cluster
+    old_file = shutil.copy(cluster.cluster_file, cluster.directory / "old.toml")
+    (cluster.import_directory / "ports-1.csv").write_text("id\n1\n")
+    (tmp_path / "ports-2.csv").write_text("id\n2\n")
+    run_node_command(cluster, "add", "--role", "loader", "--import-directory", tmp_path, "loader-new")
+    run_node_command(cluster, "drain", "loader-new")
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE ports (id bigint PRIMARY KEY)")
+        run_program(SIDEDB, "load", "--cluster", old_file, "--table", "ports", "--on-workers", "ports-*.csv")
+        assert connection.execute("SELECT id FROM ports ORDER BY id").fetchall() == [(1,), (2,)]
+
+
 def test_a_node_that_no_cluster_file_lists_is_served_and_exits_after_its_removal(loaded_cluster, tmp_path):
     cluster = loaded_cluster
     # Another loopback address stands for another machine, on which the ports of page-1 are free.
