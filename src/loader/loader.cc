@@ -28,7 +28,8 @@ class Loader : public Node {
                    MemoryBudget(config.settings),
                    gate_->create_thread_pool("loader-task", config.settings.thread_count, gate_->get_priority(),
                                              BulkClass::kLoad),
-                   {file_system_, config.data_directory + "/spill", config.settings.reserved_disk_bytes}},
+                   {file_system_, config.data_directory + "/spill", config.settings.reserved_disk_bytes},
+                   config.name},
         shuffle_store_(resources_.spill_directory, io_pool_, resources_.budget.shuffle_bytes) {}
 
   Status listen(LoaderExtension extension) {
@@ -64,6 +65,7 @@ class Loader : public Node {
     co_return NodeStatus{.metrics = {{"mapped_rows", mapped_row_count_},
                                      {"built_segments", built_segment_count_},
                                      {"shuffle_memory_bytes", shuffle_store_.get_resident_bytes()},
+                                     {"shuffled_bytes", resources_.shuffled_bytes},
                                      {"spill_file_bytes", resources_.spill_directory.used_bytes},
                                      {"spilled_bytes", resources_.spill_directory.written_bytes}}};
   }

@@ -5,6 +5,20 @@
 #include "loader/input/record_encoder.h"
 
 namespace sidedb {
+namespace {
+
+// The loader that holds at least half of a partition's map outputs, as one does if the input is in key order.
+std::optional<size_t> find_partition_home(const std::optional<std::vector<LocatedSource>>& sources) {
+  if (!sources) return std::nullopt;
+  size_t output_count = 0;
+  for (const LocatedSource& source : *sources) output_count += source.outputs.size();
+  for (const LocatedSource& source : *sources) {
+    if (source.outputs.size() * 2 >= output_count) return source.loader.index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 BuildStage::BuildStage(LoadContext& context)
     : context_(context),
@@ -82,7 +96,8 @@ std::vector<size_t> BuildStage::list_unbuilt_partitions() const {
 
 Task<Status> BuildStage::run_attempt(size_t partition_index) {
   LoaderPool& loaders = *context_.loaders;
-  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await loaders.acquire_slot({}));
+  const std::optional<size_t> home_index = find_partition_home(map_stage_.locate_sources(partition_index));
+  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await loaders.acquire_slot({}, home_index));
   const std::optional<std::vector<LocatedSource>> sources = map_stage_.locate_sources(partition_index);
   if (!sources) co_return Ok{};
   const auto make_attempt_request =

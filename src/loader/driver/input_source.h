@@ -25,7 +25,7 @@ class InputSource {
   // The loaders that can run a task of the split, or an empty list if all can.
   virtual std::vector<NodeName> list_readers(LoadContext& /*context*/, size_t /*split_index*/) const { return {}; }
   virtual Task<Result<LoaderPool::Slot>> acquire_slot(LoadContext& context, size_t split_index) {
-    return context.loaders->acquire_slot(list_readers(context, split_index));
+    return context.loaders->acquire_slot(list_readers(context, split_index), context.plan.find_split_home(split_index));
   }
   // The input of a task of the split. Every attempt must read the same records from it.
   virtual Task<Result<SplitInput>> make_input(LoadContext& context, size_t split_index,

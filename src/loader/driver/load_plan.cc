@@ -34,6 +34,15 @@ std::vector<std::string> choose_boundaries(const ShardMap& map, std::span<const 
 
 }  // namespace
 
+std::optional<size_t> LoadPlan::find_split_home(size_t split_index) const {
+  // The driver keeps a split's result until those of the preceding splits have arrived.
+  constexpr uint64_t kMaximumConsecutiveSplits = 24;
+  if (shuffle_encoding == ShuffleEncoding::kPlain || loader_count == 0) return std::nullopt;
+  const uint64_t group_count =
+      divide_rounding_up(splits.size(), loader_count * kMaximumConsecutiveSplits) * loader_count;
+  return split_index * group_count / splits.size() % loader_count;
+}
+
 std::vector<MapId> LoadPlan::list_tables() const {
   std::vector<MapId> ids;
   ids.reserve(tables.size());

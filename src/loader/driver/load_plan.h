@@ -43,6 +43,9 @@ struct LoadPlan {
   uint64_t partition_bytes = 0;  // the intended sort memory of a partition
 
   std::vector<MapId> list_tables() const;
+  // The index of the loader that should map a split, if the shuffle crosses a network. Consecutive splits share one, so
+  // that input in key order has most partitions on a single loader. See journal/shuffle-bytes.md.
+  std::optional<size_t> find_split_home(size_t split_index) const;
 };
 
 // Sets plan's loader_count, shuffle_encoding and partition_bytes from the input_bytes of its tables, and returns the

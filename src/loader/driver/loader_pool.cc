@@ -12,6 +12,7 @@ constexpr Duration kHealthCheckTimeout = 4s;
 // On the task connection a check waits behind streamed input, for a thread of idle priority.
 constexpr Duration kConnectionCheckTimeout = 60s;
 constexpr Duration kUnavailabilityTimeout = 20s;
+constexpr std::ptrdiff_t kMaximumSearchedWaiters = 4096;
 
 }  // namespace
 
@@ -25,9 +26,10 @@ LoaderPool::LoaderPool(std::vector<const NodeConfig*> loaders, size_t preferred_
   host_core_counts_.resize(host_indexes.size());
 }
 
-Task<Result<LoaderPool::Slot>> LoaderPool::acquire_slot(std::vector<NodeName> candidates) {
+Task<Result<LoaderPool::Slot>> LoaderPool::acquire_slot(std::vector<NodeName> candidates,
+                                                        std::optional<size_t> home_index) {
   std::ranges::sort(candidates);
-  return wait_for_slot({std::move(candidates)});
+  return wait_for_slot({std::move(candidates)}, home_index);
 }
 
 Task<LoaderPool::Slot> LoaderPool::acquire_slot_on(LoaderHandle loader) {
@@ -36,12 +38,13 @@ Task<LoaderPool::Slot> LoaderPool::acquire_slot_on(LoaderHandle loader) {
   co_return slot ? *std::move(slot) : Slot();
 }
 
-Task<Result<LoaderPool::Slot>> LoaderPool::wait_for_slot(SlotRequest request) {
-  const Waiter waiter;
+Task<Result<LoaderPool::Slot>> LoaderPool::wait_for_slot(SlotRequest request, std::optional<size_t> home_index) {
+  const Waiter waiter{home_index};
   std::deque<Waiter>& queue = waiters_[std::move(request)];
   queue.push_back(waiter);
-  if (queue.size() == 1) assign_slots();
-  SIDEDB_CO_ASSIGN(const LoaderHandle loader, co_await waiter);
+  // With a home, the stage's other tasks queue first, so that each loader can choose among all of them.
+  if (queue.size() == 1) home_index ? post_assignment() : assign_slots();
+  SIDEDB_CO_ASSIGN(const LoaderHandle loader, co_await waiter.loader);
   co_return Slot(this, SlotReleaser{shared_from_this(), loader});
 }
 
@@ -78,6 +81,10 @@ std::vector<const NodeConfig*> LoaderPool::close() {
 void LoaderPool::release_slot(size_t index) {
   --loaders_[index].running_task_count;
   // Posted, because slots are also released while a stopped node's coroutines are being destroyed.
+  post_assignment();
+}
+
+void LoaderPool::post_assignment() {
   loop_.post([pool = weak_from_this()] {
     if (const auto live_pool = pool.lock()) live_pool->assign_slots();
   });
@@ -85,10 +92,15 @@ void LoaderPool::release_slot(size_t index) {
 
 void LoaderPool::assign_slots() {
   for (auto& [request, queue] : waiters_) {
-    for (; !queue.empty(); queue.pop_front()) {
+    while (!queue.empty()) {
       std::optional<Result<LoaderHandle>> loader = take_slot(request);
       if (!loader) break;
-      queue.front().set_value(*std::move(loader));
+      const auto search_end = queue.begin() + (*loader ? std::min(kMaximumSearchedWaiters, std::ssize(queue)) : 0);
+      auto waiter = std::find_if(queue.begin(), search_end,
+                                 [&](const Waiter& other) { return other.home_index == (*loader)->index; });
+      if (waiter == search_end) waiter = queue.begin();
+      waiter->loader.set_value(*std::move(loader));
+      queue.erase(waiter);
     }
   }
 }

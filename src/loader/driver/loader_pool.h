@@ -29,8 +29,9 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   LoaderPool(std::vector<const NodeConfig*> loaders, size_t preferred_count);
 
   // Waits for a slot on one of candidates, or on any loader if it is empty. kUnavailable if none of them has responded
-  // for a while; kQueryCanceled after close().
-  Task<Result<Slot>> acquire_slot(std::vector<NodeName> candidates);
+  // for a while; kQueryCanceled after close(). A loader with a free slot first takes the tasks that name it as
+  // home_index, and otherwise any.
+  Task<Result<Slot>> acquire_slot(std::vector<NodeName> candidates, std::optional<size_t> home_index = {});
   // Waits for a slot on loader. Null as soon as it does not respond, and after close().
   Task<Slot> acquire_slot_on(LoaderHandle loader);
   // A slot on one of candidates that runs no task. Null if there is none, or if tasks wait for slots.
@@ -92,16 +93,20 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
 
     auto operator<=>(const SlotRequest&) const = default;
   };
-  using Waiter = Future<Result<LoaderHandle>>;
+  struct Waiter {
+    std::optional<size_t> home_index;
+    Future<Result<LoaderHandle>> loader;
+  };
 
   static bool is_loader_failure(ErrorCode code) {
     return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout || code == ErrorCode::kIoError;
   }
 
-  Task<Result<Slot>> wait_for_slot(SlotRequest request);
   LoaderHandle start_health_checks(LoaderState& state);
+  Task<Result<Slot>> wait_for_slot(SlotRequest request, std::optional<size_t> home_index = {});
   LoaderHandle occupy_slot(LoaderState& state);
   void release_slot(size_t index);
+  void post_assignment();
   void assign_slots();
   // nullopt if the task must wait.
   std::optional<Result<LoaderHandle>> take_slot(const SlotRequest& request);

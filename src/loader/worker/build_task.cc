@@ -125,6 +125,7 @@ class BuildTask {
     }
     outputs.erase(outputs.begin(), outputs.begin() + std::ssize(*blocks));
     for (const std::string& block : *blocks) {
+      if (request_.sources[source].loader != resources_.loader_name) resources_.shuffled_bytes += block.size();
       Result<std::string> entries = decode_shuffle_block(block);
       if (!entries) {
         result_.failed_sources.push_back(source);

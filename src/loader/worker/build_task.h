@@ -16,6 +16,8 @@ struct TaskResources {
   const MemoryBudget budget;
   Executor& compute_pool;
   SpillDirectory spill_directory;
+  const NodeName loader_name;
+  std::atomic<uint64_t> shuffled_bytes = 0;  // fetched from other loaders
   Semaphore working_memory{budget.working_bytes};
   MemoryQuota queued_tasks{budget.queue_bytes};
 

@@ -4,12 +4,17 @@
 #include <lz4.h>
 
 #include "common/varint_writer.h"
+#include "loader/worker/columnar_entries.h"
 
 namespace sidedb {
 namespace {
 
+// The columnar form of a smaller block would be mostly headers.
+constexpr size_t kMinimumColumnarBytes = 2048;
+
 struct BlockContents {
   uint64_t entry_bytes;
+  uint64_t columnar_bytes;
   std::string_view payload;
 };
 
@@ -18,8 +23,21 @@ std::optional<BlockContents> parse_block(std::string_view block) {
   const auto stored_checksum = reader.read_fixed<uint64_t>();
   const bool has_valid_checksum = stored_checksum == compute_checksum(reader.get_remaining());
   const uint64_t size = reader.read_varint();
-  if (!has_valid_checksum || reader.has_failed() || size > LZ4_MAX_INPUT_SIZE) return std::nullopt;
-  return BlockContents{size, reader.get_remaining()};
+  const uint64_t columnar_bytes = reader.read_varint();
+  if (!has_valid_checksum || reader.has_failed() || columnar_bytes > size || size > LZ4_MAX_INPUT_SIZE)
+    return std::nullopt;
+  return BlockContents{size, columnar_bytes, reader.get_remaining()};
+}
+
+std::optional<std::string> decompress_payload(std::string_view payload, size_t size) {
+  if (payload.size() == size) return std::string(payload);
+  std::string bytes;
+  absl::StringResizeAndOverwrite(bytes, size, [&](char* data, size_t) {
+    return std::max(LZ4_decompress_safe(payload.data(), data, static_cast<int>(payload.size()), static_cast<int>(size)),
+                    0);
+  });
+  if (bytes.size() != size) return std::nullopt;
+  return bytes;
 }
 
 }  // namespace
@@ -39,6 +57,12 @@ void append_shuffle_block(std::string& output, std::string_view entries, Shuffle
   const size_t checksum_offset = output.size();
   append_fixed(output, uint64_t{0});
   append_varint(output, entries.size());
+  std::optional<std::string> columnar;
+  if (encoding == ShuffleEncoding::kCompressed && entries.size() >= kMinimumColumnarBytes)
+    columnar = encode_columnar_entries(entries);
+  if (columnar && columnar->size() >= entries.size()) columnar.reset();
+  append_varint(output, columnar ? columnar->size() : 0);
+  if (columnar) entries = *columnar;
   const size_t header_end = output.size();
   const int size = static_cast<int>(entries.size());
   absl::StringResizeAndOverwrite(output, header_end + size, [&](char* data, size_t) {
@@ -62,14 +86,10 @@ std::string_view compress_shuffle_block(std::string_view block, std::string& buf
 
 Result<std::string> decode_shuffle_block(std::string_view block) {
   if (const std::optional<BlockContents> contents = parse_block(block)) {
-    const auto [size, payload] = *contents;
-    if (payload.size() == size) return std::string(payload);
-    std::string entries;
-    absl::StringResizeAndOverwrite(entries, size, [&](char* data, size_t) {
-      return std::max(
-          LZ4_decompress_safe(payload.data(), data, static_cast<int>(payload.size()), static_cast<int>(size)), 0);
-    });
-    if (entries.size() == size) return entries;
+    const auto [entry_bytes, columnar_bytes, payload] = *contents;
+    std::optional<std::string> bytes = decompress_payload(payload, columnar_bytes != 0 ? columnar_bytes : entry_bytes);
+    if (bytes && columnar_bytes != 0) bytes = decode_columnar_entries(*bytes, entry_bytes);
+    if (bytes) return *std::move(bytes);
   }
   return make_error(ErrorCode::kDataCorrupted, "a shuffle block of {} bytes is corrupt", block.size());
 }

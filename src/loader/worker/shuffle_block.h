@@ -1,6 +1,7 @@
 // The format in which entries travel from map to build tasks and rest in spill files.
 //
-//   block   u64 checksum of the rest | varint uncompressed size | the entries: LZ4 if fewer bytes follow, else plain
+//   block   u64 checksum of the rest | varint size of the entries | varint size of their columnar form, or zero |
+//           that form (columnar_entries.h) or the entries: LZ4 if fewer bytes follow, else plain
 //   entry   length-prefixed key | length-prefixed row | varint split | varint line offset
 #pragma once
 

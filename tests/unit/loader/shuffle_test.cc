@@ -1,5 +1,6 @@
 #include <random>
 
+#include "loader/worker/columnar_entries.h"
 #include "loader/worker/partition_sorter.h"
 #include "loader/worker/shuffle_store.h"
 #include "loader_fixture.h"
@@ -32,6 +33,49 @@ TEST_P(ShuffleBlockTest, DetectsEveryFlippedByteAndTruncation) {
 
 INSTANTIATE_TEST_SUITE_P(Encodings, ShuffleBlockTest,
                          testing::Values(ShuffleEncoding::kCompressed, ShuffleEncoding::kPlain));
+
+// Keys of any size, and rows with integers, coded strings, text and a column of mixed kinds.
+std::string make_varied_entries(size_t entry_count) {
+  std::mt19937_64 random(entry_count);
+  std::string entries;
+  for (size_t i = 0; i < entry_count; ++i) {
+    std::string codes;
+    for (uint64_t count = random() % 6; count > 0; --count) append_fixed<uint16_t>(codes, random() % 4096);
+    const std::string text = std::to_string(random());
+    const std::array mixed{Cell{}, Cell::make_null(), Cell::make_integer(random()), Cell::make_bytes(text)};
+    std::string row;
+    RowWriter writer(row);
+    writer.append_cell(ColumnId(1), Cell::make_integer(-1'000'000'000 + random() % 100));
+    if (i > 300) writer.append_cell(ColumnId(2), Cell::make_bytes(text));
+    writer.append_cell(ColumnId(3), Cell::make_bytes(codes));
+    writer.append_cell(ColumnId(90), mixed[random() % 4]);
+    append_shuffle_entry(entries, {std::string(random() % 12, '\0') + text.substr(random() % 16), row, {7, i}});
+  }
+  return entries;
+}
+
+TEST(ColumnarEntriesTest, RestoresEntriesFromFewerBytes) {
+  for (const size_t entry_count : {100, 256, 257, 1000}) {
+    const std::string entries = make_varied_entries(entry_count);
+    const std::string columnar = encode_columnar_entries(entries).value();
+    EXPECT_EQ(decode_columnar_entries(columnar, entries.size()), entries);
+    std::string block;
+    append_shuffle_block(block, entries, ShuffleEncoding::kCompressed);
+    EXPECT_LT(block.size(), entries.size());
+    EXPECT_EQ(*decode_shuffle_block(block), entries);
+  }
+}
+
+TEST(ColumnarEntriesTest, RejectsTruncatedInputAndStaysInsideDamagedInput) {
+  const std::string entries = make_varied_entries(20);
+  const std::string columnar = encode_columnar_entries(entries).value();
+  for (size_t i = 0; i < columnar.size(); ++i) {
+    EXPECT_EQ(decode_columnar_entries(columnar.substr(0, i), entries.size()), std::nullopt);
+    std::string damaged = columnar;
+    damaged[i] = static_cast<char>(~damaged[i]);
+    EXPECT_EQ(decode_columnar_entries(damaged, entries.size()).value_or(entries).size(), entries.size());
+  }
+}
 
 class PartitionSorterTest : public LoaderFixture, public testing::WithParamInterface<uint64_t> {};
 
