@@ -53,6 +53,9 @@ class DuckDb:
         finally:
             self.library.duckdb_destroy_result(result)
 
+    def has_table(self, name: str) -> bool:
+        return [name] in self.run_query("SELECT table_name FROM duckdb_tables()")
+
     def read_value(self, result: object, column: int, row: int) -> str | None:
         address = self.library.duckdb_value_varchar(result, ctypes.c_uint64(column), ctypes.c_uint64(row))
         if not address:

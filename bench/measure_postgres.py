@@ -147,7 +147,8 @@ def run_measurements(replicas: Replicas, arguments: argparse.Namespace) -> None:
             servers.enter_context(replicas.run_server(index, other_cores))
         replicas.change_setting("synchronous_standby_names", "ANY 1 (*)")
         os.sync()
-        measure_transactions(replicas, arguments)
+        if not arguments.refresh_only:
+            measure_transactions(replicas, arguments)
         measure_refresh(replicas.url, arguments.executable, arguments.table_rows)
         if driver.run_sql(replicas.url, "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'") != "2":
             raise RuntimeError("the primary does not have two synchronous standbys")
@@ -163,6 +164,7 @@ def main() -> None:
     parser.add_argument("--warmup-seconds", type=int, default=15, help="before the measurements")
     parser.add_argument("--seconds", type=int, default=8, help="of each measurement")
     parser.add_argument("--clients", type=driver.parse_integers, default="32,64,128,256", help="closed-loop")
+    parser.add_argument("--refresh-only", action="store_true", help="skips the transactions")
     arguments = parser.parse_args()
     directory = arguments.directory.resolve()
     directory.mkdir(parents=True)

@@ -1,6 +1,6 @@
 """Measures the scan endpoint of a new local cluster beside DuckDB on its own file, and compares every answer.
 
-Usage: python bench/measure_scans.py NEW_DIRECTORY [--table-rows N] [--executable FILE] [--set SETTING]...
+Usage: python bench/measure_scans.py NEW_DIRECTORY [--table-rows N] [--executable FILE] [--parts mix ...]
 """
 
 import argparse
@@ -83,32 +83,44 @@ def take_median(measure: Callable[[], Cost]) -> Cost:
 
 
 class Benchmark:
-    def __init__(self, cluster: Cluster, table_rows: int) -> None:
+    def __init__(self, cluster: Cluster, table_rows: int, peer_file: Path) -> None:
         self.cluster = cluster
         self.table_rows = table_rows
-        self.peer = DuckDb(cluster.directory / "import/peer.duckdb")
+        self.peer = DuckDb(peer_file)
         self.expected_rows: dict[str, Rows] = {}
 
     def create_tables(self, schema: str) -> None:
         with self.cluster.connect_primary() as connection:
             connection.execute(schema)
-        self.peer.run_query(schema.replace("PRIMARY KEY", "").replace("bigserial", "bigint"))
+        peer_schema = re.sub(r"CREATE TABLE (\w+)", r"CREATE OR REPLACE TABLE \1_staged", schema)
+        self.peer.run_query(peer_schema.replace("PRIMARY KEY", "").replace("bigserial", "bigint"))
 
     def load_files(self, table: str, key: str | None = None) -> None:
         """Loads and removes the CSV files of the import directory. With a key, they replace existing rows."""
-        self.peer.reopen(CORE_COUNT)
         options = ["--on-conflict=replace"] if key else []
         self.cluster.run_command("load", f"--table={table}", "--on-workers", *options, "*.csv")
-        source = f"'{self.cluster.import_directory}/*.csv' (HEADER, AUTO_DETECT false, ESCAPE '\"')"
-        if key:
-            self.peer.run_query(f"""CREATE TABLE added AS FROM {table} LIMIT 0; COPY added FROM {source};
-                DELETE FROM {table} WHERE {key} IN (SELECT {key} FROM added);
-                INSERT INTO {table} FROM added; DROP TABLE added""")
-        else:
-            self.peer.run_query(f"COPY {table} FROM {source}")
-        self.peer.reopen(QUERY_THREAD_COUNT)
+        if not self.peer.has_table(self.get_peer_table(table, key)):
+            self.peer.reopen(CORE_COUNT)
+            source = f"'{self.cluster.import_directory}/*.csv' (HEADER, AUTO_DETECT false, ESCAPE '\"')"
+            self.peer.run_query(f"COPY {table}_staged FROM {source}")
         for path in self.cluster.import_directory.glob("*.csv"):
             path.unlink()
+
+    def get_peer_table(self, table: str, key: str | None) -> str:
+        return f"{table}_{self.table_rows}_{'refreshed' if key else 'initial'}"
+
+    def publish_peer_table(self, table: str, key: str | None = None) -> None:
+        """Makes DuckDB see the files loaded since the previous call. It keeps each state, for later runs."""
+        name = self.get_peer_table(table, key)
+        if not self.peer.has_table(name):
+            self.peer.reopen(CORE_COUNT)
+            if key:
+                initial = self.get_peer_table(table, None)
+                self.peer.run_query(f"INSERT INTO {table}_staged FROM {initial} ANTI JOIN {table}_staged USING ({key})")
+            self.peer.run_query(f"ALTER TABLE {table}_staged RENAME TO {name}")
+            self.peer.run_query(f"CREATE TABLE {table}_staged AS FROM {name} LIMIT 0")
+        self.peer.run_query(f"CREATE OR REPLACE VIEW {table} AS FROM {name}")
+        self.peer.reopen(QUERY_THREAD_COUNT)
 
     def generate_files(self, argument_lists: list[list[int | str]]) -> None:
         def generate_file(index: int) -> None:
@@ -129,6 +141,8 @@ class Benchmark:
             parts = range(first_part, first_part + CORE_COUNT)
             self.generate_files([["shipments", self.table_rows, 0, part, part_count] for part in parts])
             self.load_files("shipments")
+        for table in ("voyages", "shipments", "booking_events"):
+            self.publish_peer_table(table)
 
     def empty_caches(self) -> None:
         self.cluster.stop()
@@ -172,9 +186,11 @@ class Benchmark:
                 actual = None if actual is None else actual.decode()
                 assert are_values_equal(actual, expected), f"{sql}: row {row} has {actual}, expected {expected}"
 
-    def measure_clients(self, query_lists: list[list[str]]) -> Cost:
+    def measure_clients(self, query_lists: list[list[str]], snapshot_lsn: int | None = None) -> Cost:
         """Runs each list on a connection of its own, and checks the results afterwards."""
         connections = [self.cluster.connect_scan(prepare_threshold=None) for _ in query_lists]
+        for connection in connections if snapshot_lsn else []:
+            connection.execute(f"SET sidedb.snapshot_lsn = {snapshot_lsn}")
         results = []
 
         def run_queries(connection: psycopg.Connection, queries: list[str]) -> None:
@@ -188,8 +204,8 @@ class Benchmark:
             self.check_result(sql, result)
         return cost
 
-    def measure_query(self, sql: str) -> Cost:
-        return self.measure_clients([[sql]])
+    def measure_query(self, sql: str, snapshot_lsn: int | None = None) -> Cost:
+        return self.measure_clients([[sql]], snapshot_lsn)
 
     def print_mix(self, name: str, costs: list[Cost]) -> float:
         """Returns the mean CPU nanoseconds per row."""
@@ -199,8 +215,7 @@ class Benchmark:
         print(f"{name:<12}", *(f"{value:5.1f}" for value in nanoseconds), f"mean {mean:.1f}, {wall_seconds:.2f} s")
         return mean
 
-    def measure_mix(self) -> float:
-        """Returns the warm CPU nanoseconds per row."""
+    def measure_mix(self) -> None:
         costs: dict[str, list[Cost]] = {"DuckDB cold": [], "SideDB cold": [], "DuckDB warm": [], "SideDB warm": []}
         for sql in MIX:
             self.peer.reopen(QUERY_THREAD_COUNT)
@@ -216,7 +231,6 @@ class Benchmark:
             worst_ratio = max(own.cpu_seconds / peer.cpu_seconds for own, peer in pairs)
             speedup = means[f"DuckDB {state}"] / means[f"SideDB {state}"]
             print(f"{state}: {speedup:.2f}x DuckDB's rows per CPU-second; worst query {worst_ratio:.2f}x its CPU")
-        return means["SideDB warm"]
 
     def measure_analysts(self, name: str) -> None:
         cost = self.measure_clients([MIX[index % 6 :] + MIX[: index % 6] for index in range(ANALYST_COUNT)])
@@ -233,18 +247,25 @@ class Benchmark:
         print(f"{ANALYST_COUNT} wide scans: {shared / single:.2f}x the disk bytes of one", end=" ")
         print(f"({single / self.table_rows:.0f} per row)")
 
-    def measure_refresh(self, compacted_nanoseconds: float) -> None:
+    def measure_refresh(self) -> None:
+        """Alternates between the positions before and after a refresh. The former sees only one run."""
+        for sql in MIX:
+            self.compute_expected_rows(sql)
+        with self.cluster.connect_scan() as connection:
+            initial_lsn = connection.execute("SELECT sidedb_snapshot_lsn()").fetchone()[0]
         self.generate_files([["shipments", self.table_rows, 1, part, CORE_COUNT] for part in range(CORE_COUNT)])
         self.load_files("shipments", key="shipment_id")
-        self.empty_caches()
-        costs = []
-        # Query 5's columns fit into the caches only before the others' columns are there.
-        for sql in reversed(MIX):
-            self.compute_expected_rows(sql)
-            self.measure_query(sql)
-            costs.insert(0, take_median(lambda sql=sql: self.measure_query(sql)))
-        print(f"{self.print_mix('Refreshed', costs) / compacted_nanoseconds:.2f}x the warm CPU after a refresh")
-        self.measure_analysts("refreshed")
+        self.publish_peer_table("shipments", key="shipment_id")
+        costs: dict[str, list[Cost]] = {"One run": [], "Refreshed": []}
+        for sql in MIX:
+            self.empty_caches()
+            for name, lsn in (("One run", initial_lsn), ("Refreshed", None)):
+                if lsn is None:
+                    self.compute_expected_rows(sql)
+                self.measure_query(sql, lsn)
+                costs[name].append(take_median(lambda sql=sql, lsn=lsn: self.measure_query(sql, lsn)))
+        initial, refreshed = (self.print_mix(name, query_costs) for name, query_costs in costs.items())
+        print(f"{refreshed / initial:.2f}x the warm CPU after a refresh")
 
     def compare_query(self, name: str, sql: str) -> None:
         """Prints CPU and elapsed milliseconds."""
@@ -294,7 +315,24 @@ class Benchmark:
                 path = self.cluster.import_directory / "rows.csv"
                 self.peer.run_query(f"COPY (FROM ({rows}) generated({names})) TO '{path}'")
                 self.load_files(table, key)
+                self.publish_peer_table(table, key)
             self.compare_query(table, f"SELECT {select_list} FROM {table}")
+
+    def measure_other_queries(self) -> None:
+        self.measure_short_queries()
+        self.measure_export()
+        print("CPU/elapsed ms: first run, later runs, DuckDB warm")
+        columns = "shipment_id, price, commodity, consignee_address"
+        self.compare_query("selective", f"SELECT {columns} FROM shipments WHERE customer_id = 4242 ORDER BY 1")
+        self.measure_table_shapes()
+
+
+PARTS = {
+    "mix": Benchmark.measure_mix,
+    "sharing": Benchmark.measure_sharing,
+    "refresh": Benchmark.measure_refresh,
+    "shapes": Benchmark.measure_other_queries,
+}
 
 
 def main() -> None:
@@ -302,7 +340,9 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="keeps the node logs")
     parser.add_argument("--executable", type=Path, default=SIDEDB)
     parser.add_argument("--table-rows", type=int, default=50_000_000)
-    parser.add_argument("--base-port", type=int, default=10_000)
+    parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS))
+    parser.add_argument("--peer-file", type=Path, help="keeps DuckDB's tables, so that later runs need not load them")
+    parser.add_argument("--base-port", type=int, default=9_000)
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
     arguments = parser.parse_args()
     arguments.directory.mkdir(parents=True)
@@ -310,17 +350,11 @@ def main() -> None:
     cache_setting = format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT)
     try:
         cluster.start(*SHAPE, f"--base-port={arguments.base_port}", settings=[*SETTINGS, cache_setting, *arguments.set])
-        benchmark = Benchmark(cluster, arguments.table_rows)
+        peer_file = arguments.peer_file or cluster.import_directory / "peer.duckdb"
+        benchmark = Benchmark(cluster, arguments.table_rows, peer_file)
         benchmark.load_shipments()
-        warm_nanoseconds = benchmark.measure_mix()
-        benchmark.measure_sharing()
-        benchmark.measure_short_queries()
-        benchmark.measure_export()
-        benchmark.measure_refresh(warm_nanoseconds)
-        print("CPU/elapsed ms: first run, later runs, DuckDB warm")
-        columns = "shipment_id, price, commodity, consignee_address"
-        benchmark.compare_query("selective", f"SELECT {columns} FROM shipments WHERE customer_id = 4242 ORDER BY 1")
-        benchmark.measure_table_shapes()
+        for part in arguments.parts:
+            PARTS[part](benchmark)
         print("All answers equal DuckDB's")
     finally:
         cluster.stop()

@@ -17,7 +17,7 @@ from support.cluster import Cluster, run_program, run_psql, wait_until
 
 PAGE_SERVER_COUNT = 12
 # Outside the ephemeral ports, also on a machine that has widened their range.
-BASE_PORT = 10_000
+BASE_PORT = 9_000
 MEMORY_DIRECTORY = Path("/dev/shm")
 MINIMUM_INPUT_SPACE_BYTES = 8 << 30
 
