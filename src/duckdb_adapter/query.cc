@@ -16,6 +16,7 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kTargetFetchBytes = size_t{256} << 10;
+constexpr size_t kConvertedRowCount = 32;
 // A call that returns sooner has probably found no task. Trivial tasks are as short, so a few such calls are ignored.
 constexpr Duration kIdleCallDuration = 20us;
 constexpr int64_t kIdleCallsWithoutSleep = 32;
@@ -48,11 +49,10 @@ class DuckdbQuery final : public Query {
   Result<EncodedRows> fetch_rows(const DataRowEncoder& encoder, uint64_t row_limit) override {
     return run_call([&]() -> Result<EncodedRows> {
       EncodedRows rows;
-      std::vector<Value> values(encoder.columns.size());
       while (rows.row_count < row_limit && rows.messages.size() < kTargetFetchBytes) {
         rows.is_last = (!chunk_ || next_row_ == chunk_->size()) && !read_next_chunk();
         if (rows.is_last) break;
-        for (size_t i = 0; i < values.size(); ++i) values[i] = readers_[i].read_value(next_row_);
+        const std::span<const Value> values = read_row(next_row_);
         SIDEDB_TRY(check_result_row_size(values));
         encoder.append_row(rows.messages, values);
         ++next_row_;
@@ -122,6 +122,20 @@ class DuckdbQuery final : public Query {
     if (result_->HasError()) result_->ThrowError();
   }
 
+  // The rows of a chunk must be read in order. They are converted column by column, kConvertedRowCount at a time.
+  std::span<const Value> read_row(size_t row) {
+    const size_t column_count = readers_.size();
+    if (row % kConvertedRowCount == 0) {
+      const size_t row_count = std::min<size_t>(kConvertedRowCount, chunk_->size() - row);
+      values_.resize(row_count * column_count);
+      for (size_t column = 0; const ValueReader& reader : readers_) {
+        for (size_t i = 0; i < row_count; ++i) values_[i * column_count + column] = reader.read_value(row + i);
+        ++column;
+      }
+    }
+    return std::span(values_).subspan(row % kConvertedRowCount * column_count, column_count);
+  }
+
   bool read_next_chunk() {
     readers_.clear();
     next_row_ = 0;
@@ -150,6 +164,7 @@ class DuckdbQuery final : public Query {
   duckdb::unique_ptr<duckdb::QueryResult> result_;
   duckdb::unique_ptr<duckdb::DataChunk> chunk_;
   std::deque<ValueReader> readers_;  // one per column of chunk_
+  std::vector<Value> values_;        // by row and column
   size_t next_row_ = 0;
 };
 

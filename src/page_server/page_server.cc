@@ -224,6 +224,7 @@ class PageServer : public Node {
 
   Task<> balance_cache() {
     for (;;) {
+      directory_->get_page_cache().remove_obsolete_pages();
       directory_->get_page_cache().lend_free_scan_budget();
       co_await sleep_for(kCacheBalanceInterval);
     }

@@ -1,6 +1,7 @@
 // Serves the bulk reads: scans, and the conflict checks and probes of loads.
 #pragma once
 
+#include "page_server/disk_turns.h"
 #include "page_server/messages.h"
 #include "page_server/prepared_loads.h"
 #include "page_server/read_snapshot.h"
@@ -36,6 +37,9 @@ class ScanService {
   // Waits until lsn is applied. Refuses the request if too many are queued.
   Task<Status> admit_request(Lsn lsn);
   Result<BatchSource> choose_batch_source(const ScanRange& scan) const;
+  // Waits without a thread until the scan has cached keys or ticket may read the disk. nullopt defers the request.
+  Task<Result<std::optional<BatchSource>>> wait_for_batch_source(const ScanRange& scan, DiskTurns::Ticket& ticket);
+  void wake_disk_waiters();
 
   ReplicaStore& store_;
   const PreparedLoads& prepared_loads_;
@@ -43,8 +47,9 @@ class ScanService {
   // One foreground thread: probes use the page cache, whose locks an idle-priority thread must not hold.
   Executor& probe_pool_;
   Semaphore pool_slots_;  // keeps the pool's queue short, so that uploads get their share
-  // One batch reads the disk at a time. The others wait here, without a thread, and then mostly find their keys cached.
-  Semaphore disk_slot_{1};
+  DiskTurns disk_turns_;
+  std::vector<Future<>> disk_waiters_;
+  uint64_t disk_batch_count_ = 0;
   ScanHistory history_;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };

@@ -74,6 +74,7 @@ class BatchQueue {
   std::optional<Error> error_;
 };
 
+// Returns null if the server deferred the request.
 Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSchedule& schedule, ScanRange& scan,
                                            ServerScan server) {
   scan.request.range = server.ranges.front().range;
@@ -87,6 +88,10 @@ Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSche
     scan.unread_ranges.push_back(server.ranges[i].range);
   }
   SIDEDB_CO_ASSIGN(ScanResponse response, co_await context.page_client.scan_range(scan));
+  if (response.is_deferred) {
+    schedule.return_server(std::move(server));
+    co_return ScanBatchPointer();
+  }
   const bool is_selective =
       !scan.request.bounds.empty() && response.batch.size() < ScanRequest().target_bytes / kSelectiveBatchFactor;
   scan.request.target_bytes = ScanRequest().target_bytes * (is_selective ? kSelectiveBatchFactor : 1);
@@ -113,7 +118,7 @@ Task<> fetch_batches(FetchContext context, std::shared_ptr<BatchQueue> queue, Sc
     if (!server || queue->has_failed()) break;
     Result<ScanBatchPointer> batch = co_await fetch_batch(context, queue->get_schedule(), scan, *std::move(server));
     if (batch) {
-      queue->add_batch(*std::move(batch), std::move(slot));
+      if (*batch) queue->add_batch(*std::move(batch), std::move(slot));
     } else {
       queue->fail_scan(describe_read_failure(batch.get_error()));
     }
@@ -141,6 +146,7 @@ Error describe_read_failure(Error error) {
 std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards, ScanRange scan) {
   ScanSchedule schedule(shards, scan.request.range, context.loop.get_environment().draw_random());
   const size_t fetcher_count = std::min(schedule.get_unfinished_server_count(), context.concurrent_server_count);
+  scan.scan_id = context.loop.get_environment().draw_random();
   auto queue = std::make_shared<BatchQueue>(std::move(schedule), context.concurrent_server_count * kBatchesPerServer);
   for (size_t i = 0; i < fetcher_count; ++i) {
     spawn_on(context.loop, [context, queue, scan] { return fetch_batches(context, queue, scan); });

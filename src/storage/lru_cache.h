@@ -75,6 +75,14 @@ class LruCache {
     evict_entries(shard, detached);
   }
 
+  void remove_value(const CacheKey& key) {
+    std::list<Entry> detached;
+    Shard& shard = get_shard(key);
+    const std::lock_guard lock(shard.mutex);
+    if (const auto found = shard.entries.find(key); found != shard.entries.end())
+      detach_entry(shard, found->second, detached);
+  }
+
   uint64_t get_size_bytes() const {
     return get_high_priority_bytes() + sum_shards([](const Shard& shard) { return shard.low.size_bytes.load(); });
   }
@@ -122,13 +130,18 @@ class LruCache {
     return sum;
   }
 
+  static void detach_entry(Shard& shard, typename std::list<Entry>::iterator entry, std::list<Entry>& detached) {
+    Queue& queue = shard.get_queue(entry->priority);
+    queue.size_bytes -= entry->size_bytes;
+    shard.entries.erase(entry->key);
+    detached.splice(detached.begin(), queue.entries, entry);
+  }
+
   void evict_entries(Shard& shard, std::list<Entry>& detached) {
     while (shard.low.size_bytes + shard.high.size_bytes > shard_capacity_bytes_) {
       const uint64_t high_priority_limit = shard_capacity_bytes_ - shard_capacity_bytes_ / kLowPriorityShareDivisor;
       Queue& victim = shard.high.size_bytes > high_priority_limit || shard.low.entries.empty() ? shard.high : shard.low;
-      victim.size_bytes -= victim.entries.back().size_bytes;
-      shard.entries.erase(victim.entries.back().key);
-      detached.splice(detached.begin(), victim.entries, std::prev(victim.entries.end()));
+      detach_entry(shard, std::prev(victim.entries.end()), detached);
     }
   }
 

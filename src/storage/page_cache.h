@@ -42,15 +42,40 @@ struct PageCache {
     pages.set_capacity(capacity_bytes - std::min(capacity_bytes, stripe_columns.get_size_bytes()));
   }
 
+  // These two are for foreground threads. The index pages of a segment that no longer exists would keep their room for
+  // good, because only other index pages evict them. Each call of remove_obsolete_pages() removes a few.
+  void track_index_segment(uint64_t id, uint32_t page_count, const ColumnCache::SegmentLifetime& lifetime) {
+    const std::lock_guard lock(index_segment_mutex);
+    index_segments.push_back({id, page_count, lifetime});
+  }
+  void remove_obsolete_pages() {
+    constexpr uint32_t kPagesPerCall = 128;
+    const std::lock_guard lock(index_segment_mutex);
+    const auto segment =
+        std::ranges::find_if(index_segments, [](const auto& other) { return other.lifetime.expired(); });
+    if (segment == index_segments.end()) return;
+    for (uint32_t i = 0; i < kPagesPerCall && segment->page_count > 0; ++i)
+      pages.remove_value({segment->id, --segment->page_count});
+    if (segment->page_count == 0) index_segments.erase(segment);
+  }
+
   // Held while a scan reads the stripe from disk, so that other scans wait for that read instead of repeating it.
   std::mutex& get_stripe_mutex(uint64_t segment_id, size_t stripe) {
     return stripe_mutexes[(segment_id * 61 + stripe) % stripe_mutexes.size()];
   }
 
+  struct IndexSegment {
+    uint64_t id;
+    uint32_t page_count;  // the later pages have been removed
+    std::weak_ptr<const void> lifetime;
+  };
+
   LruCache<Page> pages;
   ColumnCache stripe_columns;
   std::atomic<uint64_t> total_bytes;
   std::array<std::mutex, 256> stripe_mutexes;
+  std::mutex index_segment_mutex;
+  std::vector<IndexSegment> index_segments;
   std::atomic<uint64_t> next_segment_id{1};
 
   // Disk reads, for metrics.

@@ -49,9 +49,10 @@ struct ScanRequest {
 
 // Every row that exists at the LSN in [begin_key, resume_key), each once, in no particular order.
 struct ScanResponse {
-  std::string batch;       // encoded column chunks and row selections; see storage/scan_batch.h
-  std::string begin_key;   // range.begin, unless the page server chose the range: see ScanRange::unread_ranges
-  std::string resume_key;  // empty: the batch reaches the end of the range
+  std::string batch;         // encoded column chunks and row selections; see storage/scan_batch.h
+  std::string begin_key;     // range.begin, unless the page server chose the range: see ScanRange::unread_ranges
+  std::string resume_key;    // empty: the batch reaches the end of the range
+  bool is_deferred = false;  // there is no batch, because the disk is busy; ask other servers, and this one again
 
   static constexpr auto kBulkField = &ScanResponse::batch;  // see runtime/rpc.h
 };

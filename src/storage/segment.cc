@@ -162,6 +162,9 @@ Result<PagePointer> Segment::cache_page(const FileBytes& bytes, size_t page) con
   count_page_read(bytes);
   const auto copy = std::make_shared<const std::string>(get_page_bytes(bytes, page));
   SIDEDB_ASSIGN(PagePointer result, Page::parse_bytes(*this, page, *copy, copy));
+  if (!result->has_columns() && !has_cached_index_page_.exchange(true)) {
+    cache_.track_index_segment(id_, metadata_.pages.size(), lifetime_);
+  }
   cache_.pages.insert_value({id_, static_cast<uint32_t>(page)}, result, result->get_memory_bytes(),
                             result->has_columns() ? CachePriority::kLow : CachePriority::kHigh);
   return result;

@@ -121,6 +121,7 @@ class Segment {
   PageCache& cache_;
   uint64_t id_;
   ColumnCache::SegmentLifetime lifetime_ = std::make_shared<bool>();
+  mutable std::atomic<bool> has_cached_index_page_ = false;
   uint64_t footer_hash_ = 0;
   SegmentSummary summary_;
   SegmentMetadata metadata_;

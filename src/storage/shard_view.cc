@@ -94,6 +94,26 @@ class KeyLookup {
   std::string resolved_row_;
 };
 
+// A part of range that contains all keys that the view has in range. nullopt if it has none. It reads no page.
+std::optional<KeyRange> find_occupied_range(const ShardView& view, const KeyRange& range) {
+  std::optional<KeyRange> hull;
+  const auto extend_hull = [&](const KeyRange& other) {
+    if (!hull) hull = other;
+    hull->begin = std::min(hull->begin, other.begin);
+    hull->end = hull->end.empty() || other.end.empty() ? std::string() : std::max(hull->end, other.end);
+  };
+  for (const MemtablePointer& memtable : view.memtables) {
+    const auto* node = memtable->find_at_or_after(range.begin);
+    if (node != nullptr && range.is_before_end(node->key)) extend_hull({std::string(node->key), range.end});
+  }
+  for (const RunPointer& run : view.runs) {
+    for (const SegmentPointer& segment : run->find_segments(range)) {
+      extend_hull(intersect_ranges(segment->get_summary().range, range));
+    }
+  }
+  return hull;
+}
+
 }  // namespace
 
 std::span<const SegmentPointer> SortedRun::find_segments(const KeyRange& range) const {
@@ -160,7 +180,10 @@ Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view,
     }
     return last_page;
   };
-  const ShardView load_view{view.range, {}, {load}};
+  // A load of new keys mostly lies outside the keys of the view, where it need not be read.
+  const std::optional<KeyRange> occupied_range = find_occupied_range(view, intersect_ranges(range, view.range));
+  if (!occupied_range) return std::nullopt;
+  const ShardView load_view{*occupied_range, {}, {load}};
   SIDEDB_ASSIGN(const auto cursor,
                 VersionCursor::open_cursor(load_view, {range, Direction::kForward, PageAccess::kStreamed}));
   while (cursor->has_next_key()) {

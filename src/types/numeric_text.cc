@@ -81,7 +81,13 @@ std::optional<NumberLiteral> scan_number(std::string_view text, auto add_digit) 
 
 void append_absolute_coefficient(std::string& output, const Numeric& number) {
   if (const auto coefficient = Access::get_small_coefficient(number, number.get_scale())) {
-    fmt::format_to(std::back_inserter(output), "{}", *coefficient < 0 ? -*coefficient : *coefficient);
+    const Int128 magnitude = *coefficient < 0 ? -*coefficient : *coefficient;
+    if (magnitude <= UINT64_MAX) {
+      const fmt::format_int digits(static_cast<uint64_t>(magnitude));
+      output.append(digits.data(), digits.size());
+    } else {
+      fmt::format_to(std::back_inserter(output), "{}", magnitude);
+    }
   } else {
     output += abs(Access::get_large_coefficient(number, number.get_scale())).str();
   }

@@ -78,5 +78,20 @@ TEST_F(ScanCachesTest, FullChunkCacheKeepsItsColumnsUntilTheyAreIdle) {
   EXPECT_LE(chunk_cache.get_size_bytes(), kCapacityBytes);
 }
 
+TEST_F(ScanCachesTest, IndexPagesOfARemovedSegmentGiveUpTheirRoom) {
+  const auto read_index = [&] {
+    const ShardView view{{}, {}, {build_run({make_row_version(1, make_stamp(1), "")})}};
+    EXPECT_EQ(read_all_rows(view)->size(), 1);
+    return view;
+  };
+  const ShardView live_view = read_index();
+  const uint64_t live_bytes = cache->pages.get_high_priority_bytes();
+  read_index();
+  EXPECT_GT(cache->pages.get_high_priority_bytes(), live_bytes);
+  cache->remove_obsolete_pages();
+  cache->remove_obsolete_pages();
+  EXPECT_EQ(cache->pages.get_high_priority_bytes(), live_bytes);
+}
+
 }  // namespace
 }  // namespace sidedb
