@@ -1,5 +1,6 @@
 #include "duckdb_adapter/partial_group_table.h"
 
+#include <duckdb/main/config.hpp>
 #include <duckdb/storage/buffer_manager.hpp>
 #include <numeric>
 
@@ -14,13 +15,17 @@ constexpr uint64_t kMemoryLimitDivisor = 64;
 constexpr size_t kKeyBytesPerColumn = 16;
 // With fewer rows per group in a full table, grouping twice costs more than it saves.
 constexpr size_t kMinimumRowsPerGroup = 3;
+// The large tables of all queries together take at most this share of the memory limit.
+constexpr uint64_t kLargeTablePercent = 37;
+constinit std::atomic<uint64_t> total_large_table_bytes = 0;
 
 }  // namespace
 
 PartialGroupTable::PartialGroupTable(duckdb::ClientContext& context, const GroupingSpecification& specification)
     : specification_(specification),
-      maximum_bytes_(std::min(kMaximumTableBytes,
-                              duckdb::BufferManager::GetBufferManager(context).GetMaxMemory() / kMemoryLimitDivisor)),
+      buffer_manager_(duckdb::BufferManager::GetBufferManager(context)),
+      thread_count_(duckdb::DBConfig::GetConfig(context).options.maximum_threads),
+      maximum_bytes_(std::min(kMaximumTableBytes, buffer_manager_.GetMaxMemory() / kMemoryLimitDivisor)),
       allocator_(duckdb::BufferAllocator::Get(context)),
       arena_(allocator_),
       state_offsets_{0},
@@ -31,11 +36,35 @@ PartialGroupTable::PartialGroupTable(duckdb::ClientContext& context, const Group
   }
 }
 
+// Otherwise DuckDB would keep, and then spill, every row.
+void PartialGroupTable::try_enlarge_table(uint64_t size_bytes) {
+  if (large_table_bytes_ > 0 || row_count_ == group_count_ || row_count_ >= group_count_ * kMinimumRowsPerGroup) return;
+  // Among n rows of d equally likely groups, about n * n / 2d repeat a group.
+  const uint64_t estimated_bytes = size_bytes * row_count_ / (2 * (row_count_ - group_count_));
+  const uint64_t memory_bytes = buffer_manager_.GetMaxMemory();
+  const uint64_t total_limit_bytes = memory_bytes / 100 * kLargeTablePercent;
+  const uint64_t added_bytes = std::min(2 * estimated_bytes, total_limit_bytes / thread_count_);
+  if (maximum_bytes_ < kMaximumTableBytes || added_bytes < estimated_bytes ||
+      buffer_manager_.GetUsedMemory() > memory_bytes / 2)
+    return;
+  // The interner takes about half of a table, and does not use DuckDB's allocator.
+  buffer_manager_.ReserveMemory(added_bytes / 2);
+  large_table_bytes_ = added_bytes;
+  if ((total_large_table_bytes += added_bytes) > total_limit_bytes) shrink_table();
+}
+
+void PartialGroupTable::shrink_table() {
+  buffer_manager_.FreeReservedMemory(large_table_bytes_ / 2);
+  total_large_table_bytes -= std::exchange(large_table_bytes_, 0);
+}
+
 void PartialGroupTable::clear_groups() {
   if (interner_ && row_count_ >= group_count_ * kMinimumRowsPerGroup) {
     interner_.emplace(specification_.join_columns);
   } else {
     interner_.reset();
+    if (large_table_bytes_ > 0) states_.Reset();
+    shrink_table();
   }
   keys_.clear();
   group_count_ = row_count_ = emitted_chunk_count_ = 0;
@@ -62,7 +91,9 @@ void PartialGroupTable::add_rows(duckdb::DataChunk& input) {
   update_states(input, groups);
   row_count_ += input.size();
   const size_t group_bytes = state_offsets_.back() + specification_.group_types.size() * kKeyBytesPerColumn;
-  is_full_ = !interner_ || interner_->get_memory_bytes() + group_count_ * group_bytes >= maximum_bytes_;
+  const uint64_t size_bytes = interner_ ? interner_->get_memory_bytes() + group_count_ * group_bytes : 0;
+  if (size_bytes >= maximum_bytes_) try_enlarge_table(size_bytes);
+  is_full_ = !interner_ || size_bytes >= maximum_bytes_ + large_table_bytes_;
 }
 
 void PartialGroupTable::append_groups(duckdb::DataChunk& input, std::span<uint32_t> first_rows) {

@@ -23,11 +23,14 @@ struct GroupingSpecification {
 };
 
 // When it is full, it emits its groups and starts again, so a group may be emitted several times. If that hardly
-// reduces the rows, it stops comparing them and makes each row a group. Not thread-safe.
+// reduces the rows, and the groups do not fit into a large table either, it stops comparing them and makes each row a
+// group. Not thread-safe.
 class PartialGroupTable {
  public:
   // specification must outlive the table.
   PartialGroupTable(duckdb::ClientContext& context, const GroupingSpecification& specification);
+  PartialGroupTable(const PartialGroupTable&) = delete;
+  ~PartialGroupTable() { shrink_table(); }
 
   // input has the grouping columns, then the arguments of each aggregate. must_emit_groups() must be false.
   void add_rows(duckdb::DataChunk& input);
@@ -37,6 +40,9 @@ class PartialGroupTable {
   void emit_groups(duckdb::DataChunk& output);
 
  private:
+  // These two change large_table_bytes_. size_bytes is that of the full table.
+  void try_enlarge_table(uint64_t size_bytes);
+  void shrink_table();
   void clear_groups();
   void append_groups(duckdb::DataChunk& input, std::span<uint32_t> first_rows);
   // groups has an element per row, or one for all rows.
@@ -46,8 +52,11 @@ class PartialGroupTable {
   }
 
   const GroupingSpecification& specification_;
+  duckdb::BufferManager& buffer_manager_;
+  uint64_t thread_count_;
   uint64_t maximum_bytes_;
-  duckdb::Allocator& allocator_;  // counts toward DuckDB's memory limit
+  uint64_t large_table_bytes_ = 0;  // in addition to maximum_bytes_
+  duckdb::Allocator& allocator_;    // counts toward DuckDB's memory limit
   duckdb::ArenaAllocator arena_;
   std::vector<size_t> state_offsets_;      // in a group's states: one per aggregate, then their total size
   std::optional<GroupInterner> interner_;  // nullopt if each row is a group

@@ -294,5 +294,16 @@ TEST_F(QueryEngineTest, ChecksNestedQueries) {
   }
 }
 
+TEST_F(QueryEngineTest, CountsEveryRowWhenThePartialGroupTableIsEnlarged) {
+  // With the fixture's memory limit, the table is never enlarged.
+  const std::string sql =
+      "SELECT count(*) || '|' || sum(n) || '|' || sum(n * k) FROM (SELECT i::bigint * i % 2147483647 % 600011 AS k, "
+      "count(*) AS n FROM generate_series(1, 1500000) AS numbers(i) GROUP BY 1) AS groups";
+  const Rows expected = *fetch_column(*create_query(sql));
+  EXPECT_THAT(expected, testing::ElementsAre(testing::HasSubstr("|1500000|")));
+  engine = *QueryEngine::create({kThreadCount, uint64_t{4} << 30, testing::TempDir()});
+  EXPECT_EQ(*fetch_column(*create_query(sql)), expected);
+}
+
 }  // namespace
 }  // namespace sidedb
