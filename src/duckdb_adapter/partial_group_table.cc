@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kMaximumTableBytes = 24 << 20;
 constexpr uint64_t kMemoryLimitDivisor = 64;
 constexpr size_t kKeyBytesPerColumn = 16;
+constexpr size_t kInternerBytesPerGroup = 36;
 // With fewer rows per group in a full table, grouping twice costs more than it saves.
 constexpr size_t kMinimumRowsPerGroup = 3;
 // The large tables of all queries together take at most this share of the memory limit.
@@ -37,10 +38,11 @@ PartialGroupTable::PartialGroupTable(duckdb::ClientContext& context, const Group
 }
 
 // Otherwise DuckDB would keep, and then spill, every row.
-void PartialGroupTable::try_enlarge_table(uint64_t size_bytes) {
+void PartialGroupTable::try_enlarge_table(uint64_t group_bytes) {
   if (large_table_bytes_ > 0 || row_count_ == group_count_ || row_count_ >= group_count_ * kMinimumRowsPerGroup) return;
   // Among n rows of d equally likely groups, about n * n / 2d repeat a group.
-  const uint64_t estimated_bytes = size_bytes * row_count_ / (2 * (row_count_ - group_count_));
+  const uint64_t estimated_group_count = group_count_ * row_count_ / (2 * (row_count_ - group_count_));
+  const uint64_t estimated_bytes = estimated_group_count * (group_bytes + kInternerBytesPerGroup);
   const uint64_t memory_bytes = buffer_manager_.GetMaxMemory();
   const uint64_t total_limit_bytes = memory_bytes / 100 * kLargeTablePercent;
   const uint64_t added_bytes = std::min(2 * estimated_bytes, total_limit_bytes / thread_count_);
@@ -92,7 +94,7 @@ void PartialGroupTable::add_rows(duckdb::DataChunk& input) {
   row_count_ += input.size();
   const size_t group_bytes = state_offsets_.back() + specification_.group_types.size() * kKeyBytesPerColumn;
   const uint64_t size_bytes = interner_ ? interner_->get_memory_bytes() + group_count_ * group_bytes : 0;
-  if (size_bytes >= maximum_bytes_) try_enlarge_table(size_bytes);
+  if (size_bytes >= maximum_bytes_) try_enlarge_table(group_bytes);
   is_full_ = !interner_ || size_bytes >= maximum_bytes_ + large_table_bytes_;
 }
 

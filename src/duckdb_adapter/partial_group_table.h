@@ -40,8 +40,8 @@ class PartialGroupTable {
   void emit_groups(duckdb::DataChunk& output);
 
  private:
-  // These two change large_table_bytes_. size_bytes is that of the full table.
-  void try_enlarge_table(uint64_t size_bytes);
+  // These two change large_table_bytes_. group_bytes is the size of a group's key and states.
+  void try_enlarge_table(uint64_t group_bytes);
   void shrink_table();
   void clear_groups();
   void append_groups(duckdb::DataChunk& input, std::span<uint32_t> first_rows);

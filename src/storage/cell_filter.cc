@@ -1,6 +1,7 @@
 #include "storage/cell_filter.h"
 
 #include "storage/substring_search.h"
+#include "storage/vectorization.h"
 
 namespace sidedb {
 namespace {
@@ -77,7 +78,15 @@ size_t CellFilter::filter_rows(const DecodedColumn& cells, std::span<Row> rows) 
   const auto matches_integer = [=, integers = cells.integers.data()](size_t i) {
     return (integers[i] >= minimum) & (integers[i] <= maximum);
   };
-  if (cells.has_only_kind(CellKind::kInteger)) return retain_rows(rows, matches_integer);
+  if (cells.has_only_kind(CellKind::kInteger)) {
+    // A selective filter mostly has no match, and counting is several times as fast as retaining.
+    const size_t match_count = run_vectorized([=] {
+      size_t count = 0;
+      for (size_t i = 0; i < rows.size(); ++i) count += matches_integer(i);
+      return count;
+    });
+    return match_count == 0 || match_count == rows.size() ? match_count : retain_rows(rows, matches_integer);
+  }
 
   const uint32_t* const codes = cells.dictionary != nullptr ? cells.codes.data() : nullptr;
   if (cells.has_kind(CellKind::kBytes) && codes == nullptr) match_strings(cells, rows.size());
