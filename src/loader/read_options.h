@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-namespace sidedb {
+#include "records/text_syntax.h"
 
-enum class FileFormat : uint8_t { kCsv, kText /* of COPY */, kJsonLines, kParquet };
+namespace sidedb {
 
 // The spellings that are accepted beside those of each type's input function.
 struct ValueFormat {

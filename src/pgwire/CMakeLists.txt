@@ -1,1 +1,1 @@
-sidedb_add_library(pgwire sidedb_types sidedb_runtime)
+sidedb_add_library(pgwire sidedb_catalog sidedb_records sidedb_runtime sidedb_types)

@@ -1,5 +1,6 @@
 #include "pgwire/backend_messages.h"
 
+#include "pgwire/copy_messages.h"
 #include "pgwire/message_io.h"
 #include "types/binary_format.h"
 
@@ -37,23 +38,14 @@ void append_error_message(std::string& output, Severity severity, const Error& e
 
 void DataRowEncoder::append_row(std::string& output, std::span<const Value> values) const {
   SIDEDB_CHECK(values.size() == columns.size());
-  MessageBuilder message(output, 'D');
-  message.add_integer<uint16_t>(values.size());
-  for (size_t i = 0; i < values.size(); ++i) append_field(output, *this, i, values[i]);
+  if (copy_format != nullptr) return append_copy_row(output, *this, values);
+  const MessageBuilder message(output, 'D');
+  append_fields(output, values);
 }
 
-void DataRowEncoder::append_row(std::string& output, std::span<const Cell> cells) const {
-  SIDEDB_CHECK(cells.size() == columns.size());
-  MessageBuilder message(output, 'D');
-  message.add_integer<uint16_t>(cells.size());
-  for (size_t i = 0; i < cells.size(); ++i) {
-    if (cells[i].kind == CellKind::kBytes && is_string_type(columns[i].type.id)) {
-      message.add_integer<int32_t>(cells[i].bytes.size());
-      output.append(cells[i].bytes);
-    } else {
-      append_field(output, *this, i, convert_cell_to_value(columns[i].type, cells[i]));
-    }
-  }
+void DataRowEncoder::append_fields(std::string& output, std::span<const Value> values) const {
+  append_big_endian<uint16_t>(output, values.size());
+  for (size_t i = 0; i < values.size(); ++i) append_field(output, *this, i, values[i]);
 }
 
 void append_row_description(std::string& output, std::span<const ResultColumn> columns,

@@ -21,15 +21,19 @@ struct ResultColumn {
 // Appends an ErrorResponse or, below kError, a NoticeResponse.
 void append_error_message(std::string& output, Severity severity, const Error& error);
 
-// Encodes the DataRow messages of one result. It views the portal; a copy may be used on any thread.
+struct CopyFormat;
+
+// Encodes the rows of one result as messages. It views the portal; a copy may be used on any thread.
 struct DataRowEncoder {
   std::span<const ResultColumn> columns;
   std::span<const WireFormat> formats;  // one per column
   TextOptions text_options;
+  const CopyFormat* copy_format = nullptr;  // if set, the messages are CopyData instead of DataRow
 
-  // One value or cell per column.
+  // One value per column.
   void append_row(std::string& output, std::span<const Value> values) const;
-  void append_row(std::string& output, std::span<const Cell> cells) const;
+  // The body of a DataRow.
+  void append_fields(std::string& output, std::span<const Value> values) const;
 };
 
 // Empty formats mean text.

@@ -46,6 +46,7 @@ Task<> Connection::serve_client(Result<CancelKey> key) {
 Task<Status> Connection::start_session(Result<CancelKey> key) {
   SIDEDB_CO_TRY(key);
   process_id_ = key->process_id;
+  SIDEDB_CO_TRY(settings_.set_startup_value("session_authorization", request_.user));
   for (const auto& [name, value] : request_.settings) SIDEDB_CO_TRY(settings_.set_startup_value(name, value));
   std::string& output = channel_.get_output();
   append_protocol_negotiation(output, request_);
@@ -72,12 +73,6 @@ void Connection::send_notice(Severity severity, const Error& notice) {
   append_error_message(channel_.get_output(), severity, notice);
 }
 
-Status Connection::close_statement(std::string_view name) {
-  SIDEDB_TRY(portals_.get_statement(name));
-  portals_.close_statement(name);
-  return Ok{};
-}
-
 void Connection::check_client() {
   check_timer_.start_timer(kClientCheckInterval, [this] { check_client(); });
   if (channel_.is_closed()) return terminate({ErrorCode::kConnectionFailure, "connection to client lost"});
@@ -87,12 +82,28 @@ void Connection::check_client() {
     last_progress_time_ = get_monotonic_time();
   }
   if (processor_->get_monitor().is_running()) channel_.start_background_read();
-  const Duration idle_timeout = settings_.get_idle_in_transaction_timeout();
-  if (idle_timeout > Duration::zero() && get_monotonic_time() - last_progress_time_ >= idle_timeout &&
-      handler_->get_transaction_status() != TransactionStatus::kIdle) {
-    terminate(
-        {ErrorCode::kIdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout"});
+  if (const Status status = check_timeouts(); !status) terminate(status.get_error());
+}
+
+Status Connection::check_timeouts() const {
+  const auto exceeds_timeout = [](Duration elapsed_time, Duration timeout) {
+    return timeout > Duration::zero() && elapsed_time >= timeout;
+  };
+  const Duration idle_time = get_monotonic_time() - last_progress_time_;
+  const bool is_in_block = handler_->get_transaction_status() != TransactionStatus::kIdle;
+  const std::optional<int64_t> start = handler_->get_transaction_start();
+  const int64_t now = convert_wall_time_to_timestamp(get_environment().get_wall_time());
+  if (start && exceeds_timeout((now - *start) * 1us, settings_.get_transaction_timeout())) {
+    return Error{ErrorCode::kTransactionTimeout, "terminating connection due to transaction timeout"};
   }
+  if (is_in_block && exceeds_timeout(idle_time, settings_.get_idle_in_transaction_timeout())) {
+    return Error{ErrorCode::kIdleInTransactionSessionTimeout,
+                 "terminating connection due to idle-in-transaction timeout"};
+  }
+  if (!is_in_block && !start && exceeds_timeout(idle_time, settings_.get_idle_session_timeout())) {
+    return Error{ErrorCode::kIdleSessionTimeout, "terminating connection due to idle-session timeout"};
+  }
+  return Ok{};
 }
 
 }  // namespace sidedb

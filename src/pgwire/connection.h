@@ -20,13 +20,14 @@ class Connection final : public SessionContext {
   uint32_t get_process_id() const override { return process_id_; }
   SessionSettings& get_settings() override { return settings_; }
   void send_notice(Severity severity, const Error& notice) override;
-  Status close_statement(std::string_view name) override;
-  void close_all_statements() override { portals_.close_all_statements(); }
+  PortalStore& get_portals() override { return portals_; }
+  Task<Result<std::optional<std::string_view>>> read_copy_data() override { return processor_->read_copy_data(); }
 
  private:
   Task<Status> start_session(Result<CancelKey> key);
   // Periodic, so that detecting a disconnected or idle client costs nothing per message.
   void check_client();
+  Status check_timeouts() const;
 
   const WireServerOptions& options_;
   const StartupRequest request_;

@@ -67,9 +67,7 @@ Status decode_bind(std::string_view body, BindMessage& message) {
   }
   message.parameters.clear();
   for (size_t i = 0; i < count && !reader.has_failed(); ++i) {
-    RawParameter& parameter = message.parameters.emplace_back(std::nullopt, get_format(formats, i));
-    if (const auto size = read_big_endian<int32_t>(reader); size != kNullLength)
-      parameter.bytes = reader.read_bytes(static_cast<uint32_t>(size));
+    message.parameters.emplace_back(read_nullable_field(reader), get_format(formats, i));
   }
   SIDEDB_TRY(read_formats(reader, message.result_formats));
   return validate_message(reader, {message.portal_name, message.statement_name});

@@ -1,5 +1,7 @@
 #include "pgwire/message_channel.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "pgwire/message_io.h"
 
 namespace sidedb {
@@ -27,6 +29,8 @@ Task<Status> MessageChannel::read_input() {
                            maximum_message_bytes_);
     }
   }
+  is_reading_ = true;
+  const absl::Cleanup end_read = [this] { is_reading_ = false; };
   if (background_read_) {
     co_await *background_read_;
     background_read_.reset();
@@ -72,7 +76,7 @@ Task<Status> MessageChannel::write_output() {
 }
 
 void MessageChannel::start_background_read() {
-  if (is_closed_ || background_input_.size() >= kRetainedBufferBytes) return;
+  if (is_closed_ || is_reading_ || background_input_.size() >= kRetainedBufferBytes) return;
   if (!background_read_ || background_read_->is_ready()) background_read_ = start_task(read_in_background());
 }
 

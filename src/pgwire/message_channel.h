@@ -49,6 +49,7 @@ class MessageChannel {
   std::string output_;
   std::optional<Future<>> background_read_;
   std::optional<Future<>> fatal_error_write_;
+  bool is_reading_ = false;
   bool is_writing_ = false;
   bool is_closed_ = false;
 };

@@ -1,6 +1,8 @@
 // Framing and fields of protocol messages: a type byte, a length that counts itself, and big-endian fields.
 #pragma once
 
+#include <optional>
+
 #include "types/big_endian.h"
 
 namespace sidedb {
@@ -45,6 +47,13 @@ inline std::string_view read_terminated_string(ByteReader& reader) {
   const std::string_view text = reader.read_bytes(reader.get_remaining().find('\0'));
   reader.read_bytes(1);
   return text;
+}
+
+// Reads a length and as many bytes; nullopt for kNullLength.
+inline std::optional<std::string_view> read_nullable_field(ByteReader& reader) {
+  const auto size = read_big_endian<int32_t>(reader);
+  if (size == kNullLength) return std::nullopt;
+  return reader.read_bytes(static_cast<uint32_t>(size));
 }
 
 }  // namespace sidedb

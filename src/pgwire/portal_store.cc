@@ -68,6 +68,14 @@ Result<BoundPortal*> PortalStore::open_portal(const BindMessage& message, const 
   return bound;
 }
 
+Result<BoundPortal*> PortalStore::open_cursor(std::string_view name, Portal portal) {
+  SIDEDB_ASSIGN(BoundPortal* const bound, allocate_portal(name));
+  bound->result_formats.assign(portal.statement->columns.size(), WireFormat::kText);
+  bound->portal = std::move(portal);
+  bound->is_runnable = true;
+  return bound;
+}
+
 Result<BoundPortal*> PortalStore::allocate_portal(std::string_view name) {
   if (name.empty()) {
     close_portal(name);
@@ -75,10 +83,12 @@ Result<BoundPortal*> PortalStore::allocate_portal(std::string_view name) {
   }
   if (get_portal(name)) return make_error(ErrorCode::kDuplicateCursor, "cursor \"{}\" already exists", name);
   if (named_portals_.size() >= kMaximumPortalCount) {
-    return make_error(ErrorCode::kProgramLimitExceeded, "a transaction cannot have more than {} portals",
+    return make_error(ErrorCode::kProgramLimitExceeded, "a session cannot have more than {} portals",
                       kMaximumPortalCount);
   }
-  return &named_portals_[std::string(name)];
+  BoundPortal& bound = named_portals_[std::string(name)];
+  bound.number = ++last_portal_number_;
+  return &bound;
 }
 
 Result<BoundPortal*> PortalStore::get_portal(std::string_view name) {
@@ -107,6 +117,25 @@ void PortalStore::prefetch_contents() const {
 void PortalStore::close_all_portals() {
   close_portal("");
   named_portals_.clear();
+}
+
+void PortalStore::close_portals_after(uint64_t number) {
+  std::erase_if(named_portals_,
+                [&](const auto& entry) { return entry.second.number > number && !entry.second.is_executing; });
+}
+
+void PortalStore::end_transaction(bool is_committed) {
+  for (auto& [name, bound] : named_portals_) {
+    if (bound.lifetime != PortalLifetime::kSessionIfCommitted) continue;
+    bound.lifetime = is_committed ? PortalLifetime::kSession : PortalLifetime::kTransaction;
+  }
+}
+
+void PortalStore::close_transaction_portals() {
+  if (!unnamed_portal_.is_executing) close_portal("");
+  std::erase_if(named_portals_, [](const auto& entry) {
+    return entry.second.lifetime != PortalLifetime::kSession && !entry.second.is_executing;
+  });
 }
 
 }  // namespace sidedb

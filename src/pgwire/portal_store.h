@@ -7,11 +7,17 @@
 
 namespace sidedb {
 
+enum class PortalLifetime : uint8_t { kTransaction, kSessionIfCommitted, kSession };
+
 struct BoundPortal {
   Portal portal;                                 // without a statement if it is closed
   std::vector<WireFormat> result_formats;        // one per column
   bool is_runnable = false;                      // it has neither completed nor failed
   std::optional<std::string> completed_command;  // set once a statement that returns rows has completed
+  bool is_executing = false;
+  PortalLifetime lifetime = PortalLifetime::kTransaction;
+  uint64_t number = 0;                        // of a named portal, ascending from 1
+  std::unique_ptr<PortalState> cursor_state;  // the handler's, for FETCH
 };
 
 // The unnamed statement and the unnamed portal have the empty name. Opening them replaces their predecessors, and
@@ -31,9 +37,19 @@ class PortalStore {
   // Checks message against statement and decodes its parameters. The portal is valid until it is closed.
   Result<BoundPortal*> open_portal(const BindMessage& message, const WireStatementPointer& statement,
                                    TimeZone time_zone);
+  // For DECLARE. The result formats are text.
+  Result<BoundPortal*> open_cursor(std::string_view name, Portal portal);
   Result<BoundPortal*> get_portal(std::string_view name);
   void close_portal(std::string_view name);
   void close_all_portals();
+  // The number of the newest named portal so far.
+  uint64_t get_last_portal_number() const { return last_portal_number_; }
+  // Closes the named portals with greater numbers, except for one that is executing.
+  void close_portals_after(uint64_t number);
+  // Decides the lifetime of the cursors that the ending transaction declared WITH HOLD.
+  void end_transaction(bool is_committed);
+  // Closes the portals whose lifetime is not kSession, except for one that is executing.
+  void close_transaction_portals();
 
   // Loads what a request uses into the processor's cache.
   void prefetch_contents() const;
@@ -44,6 +60,7 @@ class PortalStore {
   absl::flat_hash_map<std::string, WireStatementPointer> statements_;
   BoundPortal unnamed_portal_;
   std::map<std::string, BoundPortal, std::less<>> named_portals_;
+  uint64_t last_portal_number_ = 0;
 };
 
 }  // namespace sidedb

@@ -73,7 +73,7 @@ class QueryProcessor::PortalWriter final : public ResultWriter {
  private:
   void count_rows(uint64_t row_count) {
     SIDEDB_CHECK(row_count <= remaining_row_count_);
-    if (remaining_row_count_ != std::numeric_limits<uint64_t>::max()) remaining_row_count_ -= row_count;
+    if (remaining_row_count_ != kNoRowLimit) remaining_row_count_ -= row_count;
   }
 
   QueryProcessor& processor_;
@@ -91,7 +91,11 @@ Task<> QueryProcessor::serve_messages() {
     ++progress_count_;
     if (status) status = co_await process_buffered_messages();
   }
-  if (channel_.is_closed()) co_return;
+  close_channel(status);
+}
+
+void QueryProcessor::close_channel(const Status& status) {
+  if (channel_.is_closed()) return;
   channel_.close(status.has_error(ErrorCode::kProtocolViolation) ? std::optional(status.get_error()) : std::nullopt);
 }
 
@@ -160,14 +164,43 @@ Task<Status> QueryProcessor::flush_output() {
   co_return co_await channel_.write_output();
 }
 
+Task<Result<std::optional<std::string_view>>> QueryProcessor::read_copy_data() {
+  if (!channel_.get_output().empty()) SIDEDB_CO_TRY(co_await flush_output());
+  while (true) {
+    const std::optional<FrontendMessage> message = channel_.take_message();
+    if (!message) {
+      const Status status = co_await channel_.read_input();
+      if (!status) close_channel(status);
+      SIDEDB_CO_TRY(status);
+      continue;
+    }
+    if (message->type == FrontendType::kFlush || message->type == FrontendType::kSync) continue;
+    SIDEDB_CO_TRY(monitor_.check_interrupt());
+    if (message->type == FrontendType::kCopyData) co_return message->body;
+    if (message->type == FrontendType::kCopyDone) co_return std::nullopt;
+    if (message->type == FrontendType::kCopyFail) {
+      SIDEDB_CO_ASSIGN(const std::string_view cause, decode_query(message->body));
+      co_return make_error(ErrorCode::kQueryCanceled, "COPY from stdin failed: {}", cause);
+    }
+    const Error error =
+        make_error(ErrorCode::kProtocolViolation, "unexpected message type {:#04x} during COPY from stdin",
+                   static_cast<uint8_t>(message->type));
+    close_channel(error);
+    co_return error;
+  }
+}
+
 Task<Status> QueryProcessor::process_query(std::string_view body) {
   SIDEDB_CO_ASSIGN(const std::string_view sql, decode_query(body));
   portals_.close_statement("");
   SIDEDB_CO_ASSIGN(const std::vector<std::string_view> statements, handler_.split_query(sql));
+  // COPY FROM STDIN reads further input, which overwrites sql.
+  const std::vector<std::string> later_statements(statements.begin() + (statements.empty() ? 0 : 1), statements.end());
   bool has_result = false;
   bool has_ended_transaction = false;
   for (size_t i = 0; i < statements.size() && !channel_.is_closed(); ++i) {
-    SIDEDB_CO_ASSIGN(const WireStatementPointer statement, co_await prepare_statement(statements[i], {}));
+    const std::string_view text = i == 0 ? statements[0] : later_statements[i - 1];
+    SIDEDB_CO_ASSIGN(const WireStatementPointer statement, co_await prepare_statement(text, {}));
     if (statement->is_empty) continue;
     if (!statement->parameter_types.empty())
       co_return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
@@ -176,7 +209,7 @@ Task<Status> QueryProcessor::process_query(std::string_view body) {
     if (statement->returns_rows) append_row_description(channel_.get_output(), statement->columns, {});
     has_result = true;
     has_ended_transaction = i + 1 == statements.size();
-    SIDEDB_CO_TRY(co_await execute_portal(*bound, std::numeric_limits<uint64_t>::max(), has_ended_transaction));
+    SIDEDB_CO_TRY(co_await execute_portal(*bound, kNoRowLimit, has_ended_transaction));
     portals_.close_portal("");
     if (channel_.is_output_full()) SIDEDB_CO_TRY(co_await flush_output());
   }
@@ -264,7 +297,9 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
   const bool was_in_block = handler_.get_transaction_status() != TransactionStatus::kIdle;
   PortalWriter writer(*this, bound, row_limit);
   monitor_.begin_statement(settings_.get_statement_timeout());
+  bound.is_executing = true;
   const Result<ExecutionResult> result = co_await handler_.execute_portal(bound.portal, writer);
+  bound.is_executing = false;
   monitor_.end_statement();
   bound.is_runnable = result && result->is_suspended;
   SIDEDB_CO_TRY(result);
@@ -275,7 +310,8 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
   if (bound.portal.statement->returns_rows) bound.completed_command = result->command;
   if (ends_implicit_transaction && !channel_.is_closed()) SIDEDB_CO_TRY(co_await handler_.end_implicit_transaction());
   append_command_complete(channel_.get_output(), result->command, result->row_count);
-  if (was_in_block && handler_.get_transaction_status() == TransactionStatus::kIdle) portals_.close_all_portals();
+  if (was_in_block && handler_.get_transaction_status() == TransactionStatus::kIdle)
+    portals_.close_transaction_portals();
   co_return Ok{};
 }
 
@@ -321,7 +357,7 @@ void QueryProcessor::report_error(const Error& error) {
 void QueryProcessor::append_ready_for_query() {
   is_skipping_until_sync_ = false;
   const TransactionStatus status = handler_.get_transaction_status();
-  if (status == TransactionStatus::kIdle) portals_.close_all_portals();
+  if (status == TransactionStatus::kIdle) portals_.close_transaction_portals();
   for (const SessionSettings::Setting& setting : settings_.take_unreported_settings()) {
     MessageBuilder(channel_.get_output(), kParameterStatus).add_string(setting.name).add_string(setting.value);
   }

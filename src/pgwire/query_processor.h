@@ -16,6 +16,9 @@ class QueryProcessor {
   // Sends ReadyForQuery, then serves messages until it has closed the channel or finds it closed.
   Task<> serve_messages();
 
+  // As SessionContext::read_copy_data().
+  Task<Result<std::optional<std::string_view>>> read_copy_data();
+
   StatementMonitor& get_monitor() { return monitor_; }
   // It grows with every read and every message: an unchanged value means that the connection has been waiting.
   uint64_t get_progress_count() const { return progress_count_; }
@@ -24,6 +27,8 @@ class QueryProcessor {
  private:
   class PortalWriter;
 
+  // Tells the client if status is a protocol violation.
+  void close_channel(const Status& status);
   // These fail only if the connection must end.
   Task<Status> process_buffered_messages();
   Task<Status> flush_output();

@@ -27,6 +27,10 @@ struct WireStatement {
   bool returns_rows = false;
   std::vector<ResultColumn> columns;
   bool is_empty = false;  // the text has no statement: it is neither bound nor executed by the handler
+
+  bool has_result_of(const WireStatement& other) const {
+    return returns_rows == other.returns_rows && columns == other.columns;
+  }
 };
 using WireStatementPointer = std::shared_ptr<WireStatement>;
 
@@ -35,7 +39,7 @@ struct PortalState {
   virtual ~PortalState() = default;
 };
 
-// It is closed at the end of its transaction, and always before the handler is destroyed.
+// It is closed at the end of its transaction, unless it is a held cursor, and always before the handler is destroyed.
 struct Portal {
   WireStatementPointer statement;
   std::vector<Value> parameters;  // of statement->parameter_types
@@ -57,12 +61,14 @@ struct PipelinedBind {
 
 Result<Value> decode_parameter(TypeId type, const RawParameter& parameter, TimeZone time_zone);
 
+constexpr uint64_t kNoRowLimit = std::numeric_limits<uint64_t>::max();
+
 // Takes the rows of one execute_portal() call.
 class ResultWriter {
  public:
   virtual ~ResultWriter() = default;
 
-  // The number of rows that this call may still write; the maximum of uint64_t if the client set no limit.
+  // The number of rows that this call may still write; kNoRowLimit if the client set no limit.
   virtual uint64_t get_remaining_row_count() const = 0;
   virtual void write_row(std::span<const Value> values) = 0;
   // For encoding rows elsewhere, and writing them with write_encoded_rows().
@@ -82,6 +88,8 @@ struct ExecutionResult {
   bool is_suspended = false;
 };
 
+class PortalStore;
+
 // The connection, as its handler sees it. It outlives the handler.
 class SessionContext {
  public:
@@ -92,9 +100,9 @@ class SessionContext {
   virtual SessionSettings& get_settings() = 0;
   // severity is kNotice or kWarning. client_min_messages is honoured.
   virtual void send_notice(Severity severity, const Error& notice) = 0;
-  // For DEALLOCATE. kInvalidSqlStatementName if there is no such statement.
-  virtual Status close_statement(std::string_view name) = 0;
-  virtual void close_all_statements() = 0;
+  virtual PortalStore& get_portals() = 0;
+  // During execute_portal(), after CopyInResponse: the next CopyData, valid until the next call; nullopt for CopyDone.
+  virtual Task<Result<std::optional<std::string_view>>> read_copy_data() = 0;
 };
 
 // At most one call is pending, except for interrupt() and, within ResultWriter::flush(), wait_before_write(). All text
@@ -118,6 +126,8 @@ class SessionHandler {
   virtual void fail_transaction(const Error& error) = 0;
   // kIdle during an implicit transaction.
   virtual TransactionStatus get_transaction_status() const = 0;
+  // The start of the open transaction as a timestamptz, or nullopt if there is none.
+  virtual std::optional<int64_t> get_transaction_start() const { return std::nullopt; }
 
   // Makes the pending call fail soon with error: a cancel request, statement_timeout or a lost connection. It is called
   // only while a call is suspended. clear_interrupt() follows once that call has returned.

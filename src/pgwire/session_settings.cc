@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/bytes.h"
 #include "pgwire/setting_definitions.h"
 
 namespace sidedb {
@@ -17,16 +18,30 @@ Error make_unknown_name_error(std::string_view name) {
   return make_error(ErrorCode::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
 }
 
+const SettingDefinition* find_common_definition(std::string_view name) {
+  const std::span<const SettingDefinition> definitions = get_common_setting_definitions();
+  const auto found = std::ranges::find_if(definitions, [name](const SettingDefinition& definition) {
+    return absl::EqualsIgnoreCase(definition.name, name);
+  });
+  return found == definitions.end() ? nullptr : &*found;
+}
+
+SessionSettings::Setting get_default_setting(const SettingDefinition& definition) {
+  return {std::string(definition.name), std::string(definition.default_value), definition.description};
+}
+
 }  // namespace
 
+struct SessionSettings::Change {
+  size_t entry_index = 0;
+  std::string value;
+  std::string commit_value;
+};
+
 SessionSettings::SessionSettings(std::span<const SettingDefinition> endpoint_definitions) {
-  entries_.reserve(endpoint_definitions.size() + get_common_setting_definitions().size());
-  for (const auto definitions : {endpoint_definitions, get_common_setting_definitions()}) {
-    for (const SettingDefinition& definition : definitions) {
-      if (find_entry(definition.name) != nullptr) continue;
-      entries_.push_back({std::string(definition.name), definition});
-      entries_.back().set_initial_value(std::string(definition.default_value));
-    }
+  for (const SettingDefinition& definition : endpoint_definitions) add_entry(definition);
+  for (const SettingDefinition& definition : get_common_setting_definitions()) {
+    if (definition.is_reported && find_entry(definition.name) == nullptr) add_entry(definition);
   }
   update_parsed_values();
 }
@@ -42,6 +57,11 @@ Status SessionSettings::set_startup_value(std::string_view name, std::string_vie
 Status SessionSettings::set_value(std::string_view name, std::string_view value, SettingScope scope) {
   SIDEDB_ASSIGN(Entry* const entry, find_writable_entry(name));
   SIDEDB_ASSIGN(const std::string canonical_value, entry->definition.validate(entry->name, value));
+  // There are no privileges, so a client must not believe that it has given up any.
+  const bool sets_user = entry->name == "session_authorization" || (entry->name == "role" && value != "none");
+  if (sets_user && value != get_value("session_authorization")) {
+    return make_error(ErrorCode::kFeatureNotSupported, "setting {} to another user is not supported", entry->name);
+  }
   assign_value(*entry, canonical_value, scope);
   return Ok{};
 }
@@ -62,16 +82,43 @@ void SessionSettings::commit_changes() { end_transaction(&Entry::commit_value); 
 
 void SessionSettings::roll_back_changes() { end_transaction(&Entry::rollback_value); }
 
+SessionSettings::Mark SessionSettings::get_mark() {
+  if (!has_provisional_changes_ || current_mark_) return current_mark_;
+  std::vector<Change> changes;
+  for (size_t i = 0; i < entries_.size(); ++i) {
+    const Entry& entry = entries_[i];
+    if (entry.value == entry.rollback_value && entry.commit_value == entry.rollback_value) continue;
+    changes.push_back({i, entry.value, entry.commit_value});
+  }
+  return current_mark_ = std::make_shared<const std::vector<Change>>(std::move(changes));
+}
+
+void SessionSettings::roll_back_to_mark(const Mark& mark) {
+  if (mark && mark == current_mark_) return;
+  roll_back_changes();
+  if (!mark) return;
+  for (const Change& change : *mark) {
+    entries_[change.entry_index].value = change.value;
+    entries_[change.entry_index].commit_value = change.commit_value;
+  }
+  has_provisional_changes_ = true;
+  update_parsed_values();
+  current_mark_ = mark;
+}
+
 Result<SessionSettings::Setting> SessionSettings::get_setting(std::string_view name) const {
-  const Entry* entry = find_entry(name);
-  if (entry == nullptr) return make_unknown_name_error(name);
-  return entry->get_setting();
+  if (const Entry* entry = find_entry(name)) return entry->get_setting();
+  if (const SettingDefinition* definition = find_common_definition(name)) return get_default_setting(*definition);
+  return make_unknown_name_error(name);
 }
 
 std::vector<SessionSettings::Setting> SessionSettings::list_settings() const {
   std::vector<Setting> settings;
   for (const Entry& entry : entries_) {
     if (!entry.definition.name.empty()) settings.push_back(entry.get_setting());
+  }
+  for (const SettingDefinition& definition : get_common_setting_definitions()) {
+    if (find_entry(definition.name) == nullptr) settings.push_back(get_default_setting(definition));
   }
   std::ranges::sort(settings, {}, [](const Setting& setting) { return absl::AsciiStrToLower(setting.name); });
   return settings;
@@ -94,8 +141,23 @@ const SessionSettings::Entry* SessionSettings::find_entry(std::string_view name)
   return entry == entries_.end() ? nullptr : &*entry;
 }
 
+std::string_view SessionSettings::get_value(std::string_view name) const {
+  const Entry* entry = find_entry(name);
+  return entry != nullptr ? entry->value : find_common_definition(name)->default_value;
+}
+
+SessionSettings::Entry& SessionSettings::add_entry(const SettingDefinition& definition) {
+  Entry& entry = entries_.emplace_back(std::string(definition.name), definition);
+  entry.set_initial_value(std::string(definition.default_value));
+  return entry;
+}
+
 Result<SessionSettings::Entry*> SessionSettings::find_writable_entry(std::string_view name) {
-  if (const Entry* entry = find_entry(name)) {
+  const Entry* entry = find_entry(name);
+  if (const SettingDefinition* definition = entry == nullptr ? find_common_definition(name) : nullptr) {
+    entry = &add_entry(*definition);
+  }
+  if (entry != nullptr) {
     if (entry->definition.validate != nullptr) return &entries_[entry - entries_.data()];
     return make_error(ErrorCode::kCannotChangeRuntimeParameter, "parameter \"{}\" cannot be changed", entry->name);
   }
@@ -122,11 +184,18 @@ void SessionSettings::end_transaction(std::string Entry::* final_value) {
 }
 
 void SessionSettings::update_parsed_values() {
-  const auto get_value = [this](std::string_view name) -> const std::string& { return find_entry(name)->value; };
-  text_options_ = {*load_time_zone(get_value("TimeZone")), std::stoi(get_value("extra_float_digits"))};
+  current_mark_ = nullptr;
+  text_options_ = {*load_time_zone(get_value("TimeZone")), std::stoi(std::string(get_value("extra_float_digits")))};
   statement_timeout_ = *parse_timeout(get_value("statement_timeout"));
   lock_timeout_ = *parse_timeout(get_value("lock_timeout"));
   idle_in_transaction_timeout_ = *parse_timeout(get_value("idle_in_transaction_session_timeout"));
+  idle_session_timeout_ = *parse_timeout(get_value("idle_session_timeout"));
+  transaction_timeout_ = *parse_timeout(get_value("transaction_timeout"));
+  row_budget_ = std::stoull(std::string(get_value("sidedb.statement_row_budget")));
+  search_path_ = *parse_search_path(get_value("search_path"), get_value("session_authorization"));
+  search_path_hash_ = 0;
+  for (const std::string& schema_name : search_path_)
+    search_path_hash_ = compute_checksum(schema_name, search_path_hash_);
   default_isolation_ = get_value("default_transaction_isolation");
   is_default_read_only_ = get_value("default_transaction_read_only") == "on";
   has_unreported_changes_ = true;

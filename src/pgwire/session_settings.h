@@ -1,9 +1,12 @@
 // The run-time parameters of one connection: the store behind SET, SHOW, RESET and the startup packet.
 #pragma once
 
+#include <absl/types/span.h>
+
 #include <string>
 #include <vector>
 
+#include "catalog/name_resolution.h"
 #include "runtime/environment.h"
 #include "types/text_format.h"
 
@@ -24,6 +27,11 @@ struct SettingDefinition {
 Result<std::string> validate_text_setting(std::string_view name, std::string_view value);
 Result<std::string> validate_boolean_setting(std::string_view name, std::string_view value);
 Result<std::string> validate_unsigned_setting(std::string_view name, std::string_view value);
+Result<std::string> validate_client_encoding(std::string_view name, std::string_view value);
+// Values that are valid in PostgreSQL but not here are unsupported_values. All are in lower case.
+Result<std::string> validate_choice_setting(std::string_view name, std::string_view value,
+                                            absl::Span<const std::string_view> values,
+                                            absl::Span<const std::string_view> unsupported_values = {});
 
 enum class SettingScope : uint8_t { kSession, kTransaction /* SET LOCAL */ };
 
@@ -38,6 +46,10 @@ class SessionSettings {
     std::string_view description;
   };
 
+  // The provisional changes at a savepoint; null if there were none.
+  struct Change;
+  using Mark = std::shared_ptr<const std::vector<Change>>;
+
   // endpoint_definitions add to the common parameters, or replace those of the same name.
   explicit SessionSettings(std::span<const SettingDefinition> endpoint_definitions = {});
 
@@ -48,6 +60,8 @@ class SessionSettings {
   void reset_all_values();
   void commit_changes();
   void roll_back_changes();
+  Mark get_mark();
+  void roll_back_to_mark(const Mark& mark);
 
   // For SHOW: the canonical name is the name of the result column. kUndefinedObject for an unknown name.
   Result<Setting> get_setting(std::string_view name) const;
@@ -56,12 +70,18 @@ class SessionSettings {
   // The reported parameters whose values differ from those that the previous call returned.
   std::vector<Setting> take_unreported_settings();
 
-  // Parsed values, for hot paths. A zero timeout is disabled. pgwire enforces the statement and idle timeouts.
+  // Parsed values, for hot paths. A zero timeout is disabled. pgwire enforces all but the lock timeout.
   const TextOptions& get_text_options() const { return text_options_; }
   TimeZone get_time_zone() const { return text_options_.time_zone; }
   Duration get_statement_timeout() const { return statement_timeout_; }
   Duration get_lock_timeout() const { return lock_timeout_; }
   Duration get_idle_in_transaction_timeout() const { return idle_in_transaction_timeout_; }
+  Duration get_idle_session_timeout() const { return idle_session_timeout_; }
+  Duration get_transaction_timeout() const { return transaction_timeout_; }
+  // Zero selects the node's statement_row_budget.
+  uint64_t get_row_budget() const { return row_budget_; }
+  const SearchPath& get_search_path() const { return search_path_; }
+  uint64_t get_search_path_hash() const { return search_path_hash_; }
   // In lower case, such as "read committed".
   const std::string& get_default_isolation() const { return default_isolation_; }
   bool is_default_read_only() const { return is_default_read_only_; }
@@ -83,12 +103,16 @@ class SessionSettings {
   };
 
   const Entry* find_entry(std::string_view name) const;
+  Entry& add_entry(const SettingDefinition& definition);
   Result<Entry*> find_writable_entry(std::string_view name);
+  // name is defined.
+  std::string_view get_value(std::string_view name) const;
   void assign_value(Entry& entry, const std::string& value, SettingScope scope);
   void end_transaction(std::string Entry::* final_value);
   void update_parsed_values();
 
-  std::vector<Entry> entries_;
+  std::vector<Entry> entries_;  // a common parameter has none until it is set, unless it is reported
+  Mark current_mark_;           // shared by savepoints until the next change
   bool has_provisional_changes_ = false;
   bool has_unreported_changes_ = true;
 
@@ -96,6 +120,11 @@ class SessionSettings {
   Duration statement_timeout_{};
   Duration lock_timeout_{};
   Duration idle_in_transaction_timeout_{};
+  Duration idle_session_timeout_{};
+  Duration transaction_timeout_{};
+  uint64_t row_budget_ = 0;
+  SearchPath search_path_;
+  uint64_t search_path_hash_ = 0;
   std::string default_isolation_;
   bool is_default_read_only_ = false;
 };

@@ -16,7 +16,10 @@ constexpr uint64_t kRowLockBytes = sizeof(CacheEntry) + 2 * sizeof(TransactionSt
 // A hidden key is the term followed by a counter of this width.
 constexpr int kHiddenKeyCounterBits = 40;
 constexpr uint64_t kReadSetMemoryDivisor = 16;  // of memory_bytes
-constexpr int kMaximumValidationAttempts = 4;
+// A larger transaction commits in steps, between which its loop serves others.
+constexpr uint64_t kLargeTransactionBytes = uint64_t{512} << 10;
+constexpr size_t kLocksPerStep = 256;
+constexpr Duration kPacingPeriod = 1ms;
 
 TableLockMode get_lock_mode(const AdvisoryLock& lock) {
   return lock.is_shared ? TableLockMode::kShare : TableLockMode::kAccessExclusive;
@@ -70,10 +73,10 @@ Task<Status> Session::commit() {
   if (transaction_.writes || catalog_.has_changes()) {
     const TimePoint start_time = get_monotonic_time();
     if (is_log_backlogged()) status = co_await wait_for_log_backlog();
-    if (status && reads_) {
-      status = co_await validate_and_append_commit_record();
+    if (status && (reads_ || reserved_bytes_ > kLargeTransactionBytes)) {
+      status = co_await append_commit_record_in_steps();
     } else if (status) {
-      status = append_commit_record(nullptr);
+      status = append_commit_record();
     }
     if (status && unconfirmed_commit_times_.size() < kMaximumTimedCommits) {
       unconfirmed_commit_times_.push_back(start_time);
@@ -99,7 +102,7 @@ void Session::roll_back_to_savepoint(size_t index) {
   if (transaction_.writes) savepoints_->undo_log.undo_writes(*transaction_.writes, savepoint.undo_entry_count);
   if (transaction_.writes && transaction_.writes->get_maps().empty()) transaction_.writes = nullptr;
   if (relocations_) relocations_->undo_relocations(savepoint.relocation_count);
-  loop_.rows.undo_lock_requests(transaction_, savepoint.row_lock_count);
+  loop_.rows.release_locks_after(transaction_, savepoint.row_lock_count);
   catalog_.undo_changes(savepoint.catalog);
   locks_.release_transaction_locks(savepoint.locks);
   shared_.wait_graph.remove_edges_to(owner_.get_transaction());
@@ -110,11 +113,23 @@ void Session::release_savepoint(size_t index) {
   if (index == 0) savepoints_ = nullptr;
 }
 
+uint64_t Session::get_transaction_bytes() const {
+  return transaction_.row_locks.size() * kRowLockBytes +
+         (transaction_.writes ? transaction_.writes->estimate_memory_bytes() : 0) +
+         (savepoints_ ? savepoints_->undo_log.get_memory_bytes() : 0) + (reads_ ? reads_->get_memory_bytes() : 0);
+}
+
+Task<> Session::yield_to_transactions() {
+  co_await yield_to_loop();
+  if (get_monotonic_time() - pacing_start_time_ < kPacingPeriod) co_return;
+  const uint64_t transaction_count = loop_.metrics.transactions.get_value();
+  if (std::exchange(pacing_transaction_count_, transaction_count) != transaction_count)
+    co_await sleep_for(kPacingPeriod);
+  pacing_start_time_ = get_monotonic_time();
+}
+
 Status Session::reserve_transaction_memory() {
-  const uint64_t size_bytes = transaction_.row_locks.size() * kRowLockBytes +
-                              (transaction_.writes ? transaction_.writes->estimate_memory_bytes() : 0) +
-                              (savepoints_ ? savepoints_->undo_log.get_memory_bytes() : 0) +
-                              (reads_ ? reads_->get_memory_bytes() : 0);
+  const uint64_t size_bytes = get_transaction_bytes();
   if (size_bytes <= reserved_bytes_ + kReservationStepBytes) return Ok{};
   // As one reservation, which is granted at any size if no other transaction has one.
   memory_.reset();
@@ -142,43 +157,60 @@ Task<Status> Session::wait_for_log_backlog() {
   co_return Ok{};
 }
 
-Task<Status> Session::validate_and_append_commit_record() {
-  ReadValidator validator(shared_, loop_, transaction_.owner, *reads_, snapshot_);
-  for (int attempt = 0; attempt < kMaximumValidationAttempts; ++attempt) {
-    SIDEDB_CO_TRY(co_await validator.compare_reads());
-    Status status = append_commit_record(&validator);
-    if (!status.has_error(ErrorCode::kPreconditionFailed)) co_return status;
-  }
-  co_return make_dependency_error("Concurrent commits or loads outpaced the validation of the transaction's reads.");
+Status Session::append_commit_record() {
+  const WriteSetPointer& writes = transaction_.writes;
+  std::string& record = loop_.record_buffer;
+  const CatalogCommit catalog_commit = begin_commit_record(record);
+  if (writes) writes->prepare_commit(record);
+  finish_log_record(record);
+  const Result<Lsn> lsn =
+      shared_.sequencer.append_record({record, catalog_commit.changes, catalog_commit.new_maps, writes, &owner_});
+  if (record.capacity() > kMaximumRetainedBufferBytes) std::string().swap(record);
+  return finish_commit(lsn, catalog_commit);
 }
 
-Status Session::append_commit_record(ReadValidator* validator) {
-  std::vector<CatalogChange> changes;
-  std::vector<MapStatePointer> new_maps;
+Task<Status> Session::append_commit_record_in_steps() {
   const WriteSetPointer& writes = transaction_.writes;
-  if (catalog_.has_changes()) {
-    changes = catalog_.list_changes();
-    new_maps = catalog_.list_new_maps();
-    if (writes) writes->remove_dropped_maps(*catalog_.get_catalog());
-  }
-  std::string& record = loop_.record_buffer;
-  begin_log_record(record, changes);
-  if (writes) writes->append_mutations(record);
+  std::string record;
+  const CatalogCommit catalog_commit = begin_commit_record(record);
+  if (writes) co_await writes->prepare_commit_in_steps(record);
   finish_log_record(record);
-  if (writes) writes->insert_recent_versions();
-  AppendRequest request{record, changes, new_maps, writes, &owner_};
-  const Result<Lsn> lsn = validator != nullptr ? validator->append_record(std::move(request))
-                                               : shared_.sequencer.append_record(std::move(request));
-  if (record.capacity() > kMaximumRetainedBufferBytes) std::string().swap(record);
+  const AppendRequest request{record, catalog_commit.changes, catalog_commit.new_maps, writes, &owner_};
+  Result<Lsn> lsn = Lsn();
+  if (reads_) {
+    ReadValidator validator(shared_, loop_, transaction_.owner, *reads_, snapshot_);
+    lsn = co_await validator.validate_and_append(request);
+  } else {
+    lsn = shared_.sequencer.append_record(request);
+  }
+  SIDEDB_CO_TRY(finish_commit(lsn, catalog_commit));
+  while (transaction_.row_locks.size() > kLocksPerStep) {
+    loop_.rows.release_locks_after(transaction_, transaction_.row_locks.size() - kLocksPerStep);
+    co_await yield_to_loop();
+  }
+  co_return Ok{};
+}
+
+Session::CatalogCommit Session::begin_commit_record(std::string& record) {
+  CatalogCommit catalog_commit;
+  if (catalog_.has_changes()) {
+    catalog_commit = {catalog_.list_changes(), catalog_.list_new_maps()};
+    if (transaction_.writes) transaction_.writes->remove_dropped_maps(*catalog_.get_catalog());
+  }
+  begin_log_record(record, catalog_commit.changes);
+  return catalog_commit;
+}
+
+Status Session::finish_commit(const Result<Lsn>& lsn, const CatalogCommit& catalog_commit) {
   if (!lsn) {
-    if (writes) writes->remove_recent_versions();
+    if (transaction_.writes) transaction_.writes->remove_recent_versions();
     transaction_.observe_lsn(shared_.sequencer.get_catalog_lsn());
     return lsn.get_error();
   }
   transaction_.observe_lsn(*lsn);
   if (relocations_) shared_.relocations.add_commit(*relocations_, *lsn);
   loop_.metrics.committed_transactions.add();
-  if (!changes.empty()) shared_.sequences.discard_outdated_ranges(changes);
+  if (!catalog_commit.changes.empty()) shared_.sequences.discard_outdated_ranges(catalog_commit.changes);
   return Ok{};
 }
 

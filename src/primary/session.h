@@ -28,6 +28,8 @@ class Session final : public EngineSession {
   void roll_back_to_savepoint(size_t index) override;
   void release_savepoint(size_t index) override;
   Task<Status> wait_until_durable() override;
+  uint64_t get_transaction_bytes() const override;
+  Task<> yield_to_transactions() override;
   void interrupt(Error error) override { owner_.interrupt(std::move(error)); }
   void clear_interrupt() override { owner_.clear_interrupt(); }
 
@@ -69,6 +71,10 @@ class Session final : public EngineSession {
     SessionLocks::Mark locks;
     SessionCatalog::Mark catalog;
   };
+  struct CatalogCommit {
+    std::vector<CatalogChange> changes;
+    std::vector<MapStatePointer> new_maps;
+  };
   struct Savepoints {
     std::vector<Savepoint> stack;
     UndoLog undo_log;
@@ -87,9 +93,13 @@ class Session final : public EngineSession {
   Status reserve_transaction_memory();
   bool is_log_backlogged() const;
   Task<Status> wait_for_log_backlog();
-  Task<Status> validate_and_append_commit_record();
-  // validator is null unless the transaction is kSerializable.
-  Status append_commit_record(ReadValidator* validator);
+  Status append_commit_record();
+  // The same for a transaction that is large or kSerializable.
+  Task<Status> append_commit_record_in_steps();
+  // Starts record with the transaction's catalog changes.
+  CatalogCommit begin_commit_record(std::string& record);
+  // lsn is the result of the append.
+  Status finish_commit(const Result<Lsn>& lsn, const CatalogCommit& catalog_commit);
   void end_transaction();
 
   SharedState& shared_;
@@ -108,6 +118,9 @@ class Session final : public EngineSession {
   bool is_in_transaction_ = false;
   std::optional<TimePoint> request_start_time_;  // of the first statement whose reply has not been sent
   std::vector<TimePoint> unconfirmed_commit_times_;
+  // For yield_to_transactions(): the start of the current period, and the loop's transaction count then.
+  TimePoint pacing_start_time_;
+  uint64_t pacing_transaction_count_ = 0;
 };
 
 }  // namespace sidedb

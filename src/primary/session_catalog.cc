@@ -33,8 +33,6 @@ Result<MapState*> SessionCatalog::find_map(MapId map) {
 Status SessionCatalog::add_change(CatalogChange change) {
   SIDEDB_ASSIGN(catalog_, apply_privately(*get_catalog(), std::span(&change, 1)));
   if (const auto* put = std::get_if<PutSequence>(&change)) private_sequences_[put->sequence.id] = put->sequence;
-  std::erase_if(private_sequences_,
-                [&](const auto& sequence) { return !catalog_->sequences.contains(sequence.first); });
   changes_.push_back(std::move(change));
   for (const auto& [map, shard_map] : catalog_->maps) {
     if (map.value > committed_.catalog->last_object_id) SIDEDB_TRY(find_map(map));
@@ -44,12 +42,14 @@ Status SessionCatalog::add_change(CatalogChange change) {
 
 Sequence* SessionCatalog::find_private_sequence(SequenceId sequence) {
   const auto found = private_sequences_.find(sequence);
-  return found == private_sequences_.end() ? nullptr : &found->second;
+  return found == private_sequences_.end() || !catalog_->sequences.contains(sequence) ? nullptr : &found->second;
 }
 
 std::vector<CatalogChange> SessionCatalog::list_changes() const {
   std::vector<CatalogChange> changes = changes_;
-  for (const auto& [id, sequence] : private_sequences_) changes.emplace_back(PutSequence{sequence});
+  for (const auto& [id, sequence] : private_sequences_) {
+    if (catalog_->sequences.contains(id)) changes.emplace_back(PutSequence{sequence});
+  }
   return changes;
 }
 

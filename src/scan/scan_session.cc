@@ -2,9 +2,11 @@
 
 #include <absl/strings/numbers.h>
 
+#include "scan/copy_load.h"
 #include "scan/running_query.h"
 #include "sql/session/base_session.h"
 #include "sql/session/setting_statements.h"
+#include "sql/session/lock_statement.h"
 
 namespace sidedb {
 namespace {
@@ -32,7 +34,10 @@ class ScanSession final : public BaseSession {
                                                        std::span<const TypeId> parameter_types) override {
     auto statement = std::make_shared<ScanStatement>();
     SIDEDB_CO_TRY(parse_statement(sql, parameter_types, *statement));
+    if (depends_on_session(*statement)) SIDEDB_CO_TRY(co_await describe_statement(*statement));
     if (statement->is_empty || is_session_statement(statement->get_node())) co_return statement;
+    const PgQuery__Node__NodeCase type = statement->get_node().node_case;
+    if (type == PG_QUERY__NODE__NODE_COPY_STMT || type == PG_QUERY__NODE__NODE_LOCK_STMT) co_return statement;
     SIDEDB_CO_TRY(check_is_query(statement->get_node()));
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
     SIDEDB_CO_ASSIGN(QueryDescription description, co_await describe_query(*statement, snapshot));
@@ -46,6 +51,7 @@ class ScanSession final : public BaseSession {
 
   void interrupt(const Error& error) override {
     interruption_ = error;
+    is_load_canceled_ = true;
     if (wake_waiter_) wake_waiter_(error);
   }
 
@@ -53,6 +59,39 @@ class ScanSession final : public BaseSession {
 
  private:
   Task<Result<ExecutionResult>> execute_statement(Portal& portal, ResultWriter& writer) override {
+    const ParseNode& node = get_parsed_statement(portal).get_node();
+    if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return execute_load(*node.copy_stmt, writer);
+    if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock(*node.lock_stmt);
+    return execute_query(portal, writer);
+  }
+
+  Task<Result<ExecutionResult>> execute_load(const PgQuery__CopyStmt& statement, ResultWriter& writer) {
+    if (is_in_block()) {
+      co_return Error{ErrorCode::kActiveSqlTransaction,
+                      "COPY FROM on the scan endpoint is a bulk load and cannot run inside a transaction block", "",
+                      "Send it alone in autocommit mode, or run it on the primary."};
+    }
+    is_load_canceled_ = false;
+    Result<ExecutionResult> result =
+        co_await load_from_client(services_.load_driver, statement, get_connection(), writer, is_load_canceled_);
+    if (interruption_ && result.has_error(ErrorCode::kLoadAborted)) co_return *interruption_;
+    co_return result;
+  }
+
+  // A pinned position keeps its tables as they are, which is all that ACCESS SHARE promises.
+  Task<Result<ExecutionResult>> execute_lock(const PgQuery__LockStmt& statement) {
+    if (get_lock_mode(statement) != TableLockMode::kAccessShare) {
+      co_return make_unsupported_error("LOCK in a mode other than ACCESS SHARE on the scan endpoint");
+    }
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+    for (const ParseNode* node : SIDEDB_NODE_LIST(statement, relations)) {
+      SIDEDB_CO_TRY(resolve_relation(snapshot->get_catalog(), {node->range_var->schemaname, node->range_var->relname},
+                                     get_connection().get_settings().get_search_path()));
+    }
+    co_return ExecutionResult{"LOCK TABLE"};
+  }
+
+  Task<Result<ExecutionResult>> execute_query(Portal& portal, ResultWriter& writer) {
     if (!portal.state) {
       auto state = std::make_unique<ScanPortal>();
       SIDEDB_CO_ASSIGN(state->query,
@@ -83,10 +122,12 @@ class ScanSession final : public BaseSession {
   Task<Result<std::unique_ptr<RunningQuery>>> start_query(ScanStatement& statement, std::span<const Value> parameters) {
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
     const Catalog& catalog = snapshot->get_catalog();
-    if (catalog.schema_version != statement.schema_version) {
+    const uint64_t search_path_hash = get_connection().get_settings().get_search_path_hash();
+    if (catalog.schema_version != statement.schema_version || search_path_hash != statement.search_path_hash) {
       SIDEDB_CO_ASSIGN(const QueryDescription description, co_await describe_query(statement, snapshot));
       if (description.columns != statement.columns) co_return make_changed_result_error();
       statement.schema_version = catalog.schema_version;
+      statement.search_path_hash = search_path_hash;
     }
     // Only the order of joins depends on the estimates.
     if (statement.table_reference_count > 1) co_await services_.snapshots.refresh_row_counts(catalog);
@@ -111,6 +152,7 @@ class ScanSession final : public BaseSession {
                                         {get_transaction().isolation_level, get_transaction().is_read_only}, name));
       return std::move(setting.value);
     };
+    request.search_path = get_connection().get_settings().get_search_path();
     return std::make_unique<RunningQuery>(services_.engine.create_query(std::move(request)), services_.query_pool,
                                           services_.metrics);
   }
@@ -151,7 +193,7 @@ class ScanSession final : public BaseSession {
                                                          lsn ? lsn : latest_lsn, /*is_recent=*/!lsn)));
     TransactionProperties& transaction = get_transaction();
     transaction.snapshot_object_id = snapshot->get_catalog().last_object_id;
-    if (transaction.isolation_level == IsolationLevel::kRepeatableRead) transaction_snapshot_ = snapshot;
+    if (has_transaction_snapshot(transaction.isolation_level)) transaction_snapshot_ = snapshot;
     co_return snapshot;
   }
 
@@ -197,18 +239,21 @@ class ScanSession final : public BaseSession {
   void roll_back_transaction() override { transaction_snapshot_.reset(); }
 
   ScanServices services_;
-  SnapshotPointer transaction_snapshot_;  // under REPEATABLE READ, after the first query
+  SnapshotPointer transaction_snapshot_;  // if has_transaction_snapshot(), after the first query
   std::optional<Error> interruption_;
+  std::atomic<bool> is_load_canceled_ = false;
   std::function<void(const Error&)> wake_waiter_;  // ends the pending wait, if there is one
 };
 
 }  // namespace
 
 std::vector<SettingDefinition> list_scan_settings() {
-  return {{"default_transaction_read_only", "on", validate_boolean_setting, /*is_reported=*/true,
-           "The scan endpoint refuses writes whatever its value."},
-          {kSnapshotSetting, "0", validate_unsigned_setting, /*is_reported=*/false,
-           "The log position that statements read; 0 for the latest."}};
+  std::vector<SettingDefinition> definitions = list_copy_load_settings();
+  definitions.push_back({"default_transaction_read_only", "on", validate_boolean_setting, /*is_reported=*/true,
+                         "The scan endpoint refuses writes other than COPY whatever its value."});
+  definitions.push_back({kSnapshotSetting, "0", validate_unsigned_setting, /*is_reported=*/false,
+                         "The log position that statements read; 0 for the latest."});
+  return definitions;
 }
 
 std::unique_ptr<SessionHandler> create_scan_session(const ScanServices& services, SessionContext& connection) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "duckdb_adapter/query_engine.h"
+#include "loader/load_driver.h"
 #include "pgwire/session_handler.h"
 #include "runtime/synchronization.h"
 #include "scan/snapshot_source.h"
@@ -16,6 +17,7 @@ struct ScanServices {
   Semaphore& query_threads;  // one unit for each thread of query_pool
   Duration queue_timeout;    // the longest wait for one
   ScanMetrics& metrics;
+  LoadDriver& load_driver;
 };
 
 std::vector<SettingDefinition> list_scan_settings();

@@ -36,6 +36,7 @@ class ScanWorker final : public Node {
     SIDEDB_CO_ASSIGN(engine_, co_await run_blocking(query_pool_, [this] { return create_engine(); }));
     co_await run_on_loop(session_loop_, [this]() -> Task<Ok> {
       snapshots_.emplace(cluster_, config_.settings, lease_, metrics_);
+      load_driver_ = LoadDriver::create(cluster_, get_spill_directory(), &config_.settings);
       co_return Ok{};
     });
     spawn(lease_.renew_periodically(*lease_client_, config_.settings));
@@ -46,8 +47,10 @@ class ScanWorker final : public Node {
   }
 
  private:
+  std::string get_spill_directory() const { return config_.data_directory + "/spill"; }
+
   Result<std::unique_ptr<QueryEngine>> create_engine() const {
-    const std::string spill_directory = config_.data_directory + "/spill";
+    const std::string spill_directory = get_spill_directory();
     FileSystem& file_system = get_environment().get_file_system();
     SIDEDB_TRY(file_system.remove_path(spill_directory));
     SIDEDB_TRY(file_system.create_directories(spill_directory));
@@ -59,7 +62,7 @@ class ScanWorker final : public Node {
     const auto worker_index = std::ranges::find(workers, config_.name, &NodeConfig::name) - workers.begin();
     return {.create_handler = [this](SessionContext& context) -> Task<Result<std::unique_ptr<SessionHandler>>> {
               co_return create_scan_session({*snapshots_, *engine_, query_pool_, query_threads_,
-                                             config_.settings.scan_queue_timeout_ms * 1ms, metrics_},
+                                             config_.settings.scan_queue_timeout_ms * 1ms, metrics_, *load_driver_},
                                             context);
             },
             .setting_definitions = list_scan_settings(),
@@ -77,6 +80,7 @@ class ScanWorker final : public Node {
   ReadLease lease_;
   std::unique_ptr<PageClient> lease_client_;
   std::optional<SnapshotSource> snapshots_;  // belongs to session_loop_
+  std::unique_ptr<LoadDriver> load_driver_;  // too
   std::unique_ptr<QueryEngine> engine_;
   WireServer wire_server_;
   RpcServer rpc_server_;

@@ -85,6 +85,12 @@ class EngineSession {
   // byte may be sent to the client before it succeeds; after an error the connection must be closed without a reply.
   virtual Task<Status> wait_until_durable() = 0;
 
+  // The memory that the open transaction's writes, locks and savepoints hold.
+  virtual uint64_t get_transaction_bytes() const { return 0; }
+  // Paces a long statement: call it after every 100 microseconds of work. While other transactions run on this event
+  // loop, the caller gets at most half of its time.
+  virtual Task<> yield_to_transactions() { co_await yield_to_loop(); }
+
   // Thread-safe. Makes the pending or next lock wait or read fail with error, until clear_interrupt().
   virtual void interrupt(Error error) = 0;
   virtual void clear_interrupt() = 0;

@@ -1,7 +1,9 @@
 #include "sql/sql_session.h"
 
 #include "sql/binder/statement_binder.h"
+#include "sql/copy/copy_from.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/session/lock_statement.h"
 #include "sql/session/plan_execution.h"
 
 namespace sidedb {
@@ -10,11 +12,13 @@ namespace {
 using StatementPointer = std::shared_ptr<SqlStatement>;
 
 // sql has no NUL, so the key is unambiguous.
-std::string make_cache_key(std::string_view sql, std::span<const TypeId> parameter_types) {
+std::string make_cache_key(std::string_view sql, std::span<const TypeId> parameter_types,
+                           const SessionSettings& settings) {
   std::string key;
-  key.reserve(sql.size() + 1 + parameter_types.size_bytes());
+  key.reserve(sql.size() + 1 + parameter_types.size_bytes() + sizeof(uint64_t));
   key.append(sql).push_back('\0');
   for (const TypeId type : parameter_types) append_fixed(key, type);
+  append_fixed(key, settings.get_search_path_hash());
   return key;
 }
 
@@ -31,7 +35,10 @@ class SqlSession final : public BaseSession {
                                                        std::span<const TypeId> parameter_types) override {
     StatementPointer statement = find_cached_statement(sql, parameter_types);
     if (!statement && parameter_types.empty()) statement = prepare_with_extracted_literals(sql);
-    if (!statement) co_return create_statement(sql, parameter_types);
+    if (!statement) {
+      SIDEDB_CO_ASSIGN(statement, create_statement(sql, parameter_types));
+      if (depends_on_session(*statement)) SIDEDB_CO_TRY(co_await describe_statement(*statement));
+    }
     SIDEDB_CO_TRY(check_statement_allowed(*statement));
     co_return statement;
   }
@@ -79,7 +86,8 @@ class SqlSession final : public BaseSession {
 
   // Null unless the cache has a statement that suits this session's catalog and time zone.
   StatementPointer find_cached_statement(std::string_view sql, std::span<const TypeId> parameter_types) {
-    StatementPointer statement = statement_cache_.find_statement(make_cache_key(sql, parameter_types));
+    StatementPointer statement =
+        statement_cache_.find_statement(make_cache_key(sql, parameter_types, get_connection().get_settings()));
     if (!statement || !statement->plan) return statement;
     const bool is_reusable = statement->time_zone == get_connection().get_settings().get_time_zone() &&
                              statement->plan->is_valid_for(*engine_->get_catalog());
@@ -94,9 +102,9 @@ class SqlSession final : public BaseSession {
     for (const Literal& literal : query->literals) types.push_back(literal.type);
     StatementPointer shared_statement = find_cached_statement(query->text, types);
     if (!shared_statement) {
-      const Result<WireStatementPointer> created = create_statement(query->text, types);
+      const Result<StatementPointer> created = create_statement(query->text, types);
       if (!created) return nullptr;
-      shared_statement = std::static_pointer_cast<SqlStatement>(*created);
+      shared_statement = *created;
     }
     auto statement = std::make_shared<SqlStatement>(*shared_statement);
     for (size_t i = 0; i < types.size(); ++i) {
@@ -109,30 +117,41 @@ class SqlSession final : public BaseSession {
     return statement;
   }
 
-  Result<WireStatementPointer> create_statement(std::string_view sql, std::span<const TypeId> parameter_types) {
+  Result<StatementPointer> create_statement(std::string_view sql, std::span<const TypeId> parameter_types) {
     auto statement = std::make_shared<SqlStatement>();
     SIDEDB_TRY(parse_statement(sql, parameter_types, *statement));
     if (!statement->is_empty && is_plannable_statement(statement->get_node())) {
       statement->time_zone = get_connection().get_settings().get_time_zone();
-      SIDEDB_ASSIGN(statement->plan, plan_statement(statement->get_node(), *engine_->get_catalog(),
-                                                    {statement->time_zone, parameter_types}));
+      BindOptions options{statement->time_zone, parameter_types};
+      options.search_path = &get_connection().get_settings().get_search_path();
+      SIDEDB_ASSIGN(statement->plan, plan_statement(statement->get_node(), *engine_->get_catalog(), options));
       statement->parameter_types = statement->plan->parameter_types;
       statement->returns_rows = statement->plan->returns_rows;
       statement->columns = statement->plan->columns;
     }
-    statement_cache_.insert_statement(make_cache_key(sql, parameter_types), statement);
+    if (!depends_on_session(*statement))
+      statement_cache_.insert_statement(make_cache_key(sql, parameter_types, get_connection().get_settings()),
+                                        statement);
     return statement;
   }
 
   Task<Result<ExecutionResult>> execute_statement(Portal& portal, ResultWriter& writer) override {
     const auto& statement = static_cast<const SqlStatement&>(*portal.statement);
     if (portal.state) return write_buffered_rows(static_cast<BufferedResult&>(*portal.state), writer);
-    return statement.plan ? execute_plan(state_, portal, writer) : execute_ddl_statement(state_, statement.get_node());
+    if (statement.plan) return execute_plan(state_, portal, writer);
+    const ParseNode& node = statement.get_node();
+    if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock_statement(state_, *node.lock_stmt);
+    if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return copy_from_client(state_, *node.copy_stmt, writer);
+    return execute_ddl_statement(state_, node);
   }
 
   void begin_transaction() override { engine_->begin_transaction(); }
   Task<Status> commit_transaction() override { return engine_->commit(); }
   void roll_back_transaction() override { engine_->rollback(); }
+  void create_savepoint() override { engine_->create_savepoint(); }
+  void roll_back_to_savepoint(size_t index) override { engine_->roll_back_to_savepoint(index); }
+  void release_savepoint(size_t index) override { engine_->release_savepoint(index); }
+  void release_advisory_locks() override { engine_->release_advisory_locks(); }
   void discard_sequence_values() override { state_.current_sequence_values.clear(); }
 
   std::unique_ptr<EngineSession> engine_;

@@ -187,7 +187,6 @@ def test_metrics_count_scans(cluster, primary, scan):
         "UPDATE counters SET value = 1",
         "CREATE VIEW counters AS SELECT 1",
         "DROP TABLE counters",
-        "COPY counters FROM STDIN",
         "SELECT * INTO copied FROM counters",
         "SELECT * FROM counters FOR UPDATE",
         "WITH deleted AS (DELETE FROM counters RETURNING id) SELECT * FROM deleted",

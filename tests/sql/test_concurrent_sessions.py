@@ -1,6 +1,7 @@
 """Isolation, lock waits and cancellation. Every test also runs on PostgreSQL, which validates its expectations."""
 
 import contextlib
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -258,3 +259,178 @@ def test_workers_claim_each_job_once(connect, executor):
 
     claims = executor.map(claim_jobs, [connect() for _ in range(4)])
     assert sorted(job_id for job_ids in claims for job_id in job_ids) == list(range(3, 203))
+
+
+def is_refused(connection, statement):
+    try:
+        connection.execute(f"BEGIN; SET LOCAL lock_timeout = 200; {statement}")
+    except errors.LockNotAvailable:
+        return True
+    finally:
+        connection.execute("ROLLBACK")
+    return False
+
+
+def list_conflicts(connect, held_statements, requested_statements):
+    """One string per held lock, with an X for each request that it blocks."""
+    holder, other = connect(), connect()
+    conflicts = []
+    for statement in held_statements:
+        holder.execute(f"BEGIN; {statement}")
+        conflicts.append("".join("X" if is_refused(other, request) else "." for request in requested_statements))
+        holder.execute("ROLLBACK")
+    return conflicts
+
+
+def test_row_lock_modes_conflict(connect):
+    modes = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]
+    requests = [f"SELECT * FROM cells WHERE id = 1 FOR {mode} NOWAIT" for mode in modes]
+    assert list_conflicts(connect, requests, requests) == ["...X", "..XX", ".XXX", "XXXX"]
+    writes = [
+        "UPDATE cells SET value = 0",
+        "UPDATE cells SET id = id",
+        "DELETE FROM cells",
+    ]
+    assert list_conflicts(connect, writes, requests) == [".XXX", ".XXX", "XXXX"]
+
+
+def test_table_lock_modes_conflict(connect):
+    conflicts_by_mode = {
+        "ACCESS SHARE": ".......X",
+        "ROW SHARE": "......XX",
+        "ROW EXCLUSIVE": "....XXXX",
+        "SHARE UPDATE EXCLUSIVE": "...XXXXX",
+        "SHARE": "..XX.XXX",
+        "SHARE ROW EXCLUSIVE": "..XXXXXX",
+        "EXCLUSIVE": ".XXXXXXX",
+        "ACCESS EXCLUSIVE": "XXXXXXXX",
+    }
+    requests = [f"LOCK cells IN {mode} MODE NOWAIT" for mode in conflicts_by_mode]
+    expected = list(conflicts_by_mode.values())
+    assert list_conflicts(connect, requests, requests) == expected
+    statements = ["SELECT * FROM cells", "SELECT * FROM cells FOR SHARE", "DELETE FROM cells"]
+    assert list_conflicts(connect, statements, requests) == expected[:3]
+
+
+@pytest.mark.parametrize("ending", ["ROLLBACK TO a", "SELECT 1 / 0"])
+def test_savepoint_releases_only_its_own_locks(connect, ending):
+    holder, other = connect(), connect()
+    holder.execute("BEGIN; SELECT pg_advisory_xact_lock(1) FROM cells WHERE id = 1 FOR SHARE; SAVEPOINT a")
+    holder.execute("DELETE FROM cells; LOCK cells; SELECT pg_advisory_xact_lock(2), pg_advisory_lock(3)")
+    with contextlib.suppress(errors.DivisionByZero):
+        holder.execute(ending)
+    assert not is_refused(other, "SELECT * FROM cells FOR SHARE NOWAIT")
+    assert [is_row_locked(other, row_id) for row_id in (1, 2)] == [True, False]
+    attempts = [other.execute(f"SELECT pg_try_advisory_xact_lock({key})").fetchone()[0] for key in (1, 2, 3)]
+    assert attempts == [False, True, False]
+    holder.execute("ROLLBACK; SELECT pg_advisory_unlock_all()")
+
+
+def test_advisory_lock_waits_for_every_sharer(connect, executor):
+    first, second, waiter = connect(), connect(), connect()
+    for sharer in (first, second):
+        sharer.execute("SELECT pg_advisory_lock_shared(4, 5)")
+    first.close()
+    assert is_refused(waiter, "SELECT pg_advisory_lock(4, 5)")
+    pending = executor.submit(waiter.execute, "SELECT pg_advisory_lock(4, 5)")
+    second.execute("SELECT pg_advisory_unlock_shared(4, 5)")
+    pending.result()
+    assert second.execute("SELECT pg_try_advisory_lock_shared(4, 5)").fetchone() == (False,)
+
+
+def test_deadlock_through_an_advisory_lock_is_detected(connect, executor):
+    statements = ["SELECT pg_advisory_xact_lock(6)", "DELETE FROM cells"]
+    sessions = [connect(), connect()]
+    for session, statement in zip(sessions, statements, strict=True):
+        session.execute(f"BEGIN; {statement}")
+    pending = [executor.submit(sessions[i].execute, statements[1 - i]) for i in (0, 1)]
+    assert {type(future.exception()) for future in pending} == {errors.DeadlockDetected, type(None)}
+
+
+@pytest.mark.parametrize(
+    ("statements", "expected_sqlstate"),
+    [
+        ("SET transaction_timeout = 500; BEGIN", "25P04"),
+        ("SET idle_in_transaction_session_timeout = 50; BEGIN", "25P03"),
+        ("SET idle_session_timeout = 50", "57P05"),
+    ],
+)
+def test_timeout_ends_the_session(connect, statements, expected_sqlstate):
+    session = connect()
+    sqlstates = []
+    session.add_notice_handler(lambda notice: sqlstates.append(notice.sqlstate))
+    try:
+        session.execute(f"SELECT pg_advisory_lock(7); {statements}")
+        connect().execute("SELECT pg_advisory_xact_lock(7)")
+        session.execute("SELECT 1")
+    except psycopg.Error as error:
+        sqlstates.append(error.sqlstate)
+    assert expected_sqlstate in sqlstates
+
+
+def test_cursor_keeps_the_snapshot_of_its_declaration(connect):
+    with connect().cursor("cell_cursor", withhold=True) as cursor:
+        cursor.execute("SELECT * FROM cells WHERE id > %s ORDER BY id", [0])
+        connect().execute("DELETE FROM cells")
+        assert list(cursor) == [(1, 10), (2, 20)]
+
+
+@pytest.mark.parametrize("has_index", [False, True])
+@pytest.mark.parametrize(
+    ("condition", "first_write", "second_write"),
+    [
+        ("id IN (1, 2)", "UPDATE cells SET value = 0 WHERE id = 1", "UPDATE cells SET value = 0 WHERE id = 2"),
+        ("value > 0", "DELETE FROM cells WHERE id = 1", "DELETE FROM cells WHERE id = 2"),
+        ("value = 30", "INSERT INTO cells VALUES (3, 30)", "INSERT INTO cells VALUES (4, 30)"),
+        ("value = 30", "UPDATE cells SET value = 30 WHERE id = 1", "UPDATE cells SET value = 30 WHERE id = 2"),
+        ("id = 3", "INSERT INTO cells VALUES (3, 30)", "INSERT INTO cells VALUES (3, 31)"),
+    ],
+)
+def test_serializable_refuses_write_skew(connect, has_index, condition, first_write, second_write):
+    first, second = connect(), connect()
+    if has_index:
+        first.execute("CREATE INDEX ON cells (value)")
+    for session in (first, second):
+        session.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT a")
+        session.execute(f"SELECT * FROM cells WHERE {condition}; ROLLBACK TO a")
+    first.execute(f"{first_write}; COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        second.execute(f"{second_write}; COMMIT")
+
+
+def test_serializable_refuses_the_read_only_anomaly(connect):
+    withdrawal, deposit, report = connect(), connect(), connect()
+    withdrawal.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM cells")
+    deposit.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE cells SET value = 40 WHERE id = 2; COMMIT")
+    report.execute("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY")
+    assert read_cells(report) == [(1, 10), (2, 40)]
+    report.execute("COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        withdrawal.execute("UPDATE cells SET value = -25 WHERE id = 1; COMMIT")
+
+
+def test_serializable_transactions_keep_an_invariant_across_rows(connect, executor):
+    """Each transaction leaves one or two rows with a value, given that it found one or two."""
+    connect().execute("CREATE INDEX ON cells (value)")
+
+    def change_cells(client_index, session):
+        generator = random.Random(client_index)
+        commit_count = 0
+        while commit_count < 40:
+            value = generator.choice([10, 20])
+            try:
+                session.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+                rows = session.execute("SELECT id FROM cells WHERE value = %s", [value]).fetchall()
+                assert len(rows) in (1, 2)
+                if len(rows) == 2:
+                    session.execute("DELETE FROM cells WHERE id = %s", generator.choice(rows))
+                else:
+                    session.execute("INSERT INTO cells VALUES (%s, %s)", [100 * client_index + commit_count + 3, value])
+                session.execute("COMMIT")
+                commit_count += 1
+            except errors.SerializationFailure:
+                session.execute("ROLLBACK")
+
+    list(executor.map(change_cells, range(6), [connect() for _ in range(6)]))
+    values = [value for _, value in read_cells(connect())]
+    assert {values.count(10), values.count(20)} <= {1, 2}

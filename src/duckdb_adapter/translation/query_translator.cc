@@ -9,10 +9,8 @@ namespace {
 
 // Statements other than these and queries change data or definitions.
 constexpr PgQuery__Node__NodeCase kNonWritingStatements[] = {
-    PG_QUERY__NODE__NODE_CALL_STMT,    PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT, PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT,
-    PG_QUERY__NODE__NODE_DO_STMT,      PG_QUERY__NODE__NODE_EXECUTE_STMT,      PG_QUERY__NODE__NODE_FETCH_STMT,
-    PG_QUERY__NODE__NODE_LISTEN_STMT,  PG_QUERY__NODE__NODE_LOAD_STMT,         PG_QUERY__NODE__NODE_LOCK_STMT,
-    PG_QUERY__NODE__NODE_PREPARE_STMT, PG_QUERY__NODE__NODE_UNLISTEN_STMT};
+    PG_QUERY__NODE__NODE_CALL_STMT, PG_QUERY__NODE__NODE_DO_STMT, PG_QUERY__NODE__NODE_LISTEN_STMT,
+    PG_QUERY__NODE__NODE_LOAD_STMT};
 
 std::string_view write_explain_prefix(const PgQuery__ExplainStmt& explain) {
   bool is_analyzed = false;
@@ -37,8 +35,7 @@ Error make_read_only_error(std::string_view operation) {
 Status check_is_query(const ParseNode& statement) {
   if (statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT) return check_is_query(*statement.explain_stmt->query);
   if (statement.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) return Ok{};
-  const bool is_export = statement.node_case == PG_QUERY__NODE__NODE_COPY_STMT && statement.copy_stmt->is_from == 0;
-  if (is_export || std::ranges::count(kNonWritingStatements, statement.node_case) != 0) {
+  if (std::ranges::count(kNonWritingStatements, statement.node_case) != 0) {
     return make_unsupported_error(statement);
   }
   return make_read_only_error(get_feature_name(get_node_type_name(statement)));

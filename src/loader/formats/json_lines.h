@@ -2,7 +2,7 @@
 // written, so no number passes through floating point.
 #pragma once
 
-#include "loader/formats/tokenizer.h"
+#include "records/tokenizer.h"
 
 namespace sidedb {
 

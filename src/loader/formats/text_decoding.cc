@@ -7,7 +7,7 @@
 #include <zlib-ng.h>
 #include <zstd.h>
 
-#include "loader/formats/character_mask.h"
+#include "records/character_mask.h"
 
 namespace sidedb {
 namespace {

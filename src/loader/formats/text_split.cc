@@ -2,7 +2,7 @@
 
 #include <absl/strings/resize_and_overwrite.h>
 
-#include "loader/formats/character_mask.h"
+#include "records/character_mask.h"
 
 namespace sidedb {
 namespace {

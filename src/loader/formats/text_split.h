@@ -7,12 +7,10 @@
 
 #include <optional>
 
-#include "loader/formats/text_syntax.h"
+#include "records/text_syntax.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {
-
-constexpr uint64_t kMaximumRecordBytes = uint64_t{64} << 20;
 
 struct SplitRange {
   uint64_t begin = 0;

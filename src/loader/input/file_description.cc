@@ -6,11 +6,12 @@
 
 #include "common/bytes.h"
 #include "duckdb_adapter/parquet_reader.h"
-#include "loader/formats/character_mask.h"
-#include "loader/formats/copy_text.h"
 #include "loader/formats/json_lines.h"
 #include "loader/formats/text_split.h"
+#include "loader/formats/tokenizer_factory.h"
 #include "loader/input/input_errors.h"
+#include "records/character_mask.h"
+#include "records/copy_text.h"
 #include "types/utf8.h"
 
 namespace sidedb {

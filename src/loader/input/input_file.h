@@ -2,7 +2,8 @@
 #pragma once
 
 #include "loader/formats/text_decoding.h"
-#include "loader/formats/text_syntax.h"
+#include "loader/read_options.h"
+#include "records/text_syntax.h"
 
 namespace sidedb {
 

@@ -1,6 +1,7 @@
 #include "loader/input/record_encoder.h"
 
-#include "loader/formats/character_mask.h"
+#include "loader/formats/tokenizer_factory.h"
+#include "records/character_mask.h"
 #include "types/big_endian.h"
 #include "types/utf8.h"
 

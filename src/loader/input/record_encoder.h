@@ -2,8 +2,8 @@
 #pragma once
 
 #include "loader/formats/text_split.h"
-#include "loader/formats/tokenizer.h"
 #include "loader/input/field_converter.h"
+#include "records/tokenizer.h"
 #include "storage/shared_symbols.h"
 #include "storage/value_index.h"
 #include "types/table_codec.h"

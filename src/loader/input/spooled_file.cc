@@ -1,9 +1,9 @@
 #include "loader/input/spooled_file.h"
 
 #include "duckdb_adapter/parquet_reader.h"
-#include "loader/formats/copy_text.h"
 #include "loader/input/file_description.h"
 #include "loader/input/input_errors.h"
+#include "records/copy_text.h"
 
 namespace sidedb {
 namespace {

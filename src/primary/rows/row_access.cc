@@ -152,36 +152,33 @@ Task<Status> RowAccess::wait_for_row_lock(TransactionState& transaction, RowLock
   co_return status;
 }
 
-void RowAccess::release_locks(TransactionState& transaction) {
-  LockOwner& owner = *transaction.owner;
-  const Lsn commit_lsn = owner.get_commit_lsn();
-  for (const auto& [map, pinned_entry, previous_mode] : transaction.row_locks) {
-    if (previous_mode) continue;
-    const RecentVersion* write =
-        commit_lsn && is_cached(*map) ? transaction.find_write(map->get_id(), pinned_entry->key) : nullptr;
-    const RowCache::EntryGuard entry = cache_.access_entry(*pinned_entry);
-    const bool is_unread_insert = write != nullptr && !entry->version.row && !map->has_recent_row_read(commit_lsn);
-    if (write != nullptr) store_committed_write(*entry, *write, commit_lsn);
-    entry->lock.release(owner);
-    if (is_unread_insert) entry->evict_unless_pinned();
-  }
-  for (const TransactionState::LockRequest& lock : transaction.row_locks) {
-    if (const auto publish = lock.map->get_staged_publish()) publish->remove_transaction(owner.get_transaction());
-  }
-  transaction.row_locks.clear();
-  for (const auto& publish : transaction.publishes) publish->remove_transaction(owner.get_transaction());
-  transaction.publishes.clear();
-}
-
-void RowAccess::undo_lock_requests(TransactionState& transaction, size_t kept_count) {
+void RowAccess::release_locks_after(TransactionState& transaction, size_t kept_count) {
+  const Lsn commit_lsn = transaction.owner->get_commit_lsn();
   for (; transaction.row_locks.size() > kept_count; transaction.row_locks.pop_back()) {
     const auto& [map, pinned_entry, previous_mode] = transaction.row_locks.back();
-    cache_.access_entry(*pinned_entry)->lock.release(*transaction.owner, previous_mode);
+    const RecentVersion* write =
+        commit_lsn && is_cached(*map) ? transaction.find_write(map->get_id(), pinned_entry->key) : nullptr;
+    {
+      const RowCache::EntryGuard entry = cache_.access_entry(*pinned_entry);
+      const bool is_unread_insert = write != nullptr && !entry->version.row && !map->has_recent_row_read(commit_lsn);
+      // Once only a shared mode is left, another transaction may have written a newer version.
+      if (write != nullptr && entry->lock.get_writer() == transaction.owner.get()) {
+        store_committed_write(*entry, *write, commit_lsn);
+      }
+      entry->lock.release(*transaction.owner, previous_mode);
+      if (is_unread_insert) entry->evict_unless_pinned();
+    }
     std::shared_ptr<StagedPublish> publish = map->get_staged_publish();
     if (publish && !absl::c_linear_search(transaction.publishes, publish)) {
       transaction.publishes.push_back(std::move(publish));
     }
   }
+}
+
+void RowAccess::release_locks(TransactionState& transaction) {
+  release_locks_after(transaction, 0);
+  for (const auto& publish : transaction.publishes) publish->remove_transaction(transaction.owner->get_transaction());
+  transaction.publishes.clear();
 }
 
 }  // namespace sidedb

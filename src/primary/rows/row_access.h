@@ -22,11 +22,11 @@ class RowAccess {
   // is kKeyShare. For an index the version is empty.
   Task<Result<VisibleVersion>> lock_version(TransactionState& transaction, MapState& map, std::string_view key,
                                             LockWaitPolicy policy, RowLockMode mode);
-  // Releases all row locks. If the transaction has committed, its writes replace the cached versions. Rows that it
-  // inserted into a table that nobody reads are not cached.
+  // Undoes the lock requests after the first kept_count. If the transaction has committed, its writes replace the
+  // cached versions. Rows that it inserted into a table that nobody reads are not cached.
+  void release_locks_after(TransactionState& transaction, size_t kept_count);
+  // The same for all requests, at the end of the transaction.
   void release_locks(TransactionState& transaction);
-  // Undoes the lock requests after the first kept_count. The transaction continues.
-  void undo_lock_requests(TransactionState& transaction, size_t kept_count);
 
  private:
   // The outcome of one critical section on an entry. At most one field is set.

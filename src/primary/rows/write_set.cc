@@ -9,8 +9,14 @@ constexpr uint64_t kMaximumMutationHeaderBytes = 15;
 // Leaves room for the record's catalog changes.
 constexpr uint64_t kMaximumMutationBytes = kMaximumLogRecordBytes / 8 * 7;
 constexpr uint64_t kVersionOverheadBytes = 192;
+constexpr size_t kWritesPerStep = 256;
 
 size_t get_row_size(const RowPointer& row) { return (*row).size(); }
+
+void prepare_write(MapState& map, std::string_view key, RecentVersion& version, std::string& record) {
+  append_mutation(record, {map.get_id(), version.row ? VersionKind::kRow : VersionKind::kTombstone, key, *version.row});
+  map.get_recent_versions().insert_version(key, version);
+}
 
 }  // namespace
 
@@ -75,18 +81,20 @@ uint64_t WriteSet::estimate_memory_bytes() const {
   return sizeof(WriteSet) + payload_bytes_ + write_count_ * kVersionOverheadBytes;
 }
 
-void WriteSet::append_mutations(std::string& record) const {
-  for (const auto& [map, versions] : maps_) {
-    for (const auto& [key, version] : versions) {
-      append_mutation(record, version.row ? Mutation{map->get_id(), VersionKind::kRow, key, *version.row}
-                                          : Mutation{map->get_id(), VersionKind::kTombstone, key});
-    }
+void WriteSet::prepare_commit(std::string& record) {
+  for (auto& [map, versions] : maps_) {
+    for (auto& [key, version] : versions) prepare_write(*map, key, version, record);
   }
 }
 
-void WriteSet::insert_recent_versions() {
-  for (auto& [map, versions] : maps_) {
-    for (auto& [key, version] : versions) map->get_recent_versions().insert_version(key, version);
+Task<> WriteSet::prepare_commit_in_steps(std::string& record) {
+  record.reserve(record.size() + payload_bytes_ + write_count_ * kMaximumMutationHeaderBytes);
+  size_t prepared_count = 0;
+  for (MapWrites& writes : maps_) {
+    for (auto& [key, version] : writes.versions) {
+      prepare_write(*writes.map, key, version, record);
+      if (++prepared_count % kWritesPerStep == 0) co_await yield_to_loop();
+    }
   }
 }
 

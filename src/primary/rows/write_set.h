@@ -31,9 +31,10 @@ class WriteSet {
   std::span<const MapWrites> get_maps() const { return maps_; }
   uint64_t estimate_memory_bytes() const;
 
-  void append_mutations(std::string& record) const;
-  // Add the writes to their maps' RecentVersions, and take them out again.
-  void insert_recent_versions();
+  // Appends the mutations to record, and adds the writes to their maps' RecentVersions, where they are not yet visible.
+  void prepare_commit(std::string& record);
+  // The same, but it yields to the loop at short intervals.
+  Task<> prepare_commit_in_steps(std::string& record);
   void remove_recent_versions();
 
   // Zero until the commit record is appended.

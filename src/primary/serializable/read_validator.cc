@@ -9,10 +9,20 @@ constexpr size_t kCommitsPerCheck = 256;
 // Bounds the time for which a validation holds the sequencer's mutex.
 constexpr size_t kMaximumFinalLookups = 512;
 constexpr int kMaximumAppendAttempts = 16;
+constexpr int kMaximumComparisonAttempts = 4;
 
 Error make_outdated_error() { return {ErrorCode::kPreconditionFailed, "the validation of the reads is out of date"}; }
 
 }  // namespace
+
+Task<Result<Lsn>> ReadValidator::validate_and_append(const AppendRequest& request) {
+  for (int attempt = 0; attempt < kMaximumComparisonAttempts; ++attempt) {
+    SIDEDB_CO_TRY(co_await compare_reads());
+    Result<Lsn> lsn = append_record(request);
+    if (!lsn.has_error(ErrorCode::kPreconditionFailed)) co_return lsn;
+  }
+  co_return make_dependency_error("Concurrent commits or loads outpaced the validation of the transaction's reads.");
+}
 
 Task<Status> ReadValidator::compare_reads() {
   commit_pin_ = shared_.sequencer.pin_commits();

@@ -13,14 +13,16 @@ class ReadValidator {
   ReadValidator(SharedState& shared, LoopState& loop, const LockOwnerPointer& owner, const ReadSet& reads, Lsn snapshot)
       : shared_(shared), loop_(loop), reader_{owner}, reads_(reads), snapshot_(snapshot) {}
 
+  // Appends request, or fails with kSerializationFailure if a read is out of date.
+  Task<Result<Lsn>> validate_and_append(const AppendRequest& request);
+
+ private:
   // Compares the reads at the snapshot and at the newest position. It reads page servers only for what memory cannot
   // decide: keys that are not cached, and ranges of a map that was loaded or whose recent versions were dropped.
   Task<Status> compare_reads();
   // After compare_reads(): checks the commits since then, the last ones atomically with the append. It never suspends.
   // kPreconditionFailed means that a publish or a dropped commit intervened, and compare_reads() must be repeated.
   Result<Lsn> append_record(AppendRequest request);
-
- private:
   Task<Status> compare_map_reads(const ReadSet::MapReads& reads);
   // These return whether the rows at snapshot_ and at validated_lsn_ are equal.
   Task<Result<bool>> compare_key(MapState& map, std::string_view key);

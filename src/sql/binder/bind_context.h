@@ -14,6 +14,8 @@ struct BindOptions {
   MapId newest_usable_index = MapId::get_maximum();
   const FunctionRegistry* functions = &FunctionRegistry::get_instance();
   const SearchPath* search_path = &get_default_search_path();
+  // For COPY. If set, INSERT ... VALUES runs once for each row of this node, which sets the parameters.
+  std::function<PlanNodePointer()> make_insert_input;
 };
 
 struct QueryBindingState;

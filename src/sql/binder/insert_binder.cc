@@ -24,7 +24,8 @@ class InsertBinder {
 
   Result<PlanNodePointer> bind_statement() {
     SIDEDB_TRY(bind_column_list());
-    PlanNodePointer input;
+    const auto& make_input = context_.get_options().make_insert_input;
+    PlanNodePointer input = make_input ? make_input() : nullptr;
     if (statement_.select_stmt == nullptr) {
       SIDEDB_TRY(add_row({}));
     } else if (const PgQuery__SelectStmt& source = *statement_.select_stmt->select_stmt;

@@ -44,11 +44,15 @@ Status ExecutionContext::count_examined_rows(uint64_t row_count) {
 }
 
 Status ExecutionContext::check_row_budget(uint64_t row_count) const {
-  if (row_count <= session->settings.statement_row_budget) return Ok{};
-  Error error = make_error(ErrorCode::kProgramLimitExceeded,
-                           "statement exceeds the primary's row budget of {} rows; run it on the scan endpoint",
-                           session->settings.statement_row_budget);
-  error.hint = "\"sidedb status\" prints the scan endpoint's URL. Use \"sidedb load\" for bulk changes.";
+  const uint64_t session_budget = session->connection.get_settings().get_row_budget();
+  const uint64_t budget = session_budget != 0 ? session_budget : session->settings.statement_row_budget;
+  if (row_count <= budget) return Ok{};
+  Error error =
+      make_error(ErrorCode::kProgramLimitExceeded,
+                 "statement exceeds the primary's row budget of {} rows; run it on the scan endpoint", budget);
+  error.hint =
+      "\"sidedb status\" prints the scan endpoint's URL. Use \"sidedb load\" for bulk changes. "
+      "SET sidedb.statement_row_budget changes the budget.";
   return error;
 }
 

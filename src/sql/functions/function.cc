@@ -27,6 +27,7 @@ void register_scalar_functions(FunctionRegistry& registry) {
 const FunctionRegistry& FunctionRegistry::get_instance() {
   static const FunctionRegistry instance = [] {
     FunctionRegistry registry;
+    register_advisory_lock_functions(registry);
     register_aggregate_functions(registry);
     register_collecting_aggregates(registry);
     register_scalar_functions(registry);

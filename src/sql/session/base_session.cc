@@ -2,26 +2,38 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/copy/copy_options.h"
+#include "sql/copy/copy_to.h"
+#include "sql/session/cursors.h"
 #include "sql/session/plan_execution.h"
+#include "sql/session/prepared_statements.h"
 
 namespace sidedb {
-namespace {
-
-const ParsedStatement& get_statement(const Portal& portal) {
-  return static_cast<const ParsedStatement&>(*portal.statement);
-}
-
-}  // namespace
 
 bool is_session_statement(const ParseNode& node) {
-  return node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT ||
-         node.node_case == PG_QUERY__NODE__NODE_VARIABLE_SET_STMT ||
-         node.node_case == PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT ||
-         node.node_case == PG_QUERY__NODE__NODE_DEALLOCATE_STMT || node.node_case == PG_QUERY__NODE__NODE_DISCARD_STMT;
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
+    case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
+    case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
+    case PG_QUERY__NODE__NODE_PREPARE_STMT:
+    case PG_QUERY__NODE__NODE_EXECUTE_STMT:
+    case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
+    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
+    case PG_QUERY__NODE__NODE_FETCH_STMT:
+    case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
+    case PG_QUERY__NODE__NODE_DISCARD_STMT:
+    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
+      return true;
+    default:
+      return node.node_case == PG_QUERY__NODE__NODE_COPY_STMT && node.copy_stmt->is_from == 0;
+  }
 }
 
-Error make_changed_result_error() {
-  return {ErrorCode::kFeatureNotSupported, "cached plan must not change result type"};
+bool depends_on_session(const ParsedStatement& statement) {
+  if (statement.is_empty) return false;
+  const PgQuery__Node__NodeCase type = statement.get_node().node_case;
+  return type == PG_QUERY__NODE__NODE_EXECUTE_STMT || type == PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT ||
+         type == PG_QUERY__NODE__NODE_FETCH_STMT;
 }
 
 Result<std::vector<std::string_view>> BaseSession::split_query(std::string_view sql) {
@@ -35,6 +47,7 @@ Result<std::vector<std::string_view>> BaseSession::split_query(std::string_view 
   for (size_t i = 0; i < tree->get_statement_count(); ++i) {
     statements.push_back(sql.substr(tree->get_statement_offset(i), tree->get_statement_text(i).size()));
   }
+  is_in_multi_statement_query_ = statements.size() > 1;
   return statements;
 }
 
@@ -42,12 +55,15 @@ Status BaseSession::parse_statement(std::string_view sql, std::span<const TypeId
                                     ParsedStatement& statement) const {
   SIDEDB_ASSIGN(statement.tree, ParseTree::parse(sql));
   statement.parameter_types.assign(parameter_types.begin(), parameter_types.end());
+  statement.search_path_hash = connection_.get_settings().get_search_path_hash();
   statement.is_empty = statement.tree->get_statement_count() == 0;
   if (statement.is_empty) return Ok{};
   if (statement.tree->get_statement_count() > 1) {
     return Error{ErrorCode::kSyntaxError, "cannot insert multiple commands into a prepared statement"};
   }
   SIDEDB_TRY(check_statement_allowed(statement));
+  if (statement.get_node().node_case == PG_QUERY__NODE__NODE_COPY_STMT)
+    return check_copy_statement(*statement.get_node().copy_stmt);
   if (statement.get_node().node_case == PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT) {
     SIDEDB_ASSIGN(ShowResult result, read_settings(*statement.get_node().variable_show_stmt));
     statement.returns_rows = true;
@@ -56,26 +72,71 @@ Status BaseSession::parse_statement(std::string_view sql, std::span<const TypeId
   return Ok{};
 }
 
+Task<Status> BaseSession::describe_statement(ParsedStatement& statement) {
+  const PgQuery__Node__NodeCase type = statement.get_node().node_case;
+  if (type == PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT) co_return co_await describe_declaration(*this, statement);
+  if (type == PG_QUERY__NODE__NODE_EXECUTE_STMT) describe_execution(connection_.get_portals(), statement);
+  if (type == PG_QUERY__NODE__NODE_FETCH_STMT) describe_fetch(connection_.get_portals(), statement);
+  co_return Ok{};
+}
+
+Task<Status> BaseSession::end_implicit_transaction() {
+  is_in_multi_statement_query_ = false;
+  return transaction_.commit_implicit_transaction();
+}
+
+void BaseSession::fail_transaction(const Error& /*error*/) {
+  is_in_multi_statement_query_ = false;
+  transaction_.fail_transaction();
+}
+
 Status BaseSession::check_statement_allowed(const ParsedStatement& statement) const {
   if (statement.is_empty) return Ok{};
   return transaction_.check_statement_allowed(statement.get_node());
 }
 
-Status BaseSession::bind_portal(Portal& portal) { return check_statement_allowed(get_statement(portal)); }
+Status BaseSession::bind_portal(Portal& portal) { return check_statement_allowed(get_parsed_statement(portal)); }
 
 Task<Result<ExecutionResult>> BaseSession::execute_portal(Portal& portal, ResultWriter& writer) {
-  const ParseNode& node = get_statement(portal).get_node();
+  const ParseNode& node = get_parsed_statement(portal).get_node();
   SIDEDB_CO_TRY(transaction_.check_statement_allowed(node));
   transaction_.begin_implicit_transaction();
-  if (!is_session_statement(node)) co_return co_await execute_statement(portal, writer);
-  if (node.node_case == PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT) {
-    if (!portal.state) {
-      SIDEDB_CO_ASSIGN(portal.state, execute_show(*node.variable_show_stmt));
-    }
-    co_return co_await write_buffered_rows(static_cast<BufferedResult&>(*portal.state), writer);
+  if (node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) {
+    SIDEDB_CO_ASSIGN(const std::string_view command_tag,
+                     co_await transaction_.execute_statement(*node.transaction_stmt));
+    co_return ExecutionResult{command_tag};
   }
-  SIDEDB_CO_ASSIGN(const std::string_view command_tag, co_await execute_command(node));
-  co_return ExecutionResult{command_tag};
+  if (is_session_statement(node)) co_return co_await execute_session_statement(portal, writer);
+  if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT && !is_in_block()) co_return make_no_block_error("LOCK TABLE");
+  co_return co_await execute_statement(portal, writer);
+}
+
+Task<Result<ExecutionResult>> BaseSession::execute_session_statement(Portal& portal, ResultWriter& writer) {
+  const ParsedStatement& statement = get_parsed_statement(portal);
+  PortalStore& portals = connection_.get_portals();
+  switch (statement.get_node().node_case) {
+    case PG_QUERY__NODE__NODE_PREPARE_STMT:
+      co_return co_await prepare_named_statement(*this, portals, statement);
+    case PG_QUERY__NODE__NODE_EXECUTE_STMT:
+      co_return co_await execute_named_statement(*this, portals, portal, writer);
+    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
+      if (!is_in_block() && !is_holdable(*statement.get_node().declare_cursor_stmt)) {
+        co_return make_no_block_error("DECLARE CURSOR");
+      }
+      co_return co_await declare_cursor(*this, portals, portal, writer);
+    case PG_QUERY__NODE__NODE_FETCH_STMT:
+      co_return co_await fetch_from_cursor(*this, portals, portal, writer);
+    case PG_QUERY__NODE__NODE_COPY_STMT:
+      co_return co_await copy_to_client(*this, statement, writer);
+    case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
+      if (!portal.state) {
+        SIDEDB_CO_ASSIGN(portal.state, execute_show(*statement.get_node().variable_show_stmt));
+      }
+      co_return co_await write_buffered_rows(static_cast<BufferedResult&>(*portal.state), writer);
+    default:
+      SIDEDB_CO_ASSIGN(const std::string_view command_tag, execute_command(statement.get_node()));
+      co_return ExecutionResult{command_tag};
+  }
 }
 
 Result<ShowResult> BaseSession::read_settings(const PgQuery__VariableShowStmt& statement) const {
@@ -91,16 +152,18 @@ Result<std::unique_ptr<PortalState>> BaseSession::execute_show(const PgQuery__Va
   return result;
 }
 
-Task<Result<std::string_view>> BaseSession::execute_command(const ParseNode& node) {
+Result<std::string_view> BaseSession::execute_command(const ParseNode& node) {
   switch (node.node_case) {
-    case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
-      co_return co_await transaction_.execute_statement(*node.transaction_stmt);
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
-      co_return execute_set(*node.variable_set_stmt);
+      return execute_set(*node.variable_set_stmt);
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
-      co_return execute_deallocate(node.deallocate_stmt->name);
+      return execute_deallocate(node.deallocate_stmt->name);
+    case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
+      return close_cursor(connection_.get_portals(), node.close_portal_stmt->portalname);
+    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
+      return "UNLISTEN";  // LISTEN is refused, so there is no channel to leave
     default:
-      co_return execute_discard(node.discard_stmt->target);
+      return execute_discard(node.discard_stmt->target);
   }
 }
 
@@ -108,7 +171,7 @@ Result<std::string_view> BaseSession::execute_set(const PgQuery__VariableSetStmt
   SIDEDB_ASSIGN(const TransactionOptions options, apply_set_statement(statement, connection_.get_settings()));
   SIDEDB_TRY(transaction_.apply_options(options));
   const bool is_transaction_scoped = statement.is_local != 0 || options.isolation_level || options.is_read_only;
-  if (is_transaction_scoped && transaction_.get_status() == TransactionStatus::kIdle) {
+  if (is_transaction_scoped && !is_in_block()) {
     connection_.send_notice(Severity::kWarning, {ErrorCode::kNoActiveSqlTransaction,
                                                  "SET LOCAL and SET TRANSACTION last only until the transaction ends"});
   }
@@ -117,10 +180,11 @@ Result<std::string_view> BaseSession::execute_set(const PgQuery__VariableSetStmt
 
 Result<std::string_view> BaseSession::execute_deallocate(std::string_view name) {
   if (name.empty()) {
-    connection_.close_all_statements();
+    connection_.get_portals().close_all_statements();
     return "DEALLOCATE ALL";
   }
-  SIDEDB_TRY(connection_.close_statement(name));
+  SIDEDB_TRY(connection_.get_portals().get_statement(name));
+  connection_.get_portals().close_statement(name);
   return "DEALLOCATE";
 }
 
@@ -134,7 +198,9 @@ Result<std::string_view> BaseSession::execute_discard(PgQuery__DiscardMode targe
   }
   discard_sequence_values();
   if (!discards_all) return "DISCARD SEQUENCES";
-  connection_.close_all_statements();
+  connection_.get_portals().close_all_statements();
+  connection_.get_portals().close_portals_after(0);
+  release_advisory_locks();
   connection_.get_settings().reset_all_values();
   return "DISCARD ALL";
 }

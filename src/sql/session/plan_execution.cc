@@ -10,9 +10,9 @@ namespace {
 using PlanPointer = std::shared_ptr<const Plan>;
 
 Result<PlanPointer> plan_again(SessionState& session, const SqlStatement& statement, MapId newest_usable_index) {
-  SIDEDB_ASSIGN(PlanPointer plan,
-                plan_statement(statement.get_node(), *session.engine.get_catalog(),
-                               {statement.time_zone, statement.plan->parameter_types, newest_usable_index}));
+  BindOptions options{statement.time_zone, statement.plan->parameter_types, newest_usable_index};
+  options.search_path = &session.connection.get_settings().get_search_path();
+  SIDEDB_ASSIGN(PlanPointer plan, plan_statement(statement.get_node(), *session.engine.get_catalog(), options));
   if (plan->columns != statement.columns) return make_changed_result_error();
   return plan;
 }
@@ -20,9 +20,12 @@ Result<PlanPointer> plan_again(SessionState& session, const SqlStatement& statem
 // Returns a plan that stays valid until the transaction ends or changes the schema itself.
 Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& statement) {
   const LockTimeoutScope timeout(session);
+  const uint64_t search_path_hash = session.connection.get_settings().get_search_path_hash();
   while (true) {
-    if (!statement.plan->is_valid_for(*session.engine.get_catalog())) {
+    if (statement.search_path_hash != search_path_hash ||
+        !statement.plan->is_valid_for(*session.engine.get_catalog())) {
       SIDEDB_CO_ASSIGN(statement.plan, plan_again(session, statement, MapId::get_maximum()));
+      statement.search_path_hash = search_path_hash;
     }
     PlanPointer plan = statement.plan;
     for (const TableReference& reference : plan->table_references) {
@@ -34,8 +37,8 @@ Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& state
 
 // An index that was created after a transaction's snapshot has no entries in that snapshot.
 MapId get_newest_usable_index(const TransactionProperties& transaction) {
-  const bool keeps_snapshot = transaction.isolation_level == IsolationLevel::kRepeatableRead;
-  return keeps_snapshot ? MapId(*transaction.snapshot_object_id) : MapId::get_maximum();
+  return has_transaction_snapshot(transaction.isolation_level) ? MapId(*transaction.snapshot_object_id)
+                                                               : MapId::get_maximum();
 }
 
 void prefetch_plan_rows(const Plan& plan, std::span<const Value> parameters, EngineSession& engine) {

@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include "sql/parser/quoting.h"
+
 namespace sidedb {
 namespace {
 
@@ -9,8 +11,8 @@ constexpr std::string_view kIsolationSetting = "transaction_isolation";
 constexpr std::string_view kReadOnlySetting = "transaction_read_only";
 
 // In the order of IsolationLevel.
-constexpr std::array<std::string_view, 3> kIsolationLevelNames = {"read committed", "repeatable read",
-                                                                  "read uncommitted"};
+constexpr std::array<std::string_view, 4> kIsolationLevelNames = {"read committed", "repeatable read",
+                                                                  "read uncommitted", "serializable"};
 
 std::string format_isolation_level(IsolationLevel level) {
   return std::string(kIsolationLevelNames[static_cast<size_t>(level)]);
@@ -23,15 +25,27 @@ Status set_transaction_option(TransactionOptions& options, std::string_view name
   } else if (name == kIsolationSetting) {
     SIDEDB_ASSIGN(options.isolation_level, parse_isolation_level(value));
   }
-  // The third option, DEFERRABLE, affects only SERIALIZABLE transactions.
+  // The third option, DEFERRABLE, has no effect: a read-only transaction never fails to serialize.
   return Ok{};
 }
 
-Result<std::string> join_values(ParseNodeList nodes) {
+// The offset of SET TIME ZONE INTERVAL, in hours.
+Result<std::string> convert_interval_to_hours(const PgQuery__TypeCast& cast) {
+  SIDEDB_ASSIGN(const std::string text, get_constant_text(*cast.arg));
+  SIDEDB_ASSIGN(const Value value, parse_text_value(TypeId::kInterval, text));
+  const Interval& interval = value.get_interval();
+  if (interval.months != 0 || interval.days != 0) {
+    return make_error(ErrorCode::kInvalidParameterValue, "time zone interval \"{}\" has months or days", text);
+  }
+  return fmt::to_string(static_cast<double>(interval.microseconds) / (1h / 1us));
+}
+
+Result<std::string> join_values(std::string_view name, ParseNodeList nodes) {
   std::string text;
   for (const ParseNode* node : nodes) {
-    if (node->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) return make_unsupported_error("an interval as a time zone");
-    SIDEDB_ASSIGN(const std::string value, get_constant_text(*node));
+    if (node->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) return convert_interval_to_hours(*node->type_cast);
+    SIDEDB_ASSIGN(std::string value, get_constant_text(*node));
+    if (name == "search_path") value = quote_identifier(value);
     text += node == nodes.front() ? value : ", " + value;
   }
   return text;
@@ -53,7 +67,6 @@ Result<IsolationLevel> parse_isolation_level(std::string_view text) {
   const auto* found = std::ranges::find_if(kIsolationLevelNames,
                                            [&](std::string_view name) { return absl::EqualsIgnoreCase(name, text); });
   if (found == kIsolationLevelNames.end()) {
-    if (absl::EqualsIgnoreCase(text, "serializable")) return make_unsupported_error("isolation level SERIALIZABLE");
     return make_error(ErrorCode::kInvalidParameterValue, R"(invalid value for parameter "{}": "{}")", kIsolationSetting,
                       text);
   }
@@ -73,11 +86,10 @@ Result<TransactionOptions> apply_set_statement(const PgQuery__VariableSetStmt& s
   const std::string_view name = statement.name;
   const ParseNodeList arguments = SIDEDB_NODE_LIST(statement, args);
   const SettingScope scope = statement.is_local != 0 ? SettingScope::kTransaction : SettingScope::kSession;
-  if (name == "role" || name == "session_authorization") return make_unsupported_error(fmt::format("setting {}", name));
   const bool is_transaction_option = name == kIsolationSetting || name == kReadOnlySetting;
   TransactionOptions options;
   if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) {
-    SIDEDB_ASSIGN(const std::string value, join_values(arguments));
+    SIDEDB_ASSIGN(const std::string value, join_values(name, arguments));
     SIDEDB_TRY(is_transaction_option ? set_transaction_option(options, name, value)
                                      : settings.set_value(name, value, scope));
   } else if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI) {
@@ -85,7 +97,8 @@ Result<TransactionOptions> apply_set_statement(const PgQuery__VariableSetStmt& s
     if (name != "SESSION CHARACTERISTICS") return make_unsupported_error(fmt::format("SET {}", name));
     SIDEDB_TRY(set_session_characteristics(arguments, settings, scope));
   } else if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT) {
-    return make_unsupported_error("SET FROM CURRENT");
+    SIDEDB_ASSIGN(const SessionSettings::Setting current, settings.get_setting(name));
+    SIDEDB_TRY(settings.set_value(name, current.value, scope));
   } else if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) {
     settings.reset_all_values();
   } else {

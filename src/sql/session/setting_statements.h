@@ -13,10 +13,10 @@ struct TransactionOptions {
   std::optional<bool> is_read_only;
 };
 
-// text is a level's name, in any case. SERIALIZABLE is kFeatureNotSupported.
+// text is a level's name, in any case.
 Result<IsolationLevel> parse_isolation_level(std::string_view text);
 
-// The options of BEGIN or START TRANSACTION. SERIALIZABLE is kFeatureNotSupported.
+// The options of BEGIN or START TRANSACTION.
 Result<TransactionOptions> read_transaction_options(ParseNodeList nodes);
 
 // Applies a SET or RESET to settings. The options of SET TRANSACTION and its equivalents are returned instead, for the

@@ -3,12 +3,29 @@
 namespace sidedb {
 namespace {
 
+constexpr size_t kMaximumSavepointCount = 250'000;
+
 bool is_begin(const PgQuery__TransactionStmt& statement) {
   return statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN ||
          statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START;
 }
 
+bool recovers_from_failure(const PgQuery__TransactionStmt& statement) {
+  return statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT ||
+         statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK ||
+         statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO;
+}
+
 }  // namespace
+
+Error make_no_block_error(std::string_view command) {
+  return make_error(ErrorCode::kNoActiveSqlTransaction, "{} can only be used in transaction blocks", command);
+}
+
+std::optional<int64_t> TransactionControl::get_start_timestamp() const {
+  const bool is_open = state_ == State::kImplicit || state_ == State::kInBlock || !savepoints_.empty();
+  return is_open ? std::optional(properties_.start_timestamp) : std::nullopt;
+}
 
 TransactionStatus TransactionControl::get_status() const {
   if (state_ == State::kFailedBlock) return TransactionStatus::kFailed;
@@ -17,7 +34,8 @@ TransactionStatus TransactionControl::get_status() const {
 
 Status TransactionControl::check_statement_allowed(const ParseNode& statement) const {
   if (state_ != State::kFailedBlock) return Ok{};
-  if (statement.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT && !is_begin(*statement.transaction_stmt))
+  if (statement.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT &&
+      recovers_from_failure(*statement.transaction_stmt))
     return Ok{};
   return Error{ErrorCode::kInFailedSqlTransaction,
                "current transaction is aborted, commands ignored until end of transaction block"};
@@ -39,7 +57,7 @@ Task<Status> TransactionControl::commit_implicit_transaction() {
 
 void TransactionControl::fail_transaction() {
   const bool is_in_block = get_status() != TransactionStatus::kIdle;
-  roll_back_transaction();
+  savepoints_.empty() ? roll_back_transaction() : roll_back_to_savepoint(savepoints_.size() - 1);
   if (is_in_block) state_ = State::kFailedBlock;
 }
 
@@ -48,22 +66,72 @@ Task<Result<std::string_view>> TransactionControl::execute_statement(const PgQue
     co_return make_unsupported_error("two-phase commit");
   }
   if (statement.kind >= PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT)
-    co_return make_unsupported_error("SAVEPOINT");
-  if (statement.chain != 0) co_return make_unsupported_error("AND CHAIN");
+    co_return execute_savepoint_command(statement);
   if (is_begin(statement)) {
     SIDEDB_CO_TRY(begin_block(statement));
     co_return statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN ? "BEGIN" : "START TRANSACTION";
   }
   if (state_ == State::kImplicit) {
+    if (statement.chain != 0) co_return make_no_block_error("AND CHAIN");
     connection_.send_notice(Severity::kWarning,
                             {ErrorCode::kNoActiveSqlTransaction, "there is no transaction in progress"});
   }
-  if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT && state_ != State::kFailedBlock) {
+  const bool commits =
+      statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT && state_ != State::kFailedBlock;
+  if (commits) {
     SIDEDB_CO_TRY(co_await commit_transaction());
-    co_return "COMMIT";
+  } else {
+    roll_back_transaction();
   }
-  roll_back_transaction();
-  co_return "ROLLBACK";
+  if (statement.chain != 0) begin_chained_block();
+  co_return commits ? "COMMIT" : "ROLLBACK";
+}
+
+void TransactionControl::begin_chained_block() {
+  portals_.close_transaction_portals();
+  const TransactionOptions options = get_options();
+  begin_implicit_transaction();
+  SIDEDB_CHECK(apply_options(options));
+  state_ = State::kInBlock;
+}
+
+Result<std::string_view> TransactionControl::execute_savepoint_command(const PgQuery__TransactionStmt& statement) {
+  if (state_ == State::kImplicit) return make_no_block_error("a savepoint");
+  const std::string_view name = statement.savepoint_name;
+  if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT) {
+    if (savepoints_.size() == kMaximumSavepointCount) {
+      return make_error(ErrorCode::kProgramLimitExceeded,
+                        "a transaction cannot have more than {} unreleased savepoints", kMaximumSavepointCount);
+    }
+    backend_.create_savepoint();
+    savepoints_.push_back(
+        {std::string(name), properties_, connection_.get_settings().get_mark(), portals_.get_last_portal_number()});
+    return "SAVEPOINT";
+  }
+  const auto newest = std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), name, &Savepoint::name);
+  if (newest == savepoints_.rend()) {
+    return make_error(ErrorCode::kInvalidSavepointSpecification, "savepoint \"{}\" does not exist", name);
+  }
+  const size_t index = savepoints_.rend() - newest - 1;
+  if (statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE) {
+    properties_.is_read_only = newest->properties.is_read_only;
+    backend_.release_savepoint(index);
+    savepoints_.resize(index);
+    return "RELEASE";
+  }
+  portals_.close_portals_after(newest->last_portal_number);
+  roll_back_to_savepoint(index);
+  state_ = State::kInBlock;
+  return "ROLLBACK";
+}
+
+void TransactionControl::roll_back_to_savepoint(size_t index) {
+  savepoints_.resize(index + 1);
+  Savepoint& savepoint = savepoints_.back();
+  backend_.roll_back_to_savepoint(index);
+  connection_.get_settings().roll_back_to_mark(savepoint.settings);
+  savepoint.properties.snapshot_object_id = properties_.snapshot_object_id;  // the snapshot stays
+  properties_ = savepoint.properties;
 }
 
 Status TransactionControl::begin_block(const PgQuery__TransactionStmt& statement) {
@@ -80,11 +148,14 @@ Status TransactionControl::begin_block(const PgQuery__TransactionStmt& statement
 Status TransactionControl::apply_options(const TransactionOptions& options) {
   const IsolationLevel isolation_level = options.isolation_level.value_or(properties_.isolation_level);
   const bool is_read_only = options.is_read_only.value_or(properties_.is_read_only);
-  if (properties_.snapshot_object_id && isolation_level != properties_.isolation_level) {
-    return Error{ErrorCode::kActiveSqlTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query"};
+  const bool has_started = properties_.snapshot_object_id || !savepoints_.empty();
+  if (has_started && isolation_level != properties_.isolation_level) {
+    return Error{ErrorCode::kActiveSqlTransaction,
+                 "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint"};
   }
-  if (properties_.snapshot_object_id && properties_.is_read_only && !is_read_only) {
-    return Error{ErrorCode::kActiveSqlTransaction, "transaction read-write mode must be set before any query"};
+  if (has_started && properties_.is_read_only && !is_read_only) {
+    return Error{ErrorCode::kActiveSqlTransaction,
+                 "transaction read-write mode must be set before any query or savepoint"};
   }
   properties_.isolation_level = isolation_level;
   properties_.is_read_only = is_read_only;
@@ -93,15 +164,19 @@ Status TransactionControl::apply_options(const TransactionOptions& options) {
 
 Task<Status> TransactionControl::commit_transaction() {
   state_ = State::kIdle;
+  savepoints_ = std::vector<Savepoint>();
   const Status status = co_await backend_.commit_transaction();
+  portals_.end_transaction(status.is_ok());
   SessionSettings& settings = connection_.get_settings();
   status ? settings.commit_changes() : settings.roll_back_changes();
   co_return status;
 }
 
 void TransactionControl::roll_back_transaction() {
-  if (state_ == State::kImplicit || state_ == State::kInBlock) {
+  if (get_start_timestamp()) {
+    savepoints_ = std::vector<Savepoint>();
     backend_.roll_back_transaction();
+    portals_.end_transaction(/*is_committed=*/false);
     connection_.get_settings().roll_back_changes();
   }
   state_ = State::kIdle;

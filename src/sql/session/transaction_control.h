@@ -1,6 +1,7 @@
-// The transaction state machine of a session: implicit transactions, transaction blocks and failed blocks.
+// The transaction state machine of a session: implicit transactions, transaction blocks, savepoints and failures.
 #pragma once
 
+#include "pgwire/portal_store.h"
 #include "sql/executor/execution_context.h"
 #include "sql/session/setting_statements.h"
 
@@ -15,40 +16,62 @@ class TransactionBackend {
   // The transaction has ended, whatever the result.
   virtual Task<Status> commit_transaction() = 0;
   virtual void roll_back_transaction() = 0;
+  // As in EngineSession. A read-only endpoint has nothing to do.
+  virtual void create_savepoint() {}
+  virtual void roll_back_to_savepoint(size_t /*index*/) {}
+  virtual void release_savepoint(size_t /*index*/) {}
 };
+
+// kNoActiveSqlTransaction, for a command that needs a transaction block.
+Error make_no_block_error(std::string_view command);
 
 class TransactionControl {
  public:
   // properties is set at the start of each transaction. All three must outlive this object.
   TransactionControl(SessionContext& connection, TransactionProperties& properties, TransactionBackend& backend)
-      : connection_(connection), properties_(properties), backend_(backend) {}
+      : connection_(connection), portals_(connection.get_portals()), properties_(properties), backend_(backend) {}
 
   TransactionStatus get_status() const;
+  std::optional<int64_t> get_start_timestamp() const;
   TransactionOptions get_options() const { return {properties_.isolation_level, properties_.is_read_only}; }
-  // kInFailedSqlTransaction in a failed block, unless statement ends it.
+  // kInFailedSqlTransaction in a failed block, unless statement ends it or is ROLLBACK TO.
   Status check_statement_allowed(const ParseNode& statement) const;
 
   // Starts an implicit transaction, unless a transaction is open.
   void begin_implicit_transaction();
   Task<Status> commit_implicit_transaction();
-  // Rolls back at once, releasing the locks. A block stays failed until the client ends it.
+  // Rolls back at once, to the newest savepoint if there is one, releasing the locks. A block stays failed until the
+  // client rolls back too.
   void fail_transaction();
 
-  // BEGIN, COMMIT or ROLLBACK, in an open or failed transaction. Returns the command tag.
+  // BEGIN, COMMIT, ROLLBACK or a savepoint command, in an open or failed transaction. Returns the command tag.
   Task<Result<std::string_view>> execute_statement(const PgQuery__TransactionStmt& statement);
   Status apply_options(const TransactionOptions& options);
 
  private:
   enum class State : uint8_t { kIdle, kImplicit, kInBlock, kFailedBlock };
 
+  struct Savepoint {
+    std::string name;
+    TransactionProperties properties;
+    SessionSettings::Mark settings;
+    uint64_t last_portal_number = 0;
+  };
+
   Status begin_block(const PgQuery__TransactionStmt& statement);
+  // For AND CHAIN.
+  void begin_chained_block();
+  Result<std::string_view> execute_savepoint_command(const PgQuery__TransactionStmt& statement);
+  void roll_back_to_savepoint(size_t index);
   Task<Status> commit_transaction();
   void roll_back_transaction();
 
   SessionContext& connection_;
+  PortalStore& portals_;
   TransactionProperties& properties_;
   TransactionBackend& backend_;
   State state_ = State::kIdle;
+  std::vector<Savepoint> savepoints_;  // while there is one, the backend's transaction is open even in a failed block
 };
 
 }  // namespace sidedb

@@ -1,8 +1,8 @@
 #include <random>
 
-#include "loader/formats/csv_tokenizer.h"
 #include "loader/formats/text_split.h"
 #include "loader_fixture.h"
+#include "records/csv_tokenizer.h"
 
 namespace sidedb {
 namespace {

@@ -112,6 +112,11 @@ Table make_table(MapId id, const std::vector<MapId>& indexes) {
   return table;
 }
 
+bool is_lock_conflict(RowLockMode held_mode, RowLockMode requested_mode) {
+  constexpr std::array kConflicts = {"...X", "..XX", ".XXX", "XXXX"};
+  return kConflicts[static_cast<size_t>(held_mode)][static_cast<size_t>(requested_mode)] == 'X';
+}
+
 RowPointer make_row(std::string_view row) { return row.empty() ? nullptr : RowPointer(row); }
 
 std::string describe_row(const Result<RowPointer>& row) {

@@ -60,6 +60,8 @@ void simulate_engine(const EngineScenario& scenario, const Settings& settings = 
 void run_engine_on_threads(const EngineScenario& scenario, const Settings& settings);
 
 Table make_table(MapId id, const std::vector<MapId>& indexes = {});
+// By the table in PostgreSQL's manual.
+bool is_lock_conflict(RowLockMode held_mode, RowLockMode requested_mode);
 // An empty row is null.
 RowPointer make_row(std::string_view row);
 // The row, "" for no row, or the SQLSTATE of the error.

@@ -13,6 +13,15 @@ constexpr size_t kClientsPerLoop = 4;
 
 std::string make_key(uint64_t number) { return fmt::format("{:06}", number); }
 
+using MapKey = std::pair<MapId, std::string>;
+using RowsByKey = std::map<MapKey, std::string>;
+
+struct HeldLock {
+  RowLockMode mode = RowLockMode::kKeyShare;
+  std::string row;  // the committed one when mode was acquired
+};
+using HeldLocks = std::map<MapKey, HeldLock>;
+
 struct Workload {
   EngineFixture& fixture;
   std::atomic<uint64_t> next_row_number = 0;
@@ -20,6 +29,20 @@ struct Workload {
   std::atomic<uint64_t> commit_count = 0;
   std::atomic<bool> is_finished = false;
   std::array<uint64_t, 3> publish_counts{};  // by ConflictPolicy
+
+  std::mutex lock_mutex;
+  std::map<const void*, HeldLocks> locks_by_client;  // a subset of those that the engine has granted
+
+  void set_held_locks(const void* client, const HeldLocks& locks) {
+    const std::scoped_lock guard(lock_mutex);
+    locks_by_client.erase(client);
+    for (const auto& [other_client, other_locks] : locks_by_client) {
+      for (const auto& [key, lock] : other_locks) {
+        EXPECT_FALSE(locks.contains(key) && is_lock_conflict(lock.mode, locks.at(key).mode)) << "key " << key.second;
+      }
+    }
+    locks_by_client[client] = locks;
+  }
 
   // Every row is unique, so it identifies its version.
   std::string make_unique_row() { return fmt::format("row-{}", next_row_number++); }
@@ -42,29 +65,26 @@ class ModelClient {
 
   Task<> run_transaction() {
     writes_.clear();
-    locked_rows_.clear();
-    is_repeatable_ = draw_below(3) == 0;
+    savepoints_.clear();
+    reads_.clear();
+    level_ = static_cast<IsolationLevel>(draw_below(4));
     session_->prefetch_rows(std::array{RowKey{draw_table(), workload_.draw_key()}});
     session_->begin_transaction();
-    session_->set_isolation_level(is_repeatable_ ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted);
-    EXPECT_TRUE(co_await session_->lock_table(kFirstTable, TableLockMode::kShared));
+    session_->set_isolation_level(level_);
+    EXPECT_TRUE(co_await session_->lock_table(kFirstTable, TableLockMode::kRowExclusive));
     bool has_failed = false;
-    for (uint64_t i = 0, statement_count = 1 + draw_below(5); i < statement_count && !has_failed; ++i) {
+    for (uint64_t i = 0, statement_count = 1 + draw_below(8); i < statement_count && !has_failed; ++i) {
       begin_statement(i == 0);
       if (draw_below(8) == 0) co_await sleep_randomly(draw_below(20) == 0 ? 80ms : 2ms);
-      const uint64_t choice = draw_below(10);
-      if (choice < 4) co_await read_key(draw_table(), workload_.draw_key());
-      if (choice == 4) co_await read_range(draw_below(4) == 0 ? kFirstIndex : draw_table());
-      if (choice > 4) has_failed = !co_await update_key(draw_table(), workload_.draw_key());
+      if (co_await run_statement()) continue;
+      has_failed = savepoints_.empty();
+      if (!has_failed) roll_back_to_random_savepoint();
     }
-    for (const auto& [key, row] : locked_rows_) {
-      EXPECT_EQ(cluster_.get_version(key.first, key.second).row, row) << "locked key " << key.second << " changed";
-    }
+    check_and_replace_locks({});
     if (has_failed || draw_below(10) == 0) {
       session_->rollback();
     } else {
-      EXPECT_TRUE(co_await session_->commit());
-      ++workload_.commit_count;
+      co_await commit_transaction();
     }
     if (draw_below(3) == 0) co_return;
     EXPECT_TRUE(co_await session_->wait_until_durable());
@@ -72,19 +92,89 @@ class ModelClient {
   }
 
  private:
-  using MapKey = std::pair<MapId, std::string>;
+  struct Savepoint {
+    RowsByKey writes;
+    HeldLocks locks;
+  };
+  struct Read {
+    MapId map;
+    KeyRange range;
+    RowsByKey earlier_writes;
+    std::vector<std::string> rows;
+  };
+
+  // Returns false if the statement has failed.
+  Task<bool> run_statement() {
+    const uint64_t choice = draw_below(14);
+    if (choice < 4) co_await read_key(draw_table(), workload_.draw_key());
+    if (choice == 4) co_await read_range(draw_below(4) == 0 ? kFirstIndex : draw_table());
+    if (choice == 5 || choice == 6) change_savepoints();
+    if (choice < 7) co_return true;
+    const MapKey key(draw_table(), workload_.draw_key());
+    if (choice < 10) {
+      if (!co_await lock_key(key, static_cast<RowLockMode>(draw_below(4)))) co_return false;
+    }
+    if (choice < 9) co_return true;
+    co_return co_await update_key(key);
+  }
+
+  void change_savepoints() {
+    if (savepoints_.empty() || draw_below(3) == 0) {
+      session_->create_savepoint();
+      savepoints_.push_back({writes_, locks_});
+    } else if (draw_below(3) == 0) {
+      savepoints_.resize(draw_below(savepoints_.size()));
+      session_->release_savepoint(savepoints_.size());
+    } else {
+      roll_back_to_random_savepoint();
+    }
+  }
+
+  void roll_back_to_random_savepoint() {
+    savepoints_.resize(1 + draw_below(savepoints_.size()));
+    writes_ = savepoints_.back().writes;
+    check_and_replace_locks(savepoints_.back().locks);
+    session_->roll_back_to_savepoint(savepoints_.size() - 1);
+  }
+
+  void check_and_replace_locks(HeldLocks locks) {
+    for (const auto& [key, lock] : locks_) {
+      const std::string row = cluster_.get_version(key.first, key.second).row;
+      EXPECT_TRUE(lock.mode == RowLockMode::kKeyShare ? lock.row.empty() || !row.empty() : row == lock.row)
+          << "locked key " << key.second << " changed";
+    }
+    locks_ = std::move(locks);
+    workload_.set_held_locks(this, locks_);
+  }
+
+  Task<> commit_transaction() {
+    const Lsn earlier_lsn = cluster_.get_end_lsn();
+    const Status status = co_await session_->commit();
+    EXPECT_TRUE(status ||
+                (level_ == IsolationLevel::kSerializable && status.has_error(ErrorCode::kSerializationFailure)));
+    workload_.commit_count += status.is_ok();
+    const auto write = std::ranges::find_if(writes_, [](const auto& entry) { return !entry.second.empty(); });
+    if (!status || level_ != IsolationLevel::kSerializable || write == writes_.end()) co_return;
+    // Every read must have the same result just before the commit, which the written row identifies.
+    const std::vector<Lsn> lsns = cluster_.list_record_lsns(earlier_lsn);
+    const Lsn commit_lsn = *std::ranges::find(lsns, write->second, [&](Lsn lsn) {
+      return cluster_.get_version(write->first.first, write->first.second, lsn).row;
+    });
+    for (const Read& read : reads_) EXPECT_EQ(read.rows, list_expected_rows(read, Lsn(commit_lsn.value - 1)));
+  }
 
   void begin_statement(bool is_first) {
     const Lsn end_lsn = cluster_.get_end_lsn();
     session_->begin_statement();
-    if (is_first || !is_repeatable_) possible_snapshots_ = cluster_.list_record_lsns(end_lsn);
+    if (is_first || !has_transaction_snapshot(level_)) possible_snapshots_ = cluster_.list_record_lsns(end_lsn);
   }
 
-  // The rows that the transaction should see in range at snapshot, as "key=row".
-  std::vector<std::string> list_expected_rows(MapId map, const KeyRange& range, Lsn snapshot) const {
+  // The rows that the transaction should see in read's range at snapshot, as "key=row".
+  std::vector<std::string> list_expected_rows(const Read& read, Lsn snapshot) const {
+    const auto& [map, range, writes, observed_rows] = read;
     std::map<std::string, std::string> rows;
     for (const auto& [key, version] : cluster_.list_versions(map, range, snapshot)) rows[key] = version.row;
-    for (const auto& [key, row] : writes_) {
+    for (const auto& [key, row] : writes) {
       if (key.first == map && range.contains(key.second)) rows[key.second] = row;
     }
     std::vector<std::string> expected;
@@ -96,10 +186,11 @@ class ModelClient {
 
   // One snapshot must explain all reads since it was taken.
   void check_rows(MapId map, const KeyRange& range, const std::vector<std::string>& rows) {
+    const Read& read = reads_.emplace_back(map, range, writes_, rows);
     const Lsn newest = possible_snapshots_.back();
-    std::erase_if(possible_snapshots_, [&](Lsn snapshot) { return list_expected_rows(map, range, snapshot) != rows; });
+    std::erase_if(possible_snapshots_, [&](Lsn snapshot) { return list_expected_rows(read, snapshot) != rows; });
     if (possible_snapshots_.empty()) {
-      EXPECT_EQ(rows, list_expected_rows(map, range, newest)) << "at LSN " << newest.value;
+      EXPECT_EQ(rows, list_expected_rows(read, newest)) << "at LSN " << newest.value;
       possible_snapshots_ = {newest};
     }
     for (const auto& [key, version] : cluster_.list_versions(map, range, possible_snapshots_[0])) {
@@ -107,8 +198,9 @@ class ModelClient {
     }
   }
 
-  Task<> read_key(MapId table, std::string key) {
-    const std::string row = co_await read_text(*session_, key, table);
+  Task<> read_key(MapId table, std::string key) { check_row(table, key, co_await read_text(*session_, key, table)); }
+
+  void check_row(MapId table, const std::string& key, const std::string& row) {
     check_rows(table, {key, make_next_key(key)},
                row.empty() ? std::vector<std::string>() : std::vector{key + "=" + row});
   }
@@ -122,25 +214,43 @@ class ModelClient {
     check_rows(map, range, rows);
   }
 
-  // Returns false if the transaction has failed.
-  Task<bool> update_key(MapId table, std::string key) {
-    const Result<RowPointer> locked = co_await session_->lock_row(table, key, LockWaitPolicy::kWait, false);
+  // This and update_key() return false if the statement has failed.
+  Task<bool> lock_key(MapKey map_key, RowLockMode mode) {
+    const auto& [table, key] = map_key;
+    const Lsn earlier_lsn = cluster_.get_end_lsn();
+    const Result<RowPointer> locked = co_await session_->lock_row(table, key, LockWaitPolicy::kWait, false, mode);
     if (locked.has_error(ErrorCode::kDeadlockDetected)) co_return false;
     const RowVersion newest = cluster_.get_version(table, key);
+    const bool is_repeatable = has_transaction_snapshot(level_);
     if (!locked) {
       EXPECT_EQ(locked.get_error().code, ErrorCode::kSerializationFailure);
-      EXPECT_TRUE(is_repeatable_ && newest.stamp.visibility > possible_snapshots_[0]) << "no overlap on key " << key;
+      EXPECT_TRUE(is_repeatable && newest.stamp.visibility > possible_snapshots_[0]) << "no overlap on key " << key;
       co_return false;
     }
-    const auto write = writes_.find({table, key});
-    EXPECT_EQ(describe_row(locked), write == writes_.end() ? newest.row : write->second) << "locked key " << key;
-    if (is_repeatable_ && !newest.row.empty()) {
-      EXPECT_LE(newest.stamp.visibility, possible_snapshots_.back());
+    const std::string row = describe_row(locked);
+    if (is_repeatable) check_row(table, key, row);
+    if (writes_.contains(map_key)) {
+      EXPECT_EQ(row, writes_[map_key]) << "locked key " << key;
+    } else if (mode != RowLockMode::kKeyShare) {
+      EXPECT_EQ(row, newest.row) << "locked key " << key;
+      EXPECT_TRUE(!is_repeatable || row.empty() || newest.stamp.visibility <= possible_snapshots_.back());
+      observed_lsn_ = std::max(observed_lsn_, newest.stamp.visibility);
+    } else if (!is_repeatable) {
+      // Others may update the row at any time.
+      const auto has_row = [&](Lsn lsn) { return cluster_.get_version(table, key, lsn).row == row; };
+      EXPECT_TRUE(std::ranges::any_of(cluster_.list_record_lsns(earlier_lsn), has_row)) << "locked key " << key;
     }
-    observed_lsn_ = std::max(observed_lsn_, newest.stamp.visibility);
-    locked_rows_[{table, key}] = newest.row;
-    if (draw_below(8) == 0) co_return true;
+    HeldLocks locks = locks_;
+    if (mode >= locks[map_key].mode) locks[map_key] = {mode, newest.row};
+    check_and_replace_locks(std::move(locks));
+    co_return true;
+  }
+
+  Task<bool> update_key(MapKey map_key) {
+    const auto& [table, key] = map_key;
     const std::string row = draw_below(3) == 0 ? "" : workload_.make_unique_row();
+    const RowLockMode mode = row.empty() ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;
+    if (!co_await lock_key(map_key, mode)) co_return false;
     for (const MapId map : table == kFirstTable ? std::vector{table, kFirstIndex} : std::vector{table}) {
       EXPECT_TRUE(session_->write_row(map, key, make_row(row)));
       writes_[{map, key}] = row;
@@ -151,10 +261,12 @@ class ModelClient {
   Workload& workload_;
   FakeCluster& cluster_;
   const SessionPointer session_;
-  bool is_repeatable_ = false;
+  IsolationLevel level_ = IsolationLevel::kReadCommitted;
   std::vector<Lsn> possible_snapshots_;
-  std::map<MapKey, std::string> writes_;
-  std::map<MapKey, std::string> locked_rows_;
+  RowsByKey writes_;
+  HeldLocks locks_;
+  std::vector<Savepoint> savepoints_;
+  std::vector<Read> reads_;
   Lsn observed_lsn_;
 };
 

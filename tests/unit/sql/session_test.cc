@@ -2,6 +2,7 @@
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
 
+#include "pgwire/portal_store.h"
 #include "runtime/system_environment.h"
 #include "sql/session/sql_statement.h"
 #include "sql/sql_session.h"
@@ -21,12 +22,13 @@ class FakeConnection final : public SessionContext {
   uint32_t get_process_id() const override { return 1; }
   SessionSettings& get_settings() override { return settings_; }
   void send_notice(Severity /*severity*/, const Error& /*notice*/) override {}
-  Status close_statement(std::string_view /*name*/) override { return Ok{}; }
-  void close_all_statements() override {}
+  PortalStore& get_portals() override { return portals_; }
+  Task<Result<std::optional<std::string_view>>> read_copy_data() override { co_return std::nullopt; }
 
  private:
   StartupRequest request_;
   SessionSettings settings_;
+  PortalStore portals_;
 };
 
 // Formats each row as its values, separated by commas.

@@ -1,11 +1,10 @@
 // Divides text into records and fields.
 #pragma once
 
-#include <memory>
 #include <span>
 
 #include "common/result.h"
-#include "loader/formats/text_syntax.h"
+#include "records/text_syntax.h"
 
 namespace sidedb {
 
@@ -40,10 +39,5 @@ class Tokenizer {
   uint64_t line_offset_ = 0;
   bool preserves_validity_ = true;  // of the last record
 };
-
-// A JSON record has one field per element of field_names, or none if the line is blank. A missing key is NULL, or an
-// error if requires_all_fields.
-std::unique_ptr<Tokenizer> create_tokenizer(const TextSyntax& syntax, std::span<const std::string> field_names = {},
-                                            bool requires_all_fields = false);
 
 }  // namespace sidedb

@@ -1,22 +1,28 @@
-#include "loader/formats/csv_tokenizer.h"
+#include "records/csv_tokenizer.h"
 
-#include "loader/formats/character_mask.h"
+#include "records/character_mask.h"
 
 namespace sidedb {
 namespace {
 
-uint64_t match_special_characters(std::span<const char> text, size_t offset, char delimiter) {
-  return match_characters({text.data(), text.size()}, offset, delimiter, '"', '\n', '\r');
+uint64_t match_special_characters(std::span<const char> text, size_t offset, char delimiter, char quote) {
+  return match_characters({text.data(), text.size()}, offset, delimiter, quote, '\n', '\r');
 }
 
-std::string_view remove_quotes(std::span<char> field) {
+// prefix is the text before a quote that is inside a quoted section.
+bool ends_with_escape(std::string_view prefix, char escape) {
+  return (prefix.size() - prefix.find_last_not_of(escape)) % 2 == 0;
+}
+
+std::string_view remove_quotes(std::span<char> field, char quote, char escape) {
   size_t size = 0;
   bool is_in_quotes = false;
   for (size_t i = 0; i < field.size(); ++i) {
-    if (field[i] != '"') {
-      field[size++] = field[i];
-    } else if (is_in_quotes && i + 1 < field.size() && field[i + 1] == '"') {
+    if (is_in_quotes && field[i] == escape && i + 1 < field.size() &&
+        (field[i + 1] == quote || field[i + 1] == escape)) {
       field[size++] = field[++i];
+    } else if (field[i] != quote) {
+      field[size++] = field[i];
     } else {
       is_in_quotes = !is_in_quotes;
     }
@@ -24,18 +30,20 @@ std::string_view remove_quotes(std::span<char> field) {
   return {field.data(), size};
 }
 
-TextField make_field(std::span<char> field, size_t quote_count, std::string_view null_text) {
+TextField make_field(std::span<char> field, size_t quote_count, std::string_view null_text, char quote, char escape) {
   const std::string_view text(field.data(), field.size());
   if (quote_count == 0) return {text, text == null_text};
-  if (quote_count == 2 && field.front() == '"' && field.back() == '"') return {{field.data() + 1, field.size() - 2}};
-  return {remove_quotes(field)};
+  if (quote_count == 2 && escape == quote && field.front() == quote && field.back() == quote) {
+    return {{field.data() + 1, field.size() - 2}};
+  }
+  return {remove_quotes(field, quote, escape)};
 }
 
 }  // namespace
 
 void CsvTokenizer::start_text(std::span<char> text) {
   Tokenizer::start_text(text);
-  pending_mask_ = text.empty() ? 0 : match_special_characters(text, 0, syntax_.delimiter);
+  pending_mask_ = text.empty() ? 0 : match_special_characters(text, 0, syntax_.delimiter, syntax_.quote);
   block_offset_ = 0;
 }
 
@@ -43,6 +51,8 @@ Result<std::span<const TextField>> CsvTokenizer::read_record() {
   // Local copies stay in registers across the stores to fields_.
   const std::span<char> text = text_;
   const char delimiter = syntax_.delimiter;
+  const char quote = syntax_.quote;
+  const char escape = syntax_.escape;
   const char terminator = syntax_.line_terminator;
   const std::string_view null_text = syntax_.null_text;
   uint64_t mask = pending_mask_;
@@ -55,15 +65,15 @@ Result<std::span<const TextField>> CsvTokenizer::read_record() {
   while (true) {
     while (mask == 0 && block_offset + kCharacterMaskBytes < text.size()) {
       block_offset += kCharacterMaskBytes;
-      mask = match_special_characters(text, block_offset, delimiter);
+      mask = match_special_characters(text, block_offset, delimiter, quote);
     }
     const bool is_end_of_text = mask == 0;
     const size_t position = is_end_of_text ? text.size() : block_offset + std::countr_zero(mask);
     const char character = is_end_of_text ? terminator : text[position];
     mask &= mask - 1;
 
-    if (character == '"') {
-      ++quote_count;
+    if (character == quote) {
+      if (escape == quote || quote_count % 2 == 0 || !ends_with_escape({text.data(), position}, escape)) ++quote_count;
     } else if (quote_count % 2 == 1) {
       if (is_end_of_text) return make_error(ErrorCode::kBadCopyFileFormat, "unterminated CSV quoted field");
       line_offset_ += character == terminator;
@@ -77,8 +87,8 @@ Result<std::span<const TextField>> CsvTokenizer::read_record() {
     } else {
       if (field_count == fields_.size()) [[unlikely]]
         fields_.emplace_back();
-      fields_[field_count++] =
-          make_field(text.subspan(field_begin, position - field_begin - has_carriage_return), quote_count, null_text);
+      fields_[field_count++] = make_field(text.subspan(field_begin, position - field_begin - has_carriage_return),
+                                          quote_count, null_text, quote, escape);
       field_begin = position + 1;
       quote_count = 0;
       if (character == terminator) break;

@@ -1,8 +1,8 @@
-#include "loader/formats/copy_text.h"
+#include "records/copy_text.h"
 
 #include <charconv>
 
-#include "loader/formats/character_mask.h"
+#include "records/character_mask.h"
 
 namespace sidedb {
 namespace {
@@ -70,13 +70,22 @@ std::unique_ptr<Tokenizer> create_copy_text_tokenizer(const TextSyntax& syntax) 
   return std::make_unique<CopyTextTokenizer>(syntax);
 }
 
-void append_copy_text_field(std::string& output, std::string_view value) {
+size_t find_copy_text_escape(std::string_view value, char delimiter) {
+  const auto needs_escape = [delimiter](char character) {
+    return (character >= '\b' && character <= '\r') || character == '\\' || character == delimiter;
+  };
+  if (value.size() < kCharacterMaskBytes) return std::ranges::find_if(value, needs_escape) - value.begin();
+  return find_character(value, 0, delimiter, '\\', '\b', '\t', '\n', '\v', '\f', '\r');
+}
+
+void append_copy_text_field(std::string& output, std::string_view value, char delimiter) {
   while (true) {
-    const size_t size = find_character(value, 0, kCopyTextDelimiter, '\\', '\n', '\r');
+    const size_t size = find_copy_text_escape(value, delimiter);
     output += value.substr(0, size);
     if (size == value.size()) return;
     output += '\\';
-    output += kEscapeLetters[kEscapedCharacters.find(value[size])];
+    const size_t index = kEscapedCharacters.find(value[size]);
+    output += index == std::string_view::npos ? value[size] : kEscapeLetters[index];
     value.remove_prefix(size + 1);
   }
 }

@@ -1,7 +1,7 @@
 // The text format of PostgreSQL's COPY: one record per line, with backslash escapes instead of quotes.
 #pragma once
 
-#include "loader/formats/tokenizer.h"
+#include "records/tokenizer.h"
 
 namespace sidedb {
 
@@ -11,7 +11,8 @@ constexpr std::string_view kCopyTextNull = "\\N";
 // A backslash before a line terminator is an error: a line must be a record for the text to be read in parallel.
 std::unique_ptr<Tokenizer> create_copy_text_tokenizer(const TextSyntax& syntax);
 
-// Appends value with the escapes that kCopyTextDelimiter requires.
-void append_copy_text_field(std::string& output, std::string_view value);
+// The offset of the first character of value that needs an escape, or value's size.
+size_t find_copy_text_escape(std::string_view value, char delimiter);
+void append_copy_text_field(std::string& output, std::string_view value, char delimiter = kCopyTextDelimiter);
 
 }  // namespace sidedb

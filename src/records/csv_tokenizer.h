@@ -1,9 +1,9 @@
 // Divides CSV text into records and fields as PostgreSQL's COPY (FORMAT csv) does: a quote anywhere in a field starts
-// or ends a quoted section, two quotes inside one stand for a quote, and the null text without quotes is NULL. A record
-// ends with the line terminator or the end of the text.
+// or ends a quoted section, inside one the escape makes a quote literal, and the null text without quotes is NULL. A
+// record ends with the line terminator or the end of the text.
 #pragma once
 
-#include "loader/formats/tokenizer.h"
+#include "records/tokenizer.h"
 
 namespace sidedb {
 

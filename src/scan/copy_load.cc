@@ -1,0 +1,158 @@
+#include "scan/copy_load.h"
+
+#include "records/copy_text.h"
+#include "sql/copy/copy_reader.h"
+#include "sql/parser/quoting.h"
+
+namespace sidedb {
+namespace {
+
+constexpr std::string_view kLabelSetting = "sidedb.load_label";
+constexpr std::string_view kModeSetting = "sidedb.load_mode";
+constexpr std::string_view kPolicySetting = "sidedb.load_on_conflict";
+constexpr std::string_view kSinceSetting = "sidedb.load_since_lsn";
+constexpr std::string_view kDuplicatesSetting = "sidedb.load_duplicates";
+constexpr size_t kChunkBytes = size_t{256} << 10;
+
+// In the orders of LoadMode and of ConflictPolicy.
+constexpr auto kModeNames = std::to_array<std::string_view>({"upsert", "update", "delete", "replace-table"});
+constexpr auto kPolicyNames = std::to_array<std::string_view>({"fail", "replace", "keep-newer"});
+constexpr auto kDuplicateActionNames = std::to_array<std::string_view>({"fail", "last"});
+
+template <const auto& kNames>
+Result<std::string> validate_name(std::string_view name, std::string_view value) {
+  return validate_choice_setting(name, value, kNames);
+}
+
+LoadOptions read_load_settings(const SessionSettings& settings) {
+  const auto get_value = [&](std::string_view name) { return settings.get_setting(name)->value; };
+  const auto get_index = [&](const auto& names, std::string_view name) {
+    return std::ranges::find(names, get_value(name)) - names.begin();
+  };
+  LoadOptions options;
+  options.label = get_value(kLabelSetting).empty() ? generate_load_label() : get_value(kLabelSetting);
+  options.mode = static_cast<LoadMode>(get_index(kModeNames, kModeSetting));
+  options.policy = static_cast<ConflictPolicy>(get_index(kPolicyNames, kPolicySetting));
+  // The other modes are themselves a choice to change existing rows.
+  if (options.mode != LoadMode::kUpsert && options.policy == ConflictPolicy::kFail)
+    options.policy = ConflictPolicy::kReplace;
+  options.keeps_last_duplicate = get_value(kDuplicatesSetting) == "last";
+  options.since_lsn = Lsn(std::stoull(get_value(kSinceSetting)));
+  options.read_options.value_format.time_zone = get_value("TimeZone");
+  return options;
+}
+
+Error replace_command_line_hint(Error error) {
+  if (error.hint.find("--") == std::string::npos) return error;
+  error.hint.clear();
+  if (error.code == ErrorCode::kUniqueViolation) {
+    error.hint = fmt::format("{} decides about keys that the table has, and {} about repeated ones.", kPolicySetting,
+                             kDuplicatesSetting);
+  }
+  return error;
+}
+
+// The client's records as a text that loaders can divide and parse in parallel. Lines are passed on as they are, unless
+// they need an option that loaders lack; they are then parsed here and written in COPY's default format.
+class LoadText {
+ public:
+  LoadText(const CopyOptions& options, SessionContext& connection, ResultWriter& writer)
+      : options_(options), reader_(options, connection, writer), values_(options.columns.size()) {}
+
+  void describe_text(ReadOptions& read_options) const {
+    const CopyFormat& format = options_.format;
+    read_options.format = !is_converted_ && format.kind == CopyFormat::kCsv ? FileFormat::kCsv : FileFormat::kText;
+    if (!is_converted_) {
+      read_options.delimiter = format.delimiter;
+      read_options.null_text = format.null_text;
+    }
+    read_options.skipped_line_count = format.has_header ? 1 : 0;
+    read_options.has_header = false;
+    read_options.skips_blank_records = false;
+    for (const ResultColumn& column : options_.columns) read_options.columns.push_back(column.name);
+  }
+
+  // As InputStream.
+  Task<Result<std::string>> read_chunk() {
+    // An empty line stands for the header, so that errors have the client's line numbers.
+    std::string chunk = std::exchange(is_at_start_, false) && options_.format.has_header ? "\n" : "";
+    while (!is_at_end_ && chunk.size() < kChunkBytes) {
+      SIDEDB_CO_ASSIGN(const bool has_line, is_converted_ ? append_converted_row(chunk) : append_record(chunk));
+      if (has_line) continue;
+      SIDEDB_CO_ASSIGN(const bool has_data, co_await reader_.receive_data());
+      is_at_end_ = !has_data;
+    }
+    co_await yield_to_loop();
+    co_return chunk;
+  }
+
+ private:
+  static bool needs_conversion(const CopyOptions& options) {
+    return options.format.kind == CopyFormat::kBinary || options.format.quote != '"' || options.format.escape != '"' ||
+           std::ranges::count(options.forces_null, true) + std::ranges::count(options.forces_not_null, true) > 0;
+  }
+
+  Result<bool> append_record(std::string& chunk) {
+    SIDEDB_ASSIGN(const std::optional<std::span<char>> line, reader_.take_record());
+    if (line) chunk.append(line->data(), line->size()).push_back('\n');
+    return line.has_value();
+  }
+
+  Result<bool> append_converted_row(std::string& chunk) {
+    SIDEDB_ASSIGN(const bool has_row, reader_.take_row(values_));
+    for (size_t i = 0; has_row && i < values_.size(); ++i) {
+      if (values_[i].is_null()) {
+        chunk += kCopyTextNull;
+      } else {
+        append_copy_text_field(chunk, format_value(options_.columns[i].type.id, values_[i]));
+      }
+      chunk += i + 1 < values_.size() ? kCopyTextDelimiter : '\n';
+    }
+    return has_row;
+  }
+
+  const CopyOptions& options_;
+  const bool is_converted_ = needs_conversion(options_);
+  CopyReader reader_;
+  std::vector<Value> values_;
+  bool is_at_start_ = true;
+  bool is_at_end_ = false;
+};
+
+}  // namespace
+
+std::vector<SettingDefinition> list_copy_load_settings() {
+  return {{kLabelSetting, "", validate_text_setting, false, "As --label of sidedb load, for COPY FROM."},
+          {kModeSetting, "upsert", validate_name<kModeNames>, false, "As --mode of sidedb load."},
+          {kPolicySetting, "fail", validate_name<kPolicyNames>, false, "As --on-conflict of sidedb load."},
+          {kSinceSetting, "0", validate_unsigned_setting, false, "As --since of sidedb load; 0 for the load's begin."},
+          {kDuplicatesSetting, "fail", validate_name<kDuplicateActionNames>, false, "As --duplicates of sidedb load."}};
+}
+
+Task<Result<ExecutionResult>> load_from_client(LoadDriver& driver, const PgQuery__CopyStmt& statement,
+                                               SessionContext& connection, ResultWriter& writer,
+                                               const std::atomic<bool>& is_canceled) {
+  const SessionSettings& settings = connection.get_settings();
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver.read_latest_catalog());
+  SIDEDB_CO_ASSIGN(const auto table,
+                   resolve_table(*catalog, {statement.relation->schemaname, statement.relation->relname},
+                                 settings.get_search_path()));
+  SIDEDB_CO_ASSIGN(const CopyOptions copy_options, read_input_options(statement, *table));
+  LoadText text(copy_options, connection, writer);
+  LoadOptions options = read_load_settings(settings);
+  text.describe_text(options.read_options);
+  options.inputs.push_back({.table = quote_identifier(table->schema_name) + "." + quote_identifier(table->name),
+                            .read_stream = [&] { return text.read_chunk(); },
+                            .stream_name = "COPY " + table->name});
+  options.is_canceled = &is_canceled;
+  const Result<LoadResult> outcome = co_await driver.run_load(options);
+  if (!outcome) co_return replace_command_line_hint(outcome.get_error());
+  const LoadResult& result = *outcome;
+  if (result.state != LoadState::kAlreadyPublished) co_return ExecutionResult{"COPY", result.row_count};
+  connection.send_notice(Severity::kNotice,
+                         make_error(ErrorCode::kSuccessfulCompletion, "load \"{}\" was already published at LSN {}",
+                                    options.label, result.publish_lsn));
+  co_return ExecutionResult{"COPY", 0};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,68 @@
+// Shared row locks, and locks that end before their transaction does.
+#include "unit/primary/engine_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using enum RowLockMode;
+
+Task<std::string> lock_in_mode(EngineSession& session, std::string key, RowLockMode mode) {
+  co_return describe_row(co_await session.lock_row(kFirstTable, key, LockWaitPolicy::kWait, false, mode));
+}
+
+TEST(LockModeTest, TwoSharersThatRaiseTheirModesDeadlock) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    co_await fixture.commit_row("a", "1");
+    const SessionPointer first = fixture.begin_session();
+    const SessionPointer second = fixture.begin_session();
+    EXPECT_EQ(co_await lock_in_mode(*first, "a", kShare), "1");
+    EXPECT_EQ(co_await lock_in_mode(*second, "a", kShare), "1");
+    const Future<std::string> upgrade = start_task(lock_in_mode(*first, "a", kNoKeyUpdate));
+    EXPECT_TRUE(co_await stays_pending(upgrade));
+    EXPECT_EQ(co_await lock_in_mode(*second, "a", kNoKeyUpdate), "40P01");
+    EXPECT_TRUE(co_await stays_pending(upgrade)) << "the failed request must keep the earlier mode";
+    second->rollback();
+    EXPECT_EQ(co_await upgrade, "1");
+  });
+}
+
+TEST(LockModeTest, PublishWaitsForEveryKeySharer) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    co_await fixture.commit_row("a", "old");
+    const std::array sharers = {fixture.begin_session(), fixture.begin_session()};
+    for (const SessionPointer& sharer : sharers) EXPECT_EQ(co_await lock_in_mode(*sharer, "a", kKeyShare), "old");
+    const PublishLoad request = co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"a", "loaded"}});
+    const auto publish = start_task(fixture.propose_change(request));
+    for (const SessionPointer& sharer : sharers) {
+      EXPECT_TRUE(co_await stays_pending(publish));
+      sharer->rollback();
+    }
+    EXPECT_TRUE(co_await publish);
+    EXPECT_EQ(co_await fixture.read_newest("a"), "loaded");
+  });
+}
+
+TEST(LockModeTest, LockThatASavepointReleasedIsNoPartOfADeadlock) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    const SessionPointer releaser = fixture.begin_session();
+    const SessionPointer successor = fixture.begin_session();
+    const SessionPointer waiter = fixture.begin_session();
+    releaser->create_savepoint();
+    EXPECT_EQ(co_await lock_text(*releaser, "a"), "");
+    EXPECT_EQ(co_await lock_text(*waiter, "b"), "");
+    const Future<std::string> first_request = start_task(lock_text(*successor, "a"));
+    const Future<std::string> second_request = start_task(lock_text(*waiter, "a"));
+    EXPECT_TRUE(co_await stays_pending(second_request));
+    releaser->roll_back_to_savepoint(0);
+    const Future<std::string> opposite_request = start_task(lock_text(*releaser, "b"));
+    EXPECT_EQ(co_await first_request, "");
+    EXPECT_TRUE(co_await stays_pending(opposite_request));
+    successor->rollback();
+    EXPECT_EQ(co_await second_request, "");
+    waiter->rollback();
+    EXPECT_EQ(co_await opposite_request, "");
+  });
+}
+
+}  // namespace
+}  // namespace sidedb
