@@ -223,7 +223,10 @@ OptionalFragment ExpressionWriter::write_regular_expression(const Expression& ca
   const std::string* source = is_test ? find_constant_text(*call.arguments[1]) : nullptr;
   const std::string_view flags = name.ends_with('*') ? "i" : "";
   if (source == nullptr || !RegularExpression::compile_pattern(*source, flags)) return std::nullopt;
-  const Fragment pattern = write_constant({kText}, Value::make_string(translate_pattern(*source, flags)->root.text));
+  std::string text = translate_pattern(*source, flags)->root.text;
+  // DuckDB rewrites a pattern outside any group as LIKE, and misplaces anchors in doing so.
+  if (source->find_first_of("^$.\\") != std::string::npos) text = fmt::format("({})", text);
+  const Fragment pattern = write_constant({kText}, Value::make_string(std::move(text)));
   return Fragment{
       fmt::format("({}regexp_matches({}, {}))", name.starts_with('!') ? "NOT " : "", arguments[0].sql, pattern.sql),
       {kBoolean}};

@@ -20,6 +20,13 @@ std::string_view get_join_keyword(PgQuery__JoinType type) {
   return type == PG_QUERY__JOIN_TYPE__JOIN_FULL ? "FULL" : "INNER";
 }
 
+// next_item is about to be translated and joined to relation.
+void mark_function_input(const TranslationContext& context, Relation& relation, const ParseNode& next_item) {
+  if (next_item.node_case != PG_QUERY__NODE__NODE_RANGE_FUNCTION || !relation.function_input_sql.empty()) return;
+  relation.function_input_sql = relation.sql;
+  relation.function_input_slot_count = context.writer.get_slot_count();
+}
+
 // Each method takes the items before its own, which LATERAL can refer to.
 class FromTranslator {
  public:
@@ -100,6 +107,7 @@ class FromTranslator {
     Relation left = translate_operand(
         *join.larg, preceding_items,
         join.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER && join.jointype != PG_QUERY__JOIN_TYPE__JOIN_LEFT);
+    mark_function_input(context_, left, *join.rarg);
     Relation lateral_items = preceding_items;
     get_or_throw(lateral_items.append_names(left));
     Relation right = translate_operand(
@@ -116,6 +124,10 @@ class FromTranslator {
     const std::string condition =
         context_.writer.write_predicate(make_logical_expression(ExpressionKind::kAnd, std::move(conditions)));
     result.sql = fmt::format("({} {} JOIN {} ON {})", left.sql, get_join_keyword(join.jointype), right.sql, condition);
+    if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER || join.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT) {
+      result.function_input_sql = left.function_input_sql;
+      result.function_input_slot_count = left.function_input_slot_count;
+    }
     return join.alias == nullptr ? result : apply_alias(std::move(result), join.alias, "");
   }
 
@@ -128,8 +140,13 @@ class FromTranslator {
 Relation translate_from_clause(TranslationContext& context, const QueryScope* parent, ParseNodeList items) {
   Relation result{{}, items.empty() ? kSingleRow : ""};
   for (const ParseNode* node : items) {
+    mark_function_input(context, result, *node);
     const Relation item = FromTranslator(context, parent).translate_item(*node, result);
-    result.sql += (result.sql.empty() ? "" : ", ") + item.sql;
+    if (node == items.front()) {
+      result = item;
+      continue;
+    }
+    result.sql += ", " + item.sql;
     get_or_throw(result.append_names(item));
   }
   return result;

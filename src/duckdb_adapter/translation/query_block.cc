@@ -46,6 +46,7 @@ class QueryBlockTranslator {
     output_count_ = targets_.size();
     const ExpressionPointer predicate = binder_.bind_filter(select_.where_clause, "WHERE");
     if (predicate) context_.check_no_aggregate(*predicate, "WHERE");
+    if (!input_.function_input_sql.empty()) filter_function_input(predicate);
     const ExpressionPointer having_predicate = binder_.bind_filter(select_.having_clause, "HAVING");
     if (having_predicate) context_.check_no_window(*having_predicate, "HAVING");
     for (const ParseNode* node : SIDEDB_NODE_LIST(select_, sort_clause)) {
@@ -144,6 +145,23 @@ class QueryBlockTranslator {
     if (count.is_null()) return "";
     if (count.get_integer() < 0) throw_error(make_error(negative_count_code, "{} must not be negative", clause_name));
     return fmt::format(" {} {}", clause_name, std::min(count.get_integer(), kMaximumRowCount));
+  }
+
+  // DuckDB moves no filter below a lateral join, so the function would run, and could fail, on rows that WHERE rejects.
+  void filter_function_input(const ExpressionPointer& predicate) {
+    ExpressionList conjuncts = split_conjuncts(predicate);
+    std::erase_if(conjuncts, [&](const ExpressionPointer& conjunct) {
+      bool reads_other_slot = false;
+      context_.visit_slots(*conjunct, [&](size_t slot) {
+        reads_other_slot |= slot < scope_.first_slot || slot >= input_.function_input_slot_count;
+      });
+      return reads_other_slot || conjunct->volatility == Volatility::kVolatile;
+    });
+    const std::string& items = input_.function_input_sql;
+    const std::string condition =
+        context_.writer.write_predicate(make_logical_expression(ExpressionKind::kAnd, std::move(conjuncts)));
+    input_.sql.replace(input_.sql.find(items), items.size(),
+                       fmt::format("(FROM {} WHERE {}) AS {}", items, condition, context_.generate_name("t")));
   }
 
   Subquery write_targets(const ExpressionPointer& predicate, ExpressionPointer having_predicate) {

@@ -24,6 +24,9 @@ struct Subquery {
 // An item of a FROM clause, or several.
 struct Relation : RelationNames {
   std::string sql;
+  // The part of sql with the items before a function, if WHERE can filter them first, and the end of their slots.
+  std::string function_input_sql;
+  size_t function_input_slot_count = 0;
 };
 
 struct CommonTable {

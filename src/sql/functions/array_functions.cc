@@ -124,7 +124,7 @@ Result<Value> concatenate_arrays(const FunctionCall& call) {
 Result<Value> fill_array(const FunctionCall& call) {
   ArrayDimensions dimensions;
   for (size_t i = 1; i < call.arguments.size(); ++i) {
-    if (call.arguments[i].is_null())
+    if (call.arguments[i].is_null() || call.arguments.back().is_null())
       return Error{ErrorCode::kNullValueNotAllowed, "dimension array or low bound array cannot be null"};
     const bool is_list = ArrayReader(call.get_string(i)).get_dimensions().size() <= 1;
     const std::vector<Value> values = list_array_elements(kInteger, call.arguments[i]);

@@ -77,7 +77,6 @@ class Formatter {
     SIDEDB_TRY(select_argument(position));
     if (is_argument_null()) return 0;
     SIDEDB_ASSIGN(const Value width, parse_text_value(kInteger, format_argument()));
-    SIDEDB_TRY(check_integer_range(kInteger, -width.get_integer()));
     return width.get_integer();
   }
 
@@ -96,6 +95,7 @@ class Formatter {
     } else if (!cursor_.consume_character('s')) {
       return Error{ErrorCode::kInvalidParameterValue, "a format() specifier must end with s, I or L"};
     }
+    SIDEDB_TRY(check_integer_range(kInteger, -width));
     const int64_t padding_size = std::max<int64_t>(std::abs(width) - static_cast<int64_t>(count_characters(text)), 0);
     SIDEDB_TRY(check_value_size(output_.size() + text.size() + padding_size));
     output_ += text.insert(has_minus || width < 0 ? text.size() : 0, padding_size, ' ');

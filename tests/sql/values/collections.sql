@@ -28,6 +28,8 @@ SELECT id, string_to_table(title, ', ', 'two') FROM books;
 CREATE TABLE baskets (id int PRIMARY KEY, items int[], opens time, extra jsonb);
 INSERT INTO baskets SELECT i, (ARRAY[i % 5, NULL, i, 7])[1:i % 6], time '8:00' + i % 9 * interval '1 hour', CASE WHEN i % 3 = 0 THEN '[1, 2]' ELSE to_jsonb(i % 2 * 1.0) END FROM generate_series(1, 5000) i;
 SELECT n, count(*), count(item), sum(item) FROM baskets, unnest(items) WITH ORDINALITY u (item, n) GROUP BY n;
+SELECT opens, md5(json_agg(b ORDER BY id DESC)::text), max(items), count(DISTINCT extra) FROM baskets b GROUP BY opens;
+SELECT count(*) FROM baskets, jsonb_array_elements(extra) WHERE jsonb_typeof(extra) = 'array';
 SELECT count(*) FROM (SELECT jsonb_array_elements(extra) FROM baskets WHERE id % 3 = 0) s;
 SELECT extra, opens, items[1:1] FROM baskets UNION SELECT '1', '8:00', '{}' INTERSECT SELECT extra, opens, items FROM baskets;
 SELECT count(*), min(opens) FROM baskets WHERE items[1:1] IN (SELECT ARRAY[id] FROM books) AND extra > ALL (SELECT to_jsonb(id) FROM books);

@@ -20,3 +20,4 @@ SELECT 'ä', * FROM (SELECT (1) AS a), (SELECT * FROM (VALUES (2)));
 SET tenant.id = '2';
 SELECT id, current_setting('TimeZone'), current_setting($1, true), current_setting('transaction_isolation') FROM events WHERE id = current_setting('tenant.id')::int \bind tenant.name
 SELECT current_setting('missing'); -- error 42704
+SELECT id, email ~ '$.', email ~ '.^', email ~ 'example', email ~ '^bob.*m$' FROM events;
