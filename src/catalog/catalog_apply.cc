@@ -5,6 +5,7 @@
 #include <set>
 
 #include "catalog/placement_summary.h"
+#include "catalog/sequence_change.h"
 #include "common/cluster_config.h"
 
 namespace sidedb {
@@ -91,11 +92,7 @@ class ChangeApplier {
       return make_error(ErrorCode::kPreconditionFailed, "sequence id {} was used before or does not exist", id);
     }
     record_object_id(change.sequence.get_object_id());
-    Sequence& stored = catalog_.sequences[id];
-    const Sequence position = change.part == SequencePart::kAllButPosition ? stored : change.sequence;
-    if (change.part != SequencePart::kPosition) stored = change.sequence;
-    stored.start = position.start;
-    stored.reserved_count = position.reserved_count;
+    apply_sequence_change(catalog_.sequences[id], change);
     ++catalog_.schema_version;
     return Ok{};
   }

@@ -137,6 +137,10 @@ class ScanThread : public duckdb::LocalTableFunctionState {
         batch_->locate_rows(block_, rows_, located_rows_);
       get_or_throw(batch_->decode_rows(located_rows_, column, cells.decoded));
     }
+    if (const StoredCell& absent_value = scan_.columns[column]->absent_value;
+        cells.decoded.has_kind(CellKind::kAbsent) && absent_value.kind != CellKind::kNull) {
+      cells.decoded.replace_absent_cells(rows_.size(), absent_value.get_cell());
+    }
     return cells.decoded;
   }
 

@@ -79,6 +79,23 @@ Status SequenceAllocator::set_value(SequenceId sequence, int64_t value, bool is_
   return Ok{};
 }
 
+Status SequenceAllocator::release_unused_values(SequenceId sequence) {
+  Stripe& stripe = get_stripe(sequence);
+  const std::scoped_lock lock(stripe.mutex);
+  const auto entry = stripe.sequences.extract(sequence);
+  if (!entry) return Ok{};
+  SIDEDB_ASSIGN(Sequence state, get_sequence(sequence));
+  for (const Range& range : {entry.mapped().next, entry.mapped().current}) {
+    // A load may have reserved later values.
+    const absl::int128 end = absl::int128(range.next_value) + absl::int128(range.increment) * range.remaining_count;
+    if (range.increment == state.increment && range.remaining_count <= state.reserved_count &&
+        end == compute_first_unreserved_value(state))
+      state.reserved_count -= range.remaining_count;
+  }
+  SIDEDB_TRY(sequencer_.append_changes({PutSequence{std::move(state), SequencePart::kPosition}}));
+  return Ok{};
+}
+
 void SequenceAllocator::discard_outdated_ranges(std::span<const CatalogChange> changes) {
   for (Stripe& stripe : stripes_) {
     const std::scoped_lock lock(stripe.mutex);

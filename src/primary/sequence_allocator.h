@@ -30,6 +30,8 @@ class SequenceAllocator {
   // For a caller outside the primary.
   Result<ProposalResult> reserve_values(const ReserveSequenceValues& request);
   Status set_value(SequenceId sequence, int64_t value, bool is_called);
+  // Gives the reserved values back that were not handed out, so that a change of the definition leaves no gap.
+  Status release_unused_values(SequenceId sequence);
   // Called after a transaction has committed changes, which may have replaced or dropped sequences.
   void discard_outdated_ranges(std::span<const CatalogChange> changes);
 

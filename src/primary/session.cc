@@ -256,6 +256,10 @@ Task<Status> Session::lock_table(MapId table, TableLockMode mode, LockWaitPolicy
 
 Status Session::change_catalog(CatalogChange change) {
   if (auto* put = std::get_if<PutTable>(&change)) shared_.page_servers.assign_replicas(*get_catalog(), *put);
+  if (const auto* put = std::get_if<PutSequence>(&change);
+      put != nullptr && put->part == SequencePart::kAllButPosition) {
+    SIDEDB_TRY(shared_.sequences.release_unused_values(put->sequence.id));
+  }
   return catalog_.add_change(std::move(change));
 }
 

@@ -1,5 +1,7 @@
 #include "primary/session_catalog.h"
 
+#include "catalog/sequence_change.h"
+
 namespace sidedb {
 
 const CatalogPointer& SessionCatalog::get_catalog() {
@@ -32,7 +34,10 @@ Result<MapState*> SessionCatalog::find_map(MapId map) {
 
 Status SessionCatalog::add_change(CatalogChange change) {
   SIDEDB_ASSIGN(catalog_, apply_privately(*get_catalog(), std::span(&change, 1)));
-  if (const auto* put = std::get_if<PutSequence>(&change)) private_sequences_[put->sequence.id] = put->sequence;
+  if (const auto* put = std::get_if<PutSequence>(&change)) {
+    if (put->part == SequencePart::kAll || private_sequences_.contains(put->sequence.id))
+      apply_sequence_change(private_sequences_[put->sequence.id], *put);
+  }
   changes_.push_back(std::move(change));
   for (const auto& [map, shard_map] : catalog_->maps) {
     if (map.value > committed_.catalog->last_object_id) SIDEDB_TRY(find_map(map));
@@ -48,7 +53,7 @@ Sequence* SessionCatalog::find_private_sequence(SequenceId sequence) {
 std::vector<CatalogChange> SessionCatalog::list_changes() const {
   std::vector<CatalogChange> changes = changes_;
   for (const auto& [id, sequence] : private_sequences_) {
-    if (catalog_->sequences.contains(id)) changes.emplace_back(PutSequence{sequence});
+    if (catalog_->sequences.contains(id)) changes.emplace_back(PutSequence{sequence, SequencePart::kPosition});
   }
   return changes;
 }

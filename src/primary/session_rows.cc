@@ -28,8 +28,9 @@ Task<Result<RowPointer>> Session::read_latest_row(MapId map, std::string_view ke
   return read_row_at(map, key, shared_.sequencer.get_visible_lsn(), nullptr);
 }
 
-Task<Result<RowBatch>> Session::read_latest_range(MapId map, KeyRange range, Direction direction, size_t row_limit) {
-  return read_range_at(map, std::move(range), direction, row_limit, shared_.sequencer.get_visible_lsn(), nullptr);
+Task<Result<RowBatch>> Session::read_latest_range(MapId map, KeyRange range, size_t row_limit, Lsn& lsn) {
+  if (!lsn) lsn = shared_.sequencer.get_visible_lsn();
+  return read_range_at(map, std::move(range), Direction::kForward, row_limit, lsn, nullptr);
 }
 
 bool Session::has_written(MapId map) const {

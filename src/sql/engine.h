@@ -123,8 +123,8 @@ class EngineSession {
   // For constraint checks: as read_row() and read_range(), but at the newest commit instead of the snapshot.
   // kSerializable does not validate them, so the caller's locks must keep their results true.
   virtual Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) = 0;
-  virtual Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, Direction direction,
-                                                   size_t row_limit) = 0;
+  // Reads forward at lsn, after setting it to the newest commit if it is zero, so that a scan's batches agree.
+  virtual Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, size_t row_limit, Lsn& lsn) = 0;
   // Whether the open transaction has a write to map.
   virtual bool has_written(MapId map) const = 0;
   // Starts fetching rows that later calls will probably need. Callable outside a transaction too.

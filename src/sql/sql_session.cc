@@ -1,6 +1,7 @@
 #include "sql/sql_session.h"
 
 #include "sql/binder/statement_binder.h"
+#include "sql/constraints/foreign_key_queue.h"
 #include "sql/copy/copy_from.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/session/lock_statement.h"
@@ -142,11 +143,13 @@ class SqlSession final : public BaseSession {
     const ParseNode& node = statement.get_node();
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock_statement(state_, *node.lock_stmt);
     if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return copy_from_client(state_, *node.copy_stmt, writer);
-    return execute_ddl_statement(state_, node);
+    return execute_ddl_statement(state_, node, is_in_block());
   }
 
   void begin_transaction() override { engine_->begin_transaction(); }
-  Task<Status> commit_transaction() override { return engine_->commit(); }
+  Task<Status> commit_transaction() override {
+    return state_.transaction.foreign_key_queue ? check_foreign_keys_and_commit(state_) : engine_->commit();
+  }
   void roll_back_transaction() override { engine_->rollback(); }
   void create_savepoint() override { engine_->create_savepoint(); }
   void roll_back_to_savepoint(size_t index) override { engine_->roll_back_to_savepoint(index); }

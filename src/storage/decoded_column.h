@@ -26,6 +26,9 @@ struct DecodedColumn {
   bool has_kind(CellKind kind) const { return (kind_mask >> static_cast<int>(kind) & 1) != 0; }
   bool has_only_kind(CellKind kind) const { return kind_mask == 1 << static_cast<int>(kind); }
 
+  // Stores value, whose bytes must stay valid, in the absent cells.
+  void replace_absent_cells(size_t row_count, const Cell& value);
+
   Cell get_cell(size_t index) const {
     if (kinds[index] == CellKind::kInteger) return Cell::make_integer(integers[index]);
     if (kinds[index] != CellKind::kBytes) return Cell{kinds[index]};

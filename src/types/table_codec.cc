@@ -76,7 +76,10 @@ std::string KeyCodec::format_key(std::span<const Cell> cells) const {
 }
 
 TableCodec::TableCodec(const Table& table) : primary_key_(table, table.primary_key_name, table.primary_key) {
-  for (const Column& column : table.columns) column_ids_.push_back(column.id);
+  for (const Column& column : table.columns) {
+    column_ids_.push_back(column.id);
+    absent_values_.push_back(column.absent_value);
+  }
   for (const Index& index : table.indexes) indexes_.emplace_back(table, index.name, index.columns);
 }
 
@@ -107,7 +110,7 @@ Status TableCodec::decode_row(std::string_view row, std::span<Cell> cells) const
   bool has_cell = reader.read_next();
   for (size_t i = 0; i < cells.size(); ++i) {
     while (has_cell && reader.get_column() < column_ids_[i]) has_cell = reader.read_next();
-    cells[i] = has_cell && reader.get_column() == column_ids_[i] ? reader.get_cell() : Cell::make_null();
+    cells[i] = has_cell && reader.get_column() == column_ids_[i] ? reader.get_cell() : absent_values_[i].get_cell();
   }
   if (reader.has_failed())
     return make_error(ErrorCode::kDataCorrupted, "a stored row of {} bytes is malformed", row.size());

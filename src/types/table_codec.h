@@ -42,7 +42,7 @@ class TableCodec {
   explicit TableCodec(const Table& table);
 
   void append_row(std::string& output, std::span<const Cell> cells) const;
-  // The cells view row. A column that row does not store is NULL. kDataCorrupted if row is malformed.
+  // The cells view row, or this object for a column that row does not store. kDataCorrupted if row is malformed.
   Status decode_row(std::string_view row, std::span<Cell> cells) const;
 
   // It has no parts if the table has a hidden key.
@@ -61,6 +61,7 @@ class TableCodec {
 
  private:
   std::vector<ColumnId> column_ids_;
+  std::vector<StoredCell> absent_values_;
   KeyCodec primary_key_;
   std::vector<KeyCodec> indexes_;
 };

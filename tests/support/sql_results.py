@@ -15,6 +15,7 @@ class Outcome:
     parameter_types: list = dataclasses.field(default_factory=list)
     transaction_status: int = 0
     message: str = dataclasses.field(default="", compare=False)
+    violation_fields: tuple = dataclasses.field(default=(), compare=False)  # of an integrity constraint violation
 
 
 def is_ordered(statement):
@@ -32,6 +33,8 @@ def read_outcome(connection, result, statement):
     if result.status == pq.ExecStatus.FATAL_ERROR:
         outcome.sqlstate = (result.error_field(pq.DiagnosticField.SQLSTATE) or b"none").decode()
         outcome.message = result.error_message.decode()
+        if outcome.sqlstate.startswith("23"):
+            outcome.violation_fields = tuple(result.error_field(code) for code in b"MDstcn")
         return outcome
     fields = range(result.nfields)
     outcome.command_tag = result.command_status

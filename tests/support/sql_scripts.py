@@ -17,7 +17,7 @@ def run_line(connection, line):
     return run_prepared_statement(connection, statement, values)
 
 
-def list_script_differences(script, reference, primary, scan=None):
+def list_script_differences(script, reference, primary, scan=None, compares_violations=False):
     """The lines that start with SELECT or SET also run on scan, if it is given."""
     differences = []
     for line_number, line in enumerate(script.read_text().splitlines(), start=1):
@@ -27,7 +27,8 @@ def list_script_differences(script, reference, primary, scan=None):
         expected = run_line(reference, query)
         assert expected.sqlstate == (expected_sqlstate or None), f"line {line_number}: {expected.message}"
         for connection in [primary, scan] if scan and query.startswith(("SELECT", "SET")) else [primary]:
-            if (actual := run_line(connection, query)) != expected:
+            actual = run_line(connection, query)
+            if actual != expected or (compares_violations and actual.violation_fields != expected.violation_fields):
                 location = f"{script.name}:{line_number}{' (scan)' if connection is scan else ''}"
                 differences.append(f"{location}: {query}\n  expected {expected}\n  actual   {actual}")
     return differences

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/clause_binder.h"
+#include "sql/parser/expression_text.h"
 
 namespace sidedb {
 namespace {
@@ -33,10 +34,20 @@ bool is_key_column(const Table& table, ColumnId column) {
   const auto contains_column = [&](const std::vector<KeyColumn>& key) {
     return std::ranges::count(key, column, &KeyColumn::column) > 0;
   };
-  return contains_column(table.primary_key) || std::ranges::any_of(table.indexes, contains_column, &Index::columns);
+  const auto is_constrained_by = [&](const ForeignKey& foreign_key) {
+    return std::ranges::count(foreign_key.columns, column) > 0;
+  };
+  return contains_column(table.primary_key) || std::ranges::any_of(table.indexes, contains_column, &Index::columns) ||
+         std::ranges::any_of(table.pending_indexes, contains_column, &Index::columns) ||
+         std::ranges::any_of(table.foreign_keys, is_constrained_by);
 }
 
 }  // namespace
+
+Error make_identity_error(const Column& column, std::string message) {
+  return {ErrorCode::kGeneratedAlways, std::move(message),
+          fmt::format("Column \"{}\" is an identity column defined as GENERATED ALWAYS.", column.name)};
+}
 
 Result<ExpressionPointer> coerce_to_column(BindContext& context, ExpressionPointer value, const Column& column) {
   return context.coerce_for_assignment(std::move(value), column.type, fmt::format("column \"{}\"", column.name));
@@ -60,9 +71,8 @@ Result<ExpressionPointer> bind_column_default(BindContext& context, const Column
       return coerce_to_column(context, make_builtin_call("nextval", {id}), column);
     }
     default: {
-      SIDEDB_ASSIGN(const auto tree, ParseTree::parse("SELECT " + definition.expression));
-      return bind_default_expression(context, *tree->get_statement(0).select_stmt->target_list[0]->res_target->val,
-                                     column);
+      SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(definition.expression));
+      return bind_default_expression(context, parsed.get_node(), column);
     }
   }
 }
@@ -80,6 +90,9 @@ Result<RowAssignments> bind_assignments(BindContext& context, const NameScope& s
     ExpressionPointer& value = assignments.column_values[column_index];
     if (value) return make_error(ErrorCode::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
     SIDEDB_ASSIGN(value, bind_assigned_value(binder, *target.val, subquery_columns));
+    if (value && column.identity == IdentityKind::kAlways) {
+      return make_identity_error(column, fmt::format("column \"{}\" can only be updated to DEFAULT", column.name));
+    }
     SIDEDB_ASSIGN(value, value ? coerce_to_column(context, value, column) : bind_column_default(context, column));
     assignments.changes_keys |= is_key_column(table, column.id);
   }

@@ -6,6 +6,9 @@
 
 namespace sidedb {
 
+// For a value given to a column that is GENERATED ALWAYS AS IDENTITY.
+Error make_identity_error(const Column& column, std::string message);
+
 Result<ExpressionPointer> coerce_to_column(BindContext& context, ExpressionPointer value, const Column& column);
 
 // The expression of a DEFAULT clause, coerced to the column's type.

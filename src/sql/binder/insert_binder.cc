@@ -87,7 +87,19 @@ class InsertBinder {
     ExpressionList& row = rows_.emplace_back(table_.columns.size());
     for (size_t i = 0; i < values.size(); ++i) {
       if (!values[i]) continue;
-      SIDEDB_ASSIGN(row[column_indexes_[i]], coerce_to_column(context_, values[i], table_.columns[column_indexes_[i]]));
+      const Column& column = table_.columns[column_indexes_[i]];
+      SIDEDB_ASSIGN(ExpressionPointer value, coerce_to_column(context_, values[i], column));
+      if (column.identity != IdentityKind::kNone &&
+          statement_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE)
+        continue;
+      if (column.identity == IdentityKind::kAlways &&
+          statement_.override != PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
+        Error error = make_identity_error(
+            column, fmt::format("cannot insert a non-DEFAULT value into column \"{}\"", column.name));
+        error.hint = "Use OVERRIDING SYSTEM VALUE to override.";
+        return error;
+      }
+      row[column_indexes_[i]] = std::move(value);
     }
     for (size_t i = 0; i < row.size(); ++i) {
       if (row[i]) continue;
@@ -113,23 +125,48 @@ class InsertBinder {
     }
   }
 
-  // The primary key is the only constraint that a row can conflict with.
-  Status check_conflict_target(const PgQuery__InferClause& target) const {
-    SIDEDB_TRY(check_supported_fields(target.base, {"index_elems", "conname"}));
-    if (*target.conname != '\0') {
-      if (table_.primary_key_name == target.conname) return Ok{};
-      return make_error(ErrorCode::kUndefinedObject, R"(constraint "{}" for table "{}" does not exist)", target.conname,
-                        table_.name);
+  // Sets the arbiters of clause to the unique keys for which is_arbiter(name, columns) holds. Returns false if there is
+  // none.
+  bool select_arbiters(ConflictClause& clause, const auto& is_arbiter) const {
+    clause.is_primary_key_arbiter =
+        !table_.primary_key.empty() && is_arbiter(table_.primary_key_name, table_.primary_key);
+    for (size_t i = 0; i < table_.indexes.size(); ++i) {
+      const Index& index = table_.indexes[i];
+      if (index.is_unique && is_arbiter(index.is_constraint ? index.name : "", index.columns))
+        clause.arbiter_indexes.push_back(i);
     }
+    return clause.is_primary_key_arbiter || !clause.arbiter_indexes.empty();
+  }
+
+  Status bind_conflict_constraint(std::string_view name, ConflictClause& clause) const {
+    if (select_arbiters(clause, [&](std::string_view key_name, const auto&) { return key_name == name; })) return Ok{};
+    if (std::ranges::count(table_.checks, name, &CheckConstraint::name) > 0 ||
+        std::ranges::count(table_.foreign_keys, name, &ForeignKey::name) > 0) {
+      return Error{ErrorCode::kWrongObjectType, "constraint in ON CONFLICT clause has no associated index"};
+    }
+    return make_error(ErrorCode::kUndefinedObject, R"(constraint "{}" for table "{}" does not exist)", name,
+                      table_.name);
+  }
+
+  Status bind_conflict_target(const PgQuery__InferClause* target, ConflictClause& clause) const {
+    if (target == nullptr) {
+      select_arbiters(clause, [](std::string_view, const auto&) { return true; });
+      return Ok{};
+    }
+    SIDEDB_TRY(check_supported_fields(target->base, {"index_elems", "conname"}));
+    if (*target->conname != '\0') return bind_conflict_constraint(target->conname, clause);
     std::set<ColumnId> columns;
-    for (const ParseNode* node : SIDEDB_NODE_LIST(target, index_elems)) {
+    for (const ParseNode* node : SIDEDB_NODE_LIST(*target, index_elems)) {
       SIDEDB_TRY(check_supported_fields(node->index_elem->base, {"name"}));
       SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table_, node->index_elem->name));
       columns.insert(table_.columns[column_index].id);
     }
-    std::set<ColumnId> key_columns;
-    for (const KeyColumn& key_column : table_.primary_key) key_columns.insert(key_column.column);
-    if (columns == key_columns) return Ok{};
+    const auto has_columns = [&](std::string_view, const std::vector<KeyColumn>& key) {
+      std::set<ColumnId> key_columns;
+      for (const KeyColumn& key_column : key) key_columns.insert(key_column.column);
+      return key_columns == columns;
+    };
+    if (select_arbiters(clause, has_columns)) return Ok{};
     return Error{ErrorCode::kInvalidColumnReference,
                  "there is no unique or exclusion constraint matching the ON CONFLICT specification"};
   }
@@ -137,10 +174,9 @@ class InsertBinder {
   Result<ConflictClause> bind_conflict_clause() {
     const PgQuery__OnConflictClause* clause = statement_.on_conflict_clause;
     if (clause == nullptr) return ConflictClause{};
-    if (clause->infer != nullptr) SIDEDB_TRY(check_conflict_target(*clause->infer));
-    if (clause->action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING) {
-      return ConflictClause{ConflictAction::kDoNothing};
-    }
+    ConflictClause result{ConflictAction::kDoNothing};
+    SIDEDB_TRY(bind_conflict_target(clause->infer, result));
+    if (clause->action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING) return result;
     if (clause->infer == nullptr) {
       return Error{ErrorCode::kSyntaxError,
                    "ON CONFLICT DO UPDATE requires inference specification or constraint name"};
@@ -149,7 +185,8 @@ class InsertBinder {
     RelationNames names = list_table_names(target_);
     SIDEDB_TRY(names.append_names(list_table_names(excluded)));
     const NameScope scope{.parent = &scope_, .names = &names};
-    ConflictClause result{ConflictAction::kUpdate, &excluded};
+    result.action = ConflictAction::kUpdate;
+    result.excluded = &excluded;
     SIDEDB_ASSIGN(result.assignments,
                   bind_assignments(context_, scope, table_, SIDEDB_NODE_LIST(*clause, target_list)));
     SIDEDB_ASSIGN(result.predicate, ClauseBinder(context_, scope, {"WHERE"}).bind_predicate(clause->where_clause));

@@ -5,6 +5,7 @@
 #include "sql/binder/modification_binder.h"
 #include "sql/binder/name_scope.h"
 #include "sql/executor/original_rows.h"
+#include "sql/constraints/foreign_key_queue.h"
 #include "sql/executor/plan_description.h"
 
 namespace sidedb {
@@ -17,7 +18,7 @@ PlanNodePointer add_modifying_queries(QueryBindingState& state, PlanNodePointer 
   std::vector<std::shared_ptr<const Materialization>> later;
   for (const auto& query : state.modifying_queries)
     (query->reference_count > 0 ? earlier : later).push_back(query->rows);
-  root = make_side_effect_node(std::move(root), std::move(earlier), std::move(later));
+  root = make_foreign_key_scope_node(make_side_effect_node(std::move(root), std::move(earlier), std::move(later)));
   return state.planner.describe_node(std::move(root), state.modifying_queries.size() + 1, "With");
 }
 

@@ -1,80 +1,63 @@
-#include <algorithm>
-
-#include "sql/binder/bind_context.h"
+#include "sql/ddl/constraint_definition.h"
 #include "sql/ddl/ddl_statements.h"
-#include "sql/executor/scan_node.h"
-#include "sql/executor/table_writer.h"
+#include "sql/ddl/table_building.h"
 
 namespace sidedb {
 namespace {
 
-Result<Index> build_index_definition(const Catalog& catalog, const Table& table, const PgQuery__IndexStmt& statement) {
-  Index index{MapId(catalog.last_object_id + 1), statement.idxname};
-  std::string column_names;
-  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, index_params)) {
-    const PgQuery__IndexElem& element = *node->index_elem;
-    SIDEDB_TRY(check_supported_fields(element.base, {"name", "ordering"}));
-    SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table, element.name));
-    SIDEDB_TRY(append_key_column(index.columns, table.columns[column_index],
-                                 element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC));
-    column_names += fmt::format("{}{}", column_names.empty() ? "" : "_", element.name);
+// Under the C collation they order strings as the default operator classes do.
+constexpr std::string_view kPatternOperatorClasses[] = {"text_pattern_ops", "varchar_pattern_ops",
+                                                        "bpchar_pattern_ops"};
+
+Status append_index_column(const Table& table, const PgQuery__IndexElem& element, Index& index) {
+  SIDEDB_TRY(check_supported_fields(element.base, {"name", "ordering", "nulls_ordering", "opclass", "collation"}));
+  SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table, element.name));
+  const Column& column = table.columns[column_index];
+  const bool is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+  if (element.nulls_ordering ==
+      (is_descending ? PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_LAST : PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST)) {
+    return make_unsupported_error("ASC NULLS FIRST or DESC NULLS LAST in an index");
   }
-  if (index.name.empty()) index.name = generate_relation_name(catalog, table.name, column_names, "idx");
-  return index;
+  if (element.n_collation > 0) SIDEDB_TRY(check_collation(SIDEDB_NODE_LIST(element, collation), column.type.id));
+  if (element.n_opclass > 0) {
+    SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(element, opclass)));
+    if (!is_string_type(column.type.id) || std::ranges::count(kPatternOperatorClasses, name) == 0) {
+      return make_unsupported_error(fmt::format("operator class \"{}\"", name));
+    }
+  }
+  return append_key_column(index.columns, column, is_descending);
 }
 
-// Writes the entries of the table's last index.
-Task<Status> fill_index(SessionState& session, std::shared_ptr<const Table> table) {
-  const TableReference reference{table, table->name, 0, TableCodec(*table)};
-  ExecutionContext context{.session = &session};
-  context.frame.rows.resize(1);
-  const auto write_entry = [&]() -> Task<Result<Flow>> {
-    const KeyedRow& row = context.frame.rows[0];
-    CellList cells;
-    SIDEDB_CO_TRY(reference.decode_row(*row.row, cells));
-    std::string key;
-    SIDEDB_CO_TRY(reference.codec.append_index_key(key, table->indexes.size() - 1, cells, row.key));
-    SIDEDB_CO_TRY(session.engine.write_row(table->indexes.back().id, key, RowPointer("")));
-    co_return Flow::kContinue;
-  };
-  const PlanNodePointer scan = make_scan_node(reference, {});
-  const Status status = co_await scan->produce_rows(context, kAllRows, write_entry);
-  if (context.examined_row_count <= session.settings.statement_row_budget) co_return status;
-  co_return make_error(
-      ErrorCode::kProgramLimitExceeded,
-      "CREATE INDEX exceeds the primary's row budget of {} rows; create the index before loading \"{}\"",
-      session.settings.statement_row_budget, table->name);
+// nullopt, after a notice, if IF NOT EXISTS applies.
+Result<std::optional<Index>> build_index_definition(const DdlContext& context, const Table& table,
+                                                    const PgQuery__IndexStmt& statement) {
+  Index index{.name = statement.idxname,
+              .is_unique = statement.unique != 0,
+              .are_nulls_distinct = statement.nulls_not_distinct == 0};
+  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, index_params))
+    SIDEDB_TRY(append_index_column(table, *node->index_elem, index));
+  const Status status = assign_index_name(context, table, index);
+  if (status) return std::optional(std::move(index));
+  SIDEDB_TRY(context.fail_unless_skipped(status.get_error(), statement.if_not_exists != 0));
+  return std::nullopt;
 }
 
 }  // namespace
 
-Task<Status> create_index(SessionState& session, const PgQuery__IndexStmt& statement) {
-  SIDEDB_CO_TRY(check_supported_fields(statement.base,
-                                       {"idxname", "relation", "access_method", "index_params", "if_not_exists"}));
+Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& statement) {
+  SIDEDB_CO_TRY(
+      check_supported_fields(statement.base, {"idxname", "relation", "access_method", "index_params", "if_not_exists",
+                                              "unique", "nulls_not_distinct", "concurrent", "options"}));
   if (std::string_view(statement.access_method) != "btree") {
     co_return make_unsupported_error(fmt::format("index access method \"{}\"", statement.access_method));
   }
-  SIDEDB_CO_ASSIGN(const std::string_view table_name, get_relation_name(*statement.relation));
-  const auto find_table = [&](const Catalog& catalog) { return catalog.find_table(table_name); };
-  SIDEDB_CO_TRY(co_await lock_table_for_ddl(session, find_table));
-  const CatalogPointer catalog = session.engine.get_catalog();
-  SIDEDB_CO_ASSIGN(const auto old_table, resolve_table_name(*catalog, table_name));
-  SIDEDB_CO_ASSIGN(Index index, build_index_definition(*catalog, *old_table, statement));
-  SIDEDB_CO_ASSIGN(const bool is_available, check_name_available(session, index.name, statement.if_not_exists != 0));
-  if (!is_available) co_return Ok{};
-
-  // A snapshot from before the lock may lack rows that need entries.
-  const TransactionProperties& transaction = session.transaction;
-  if (transaction.isolation_level == IsolationLevel::kRepeatableRead && transaction.snapshot_object_id &&
-      std::ranges::count(transaction.created_tables, old_table->id) == 0) {
-    co_return make_unsupported_error(
-        "CREATE INDEX on an existing table after the first statement of a REPEATABLE READ transaction");
-  }
-  session.begin_statement();
-  auto table = std::make_shared<Table>(*old_table);
-  table->indexes.push_back(std::move(index));
-  SIDEDB_CO_TRY(session.engine.change_catalog(PutTable{*table}));
-  co_return co_await fill_index(session, table);
+  SIDEDB_CO_TRY(check_storage_parameters(SIDEDB_NODE_LIST(statement, options)));
+  if (statement.concurrent != 0) SIDEDB_CO_TRY(context.check_outside_block("CREATE INDEX CONCURRENTLY"));
+  SIDEDB_CO_ASSIGN(const ObjectId table,
+                   co_await context.lock_table(*statement.relation, TableLockMode::kShareRowExclusive));
+  SIDEDB_CO_ASSIGN(std::optional<Index> index, build_index_definition(context, *context.get_table(table), statement));
+  if (!index) co_return Ok{};
+  co_return co_await build_index(context, table, *std::move(index));
 }
 
 }  // namespace sidedb

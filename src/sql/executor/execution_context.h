@@ -11,6 +11,9 @@
 
 namespace sidedb {
 
+class ForeignKeyQueue;
+class TableConstraints;
+
 // The properties of the open transaction.
 struct TransactionProperties {
   IsolationLevel isolation_level = IsolationLevel::kReadCommitted;
@@ -18,7 +21,7 @@ struct TransactionProperties {
   int64_t start_timestamp = 0;
   // Catalog::last_object_id when the first snapshot was taken; nullopt before that.
   std::optional<uint32_t> snapshot_object_id;
-  std::vector<MapId> created_tables;
+  std::shared_ptr<ForeignKeyQueue> foreign_key_queue;  // null until it is needed
 };
 
 // The part of a session that outlives statements.
@@ -31,6 +34,7 @@ struct SessionState {
   SequenceId last_used_sequence;
   std::optional<Error> interruption;
   std::string row_buffer;  // in which new rows are encoded
+  absl::flat_hash_map<MapId, std::shared_ptr<const TableConstraints>> table_constraints;  // a cache
 
   // Takes the statement's snapshot. Call it after locking the statement's tables.
   void begin_statement();

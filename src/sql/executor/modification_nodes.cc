@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "sql/constraints/foreign_key_queue.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -10,44 +11,63 @@ namespace {
 // The number of VALUES rows that are inserted without yielding to the loop.
 constexpr size_t kRowsPerYield = 256;
 
+const KeyedRow kNoRow;
+
+using ConstraintsPointer = std::shared_ptr<const TableConstraints>;
+
 // One execution of an INSERT.
 class RowInserter {
  public:
-  RowInserter(const TableReference& target, const ConflictClause& conflict_clause, ExecutionContext& context)
-      : target_(target), conflict_clause_(conflict_clause), context_(context), writer_(target, context) {}
+  RowInserter(const TableReference& target, const ConflictClause& conflict_clause, ExecutionContext& context,
+              ConstraintsPointer constraints)
+      : target_(target),
+        conflict_clause_(conflict_clause),
+        context_(context),
+        writer_(target, context, std::move(constraints)) {}
 
   // Returns the row that was inserted or updated; its row is null if there is none.
   Task<Result<KeyedRow>> insert_row(const ExpressionList& column_values) {
     KeyedRow proposed;
     SIDEDB_CO_ASSIGN(proposed.row, co_await writer_.build_row(column_values));
     SIDEDB_CO_ASSIGN(proposed.key, writer_.compute_primary_key(*proposed.row));
-    if (conflict_clause_.action == ConflictAction::kDoNothing && !is_repeatable_read()) {
+    for (const size_t index_position : conflict_clause_.arbiter_indexes) {
+      SIDEDB_CO_ASSIGN(KeyedRow existing,
+                       co_await writer_.get_constraints()->find_conflicting_row(
+                           context_, index_position, proposed.row, conflict_clause_.action == ConflictAction::kUpdate));
+      if (existing.row) co_return co_await resolve_conflict(std::move(proposed), std::move(existing));
+    }
+    if (conflict_clause_.action == ConflictAction::kDoNothing && conflict_clause_.is_primary_key_arbiter &&
+        !keeps_snapshot()) {
       // A visible row is skipped without being locked.
       SIDEDB_CO_ASSIGN(const RowPointer row, co_await context_.get_engine().read_row(target_.table->id, proposed.key));
       if (row) co_return KeyedRow{};
     }
     SIDEDB_CO_ASSIGN(RowPointer existing_row, co_await writer_.lock_key(proposed.key, true));
-    if (existing_row) co_return co_await resolve_conflict(std::move(proposed), std::move(existing_row));
-    SIDEDB_CO_TRY(writer_.insert_row(proposed));
+    if (existing_row) {
+      if (!conflict_clause_.is_primary_key_arbiter) co_return writer_.make_duplicate_key_error(*proposed.row);
+      KeyedRow existing{proposed.key, std::move(existing_row)};
+      co_return co_await resolve_conflict(std::move(proposed), std::move(existing));
+    }
+    if (const TableConstraints* constraints = writer_.get_constraints()) {
+      SIDEDB_CO_TRY(co_await constraints->prepare_write(context_, kNoRow, proposed, conflict_clause_.arbiter_indexes));
+    }
+    SIDEDB_CO_TRY(writer_.replace_row(kNoRow, proposed));
     if (conflict_clause_.action == ConflictAction::kUpdate) written_keys_.insert(proposed.key);
     co_return proposed;
   }
 
  private:
-  bool is_repeatable_read() const {
-    return context_.session->transaction.isolation_level == IsolationLevel::kRepeatableRead;
-  }
+  bool keeps_snapshot() const { return has_transaction_snapshot(context_.session->transaction.isolation_level); }
 
-  Task<Result<KeyedRow>> resolve_conflict(KeyedRow proposed, RowPointer existing_row) {
-    if (conflict_clause_.action == ConflictAction::kFail) co_return writer_.make_duplicate_key_error(*proposed.row);
+  Task<Result<KeyedRow>> resolve_conflict(KeyedRow proposed, KeyedRow existing) {
     // A conflict with a version after the snapshot is a serialization failure.
-    if (is_repeatable_read()) SIDEDB_CO_TRY(co_await writer_.lock_key(proposed.key, false));
+    if (keeps_snapshot()) SIDEDB_CO_TRY(co_await writer_.lock_key(existing.key, false));
     if (conflict_clause_.action == ConflictAction::kDoNothing) co_return KeyedRow{};
-    if (written_keys_.contains(proposed.key)) {
+    if (written_keys_.contains(existing.key)) {
       co_return Error{ErrorCode::kCardinalityViolation,
                       "ON CONFLICT DO UPDATE command cannot affect row a second time"};
     }
-    SIDEDB_CO_TRY(target_.load_row(context_.frame, {proposed.key, std::move(existing_row)}));
+    SIDEDB_CO_TRY(target_.load_row(context_.frame, std::move(existing)));
     SIDEDB_CO_TRY(conflict_clause_.excluded->load_row(context_.frame, std::move(proposed)));
     if (conflict_clause_.predicate) {
       SIDEDB_CO_ASSIGN(const Value condition, co_await evaluate_expression(*conflict_clause_.predicate, context_));
@@ -77,7 +97,11 @@ class InsertNode : public PlanNode {
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
                             RowConsumer consume_row) const override {
-    RowInserter inserter(target_, conflict_clause_, context);
+    ConstraintsPointer constraints;
+    if (has_constraints_) {
+      SIDEDB_CO_ASSIGN(constraints, TableConstraints::get_instance(*context.session, target_.table));
+    }
+    RowInserter inserter(target_, conflict_clause_, context, std::move(constraints));
     const auto insert_rows = [&]() -> Task<Result<Flow>> {
       for (size_t i = 0; i < rows_.size(); ++i) {
         if ((i + 1) % kRowsPerYield == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
@@ -94,6 +118,7 @@ class InsertNode : public PlanNode {
  private:
   PlanNodePointer input_;
   const TableReference& target_;
+  const bool has_constraints_ = has_constraints(*target_.table);
   std::vector<ExpressionList> rows_;
   ConflictClause conflict_clause_;
 };
@@ -106,14 +131,19 @@ class ChangeNode : public PlanNode {
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
                             RowConsumer consume_row) const override {
-    TableWriter writer(target_, context);
+    ConstraintsPointer constraints;
+    if (has_constraints_) {
+      SIDEDB_CO_ASSIGN(constraints, TableConstraints::get_instance(*context.session, target_.table));
+    }
+    TableWriter writer(target_, context, std::move(constraints));
     const auto change_row = [&]() -> Task<Result<Flow>> {
       const KeyedRow& old_row = context.frame.rows[target_.row_index];
       if (assignments_) {
         SIDEDB_CO_ASSIGN(KeyedRow new_row, co_await writer.update_row(old_row, *assignments_));
         SIDEDB_CO_TRY(target_.load_written_row(context.frame, std::move(new_row)));
       } else {
-        SIDEDB_CO_TRY(writer.delete_row(old_row));
+        if (has_constraints_) SIDEDB_CO_TRY(co_await writer.get_constraints()->prepare_write(context, old_row, kNoRow));
+        SIDEDB_CO_TRY(writer.replace_row(old_row, kNoRow));
       }
       SIDEDB_CO_TRY(co_await consume_row());
       co_return Flow::kContinue;
@@ -124,22 +154,28 @@ class ChangeNode : public PlanNode {
  private:
   PlanNodePointer input_;
   const TableReference& target_;
+  const bool has_constraints_ = has_constraints(*target_.table);
   std::optional<RowAssignments> assignments_;
 };
+
+PlanNodePointer add_foreign_key_scope(const TableReference& target, PlanNodePointer node) {
+  return has_foreign_key_events(*target.table) ? make_foreign_key_scope_node(std::move(node)) : std::move(node);
+}
 
 }  // namespace
 
 PlanNodePointer make_insert_node(PlanNodePointer input, const TableReference& target, std::vector<ExpressionList> rows,
                                  ConflictClause conflict_clause) {
-  return std::make_unique<InsertNode>(std::move(input), target, std::move(rows), std::move(conflict_clause));
+  return add_foreign_key_scope(
+      target, std::make_unique<InsertNode>(std::move(input), target, std::move(rows), std::move(conflict_clause)));
 }
 
 PlanNodePointer make_update_node(PlanNodePointer input, const TableReference& target, RowAssignments assignments) {
-  return std::make_unique<ChangeNode>(std::move(input), target, std::move(assignments));
+  return add_foreign_key_scope(target, std::make_unique<ChangeNode>(std::move(input), target, std::move(assignments)));
 }
 
 PlanNodePointer make_delete_node(PlanNodePointer input, const TableReference& target) {
-  return std::make_unique<ChangeNode>(std::move(input), target, std::nullopt);
+  return add_foreign_key_scope(target, std::make_unique<ChangeNode>(std::move(input), target, std::nullopt));
 }
 
 }  // namespace sidedb

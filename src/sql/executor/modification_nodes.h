@@ -12,6 +12,9 @@ enum class ConflictAction : uint8_t { kFail, kDoNothing, kUpdate };
 
 struct ConflictClause {
   ConflictAction action = ConflictAction::kFail;
+  // The unique keys whose conflicts action applies to.
+  bool is_primary_key_arbiter = false;
+  std::vector<size_t> arbiter_indexes;  // positions in Table::indexes
   // For kUpdate.
   const TableReference* excluded = nullptr;  // receives the proposed row
   ExpressionPointer predicate;               // may be null

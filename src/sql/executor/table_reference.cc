@@ -11,8 +11,9 @@ Status TableReference::load_row(RowFrame& frame, KeyedRow row) const {
     while (reader.get_column() < column.id && reader.read_next()) {
     }
     if (reader.has_failed()) return make_error(ErrorCode::kDataCorrupted, "malformed row in table \"{}\"", table->name);
-    frame.slots[slot] =
-        reader.get_column() == column.id ? convert_cell_to_value(column.type, reader.get_cell()) : Value();
+    frame.slots[slot] = reader.get_column() == column.id
+                            ? convert_cell_to_value(column.type, reader.get_cell())
+                            : convert_cell_to_value(column.type, column.absent_value.get_cell());
   }
   frame.rows[row_index] = std::move(row);
   return Ok{};

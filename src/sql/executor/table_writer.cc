@@ -1,6 +1,8 @@
 #include "sql/executor/table_writer.h"
 
 #include "sql/executor/original_rows.h"
+#include "sql/constraints/table_constraints.h"
+#include "sql/constraints/violation_errors.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -10,8 +12,8 @@ constexpr size_t kMaximumRetainedBufferBytes = size_t{16} << 10;
 
 }  // namespace
 
-Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_values, std::string_view old_row) {
-  if (!old_row.empty()) SIDEDB_CO_TRY(reference_.decode_row(old_row, cells_));
+Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_values, const RowPointer* old_row) {
+  if (old_row != nullptr) SIDEDB_CO_TRY(reference_.decode_row(**old_row, cells_));
   std::string& buffer = context_.session->row_buffer;
   buffer.clear();
   RowWriter writer(buffer);
@@ -32,14 +34,16 @@ Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_val
     arena_.clear();
     writer.append_cell(column.id, convert_value_to_cell(column.type, *value, arena_));
   }
-  if (violated_column != nullptr) {
-    co_return make_error(ErrorCode::kNotNullViolation,
-                         R"(null value in column "{}" of relation "{}" violates not-null constraint)",
-                         violated_column->name, table_.name);
-  }
+  if (violated_column != nullptr) co_return make_null_value_error(*violated_column, buffer);
   RowPointer row(buffer);
   if (buffer.size() > kMaximumRetainedBufferBytes) std::string().swap(buffer);
+  if (constraints_) SIDEDB_CO_TRY(co_await constraints_->check_row(context_, row));
   co_return row;
+}
+
+Error TableWriter::make_null_value_error(const Column& column, std::string_view row) {
+  const Status status = reference_.decode_row(row, cells_);
+  return status ? make_not_null_error(table_, column, cells_) : status.get_error();
 }
 
 Result<std::string> TableWriter::compute_primary_key(std::string_view row) {
@@ -51,21 +55,18 @@ Result<std::string> TableWriter::compute_primary_key(std::string_view row) {
 }
 
 Task<Result<RowPointer>> TableWriter::lock_key(std::string_view key, bool ignore_snapshot) {
-  const LockTimeoutScope timeout(*context_.session);
-  co_return co_await context_.get_engine().lock_row(table_.id, key, LockWaitPolicy::kWait, ignore_snapshot);
+  return lock_row_with_timeout(*context_.session, table_.id, key, RowLockMode::kNoKeyUpdate, ignore_snapshot);
 }
 
 Error TableWriter::make_duplicate_key_error(std::string_view row) {
   if (const Status status = reference_.decode_row(row, cells_); !status) return status.get_error();
-  Error error = make_error(ErrorCode::kUniqueViolation, R"(duplicate key value violates unique constraint "{}")",
-                           table_.primary_key_name);
-  error.detail = fmt::format("Key {} already exists.", reference_.codec.get_primary_key_codec().format_key(cells_));
-  return error;
+  return make_unique_error(table_, table_.primary_key_name,
+                           reference_.codec.get_primary_key_codec().format_key(cells_));
 }
 
 Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const RowAssignments& assignments) {
   KeyedRow new_row{old_row.key};
-  SIDEDB_CO_ASSIGN(new_row.row, co_await build_row(assignments.column_values, *old_row.row));
+  SIDEDB_CO_ASSIGN(new_row.row, co_await build_row(assignments.column_values, &old_row.row));
   if (!assignments.changes_keys && context_.original_rows == nullptr) {
     SIDEDB_CO_TRY(context_.get_engine().write_row(table_.id, new_row.key, new_row.row));
     co_return new_row;
@@ -74,9 +75,12 @@ Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const Ro
     SIDEDB_CO_ASSIGN(new_row.key, compute_primary_key(*new_row.row));
   }
   if (new_row.key != old_row.key) {
+    SIDEDB_CO_TRY(
+        co_await lock_row_with_timeout(*context_.session, table_.id, old_row.key, RowLockMode::kUpdate, true));
     SIDEDB_CO_ASSIGN(const RowPointer existing_row, co_await lock_key(new_row.key, true));
     if (existing_row) co_return make_duplicate_key_error(*new_row.row);
   }
+  if (constraints_) SIDEDB_CO_TRY(co_await constraints_->prepare_write(context_, old_row, new_row));
   SIDEDB_CO_TRY(replace_row(old_row, new_row));
   co_return new_row;
 }

@@ -66,8 +66,8 @@ class MemoryEngine final : public EngineSession {
   }
 
   Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) override { return read_row(map, key); }
-  Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override {
-    return read_range(map, std::move(range), direction, row_limit);
+  Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, size_t row_limit, Lsn& /*lsn*/) override {
+    return read_range(map, std::move(range), Direction::kForward, row_limit);
   }
 
   bool has_written(MapId map) const override {

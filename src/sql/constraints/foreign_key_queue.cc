@@ -1,0 +1,272 @@
+#include "sql/constraints/foreign_key_queue.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "sql/binder/assignment_binder.h"
+#include "sql/constraints/violation_errors.h"
+#include "sql/executor/table_writer.h"
+
+namespace sidedb {
+namespace {
+
+// The number of events whose parent rows are fetched concurrently, and that run without yielding to the loop.
+constexpr size_t kEventsPerBatch = 256;
+
+class ForeignKeyScopeNode : public PlanNode {
+ public:
+  explicit ForeignKeyScopeNode(PlanNodePointer input) : input_(std::move(input)) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
+                            RowConsumer consume_row) const override {
+    return get_foreign_key_queue(*context.session).run_statement(*input_, context, consume_row);
+  }
+
+ private:
+  PlanNodePointer input_;
+};
+
+Task<Status> check_no_children(ExecutionContext& context, const ForeignKeyAccess& access, const KeyValues& values) {
+  SIDEDB_CO_ASSIGN(const auto children, co_await access.lock_children(context, values, RowLockMode::kKeyShare, 1));
+  if (children.empty()) co_return Ok{};
+  co_return make_referenced_row_error(*access.get_child().table, access.get_definition(), *access.get_parent().table,
+                                      values);
+}
+
+// What an action other than a cascading delete assigns to the child rows. new_values are those of the parent.
+Result<RowAssignments> bind_action(BindContext& context, const ForeignKeyAccess& access, ReferentialAction action,
+                                   const KeyValues& new_values) {
+  const Table& child = *access.get_child().table;
+  const ForeignKey& foreign_key = access.get_definition();
+  RowAssignments assignments{ExpressionList(child.columns.size())};
+  for (size_t i = 0; i < foreign_key.columns.size(); ++i) {
+    const Column& column = child.get_column(foreign_key.columns[i]);
+    ExpressionPointer& value = assignments.column_values[child.get_column_index(column.id)];
+    if (action == ReferentialAction::kSetDefault) {
+      SIDEDB_ASSIGN(value, bind_column_default(context, column));
+    } else {
+      const SqlType type = access.get_parent().table->get_column(foreign_key.referenced_columns[i]).type;
+      value = make_constant(type, action == ReferentialAction::kCascade ? new_values[i] : Value());
+      SIDEDB_ASSIGN(value, coerce_to_column(context, value, column));
+    }
+  }
+  return assignments;
+}
+
+// new_values is empty if the parent was deleted.
+Task<Status> change_children(ExecutionContext& context, const ForeignKeyAccess& access, ReferentialAction action,
+                             const KeyValues& values, const KeyValues& new_values) {
+  SessionState& session = *context.session;
+  const bool is_delete = action == ReferentialAction::kCascade && new_values.empty();
+  const RowLockMode mode = is_delete ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;
+  SIDEDB_CO_ASSIGN(const auto children, co_await access.lock_children(context, values, mode, kAllRows));
+  if (children.empty()) co_return Ok{};
+
+  RowExpressions expressions(access.get_child().table);
+  RowAssignments assignments;
+  if (!is_delete) {
+    BindContext bind_context(*session.engine.get_catalog(), {context.get_time_zone()}, expressions.get_plan());
+    SIDEDB_CO_ASSIGN(assignments, bind_action(bind_context, access, action, new_values));
+  }
+  SIDEDB_CO_ASSIGN(const auto constraints, TableConstraints::get_instance(session, access.get_child().table));
+  ExecutionContext child_context = expressions.make_context(session);
+  TableWriter writer(access.get_child(), child_context, constraints);
+  const KeyedRow no_row;
+  for (size_t i = 0; i < children.size(); ++i) {
+    if ((i + 1) % kEventsPerBatch == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+    if (is_delete) {
+      SIDEDB_CO_TRY(co_await constraints->prepare_write(child_context, children[i], no_row));
+      SIDEDB_CO_TRY(writer.replace_row(children[i], no_row));
+    } else {
+      SIDEDB_CO_TRY(co_await writer.update_row(children[i], assignments));
+    }
+  }
+  co_return context.count_buffered_bytes(child_context.buffered_bytes);
+}
+
+}  // namespace
+
+size_t ForeignKeyQueue::Event::estimate_memory_bytes() const {
+  size_t byte_count = sizeof(Event) + child_key.size();
+  for (const KeyValues* list : {&values, &new_values}) {
+    for (const Value& value : *list) byte_count += value.get_memory_bytes() - (list->size() == 1 ? sizeof(Value) : 0);
+  }
+  return byte_count;
+}
+
+Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReference& reference, const KeyedRow& old_row,
+                                   const KeyedRow& new_row) {
+  SIDEDB_CHECK(is_in_statement_);
+  const Table& table = *reference.table;
+  CellList old_cells;
+  CellList new_cells;
+  if (old_row.row) SIDEDB_TRY(reference.decode_row(*old_row.row, old_cells));
+  if (new_row.row) SIDEDB_TRY(reference.decode_row(*new_row.row, new_cells));
+  const auto extract_values = [&](const std::vector<ColumnId>& columns, const CellList& cells) {
+    return cells.empty() ? KeyValues() : extract_key_values(table, columns, cells);
+  };
+  for (const ForeignKey& foreign_key : table.foreign_keys) {
+    KeyValues values = extract_values(foreign_key.columns, new_cells);
+    // A row that moves to another key locks its parent too, or a concurrent search for children could miss it.
+    const bool is_unchanged = old_row.key == new_row.key && values == extract_values(foreign_key.columns, old_cells);
+    if (!new_row.row || is_unchanged || !needs_parent(foreign_key, values)) continue;
+    SIDEDB_TRY(add_event(context, {EventKind::kChildWritten,
+                                   table.get_object_id(),
+                                   foreign_key.id,
+                                   table.id,
+                                   std::move(values),
+                                   {},
+                                   new_row.key}));
+  }
+  if (!old_row.row) return Ok{};
+  for (const ObjectId child_id : table.referencing_tables) {
+    const std::shared_ptr<const Table> child = context.get_engine().get_catalog()->find_table(child_id);
+    for (const ForeignKey& foreign_key : child->foreign_keys) {
+      if (foreign_key.referenced_table != table.get_object_id()) continue;
+      Event event{new_row.row ? EventKind::kParentUpdated : EventKind::kParentDeleted,
+                  child_id,
+                  foreign_key.id,
+                  table.id,
+                  extract_values(foreign_key.referenced_columns, old_cells),
+                  extract_values(foreign_key.referenced_columns, new_cells)};
+      if (event.values == event.new_values || std::ranges::any_of(event.values, &Value::is_null)) continue;
+      SIDEDB_TRY(add_event(context, std::move(event)));
+    }
+  }
+  return Ok{};
+}
+
+Status ForeignKeyQueue::add_event(ExecutionContext& context, Event event) {
+  return context.count_buffered_bytes(events_.emplace_back(std::move(event)).estimate_memory_bytes());
+}
+
+Task<Status> ForeignKeyQueue::run_statement(const PlanNode& root, ExecutionContext& context, RowConsumer consume_row) {
+  if (std::exchange(is_in_statement_, true)) co_return co_await root.produce_rows(context, kAllRows, consume_row);
+  const absl::Cleanup end_statement = [this] {
+    is_in_statement_ = false;
+    events_.clear();
+  };
+  SIDEDB_CO_TRY(co_await root.produce_rows(context, kAllRows, consume_row));
+  co_return co_await run_events(context);
+}
+
+Task<Result<const ForeignKeyAccess*>> ForeignKeyQueue::find_access(SessionState& session, AccessCache& cache,
+                                                                   const Event& event) {
+  const auto [entry, is_new] = cache.try_emplace(event.constraint);
+  if (is_new) {
+    SIDEDB_CO_ASSIGN(entry->second,
+                     co_await ForeignKeyAccess::lock_tables(session, event.child_table, event.constraint));
+  }
+  co_return entry->second ? &*entry->second : nullptr;
+}
+
+Task<Status> ForeignKeyQueue::run_events(ExecutionContext& context) {
+  AccessCache cache;
+  while (!events_.empty()) {
+    const size_t batch_size = std::min(events_.size(), kEventsPerBatch);
+    for (size_t i = 0; i < batch_size; ++i) {
+      SIDEDB_CO_ASSIGN(const ForeignKeyAccess* access, co_await find_access(*context.session, cache, events_[i]));
+      if (access != nullptr && i > 0 && events_[i].kind == EventKind::kChildWritten)
+        access->prefetch_parent(context, events_[i].values);
+    }
+    for (size_t i = 0; i < batch_size; ++i, events_.pop_front()) {
+      const std::optional<ForeignKeyAccess>& access = cache.at(events_.front().constraint);
+      if (access) SIDEDB_CO_TRY(co_await run_or_defer_event(context, *access, events_.front()));
+    }
+    if (!events_.empty()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+  }
+  co_return Ok{};
+}
+
+Task<Status> ForeignKeyQueue::run_or_defer_event(ExecutionContext& context, const ForeignKeyAccess& access,
+                                                 Event& event) {
+  const ForeignKey& foreign_key = access.get_definition();
+  const ReferentialAction action = event.kind == EventKind::kChildWritten    ? ReferentialAction::kNoAction
+                                   : event.kind == EventKind::kParentUpdated ? foreign_key.on_update
+                                                                             : foreign_key.on_delete;
+  if (action == ReferentialAction::kRestrict) co_return co_await check_no_children(context, access, event.values);
+  if (action != ReferentialAction::kNoAction) {
+    SIDEDB_CO_TRY(co_await change_children(context, access, action, event.values, event.new_values));
+    // The default may be the removed value, in which case the children have not changed.
+    if (action != ReferentialAction::kSetDefault) co_return Ok{};
+  } else if (is_deferred(foreign_key)) {
+    deferred_bytes_ += deferred_events_.emplace_back(std::move(event)).estimate_memory_bytes();
+    if (deferred_bytes_ <= context.session->settings.memory_bytes) co_return Ok{};
+    co_return make_error(ErrorCode::kOutOfMemory, "deferred foreign key checks exceed memory_bytes ({}) of the primary",
+                         context.session->settings.memory_bytes);
+  }
+  co_return co_await check_event(context, access, event);
+}
+
+Task<Status> ForeignKeyQueue::check_event(ExecutionContext& context, const ForeignKeyAccess& access,
+                                          const Event& event) {
+  const bool is_parent_event = event.kind != EventKind::kChildWritten;
+  SIDEDB_CO_ASSIGN(const bool has_parent, co_await access.lock_parent(context, event.values, is_parent_event));
+  if (has_parent) co_return Ok{};
+  if (is_parent_event) co_return co_await check_no_children(context, access, event.values);
+  SIDEDB_CO_ASSIGN(const RowPointer row,
+                   co_await context.get_engine().read_latest_row(event.written_map, event.child_key));
+  SIDEDB_CO_ASSIGN(const bool is_current, access.is_child_with_values(row, event.values));
+  if (!is_current) co_return Ok{};
+  co_return make_missing_parent_error(*access.get_child().table, access.get_definition(), *access.get_parent().table,
+                                      event.values);
+}
+
+bool ForeignKeyQueue::is_deferred(const ForeignKey& foreign_key) const {
+  if (!foreign_key.is_deferrable) return false;
+  const auto found = deferral_overrides_.find(foreign_key.id);
+  return found != deferral_overrides_.end() ? found->second
+                                            : are_all_deferred_.value_or(foreign_key.is_initially_deferred);
+}
+
+Task<Status> ForeignKeyQueue::set_deferred(SessionState& session, std::span<const ObjectId> constraints,
+                                           bool is_deferred) {
+  if (constraints.empty()) {
+    are_all_deferred_ = is_deferred;
+    deferral_overrides_.clear();
+  }
+  for (const ObjectId constraint : constraints) deferral_overrides_[constraint] = is_deferred;
+  return check_deferred_events(session, false);
+}
+
+Task<Status> ForeignKeyQueue::check_deferred_events(SessionState& session, bool is_commit) {
+  ExecutionContext context{.session = &session};
+  AccessCache cache;
+  for (size_t i = 0; i < deferred_events_.size(); ++i) {
+    Event& event = deferred_events_[i];
+    if ((i + 1) % kEventsPerBatch == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+    // DDL replaces a map only after its events were checked.
+    if ((event.was_checked && !is_commit) || !session.engine.get_catalog()->find_table(event.written_map)) continue;
+    SIDEDB_CO_ASSIGN(const ForeignKeyAccess* access, co_await find_access(session, cache, event));
+    if (access != nullptr && !is_commit && is_deferred(access->get_definition())) continue;
+    context.examined_row_count = 0;
+    if (access != nullptr) SIDEDB_CO_TRY(co_await check_event(context, *access, event));
+    event.was_checked = true;
+  }
+  co_return Ok{};
+}
+
+bool ForeignKeyQueue::has_unchecked_events(MapId table) const {
+  return std::ranges::any_of(deferred_events_,
+                             [&](const Event& event) { return event.written_map == table && !event.was_checked; });
+}
+
+ForeignKeyQueue& get_foreign_key_queue(SessionState& session) {
+  std::shared_ptr<ForeignKeyQueue>& queue = session.transaction.foreign_key_queue;
+  if (!queue) queue = std::make_shared<ForeignKeyQueue>();
+  return *queue;
+}
+
+PlanNodePointer make_foreign_key_scope_node(PlanNodePointer input) {
+  return std::make_unique<ForeignKeyScopeNode>(std::move(input));
+}
+
+Task<Status> check_foreign_keys_and_commit(SessionState& session) {
+  Status status = co_await get_foreign_key_queue(session).check_deferred_events(session, true);
+  if (status) co_return co_await session.engine.commit();
+  session.engine.rollback();
+  co_return status;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,36 @@
+#include "sql/constraints/latest_rows.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kFirstBatchRows = 16;
+constexpr size_t kMaximumBatchRows = 256;
+
+}  // namespace
+
+Task<Status> visit_latest_rows(ExecutionContext& context, MapId map, KeyRange range, BatchVisitor visit_batch) {
+  Lsn lsn;
+  for (size_t row_limit = kFirstBatchRows;; row_limit = kMaximumBatchRows) {
+    SIDEDB_CO_ASSIGN(RowBatch batch, co_await context.get_engine().read_latest_range(map, range, row_limit, lsn));
+    SIDEDB_CO_ASSIGN(const Flow flow, co_await visit_batch(batch.rows));
+    if (flow == Flow::kStop || !batch.remaining) co_return Ok{};
+    range = *std::move(batch.remaining);
+    SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+  }
+}
+
+Task<Status> read_latest_indexed_rows(EngineSession& engine, MapId table, const KeyCodec& index_codec,
+                                      std::span<KeyedRow> entries) {
+  RowKeyList row_keys;
+  for (KeyedRow& entry : entries) {
+    SIDEDB_CO_ASSIGN(const std::string_view key, index_codec.get_key_suffix(entry.key));
+    entry.key = row_keys.emplace_back(RowKey{table, std::string(key)}).key;
+  }
+  if (row_keys.size() > 1) engine.prefetch_rows(row_keys);
+  for (KeyedRow& entry : entries) {
+    SIDEDB_CO_ASSIGN(entry.row, co_await engine.read_latest_row(table, entry.key));
+  }
+  co_return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,19 @@
+// Range reads for constraints and DDL, which see the newest commits and the transaction's writes at any isolation
+// level.
+#pragma once
+
+#include "sql/executor/plan_node.h"
+
+namespace sidedb {
+
+// The rows are valid until it returns.
+using BatchVisitor = absl::FunctionRef<Task<Result<Flow>>(std::span<KeyedRow>)>;
+
+// Awaits visit_batch with the rows that range has at the time of the call, in key order, until it returns kStop.
+Task<Status> visit_latest_rows(ExecutionContext& context, MapId map, KeyRange range, BatchVisitor visit_batch);
+
+// Replaces each of the entries of an index of table by its newest row, which may be null or have other values.
+Task<Status> read_latest_indexed_rows(EngineSession& engine, MapId table, const KeyCodec& index_codec,
+                                      std::span<KeyedRow> entries);
+
+}  // namespace sidedb

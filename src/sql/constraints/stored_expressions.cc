@@ -1,0 +1,45 @@
+#include "sql/constraints/stored_expressions.h"
+
+#include "sql/binder/expression_binder.h"
+#include "sql/expression/evaluator.h"
+#include "sql/parser/expression_text.h"
+
+namespace sidedb {
+
+RowExpressions::RowExpressions(std::shared_ptr<const Table> table) {
+  TableCodec codec(*table);
+  std::string name = table->name;
+  plan_.table_references.push_back(TableReference{std::move(table), std::move(name), 0, std::move(codec)});
+}
+
+Result<ExpressionPointer> RowExpressions::bind_expression(const Catalog& catalog, const ParseNode& node,
+                                                          std::string_view clause_name, TimeZone time_zone) {
+  BindContext context(catalog, {time_zone}, plan_);
+  return ExpressionBinder(context, {clause_name, {&plan_.table_references.front()}}).bind_expression(node);
+}
+
+Result<ExpressionPointer> RowExpressions::bind_check(const Catalog& catalog, const ParseNode& node,
+                                                     TimeZone time_zone) {
+  SIDEDB_ASSIGN(ExpressionPointer condition, bind_expression(catalog, node, "check constraints", time_zone));
+  return BindContext(catalog, {time_zone}, plan_)
+      .coerce_for_assignment(std::move(condition), {TypeId::kBoolean}, "argument of CHECK");
+}
+
+Result<ExpressionPointer> RowExpressions::bind_check(const Catalog& catalog, const CheckConstraint& check) {
+  SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(check.expression));
+  return bind_check(catalog, parsed.get_node());
+}
+
+ExecutionContext RowExpressions::make_context(SessionState& session) const {
+  ExecutionContext context{.session = &session, .statement_timestamp = get_current_timestamp()};
+  context.frame.slots.resize(plan_.slot_count);
+  context.frame.rows.resize(1);
+  return context;
+}
+
+Task<Result<bool>> is_check_satisfied(const Expression& condition, ExecutionContext& context) {
+  SIDEDB_CO_ASSIGN(const Value value, co_await evaluate_expression(condition, context));
+  co_return value.is_null() || value.get_boolean();
+}
+
+}  // namespace sidedb

@@ -1,0 +1,153 @@
+#include "sql/constraints/table_constraints.h"
+
+#include <algorithm>
+
+#include "sql/constraints/foreign_key_queue.h"
+#include "sql/constraints/latest_rows.h"
+#include "sql/constraints/violation_errors.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kMaximumCachedTables = 64;
+
+}  // namespace
+
+bool has_constraints(const Table& table) {
+  return !table.checks.empty() || has_foreign_key_events(table) || !table.pending_indexes.empty() ||
+         std::ranges::any_of(table.indexes, &Index::is_unique);
+}
+
+Result<std::shared_ptr<const TableConstraints>> TableConstraints::get_instance(
+    SessionState& session, const std::shared_ptr<const Table>& table) {
+  auto& cache = session.table_constraints;
+  if (const auto found = cache.find(table->id); found != cache.end() && &found->second->get_table() == table.get()) {
+    return found->second;
+  }
+  auto constraints = std::make_shared<TableConstraints>(table);
+  for (const CheckConstraint& check : table->checks) {
+    SIDEDB_ASSIGN(constraints->checks_.emplace_back(),
+                  constraints->expressions_.bind_check(*session.engine.get_catalog(), check));
+  }
+  if (cache.size() >= kMaximumCachedTables) cache.erase(cache.begin());
+  return cache[table->id] = std::move(constraints);
+}
+
+TableConstraints::TableConstraints(const std::shared_ptr<const Table>& table) : expressions_(table) {
+  for (const Index& index : table->indexes) indexes_.push_back({&index, KeyCodec(*table, index.name, index.columns)});
+  for (const Index& index : table->pending_indexes) {
+    indexes_.push_back({&index, KeyCodec(*table, index.name, index.columns), true});
+  }
+}
+
+Task<Status> TableConstraints::check_row(ExecutionContext& context, const RowPointer& row) const {
+  if (checks_.empty()) co_return Ok{};
+  ExecutionContext row_context = expressions_.make_context(*context.session);
+  SIDEDB_CO_TRY(get_reference().load_row(row_context.frame, {"", row}));
+  for (size_t i = 0; i < checks_.size(); ++i) {
+    SIDEDB_CO_ASSIGN(const bool is_satisfied, co_await is_check_satisfied(*checks_[i], row_context));
+    if (is_satisfied) continue;
+    CellList cells;
+    SIDEDB_CO_TRY(get_reference().decode_row(*row, cells));
+    co_return make_check_error(get_table(), get_table().checks[i], cells);
+  }
+  co_return Ok{};
+}
+
+Task<Status> TableConstraints::prepare_write(ExecutionContext& context, const KeyedRow& old_row,
+                                             const KeyedRow& new_row, std::span<const size_t> verified_indexes) const {
+  for (size_t i = 0; i < indexes_.size(); ++i) {
+    const MaintainedIndex& index = indexes_[i];
+    if (index.is_pending || (index.definition->is_unique && std::ranges::count(verified_indexes, i) == 0)) {
+      SIDEDB_CO_TRY(co_await prepare_index_write(context, index, old_row, new_row));
+    }
+  }
+  if (!has_foreign_key_events(get_table())) co_return Ok{};
+  co_return get_foreign_key_queue(*context.session).add_events(context, get_reference(), old_row, new_row);
+}
+
+Task<Result<KeyedRow>> TableConstraints::find_conflicting_row(ExecutionContext& context, size_t index_position,
+                                                              const RowPointer& row, bool locks_row) const {
+  const MaintainedIndex& index = indexes_[index_position];
+  SIDEDB_CO_ASSIGN(const IndexValue value, compute_index_value(index, row));
+  if (!value.must_be_unique) co_return KeyedRow{};
+  // Writers lock a row before its values, so the value is locked only if it seems to have no row.
+  for (bool is_value_locked = false;;) {
+    SIDEDB_CO_ASSIGN(KeyedRow existing, co_await find_row_with_value(context, index, value));
+    if (existing.row ? !locks_row : std::exchange(is_value_locked, true)) co_return existing;
+    if (!existing.row) {
+      SIDEDB_CO_TRY(co_await lock_row_with_timeout(*context.session, index.definition->id, value.prefix,
+                                                   RowLockMode::kUpdate, true));
+      continue;
+    }
+    SIDEDB_CO_ASSIGN(existing.row, co_await lock_row_with_timeout(*context.session, get_table().id, existing.key,
+                                                                  RowLockMode::kNoKeyUpdate, true));
+    SIDEDB_CO_ASSIGN(const IndexValue locked_value, compute_index_value(index, existing.row));
+    if (locked_value.prefix == value.prefix) co_return existing;
+  }
+}
+
+Result<TableConstraints::IndexValue> TableConstraints::compute_index_value(const MaintainedIndex& index,
+                                                                           const RowPointer& row) const {
+  IndexValue value;
+  if (!row) return value;
+  CellList cells;
+  SIDEDB_TRY(get_reference().decode_row(*row, cells));
+  SIDEDB_TRY(index.codec.append_key(value.prefix, cells));
+  value.must_be_unique =
+      index.definition->is_unique && !(index.definition->are_nulls_distinct && index.codec.has_null(cells));
+  return value;
+}
+
+Task<Result<KeyedRow>> TableConstraints::find_row_with_value(ExecutionContext& context, const MaintainedIndex& index,
+                                                             const IndexValue& value) const {
+  KeyedRow result;
+  const auto find_row = [&](std::span<KeyedRow> entries) -> Task<Result<Flow>> {
+    SIDEDB_CO_TRY(co_await read_latest_indexed_rows(context.get_engine(), get_table().id, index.codec, entries));
+    for (KeyedRow& entry : entries) {
+      SIDEDB_CO_ASSIGN(const IndexValue row_value, compute_index_value(index, entry.row));
+      if (row_value.prefix != value.prefix) continue;
+      result = std::move(entry);
+      co_return Flow::kStop;
+    }
+    co_return Flow::kContinue;
+  };
+  SIDEDB_CO_TRY(co_await visit_latest_rows(context, index.definition->id, make_prefix_range(value.prefix), find_row));
+  co_return result;
+}
+
+Task<Status> TableConstraints::prepare_index_write(ExecutionContext& context, const MaintainedIndex& index,
+                                                   const KeyedRow& old_row, const KeyedRow& new_row) const {
+  SessionState& session = *context.session;
+  const MapId map = index.definition->id;
+  SIDEDB_CO_ASSIGN(const IndexValue old_value, compute_index_value(index, old_row.row));
+  SIDEDB_CO_ASSIGN(const IndexValue new_value, compute_index_value(index, new_row.row));
+  const bool keeps_value = old_value.prefix == new_value.prefix;
+  if (keeps_value && old_row.key == new_row.key) co_return Ok{};
+  // Also if the value only moves to another key: between a reader's two reads, it would seem to have no row.
+  if (old_value.must_be_unique) {
+    SIDEDB_CO_TRY(co_await lock_row_with_timeout(session, get_table().id, old_row.key, RowLockMode::kUpdate, true));
+    SIDEDB_CO_TRY(co_await lock_row_with_timeout(session, map, old_value.prefix, RowLockMode::kUpdate, true));
+  }
+  if (new_value.must_be_unique && !keeps_value) {
+    SIDEDB_CO_TRY(co_await lock_row_with_timeout(session, map, new_value.prefix, RowLockMode::kUpdate, true));
+    SIDEDB_CO_ASSIGN(const KeyedRow existing, co_await find_row_with_value(context, index, new_value));
+    if (existing.row) {
+      CellList cells;
+      SIDEDB_CO_TRY(get_reference().decode_row(*new_row.row, cells));
+      co_return make_unique_error(get_table(), index.definition->name, index.codec.format_key(cells));
+    }
+  }
+  if (!index.is_pending) co_return Ok{};
+  if (old_row.row) SIDEDB_CO_TRY(session.engine.write_row(map, old_value.prefix + old_row.key, nullptr));
+  if (new_row.row) SIDEDB_CO_TRY(session.engine.write_row(map, new_value.prefix + new_row.key, RowPointer("")));
+  co_return Ok{};
+}
+
+Task<Result<RowPointer>> lock_row_with_timeout(SessionState& session, MapId map, std::string_view key, RowLockMode mode,
+                                               bool ignore_snapshot) {
+  const LockTimeoutScope timeout(session);
+  co_return co_await session.engine.lock_row(map, key, LockWaitPolicy::kWait, ignore_snapshot, mode);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,163 @@
+#include "sql/ddl/alter_column.h"
+
+#include <algorithm>
+
+#include "sql/binder/assignment_binder.h"
+#include "sql/ddl/column_definition.h"
+#include "sql/ddl/object_dropper.h"
+#include "sql/ddl/row_validation.h"
+#include "sql/ddl/sequence_definition.h"
+#include "sql/ddl/table_building.h"
+#include "sql/expression/evaluator.h"
+
+namespace sidedb {
+namespace {
+
+// Gives the existing rows the default of a new column. Only a volatile one is stored in each row.
+Task<Status> fill_column(DdlContext& context, ObjectId table, ColumnId id) {
+  const std::shared_ptr<const Table> definition = context.get_table(table);
+  const Column& column = definition->get_column(id);
+  const CatalogPointer catalog = context.get_catalog();
+  RowExpressions expressions(definition);
+  BindContext bind_context(*catalog, {}, expressions.get_plan());
+  ColumnConversion conversion{id, &expressions};
+  SIDEDB_CO_ASSIGN(conversion.value, bind_column_default(bind_context, column));
+  if (conversion.value->volatility == Volatility::kVolatile)
+    co_return co_await rewrite_table(context, *definition, conversion);
+  ExecutionContext execution = expressions.make_context(context.get_session());
+  SIDEDB_CO_ASSIGN(const Value value, co_await evaluate_expression(*conversion.value, execution));
+  if (value.is_null() && column.is_not_null) co_return co_await validate_not_null(context, table, id);
+  CellArena arena;
+  const Cell cell = convert_value_to_cell(column.type, value, arena);
+  co_return context.edit_column(
+      table, id, [&](Column& edited) { edited.absent_value = {cell.kind, cell.integer, std::string(cell.bytes)}; });
+}
+
+class ColumnEditor {
+ public:
+  ColumnEditor(DdlContext& context, std::shared_ptr<const Table> table, size_t column_index)
+      : context_(context),
+        table_(std::move(table)),
+        id_(table_->get_object_id()),
+        column_(table_->columns[column_index]) {}
+
+  // expression is null for DROP DEFAULT.
+  Status set_default(const ParseNode* expression) const {
+    if (is_identity()) return make_column_error(ErrorCode::kSyntaxError, "is an identity column");
+    ColumnDefault default_value;
+    if (expression != nullptr) {
+      SIDEDB_ASSIGN(default_value, build_column_default(context_, column_, *expression));
+    }
+    return context_.edit_column(id_, column_.id, [&](Column& column) { column.default_value = default_value; });
+  }
+
+  Task<Status> set_not_null() const {
+    if (column_.is_not_null) co_return Ok{};
+    SIDEDB_CO_TRY(co_await validate_not_null(context_, id_, column_.id));
+    co_return context_.edit_column(id_, column_.id, [](Column& column) { column.is_not_null = true; });
+  }
+
+  Task<Status> drop_not_null() const {
+    if (is_identity()) co_return make_column_error(ErrorCode::kSyntaxError, "is an identity column");
+    if (std::ranges::count(table_->primary_key, column_.id, &KeyColumn::column) > 0) {
+      co_return make_column_error(ErrorCode::kInvalidTableDefinition, "is in a primary key");
+    }
+    SIDEDB_CO_TRY(context_.edit_column(id_, column_.id, [](Column& column) { column.is_not_null = false; }));
+    for (const Index& old_index : table_->indexes) {
+      Index index = old_index;
+      for (KeyColumn& part : index.columns) part.is_nullable |= part.column == column_.id;
+      if (index.columns != old_index.columns) SIDEDB_CO_TRY(co_await build_index(context_, id_, std::move(index)));
+    }
+    co_return Ok{};
+  }
+
+  Status add_identity(const PgQuery__Constraint& identity) const {
+    constexpr ErrorCode kCode = ErrorCode::kObjectNotInPrerequisiteState;
+    if (!column_.is_not_null) return make_column_error(kCode, "must be declared NOT NULL before identity can be added");
+    if (is_identity()) return make_column_error(kCode, "is already an identity column");
+    if (column_.default_value.kind != DefaultKind::kNone)
+      return make_column_error(kCode, "already has a default value");
+    return add_column_sequence(context_, id_, column_.id, &identity);
+  }
+
+  Status change_identity(ParseNodeList option_nodes) const {
+    if (!is_identity()) return make_no_identity_error();
+    SIDEDB_ASSIGN(const auto options, SequenceOptions::read(option_nodes, {"generated"}));
+    SIDEDB_TRY(
+        change_sequence(context_, context_.get_catalog()->sequences.at(column_.default_value.sequence), options));
+    const PgQuery__DefElem* generated = options.find_option("generated");
+    if (generated == nullptr) return Ok{};
+    return context_.edit_column(id_, column_.id, [&](Column& column) {
+      column.identity = generated->arg->integer->ival == 'a' ? IdentityKind::kAlways : IdentityKind::kByDefault;
+    });
+  }
+
+  Task<Status> drop_identity(bool if_exists) const {
+    if (!is_identity()) co_return context_.fail_unless_skipped(make_no_identity_error(), if_exists);
+    SIDEDB_CO_TRY(context_.edit_column(id_, column_.id, [](Column& column) {
+      column.identity = IdentityKind::kNone;
+      column.default_value = {};
+    }));
+    ObjectDropper dropper(context_, PG_QUERY__DROP_BEHAVIOR__DROP_RESTRICT);
+    std::set sequences{ObjectId(column_.default_value.sequence.value)};
+    co_return co_await dropper.drop_relations(std::move(sequences));
+  }
+
+ private:
+  bool is_identity() const { return column_.identity != IdentityKind::kNone; }
+
+  Error make_column_error(ErrorCode code, std::string_view problem) const {
+    return make_error(code, R"(column "{}" of relation "{}" {})", column_.name, table_->name, problem);
+  }
+
+  Error make_no_identity_error() const {
+    return make_column_error(ErrorCode::kObjectNotInPrerequisiteState, "is not an identity column");
+  }
+
+  DdlContext& context_;
+  std::shared_ptr<const Table> table_;  // before the subcommand
+  ObjectId id_;
+  const Column& column_;
+};
+
+}  // namespace
+
+Task<Status> add_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command,
+                        std::vector<ConstraintDeclaration>& constraints) {
+  SIDEDB_CO_ASSIGN(ColumnDeclaration declaration, read_column_declaration(context, *command.def->column_def));
+  Table definition = *context.get_table(table);
+  const bool is_skipped = command.missing_ok != 0 && definition.find_column(declaration.column.name) != nullptr;
+  const Result<ColumnId> column = append_column(definition, std::move(declaration.column));
+  if (!column) co_return context.fail_unless_skipped(column.get_error(), is_skipped);
+  SIDEDB_CO_TRY(context.change_catalog(PutTable{std::move(definition)}));
+  if (declaration.has_sequence) SIDEDB_CO_TRY(add_column_sequence(context, table, *column, declaration.identity));
+  std::ranges::move(declaration.constraints, std::back_inserter(constraints));
+  co_return co_await fill_column(context, table, *column);
+}
+
+Task<Status> alter_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command) {
+  const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const size_t column_index, resolve_column_name(*definition, command.name));
+  const ColumnEditor editor(context, definition, column_index);
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      co_return editor.set_default(command.def);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      co_return co_await editor.set_not_null();
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+      co_return co_await editor.drop_not_null();
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
+      co_return editor.add_identity(*command.def->constraint);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
+      co_return editor.change_identity(SIDEDB_NODE_LIST(*command.def->list, items));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+      co_return co_await editor.drop_identity(command.missing_ok != 0);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+      co_return co_await change_column_type(context, table, definition->columns[column_index],
+                                            *command.def->column_def);
+    default:  // statistics targets and storage options have no effect
+      co_return Ok{};
+  }
+}
+
+}  // namespace sidedb

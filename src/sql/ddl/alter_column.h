@@ -1,0 +1,17 @@
+// The subcommands of ALTER TABLE that add or change a column. The table and the schema are locked.
+#pragma once
+
+#include "sql/ddl/constraint_definition.h"
+
+namespace sidedb {
+
+// Appends the column's constraints to constraints, for the caller to add.
+Task<Status> add_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command,
+                        std::vector<ConstraintDeclaration>& constraints);
+// ALTER COLUMN, which names an existing one.
+Task<Status> alter_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command);
+// ALTER COLUMN ... TYPE.
+Task<Status> change_column_type(DdlContext& context, ObjectId table, const Column& column,
+                                const PgQuery__ColumnDef& definition);
+
+}  // namespace sidedb

@@ -1,0 +1,127 @@
+// ALTER COLUMN ... TYPE.
+#include <algorithm>
+
+#include "sql/binder/assignment_binder.h"
+#include "sql/ddl/alter_column.h"
+#include "sql/ddl/column_definition.h"
+#include "sql/ddl/object_dropper.h"
+#include "sql/ddl/row_validation.h"
+#include "sql/ddl/sequence_definition.h"
+#include "sql/ddl/table_building.h"
+#include "sql/parser/expression_text.h"
+
+namespace sidedb {
+namespace {
+
+// True if every cell and key of source is the cell and key of the same value of target.
+bool is_widening(SqlType source, SqlType target) {
+  if (source == target) return true;
+  if (is_integer_type(source.id) && is_integer_type(target.id))
+    return get_type_size(source.id) <= get_type_size(target.id);
+  const bool has_wider_modifier = target.modifier < 0 || (source.modifier >= 0 && source.modifier <= target.modifier);
+  if (source.id == TypeId::kNumeric && target.id == TypeId::kNumeric) {
+    return has_wider_modifier && get_cell_kind(source) == get_cell_kind(target) &&
+           (target.modifier < 0 || get_numeric_scale(source) == get_numeric_scale(target));
+  }
+  const auto is_text = [](TypeId type) { return type == TypeId::kText || type == TypeId::kVarchar; };
+  return has_wider_modifier &&
+         ((is_text(source.id) && is_text(target.id)) || (source.id == target.id && is_timestamp_type(source.id)));
+}
+
+// The column's old value, or the result of USING, as a value of new_column.
+Result<ExpressionPointer> bind_conversion(const DdlContext& context, RowExpressions& expressions,
+                                          const Column& new_column, const ParseNode* using_expression) {
+  const CatalogPointer catalog = context.get_catalog();
+  const BindOptions options = context.get_bind_options();
+  BindContext bind_context(*catalog, options, expressions.get_plan());
+  TableReference& reference = expressions.get_plan().table_references.front();
+  ExpressionPointer value = bind_context.bind_column(reference, reference.table->get_column_index(new_column.id));
+  if (using_expression != nullptr) {
+    SIDEDB_ASSIGN(value,
+                  expressions.bind_expression(*catalog, *using_expression, "transform expressions", options.time_zone));
+  }
+  return coerce_to_column(bind_context, std::move(value), new_column);
+}
+
+// As PostgreSQL does, it casts a default's value of the old type.
+Result<ColumnDefault> convert_default(const DdlContext& context, const Column& old_column, const Column& new_column) {
+  if (old_column.default_value.kind == DefaultKind::kNone) return ColumnDefault{};
+  if (old_column.default_value.kind == DefaultKind::kSequence) {
+    if (is_integer_type(new_column.type.id)) return old_column.default_value;
+    return make_unsupported_error("a type other than an integer for a column whose default is a sequence");
+  }
+  SIDEDB_ASSIGN(ParsedExpression parsed, parse_expression(old_column.default_value.expression));
+  const ParseNode& node = parsed.get_node();
+  const bool is_untyped =
+      node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
+  if (is_untyped && old_column.type.id != new_column.type.id) {
+    SIDEDB_ASSIGN(parsed, parse_expression(fmt::format("{}::{}", old_column.default_value.expression,
+                                                       get_catalog_type_name(old_column.type.id))));
+  }
+  return build_column_default(context, new_column, parsed.get_node());
+}
+
+Task<Status> revalidate_foreign_keys(DdlContext& context, ObjectId table, ColumnId column, bool have_values_changed) {
+  const std::shared_ptr<const Table> definition = context.get_table(table);
+  std::set<ObjectId> children(definition->referencing_tables.begin(), definition->referencing_tables.end());
+  children.insert(table);
+  for (const ObjectId child_id : children) {
+    const std::shared_ptr<const Table> child = context.get_table(child_id);
+    for (const ForeignKey& key : child->foreign_keys) {
+      const bool is_affected =
+          (child_id == table && std::ranges::count(key.columns, column) > 0) ||
+          (key.referenced_table == table && std::ranges::count(key.referenced_columns, column) > 0);
+      if (!is_affected) continue;
+      SIDEDB_CO_TRY(co_await context.lock_table(child_id));
+      SIDEDB_CO_TRY(co_await context.lock_table(key.referenced_table));
+      SIDEDB_CO_TRY(check_foreign_key_types(*child, key, *context.get_table(key.referenced_table)));
+      if (have_values_changed && key.is_validated)
+        SIDEDB_CO_TRY(co_await validate_foreign_key(context, child_id, key.id));
+    }
+  }
+  co_return Ok{};
+}
+
+}  // namespace
+
+Task<Status> change_column_type(DdlContext& context, ObjectId table, const Column& column,
+                                const PgQuery__ColumnDef& definition) {
+  if (!list_dependent_views(*context.get_catalog(), table, column.id).empty()) {
+    co_return Error{ErrorCode::kFeatureNotSupported, "cannot alter type of a column used by a view or rule"};
+  }
+  RowExpressions expressions(context.get_table(table));
+  Table new_table = *expressions.get_reference().table;
+  Column& new_column = new_table.columns[new_table.get_column_index(column.id)];
+  SIDEDB_CO_ASSIGN(new_column.type, resolve_column_type(definition));
+  ColumnConversion conversion{column.id, &expressions};
+  SIDEDB_CO_ASSIGN(conversion.value, bind_conversion(context, expressions, new_column, definition.raw_default));
+  SIDEDB_CO_ASSIGN(new_column.default_value, convert_default(context, column, new_column));
+  std::vector<KeyColumn> key_columns = new_table.primary_key;
+  for (const Index& index : new_table.indexes) std::ranges::copy(index.columns, std::back_inserter(key_columns));
+  if (std::ranges::count(key_columns, column.id, &KeyColumn::column) > 0)
+    SIDEDB_CO_TRY(check_key_type(new_column.type.id));
+  if (column.identity != IdentityKind::kNone) {
+    Sequence sequence = context.get_catalog()->sequences.at(column.default_value.sequence);
+    SIDEDB_CO_TRY(set_sequence_type(sequence, new_column.type.id));
+    SIDEDB_CO_TRY(change_sequence(context, std::move(sequence), {}));
+  }
+
+  // The column's old value is in the first slot.
+  const Expression& source =
+      conversion.value->kind == ExpressionKind::kCast ? *conversion.value->arguments[0] : *conversion.value;
+  conversion.is_cast_of_column = source.kind == ExpressionKind::kSlot && source.index == 0;
+  const bool keeps_values = conversion.is_cast_of_column && is_widening(column.type, new_column.type);
+  if (keeps_values) {
+    SIDEDB_CO_TRY(context.change_catalog(PutTable{new_table}));
+  } else {
+    SIDEDB_CO_TRY(co_await rewrite_table(context, new_table, conversion));
+  }
+  for (const CheckConstraint& check : new_table.checks) {
+    if (std::ranges::count(check.columns, column.id) == 0) continue;
+    SIDEDB_CO_TRY(RowExpressions(context.get_table(table)).bind_check(*context.get_catalog(), check));
+    if (check.is_validated) SIDEDB_CO_TRY(co_await validate_check(context, table, check));
+  }
+  co_return co_await revalidate_foreign_keys(context, table, column.id, !keeps_values);
+}
+
+}  // namespace sidedb

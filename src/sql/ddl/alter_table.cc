@@ -1,0 +1,189 @@
+// ALTER TABLE with a list of subcommands.
+#include <algorithm>
+
+#include "sql/ddl/alter_column.h"
+#include "sql/ddl/ddl_statements.h"
+#include "sql/ddl/object_dropper.h"
+#include "sql/ddl/row_validation.h"
+
+namespace sidedb {
+namespace {
+
+// Subcommands run in this order, as in PostgreSQL.
+enum class Pass : uint8_t {
+  kUnsupported,
+  kDrop,
+  kChangeType,
+  kAddColumn,
+  kChangeColumn,
+  kAddConstraint,
+  kOther,
+  kIgnored
+};
+
+Pass get_pass(const PgQuery__AlterTableCmd& command) {
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+      return Pass::kDrop;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      return command.def == nullptr ? Pass::kDrop : Pass::kOther;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+      return Pass::kChangeType;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      return Pass::kAddColumn;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      return Pass::kChangeColumn;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      return Pass::kAddConstraint;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
+      return Pass::kOther;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ClusterOn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropCluster:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
+      return Pass::kIgnored;
+    default:
+      return Pass::kUnsupported;
+  }
+}
+
+Error make_unsupported_command_error(const PgQuery__AlterTableCmd& command) {
+  constexpr std::pair<std::string_view, std::string_view> kFeatures[] = {
+      {"Trig", "a trigger"},        {"Rule", "a rule"},         {"RowSecurity", "row-level security"},
+      {"Partition", "a partition"}, {"Inherit", "inheritance"}, {"TableSpace", "TABLESPACE"},
+      {"UnLogged", "UNLOGGED"}};
+  const std::string_view name =
+      protobuf_c_enum_descriptor_get_value(&pg_query__alter_table_type__descriptor, command.subtype)->name;
+  for (const auto& [part, feature] : kFeatures) {
+    if (name.find(part) != std::string_view::npos) return make_unsupported_error(feature);
+  }
+  return make_unsupported_error(fmt::format("ALTER TABLE subcommand {}", name.substr(name.find('_') + 1)));
+}
+
+TableLockMode get_lock_mode(const PgQuery__AlterTableCmd& command) {
+  if (get_pass(command) == Pass::kIgnored || command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint) {
+    return TableLockMode::kShareUpdateExclusive;
+  }
+  const bool adds_foreign_key = get_pass(command) == Pass::kAddConstraint &&
+                                command.def->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN;
+  return adds_foreign_key ? TableLockMode::kShareRowExclusive : TableLockMode::kAccessExclusive;
+}
+
+Task<Status> drop_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command) {
+  const std::shared_ptr<const Table> definition = context.get_table(table);
+  const Result<size_t> column_index = resolve_column_name(*definition, command.name);
+  if (!column_index) co_return context.fail_unless_skipped(column_index.get_error(), command.missing_ok != 0);
+  ObjectDropper dropper(context, command.behavior);
+  co_return co_await dropper.drop_column(table, definition->columns[*column_index].id);
+}
+
+Task<Status> drop_constraint(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command) {
+  if (const auto definition = context.get_table(table); !has_constraint(*definition, command.name)) {
+    co_return context.fail_unless_skipped(make_missing_constraint_error(*definition, command.name),
+                                          command.missing_ok != 0);
+  }
+  ObjectDropper dropper(context, command.behavior);
+  co_return co_await dropper.drop_constraint(table, command.name);
+}
+
+Task<Status> validate_constraint(DdlContext& context, ObjectId table, std::string_view name) {
+  Table definition = *context.get_table(table);
+  if (!has_constraint(definition, name)) co_return make_missing_constraint_error(definition, name);
+  const auto check = std::ranges::find(definition.checks, name, &CheckConstraint::name);
+  const auto foreign_key = std::ranges::find(definition.foreign_keys, name, &ForeignKey::name);
+  if (check != definition.checks.end()) {
+    if (!std::exchange(check->is_validated, true)) SIDEDB_CO_TRY(co_await validate_check(context, table, *check));
+  } else if (foreign_key != definition.foreign_keys.end()) {
+    if (!std::exchange(foreign_key->is_validated, true))
+      SIDEDB_CO_TRY(co_await validate_foreign_key(context, table, foreign_key->id));
+  } else {
+    co_return make_error(ErrorCode::kWrongObjectType,
+                         R"(constraint "{}" of relation "{}" is not a foreign key or check constraint)", name,
+                         definition.name);
+  }
+  co_return context.change_catalog(PutTable{std::move(definition)});
+}
+
+Status alter_constraint(const DdlContext& context, ObjectId table, const PgQuery__Constraint& constraint) {
+  Table definition = *context.get_table(table);
+  const std::string_view name = constraint.conname;
+  if (!has_constraint(definition, name)) return make_missing_constraint_error(definition, name);
+  const auto foreign_key = std::ranges::find(definition.foreign_keys, name, &ForeignKey::name);
+  if (foreign_key == definition.foreign_keys.end()) {
+    return make_error(ErrorCode::kWrongObjectType,
+                      R"(constraint "{}" of relation "{}" is not a foreign key constraint)", name, definition.name);
+  }
+  foreign_key->is_deferrable = constraint.deferrable != 0;
+  foreign_key->is_initially_deferred = constraint.initdeferred != 0;
+  return context.change_catalog(PutTable{std::move(definition)});
+}
+
+// New constraints are only collected in constraints.
+Task<Status> run_command(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command,
+                         std::vector<ConstraintDeclaration>& constraints) {
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      co_return co_await add_column(context, table, command, constraints);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+      co_return co_await drop_column(context, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      constraints.push_back(read_table_constraint(*command.def->constraint));
+      co_return Ok{};
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+      co_return co_await drop_constraint(context, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
+      co_return co_await validate_constraint(context, table, command.name);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
+      co_return alter_constraint(context, table, *command.def->constraint);
+    default:
+      co_return co_await alter_column(context, table, command);
+  }
+}
+
+}  // namespace
+
+Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& statement) {
+  std::map<Pass, std::vector<const PgQuery__AlterTableCmd*>> passes;
+  TableLockMode lock_mode = TableLockMode::kAccessShare;
+  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, cmds)) {
+    const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+    if (get_pass(command) == Pass::kUnsupported) co_return make_unsupported_command_error(command);
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions)
+      SIDEDB_CO_TRY(check_storage_parameters(SIDEDB_NODE_LIST(*command.def->list, items)));
+    if (get_pass(command) != Pass::kIgnored) passes[get_pass(command)].push_back(&command);
+    lock_mode = std::max(lock_mode, get_lock_mode(command));
+  }
+  SIDEDB_CO_ASSIGN(const auto relation,
+                   co_await context.lock_existing_relation(*statement.relation, statement.missing_ok != 0, lock_mode));
+  if (!relation) co_return Ok{};
+  if (const RelationKind kind = *find_relation_kind(statement.objtype); kind != RelationKind::kTable)
+    SIDEDB_CO_TRY(check_relation_kind(relation, kind));
+  if (passes.empty()) co_return Ok{};
+  SIDEDB_CO_TRY(check_relation_kind(relation, RelationKind::kTable));
+
+  const ObjectId table = relation.get_object_id();
+  std::vector<ConstraintDeclaration> constraints;
+  passes.try_emplace(Pass::kAddConstraint);
+  for (const auto& [pass, commands] : passes) {
+    for (const auto* command : commands) SIDEDB_CO_TRY(co_await run_command(context, table, *command, constraints));
+    if (pass != Pass::kAddConstraint) continue;
+    sort_constraints(constraints);
+    for (const ConstraintDeclaration& constraint : constraints)
+      SIDEDB_CO_TRY(co_await add_constraint(context, table, constraint));
+  }
+  co_return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,181 @@
+#include "sql/ddl/column_definition.h"
+
+#include <algorithm>
+
+#include "sql/binder/assignment_binder.h"
+#include "sql/ddl/sequence_definition.h"
+#include "sql/parser/expression_text.h"
+
+namespace sidedb {
+namespace {
+
+// PostgreSQL's limit, which counts dropped columns.
+constexpr size_t kMaximumColumnCount = 1600;
+
+constexpr std::pair<std::string_view, TypeId> kSerialTypes[] = {
+    {"smallserial", TypeId::kSmallint}, {"serial2", TypeId::kSmallint}, {"serial", TypeId::kInteger},
+    {"serial4", TypeId::kInteger},      {"bigserial", TypeId::kBigint}, {"serial8", TypeId::kBigint}};
+
+std::optional<TypeId> find_serial_type(const PgQuery__TypeName& type_name) {
+  if (type_name.n_names != 1 || type_name.n_typmods != 0 || type_name.n_array_bounds != 0) return std::nullopt;
+  for (const auto& [name, type] : kSerialTypes) {
+    if (name == get_string(*type_name.names[0])) return type;
+  }
+  return std::nullopt;
+}
+
+// Recognizes the defaults that a loader can compute without evaluating expressions.
+void classify_default(const Expression& value, const Column& column, ColumnDefault& definition) {
+  const Expression& source = value.kind == ExpressionKind::kCast ? *value.arguments[0] : value;
+  const std::string_view function_name = source.kind == ExpressionKind::kCall ? source.function->name : "";
+  if (value.kind == ExpressionKind::kConstant) {
+    definition.kind = value.constant.is_null() ? DefaultKind::kNone : DefaultKind::kConstant;
+    if (!value.constant.is_null()) definition.constant_text = format_value(column.type.id, value.constant);
+  } else if (function_name == "nextval" && source.arguments[0]->kind == ExpressionKind::kConstant &&
+             !source.arguments[0]->constant.is_null() && is_integer_type(column.type.id)) {
+    definition = {DefaultKind::kSequence};
+    definition.sequence = SequenceId(static_cast<uint32_t>(source.arguments[0]->constant.get_integer()));
+  } else if (function_name == "now" && column.type.id == TypeId::kTimestampTz && value.type == column.type) {
+    definition.kind = DefaultKind::kCurrentTimestamp;
+  } else {
+    definition.kind = DefaultKind::kExpression;
+  }
+}
+
+// Applies [NOT] DEFERRABLE or INITIALLY to the constraint before it.
+Status apply_constraint_attribute(PgQuery__ConstrType attribute, const PgQuery__Constraint* previous,
+                                  ColumnDeclaration& declaration) {
+  if (declaration.constraints.empty() || declaration.constraints.back().node != previous ||
+      previous->contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
+    return Error{ErrorCode::kSyntaxError, "misplaced DEFERRABLE or INITIALLY clause"};
+  }
+  ConstraintDeclaration& constraint = declaration.constraints.back();
+  constraint.is_initially_deferred |= attribute == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRED;
+  constraint.is_deferrable |=
+      constraint.is_initially_deferred || attribute == PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE;
+  return Ok{};
+}
+
+Status read_column_constraints(const DdlContext& context, const PgQuery__ColumnDef& definition,
+                               ColumnDeclaration& declaration) {
+  Column& column = declaration.column;
+  bool is_declared_nullable = false;
+  size_t default_count = declaration.has_sequence ? 1 : 0;
+  const PgQuery__Constraint* previous = nullptr;
+  for (const ParseNode* node : SIDEDB_NODE_LIST(definition, constraints)) {
+    const PgQuery__Constraint& constraint = *node->constraint;
+    if (constraint.contype >= PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE) {
+      SIDEDB_TRY(apply_constraint_attribute(constraint.contype, previous, declaration));
+      continue;
+    }
+    previous = &constraint;
+    if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_NULL) {
+      is_declared_nullable = true;
+    } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_NOTNULL) {
+      column.is_not_null = true;
+    } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT) {
+      ++default_count;
+      SIDEDB_ASSIGN(column.default_value, build_column_default(context, column, *constraint.raw_expr));
+    } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY) {
+      ++default_count;
+      declaration.has_sequence = column.is_not_null = true;
+      declaration.identity = &constraint;
+    } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED) {
+      return make_unsupported_error("a GENERATED column");
+    } else {
+      declaration.constraints.push_back({&constraint, {definition.colname}, constraint.conname});
+    }
+  }
+  if (default_count > 1)
+    return make_error(ErrorCode::kSyntaxError, "multiple default values specified for column \"{}\"", column.name);
+  if (!is_declared_nullable || !column.is_not_null) return Ok{};
+  return make_error(ErrorCode::kSyntaxError, "conflicting NULL/NOT NULL declarations for column \"{}\"", column.name);
+}
+
+}  // namespace
+
+Result<ColumnDeclaration> read_column_declaration(const DdlContext& context, const PgQuery__ColumnDef& definition) {
+  SIDEDB_TRY(check_supported_fields(definition.base,
+                                    {"colname", "type_name", "is_local", "constraints", "coll_clause", "compression"}));
+  ColumnDeclaration declaration{{.name = definition.colname}};
+  if (const std::optional<TypeId> serial_type = find_serial_type(*definition.type_name)) {
+    declaration.column.type = {*serial_type};
+    declaration.has_sequence = declaration.column.is_not_null = true;
+  } else {
+    SIDEDB_ASSIGN(declaration.column.type, resolve_column_type(definition));
+  }
+  SIDEDB_TRY(read_column_constraints(context, definition, declaration));
+  return declaration;
+}
+
+Result<SqlType> resolve_column_type(const PgQuery__ColumnDef& definition) {
+  SIDEDB_ASSIGN(const SqlType type, resolve_type(*definition.type_name));
+  SIDEDB_TRY(check_column_type(type.id));
+  if (definition.coll_clause != nullptr)
+    SIDEDB_TRY(check_collation(SIDEDB_NODE_LIST(*definition.coll_clause, collname), type.id));
+  return type;
+}
+
+Status check_column_name_unused(std::string_view relation_name, std::span<const Column> columns,
+                                std::string_view name) {
+  if (std::ranges::count(columns, name, &Column::name) > 0) {
+    return make_error(ErrorCode::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)", name,
+                      relation_name);
+  }
+  if (!is_system_column_name(name)) return Ok{};
+  return make_error(ErrorCode::kDuplicateColumn, "column name \"{}\" conflicts with a system column name", name);
+}
+
+Result<ColumnId> append_column(Table& table, Column column) {
+  SIDEDB_TRY(check_column_name_unused(table.name, table.columns, column.name));
+  if (table.last_column_id.value >= kMaximumColumnCount) {
+    return make_error(ErrorCode::kTooManyColumns, "tables can have at most {} columns", kMaximumColumnCount);
+  }
+  column.id = ColumnId(++table.last_column_id.value);
+  return table.columns.emplace_back(std::move(column)).id;
+}
+
+Result<ColumnDefault> build_column_default(const DdlContext& context, const Column& column,
+                                           const ParseNode& expression) {
+  const CatalogPointer catalog = context.get_catalog();
+  const auto bind_default = [&](TimeZone time_zone) {
+    Plan plan;
+    BindOptions options = context.get_bind_options();
+    options.time_zone = time_zone;
+    BindContext bind_context(*catalog, options, plan);
+    return bind_default_expression(bind_context, expression, column);
+  };
+  const auto qualify_name = [&](std::string_view text) -> Result<std::string> {
+    SIDEDB_ASSIGN(const QualifiedName name, parse_qualified_name(text));
+    SIDEDB_ASSIGN(const CatalogRelation relation, resolve_relation(*catalog, name, context.get_search_path()));
+    SIDEDB_TRY(check_relation_kind(relation, RelationKind::kSequence));
+    return format_sequence_name(*relation.sequence);
+  };
+  ColumnDefault result;
+  SIDEDB_ASSIGN(const ExpressionPointer value, bind_default(context.get_bind_options().time_zone));
+  SIDEDB_ASSIGN(const std::string text, deparse_expression(expression));
+  SIDEDB_ASSIGN(result.expression, map_sequence_names(text, qualify_name));
+  classify_default(*value, column, result);
+  if (result.kind != DefaultKind::kExpression) return result;
+  SIDEDB_ASSIGN(const ExpressionPointer stored_value, bind_default({}));
+  SIDEDB_TRY(check_independent_of_time_zone(*value, *stored_value));
+  return result;
+}
+
+bool does_default_use_sequence(const Catalog& catalog, const Column& column, SequenceId sequence) {
+  if (column.default_value.kind != DefaultKind::kExpression) return column.default_value.sequence == sequence;
+  Plan plan;
+  BindContext context(catalog, {}, plan);
+  return bind_column_default(context, column) &&
+         std::ranges::any_of(plan.sequences, [&](const auto& dependency) { return dependency.first == sequence; });
+}
+
+Status check_independent_of_time_zone(const Expression& in_session_zone, const Expression& in_utc) {
+  if (are_expressions_equal(in_session_zone, in_utc)) return Ok{};
+  Error error = make_unsupported_error(
+      "a timestamptz literal that depends on the session's time zone, inside a CHECK or DEFAULT expression,");
+  error.hint = "Write the literal with its UTC offset.";
+  return error;
+}
+
+}  // namespace sidedb

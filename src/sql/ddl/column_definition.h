@@ -1,0 +1,31 @@
+// Reads the column definitions of CREATE TABLE and ADD COLUMN, and builds defaults.
+#pragma once
+
+#include "sql/ddl/constraint_definition.h"
+
+namespace sidedb {
+
+// It points into the parse tree.
+struct ColumnDeclaration {
+  Column column;  // without an id, and without the default if it has a sequence
+  bool has_sequence = false;
+  const PgQuery__Constraint* identity = nullptr;  // null for a serial column
+  std::vector<ConstraintDeclaration> constraints;
+};
+
+Result<ColumnDeclaration> read_column_declaration(const DdlContext& context, const PgQuery__ColumnDef& definition);
+// The type and collation of definition.
+Result<SqlType> resolve_column_type(const PgQuery__ColumnDef& definition);
+Status check_column_name_unused(std::string_view relation_name, std::span<const Column> columns, std::string_view name);
+// Gives column the next id of table.
+Result<ColumnId> append_column(Table& table, Column column);
+
+Result<ColumnDefault> build_column_default(const DdlContext& context, const Column& column,
+                                           const ParseNode& expression);
+bool does_default_use_sequence(const Catalog& catalog, const Column& column, SequenceId sequence);
+
+// The catalog's expressions are bound in UTC. Fails if that changes the meaning of one that was bound in the session's
+// time zone.
+Status check_independent_of_time_zone(const Expression& in_session_zone, const Expression& in_utc);
+
+}  // namespace sidedb

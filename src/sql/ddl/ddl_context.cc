@@ -1,0 +1,243 @@
+#include "sql/ddl/ddl_context.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+
+#include "sql/constraints/foreign_key_queue.h"
+#include "types/utf8.h"
+
+namespace sidedb {
+namespace {
+
+// PostgreSQL's limit.
+constexpr size_t kMaximumGeneratedNameBytes = 63;
+
+void remove_last_character(std::string_view& text) { text = get_character_prefix(text, count_characters(text) - 1); }
+
+Error make_missing_schema_error(std::string_view name) {
+  return make_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+}
+
+}  // namespace
+
+const SearchPath& DdlContext::get_search_path() const { return session_.connection.get_settings().get_search_path(); }
+
+BindOptions DdlContext::get_bind_options() const { return {session_.connection.get_settings().get_time_zone()}; }
+
+Status DdlContext::check_outside_block(std::string_view command) const {
+  if (!is_in_block_) return Ok{};
+  return make_error(ErrorCode::kActiveSqlTransaction, "{} cannot run inside a transaction block", command);
+}
+
+void DdlContext::send_notice(std::string message, ErrorCode code) const {
+  session_.connection.send_notice(Severity::kNotice, {code, std::move(message)});
+}
+
+Status DdlContext::fail_unless_skipped(const Error& error, bool is_skipped) const {
+  if (!is_skipped) return error;
+  const bool is_duplicate = error.code == ErrorCode::kDuplicateTable || error.code == ErrorCode::kDuplicateColumn ||
+                            error.code == ErrorCode::kDuplicateSchema;
+  send_notice(error.message + ", skipping", is_duplicate ? error.code : ErrorCode::kSuccessfulCompletion);
+  return Ok{};
+}
+
+Task<Status> DdlContext::lock_schema() {
+  const LockTimeoutScope timeout(session_);
+  SIDEDB_CO_TRY(co_await session_.engine.lock_schema());
+  session_.begin_statement();
+  co_return Ok{};
+}
+
+Task<Status> DdlContext::lock_table_map(const Table& table, TableLockMode mode) {
+  const auto& queue = session_.transaction.foreign_key_queue;
+  if (queue && queue->has_unchecked_events(table.id)) {
+    co_return make_error(ErrorCode::kObjectInUse, "cannot change table \"{}\" because it has pending trigger events",
+                         table.name);
+  }
+  const LockTimeoutScope timeout(session_);
+  co_return co_await session_.engine.lock_table(table.id, mode);
+}
+
+// The table comes first, so that waiting for its users does not block the DDL of other tables.
+Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, TableLockMode mode) {
+  while (true) {
+    const std::shared_ptr<const Table> table = find_relation(*get_catalog(), name, get_search_path()).table;
+    if (table) SIDEDB_CO_TRY(co_await lock_table_map(*table, mode));
+    SIDEDB_CO_TRY(co_await lock_schema());
+    relation_catalog_ = get_catalog();
+    CatalogRelation relation = find_relation(*relation_catalog_, name, get_search_path());
+    if (!relation.table || (table && relation.table->id == table->id)) co_return relation;
+  }
+}
+
+Task<Result<CatalogRelation>> DdlContext::lock_existing_relation(const PgQuery__RangeVar& name, bool is_optional,
+                                                                 TableLockMode mode) {
+  SIDEDB_CO_ASSIGN(const QualifiedName qualified_name, read_relation_name(name));
+  SIDEDB_CO_ASSIGN(CatalogRelation relation, co_await lock_relation(qualified_name, mode));
+  if (!relation) SIDEDB_CO_TRY(fail_unless_skipped(make_missing_error(qualified_name), is_optional));
+  co_return relation;
+}
+
+Task<Result<ObjectId>> DdlContext::lock_table(const PgQuery__RangeVar& name, TableLockMode mode) {
+  SIDEDB_CO_ASSIGN(const CatalogRelation relation, co_await lock_existing_relation(name, false, mode));
+  SIDEDB_CO_TRY(check_relation_kind(relation, RelationKind::kTable));
+  co_return relation.get_object_id();
+}
+
+Task<Status> DdlContext::lock_table(ObjectId table) {
+  const std::shared_ptr<const Table> definition = get_table(table);
+  co_return co_await lock_table_map(*definition, TableLockMode::kAccessExclusive);
+}
+
+Error DdlContext::make_missing_error(const QualifiedName& name, std::string_view noun) const {
+  if (!name.schema_name.empty() && get_catalog()->find_schema(name.schema_name) == nullptr)
+    return make_missing_schema_error(name.schema_name);
+  return make_error(noun == "index" ? ErrorCode::kUndefinedObject : ErrorCode::kUndefinedTable,
+                    "{} \"{}\" does not exist", noun, name);
+}
+
+std::shared_ptr<const Table> DdlContext::get_table(ObjectId table) const {
+  std::shared_ptr<const Table> definition = get_catalog()->find_table(table);
+  SIDEDB_CHECK(definition != nullptr, "table with object id {} does not exist", table);
+  return definition;
+}
+
+Status DdlContext::change_catalog(CatalogChange change) const {
+  if (auto* put = std::get_if<PutTable>(&change); put != nullptr && !put->table.pending_indexes.empty()) {
+    Table& table = put->table;
+    const std::shared_ptr<const Table> previous = get_table(table.get_object_id());
+    const auto is_changed = [&](const KeyColumn& part) {
+      const auto column = std::ranges::find(table.columns, part.column, &Column::id);
+      return column == table.columns.end() || column->type != previous->get_column(part.column).type ||
+             (!column->is_not_null && !part.is_nullable);
+    };
+    std::erase_if(table.pending_indexes, [&](const Index& index) {
+      return table.id != previous->id || std::ranges::any_of(index.columns, is_changed);
+    });
+  }
+  return session_.engine.change_catalog(std::move(change));
+}
+
+Status DdlContext::edit_table(ObjectId table, absl::FunctionRef<void(Table&)> edit) const {
+  Table definition = *get_table(table);
+  edit(definition);
+  return change_catalog(PutTable{std::move(definition)});
+}
+
+Status DdlContext::edit_column(ObjectId table, ColumnId column, absl::FunctionRef<void(Column&)> edit) const {
+  return edit_table(table, [&](Table& definition) { edit(definition.columns[definition.get_column_index(column)]); });
+}
+
+Result<std::optional<QualifiedName>> DdlContext::choose_relation_name(const PgQuery__RangeVar& name,
+                                                                      bool if_not_exists) const {
+  SIDEDB_ASSIGN(QualifiedName result, read_relation_name(name));
+  const CatalogPointer catalog = get_catalog();
+  if (result.schema_name.empty()) {
+    const Schema* schema = find_current_schema(*catalog, get_search_path());
+    if (schema == nullptr) return Error{ErrorCode::kInvalidSchemaName, "no schema has been selected to create in"};
+    result.schema_name = schema->name;
+  }
+  if (catalog->find_schema(result.schema_name) == nullptr) return make_missing_schema_error(result.schema_name);
+  const Status status = check_relation_name_unused(result);
+  if (status) return std::optional(std::move(result));
+  SIDEDB_TRY(fail_unless_skipped(status.get_error(), if_not_exists));
+  return std::nullopt;
+}
+
+Status DdlContext::check_relation_name_unused(const QualifiedName& name) const {
+  if (!find_relation(*get_catalog(), name)) return Ok{};
+  return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists", name.name);
+}
+
+std::string DdlContext::generate_name(const Table& table, std::span<const ColumnId> columns, std::string_view suffix,
+                                      NameKind kind) const {
+  const CatalogPointer catalog = get_catalog();
+  const auto is_taken = [&](const std::string& name) {
+    const auto has_name = [&](const auto& entry) {
+      return entry.second->schema_name == table.schema_name && has_constraint(*entry.second, name);
+    };
+    return (kind != NameKind::kConstraint && find_relation(*catalog, {table.schema_name, name})) ||
+           (kind != NameKind::kRelation && std::ranges::any_of(catalog->tables, has_name));
+  };
+  std::string joined_names;
+  for (const ColumnId column : columns)
+    joined_names += (joined_names.empty() ? "" : "_") + table.get_column(column).name;
+  std::string_view table_name = table.name;
+  std::string_view column_names = joined_names;
+  for (size_t attempt = 0;;) {
+    std::string name = fmt::format("{}{}{}_{}{}", table_name, column_names.empty() ? "" : "_", column_names, suffix,
+                                   attempt == 0 ? "" : std::to_string(attempt));
+    if (name.size() > kMaximumGeneratedNameBytes) {
+      remove_last_character(table_name.size() > column_names.size() ? table_name : column_names);
+    } else if (is_taken(name)) {
+      ++attempt;
+    } else {
+      return name;
+    }
+  }
+}
+
+Result<QualifiedName> read_relation_name(const PgQuery__RangeVar& relation) {
+  if (*relation.catalogname != '\0') return make_unsupported_error("a database-qualified name");
+  if (*relation.relpersistence != 'p') return make_unsupported_error("a TEMPORARY or UNLOGGED relation");
+  return QualifiedName{relation.schemaname, relation.relname};
+}
+
+Result<QualifiedName> read_relation_name(ParseNodeList name_parts) {
+  if (name_parts.empty()) return Error{ErrorCode::kSyntaxError, "the name must be qualified with a relation"};
+  if (name_parts.size() > 2) return make_unsupported_error("a database-qualified name");
+  return QualifiedName{name_parts.size() == 2 ? name_parts[0]->string->sval : "", name_parts.back()->string->sval};
+}
+
+std::optional<RelationKind> find_relation_kind(PgQuery__ObjectType type) {
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return RelationKind::kTable;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW) return RelationKind::kView;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) return RelationKind::kSequence;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return RelationKind::kIndex;
+  return std::nullopt;
+}
+
+std::string_view get_relation_noun(RelationKind kind) {
+  if (kind == RelationKind::kTable) return "table";
+  if (kind == RelationKind::kView) return "view";
+  return kind == RelationKind::kSequence ? "sequence" : "index";
+}
+
+Status check_relation_kind(const CatalogRelation& relation, RelationKind kind) {
+  if (get_relation_noun(relation.kind) == get_relation_noun(kind)) return Ok{};
+  return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a{} {}", relation.get_qualified_name().name,
+                    kind == RelationKind::kIndex ? "n" : "", get_relation_noun(kind));
+}
+
+std::string format_object_type(PgQuery__ObjectType type) {
+  return absl::StrReplaceAll(protobuf_c_enum_descriptor_get_value(&pg_query__object_type__descriptor, type)->name,
+                             {{"OBJECT_", ""}, {"_", " "}});
+}
+
+bool has_constraint(const Table& table, std::string_view name) {
+  const auto is_unique_constraint = [&](const Index& index) { return index.is_constraint && index.name == name; };
+  return (!table.primary_key.empty() && table.primary_key_name == name) ||
+         std::ranges::any_of(table.indexes, is_unique_constraint) ||
+         std::ranges::count(table.checks, name, &CheckConstraint::name) > 0 ||
+         std::ranges::count(table.foreign_keys, name, &ForeignKey::name) > 0;
+}
+
+Status check_constraint_name_unused(const Table& table, std::string_view name) {
+  if (!has_constraint(table, name)) return Ok{};
+  return make_error(ErrorCode::kDuplicateObject, R"(constraint "{}" for relation "{}" already exists)", name,
+                    table.name);
+}
+
+Error make_missing_constraint_error(const Table& table, std::string_view name) {
+  return make_error(ErrorCode::kUndefinedObject, R"(constraint "{}" of relation "{}" does not exist)", name,
+                    table.name);
+}
+
+std::vector<ColumnId> list_key_columns(std::span<const KeyColumn> key) {
+  std::vector<ColumnId> columns(key.size());
+  std::ranges::transform(key, columns.begin(), &KeyColumn::column);
+  return columns;
+}
+
+}  // namespace sidedb

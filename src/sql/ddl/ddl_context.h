@@ -1,0 +1,90 @@
+// What all DDL statements share: locks, names, ids and changes of the transaction's catalog.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "catalog/name_resolution.h"
+#include "sql/binder/bind_context.h"
+
+namespace sidedb {
+
+// It lives for one statement. Each step of a statement changes the transaction's catalog at once, so the next step
+// reads its definitions again.
+class DdlContext {
+ public:
+  DdlContext(SessionState& session, bool is_in_block) : session_(session), is_in_block_(is_in_block) {}
+
+  SessionState& get_session() const { return session_; }
+  CatalogPointer get_catalog() const { return session_.engine.get_catalog(); }
+  const SearchPath& get_search_path() const;
+  BindOptions get_bind_options() const;
+  bool is_in_block() const { return is_in_block_; }
+  // kActiveSqlTransaction, naming command, inside a transaction block.
+  Status check_outside_block(std::string_view command) const;
+  void send_notice(std::string message, ErrorCode code = ErrorCode::kSuccessfulCompletion) const;
+  // Returns error, or if is_skipped (IF EXISTS or IF NOT EXISTS) sends it as a notice.
+  Status fail_unless_skipped(const Error& error, bool is_skipped) const;
+
+  Task<Status> lock_schema();
+  // Locks the relation's table, if it has one, and then the schema. Returns the relation under those locks, or kNone.
+  // It stays valid until the next call.
+  Task<Result<CatalogRelation>> lock_relation(QualifiedName name, TableLockMode mode = TableLockMode::kAccessExclusive);
+  // The same, but a missing relation is an error unless is_optional.
+  Task<Result<CatalogRelation>> lock_existing_relation(const PgQuery__RangeVar& name, bool is_optional = false,
+                                                       TableLockMode mode = TableLockMode::kAccessExclusive);
+  // The same for a table, which must exist.
+  Task<Result<ObjectId>> lock_table(const PgQuery__RangeVar& name,
+                                    TableLockMode mode = TableLockMode::kAccessExclusive);
+  // The schema is locked already.
+  Task<Status> lock_table(ObjectId table);
+  // For a relation that lock_relation() has not found. noun is such as "table".
+  Error make_missing_error(const QualifiedName& name, std::string_view noun = "relation") const;
+
+  // ---- These need the locks. ----
+
+  // Unused until the next change of the catalog.
+  uint32_t get_next_id() const { return get_catalog()->last_object_id + 1; }
+  // The table exists.
+  std::shared_ptr<const Table> get_table(ObjectId table) const;
+  // A PutTable loses the pending indexes that no longer fit the table, whose builds then fail.
+  Status change_catalog(CatalogChange change) const;
+  Status edit_table(ObjectId table, absl::FunctionRef<void(Table&)> edit) const;
+  Status edit_column(ObjectId table, ColumnId column, absl::FunctionRef<void(Column&)> edit) const;
+
+  // The qualified name of a relation to be created. nullopt, after a notice, if it is taken and if_not_exists is set.
+  Result<std::optional<QualifiedName>> choose_relation_name(const PgQuery__RangeVar& name, bool if_not_exists) const;
+  // kDuplicateTable if a relation has the name, which is qualified.
+  Status check_relation_name_unused(const QualifiedName& name) const;
+
+  enum class NameKind : uint8_t { kRelation, kConstraint, kKeyConstraint /* both */ };
+  // An unused name as PostgreSQL chooses it, such as "orders_customer_id_idx".
+  std::string generate_name(const Table& table, std::span<const ColumnId> columns, std::string_view suffix,
+                            NameKind kind) const;
+
+ private:
+  Task<Status> lock_table_map(const Table& table, TableLockMode mode);
+
+  SessionState& session_;
+  bool is_in_block_;
+  CatalogPointer relation_catalog_;  // keeps the last result of lock_relation() valid
+};
+
+Result<QualifiedName> read_relation_name(const PgQuery__RangeVar& relation);
+Result<QualifiedName> read_relation_name(ParseNodeList name_parts);
+
+// nullopt unless type is that of a table, view, sequence or index.
+std::optional<RelationKind> find_relation_kind(PgQuery__ObjectType type);
+// Such as "table".
+std::string_view get_relation_noun(RelationKind kind);
+// kWrongObjectType unless relation has kind. A primary key counts as an index.
+Status check_relation_kind(const CatalogRelation& relation, RelationKind kind);
+// Such as "FOREIGN TABLE".
+std::string format_object_type(PgQuery__ObjectType type);
+
+bool has_constraint(const Table& table, std::string_view name);
+// kDuplicateObject if table has such a constraint.
+Status check_constraint_name_unused(const Table& table, std::string_view name);
+Error make_missing_constraint_error(const Table& table, std::string_view name);
+std::vector<ColumnId> list_key_columns(std::span<const KeyColumn> key);
+
+}  // namespace sidedb

@@ -1,0 +1,184 @@
+#include "sql/ddl/object_dropper.h"
+
+#include <algorithm>
+
+#include "sql/ddl/column_definition.h"
+#include "sql/ddl/sequence_definition.h"
+#include "sql/ddl/table_building.h"
+
+namespace sidedb {
+
+Task<Status> ObjectDropper::drop_relations(std::set<ObjectId> relations) {
+  targets_.insert(relations.begin(), relations.end());
+  for (const ObjectId relation : relations) SIDEDB_CO_TRY(co_await drop_relation(relation));
+  co_return Ok{};
+}
+
+Status ObjectDropper::require_cascade(std::string_view dropped, std::string_view dependent) const {
+  if (!is_cascade_) {
+    return Error{ErrorCode::kDependentObjectsStillExist,
+                 fmt::format("cannot drop {} because other objects depend on it", dropped),
+                 fmt::format("{} depends on {}", dependent, dropped),
+                 "Use DROP ... CASCADE to drop the dependent objects too."};
+  }
+  context_.send_notice(fmt::format("drop cascades to {}", dependent));
+  return Ok{};
+}
+
+Task<Status> ObjectDropper::drop_relation(ObjectId id) {
+  // Also bounds the stack, which a chain of dependent views would otherwise fill.
+  co_await yield_to_loop();
+  const CatalogPointer catalog = context_.get_catalog();
+  const CatalogRelation relation = find_relation(*catalog, id);
+  if (!relation) co_return Ok{};
+  const std::string description =
+      fmt::format("{} {}", get_relation_noun(relation.kind), relation.get_qualified_name().name);
+  // Before its dependents, since replaced views may depend on each other.
+  if (relation.view) SIDEDB_CO_TRY(context_.change_catalog(DropView{id}));
+  SIDEDB_CO_TRY(co_await drop_dependent_views(id, {}, description));
+  if (relation.table) co_return co_await drop_table(relation.table, description);
+  if (relation.view) co_return Ok{};
+  SIDEDB_CO_TRY(co_await drop_dependent_defaults(*relation.sequence, description));
+  co_return context_.change_catalog(DropSequence{relation.sequence->id});
+}
+
+Task<Status> ObjectDropper::drop_table(std::shared_ptr<const Table> table, std::string_view description) {
+  const auto is_any = [](const ForeignKey&) { return true; };
+  SIDEDB_CO_TRY(co_await drop_foreign_keys(table->get_object_id(), is_any));
+  SIDEDB_CO_TRY(co_await drop_referencing_keys(table->get_object_id(), is_any, description));
+  for (const Sequence& sequence : list_owned_sequences(*context_.get_catalog(), *table)) {
+    SIDEDB_CO_TRY(co_await drop_relation(sequence.get_object_id()));
+  }
+  co_return context_.change_catalog(DropTable{table->id});
+}
+
+Task<Status> ObjectDropper::drop_dependent_defaults(Sequence sequence, std::string_view description) {
+  const CatalogPointer catalog = context_.get_catalog();
+  for (const auto& [map, table] : catalog->tables) {
+    const ObjectId id = table->get_object_id();
+    if (targets_.contains(id)) continue;
+    for (const Column& column : table->columns) {
+      if (!does_default_use_sequence(*catalog, column, sequence.id)) continue;
+      if (column.identity != IdentityKind::kNone) {
+        co_return make_error(ErrorCode::kDependentObjectsStillExist,
+                             "cannot drop {} because column {} of table {} requires it", description, column.name,
+                             table->name);
+      }
+      SIDEDB_CO_TRY(require_cascade(description,
+                                    fmt::format("default value for column {} of table {}", column.name, table->name)));
+      SIDEDB_CO_TRY(co_await context_.lock_table(id));
+      SIDEDB_CO_TRY(context_.edit_column(id, column.id, [](Column& edited) { edited.default_value = {}; }));
+    }
+  }
+  co_return Ok{};
+}
+
+Task<Status> ObjectDropper::drop_dependent_views(ObjectId relation, ColumnId column, std::string_view description) {
+  for (const std::shared_ptr<const View>& view : list_dependent_views(*context_.get_catalog(), relation, column)) {
+    if (!targets_.contains(view->id)) SIDEDB_CO_TRY(require_cascade(description, "view " + view->name));
+    SIDEDB_CO_TRY(co_await drop_relation(view->id));
+  }
+  co_return Ok{};
+}
+
+Task<Status> ObjectDropper::drop_referencing_keys(ObjectId parent, ForeignKeyFilter is_dependent,
+                                                  std::string_view description) {
+  const auto is_dropped = [&](const ForeignKey& key) { return key.referenced_table == parent && is_dependent(key); };
+  const std::shared_ptr<const Table> definition = context_.get_table(parent);
+  for (const ObjectId id : definition->referencing_tables) {
+    const std::shared_ptr<const Table> child = context_.get_table(id);
+    for (const ForeignKey& foreign_key : child->foreign_keys) {
+      if (!is_dropped(foreign_key) || targets_.contains(id)) continue;
+      SIDEDB_CO_TRY(
+          require_cascade(description, fmt::format("constraint {} on table {}", foreign_key.name, child->name)));
+    }
+    SIDEDB_CO_TRY(co_await drop_foreign_keys(id, is_dropped));
+  }
+  co_return Ok{};
+}
+
+Task<Status> ObjectDropper::drop_foreign_keys(ObjectId child, ForeignKeyFilter is_dropped) {
+  const std::shared_ptr<const Table> definition = context_.get_table(child);
+  for (const ForeignKey& dropped : definition->foreign_keys) {
+    if (!is_dropped(dropped)) continue;
+    const ObjectId parent = dropped.referenced_table;
+    SIDEDB_CO_TRY(co_await context_.lock_table(child));
+    SIDEDB_CO_TRY(co_await context_.lock_table(parent));
+    SIDEDB_CO_TRY(context_.edit_table(child, [&](Table& table) {
+      std::erase_if(table.foreign_keys, [&](const ForeignKey& key) { return key.id == dropped.id; });
+    }));
+    if (std::ranges::count(context_.get_table(child)->foreign_keys, parent, &ForeignKey::referenced_table) > 0)
+      continue;
+    SIDEDB_CO_TRY(context_.edit_table(parent, [&](Table& table) { std::erase(table.referencing_tables, child); }));
+  }
+  co_return Ok{};
+}
+
+Task<Status> ObjectDropper::drop_index(ObjectId table, ObjectId index) {
+  const auto is_dropped = [&](const Index& candidate) { return candidate.get_object_id() == index; };
+  const auto is_dependent = [&](const ForeignKey& key) { return key.referenced_index == index; };
+  const std::shared_ptr<const Table> definition = context_.get_table(table);
+  const std::string description = "index " + std::ranges::find_if(definition->indexes, is_dropped)->name;
+  SIDEDB_CO_TRY(co_await drop_referencing_keys(table, is_dependent, description));
+  co_return context_.edit_table(table, [&](Table& edited) { std::erase_if(edited.indexes, is_dropped); });
+}
+
+Task<Status> ObjectDropper::drop_primary_key(ObjectId table) {
+  const auto is_dependent = [](const ForeignKey& key) { return !key.referenced_index; };
+  const std::string description = "index " + context_.get_table(table)->primary_key_name;
+  SIDEDB_CO_TRY(co_await drop_referencing_keys(table, is_dependent, description));
+  Table definition = *context_.get_table(table);
+  definition.primary_key.clear();
+  definition.primary_key_name = definition.primary_key_comment = "";
+  co_return co_await rewrite_table(context_, std::move(definition));
+}
+
+Task<Status> ObjectDropper::drop_constraint(ObjectId table, std::string name) {
+  const std::shared_ptr<const Table> definition = context_.get_table(table);
+  if (definition->primary_key_name == name) co_return co_await drop_primary_key(table);
+  for (const Index& index : definition->indexes) {
+    if (index.is_constraint && index.name == name) co_return co_await drop_index(table, index.get_object_id());
+  }
+  const auto has_name = [&](const auto& constraint) { return constraint.name == name; };
+  if (std::ranges::any_of(definition->foreign_keys, has_name)) co_return co_await drop_foreign_keys(table, has_name);
+  co_return context_.edit_table(table, [&](Table& edited) { std::erase_if(edited.checks, has_name); });
+}
+
+Task<Status> ObjectDropper::drop_column(ObjectId table, ColumnId column) {
+  const std::shared_ptr<const Table> definition = context_.get_table(table);
+  const std::string description =
+      fmt::format("column {} of table {}", definition->get_column(column).name, definition->name);
+  const auto has_column = [&](const std::vector<ColumnId>& columns) { return std::ranges::count(columns, column) > 0; };
+  const auto constrains_column = [&](const auto& constraint) { return has_column(constraint.columns); };
+  const auto references_column = [&](const ForeignKey& key) { return has_column(key.referenced_columns); };
+  SIDEDB_CO_TRY(co_await drop_dependent_views(table, column, description));
+  SIDEDB_CO_TRY(co_await drop_foreign_keys(table, constrains_column));
+  SIDEDB_CO_TRY(co_await drop_referencing_keys(table, references_column, description));
+  for (const Index& index : definition->indexes) {
+    if (has_column(list_key_columns(index.columns))) SIDEDB_CO_TRY(co_await drop_index(table, index.get_object_id()));
+  }
+  if (has_column(list_key_columns(definition->primary_key))) SIDEDB_CO_TRY(co_await drop_primary_key(table));
+  SIDEDB_CO_TRY(context_.edit_table(table, [&](Table& edited) {
+    std::erase_if(edited.checks, constrains_column);
+    std::erase_if(edited.columns, [&](const Column& candidate) { return candidate.id == column; });
+  }));
+  for (const Sequence& sequence : list_owned_sequences(*context_.get_catalog(), *context_.get_table(table), column)) {
+    SIDEDB_CO_TRY(co_await drop_relation(sequence.get_object_id()));
+  }
+  co_return Ok{};
+}
+
+std::vector<std::shared_ptr<const View>> list_dependent_views(const Catalog& catalog, ObjectId relation,
+                                                              ColumnId column) {
+  const auto is_column_read = [&](const ViewColumn& read) { return read.id == column && read.is_referenced; };
+  const auto is_read = [&](const ViewRelation& read) {
+    return read.object_id == relation && (!column || std::ranges::any_of(read.columns, is_column_read));
+  };
+  std::vector<std::shared_ptr<const View>> views;
+  for (const auto& [id, view] : catalog.views) {
+    if (std::ranges::any_of(view->relations, is_read)) views.push_back(view);
+  }
+  return views;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,26 @@
+// Parses and edits the expressions that the catalog stores as SQL text.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/parser/parse_tree.h"
+
+namespace sidedb {
+
+struct ParsedExpression {
+  std::shared_ptr<const ParseTree> tree;
+
+  const ParseNode& get_node() const { return *tree->get_statement(0).select_stmt->target_list[0]->res_target->val; }
+};
+
+// text is the result of deparse_expression().
+Result<ParsedExpression> parse_expression(std::string_view text);
+
+using NameMapper = absl::FunctionRef<Result<std::string>(std::string_view name)>;
+
+// Replaces each column reference by the unqualified name that map_name returns for the column's name.
+Result<std::string> map_column_names(std::string_view text, NameMapper map_name);
+// Replaces each literal that names the sequence of a call such as nextval('s').
+Result<std::string> map_sequence_names(std::string_view text, NameMapper map_name);
+
+}  // namespace sidedb
