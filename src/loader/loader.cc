@@ -1,8 +1,10 @@
 #include "loader/loader.h"
 
+#include "loader/driver/cluster_clients.h"
 #include "loader/input/file_listing.h"
 #include "loader/worker/file_tasks.h"
 #include "loader/worker/shuffle_store.h"
+#include "loader/worker/table_tasks.h"
 #include "log_client/log_reader.h"
 #include "runtime/bulk_gate.h"
 #include "runtime/core_affinity.h"
@@ -90,6 +92,23 @@ class Loader : public Node {
     return load.files.map_input(request, split);
   }
 
+  Task<Result<SplitSample>> sample_input(LoadState& /*load*/, const SampleSplit& request, const TableSplit& split) {
+    SIDEDB_CO_ASSIGN(PageClient* const pages, co_await get_page_client(split.lsn));
+    co_return co_await sample_table_split(resources_, *pages, request, split);
+  }
+  Task<Result<MapOutput>> map_input(LoadState& /*load*/, const MapSplit& request, TableSplit& split) {
+    SIDEDB_CO_ASSIGN(PageClient* const pages, co_await get_page_client(split.lsn));
+    co_return co_await map_table_split(resources_, *pages, request, split);
+  }
+
+  // One that knows the shard maps at lsn, which is that of a catalog change.
+  Task<Result<PageClient*>> get_page_client(Lsn lsn) {
+    if (!clients_) clients_.emplace(resources_.cluster);
+    if (!clients_->get_cached_catalog() || clients_->get_cached_catalog()->lsn < lsn)
+      SIDEDB_CO_TRY(co_await clients_->read_latest_catalog());
+    co_return &clients_->get_page_client();
+  }
+
   Task<Result<SplitSample>> sample_keys(SampleSplit request) {
     const std::shared_ptr<LoadState> load = track_load(request.load);
     co_return co_await std::visit([&](auto& input) { return sample_input(*load, request, input); }, request.input);
@@ -163,6 +182,7 @@ class Loader : public Node {
   bool is_collecting_ = false;
   uint64_t idle_period_count_ = 0;
   std::unique_ptr<LogReader> log_reader_;
+  std::optional<ClusterClients> clients_;
   std::atomic<uint64_t> mapped_row_count_ = 0;
   std::atomic<uint64_t> built_segment_count_ = 0;
   RpcServer bulk_server_;

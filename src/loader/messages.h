@@ -6,6 +6,7 @@
 
 #include "catalog/shard_map.h"
 #include "loader/input/file_split.h"
+#include "loader/input/table_split.h"
 #include "page_server/load_manifest.h"
 #include "storage/segment_metadata.h"
 
@@ -29,7 +30,7 @@ struct DecodeImportFile {
 
 // The records of one map task. Each alternative has an InputSource in the driver, and overloads of sample_input() and
 // map_input() in the loader.
-using SplitInput = std::variant<FileSplit>;
+using SplitInput = std::variant<FileSplit, TableSplit>;
 
 struct SampledKey {
   std::string key;

@@ -66,4 +66,22 @@ Status check_map_request(const MapSplit& request, const FileSplit& split) {
   return Ok{};
 }
 
+Status check_split(const TableSplit& split) {
+  const TableCopy& copy = split.copy;
+  if (copy.source && copy.target) {
+    Table source = *copy.source;
+    if (copy.index) source.indexes.push_back(*copy.index);
+    const bool has_matching_target =
+        copy.index ? copy.target->indexes.empty() : copy.target->columns.size() == source.columns.size();
+    if (has_matching_target && is_table_valid(source) && is_table_valid(*copy.target)) return Ok{};
+  }
+  return make_error(ErrorCode::kProtocolViolation, "the split's tables are invalid");
+}
+
+Status check_map_request(const MapSplit& request, const TableSplit& split) {
+  SIDEDB_TRY(check_split(split));
+  if (request.boundaries && (*request.boundaries)->size() == 1 + split.copy.target->indexes.size()) return Ok{};
+  return make_error(ErrorCode::kProtocolViolation, "the boundaries for split {} do not match its table", split.number);
+}
+
 }  // namespace sidedb

@@ -6,7 +6,9 @@
 namespace sidedb {
 
 Status check_split(const FileSplit& split);
+Status check_split(const TableSplit& split);
 // split is the input of request.
 Status check_map_request(const MapSplit& request, const FileSplit& split);
+Status check_map_request(const MapSplit& request, const TableSplit& split);
 
 }  // namespace sidedb

@@ -92,6 +92,14 @@ class RoutingPageClient final : public PageClient {
     });
   }
 
+  Task<Result<RangeReadResult>> export_rows(ExportRows request) override {
+    return call_first_shard(std::move(request));
+  }
+  Task<Result<MapSample>> sample_map(SampleMap request) override { return call_first_shard(std::move(request)); }
+  Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry request) override {
+    return call_first_shard(std::move(request));
+  }
+
   Task<Result<CatalogPointer>> read_catalog_at(Lsn lsn) override {
     const CatalogPointer known_catalog = last_catalog_;
     const auto request = std::make_shared<const GetCatalogAt>(lsn, known_catalog->lsn);
@@ -113,6 +121,13 @@ class RoutingPageClient final : public PageClient {
 
  private:
   using PageServers = std::map<NodeName, const NodeConfig*>;
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_first_shard(Request request) {
+    return call_shard(bulk_, std::move(request), [](const ShardMap& map, const Request& attempt) {
+      return &map.find_shard_for_key(attempt.range.begin);
+    });
+  }
 
   // Starts at the replica after the one that the first attempt prefers.
   Task<Result<RowReadResult>> retry_row_read(RowRead read) {

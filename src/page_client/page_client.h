@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "common/cluster_config.h"
-#include "page_server/messages.h"
+#include "page_server/row_export_messages.h"
 #include "runtime/task.h"
 
 namespace sidedb {
@@ -29,6 +29,9 @@ class PageClient {
   // range is inside one shard.
   virtual Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict request) = 0;
   virtual Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad request) = 0;
+  virtual Task<Result<RangeReadResult>> export_rows(ExportRows request) = 0;
+  virtual Task<Result<MapSample>> sample_map(SampleMap request) = 0;
+  virtual Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry request) = 0;
 
   // The catalog at exactly lsn, from any page server.
   virtual Task<Result<CatalogPointer>> read_catalog_at(Lsn lsn) = 0;

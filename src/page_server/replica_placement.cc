@@ -44,7 +44,9 @@ std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const Ser
   visit_shards(server, transition.new_catalog, transition.record_lsn,
                [&](ReplicaMetadata metadata, const Shard& shard) {
                  if (const Replica* existing = view.find_replica_of_key(metadata.map, shard.range.begin)) {
-                   add_replica(existing->shard == shard.id ? *existing : make_child_replica(*existing, shard));
+                   Replica replica = existing->shard == shard.id ? *existing : make_child_replica(*existing, shard);
+                   replica.is_index = metadata.is_index;  // the map of a staging table may have become an index
+                   add_replica(std::move(replica));
                    return;
                  }
                  if (!transition.old_catalog.find_map(metadata.map)) {

@@ -1,5 +1,6 @@
 #include "page_server/scan_service.h"
 
+#include "page_server/row_export.h"
 #include "storage/cached_ranges.h"
 
 namespace sidedb {
@@ -127,6 +128,23 @@ Task<Result<std::optional<KeyedVersion>>> ScanService::find_load_conflict(FindLo
   }
   co_return std::nullopt;
 }
+
+template <typename Request>
+Task<Result<typename Request::Response>> ScanService::serve_export(Request request) {
+  if (request.range.is_empty()) co_return typename Request::Response{};
+  SIDEDB_CO_TRY(co_await admit_request(request.lsn));
+  const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
+  const ReadSnapshot snapshot(store_);
+  SIDEDB_CO_ASSIGN(const ShardView* contents,
+                   snapshot.get_contents(request.map, request.range.begin, request.lsn, request.lsn));
+  auto response = co_await run_blocking(pool_, [&] { return answer_request(*contents, request); });
+  if (!response) co_return store_.report_read_error(response.get_error());
+  co_return response;
+}
+
+template Task<Result<RangeReadResult>> ScanService::serve_export(ExportRows);
+template Task<Result<MapSample>> ScanService::serve_export(SampleMap);
+template Task<Result<DuplicateSearch>> ScanService::serve_export(FindDuplicateEntry);
 
 Task<Result<ProbeLoad::Response>> ScanService::probe_load(ProbeLoad request) {
   if (request.keys.empty() || !std::ranges::is_sorted(request.keys)) {

@@ -22,6 +22,9 @@ class ScanService {
   Task<Result<ScanResponse>> scan_range(ScanRange scan);
   Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict request);
   Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad request);
+  // For the requests of row_export_messages.h.
+  template <typename Request>
+  Task<Result<typename Request::Response>> serve_export(Request request);
 
   // Thread-safe.
   uint64_t get_sent_bytes() const { return sent_bytes_; }

@@ -13,6 +13,8 @@
 
 namespace sidedb {
 
+class BulkDdlClient;
+
 // Every member is thread-safe.
 struct SharedState {
   SharedState(const Settings& node_settings, LogWriter& log_writer, const ClusterConfig& cluster)
@@ -34,6 +36,7 @@ struct SharedState {
   MemoryQuota transaction_memory{settings.memory_bytes};  // the writes and row locks of large open transactions
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
+  BulkDdlClient* bulk_ddl_client = nullptr;  // set before the first session, if at all
   std::atomic<uint64_t> hidden_key_count = 0;
   std::atomic<bool> has_dropped_unapplied_versions = false;  // no load may begin until page servers have caught up
 };

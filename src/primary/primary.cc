@@ -4,6 +4,7 @@
 
 #include "pgwire/wire_server.h"
 #include "primary/bulk_governor.h"
+#include "primary/ddl/bulk_ddl_client.h"
 #include "primary/hot_keys.h"
 #include "primary/transaction_engine.h"
 #include "runtime/rpc.h"
@@ -53,6 +54,7 @@ class Primary final : public PrimaryNode {
     log_ = co_await LogWriter::win_election(cluster_, config_);
     engine_.emplace(config_.settings, *log_, cluster_,
                     [this](RoutingCatalogSource source) { return PageClient::create(cluster_, std::move(source)); });
+    engine_->set_bulk_ddl_client(bulk_ddl_client_);
     Result<std::unique_ptr<Listener>> listener = get_environment().get_network().listen(config_.get_sql_address());
     if (!listener) co_return get_environment().terminate_node(listener.get_error().message);
     is_active_ = true;
@@ -115,6 +117,7 @@ class Primary final : public PrimaryNode {
   BulkGovernor governor_;
   Lsn governed_membership_;  // the version of the members that governor_ knows
   HotKeyCopy hot_keys_;
+  BulkDdlClient bulk_ddl_client_{cluster_};
   std::unique_ptr<LogWriter> log_;
   std::optional<TransactionEngine> engine_;
   std::atomic<bool> is_active_ = false;  // log_ and engine_ are set

@@ -80,6 +80,22 @@ Result<CatalogPointer> Sequencer::apply_changes(const AppendRequest& request, Ls
   return catalog.apply(request.changes, lsn);
 }
 
+void Sequencer::add_new_maps(const Catalog& catalog, const AppendRequest& request) {
+  for (const MapStatePointer& map : request.new_maps) maps_.emplace(map->get_id(), map);
+  for (const CatalogChange& change : request.changes) {
+    const auto* put = std::get_if<PutTable>(&change);
+    if (put == nullptr) continue;
+    for (const MapId id : put->table.list_maps()) {
+      MapStatePointer& map = maps_[id];
+      if (!map) map = std::make_shared<MapState>(id, put->table.id, Lsn());
+      map->set_table(put->table.id);
+      if (!map->is_private()) continue;
+      map->set_created_lsn(catalog.lsn);
+      if (catalog_.catalog->find_table(put->table.get_object_id())) map->set_first_complete_lsn(catalog.lsn);
+    }
+  }
+}
+
 void Sequencer::install_catalog(CatalogPointer catalog, const AppendRequest& request) {
   const Lsn lsn = catalog->lsn;
   const CatalogPointer previous_catalog = catalog_.catalog;
@@ -88,17 +104,17 @@ void Sequencer::install_catalog(CatalogPointer catalog, const AppendRequest& req
     if (publish == nullptr) continue;
     const OpenLoad& load = *previous_catalog->find_open_load(publish->load);
     for (const MapId table : load.begin.tables) {
-      for (const MapId map : catalog->find_table(table)->list_maps()) maps_.at(map)->apply_publish(load, lsn);
+      for (const MapId map : catalog->find_table(table)->list_maps()) {
+        maps_.at(map)->apply_publish(load, lsn);
+        if (catalog->find_table(table)->is_staging) maps_.at(map)->set_first_complete_lsn(lsn);
+      }
     }
     last_publish_record_bytes_ = request.record.size();
   }
   const std::scoped_lock lock(catalog_mutex_);
   if (catalog->schema_version != previous_catalog->schema_version) {
     catalog_.schema_lsn = lsn;
-    for (const MapStatePointer& map : request.new_maps) {
-      map->set_created_lsn(lsn);
-      maps_.emplace(map->get_id(), map);
-    }
+    add_new_maps(*catalog, request);
     for (const auto& [id, map] : maps_) {
       if (catalog->find_map(id) == nullptr) map->mark_dropped();
     }

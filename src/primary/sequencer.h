@@ -79,6 +79,8 @@ class Sequencer {
   Status check_condition(const AppendCondition& condition) const;
   Result<CatalogPointer> apply_changes(const AppendRequest& request, Lsn lsn) const;
   void install_catalog(CatalogPointer catalog, const AppendRequest& request);
+  // Also needs catalog_mutex_. catalog is the result of request, and not installed yet.
+  void add_new_maps(const Catalog& catalog, const AppendRequest& request);
 
   LogWriter& log_;
   alignas(64) std::atomic<Lsn> catalog_lsn_;

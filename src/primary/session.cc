@@ -1,6 +1,7 @@
 #include "primary/session.h"
 
 #include "catalog/log_record.h"
+#include "primary/ddl/session_bulk_ddl.h"
 #include "types/big_endian.h"
 
 namespace sidedb {
@@ -221,6 +222,7 @@ void Session::end_transaction() {
   catalog_.end_transaction();
   transaction_.writes = nullptr;
   relocations_ = nullptr;
+  bulk_ddl_ = nullptr;
   savepoints_ = nullptr;
   reads_ = nullptr;
   memory_.reset();
@@ -252,6 +254,12 @@ Task<Status> Session::lock_table(MapId table, TableLockMode mode, LockWaitPolicy
   // A statement that took its snapshot before the lock must see what the previous holder committed.
   if (snapshot_) begin_statement();
   co_return Ok{};
+}
+
+BulkDdlService* Session::get_bulk_ddl_service() {
+  if (!bulk_ddl_ && shared_.bulk_ddl_client != nullptr)
+    bulk_ddl_ = std::make_unique<SessionBulkDdl>(shared_, loop_, transaction_.owner);
+  return bulk_ddl_.get();
 }
 
 Status Session::change_catalog(CatalogChange change) {

@@ -39,6 +39,7 @@ class Session final : public EngineSession {
     return lock_table(kSchemaLockTable, TableLockMode::kAccessExclusive, LockWaitPolicy::kWait);
   }
   Status change_catalog(CatalogChange change) override;
+  BulkDdlService* get_bulk_ddl_service() override;
 
   Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override;
   Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
@@ -111,6 +112,7 @@ class Session final : public EngineSession {
   std::unique_ptr<Savepoints> savepoints_;               // null if there is none
   std::unique_ptr<ReadSet> reads_;                       // null unless the transaction is kSerializable
   std::unique_ptr<TransactionRelocations> relocations_;  // null before the transaction's first
+  std::unique_ptr<BulkDdlService> bulk_ddl_;             // null before the transaction needs it
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   Lsn snapshot_;
   MemoryQuota::Reservation memory_;

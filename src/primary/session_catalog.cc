@@ -25,7 +25,9 @@ Result<MapState*> SessionCatalog::find_map(MapId map) {
   if (const auto found = maps_.find(map); found != maps_.end()) return found->second.get();
   MapStatePointer state = sequencer_.find_map(map);
   const ShardMap* shard_map = get_catalog()->find_map(map);
-  if (shard_map == nullptr || (!state && committed_.catalog->find_map(map) != nullptr)) {
+  // A committed map stays readable after the transaction has replaced it.
+  const bool is_committed = committed_.catalog->find_map(map) != nullptr;
+  if (is_committed ? !state : shard_map == nullptr) {
     return make_error(ErrorCode::kUndefinedTable, "table or index {} does not exist", map);
   }
   if (!state) state = std::make_shared<MapState>(map, shard_map->table, Lsn());
@@ -39,8 +41,9 @@ Status SessionCatalog::add_change(CatalogChange change) {
       apply_sequence_change(private_sequences_[put->sequence.id], *put);
   }
   changes_.push_back(std::move(change));
-  for (const auto& [map, shard_map] : catalog_->maps) {
-    if (map.value > committed_.catalog->last_object_id) SIDEDB_TRY(find_map(map));
+  for (const CatalogPointer catalog = catalog_; const auto& [map, shard_map] : catalog->maps) {
+    if (map.value > committed_.catalog->last_object_id && map.value <= catalog_->last_object_id)
+      SIDEDB_TRY(find_map(map));
   }
   return Ok{};
 }

@@ -41,11 +41,9 @@ Result<MapState*> Session::find_map_for_read(MapId id, Lsn lsn) {
   SIDEDB_CHECK(lsn);
   SIDEDB_TRY(owner_.check_interrupt());
   SIDEDB_ASSIGN(MapState* const map, catalog_.find_map(id));
-  if (map->is_index() && !map->is_private() && lsn < map->get_created_lsn()) {
-    SIDEDB_ASSIGN(const MapState* table, catalog_.find_map(map->get_table()));
-    if (lsn >= table->get_created_lsn()) {
-      return make_error(ErrorCode::kSerializationFailure, "could not serialize access due to concurrent CREATE INDEX");
-    }
+  if (has_transaction_snapshot(isolation_level_) && lsn < map->get_first_complete_lsn()) {
+    return make_error(ErrorCode::kSerializationFailure, "could not serialize access due to concurrent {}",
+                      map->is_index() ? "CREATE INDEX" : "ALTER TABLE or TRUNCATE");
   }
   return map;
 }

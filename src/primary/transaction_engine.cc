@@ -103,6 +103,8 @@ TransactionEngine::TransactionEngine(const Settings& settings, LogWriter& log, c
 
 TransactionEngine::~TransactionEngine() = default;
 
+void TransactionEngine::set_bulk_ddl_client(BulkDdlClient& client) { components_->shared.bulk_ddl_client = &client; }
+
 std::unique_ptr<EngineSession> TransactionEngine::create_session() {
   return std::make_unique<Session>(components_->shared, components_->get_loop_state());
 }

@@ -12,6 +12,8 @@
 
 namespace sidedb {
 
+class BulkDdlClient;
+
 using PageClientFactory = std::function<std::unique_ptr<PageClient>(RoutingCatalogSource)>;
 
 // The loop that constructs it is its maintenance loop, which runs publishes and garbage collection.
@@ -23,6 +25,8 @@ class TransactionEngine {
                     PageClientFactory create_page_client);
   ~TransactionEngine();
 
+  // Before the first session. Without a client, DDL does all its work on the primary.
+  void set_bulk_ddl_client(BulkDdlClient& client);
   // For any event loop. The session belongs to that loop and must not outlive the engine.
   std::unique_ptr<EngineSession> create_session();
   // For the maintenance loop.

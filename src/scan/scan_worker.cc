@@ -4,6 +4,7 @@
 #include "runtime/bulk_gate.h"
 #include "runtime/file_system.h"
 #include "runtime/rpc.h"
+#include "scan/first_row_query.h"
 #include "scan/scan_session.h"
 
 namespace sidedb {
@@ -32,6 +33,10 @@ class ScanWorker final : public Node {
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) -> Task<Result<NodeStatus>> {
       co_return NodeStatus{.is_recovering = !is_ready_, .metrics = metrics_.list_values()};
     });
+    rpc_server_.add_handler<FindFirstRow>([this](FindFirstRow request) -> Task<Result<FindFirstRow::Response>> {
+      if (!is_ready_) co_return make_error(ErrorCode::kUnavailable, "{} is starting", config_.name);
+      co_return co_await run_on_loop(session_loop_, [&] { return find_first_row(get_services(), std::move(request)); });
+    });
     SIDEDB_CO_TRY(rpc_server_.listen(config_.get_rpc_address()));
     SIDEDB_CO_ASSIGN(engine_, co_await run_blocking(query_pool_, [this] { return create_engine(); }));
     co_await run_on_loop(session_loop_, [this]() -> Task<Ok> {
@@ -57,13 +62,16 @@ class ScanWorker final : public Node {
     return QueryEngine::create({config_.settings.thread_count, config_.settings.memory_bytes, spill_directory});
   }
 
+  ScanServices get_services() {
+    return {*snapshots_, *engine_,     query_pool_, query_threads_, config_.settings.scan_queue_timeout_ms * 1ms,
+            metrics_,    *load_driver_};
+  }
+
   WireServerOptions make_server_options() {
     const std::vector<const NodeConfig*> workers = cluster_.list_nodes(Role::kScanWorker);
     const auto worker_index = std::ranges::find(workers, config_.name, &NodeConfig::name) - workers.begin();
     return {.create_handler = [this](SessionContext& context) -> Task<Result<std::unique_ptr<SessionHandler>>> {
-              co_return create_scan_session({*snapshots_, *engine_, query_pool_, query_threads_,
-                                             config_.settings.scan_queue_timeout_ms * 1ms, metrics_, *load_driver_},
-                                            context);
+              co_return create_scan_session(get_services(), context);
             },
             .setting_definitions = list_scan_settings(),
             .first_process_id = static_cast<uint32_t>(1 + worker_index * kMaximumConnections),

@@ -14,6 +14,8 @@
 
 namespace sidedb {
 
+class BulkDdlService;
+
 enum class IsolationLevel : uint8_t {
   kReadCommitted,
   kRepeatableRead,
@@ -106,6 +108,9 @@ class EngineSession {
   virtual Task<Status> lock_schema() = 0;
   // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.
   virtual Status change_catalog(CatalogChange change) = 0;
+
+  // Valid until the transaction ends. Null if the engine is not part of a cluster.
+  virtual BulkDdlService* get_bulk_ddl_service() { return nullptr; }
 
   // ---- Rows. Reads see the snapshot and the transaction's own writes. ----
 

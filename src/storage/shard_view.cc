@@ -140,7 +140,13 @@ Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn
 Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn lsn, Direction direction,
                              const RangeLimits& limits, PageLoader load_page) {
   SIDEDB_ASSIGN(const auto cursor,
-                VersionCursor::open_cursor(view, {range, direction, PageAccess::kCached, lsn, lsn, {}, load_page}));
+                VersionCursor::open_cursor(view, {range,
+                                                  direction,
+                                                  limits.bypasses_cache ? PageAccess::kStreamed : PageAccess::kCached,
+                                                  lsn,
+                                                  lsn,
+                                                  {},
+                                                  load_page}));
   const bool is_forward = direction == Direction::kForward;
   RangeRows result;
   uint64_t size_bytes = 0;

@@ -112,12 +112,12 @@ Task<Status> BuildStage::run_attempt(size_t partition_index) {
     retry_limit_.record_failure(result.get_error());
   } else if (const std::optional<DuplicateKey>& duplicate = result->duplicate_key) {
     const Table& table = *context_.plan.tables[context_.plan.partitions[partition_index].table_index].table;
-    Error error =
-        make_error(ErrorCode::kUniqueViolation, "{}: key {} of table \"{}\" occurs twice in the input, first at {}",
-                   map_stage_.format_origin(duplicate->second), format_primary_key(table, duplicate->row), table.name,
-                   map_stage_.format_origin(duplicate->first));
+    const std::string key_text = format_primary_key(table, duplicate->row);
+    Error error = make_error(
+        ErrorCode::kUniqueViolation, "{}: key {} of table \"{}\" occurs twice in the input, first at {}",
+        map_stage_.format_origin(duplicate->second), key_text, table.name, map_stage_.format_origin(duplicate->first));
     error.hint = "--duplicates last keeps the last record of each key.";
-    co_return error;
+    co_return context_.source->describe_duplicate_key(std::move(error), key_text);
   } else if (result->upload_error) {
     const std::optional<Error>& error = result->upload_error;
     if (error->code == ErrorCode::kLoadAborted || error->code == ErrorCode::kDiskFull) co_return *error;

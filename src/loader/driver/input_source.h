@@ -35,6 +35,8 @@ class InputSource {
 
   // Names a record in messages. line counts as PlannedSplit::first_line does.
   virtual std::string format_origin(size_t split_index, uint64_t line) const = 0;
+  // May replace the error for a key that occurs twice.
+  virtual Error describe_duplicate_key(Error error, std::string_view /*key_text*/) const { return error; }
 };
 
 }  // namespace sidedb

@@ -11,17 +11,15 @@ namespace {
 constexpr size_t kBatchCellCount = 8192;
 constexpr size_t kBatchTextBytes = size_t{128} << 10;
 
-// The hidden keys of transactions start with their term, which is never zero. So they are distinct from these, and
-// still ascend after a load.
+bool is_blank_field(const TextField& field) { return field.text.find_first_not_of(" \t") == std::string_view::npos; }
+
+}  // namespace
+
 void append_hidden_key(std::string& output, const GenerationSeed& seed, uint64_t record_index) {
   output.append(3, '\0');
   append_big_endian(output, seed.load.value);
   append_big_endian(output, (uint64_t{seed.split} << 32) + record_index);
 }
-
-bool is_blank_field(const TextField& field) { return field.text.find_first_not_of(" \t") == std::string_view::npos; }
-
-}  // namespace
 
 Result<RecordEncoder> RecordEncoder::create(const InputFile& file, const RowLayout& layout) {
   SIDEDB_ASSIGN(FieldConverter converter, FieldConverter::create(layout, file.binary_fields));

@@ -10,6 +10,10 @@
 
 namespace sidedb {
 
+// The hidden keys of transactions start with their term, which is never zero. So they are distinct from these, and
+// still ascend after a load.
+void append_hidden_key(std::string& output, const GenerationSeed& seed, uint64_t record_index);
+
 // Allocates nothing per record. It parses a batch of records ahead, to compress their strings column by column.
 class RecordEncoder {
  public:

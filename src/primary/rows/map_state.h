@@ -26,8 +26,13 @@ class MapState : public std::enable_shared_from_this<MapState> {
         recent_versions_(term_start_lsn) {}
 
   MapId get_id() const { return id_; }
-  MapId get_table() const { return table_; }
-  bool is_index() const { return id_ != table_; }
+  MapId get_table() const { return table_.load(std::memory_order_relaxed); }
+  // For the map of a staging table that becomes an index.
+  void set_table(MapId table) { table_ = table; }
+  bool is_index() const { return id_ != get_table(); }
+  // Set if the map replaces another, or loaders built it for DDL: an earlier snapshot would lack rows.
+  Lsn get_first_complete_lsn() const { return first_complete_lsn_; }
+  void set_first_complete_lsn(Lsn lsn) { first_complete_lsn_ = lsn; }
   bool is_private() const { return get_created_lsn() == Lsn::get_maximum(); }
   // Page servers have nothing of the map before this position.
   Lsn get_created_lsn() const { return created_lsn_.load(std::memory_order_acquire); }
@@ -68,8 +73,9 @@ class MapState : public std::enable_shared_from_this<MapState> {
   }
 
   const MapId id_;
-  const MapId table_;
+  std::atomic<MapId> table_;
   std::atomic<Lsn> created_lsn_;
+  std::atomic<Lsn> first_complete_lsn_;
   std::atomic<Lsn> publish_lsn_;
   std::atomic<Lsn> last_row_read_lsn_;
   std::atomic<bool> has_staged_publish_ = false;

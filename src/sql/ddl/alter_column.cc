@@ -72,6 +72,7 @@ class ColumnEditor {
   }
 
   Status add_identity(const PgQuery__Constraint& identity) const {
+    SIDEDB_TRY(check_sequence_type(column_.type.id));
     constexpr ErrorCode kCode = ErrorCode::kObjectNotInPrerequisiteState;
     if (!column_.is_not_null) return make_column_error(kCode, "must be declared NOT NULL before identity can be added");
     if (is_identity()) return make_column_error(kCode, "is already an identity column");

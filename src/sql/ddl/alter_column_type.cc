@@ -109,8 +109,13 @@ Task<Status> change_column_type(DdlContext& context, ObjectId table, const Colum
   // The column's old value is in the first slot.
   const Expression& source =
       conversion.value->kind == ExpressionKind::kCast ? *conversion.value->arguments[0] : *conversion.value;
-  conversion.is_cast_of_column = source.kind == ExpressionKind::kSlot && source.index == 0;
-  const bool keeps_values = conversion.is_cast_of_column && is_widening(column.type, new_column.type);
+  const bool is_cast_of_column = source.kind == ExpressionKind::kSlot && source.index == 0;
+  const bool keeps_values = is_cast_of_column && is_widening(column.type, new_column.type) &&
+                            is_widening(column.type, conversion.value->type);
+  if (is_cast_of_column && conversion.value->type == new_column.type &&
+      (conversion.value->volatility == Volatility::kImmutable || context.get_bind_options().time_zone == TimeZone())) {
+    conversion.loader_cast = conversion.value->cast_context;
+  }
   if (keeps_values) {
     SIDEDB_CO_TRY(context.change_catalog(PutTable{new_table}));
   } else {

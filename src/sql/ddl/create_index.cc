@@ -1,5 +1,6 @@
 #include "sql/ddl/constraint_definition.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/ddl/staged_building.h"
 #include "sql/ddl/table_building.h"
 
 namespace sidedb {
@@ -42,6 +43,24 @@ Result<std::optional<Index>> build_index_definition(const DdlContext& context, c
   return std::nullopt;
 }
 
+// Null unless the statement starts its transaction and names a large table.
+Task<Result<std::shared_ptr<const Table>>> find_online_table(DdlContext& context, const PgQuery__RangeVar& relation) {
+  SessionState& session = context.get_session();
+  if (context.is_in_block() || session.transaction.snapshot_object_id) co_return nullptr;
+  SIDEDB_CO_ASSIGN(const QualifiedName name, read_relation_name(relation));
+  for (MapId locked_map;;) {
+    const auto table = resolve_table(*context.get_catalog(), name, context.get_search_path());
+    if (!table) co_return nullptr;
+    if (std::exchange(locked_map, (*table)->id) == (*table)->id) {
+      session.begin_statement();
+      SIDEDB_CO_ASSIGN(const bool is_large, co_await is_large_table(context, **table));
+      co_return is_large ? *table : nullptr;
+    }
+    const LockTimeoutScope timeout(session);
+    SIDEDB_CO_TRY(co_await session.engine.lock_table(locked_map, TableLockMode::kAccessShare));
+  }
+}
+
 }  // namespace
 
 Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& statement) {
@@ -53,11 +72,17 @@ Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& stateme
   }
   SIDEDB_CO_TRY(check_storage_parameters(SIDEDB_NODE_LIST(statement, options)));
   if (statement.concurrent != 0) SIDEDB_CO_TRY(context.check_outside_block("CREATE INDEX CONCURRENTLY"));
-  SIDEDB_CO_ASSIGN(const ObjectId table,
-                   co_await context.lock_table(*statement.relation, TableLockMode::kShareRowExclusive));
-  SIDEDB_CO_ASSIGN(std::optional<Index> index, build_index_definition(context, *context.get_table(table), statement));
+  SIDEDB_CO_ASSIGN(std::shared_ptr<const Table> table, co_await find_online_table(context, *statement.relation));
+  const bool is_online = table != nullptr;
+  if (!is_online) {
+    SIDEDB_CO_ASSIGN(const ObjectId id,
+                     co_await context.lock_table(*statement.relation, TableLockMode::kShareRowExclusive));
+    table = context.get_table(id);
+  }
+  SIDEDB_CO_ASSIGN(std::optional<Index> index, build_index_definition(context, *table, statement));
   if (!index) co_return Ok{};
-  co_return co_await build_index(context, table, *std::move(index));
+  if (is_online) co_return co_await build_index_online(context, table, *std::move(index));
+  co_return co_await build_index(context, table->get_object_id(), *std::move(index));
 }
 
 }  // namespace sidedb

@@ -23,7 +23,9 @@ Error make_missing_schema_error(std::string_view name) {
 
 const SearchPath& DdlContext::get_search_path() const { return session_.connection.get_settings().get_search_path(); }
 
-BindOptions DdlContext::get_bind_options() const { return {session_.connection.get_settings().get_time_zone()}; }
+BindOptions DdlContext::get_bind_options() const {
+  return {.time_zone = session_.connection.get_settings().get_time_zone(), .search_path = &get_search_path()};
+}
 
 Status DdlContext::check_outside_block(std::string_view command) const {
   if (!is_in_block_) return Ok{};
@@ -107,14 +109,7 @@ Status DdlContext::change_catalog(CatalogChange change) const {
   if (auto* put = std::get_if<PutTable>(&change); put != nullptr && !put->table.pending_indexes.empty()) {
     Table& table = put->table;
     const std::shared_ptr<const Table> previous = get_table(table.get_object_id());
-    const auto is_changed = [&](const KeyColumn& part) {
-      const auto column = std::ranges::find(table.columns, part.column, &Column::id);
-      return column == table.columns.end() || column->type != previous->get_column(part.column).type ||
-             (!column->is_not_null && !part.is_nullable);
-    };
-    std::erase_if(table.pending_indexes, [&](const Index& index) {
-      return table.id != previous->id || std::ranges::any_of(index.columns, is_changed);
-    });
+    std::erase_if(table.pending_indexes, [&](const Index& index) { return !does_index_fit(index, *previous, table); });
   }
   return session_.engine.change_catalog(std::move(change));
 }
@@ -131,6 +126,7 @@ Status DdlContext::edit_column(ObjectId table, ColumnId column, absl::FunctionRe
 
 Result<std::optional<QualifiedName>> DdlContext::choose_relation_name(const PgQuery__RangeVar& name,
                                                                       bool if_not_exists) const {
+  if (*name.relpersistence != 'p') return make_unsupported_error("a TEMPORARY or UNLOGGED relation");
   SIDEDB_ASSIGN(QualifiedName result, read_relation_name(name));
   const CatalogPointer catalog = get_catalog();
   if (result.schema_name.empty()) {
@@ -178,16 +174,18 @@ std::string DdlContext::generate_name(const Table& table, std::span<const Column
   }
 }
 
-Result<QualifiedName> read_relation_name(const PgQuery__RangeVar& relation) {
-  if (*relation.catalogname != '\0') return make_unsupported_error("a database-qualified name");
-  if (*relation.relpersistence != 'p') return make_unsupported_error("a TEMPORARY or UNLOGGED relation");
-  return QualifiedName{relation.schemaname, relation.relname};
+Result<QualifiedName> read_member_relation_name(ParseNodeList name_parts) {
+  if (name_parts.size() < 2) return Error{ErrorCode::kSyntaxError, "the name must be qualified with a relation"};
+  return read_relation_name(name_parts.first(name_parts.size() - 1));
 }
 
-Result<QualifiedName> read_relation_name(ParseNodeList name_parts) {
-  if (name_parts.empty()) return Error{ErrorCode::kSyntaxError, "the name must be qualified with a relation"};
-  if (name_parts.size() > 2) return make_unsupported_error("a database-qualified name");
-  return QualifiedName{name_parts.size() == 2 ? name_parts[0]->string->sval : "", name_parts.back()->string->sval};
+bool does_index_fit(const Index& index, const Table& previous, const Table& table) {
+  const auto is_unchanged = [&](const KeyColumn& part) {
+    const auto column = std::ranges::find(table.columns, part.column, &Column::id);
+    return column != table.columns.end() && column->type == previous.get_column(part.column).type &&
+           (column->is_not_null || part.is_nullable);
+  };
+  return table.id == previous.id && std::ranges::all_of(index.columns, is_unchanged);
 }
 
 std::optional<RelationKind> find_relation_kind(PgQuery__ObjectType type) {

@@ -69,8 +69,10 @@ class DdlContext {
   CatalogPointer relation_catalog_;  // keeps the last result of lock_relation() valid
 };
 
-Result<QualifiedName> read_relation_name(const PgQuery__RangeVar& relation);
-Result<QualifiedName> read_relation_name(ParseNodeList name_parts);
+// The relation in the name of a column or constraint.
+Result<QualifiedName> read_member_relation_name(ParseNodeList name_parts);
+// Whether the entries of an index of previous are valid for table, which is a later definition.
+bool does_index_fit(const Index& index, const Table& previous, const Table& table);
 
 // nullopt unless type is that of a table, view, sequence or index.
 std::optional<RelationKind> find_relation_kind(PgQuery__ObjectType type);

@@ -82,6 +82,9 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node) {
 Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseNode& statement,
                                                     bool is_in_block) {
   DdlContext context(session, is_in_block);
+  if (statement.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT) {
+    co_return co_await create_table_as(context, *statement.create_table_as_stmt);
+  }
   SIDEDB_CO_ASSIGN(Command command, make_command(context, statement));
   if (command.is_write) SIDEDB_CO_TRY(session.check_writable(command.tag));
   SIDEDB_CO_TRY(co_await std::move(command.task));

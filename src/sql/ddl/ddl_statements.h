@@ -14,6 +14,7 @@ Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const
                                                     bool is_in_block);
 
 Task<Status> create_table(DdlContext& context, const PgQuery__CreateStmt& statement);
+Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery__CreateTableAsStmt& statement);
 Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& statement);
 Task<Status> create_sequence(DdlContext& context, const PgQuery__CreateSeqStmt& statement);
 Task<Status> create_schema(DdlContext& context, const PgQuery__CreateSchemaStmt& statement);

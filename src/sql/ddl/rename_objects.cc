@@ -73,8 +73,10 @@ Status rename_constraint(const DdlContext& context, const CatalogRelation& relat
     SIDEDB_TRY(context.check_relation_name_unused({table.schema_name, new_name}));
   }
   SIDEDB_TRY(check_constraint_name_unused(table, new_name));
-  return context.edit_table(table.get_object_id(),
-                            [&](Table& edited) { get_constraint_labels(edited, old_name).name = new_name; });
+  return context.edit_table(table.get_object_id(), [&](Table& edited) {
+    get_constraint_labels(edited, old_name).name = new_name;
+    std::ranges::sort(edited.checks, {}, &CheckConstraint::name);
+  });
 }
 
 Status set_relation_comment(const DdlContext& context, const CatalogRelation& relation, std::string_view comment) {
@@ -142,7 +144,8 @@ Task<Status> set_comment(DdlContext& context, const PgQuery__CommentStmt& statem
     co_return make_unsupported_error("COMMENT ON " + format_object_type(statement.objtype));
   }
   const ParseNodeList name_parts = SIDEDB_NODE_LIST(*statement.object->list, items);
-  SIDEDB_CO_ASSIGN(const QualifiedName name, read_relation_name(name_parts.first(name_parts.size() - (kind ? 0 : 1))));
+  SIDEDB_CO_ASSIGN(const QualifiedName name,
+                   kind ? read_relation_name(name_parts) : read_member_relation_name(name_parts));
   SIDEDB_CO_ASSIGN(const auto relation, co_await context.lock_relation(name, TableLockMode::kShareUpdateExclusive));
   if (!relation) co_return context.make_missing_error(name);
   const std::string_view member_name = get_string(*name_parts.back());

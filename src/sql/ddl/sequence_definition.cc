@@ -1,9 +1,10 @@
 #include "sql/ddl/sequence_definition.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 
 #include <algorithm>
+
+#include "sql/parser/quoting.h"
 
 namespace sidedb {
 namespace {
@@ -19,14 +20,6 @@ Status check_within_limits(const Sequence& sequence, std::string_view option, in
   if (value >= sequence.minimum && value <= sequence.maximum) return Ok{};
   return make_error(ErrorCode::kInvalidParameterValue, "{} value ({}) must be between MINVALUE ({}) and MAXVALUE ({})",
                     option, value, sequence.minimum, sequence.maximum);
-}
-
-std::string quote_name(const std::string& name) {
-  const auto is_plain = [](char character) {
-    return absl::ascii_islower(character) || absl::ascii_isdigit(character) || character == '_';
-  };
-  return std::ranges::all_of(name, is_plain) ? name
-                                             : fmt::format("\"{}\"", absl::StrReplaceAll(name, {{"\"", "\"\""}}));
 }
 
 }  // namespace
@@ -95,10 +88,14 @@ Status SequenceOptions::apply(Sequence& sequence, bool is_new) const {
   return check_within_limits(sequence, "RESTART", sequence.start);
 }
 
+Status check_sequence_type(TypeId type) {
+  if (is_integer_type(type)) return Ok{};
+  return Error{ErrorCode::kInvalidParameterValue,
+               "the type of a sequence or identity column must be smallint, integer, or bigint"};
+}
+
 Status set_sequence_type(Sequence& sequence, TypeId type) {
-  if (!is_integer_type(type))
-    return Error{ErrorCode::kInvalidParameterValue,
-                 "the type of a sequence or identity column must be smallint, integer, or bigint"};
+  SIDEDB_TRY(check_sequence_type(type));
   if (sequence.minimum == get_integer_minimum(sequence.type)) sequence.minimum = get_integer_minimum(type);
   if (sequence.maximum == get_integer_maximum(sequence.type)) sequence.maximum = get_integer_maximum(type);
   sequence.type = type;
@@ -171,7 +168,7 @@ bool is_identity_sequence(const Catalog& catalog, const Sequence& sequence) {
 }
 
 std::string format_sequence_name(const Sequence& sequence) {
-  return quote_name(sequence.schema_name) + "." + quote_name(sequence.name);
+  return quote_identifier(sequence.schema_name) + "." + quote_identifier(sequence.name);
 }
 
 }  // namespace sidedb

@@ -24,6 +24,7 @@ class SequenceOptions {
   std::map<std::string_view, const PgQuery__DefElem*> options_;
 };
 
+Status check_sequence_type(TypeId type);
 // Limits that were those of the previous type become those of type.
 Status set_sequence_type(Sequence& sequence, TypeId type);
 // Gives sequence an id and creates it.

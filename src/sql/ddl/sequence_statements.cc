@@ -17,7 +17,7 @@ Status apply_owner_option(const DdlContext& context, const SequenceOptions& opti
     sequence.owner_column = {};
     return Ok{};
   }
-  SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(name_parts.first(name_parts.size() - 1)));
+  SIDEDB_ASSIGN(const QualifiedName name, read_member_relation_name(name_parts));
   SIDEDB_ASSIGN(const auto table, resolve_table(*catalog, name, context.get_search_path()));
   if (table->schema_name != sequence.schema_name) {
     return Error{ErrorCode::kObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to"};

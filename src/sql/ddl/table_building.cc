@@ -2,6 +2,7 @@
 
 #include "sql/constraints/latest_rows.h"
 #include "sql/constraints/violation_errors.h"
+#include "sql/ddl/staged_building.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -71,16 +72,42 @@ Task<Status> copy_rows(DdlContext& context, MapId source, const Table& table, co
   co_return co_await visit_latest_rows(execution, source, {}, write_rows);
 }
 
+// Whether loaders do the work. If they cannot although the table is large, its rows must be within the row budget.
+Task<Result<bool>> choose_staging(DdlContext& context, const Table& table, bool can_loaders_convert) {
+  SIDEDB_CO_ASSIGN(const bool is_large, co_await is_large_table(context, table));
+  if (!is_large || (can_loaders_convert && !context.get_session().engine.has_written(table.id))) co_return is_large;
+  ExecutionContext execution{.session = &context.get_session()};
+  const auto count_rows = [&](std::span<KeyedRow> rows) -> Task<Result<Flow>> {
+    if (execution.count_examined_rows(rows.size())) co_return Flow::kContinue;
+    Error error = make_error(
+        ErrorCode::kProgramLimitExceeded, "table \"{}\" exceeds the primary's row budget, and loaders cannot {}",
+        table.name,
+        can_loaders_convert ? "read the uncommitted writes to it" : "compute a volatile default or a USING expression");
+    error.hint = fmt::format(
+        "{}, or raise sidedb.statement_row_budget.",
+        can_loaders_convert ? "Commit them first" : "Add a column and fill it with \"sidedb load --mode update\"");
+    co_return error;
+  };
+  SIDEDB_CO_TRY(co_await visit_latest_rows(execution, table.id, {}, count_rows));
+  co_return false;
+}
+
 }  // namespace
 
 Task<Status> build_index(DdlContext& context, ObjectId table, Index index) {
-  index.object_id = index.get_object_id();
-  const MapId replaced_map = std::exchange(index.id, MapId(context.get_next_id()));
-  SIDEDB_CO_TRY(context.edit_table(table, [&](Table& definition) {
-    const auto replaced = std::ranges::find(definition.indexes, replaced_map, &Index::id);
-    (replaced == definition.indexes.end() ? definition.indexes.emplace_back() : *replaced) = index;
-  }));
   const std::shared_ptr<const Table> definition = context.get_table(table);
+  SIDEDB_CO_ASSIGN(const bool is_staged, co_await choose_staging(context, *definition, true));
+  const MapId replaced_map = index.id;
+  index.object_id = replaced_map ? index.get_object_id() : ObjectId(context.get_next_id());
+  index.id = MapId(context.get_next_id());
+  if (is_staged) {
+    SIDEDB_CO_ASSIGN(index.id, co_await stage_index(context, definition, index));
+  }
+  SIDEDB_CO_TRY(context.edit_table(table, [&](Table& edited) {
+    const auto replaced = std::ranges::find(edited.indexes, replaced_map, &Index::id);
+    (replaced == edited.indexes.end() ? edited.indexes.emplace_back() : *replaced) = index;
+  }));
+  if (is_staged) co_return Ok{};
   co_return co_await fill_index(context, *definition, index);
 }
 
@@ -88,6 +115,11 @@ Task<Status> rewrite_table(DdlContext& context, Table definition, ColumnConversi
   const MapId source = definition.id;
   const ObjectId id = definition.get_object_id();
   if (conversion.value) definition.columns[definition.get_column_index(conversion.column)].absent_value = {};
+  const bool can_loaders_convert = !conversion.value || conversion.loader_cast;
+  SIDEDB_CO_ASSIGN(const bool is_staged, co_await choose_staging(context, definition, can_loaders_convert));
+  if (is_staged)
+    co_return co_await stage_rewritten_table(context, std::move(definition),
+                                             conversion.loader_cast == CastContext::kExplicit);
   SIDEDB_CO_TRY(replace_maps(context, std::move(definition)));
   const std::shared_ptr<const Table> table = context.get_table(id);
   SIDEDB_CO_TRY(co_await copy_rows(context, source, *table, conversion));

@@ -37,6 +37,11 @@ class FakeCluster::Client final : public PageClient {
     co_return result;
   }
 
+  Task<Result<RangeReadResult>> export_rows(ExportRows /*request*/) override { abort_process("unexpected call"); }
+  Task<Result<MapSample>> sample_map(SampleMap /*request*/) override { abort_process("unexpected call"); }
+  Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry /*request*/) override {
+    abort_process("unexpected call");
+  }
   Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad probe) override {
     SIDEDB_CHECK(std::ranges::is_sorted(probe.keys));
     ProbeLoad::Response versions;

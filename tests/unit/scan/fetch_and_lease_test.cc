@@ -18,6 +18,11 @@ class FakePageClient : public PageClient {
   Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict /*request*/) override {
     abort_process("unexpected call");
   }
+  Task<Result<RangeReadResult>> export_rows(ExportRows /*request*/) override { abort_process("unexpected call"); }
+  Task<Result<MapSample>> sample_map(SampleMap /*request*/) override { abort_process("unexpected call"); }
+  Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry /*request*/) override {
+    abort_process("unexpected call");
+  }
   Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad /*request*/) override { abort_process("unexpected call"); }
   Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(GetServerReport /*request*/,
                                                                      Duration /*timeout*/) override {

@@ -1,0 +1,60 @@
+// The RPCs on a page server's bulk address with which DDL reads whole maps. They fail as the reads in messages.h do.
+// Each is answered from the shard at the start of its range.
+#pragma once
+
+#include "page_server/messages.h"
+#include "types/key_encoding.h"
+
+namespace sidedb {
+
+// As ReadRange, at the priority of scans and without the page cache.
+struct ExportRows {
+  static constexpr std::string_view kMethod = "page_server.export_rows";
+  using Response = RangeReadResult;
+  MapId map;
+  KeyRange range;
+  Lsn lsn;
+  uint64_t row_limit = UINT64_MAX;
+};
+
+// It stands for about this many versions near its key.
+struct MapSamplePoint {
+  std::string key;
+  uint64_t row_count = 0;
+  uint64_t stored_bytes = 0;
+};
+
+struct MapSample {
+  std::vector<MapSamplePoint> points;  // in key order
+  std::optional<KeyRange> remaining;
+};
+
+// Chooses about point_count evenly spaced keys, from metadata and memtables.
+struct SampleMap {
+  static constexpr std::string_view kMethod = "page_server.sample_map";
+  using Response = MapSample;
+  MapId map;
+  KeyRange range;
+  Lsn lsn;
+  uint32_t point_count = 0;
+};
+
+struct DuplicateSearch {
+  bool is_found = false;
+  std::string last_key;  // the duplicate, or else the previous_key of the next request
+  std::optional<KeyRange> remaining;
+};
+
+// Finds an index entry whose columns equal those of the entry before it. The index has no stale entries.
+struct FindDuplicateEntry {
+  static constexpr std::string_view kMethod = "page_server.find_duplicate_entry";
+  using Response = DuplicateSearch;
+  MapId map;
+  KeyRange range;
+  Lsn lsn;
+  std::vector<KeyPartFormat> parts;
+  bool are_nulls_distinct = true;
+  std::string previous_key;  // the entry before range, if there is one
+};
+
+}  // namespace sidedb

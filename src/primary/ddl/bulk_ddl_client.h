@@ -1,0 +1,33 @@
+// The primary's requests to the nodes that do the bulk work of DDL.
+#pragma once
+
+#include <mutex>
+
+#include "catalog/table_copy.h"
+#include "common/cluster_config.h"
+#include "runtime/task.h"
+#include "scan/messages.h"
+
+namespace sidedb {
+
+class LoadDriver;
+
+// Thread-safe. It works on an event loop of its own, which its first call starts, and lives as long as its node.
+class BulkDdlClient {
+ public:
+  explicit BulkDdlClient(const ClusterConfig& cluster);
+  ~BulkDdlClient();
+
+  // Runs the load that fills copy.target. Setting is_canceled aborts it.
+  Task<Status> copy_table(TableCopy copy, std::shared_ptr<const std::atomic<bool>> is_canceled);
+  // Asks each scan worker until one is available.
+  Task<Result<FindFirstRow::Response>> find_first_row(FindFirstRow request) const;
+
+ private:
+  const ClusterConfig& cluster_;
+  std::once_flag loop_creation_;
+  EventLoop* loop_ = nullptr;
+  std::unique_ptr<LoadDriver> driver_;  // belongs to loop_
+};
+
+}  // namespace sidedb

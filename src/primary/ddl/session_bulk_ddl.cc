@@ -1,0 +1,115 @@
+#include "primary/ddl/session_bulk_ddl.h"
+
+#include <spdlog/spdlog.h>
+
+#include "primary/ddl/bulk_ddl_client.h"
+#include "primary/session.h"
+#include "sql/ddl/yielding_lock.h"
+
+namespace sidedb {
+namespace {
+
+// Above either, a table is large. The first is about where loaders become faster than the transaction.
+constexpr size_t kMaximumSmallTableRows = 20'000;
+constexpr size_t kMaximumSmallTableBytes = size_t{16} << 20;
+constexpr size_t kProbeBatchRows = 2048;
+constexpr Duration kDropRetryInterval = 1s;
+
+// Writers of a pending index are locked out first, so that no commit has entries for a dropped map.
+Task<Status> try_drop_staging_table(SharedState& shared, LoopState& loop, MapId staging_table) {
+  const CatalogPointer catalog = shared.sequencer.get_catalog().catalog;
+  if (const auto table = catalog->find_table(staging_table); !table || !table->is_staging) co_return Ok{};
+  for (const auto& [id, table] : catalog->tables) {
+    if (std::ranges::count(table->pending_indexes, staging_table, &Index::id) == 0) continue;
+    Session session(shared, loop);
+    session.begin_transaction();
+    SIDEDB_CO_TRY(co_await lock_out_writers(session, id, [] { return Status(Ok{}); }));
+    SIDEDB_CO_TRY(session.change_catalog(DropTable{staging_table}));
+    co_return co_await session.commit();
+  }
+  SIDEDB_CO_TRY(shared.sequencer.append_changes({DropTable{staging_table}}));
+  co_return Ok{};
+}
+
+Task<> drop_staging_table(SharedState& shared, LoopState& loop, MapId staging_table) {
+  while (true) {
+    const Status status = co_await try_drop_staging_table(shared, loop, staging_table);
+    if (status) co_return;
+    spdlog::warn("dropping staging table {} failed and will be repeated: {}", staging_table, status.get_error());
+    co_await sleep_for(kDropRetryInterval);
+  }
+}
+
+}  // namespace
+
+Task<Result<bool>> SessionBulkDdl::is_large_table(MapId table) {
+  const MapStatePointer map = shared_.sequencer.find_map(table);
+  if (!map) co_return false;
+  TransactionState reader{owner_};  // without the transaction's writes
+  size_t row_count = 0;
+  size_t size_bytes = 0;
+  for (std::optional<KeyRange> range = KeyRange{}; range; co_await yield_to_loop()) {
+    SIDEDB_CO_ASSIGN(RowBatch batch,
+                     co_await loop_.ranges.read_range(reader, *map, *range, Direction::kForward, kProbeBatchRows,
+                                                      shared_.sequencer.get_visible_lsn()));
+    row_count += batch.rows.size();
+    for (const KeyedRow& row : batch.rows) size_bytes += row.row.get_memory_bytes();
+    if (row_count > kMaximumSmallTableRows || size_bytes > kMaximumSmallTableBytes) co_return true;
+    range = std::move(batch.remaining);
+  }
+  co_return false;
+}
+
+Result<StagingTablePointer> SessionBulkDdl::create_staging_table(Table definition) {
+  const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
+  uint32_t last_id = catalog->last_staging_map.value;
+  definition.is_staging = true;
+  definition.id = MapId(++last_id);
+  for (Index& index : definition.indexes) index.id = MapId(++last_id);
+  PutTable change{definition};
+  shared_.page_servers.assign_replicas(*catalog, change);
+  SIDEDB_TRY(shared_.sequencer.append_changes({std::move(change)}));
+  return StagingTablePointer(new Table(std::move(definition)), [&shared = shared_, &loop = loop_](const Table* table) {
+    spawn(drop_staging_table(shared, loop, table->id));
+    delete table;
+  });
+}
+
+Task<Status> SessionBulkDdl::copy_table(TableCopy copy) {
+  // The load may outlive this call, on another thread.
+  copy.target = std::make_shared<Table>(*copy.target);
+  const auto is_canceled = std::make_shared<std::atomic<bool>>(false);
+  Status status =
+      co_await await_interruptibly(owner_, shared_.bulk_ddl_client->copy_table(std::move(copy), is_canceled));
+  *is_canceled = true;
+  co_return status;
+}
+
+Task<Result<Lsn>> SessionBulkDdl::wait_for_latest_lsn() {
+  const Lsn lsn = shared_.sequencer.get_visible_lsn();
+  SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(lsn));
+  co_return lsn;
+}
+
+Task<Result<std::optional<std::string>>> SessionBulkDdl::find_duplicate_entry(MapId index,
+                                                                              std::vector<KeyPartFormat> parts,
+                                                                              bool are_nulls_distinct) {
+  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await wait_for_latest_lsn());
+  FindDuplicateEntry request{index, {}, lsn, std::move(parts), are_nulls_distinct};
+  while (true) {
+    SIDEDB_CO_ASSIGN(DuplicateSearch search,
+                     co_await await_interruptibly(owner_, loop_.page_client->find_duplicate_entry(request)));
+    if (search.is_found) co_return std::optional(std::move(search.last_key));
+    if (!search.remaining) co_return std::nullopt;
+    request.range = *std::move(search.remaining);
+    request.previous_key = std::move(search.last_key);
+  }
+}
+
+Task<Result<std::optional<TextRow>>> SessionBulkDdl::find_first_row(std::vector<Table> tables, std::string query) {
+  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await wait_for_latest_lsn());
+  FindFirstRow request{lsn, std::move(tables), std::move(query)};
+  co_return co_await await_interruptibly(owner_, shared_.bulk_ddl_client->find_first_row(std::move(request)));
+}
+
+}  // namespace sidedb

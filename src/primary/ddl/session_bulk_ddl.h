@@ -1,0 +1,34 @@
+// The implementation of BulkDdlService.
+#pragma once
+
+#include "primary/engine_state.h"
+#include "sql/bulk_ddl.h"
+
+namespace sidedb {
+
+class SessionBulkDdl final : public BulkDdlService {
+ public:
+  // shared has a bulk_ddl_client. owner is the session's.
+  SessionBulkDdl(SharedState& shared, LoopState& loop, LockOwnerPointer owner)
+      : shared_(shared), loop_(loop), owner_(std::move(owner)) {}
+
+  Task<Result<bool>> is_large_table(MapId table) override;
+  Result<StagingTablePointer> create_staging_table(Table definition) override;
+  // The session destroys this object when its transaction ends.
+  void keep_until_transaction_ends(StagingTablePointer table) override { staging_tables_.push_back(std::move(table)); }
+  Task<Status> copy_table(TableCopy copy) override;
+  Task<Result<std::optional<std::string>>> find_duplicate_entry(MapId index, std::vector<KeyPartFormat> parts,
+                                                                bool are_nulls_distinct) override;
+  Task<Result<std::optional<TextRow>>> find_first_row(std::vector<Table> tables, std::string query) override;
+
+ private:
+  // The newest position, once it is durable.
+  Task<Result<Lsn>> wait_for_latest_lsn();
+
+  SharedState& shared_;
+  LoopState& loop_;
+  LockOwnerPointer owner_;
+  std::vector<StagingTablePointer> staging_tables_;
+};
+
+}  // namespace sidedb

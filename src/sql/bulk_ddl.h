@@ -1,0 +1,36 @@
+// The work on large tables that DDL leaves to loaders, page servers and scan workers. It sees only committed rows.
+#pragma once
+
+#include "catalog/table_copy.h"
+#include "runtime/task.h"
+#include "scan/messages.h"
+#include "types/key_encoding.h"
+
+namespace sidedb {
+
+// After its last copy is destroyed, the table is dropped, unless a committed PutTable has taken over its maps.
+using StagingTablePointer = std::shared_ptr<const Table>;
+
+// Part of an EngineSession, whose interrupts end its calls. The transaction must have a snapshot, which keeps the
+// history that the other nodes read.
+class BulkDdlService {
+ public:
+  virtual ~BulkDdlService() = default;
+
+  // Whether the committed rows are too many to be processed on the primary.
+  virtual Task<Result<bool>> is_large_table(MapId table) = 0;
+
+  // Commits a staging table with new, empty maps at once, outside the transaction. The schema is locked.
+  virtual Result<StagingTablePointer> create_staging_table(Table definition) = 0;
+  virtual void keep_until_transaction_ends(StagingTablePointer table) = 0;
+  // Fills copy.target from a position after the call. Later writes to its maps take precedence.
+  virtual Task<Status> copy_table(TableCopy copy) = 0;
+
+  // The key of an entry whose parts equal those of another. The index has no stale entries.
+  virtual Task<Result<std::optional<std::string>>> find_duplicate_entry(MapId index, std::vector<KeyPartFormat> parts,
+                                                                        bool are_nulls_distinct) = 0;
+  // Runs query on a scan worker, as FindFirstRow.
+  virtual Task<Result<std::optional<TextRow>>> find_first_row(std::vector<Table> tables, std::string query) = 0;
+};
+
+}  // namespace sidedb

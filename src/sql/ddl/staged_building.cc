@@ -1,0 +1,164 @@
+#include "sql/ddl/staged_building.h"
+
+#include <algorithm>
+
+#include "sql/bulk_ddl.h"
+#include "sql/constraints/violation_errors.h"
+#include "sql/ddl/yielding_lock.h"
+
+namespace sidedb {
+namespace {
+
+// It is valid until the transaction ends.
+BulkDdlService& get_service(const DdlContext& context) { return *context.get_session().engine.get_bulk_ddl_service(); }
+
+// index has the map that loaders have built for table.
+Task<Status> check_index_is_unique(DdlContext& context, const Table& table, const Index& index) {
+  const KeyCodec codec(table, index.name, index.columns);
+  std::vector<KeyPartFormat> parts;
+  for (const KeyCodec::Part& part : codec.get_parts()) parts.push_back(part.format);
+  const TableCodec table_codec(table);
+  std::vector<Cell> cells(table.columns.size());
+  // If a transaction has meanwhile changed the row of a duplicate, the search is repeated.
+  while (true) {
+    SIDEDB_CO_ASSIGN(const auto entry_key,
+                     co_await get_service(context).find_duplicate_entry(index.id, parts, index.are_nulls_distinct));
+    if (!entry_key) co_return Ok{};
+    SIDEDB_CO_ASSIGN(const std::string_view key, codec.get_key_suffix(*entry_key));
+    SIDEDB_CO_ASSIGN(const RowPointer row, co_await context.get_session().engine.read_latest_row(table.id, key));
+    if (!row) continue;
+    std::string prefix;
+    SIDEDB_CO_TRY(table_codec.decode_row(*row, cells));
+    SIDEDB_CO_TRY(codec.append_key(prefix, cells));
+    if (entry_key->starts_with(prefix))
+      co_return make_existing_duplicate_error(table, index.name, codec.format_key(cells));
+  }
+}
+
+class OnlineIndexBuild {
+ public:
+  OnlineIndexBuild(DdlContext& context, std::shared_ptr<const Table> table, Index index)
+      : context_(context), session_(context.get_session()), table_(std::move(table)), index_(std::move(index)) {}
+
+  Task<Status> run() {
+    SIDEDB_CO_TRY(co_await commit_pending_index());
+    TableCopy copy{table_, staging_table_, index_};
+    SIDEDB_CO_TRY(co_await get_service(context_).copy_table(std::move(copy)));
+    if (index_.is_unique) {
+      // Transactions that wrote before the index was complete may have missed a conflict, so they must end first.
+      SIDEDB_CO_TRY(co_await begin_locked_transaction());
+      restart_transaction();
+      session_.begin_statement();
+      SIDEDB_CO_TRY(co_await check_index_is_unique(context_, *table_, index_));
+    }
+    SIDEDB_CO_TRY(co_await begin_locked_transaction());
+    co_return make_index_usable();
+  }
+
+ private:
+  void restart_transaction() {
+    session_.engine.rollback();
+    session_.engine.begin_transaction();
+    session_.transaction.snapshot_object_id.reset();
+  }
+
+  Task<Status> begin_locked_transaction() {
+    restart_transaction();
+    const Duration lock_timeout = session_.connection.get_settings().get_lock_timeout();
+    const auto check_cancellation = [this, lock_timeout, start_time = get_monotonic_time()]() -> Status {
+      if (session_.interruption) return *session_.interruption;
+      if (lock_timeout == Duration::zero() || get_monotonic_time() < start_time + lock_timeout) return Ok{};
+      return Error{ErrorCode::kLockNotAvailable, "canceling statement due to lock timeout"};
+    };
+    SIDEDB_CO_TRY(co_await lock_out_writers(session_.engine, table_->id, check_cancellation));
+    const std::shared_ptr<const Table> current = context_.get_catalog()->find_table(table_->id);
+    const bool is_valid =
+        current && (staging_table_ ? std::ranges::count(current->pending_indexes, index_.id, &Index::id) > 0
+                                   : does_index_fit(index_, *table_, *current));
+    if (!is_valid) {
+      co_return make_error(ErrorCode::kSerializationFailure, R"(table "{}" was changed while index "{}" was built)",
+                           table_->name, index_.name);
+    }
+    table_ = current;
+    co_return Ok{};
+  }
+
+  // Afterwards every write maintains the index, and a new transaction has a snapshot.
+  Task<Status> commit_pending_index() {
+    SIDEDB_CO_TRY(co_await begin_locked_transaction());
+    SIDEDB_CO_ASSIGN(staging_table_,
+                     get_service(context_).create_staging_table({.name = index_.name, .schema_name = ""}));
+    index_.id = staging_table_->id;
+    SIDEDB_CO_TRY(
+        context_.edit_table(table_->get_object_id(), [&](Table& table) { table.pending_indexes.push_back(index_); }));
+    Status status = co_await session_.engine.commit();
+    session_.engine.begin_transaction();
+    session_.begin_statement();
+    co_return status;
+  }
+
+  Status make_index_usable() {
+    SIDEDB_TRY(context_.check_relation_name_unused({table_->schema_name, index_.name}));
+    get_service(context_).keep_until_transaction_ends(staging_table_);
+    index_.object_id = ObjectId(context_.get_next_id());
+    return context_.edit_table(table_->get_object_id(), [&](Table& table) {
+      std::erase_if(table.pending_indexes, [&](const Index& pending) { return pending.id == index_.id; });
+      table.indexes.push_back(index_);
+    });
+  }
+
+  DdlContext& context_;
+  SessionState& session_;
+  std::shared_ptr<const Table> table_;
+  Index index_;
+  StagingTablePointer staging_table_;
+};
+
+}  // namespace
+
+Task<Result<bool>> is_large_table(DdlContext& context, const Table& table) {
+  if (context.get_session().engine.get_bulk_ddl_service() == nullptr) co_return false;
+  co_return co_await get_service(context).is_large_table(table.id);
+}
+
+Task<Result<MapId>> stage_index(DdlContext& context, std::shared_ptr<const Table> table, Index index) {
+  BulkDdlService& service = get_service(context);
+  SIDEDB_CO_ASSIGN(const StagingTablePointer staging_table,
+                   service.create_staging_table({.name = index.name, .schema_name = ""}));
+  index.id = staging_table->id;
+  TableCopy copy{table, staging_table, index};
+  SIDEDB_CO_TRY(co_await service.copy_table(std::move(copy)));
+  if (index.is_unique) SIDEDB_CO_TRY(co_await check_index_is_unique(context, *table, index));
+  service.keep_until_transaction_ends(staging_table);
+  co_return index.id;
+}
+
+Task<Status> stage_rewritten_table(DdlContext& context, Table definition, bool is_explicit_cast) {
+  BulkDdlService& service = get_service(context);
+  definition.object_id = definition.get_object_id();
+  Table layout{.name = definition.name,
+               .primary_key = definition.primary_key,
+               .primary_key_name = definition.primary_key_name,
+               .schema_name = ""};
+  for (const Column& column : definition.columns)
+    layout.columns.push_back({column.id, column.name, column.type, column.is_not_null});
+  for (const Index& index : definition.indexes) layout.indexes.push_back({{}, index.name, index.columns});
+  TableCopy copy{.source = context.get_table(definition.object_id), .is_explicit_cast = is_explicit_cast};
+  SIDEDB_CO_ASSIGN(copy.target, service.create_staging_table(std::move(layout)));
+  SIDEDB_CO_TRY(co_await service.copy_table(copy));
+  definition.id = copy.target->id;
+  const auto is_cast = [&](const KeyColumn& part) {
+    return definition.get_column(part.column).type != copy.source->get_column(part.column).type;
+  };
+  for (size_t i = 0; i < definition.indexes.size(); ++i) {
+    Index& index = definition.indexes[i];
+    index.object_id = index.get_object_id();
+    index.id = copy.target->indexes[i].id;
+    if (index.is_unique && std::ranges::any_of(index.columns, is_cast))
+      SIDEDB_CO_TRY(co_await check_index_is_unique(context, definition, index));
+  }
+  service.keep_until_transaction_ends(copy.target);
+  co_return context.change_catalog(PutTable{std::move(definition)});
+}
+
+}  // namespace sidedb
