@@ -7,28 +7,14 @@ UNSUPPORTED_STATEMENTS = {
     "PREPARE TRANSACTION 'x'": "two-phase commit",
     "SET ROLE other": "role",
     "COPY t FROM STDIN WHERE a > 1": "WHERE",
-    "TRUNCATE t": "TRUNCATE",
-    "ALTER TABLE t ADD COLUMN c int": "ALTER TABLE",
     "DECLARE c BINARY CURSOR FOR SELECT 1": "BINARY",
     "CREATE VIEW v AS SELECT 1": "CREATE VIEW",
-    "DROP VIEW v": "DROP VIEW",
-    "CREATE TABLE u AS SELECT 1": "CREATE TABLE AS",
     "CREATE TEMPORARY TABLE u (a int)": "TEMPORARY",
-    "CREATE TABLE other.u (a int)": 'schema "other"',
-    "CREATE TABLE u (a int UNIQUE)": "UNIQUE",
-    "CREATE TABLE u (a int, CHECK (a > 0))": "CHECK",
-    "CREATE TABLE u (a int REFERENCES t)": "FOREIGN KEY",
-    "CREATE TABLE u (a int GENERATED ALWAYS AS IDENTITY)": "IDENTITY",
     "CREATE TABLE u (a int PRIMARY KEY DEFERRABLE)": "DEFERRABLE",
     "CREATE TABLE u (a int, PRIMARY KEY (a) DEFERRABLE)": "DEFERRABLE",
     "CREATE TABLE u (a int) PARTITION BY RANGE (a)": "PARTITION BY",
-    "CREATE TABLE u (a int) WITH (fillfactor = 50)": "storage parameters",
-    "CREATE TABLE u (LIKE t)": "LIKE",
-    'CREATE TABLE u (a text COLLATE "C")': "COLLATE",
     "CREATE TABLE u (a inet)": "inet",
     "CREATE TABLE u (a jsonb PRIMARY KEY)": "jsonb",
-    "CREATE UNIQUE INDEX ON t (b)": "UNIQUE",
-    "CREATE INDEX CONCURRENTLY ON t (b)": "CONCURRENTLY",
     "CREATE INDEX ON t (b) WHERE a > 0": "partial index",
     "CREATE INDEX ON t (lower(b))": "index expression",
     "CREATE INDEX ON t (b NULLS FIRST)": "NULLS FIRST",
@@ -86,6 +72,5 @@ def test_row_budget_names_the_scan_endpoint(create_cluster):
         for statement in ["SELECT count(*) FROM t", "UPDATE t SET c = 0 WHERE b = 1", "SELECT * FROM t WHERE c = 5"]:
             outcome = run_simple_query(primary, statement)
             assert outcome.sqlstate == "54000" and "scan endpoint" in outcome.message
-        assert run_simple_query(primary, "CREATE INDEX ON t (c)").sqlstate == "54000"
         assert primary.execute("SELECT max(a) FROM t").fetchall() == [(999,)]
         assert primary.execute("SELECT a FROM t WHERE b = 0 ORDER BY c DESC LIMIT 2").fetchall() == [(998,), (996,)]

@@ -138,13 +138,6 @@ Result<ColumnId> append_column(Table& table, Column column) {
 Result<ColumnDefault> build_column_default(const DdlContext& context, const Column& column,
                                            const ParseNode& expression) {
   const CatalogPointer catalog = context.get_catalog();
-  const auto bind_default = [&](TimeZone time_zone) {
-    Plan plan;
-    BindOptions options = context.get_bind_options();
-    options.time_zone = time_zone;
-    BindContext bind_context(*catalog, options, plan);
-    return bind_default_expression(bind_context, expression, column);
-  };
   const auto qualify_name = [&](std::string_view text) -> Result<std::string> {
     SIDEDB_ASSIGN(const QualifiedName name, parse_qualified_name(text));
     SIDEDB_ASSIGN(const CatalogRelation relation, resolve_relation(*catalog, name, context.get_search_path()));
@@ -152,12 +145,18 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
     return format_sequence_name(*relation.sequence);
   };
   ColumnDefault result;
-  SIDEDB_ASSIGN(const ExpressionPointer value, bind_default(context.get_bind_options().time_zone));
-  SIDEDB_ASSIGN(const std::string text, deparse_expression(expression));
+  Plan plan;
+  BindContext session_binding(*catalog, context.get_bind_options(), plan);
+  SIDEDB_ASSIGN(const ExpressionPointer value, bind_default_expression(session_binding, expression, column));
+  SIDEDB_ASSIGN(const std::string text, format_expression(expression));
   SIDEDB_ASSIGN(result.expression, map_sequence_names(text, qualify_name));
   classify_default(*value, column, result);
   if (result.kind != DefaultKind::kExpression) return result;
-  SIDEDB_ASSIGN(const ExpressionPointer stored_value, bind_default({}));
+  Plan stored_plan;
+  BindContext stored_binding(*catalog, {}, stored_plan);
+  SIDEDB_ASSIGN(
+      const auto stored_value,
+      bind_column_default(stored_binding, {.name = column.name, .type = column.type, .default_value = result}));
   SIDEDB_TRY(check_independent_of_time_zone(*value, *stored_value));
   return result;
 }

@@ -86,7 +86,7 @@ Result<CheckConstraint> build_check(const DdlContext& context, ObjectId table,
                 expressions.bind_check(*catalog, *node.raw_expr, context.get_bind_options().time_zone));
   if (!expressions.get_plan().sequences.empty()) return make_unsupported_error("a sequence function in CHECK");
   CheckConstraint check{.name = std::string(declaration.name), .is_validated = node.skip_validation == 0};
-  SIDEDB_ASSIGN(const std::string text, deparse_expression(*node.raw_expr));
+  SIDEDB_ASSIGN(const std::string text, format_expression(*node.raw_expr));
   SIDEDB_ASSIGN(check.expression, map_column_names(text, [](std::string_view name) { return std::string(name); }));
   SIDEDB_ASSIGN(const auto stored_condition, RowExpressions(definition).bind_check(*catalog, check));
   SIDEDB_TRY(check_independent_of_time_zone(*condition, *stored_condition));

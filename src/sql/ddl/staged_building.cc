@@ -161,4 +161,9 @@ Task<Status> stage_rewritten_table(DdlContext& context, Table definition, bool i
   co_return context.change_catalog(PutTable{std::move(definition)});
 }
 
+Task<Status> build_index_online(DdlContext& context, std::shared_ptr<const Table> table, Index index) {
+  OnlineIndexBuild build(context, std::move(table), std::move(index));
+  co_return co_await build.run();
+}
+
 }  // namespace sidedb

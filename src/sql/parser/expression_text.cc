@@ -1,17 +1,22 @@
 #include "sql/parser/expression_text.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <cstring>
 
 #include "common/bytes.h"
 #include "sql/parser/parse_nodes.h"
+#include "sql/parser/tokens.h"
 
 namespace sidedb {
 namespace {
 
 using NodeEditor = absl::FunctionRef<Status(ParseNode&)>;
 
+constexpr std::string_view kParenthesesMarker = "sidedb_parentheses";
+
+// Children come before their parent.
 Status edit_nodes(ProtobufCMessage& message, NodeEditor edit_node) {
-  if (message.descriptor == &pg_query__node__descriptor) SIDEDB_TRY(edit_node(reinterpret_cast<ParseNode&>(message)));
   char* const base = reinterpret_cast<char*>(&message);
   for (const ProtobufCFieldDescriptor& field : std::span(message.descriptor->fields, message.descriptor->n_fields)) {
     const bool is_other_alternative = (field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) != 0 &&
@@ -26,6 +31,31 @@ Status edit_nodes(ProtobufCMessage& message, NodeEditor edit_node) {
       if (child != nullptr) SIDEDB_TRY(edit_nodes(*child, edit_node));
     }
   }
+  return message.descriptor == &pg_query__node__descriptor ? edit_node(reinterpret_cast<ParseNode&>(message)) : Ok{};
+}
+
+bool is_operation(const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
+    return get_string(*SIDEDB_NODE_LIST(*node.func_call, funcname).back()) == "timezone";
+  }
+  return node.node_case == PG_QUERY__NODE__NODE_A_EXPR || node.node_case == PG_QUERY__NODE__NODE_BOOL_EXPR ||
+         node.node_case == PG_QUERY__NODE__NODE_NULL_TEST || node.node_case == PG_QUERY__NODE__NODE_BOOLEAN_TEST ||
+         node.node_case == PG_QUERY__NODE__NODE_COLLATE_CLAUSE;
+}
+
+bool is_negative_number(const ParseNode& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_A_CONST || node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL)
+    return false;
+  const Result<std::string> text = get_constant_text(node);
+  return text && text->starts_with('-');
+}
+
+// Replaces node by a call of kParenthesesMarker with it.
+Status mark_parentheses(ParseNode& node) {
+  SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(fmt::format("{}(0)", kParenthesesMarker)));
+  auto& call = const_cast<ParseNode&>(parsed.get_node());
+  std::swap(node, *call.func_call->args[0]);
+  std::swap(node, call);
   return Ok{};
 }
 
@@ -33,7 +63,7 @@ Result<std::string> edit_expression(std::string_view text, NodeEditor edit_node)
   SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(text));
   // Nothing else refers to this tree.
   SIDEDB_TRY(edit_nodes(const_cast<ProtobufCMessage&>(parsed.get_node().base), edit_node));
-  return deparse_expression(parsed.get_node());
+  return format_expression(parsed.get_node());
 }
 
 // protobuf-c frees the strings of a tree with free(), except for the shared empty one.
@@ -57,6 +87,29 @@ PgQuery__String* find_sequence_literal(const ParseNode& node) {
 }
 
 }  // namespace
+
+// libpg_query omits some necessary parentheses, so each operand becomes the argument of a call whose name is removed.
+Result<std::string> format_expression(const ParseNode& expression) {
+  std::vector<uint8_t> packed(protobuf_c_message_get_packed_size(&expression.base));
+  protobuf_c_message_pack(&expression.base, packed.data());
+  ParseNode* const root = pg_query__node__unpack(nullptr, packed.size(), packed.data());
+  const absl::Cleanup free_root = [root] { pg_query__node__free_unpacked(root, nullptr); };
+  SIDEDB_TRY(edit_nodes(root->base, [&](ParseNode& node) -> Status {
+    if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST && is_negative_number(*node.type_cast->arg))
+      return mark_parentheses(*node.type_cast->arg);
+    return &node != root && is_operation(node) ? mark_parentheses(node) : Ok{};
+  }));
+  SIDEDB_ASSIGN(const std::string marked_text, deparse_expression(*root));
+  SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(marked_text));
+  std::string text;
+  size_t copied_size = 0;
+  for (const std::string marker = fmt::format("{}(", kParenthesesMarker); const Token& token : tokens) {
+    if (!std::string_view(marked_text).substr(token.begin).starts_with(marker)) continue;
+    text.append(marked_text, copied_size, token.begin - copied_size);
+    copied_size = token.end;
+  }
+  return text.append(marked_text, copied_size);
+}
 
 Result<ParsedExpression> parse_expression(std::string_view text) {
   SIDEDB_ASSIGN(auto tree, ParseTree::parse(fmt::format("SELECT {}", text)));

@@ -13,7 +13,9 @@ struct ParsedExpression {
   const ParseNode& get_node() const { return *tree->get_statement(0).select_stmt->target_list[0]->res_target->val; }
 };
 
-// text is the result of deparse_expression().
+// SQL text that parses to the same tree.
+Result<std::string> format_expression(const ParseNode& expression);
+// text is the result of format_expression().
 Result<ParsedExpression> parse_expression(std::string_view text);
 
 using NameMapper = absl::FunctionRef<Result<std::string>(std::string_view name)>;
