@@ -109,3 +109,11 @@ The last row is a loss, and sorted input now costs more than unsorted input. Nei
   and sealing and publishing on an idle cluster 0.02 s.
 - **Expiring labels.** Each published load adds about 60 bytes to the catalog for good, which is what makes a label
   apply at most once. After 1,000 small loads that is 60 KiB, and a load took 106 ms against 93.
+
+`shuffle-bytes.md` returns to the first three.
+
+## The conflict check
+
+A load without `--on-conflict` read all its pages back, to look up each key, even for an empty table. The check now covers
+only the key range in which the table has segments or memtable entries. An initial load of 8 million rows read 2.5 disk bytes
+a row instead of 92.

@@ -95,3 +95,28 @@ selections, which are per chunk of 180 rows, are about a tenth together.
 - Query 4 spends over a quarter on reading the join's scattered strings. Caching group numbers by the position in the join's
   array would remove that, but DuckDB does not promise that the array is immutable.
 - An export encodes its rows on one thread, and was not changed.
+
+## Constants, joins and many groups
+
+CPU ms for 10 million rows, page servers included, on 6 cores of a busy 32-core machine. The changes were built together
+and measured in one alternation, so each is listed with the query whose profile it led.
+
+| Change | Query | Before | After |
+| --- | --- | --- | --- |
+| A column whose stripe statistics show one integer is sent as that value, needs no disk read or cache entry, and stays a constant vector through grouping and `sum` | 6, warm | 86 | 38 |
+| | 6, cold | 447 | 73 |
+| Group numbers of a join's strings are remembered by their position in the join's array. The plan proves that the column comes straight from a hash join, whose array is immutable | 4 | 407 | 256 |
+| A batch holds each column of a stripe in one piece; surviving rows are located once instead of per column, and selected with AVX2 permutations; AVX2 versions of the widening loops | 1 | 357 | 280 |
+| NULLs are found 64 rows at a time; date functions are inlined | 2 | 420 | 348 |
+| One allocation for a block's strings; uuids skip the generic conversion | 8 text and uuid columns | 5,575 | 3,681 |
+| Integer bounds count their matches first, which mostly finds none | Filter on `customer_id` | Not measured in this set-up | 71 |
+
+Queries 3 and 5 did not change beyond the noise (264 to 266, and 236 to 273). Converting result rows column by column, and
+printing small numerics without 128-bit division, took an export from 6.7 to 3.9 µs a row together with the string change.
+`selection-cache.md` and `chunk-cache.md` describe the two caches.
+
+**Millions of groups.** A partial table of 24 MiB reduces nothing when 1.5 million groups arrive in random order, and DuckDB
+then keeps every row. The table now estimates the number of groups from the repeats among its first rows, and grows if all
+will fit into its share of 37% of `memory_bytes`. Grouping 120 million rows with 2 GiB and 4 threads went from 31 CPU-seconds
+and 3.4 GB of spill to 11 and none. The first estimate extrapolated the table's size, whose array of keys does not grow with
+the groups, and so refused that case. With 40 million rows and that first estimate nothing was gained (5.9 against 6.8 s).

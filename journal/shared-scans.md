@@ -100,3 +100,37 @@ without a match. It takes 400 ms cold and then 38-59 ms. A stripe whose first tw
 which keeps unselective filters cheap. Secondary indexes are still not used.
 
 Page servers now filter single rows instead (`scan-cpu.md`), and read only the pages of sparse matches.
+
+## A slow disk
+
+When isolation paces the disk, a batch waits for seconds. Three flaws then showed, found by reading the code:
+
+- A waiting request looked at the cache again only when its turn came, by which time its keys could be evicted.
+- It kept one of its scan's few requests in flight, while the cached keys of other servers passed. After a second the client
+  also repeated it on the other replica, which read its own disk.
+- The leading scan evicted what the others had yet to read.
+
+Now all waiting requests look after every read, and a request that has waited for 250 ms is deferred: its scan asks the other
+servers, and keeps its position in the queue. A read is delayed by one read time per scan that is behind on its columns, divided by
+the waiting scans, for at most 2 s. That is the share of the disk that those scans would take if they were left behind.
+
+40 analysts on 6 million refreshed rows, 6 cores, one run each. In the slow case each read slept, for 10 MB/s per server.
+
+| | Slow disk, two rounds: seconds | Disk bytes per row | Fast disk, three rounds: disk bytes per row | 40 wide scans over one |
+| --- | --- | --- | --- | --- |
+| Before | 70.4 | 2.02 | 1.17 | 1.13 |
+| Looking after every read | 65.3 | 1.84 | | 1.18 |
+| And deferring | 58.4 | 1.74 | 1.17 | 1.69 |
+| **And delaying reads** | 53.6 | 1.82 | 1.14 | 1.22 |
+| With four times the delay | | | 1.10 | 1.02 |
+
+**Wrong guess:** that drifting scans caused most reads on a fast disk. There only a sixth of the analysts run query 5 at any
+time, and they already share their passes. The fast runs took 23 s before and 27-29 s after, with proportionally more CPU; an
+earlier pair gave equal rates, so that is probably the host.
+
+Index pages of compacted segments kept their high priority, and their room, for good. They are now removed: after the index
+compaction of a night of 8 million rows, scans had 41 cache bytes per row instead of 36. That night had completed 202 queries
+instead of 139 when scans had read 618 bytes per row (one run each, with all changes of this section).
+
+Filling the cache from uploads and compactions was not built. Query 5 does not fit, so a pass over the new segments happens
+anyway, and it caches the narrow columns on its way.

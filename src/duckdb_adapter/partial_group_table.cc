@@ -52,7 +52,7 @@ void PartialGroupTable::try_enlarge_table(uint64_t group_bytes) {
   // The interner takes about half of a table, and does not use DuckDB's allocator.
   buffer_manager_.ReserveMemory(added_bytes / 2);
   large_table_bytes_ = added_bytes;
-  if ((total_large_table_bytes += added_bytes) > total_limit_bytes) shrink_table();
+  if (total_large_table_bytes.fetch_add(added_bytes) + added_bytes > total_limit_bytes) shrink_table();
 }
 
 void PartialGroupTable::shrink_table() {
