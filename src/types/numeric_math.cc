@@ -24,8 +24,8 @@ using LargeFloat =
     boost::multiprecision::number<boost::multiprecision::cpp_bin_float<kMaximumResultDigits + kGuardDigits>,
                                   boost::multiprecision::et_off>;
 
-// It has 34 digits, and is about 100 times as fast.
-using QuadFloat = _Float128;
+// It has 34 digits, and is about 30 times as fast.
+using QuadFloat = __float128;
 
 Error make_precision_error() {
   return make_error(ErrorCode::kFeatureNotSupported,
@@ -50,13 +50,13 @@ LargeFloat compute_log(const LargeFloat& value) { return log(value); }
 LargeFloat compute_exp(const LargeFloat& value) { return exp(value); }
 QuadFloat compute_log(QuadFloat value) {
   // Near 1, too many digits cancel. NaN makes evaluate_formula() use LargeFloat.
-  return std::abs(static_cast<double>(value) - 1) < 1e-3 ? nanf128("") : logf128(value);
+  return std::abs(static_cast<double>(value) - 1) < 1e-3 ? __builtin_nanf128("") : __builtin_logf128(value);
 }
-QuadFloat compute_exp(QuadFloat value) { return expf128(value); }
+QuadFloat compute_exp(QuadFloat value) { return __builtin_expf128(value); }
 
 QuadFloat convert_to_quad_float(const Numeric& number) {
   const std::optional<Int128> coefficient = Access::get_small_coefficient(number, number.get_scale());
-  if (!coefficient || number.get_scale() > Access::kMaximumSmallDigits) return nanf128("");
+  if (!coefficient || number.get_scale() > Access::kMaximumSmallDigits) return __builtin_nanf128("");
   return static_cast<QuadFloat>(*coefficient) / static_cast<QuadFloat>(get_power_of_ten(number.get_scale()));
 }
 
@@ -70,7 +70,7 @@ double convert_to_double(const Numeric& number) {
 Result<Numeric> evaluate_formula(int32_t scale, auto formula) {
   if (scale <= Access::kMaximumSmallDigits) {
     const QuadFloat scaled = formula(convert_to_quad_float) * static_cast<QuadFloat>(get_power_of_ten(scale));
-    const QuadFloat rounded = roundf128(scaled);
+    const QuadFloat rounded = __builtin_roundf128(scaled);
     if (std::abs(static_cast<double>(scaled)) < 1e24 && std::abs(static_cast<double>(scaled - rounded)) < 0.499)
       return Numeric(static_cast<Int128>(rounded), scale);
   }

@@ -42,6 +42,9 @@ void register_analytic_functions(FunctionRegistry& registry) {
   add_signature("mode", {kAnyType}, kAnyType);
   add_signature("percentile_disc", {kAnyType, kDouble}, kAnyType);
   for (const TypeId type : {kDouble, kInterval}) add_signature("percentile_cont", {type, kDouble}, type);
+  registry.add_function({"percentile_disc", {kAnyType, get_array_type(kDouble)}});
+  for (const TypeId type : {kDouble, kInterval})
+    registry.add_function({"percentile_cont", {type, get_array_type(kDouble)}});
 
   for (const std::string_view name : {"row_number", "rank", "dense_rank"}) add_signature(name, {}, kBigint);
   for (const std::string_view name : {"percent_rank", "cume_dist"}) add_signature(name, {}, kDouble);

@@ -318,8 +318,14 @@ Fragment ExpressionWriter::write_collection(const Function& function, const Expr
   ExpressionList placeholders;
   for (const ExpressionPointer& argument : arguments) placeholders.push_back(make_slot_reference(argument->type, 0));
   const ExpressionPointer call = make_call(function, std::move(placeholders));
-  routines_.push_back({call, {}, get_logical_type(call->type), true, is_distinct});
-  return {fmt::format("{}({}, {})", kRoutineFunction, routines_.size() - 1, list_sql), {call->type.id}};
+  // Equal aggregates are recognized by their text, so they share a routine.
+  auto routine = std::ranges::find_if(routines_, [&](const Routine& other) {
+    return other.expression->function == &function && other.is_distinct == is_distinct &&
+           std::ranges::equal(other.expression->arguments, arguments, {}, &Expression::type, &Expression::type);
+  });
+  if (routine == routines_.end())
+    routine = routines_.insert(routine, {call, {}, get_logical_type(call->type), true, is_distinct});
+  return {fmt::format("{}({}, {})", kRoutineFunction, routine - routines_.begin(), list_sql), {call->type.id}};
 }
 
 std::string ExpressionWriter::add_routine(Routine routine, std::span<const Fragment> inputs) {

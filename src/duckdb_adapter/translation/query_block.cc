@@ -160,8 +160,11 @@ class QueryBlockTranslator {
     const std::string& items = input_.function_input_sql;
     const std::string condition =
         context_.writer.write_predicate(make_logical_expression(ExpressionKind::kAnd, std::move(conjuncts)));
-    input_.sql.replace(input_.sql.find(items), items.size(),
-                       fmt::format("(FROM {} WHERE {}) AS {}", items, condition, context_.generate_name("t")));
+    // DuckDB would move the filter back above a left join, unless an OFFSET is in between.
+    const std::string_view barrier = input_.sql.find(" LEFT JOIN ") == std::string::npos ? "" : " OFFSET 0";
+    input_.sql.replace(
+        input_.sql.find(items), items.size(),
+        fmt::format("(FROM {} WHERE {}{}) AS {}", items, condition, barrier, context_.generate_name("t")));
   }
 
   Subquery write_targets(const ExpressionPointer& predicate, ExpressionPointer having_predicate) {

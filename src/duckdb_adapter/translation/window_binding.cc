@@ -56,7 +56,7 @@ std::string ScanBinder::bind_frame_offset(const ParseNode& node, int32_t frame_o
   const TypeId key_type = is_range ? sort_key->type.id : kBigint;
   const TypeId type = is_integer_type(key_type) ? kBigint : is_datetime_type(key_type) ? kInterval : key_type;
   const ExpressionPointer expression = bind_value(node);
-  if (is_cast_allowed(expression->type.id, type, CastContext::kImplicit)) {
+  if (key_type != kTime && is_cast_allowed(expression->type.id, type, CastContext::kImplicit)) {
     const std::optional<Value> offset = evaluate_constant(*coerce_value(expression, type), "a frame offset");
     if (!offset) return "0";
     if (!offset->is_null() && !is_range && offset->get_integer() >= 0)

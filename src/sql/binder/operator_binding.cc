@@ -39,6 +39,7 @@ Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, Ex
       return make_error(ErrorCode::kIndeterminateDatatype, "could not determine data type of parameter ${}",
                         argument->index + 1);
     }
+    if (name == "pg_typeof") continue;  // it reports an untyped literal as such
     SIDEDB_ASSIGN(argument, type == kAnyType ? context_.resolve_unknown_type(argument)
                                              : context_.coerce_expression(argument, {type}));
   }

@@ -9,10 +9,7 @@ using enum TypeId;
 SequenceId get_sequence_id(const FunctionCall& call) { return SequenceId(static_cast<uint32_t>(call.get_integer(0))); }
 
 Result<Value> find_sequence_id(const FunctionCall& call) {
-  SessionContext& connection = call.context.session->connection;
-  SIDEDB_ASSIGN(const SearchPath search_path,
-                parse_search_path(connection.get_settings().get_setting("search_path")->value,
-                                  connection.get_startup_request().user));
+  const SearchPath& search_path = call.context.session->connection.get_settings().get_search_path();
   SIDEDB_ASSIGN(const Sequence* sequence,
                 resolve_sequence_name(*call.context.get_engine().get_catalog(), call.get_string(0), search_path));
   return Value::make_integer(sequence->id.value);

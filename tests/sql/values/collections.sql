@@ -36,3 +36,5 @@ SELECT count(*), min(opens) FROM baskets WHERE items[1:1] IN (SELECT ARRAY[id] F
 SELECT unnest(array_agg(id ORDER BY id)), count(*) FROM books;
 SELECT id, unnest(topics), row_number() OVER (ORDER BY id) FROM authors;
 SELECT id FROM authors WHERE unnest(topics) = 'sea'; -- error 0A000
+SELECT b.id, rating, e FROM books JOIN baskets b USING (id) LEFT JOIN jsonb_array_elements(extra) e ON e <> '1', authors WHERE b.id = 3 AND authors.id < b.id;
+SELECT DISTINCT array_agg(id ORDER BY id), pg_typeof('a') FROM books ORDER BY array_agg(id ORDER BY id);
