@@ -160,7 +160,7 @@ class BookingClient {
   }
 
   Task<> begin_statement(MapId table) {
-    SIDEDB_CHECK(co_await session_->lock_table(table, TableLockMode::kShared));
+    SIDEDB_CHECK(co_await session_->lock_table(table, TableLockMode::kRowExclusive));
     session_->begin_statement();
   }
 

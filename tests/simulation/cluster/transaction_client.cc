@@ -77,8 +77,8 @@ class TransactionClient {
   Task<Status> change_schema(TransactionRecord& record) {
     const size_t table = events_.draw_integer(kDataTableCount);
     SIDEDB_CO_TRY(co_await session_.lock_schema());
-    SIDEDB_CO_TRY(co_await lock_table(table, TableLockMode::kExclusive));
-    SIDEDB_CO_TRY(co_await lock_table(kEventTable, TableLockMode::kShared));
+    SIDEDB_CO_TRY(co_await lock_table(table, TableLockMode::kAccessExclusive));
+    SIDEDB_CO_TRY(co_await lock_table(kEventTable, TableLockMode::kRowExclusive));
     session_.begin_statement();
     if (events_.draw_chance(0.3)) {
       SIDEDB_CO_TRY(session_.change_catalog(DropTable{get_table_map(table)}));
@@ -112,7 +112,7 @@ class TransactionClient {
 
   Task<Status> read_snapshot(RowValues& rows, bool is_repeatable_read) {
     for (size_t table = 0; table <= kEventTable; ++table) {
-      SIDEDB_CO_TRY(co_await lock_table(table, TableLockMode::kShared));
+      SIDEDB_CO_TRY(co_await lock_table(table, TableLockMode::kRowExclusive));
     }
     session_.begin_statement();
     for (uint64_t count = events_.draw_integer(4); count > 0; --count) {

@@ -24,13 +24,13 @@ TEST(TableLockTest, SharedRequestsQueueBehindAnExclusiveOne) {
     const SessionPointer reader = fixture.begin_session();
     const SessionPointer definer = fixture.begin_session();
     const SessionPointer late_reader = fixture.begin_session();
-    EXPECT_TRUE(co_await reader->lock_table(kFirstTable, TableLockMode::kShared));
-    const Future<Status> exclusive = start_task(definer->lock_table(kFirstTable, TableLockMode::kExclusive));
-    const Future<Status> shared = start_task(late_reader->lock_table(kFirstTable, TableLockMode::kShared));
+    EXPECT_TRUE(co_await reader->lock_table(kFirstTable, TableLockMode::kRowExclusive));
+    const Future<Status> exclusive = start_task(definer->lock_table(kFirstTable, TableLockMode::kAccessExclusive));
+    const Future<Status> shared = start_task(late_reader->lock_table(kFirstTable, TableLockMode::kRowExclusive));
     EXPECT_TRUE(co_await stays_pending(exclusive));
     // A holder is not queued behind the requests that wait for it.
-    EXPECT_TRUE(co_await reader->lock_table(kFirstTable, TableLockMode::kShared));
-    EXPECT_TRUE(co_await reader->lock_table(kFirstTable, TableLockMode::kExclusive));
+    EXPECT_TRUE(co_await reader->lock_table(kFirstTable, TableLockMode::kRowExclusive));
+    EXPECT_TRUE(co_await reader->lock_table(kFirstTable, TableLockMode::kAccessExclusive));
     reader->rollback();
     EXPECT_TRUE(co_await exclusive);
     EXPECT_TRUE(co_await stays_pending(shared));

@@ -128,7 +128,7 @@ TEST(PublishTest, OpenReadersAndHoldersOfOtherKeysDoNotDelayIt) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     co_await fixture.commit_row("b", "old");
     const SessionPointer session = fixture.begin_session();
-    EXPECT_TRUE(co_await session->lock_table(kFirstTable, TableLockMode::kShared));
+    EXPECT_TRUE(co_await session->lock_table(kFirstTable, TableLockMode::kRowExclusive));
     EXPECT_EQ(co_await read_text(*session, "b"), "old");
     co_await write_text(*session, "a", "written");
     const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"b", "loaded"}});
@@ -244,7 +244,7 @@ TEST(PublishTest, WaitsForDdlWhichAbortsTheLoad) {
     const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"a", "loaded"}});
     const SessionPointer session = fixture.begin_session();
     EXPECT_TRUE(co_await session->lock_schema());
-    EXPECT_TRUE(co_await session->lock_table(kFirstTable, TableLockMode::kExclusive));
+    EXPECT_TRUE(co_await session->lock_table(kFirstTable, TableLockMode::kAccessExclusive));
     const Future<Result<ProposalResult>> result = start_task(fixture.propose_change(publish));
     EXPECT_TRUE(co_await stays_pending(result));
     EXPECT_TRUE(session->change_catalog(PutTable{make_table(kFirstTable, {kFirstIndex, MapId(4)})}));

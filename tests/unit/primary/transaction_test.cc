@@ -239,8 +239,8 @@ TEST(RowLockTest, DeadlockThroughRowAndTableLocksHasOneVictim) {
     const SessionPointer third = fixture.begin_session();
     EXPECT_EQ(co_await lock_text(*first, "a"), "");
     EXPECT_EQ(co_await lock_text(*second, "b"), "");
-    EXPECT_TRUE(co_await third->lock_table(kSecondTable, TableLockMode::kShared));
-    const Future<Status> table_lock = start_task(first->lock_table(kSecondTable, TableLockMode::kExclusive));
+    EXPECT_TRUE(co_await third->lock_table(kSecondTable, TableLockMode::kRowExclusive));
+    const Future<Status> table_lock = start_task(first->lock_table(kSecondTable, TableLockMode::kAccessExclusive));
     const Future<std::string> row_lock = start_task(lock_text(*second, "a"));
     EXPECT_TRUE(co_await stays_pending(row_lock));
     EXPECT_EQ(co_await lock_text(*third, "b"), "40P01");
