@@ -185,7 +185,7 @@ Result<Value> extract_timestamp_field(const FunctionCall& call, Field field, int
   const int64_t local = timestamp + offset * kMicrosecondsPerSecond;
   const int64_t time_of_day = get_time_of_day(local);
   if (field <= kHour) return extract_time_field(call, field, time_of_day);
-  const Value number =
+  Value number =
       make_number(call, get_calendar_field(field, convert_date_to_civil_day(convert_timestamp_to_date(local))));
   if (field != kJulian) return number;
   if (call.get_result_type() == kDouble)
