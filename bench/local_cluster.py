@@ -27,6 +27,10 @@ class LocalCluster:
         return json.loads(self.run_command("status", "--json", *options))
 
 
+def sum_metric(status: dict[str, Any], role: str, name: str) -> int:
+    return sum(node["metrics"].get(name, 0) for node in status["nodes"] if node["role"] == role)
+
+
 def format_page_cache_setting(table_rows: int, page_server_count: int) -> str:
     return f"page_server.cache_bytes={PAGE_CACHE_BYTES_PER_ROW * table_rows // page_server_count}"
 

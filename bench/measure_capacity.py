@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import booking_driver as driver
-from local_cluster import LocalCluster, format_page_cache_setting, run_local_cluster
+from local_cluster import LocalCluster, format_page_cache_setting, run_local_cluster, sum_metric
 
 ROWS_PER_BATCH = 10_000_000
 FILES_PER_BATCH = 32
@@ -65,10 +65,6 @@ def load_tables(cluster: LocalCluster, url: str, table_rows: int) -> None:
     for first in range(0, file_count, FILES_PER_BATCH):
         load_table("shipments", [(table_rows, 0, first + index, file_count) for index in range(FILES_PER_BATCH)])
     os.sync()
-
-
-def sum_metric(status: dict[str, Any], role: str, name: str) -> int:
-    return sum(node["metrics"].get(name, 0) for node in status["nodes"] if node["role"] == role)
 
 
 def wait_for_compaction(cluster: LocalCluster) -> None:

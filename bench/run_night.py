@@ -4,16 +4,21 @@ Usage: python bench/run_night.py NEW_DIRECTORY [--set SETTING]... [options of `s
 """
 
 import argparse
+import contextlib
 import json
 import os
+import signal
 import subprocess
+import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from local_cluster import format_page_cache_setting, run_local_cluster
+import psycopg
+from local_cluster import LocalCluster, format_page_cache_setting, run_local_cluster, sum_metric
 
 PAGE_SERVER_COUNT = 12
-REFERENCE_SHAPE = [f"--page-servers={PAGE_SERVER_COUNT}", "--loaders=160", "--scan-workers=40"]
+SNAPSHOT_QUERY = "SELECT (SELECT sum(booked_containers) FROM voyages), count(*), max(refresh_id) FROM shipments"
 SUMMARY_KEYS = [
     ["achieved_rate", "failed_transactions", "failed_queries", "wrong_answers", "page_cache_percent"],
     ["p99_ratio", "commit_p99_ratio", "worst_window_p99_ms", "publish_second_p99_ms"],
@@ -38,6 +43,36 @@ def print_summary(figures: dict[str, Any]) -> None:
         print(f"  page servers read {roles['page_server']['disk_read_mb_per_second']} MB/s")
 
 
+def wait_for_metric(cluster: LocalCluster, night: subprocess.Popen[bytes], role: str, name: str, minimum: int) -> None:
+    while sum_metric(cluster.get_status(), role, name) < minimum:
+        if night.poll() is not None:
+            raise RuntimeError(f"the night ended before {name} reached {minimum}")
+        time.sleep(2)
+
+
+@contextlib.contextmanager
+def pin_snapshot(cluster: LocalCluster, night: subprocess.Popen[bytes]) -> Iterator[None]:
+    wait_for_metric(cluster, night, "primary", "committed_transactions", 1000)
+    with psycopg.connect(cluster.get_status()["scan_url"]) as connection:
+        connection.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+        expected_row, start_time = connection.execute(SNAPSHOT_QUERY).fetchone(), time.monotonic()
+        yield
+        if (row := connection.execute(SNAPSHOT_QUERY).fetchone()) != expected_row:
+            raise RuntimeError(f"the pinned snapshot changed from {expected_row} to {row}")
+        print(f"the pinned snapshot is unchanged after {time.monotonic() - start_time:.0f} s")
+
+
+def kill_page_server(cluster: LocalCluster, night: subprocess.Popen[bytes]) -> None:
+    wait_for_metric(cluster, night, "primary", "committed_transactions", 1000)
+    wait_for_metric(cluster, night, "scan_worker", "active_queries", 1)
+    os.kill(next(node["pid"] for node in cluster.get_status()["nodes"] if node["name"] == "page-1"), signal.SIGKILL)
+    start_time = time.monotonic()
+    time.sleep(2)
+    while (shard_count := cluster.get_status()["under_replicated_shards"]) != 0 and night.poll() is None:
+        time.sleep(2)
+    print(f"{shard_count} under-replicated shards {time.monotonic() - start_time:.0f} s after page-1 was killed")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("directory", type=Path, help="keeps the node logs, figures.json and report.html")
@@ -45,15 +80,26 @@ def main() -> None:
     parser.add_argument("--table-rows", type=int, default=50_000_000)
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
     parser.add_argument("--first-client-core", type=int, default=0, help="keeps the clients off the lower cores")
+    parser.add_argument("--loaders", type=int, default=160)
+    parser.add_argument("--pin-snapshot", action="store_true", help="holds one from the first transactions to the end")
+    parser.add_argument("--kill-page-server", action="store_true", help="kills one when the analysts start")
     arguments, night_options = parser.parse_known_args()
     directory, executable = arguments.directory, arguments.executable
     settings = [format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT), *arguments.set]
-    with run_local_cluster(executable, directory, REFERENCE_SHAPE, settings):
+    shape = [f"--page-servers={PAGE_SERVER_COUNT}", f"--loaders={arguments.loaders}", "--scan-workers=40"]
+    with run_local_cluster(executable, directory, shape, settings) as cluster:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[arguments.first_client_core :])
         night_options += [f"--cluster={directory}/cluster.toml", f"--table-rows={arguments.table_rows}"]
         night_options += [f"--report={directory}/report.html", "--json"]
-        with open(directory / "figures.json", "wb") as file:
-            subprocess.run([executable, "bench", "booking-night", *night_options], check=True, stdout=file)
+        with (
+            open(directory / "figures.json", "wb") as file,
+            subprocess.Popen([executable, "bench", "booking-night", *night_options], stdout=file) as night,
+            pin_snapshot(cluster, night) if arguments.pin_snapshot else contextlib.nullcontext(),
+        ):
+            if arguments.kill_page_server:
+                kill_page_server(cluster, night)
+            if night.wait() != 0:
+                raise RuntimeError(f"the night exited with {night.returncode}")
     print_summary(json.loads((directory / "figures.json").read_text()))
 
 

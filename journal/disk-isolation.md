@@ -92,7 +92,7 @@ alternated with isolation off, not with the baseline.
 
 A fixed disk share of 1 gave nearly three times the scans of the controller at about the same ratio. The controller cuts
 the budget after stalls that the budget did not cause, and one number serves both CPU and disk, so a load's CPU phase
-raises the disk share for the next phase. Separate budgets are the next thing to try.
+raises the disk share for the next phase. `latency-tail.md` tests separate budgets.
 
 At 100,000 transactions/s (10 million rows, 1,024 connections, 6 s) the rate was sustained with p99 of 18-26 ms: the 7 SQL
 loops were saturated at 71 µs a transaction, and the client took 7.4 cores.

@@ -22,6 +22,9 @@ constexpr double kMaximumDecrease = 0.4;
 // The weight that the unloaded samples keep in each tick.
 constexpr double kWeightDecay = 0.97;
 constexpr double kNegligibleWeight = 1e-6;
+// In a tick of a probe. A backlog of transactions outlasts the probe, and would never drain if its latency became the
+// target at once.
+constexpr double kMaximumTargetGrowth = 1.08;
 // Loaded ticks between two probes. The shorter period applies without a target, and near the minimum budget, which may
 // mean a stale one.
 constexpr uint64_t kProbePeriodTicks = 50;
@@ -61,6 +64,11 @@ double BulkBudget::get_thread_count() const {
   return remaining_probe_ticks_ > 0 ? 0 : thread_count_;
 }
 
+void BulkBudget::restart_slow_start() {
+  is_in_slow_start_ = true;
+  thread_count_ = kInitialThreadCount;
+}
+
 bool BulkBudget::is_probe_due() const {
   if (ticks_without_samples_ > 0) return false;
   const bool has_target = std::ranges::any_of(signals_, [](const Signal& signal) { return signal.target > 0s; });
@@ -74,10 +82,7 @@ void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, d
   loaded_tick_count_ = is_unloaded ? 0 : loaded_tick_count_ + 1;
   unloaded_tick_count_ = is_unloaded ? unloaded_tick_count_ + 1 : 0;
   // The next bulk work may be of another kind.
-  if (unloaded_tick_count_ == kIdleTicks || ticks_without_samples_ >= kIdleTicks) {
-    is_in_slow_start_ = true;
-    thread_count_ = kInitialThreadCount;
-  }
+  if (unloaded_tick_count_ == kIdleTicks || ticks_without_samples_ >= kIdleTicks) restart_slow_start();
   ++ticks_without_samples_;
   double excess_ratio = 0;
   for (size_t i = 0; i < signals_.size(); ++i) {
@@ -112,12 +117,15 @@ void BulkBudget::update_target(Signal& signal, LatencyCounts counts, bool is_unl
     std::ranges::transform(signal.unloaded_weights, signal.unconfirmed_counts.front(), signal.unloaded_weights.begin(),
                            std::plus());
   }
-  const auto compute_target = [&](double tail_fraction) {
-    return std::chrono::duration_cast<Duration>(find_tail_latency(signal.unloaded_weights, tail_fraction) *
-                                                target_ratio_);
+  const auto compute_target = [&](double tail_fraction, Duration previous_target) {
+    const auto target = find_tail_latency(signal.unloaded_weights, tail_fraction) * target_ratio_;
+    const bool is_growth_limited = previous_target > 0s && unloaded_tick_count_ < kIdleTicks;
+    return std::chrono::duration_cast<Duration>(
+        is_growth_limited ? std::min(target, previous_target * kMaximumTargetGrowth) : target);
   };
-  signal.target = compute_target(kTailFraction);
-  signal.outlier_target = std::max(compute_target(kOutlierFraction), kMinimumOutlierFactor * signal.target);
+  signal.target = compute_target(kTailFraction, signal.target);
+  signal.outlier_target =
+      std::max(compute_target(kOutlierFraction, signal.outlier_target), kMinimumOutlierFactor * signal.target);
 }
 
 void BulkBudget::adjust_thread_count(double excess_ratio, double demand) {

@@ -21,6 +21,8 @@ class BulkBudget {
   // cumulative_counts has one histogram for each signal, with all samples so far. demand is the mean number of
   // bulk threads that had a job, on the machine with the most.
   void run_tick(const std::vector<LatencyCounts>& cumulative_counts, double demand);
+  // Returns to a small budget that grows quickly, for when the conditions that the budget was found in have changed.
+  void restart_slow_start();
 
   // How many bulk threads may run on one machine, on average. Infinite while there are no transactions, and zero
   // during a probe, which measures the unloaded latency.

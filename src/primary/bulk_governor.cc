@@ -12,6 +12,7 @@ constexpr BulkClassValues kClassWeights = {4, 2, 1, 1};
 constexpr Duration kReportLifetime = 1s;
 constexpr double kQueueDelayDecay = 0.9;
 constexpr double kMaximumDemand = 1e6;
+constexpr uint64_t kLargeLoadRowCount = 100'000;
 constexpr size_t kRequestSignal = 0;
 constexpr size_t kCommitSignal = 1;
 
@@ -62,6 +63,15 @@ double BulkGovernor::get_thread_count(const Machine& machine) const {
 
 BulkClassValues BulkGovernor::get_duty_cycles(const Machine& machine) const {
   return compute_duty_cycles(machine.add_up_demands(), get_thread_count(machine));
+}
+
+void BulkGovernor::observe_loads(const Catalog& catalog) {
+  for (const LoadId load : std::exchange(large_sealed_loads_, {})) {
+    if (catalog.find_open_load(load) == nullptr) budget_.restart_slow_start();
+  }
+  for (const auto& [id, load] : catalog.open_loads) {
+    if (load.seal_lsn && load.seal.row_count >= kLargeLoadRowCount) large_sealed_loads_.push_back(id);
+  }
 }
 
 void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now) {

@@ -1,6 +1,7 @@
 // Divides the budget of bulk work among the classes on each machine, and answers the nodes' bulk gates.
 #pragma once
 
+#include "catalog/catalog.h"
 #include "common/cluster_config.h"
 #include "primary/bulk_budget.h"
 #include "runtime/bulk_messages.h"
@@ -21,6 +22,8 @@ class BulkGovernor {
 
   // Call it when the cluster has new members.
   void add_nodes(const ClusterConfig& cluster);
+  // Call it before each tick. Transactions read more pages after a large publish, so the budget starts small again.
+  void observe_loads(const Catalog& catalog);
   // Call it every BulkBudget::kTickInterval.
   void run_tick(const ForegroundLatencies& latencies, TimePoint now);
   Result<ReportBulkUsage::Response> accept_report(const ReportBulkUsage& report, TimePoint now);
@@ -51,6 +54,7 @@ class BulkGovernor {
   BulkClassValues get_duty_cycles(const Machine& machine) const;
 
   BulkBudget budget_;
+  std::vector<LoadId> large_sealed_loads_;
   std::map<std::string, Machine> machines_;  // by host
   std::map<NodeName, Machine*> machine_of_node_;
   std::array<QueueDelay, kBulkClassCount> queue_delays_;

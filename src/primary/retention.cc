@@ -12,9 +12,11 @@ namespace {
 constexpr Duration kProgressInterval = 50ms;
 constexpr Duration kProgressTimeout = 500ms;
 constexpr Duration kEvictionInterval = 500ms;
-constexpr Duration kDropInterval = 3ms;  // short, because the log writer may share the core
+constexpr Duration kDropInterval = 3ms;
+// Between two batches of dropped commits, because the log writer may be waiting for the same core.
+constexpr Duration kDropPause = 40us;
 constexpr Duration kCacheResizeInterval = 200ms;
-constexpr size_t kCommitsPerDrop = 64;
+constexpr size_t kCommitsPerDrop = 32;
 constexpr size_t kEvictionsPerRecord = 32;
 
 std::optional<ServerProgress> find_progress(const PageServerStates& servers, const NodeName& server) {
@@ -176,10 +178,11 @@ Task<> Retention::drop_recent_versions() {
     const Lsn unneeded_lsn =
         std::min({commit_lsn, applied_lsn_, checkers_.advance_checkers(), sequencer.get_pinned_lsn()});
     // Beyond the memory limit, reads wait for the page servers' replay instead.
-    const auto get_limit = [&] {
-      return sequencer.get_recent_version_bytes() > shared_.settings.memory_bytes / 4 ? commit_lsn : unneeded_lsn;
-    };
-    while (sequencer.drop_commits_until(get_limit(), kCommitsPerDrop) > 0) co_await yield_to_loop();
+    const auto is_over_limit = [&] { return sequencer.get_recent_version_bytes() > shared_.settings.memory_bytes / 4; };
+    while (sequencer.drop_commits_until(is_over_limit() ? commit_lsn : unneeded_lsn, kCommitsPerDrop) > 0) {
+      const Duration pause = is_over_limit() ? Duration() : kDropPause;
+      co_await sleep_for(pause);
+    }
     shared_.has_dropped_unapplied_versions = sequencer.get_dropped_lsn() > applied_lsn_;
   }
 }

@@ -147,6 +147,8 @@ MetricValues TransactionEngine::get_metrics() const {
   return metrics;
 }
 
+CatalogPointer TransactionEngine::get_catalog() const { return components_->shared.sequencer.get_catalog().catalog; }
+
 ForegroundLatencies TransactionEngine::get_latencies() const {
   ForegroundLatencies latencies;
   const std::scoped_lock lock(components_->loops_mutex);

@@ -39,6 +39,7 @@ class TransactionEngine {
   Task<Result<TimedLsn>> find_lsn_at_time(FindLsnAtTime request);
   MetricValues get_metrics() const;
   ForegroundLatencies get_latencies() const;
+  CatalogPointer get_catalog() const;
 
  private:
   struct Components;

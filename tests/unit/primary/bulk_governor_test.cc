@@ -57,8 +57,16 @@ TEST_F(BulkBudgetTest, RecoversWhenTransactionsSlowDownForAnotherReason) {
   run_ticks(50, 0);
   run_ticks(100, 200);
   unloaded_latency_ = 10ms;
-  run_ticks(150, 200);
+  run_ticks(400, 200);
   EXPECT_GT(run_ticks(100, 200), capacity_);
+}
+
+TEST_F(BulkBudgetTest, StaysAtTheMinimumWhileABacklogDrains) {
+  run_ticks(50, 0);
+  run_ticks(100, 200);
+  unloaded_latency_ = 5ms;
+  run_ticks(20, 200);
+  EXPECT_LE(run_ticks(100, 200), BulkBudget::kMinimumThreadCount);
 }
 
 TEST_F(BulkBudgetTest, MeasuresTheUnloadedLatencyWhenBulkWorkStartedFirst) {
@@ -132,7 +140,7 @@ TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNo
   EXPECT_TRUE(governor.accept_report({"page", {}}, now).has_error(ErrorCode::kProtocolViolation));
 }
 
-TEST(BulkGovernorTest, GrowsTheBudgetForWorkThatOnlyWaitsForTheDisk) {
+TEST(BulkGovernorTest, GrowsTheBudgetForWorkThatOnlyWaitsForTheDiskUntilALargePublish) {
   BulkGovernor governor(ClusterConfig{{{"page", Role::kPageServer}}}, Settings());
   LatencyHistogram histogram;
   double disk_share = 0;
@@ -144,6 +152,14 @@ TEST(BulkGovernorTest, GrowsTheBudgetForWorkThatOnlyWaitsForTheDisk) {
     governor.run_tick(latencies, TimePoint());
   }
   EXPECT_GE(disk_share, 4);
+
+  const auto publish_load = [&](uint64_t row_count) {
+    governor.observe_loads({.open_loads = {{LoadId(1), {.seal_lsn = Lsn(2), .seal = {.row_count = row_count}}}}});
+    governor.observe_loads({});
+    return governor.accept_report({"page", {{}, {0.1, 4}, {}, {}}, 8}, TimePoint())->disk_share;
+  };
+  EXPECT_GE(publish_load(1000), 4);
+  EXPECT_EQ(publish_load(1'000'000), 2.0 / 8);
 }
 
 }  // namespace
