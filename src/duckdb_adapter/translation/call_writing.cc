@@ -88,7 +88,7 @@ Fragment ExpressionWriter::write_call(const Expression& call) {
     return {fmt::format("({}).field0", write_generated_rows(call)), {call.type.id}};
   }
   const std::vector<Fragment> arguments = write_arguments(call.arguments);
-  if (call.function->is_strict() && std::ranges::any_of(arguments, &Fragment::is_null) && !contains_set_call(call))
+  if (call.function->is_strict() && std::ranges::any_of(arguments, &Fragment::is_null))
     return write_constant({call.type.id}, Value());
   for (const auto write_native_call :
        {&ExpressionWriter::write_comparison, &ExpressionWriter::write_arithmetic,

@@ -47,6 +47,11 @@ bool needs_guard(const ExpressionPointer& expression) {
   return has_variable_operand || std::ranges::any_of(arguments, needs_guard);
 }
 
+bool contains_set_call(const Expression& expression) {
+  return is_set_returning_call(expression) ||
+         std::ranges::any_of(expression.arguments, [](const auto& argument) { return contains_set_call(*argument); });
+}
+
 bool can_fail(const Expression& expression) {
   if (expression.kind != ExpressionKind::kCall) return true;
   if (expression.function->name.find("~~") == std::string_view::npos)
@@ -84,11 +89,6 @@ Fragment write_native_cast(std::string_view sql, VectorType type) {
 }
 
 std::string write_bits_column_name(const Fragment& column) { return "\"bits#" + column.sql.substr(1); }
-
-bool contains_set_call(const Expression& expression) {
-  return is_set_returning_call(expression) ||
-         std::ranges::any_of(expression.arguments, [](const auto& argument) { return contains_set_call(*argument); });
-}
 
 bool needs_grouping_key(VectorType type) {
   return type.precision == 0 &&

@@ -125,7 +125,6 @@ Fragment write_native_cast(std::string_view sql, VectorType type);
 // DuckDB evaluates a correlated subquery once for equal inputs, and 0 equals -0. So each floating-point column has a
 // second column with its bits, which subqueries read instead. Returns the name of that column.
 std::string write_bits_column_name(const Fragment& column);
-bool contains_set_call(const Expression& expression);
 // True if equal values of type can differ for DuckDB.
 bool needs_grouping_key(VectorType type);
 std::string write_grouping_key(const Fragment& fragment);

@@ -168,6 +168,9 @@ Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__Fu
     return make_error(ErrorCode::kUndefinedFunction, "function \"{}\" does not exist", name);
   }
   if (arguments.size() == 1) {
+    // PostgreSQL would look for a field of that name.
+    if (arguments[0]->type.id == TypeId::kRecord && context_.get_options().functions->find_overloads(name) == nullptr)
+      return make_unsupported_error(fmt::format("function {}(record)", name));
     // The name of a type, as in date(x), is a cast.
     const Result<SqlType> type = resolve_type_name(name);
     if (type && get_catalog_type_name(type->id) == name && type->id != TypeId::kUnknown &&
