@@ -43,6 +43,11 @@ void add_input_options(CLI::App& command, LoadArguments& arguments) {
       .add_option("--time-zone", options.value_format.time_zone, "Of a timestamptz without an offset; by default UTC")
       ->type_name("ZONE");
   command.add_flag("--decimal-comma", options.value_format.has_decimal_comma, "Numbers are written as 1234,5");
+  command.add_flag("--trim", options.value_format.trims_fields, "Remove the spaces around each field");
+  command.add_flag("--force-null", options.value_format.has_quoted_nulls, "The null text means NULL in quotes too");
+  command.add_option("--ignore-column", options.ignored_columns, "A field that is not loaded; repeatable")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
   command.option_defaults()->group("OPTIONS");
 }
 

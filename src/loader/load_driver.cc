@@ -101,6 +101,18 @@ Task<Result<LoadResult>> abort_unless_published(LoadContext& context, Result<Loa
   co_return error;
 }
 
+SpillDirectory make_spool_directory(Environment& environment, std::string path, const Settings* node_settings) {
+  FileSystem& file_system = environment.get_file_system();
+  std::string name_prefix = fmt::format("sidedb-load-{:016x}-", environment.draw_random());
+  if (node_settings != nullptr) {
+    return {file_system, std::move(path), node_settings->reserved_disk_bytes, Caching::kDirect, std::move(name_prefix)};
+  }
+  // A command's temporary directory may be small, or share its disk with a log node.
+  const Result<uint64_t> free_bytes = file_system.get_free_bytes(path);
+  const uint64_t reserved_bytes = std::min<uint64_t>(Settings().reserved_disk_bytes, free_bytes ? *free_bytes / 4 : 0);
+  return {file_system, std::move(path), reserved_bytes, Caching::kBuffered, std::move(name_prefix)};
+}
+
 class ClusterLoadDriver : public LoadDriver {
  public:
   ClusterLoadDriver(const ClusterConfig& cluster, std::string temporary_directory, const Settings* node_settings,
@@ -111,10 +123,7 @@ class ClusterLoadDriver : public LoadDriver {
                        std::clamp(environment.count_machine_cores(), kMinimumFileThreadCount, kMaximumFileThreadCount),
                        Priority::kBulk),
                    Semaphore(kStreamingMemoryBytes),
-                   {environment.get_file_system(), std::move(temporary_directory),
-                    node_settings != nullptr ? node_settings->reserved_disk_bytes : 0,
-                    node_settings != nullptr ? Caching::kDirect : Caching::kBuffered,
-                    fmt::format("sidedb-load-{:016x}-", environment.draw_random())}} {}
+                   make_spool_directory(environment, std::move(temporary_directory), node_settings)} {}
 
   Task<Result<LoadResult>> run_load(LoadOptions options) override {
     SIDEDB_CO_TRY(check_options(options));

@@ -15,6 +15,8 @@ struct ValueFormat {
   std::vector<std::string> date_formats;  // of strptime(), tried in order
   std::string time_zone;                  // of a timestamptz without an offset; empty means UTC
   bool has_decimal_comma = false;         // instead of a decimal point
+  bool trims_fields = false;              // spaces around a field are not data
+  bool has_quoted_nulls = false;          // as FORCE_NULL of COPY
 };
 
 struct ReadOptions {
@@ -26,7 +28,8 @@ struct ReadOptions {
   bool has_header = true;
   // The names of the fields, instead of the header's. Without either, the fields are all columns of the table.
   std::vector<std::string> columns;
-  bool skips_blank_records = true;  // those whose fields are all empty, unless they are valid rows
+  std::vector<std::string> ignored_columns;  // the names of fields that are not loaded
+  bool skips_blank_records = true;           // those whose fields are all empty, unless they are valid rows
   ValueFormat value_format;
 };
 

@@ -153,7 +153,7 @@ class PageServer : public Node {
         sweeper_(cluster, store_, *directory_, checkpointer_, executors.apply_loop, executors.sweep_pool),
         transfer_(*directory_, executors.repair_loop, executors.repair_pool),
         exporter_(store_, *directory_, checkpointer_, flusher_, executors.salvage_pool),
-        copier_(cluster, store_, *directory_, checkpointer_, transfer_, executors.salvage_pool),
+        copier_(cluster, store_, *directory_, checkpointer_, flusher_, transfer_, executors.salvage_pool),
         staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
                  executors.load_pool),
         row_service_(store_, prepared_loads_, executors.range_pool),

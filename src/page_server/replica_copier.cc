@@ -30,11 +30,12 @@ bool is_superseded(const RunPointer& run, const Replica& initial, const ReplicaE
 }  // namespace
 
 ReplicaCopier::ReplicaCopier(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory,
-                             Checkpointer& checkpointer, FileTransfer& transfer, Executor& pool)
+                             Checkpointer& checkpointer, Flusher& flusher, FileTransfer& transfer, Executor& pool)
     : cluster_(cluster),
       store_(store),
       directory_(directory),
       checkpointer_(checkpointer),
+      flusher_(flusher),
       transfer_(transfer),
       pool_(pool) {
   store.add_listener(view_notifier_);
@@ -167,7 +168,17 @@ Task<Result<ReplicaExport>> ReplicaCopier::fetch_export(const Replica& initial, 
 
   // From here on, every publish in the peer's runs has been applied and cannot be adopted a second time.
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(source.lsn, kRequestTimeout));
-  co_return source;
+  if (initial.flushed_lsn >= find_collected_publish_lsn(initial, source)) co_return source;
+  if (store_.get_view()->find_replica(initial.shard)) SIDEDB_CO_TRY(co_await flusher_.flush_replica(initial.shard));
+  co_return make_error(ErrorCode::kPreconditionFailed,
+                       "the memtables of shard {} were older than a load that the peer has compacted", initial.shard);
+}
+
+Lsn ReplicaCopier::find_collected_publish_lsn(const Replica& replica, const ReplicaExport& source) const {
+  const CatalogPointer catalog = store_.get_view()->catalog;
+  const ShardMap* map = catalog->find_map(replica.map);
+  const Lsn lsn = std::min(source.history_horizon, map != nullptr ? map->last_publish_lsn : Lsn());
+  return replica.is_index ? lsn : std::min(lsn, catalog->tombstone_horizon);
 }
 
 Task<Status> ReplicaCopier::fetch_runs(const NodeConfig& peer, const ReplicaExport& source, FetchedSegments& fetched) {

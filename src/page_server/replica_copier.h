@@ -3,6 +3,7 @@
 // The replica keeps applying the log. The peer's runs replace exactly the runs that the replica had when it asked for
 // them, and cover at least the log up to the replica's flushed_lsn of that moment. What the replica keeps is therefore
 // a gapless suffix of the log. It may repeat versions of the peer's runs, which reads and merges tolerate.
+// But a load's tombstones are not in the log, so the suffix must start after each that the peer may have collected.
 //
 // If no peer is complete, a damaged replica does the same for only the key ranges of its corrupt pages, which a peer
 // that is damaged elsewhere can export. It removes those ranges from all its own runs, because the peer may have
@@ -11,6 +12,7 @@
 
 #include "page_server/checkpointer.h"
 #include "page_server/file_transfer.h"
+#include "page_server/flusher.h"
 #include "page_server/run_salvage.h"
 
 namespace sidedb {
@@ -19,7 +21,7 @@ namespace sidedb {
 class ReplicaCopier {
  public:
   ReplicaCopier(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer,
-                FileTransfer& transfer, Executor& pool);
+                Flusher& flusher, FileTransfer& transfer, Executor& pool);
 
   // Never returns.
   Task<> restore_replicas();
@@ -45,6 +47,8 @@ class ReplicaCopier {
   Task<Result<ReplicaExport>> fetch_export(const Replica& initial, const NodeConfig& peer, KeyRanges ranges,
                                            FetchedSegments& fetched);
   Task<Status> fetch_runs(const NodeConfig& peer, const ReplicaExport& source, FetchedSegments& fetched);
+  // The last position at which a load may have written a tombstone that source no longer has.
+  Lsn find_collected_publish_lsn(const Replica& replica, const ReplicaExport& source) const;
   // The current replica. kPreconditionFailed if source cannot complete it.
   Result<Replica> get_target_replica(const Replica& initial, const ReplicaExport& source) const;
   // Adds the runs of source to replica, and makes it complete.
@@ -54,6 +58,7 @@ class ReplicaCopier {
   ReplicaStore& store_;
   DataDirectory& directory_;
   Checkpointer& checkpointer_;
+  Flusher& flusher_;
   FileTransfer& transfer_;
   Executor& pool_;
   RpcChannelPool channels_;

@@ -55,11 +55,7 @@ Result<RangeReadResult> answer_request(const ShardView& view, const ExportRows& 
   const RangeLimits limits{.row_count = std::max<uint64_t>(request.row_limit, 1),
                            .size_bytes = kResponseBytes,
                            .bypasses_cache = request.row_limit > kMaximumPageWiseRows};
-  const auto load_page = [](const Segment& segment, size_t page) -> Result<PagePointer> {
-    SIDEDB_ASSIGN(PagePointer result, segment.read_uncached_page(page));
-    return result;
-  };
-  SIDEDB_ASSIGN(RangeRows rows, read_range(view, request.range, request.lsn, Direction::kForward, limits, load_page));
+  SIDEDB_ASSIGN(RangeRows rows, read_range(view, request.range, request.lsn, Direction::kForward, limits, read_uncached_page));
   return RangeReadResult{std::move(rows.rows), std::move(rows.remaining)};
 }
 

@@ -29,11 +29,6 @@ Status append_resolved_versions(const ShardView& view, CursorOptions options, Ve
   return Ok{};
 }
 
-Result<PagePointer> read_uncached_page(const Segment& segment, size_t index) {
-  SIDEDB_ASSIGN(PagePointer page, segment.read_uncached_page(index));
-  return page;
-}
-
 Status append_versions_by_lookup(const ShardView& view, const SortedRun& run, SegmentBuilder& output) {
   const ShardView key_view{view.range, {}, {std::make_shared<SortedRun>(SortedRun{run.segments, run.load_stamp})}};
   SIDEDB_ASSIGN(const auto keys, VersionCursor::open_cursor(key_view, {.access = PageAccess::kStreamed}));
@@ -63,7 +58,11 @@ bool has_deferred_versions(const ShardView& view, const ScanRequest& request) {
 }
 
 Result<ScanResponse> scan_resolved_rows(const ShardView& view, const ScanRequest& request) {
-  const CursorOptions options{request.range, Direction::kForward, PageAccess::kStreamed, request.lsn, request.lsn};
+  const CursorOptions options{.range = request.range,
+                              .access = PageAccess::kStreamed,
+                              .minimum_lsn = request.lsn,
+                              .maximum_lsn = request.lsn,
+                              .resolved_columns = request.columns};
   SIDEDB_ASSIGN(const auto cursor, VersionCursor::open_cursor(view, options));
   ScanBatchWriter writer(request, 0);
   uint64_t row_bytes = 0;
@@ -74,7 +73,7 @@ Result<ScanResponse> scan_resolved_rows(const ShardView& view, const ScanRequest
     SIDEDB_TRY(cursor->read_next_key());
     const VersionReference* winner = cursor->find_existing_row(request.lsn);
     if (winner == nullptr) continue;
-    SIDEDB_ASSIGN(RowVersion version, winner->read_version());
+    SIDEDB_ASSIGN(RowVersion version, winner->read_version(options.resolved_columns));
     row_bytes += version.row.size();
     writer.add_owned_row(std::move(version.row));
   }

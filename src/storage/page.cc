@@ -87,14 +87,15 @@ size_t Page::get_memory_bytes() const {
   return sizeof(Page) + bytes_.size() + keys_.get_memory_bytes() + columns_.capacity() * sizeof(Column);
 }
 
-Result<std::string> Page::read_row(size_t row) const {
+Result<std::string> Page::read_row(size_t row, const ColumnSelection& selection) const {
   // The chunks' headers are far apart, and this overlaps their cache misses.
   for (const Column& column : columns_) __builtin_prefetch(bytes_.data() + column.offset);
   std::string output;
-  output.reserve(columns_.size() * kTypicalCellBytes);
+  output.reserve((selection ? selection->size() : columns_.size()) * kTypicalCellBytes);
   std::string scratch;
   RowWriter writer(output);
   for (const Column& column : columns_) {
+    if (selection && std::ranges::count(*selection, column.id) == 0) continue;
     SIDEDB_ASSIGN(const ColumnChunk chunk, parse_column(column));
     const std::optional<Cell> cell = chunk.read_cell(row, scratch);
     if (!cell) return segment_->make_chunk_error(index_, column.id);

@@ -23,6 +23,9 @@ Result<std::vector<ChunkLocation>> parse_page_directory(const Segment& segment, 
 // For bytes that may continue after the page. Empty if the directory is invalid or the page is incomplete.
 std::vector<ChunkLocation> read_page_directory(size_t page, std::string_view page_bytes);
 
+// The columns to decode; nullopt means all.
+using ColumnSelection = std::optional<std::span<const ColumnId>>;
+
 // A page whose checksums are all verified. The const methods are thread-safe.
 class Page {
  public:
@@ -36,7 +39,7 @@ class Page {
   size_t get_memory_bytes() const;
 
   // Decodes one row by random access, into the format of common/row.h.
-  Result<std::string> read_row(size_t row) const;
+  Result<std::string> read_row(size_t row, const ColumnSelection& selection = {}) const;
 
   // Decodes all rows at once, for get_decoded_page(). The byte strings of coded_columns become coded strings.
   Status decode_columns(std::span<const CodedColumn> coded_columns);

@@ -174,6 +174,11 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
   return result;
 }
 
+Result<PagePointer> read_uncached_page(const Segment& segment, size_t index) {
+  SIDEDB_ASSIGN(PagePointer page, segment.read_uncached_page(index));
+  return page;
+}
+
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
                                                           const KeyRange& range, Lsn lsn) {
   // The keys ascend, so keeping the last page of each segment reads every page about once at most.

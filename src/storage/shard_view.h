@@ -87,6 +87,9 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
 
 // ---- Bulk: these share no lock with the foreground reads ----
 
+// A PageLoader that bypasses the cache.
+Result<PagePointer> read_uncached_page(const Segment& segment, size_t index);
+
 // Returns one batch. The view's range must contain request.range.begin. The resume key is at most the view's end.
 // A disk read also caches prefetched_columns.
 Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& request,

@@ -160,13 +160,13 @@ class RunSource : public VersionCursor::Source {
 
 }  // namespace
 
-Result<RowVersion> VersionReference::read_version() const {
+Result<RowVersion> VersionReference::read_version(const ColumnSelection& selection) const {
   RowVersion version{header.kind, header.stamp};
   if (header.kind == VersionKind::kTombstone) return version;
   if (page == nullptr) {
     version.row = memtable_row;
   } else {
-    SIDEDB_ASSIGN(version.row, page->read_row(page_row));
+    SIDEDB_ASSIGN(version.row, page->read_row(page_row, selection));
   }
   return version;
 }
@@ -237,8 +237,8 @@ Status VersionCursor::resolve_deferred_versions() {
       continue;
     std::string_view row;
     if (deferred.header.kind == VersionKind::kRow) {
-      SIDEDB_ASSIGN(const RowVersion old_version, base->read_version());
-      SIDEDB_ASSIGN(const RowVersion new_cells, deferred.read_version());
+      SIDEDB_ASSIGN(const RowVersion old_version, base->read_version(options_.resolved_columns));
+      SIDEDB_ASSIGN(const RowVersion new_cells, deferred.read_version(options_.resolved_columns));
       row = resolved_rows_.emplace_front(update_row_columns(old_version.row, new_cells.row));
     }
     versions_.push_back({deferred.header, row});

@@ -16,7 +16,8 @@ struct VersionReference {
   const Page* page = nullptr;  // null for a version in a memtable, and for a resolved one
   size_t page_row = 0;
 
-  Result<RowVersion> read_version() const;
+  // The row may have more cells than the selected ones.
+  Result<RowVersion> read_version(const ColumnSelection& selection = {}) const;
 };
 
 enum class PageAccess : uint8_t {
@@ -35,6 +36,7 @@ struct CursorOptions {
   ProgressCallback on_stripe_read;
   PageLoader load_page = read_segment_page;    // for PageAccess::kCached
   std::span<const CodedColumn> coded_columns;  // for kDecoded
+  ColumnSelection resolved_columns;            // those that the rows of deferred runs must have
 };
 
 // Not thread-safe. The view must outlive it.

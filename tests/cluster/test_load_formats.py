@@ -70,6 +70,9 @@ VARIANTS = {
     "blank_lines.csv": ("\n" + CLEAN_CSV.replace("\n", "\n\n,,,\n \n"), []),
     "empty_column.csv": (CLEAN_CSV.replace("\n", ",\n"), []),
     "header_spelling.csv": (" ID , Port Name,PRICE,Day\n" + RECORDS, []),
+    "spaces.csv": (SEMICOLONS.replace(";", ", "), ["--trim"]),
+    "extra_column.csv": (CLEAN_CSV.replace("\n", ",extra\n"), ["--ignore-column", "extra"]),
+    "index_column.csv": ("," + CLEAN_CSV.strip().replace("\n", "\n0,"), ["--ignore-column", ""]),
     "no_header.csv": (RECORDS, ["--no-header"]),
     "title.csv": ("Ports of 2024\n\n" + CLEAN_CSV, ["--skip-lines", "1"]),
     "semicolons.csv": (SEMICOLONS, ["--delimiter", ";"]),
@@ -108,7 +111,7 @@ INVALID_FILES = {
     "no_such_day.csv": ("id,day\n1,30/02/2024", ["--date-format", "%d/%m/%Y"], "out of range"),
     "thousands.csv": ("id,price\n1,1.234", ["--decimal-comma"], "cannot have a point"),
     "null_word.csv": ("id,price\n1,N/A", [], "--null"),
-    "unnamed_value.csv": (",id\n0,1", [], "no name in the header"),
+    "quoted_null.csv": ('id,price\n1,""', [], "--force-null"),
     "fraction.jsonl": ('{"id": 1}\n{"id": 2.5}', [], 'line 2: column "id", value "2.5"'),
     "two_objects.jsonl": ('{"id": 1}\n{"id": 2}{"id": 3}', [], "line 2: the line is not one JSON object"),
     "bare_word.jsonl": ('{"id": 1, "port_name": nul}', [], "line 1: the line is not one JSON object"),
@@ -131,6 +134,7 @@ def test_an_invalid_file_is_named_with_its_cause(cluster, ports, tmp_path, name)
     [
         (b"1\ta\\tb\\\\N\\x41\\101\\q\\\tz\n2\t\\N\n3\t\n\\.\n", "FORMAT text", ["--format=text"]),
         (b'1|NA\n2|"NA"\n3|\n', "FORMAT csv, DELIMITER '|', NULL 'NA'", ["--delimiter=|", "--null=NA"]),
+        (b'"1",""\n"2","a"\n', "FORMAT csv, FORCE_NULL *", ["--force-null"]),
         (b"1,\r\n2,\\N\r\n", "FORMAT text, DELIMITER ',', NULL ''", ["--format=text", "--delimiter=,", "--null", ""]),
     ],
 )
@@ -151,22 +155,23 @@ TYPED_COLUMNS = """(id bigint PRIMARY KEY, name text, exact numeric, ratio doubl
 TYPED_CSV = r"""9007199254740993,"a	b\N
 c",12345678901234567890.123456789012345670,0.1,t,\x005c0aff,0044-03-15 BC,2024-02-29 12:00:00.5+02,\
 00000000-0000-0000-0000-000000000001,"{""a"": [1, 2.5]}"
-2,"",,,,,,,,
+2,"",,NaN,,,,,,
 """.replace("\\\n", "")
 TYPED_JSON = r"""{"id": 9007199254740993, "name": "a\tb\\N\nc", "exact": 12345678901234567890.123456789012345670,\
 "ratio": 1e-1, "flag": true, "bytes": "\\x005c0aff", "day": "0044-03-15 BC", "moment": "2024-02-29T10:00:00.5Z",\
 "token": "00000000-0000-0000-0000-000000000001", "document": {"a": [1, 2.5]}}
-{"id": 2, "name": "", "exact": null}
+{"id": 2, "name": "", "exact": null, "ratio": NaN}
 """.replace("\\\n", "")
 TYPED_QUERY = r"""SELECT 9007199254740993 AS id, concat('a', chr(9), 'b\N', chr(10), 'c') AS name,
     '12345678901234567890.123456789012345670'::DECIMAL(38,18) AS exact, 0.1::DOUBLE AS ratio, true AS flag,
     from_hex('005c0aff') AS bytes, DATE '0044-03-15 (BC)' AS day, TIMESTAMPTZ '2024-02-29 12:00:00.5+02' AS moment,
     UUID '00000000-0000-0000-0000-000000000001' AS token, {a: [1, 2.5]} AS document
-    UNION ALL BY NAME SELECT 2 AS id, '' AS name"""
+    UNION ALL BY NAME SELECT 2 AS id, '' AS name, 'nan'::DOUBLE AS ratio"""
 
 
 def test_typed_formats_give_the_values_of_copy(cluster, primary, postgres, tmp_path):
-    query = "SELECT id, name, exact::text, ratio, flag, bytes, day::text, moment, token, document FROM {} ORDER BY id"
+    query = "SELECT id, name, exact::text, ratio::text, flag, bytes, day::text, moment, token, document"
+    query += " FROM {} ORDER BY id"
     with postgres.connect() as reference:
         reference.execute(f"CREATE TABLE typed {TYPED_COLUMNS}")
         with reference.cursor().copy("COPY typed FROM STDIN (FORMAT csv)") as copy:
@@ -177,6 +182,30 @@ def test_typed_formats_give_the_values_of_copy(cluster, primary, postgres, tmp_p
         primary.execute(f"CREATE TABLE {table} {TYPED_COLUMNS}")
         run_load(cluster, "--table", table, path)
         assert primary.execute(query.format(table)).fetchall() == expected_rows
+
+
+def test_json_values_fill_array_and_jsonb_columns_as_in_postgresql(cluster, primary, postgres, tmp_path):
+    records = [
+        {
+            "id": 1,
+            "tags": ['a"\\,', None, "NULL"],
+            "grid": [[1, 2], [3, 4]],
+            "parts": [{"a": [1]}, "x"],
+            "document": "12",
+        },
+        {"id": 2, "tags": [], "grid": "[0:1]={5,6}"},
+    ]
+    with postgres.connect() as reference:
+        for connection in (primary, reference):
+            connection.execute(
+                "CREATE TABLE nested (id integer, tags text[], grid integer[], parts jsonb[], document jsonb)"
+            )
+        insert = "INSERT INTO nested SELECT * FROM jsonb_populate_recordset(NULL::nested, %s)"
+        reference.execute(insert, [json.dumps([*records, {"id": 3, "tags": ["b", None]}])])
+        json_path = write_file(tmp_path / "a.jsonl", "\n".join(map(json.dumps, records)))
+        parquet_path = write_parquet(tmp_path / "a.parquet", "SELECT 3 AS id, ['b', NULL] AS tags")
+        run_load(cluster, "--table", "nested", json_path, parquet_path)
+        assert read_rows(primary, "nested") == read_rows(reference, "nested")
 
 
 @pytest.mark.parametrize("options", [[], ["--on-workers"]])

@@ -98,6 +98,15 @@ def test_default_expressions_are_evaluated_for_each_record(cluster, primary, tmp
     assert primary.execute(query).fetchone() == (30_000, 10, 11)
 
 
+def test_identity_columns_in_another_schema_behave_as_with_copy(cluster, primary, tmp_path):
+    primary.execute("CREATE SCHEMA sales")
+    primary.execute('CREATE TABLE sales."Orders" (id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY, name text)')
+    generated = write_csv(tmp_path / "a.csv", [["a"], ["b"]], ["name"])
+    explicit = write_csv(tmp_path / "b.csv", [[-5, "c"]], ["id", "name"])
+    run_load(cluster, "--table", 'sales."Orders"', generated, explicit)
+    assert read_rows(primary, 'sales."Orders"') == [(-5, "c"), (1, "a"), (2, "b")]
+
+
 def test_missing_columns_take_their_defaults(cluster, primary, tmp_path):
     primary.execute(
         "CREATE TABLE events (id serial PRIMARY KEY, name text, note text, priority integer NOT NULL DEFAULT -3,"

@@ -41,7 +41,7 @@ const std::map<uint32_t, PayloadMutator> kPayloadMutators =
                            ListIncompleteReplicas, ReadLogBatch, ReadRows, ReadRange, RenewReadLease, GetCatalogAt,
                            GetServerReport, ScanRange, UploadPart, FinishUpload, PrepareLoad, ProbeLoad,
                            FindLoadConflict, ExportReplica, ReleaseExport, ReadFilePart, ProposeChange, RenewLoadLease,
-                           PrepareShards, MapSplit, FetchShuffleBlocks, BuildPartition, ReleaseLoad>();
+                           SaveLoadCheckpoint, GetLapsedLoad, PrepareShards, MapSplit, FetchShuffleBlocks, BuildPartition, ReleaseLoad>();
 
 struct RecordedWrite {
   Address server;

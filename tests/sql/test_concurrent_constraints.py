@@ -27,8 +27,14 @@ STATEMENT_PAIRS = [
     ("INSERT INTO parents VALUES (3, 10)", "UPDATE parents SET code = 11 WHERE id = 1"),
     ("INSERT INTO parents VALUES (3, 10)", "DELETE FROM parents WHERE id = 1"),
     ("INSERT INTO parents VALUES (3, 30)", "INSERT INTO parents VALUES (4, 30) ON CONFLICT DO NOTHING"),
-    ("INSERT INTO parents VALUES (3, 30)", "INSERT INTO parents VALUES (4, 30) ON CONFLICT (code) DO UPDATE SET size = 1"),
-    ("DELETE FROM parents WHERE id = 1", "INSERT INTO parents VALUES (4, 10) ON CONFLICT (code) DO UPDATE SET size = 1"),
+    (
+        "INSERT INTO parents VALUES (3, 30)",
+        "INSERT INTO parents VALUES (4, 30) ON CONFLICT (code) DO UPDATE SET size = 1",
+    ),
+    (
+        "DELETE FROM parents WHERE id = 1",
+        "INSERT INTO parents VALUES (4, 10) ON CONFLICT (code) DO UPDATE SET size = 1",
+    ),
     ("UPDATE parents SET size = size + 1 WHERE id = 1", "UPDATE parents SET size = size + 1"),
     ("INSERT INTO children VALUES (1, 1, 10)", "INSERT INTO children VALUES (3, 1, 10)"),
     ("INSERT INTO children VALUES (1, 1, 10)", "UPDATE parents SET size = 1, code = code WHERE id = 1"),

@@ -10,36 +10,40 @@ namespace {
 
 using simdjson::ondemand::json_type;
 
-constexpr size_t kMaximumReportedKeyBytes = 100;
+constexpr size_t kMaximumReportedBytes = 100;
 
-Status check_json(simdjson::error_code code) {
+Status check_json(simdjson::error_code code, std::string_view line) {
   if (code == simdjson::SUCCESS) [[likely]]
     return Ok{};
-  return make_error(ErrorCode::kBadCopyFileFormat, "the line is not one JSON object: {}",
-                    simdjson::error_message(code));
+  return Error{ErrorCode::kBadCopyFileFormat,
+               fmt::format("the line is not one JSON object: {:?}", line.substr(0, kMaximumReportedBytes)),
+               simdjson::error_message(code),
+               "JSON Lines has one object per line, without an enclosing array, commas between lines or comments."};
 }
 
 // Parses one line at a time.
 class ObjectParser {
  public:
-  // Calls visit(key, field), which returns a Status, for each member. The views stay valid until the next call.
+  // Calls visit(key, field, first token of the value), which returns a Status, for each member. The views stay valid
+  // until the next call.
   Status visit_members(std::string_view line, const auto& visit) {
     padded_line_.assign(line).append(simdjson::SIMDJSON_PADDING, ' ');
     simdjson::ondemand::document document;
     simdjson::ondemand::object object;
-    SIDEDB_TRY(check_json(parser_.iterate(padded_line_.data(), line.size(), padded_line_.size()).get(document)));
-    SIDEDB_TRY(check_json(document.get_object().get(object)));
+    SIDEDB_TRY(check_json(parser_.iterate(padded_line_.data(), line.size(), padded_line_.size()).get(document), line));
+    SIDEDB_TRY(check_json(document.get_object().get(object), line));
     for (auto member : object) {
       std::string_view key;
       simdjson::ondemand::value value;
       TextField field;
       simdjson::error_code code = member.unescaped_key().get(key);
       if (code == simdjson::SUCCESS) code = member.value().get(value);
-      if (code == simdjson::SUCCESS) code = read_field(value, field);
-      if (code != simdjson::SUCCESS) return check_json(code);
-      SIDEDB_TRY(visit(key, field));
+      if (code != simdjson::SUCCESS) return check_json(code, line);
+      const std::string_view token = value.raw_json_token();
+      if (code = read_field(value, field); code != simdjson::SUCCESS) return check_json(code, line);
+      SIDEDB_TRY(visit(key, field, token));
     }
-    return check_json(document.at_end() ? simdjson::SUCCESS : simdjson::TRAILING_CONTENT);
+    return check_json(document.at_end() ? simdjson::SUCCESS : simdjson::TRAILING_CONTENT, line);
   }
 
  private:
@@ -50,6 +54,8 @@ class ObjectParser {
     if (const simdjson::error_code code = value.raw_json().get(field.text)) return code;
     field.text = absl::StripTrailingAsciiWhitespace(field.text);
     field.is_null = field.text == "null";
+    // Python writes these three.
+    if (field.text == "NaN" || field.text == "Infinity" || field.text == "-Infinity") return simdjson::SUCCESS;
     if (type == json_type::number) {
       const auto is_number_character = [](char character) {
         return absl::ascii_isdigit(character) || std::string_view("+-.eE").find(character) != std::string_view::npos;
@@ -69,9 +75,9 @@ bool is_blank_line(std::string_view line) { return absl::StripLeadingAsciiWhites
 
 class JsonTokenizer final : public Tokenizer {
  public:
-  JsonTokenizer(const TextSyntax& syntax, std::span<const std::string> field_names, bool requires_all_fields)
-      : Tokenizer(syntax), names_(field_names.begin(), field_names.end()), requires_all_fields_(requires_all_fields) {
-    for (size_t i = 0; i < names_.size(); ++i) indexes_by_name_.emplace(names_[i], i);
+  JsonTokenizer(const TextSyntax& syntax, std::vector<JsonField> definitions)
+      : Tokenizer(syntax), definitions_(std::move(definitions)) {
+    for (size_t i = 0; i < definitions_.size(); ++i) indexes_by_name_.emplace(definitions_[i].key, i);
   }
 
   Result<std::span<const TextField>> read_record() override {
@@ -79,24 +85,30 @@ class JsonTokenizer final : public Tokenizer {
     const std::string_view line(characters.data(), characters.size());
     if (is_blank_line(line)) return std::span<const TextField>();
     preserves_validity_ = line.find("\\u0000") == std::string_view::npos;
-    fields_.assign(names_.size(), {.is_null = true});
+    fields_.assign(definitions_.size(), {.is_null = true});
     // The parser has a copy of the line, so the fields can overwrite it. Together they are shorter than it.
     char* unused_characters = characters.data();
     size_t index = 0;
-    SIDEDB_TRY(parser_.visit_members(line, [&](std::string_view key, const TextField& field) -> Status {
-      if (index == names_.size() || names_[index] != key) {
-        SIDEDB_ASSIGN(index, find_field_index(key));
-      }
-      if (is_present(fields_[index])) return make_error(ErrorCode::kBadCopyFileFormat, "key {:?} occurs twice", key);
-      fields_[index++] = {{unused_characters, field.text.size()}, field.is_null};
-      unused_characters += field.text.copy(unused_characters, field.text.size());
-      return Ok{};
-    }));
-    const auto missing = requires_all_fields_ ? std::ranges::find_if_not(fields_, is_present) : fields_.end();
-    if (missing == fields_.end()) return std::span<const TextField>(fields_);
-    return make_error(ErrorCode::kBadCopyFileFormat,
-                      "key {:?} is missing; with --mode update, every record must have the same keys",
-                      names_[missing - fields_.begin()]);
+    SIDEDB_TRY(
+        parser_.visit_members(line, [&](std::string_view key, TextField field, std::string_view token) -> Status {
+          if (index == definitions_.size() || definitions_[index].key != key) {
+            SIDEDB_ASSIGN(index, find_field_index(key));
+          }
+          if (is_present(fields_[index]))
+            return make_error(ErrorCode::kBadCopyFileFormat, "key {:?} occurs twice", key);
+          if (definitions_[index].keeps_quotes && token.starts_with('"'))
+            field.text = absl::StripTrailingAsciiWhitespace(token);
+          fields_[index++] = {{unused_characters, field.text.size()}, field.is_null};
+          unused_characters += field.text.copy(unused_characters, field.text.size());
+          return Ok{};
+        }));
+    for (size_t i = 0; i < fields_.size(); ++i) {
+      if (is_present(fields_[i]) || !definitions_[i].is_required) continue;
+      return make_error(ErrorCode::kBadCopyFileFormat,
+                        "key {:?} is missing; with --mode update, every record must have the same keys",
+                        definitions_[i].key);
+    }
+    return std::span<const TextField>(fields_);
   }
 
  private:
@@ -105,22 +117,20 @@ class JsonTokenizer final : public Tokenizer {
   Result<size_t> find_field_index(std::string_view key) const {
     if (const auto found = indexes_by_name_.find(key); found != indexes_by_name_.end()) return found->second;
     Error error = make_error(ErrorCode::kUndefinedColumn, "key {:?} is not one of the loaded columns",
-                             key.substr(0, kMaximumReportedKeyBytes));
+                             key.substr(0, kMaximumReportedBytes));
     error.hint = "The keys of the first records select the columns. If later records have more, list all in --columns.";
     return error;
   }
 
-  const std::vector<std::string> names_;
+  const std::vector<JsonField> definitions_;
   absl::flat_hash_map<std::string_view, size_t> indexes_by_name_;
-  const bool requires_all_fields_;
   ObjectParser parser_;
 };
 
 }  // namespace
 
-std::unique_ptr<Tokenizer> create_json_tokenizer(const TextSyntax& syntax, std::span<const std::string> field_names,
-                                                 bool requires_all_fields) {
-  return std::make_unique<JsonTokenizer>(syntax, field_names, requires_all_fields);
+std::unique_ptr<Tokenizer> create_json_tokenizer(const TextSyntax& syntax, std::vector<JsonField> fields) {
+  return std::make_unique<JsonTokenizer>(syntax, std::move(fields));
 }
 
 Result<std::vector<std::string>> list_json_keys(std::string_view text, char line_terminator) {
@@ -132,10 +142,11 @@ Result<std::vector<std::string>> list_json_keys(std::string_view text, char line
     text.remove_prefix(std::min(line.size() + 1, text.size()));
     if (is_blank_line(line)) continue;
     const size_t valid_key_count = keys.size();
-    const Status status = parser.visit_members(line, [&](std::string_view key, const TextField&) -> Status {
-      if (!known_keys.contains(key)) known_keys.insert(keys.emplace_back(key));
-      return Ok{};
-    });
+    const Status status =
+        parser.visit_members(line, [&](std::string_view key, const TextField&, std::string_view) -> Status {
+          if (!known_keys.contains(key)) known_keys.insert(keys.emplace_back(key));
+          return Ok{};
+        });
     if (status) continue;
     if (valid_key_count == 0) return status.get_error();
     keys.resize(valid_key_count);

@@ -6,9 +6,14 @@
 
 namespace sidedb {
 
-// See create_tokenizer().
-std::unique_ptr<Tokenizer> create_json_tokenizer(const TextSyntax& syntax, std::span<const std::string> field_names,
-                                                 bool requires_all_fields);
+struct JsonField {
+  std::string key;
+  bool is_required = false;   // otherwise a missing key is NULL
+  bool keeps_quotes = false;  // a string stays JSON text
+};
+
+// A record has one field per element of fields, or none if the line is blank.
+std::unique_ptr<Tokenizer> create_json_tokenizer(const TextSyntax& syntax, std::vector<JsonField> fields);
 
 // The distinct keys of the objects in text, in the order of their first occurrence. It stops at a malformed line, which
 // is an error only if no key precedes it.

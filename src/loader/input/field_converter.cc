@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "loader/input/json_arrays.h"
 #include "loader/input/value_spelling.h"
 #include "types/input_error.h"
 
@@ -23,7 +24,7 @@ uint32_t get_maximum_text_bytes(SqlType type) {
 
 }  // namespace
 
-Result<FieldConverter> FieldConverter::create(const RowLayout& layout, std::span<const uint32_t> binary_fields) {
+Result<FieldConverter> FieldConverter::create(const RowLayout& layout, const InputFile& file) {
   FieldConverter converter(layout);
   if (!layout.value_format.time_zone.empty()) {
     SIDEDB_ASSIGN(converter.time_zone_, load_time_zone(layout.value_format.time_zone));
@@ -34,22 +35,22 @@ Result<FieldConverter> FieldConverter::create(const RowLayout& layout, std::span
     Conversion conversion{layout.sources[i].field_index.value_or(kNoField), column.type,
                           get_maximum_text_bytes(column.type)};
     if (has_declared_spelling(layout.value_format, column.type.id)) conversion.spelling = Spelling::kDeclared;
-    if (column.type.id == TypeId::kBytea && std::ranges::count(binary_fields, conversion.field_index) > 0) {
+    if (column.type.id == TypeId::kBytea && std::ranges::count(file.binary_fields, conversion.field_index) > 0) {
       conversion.spelling = Spelling::kRawBytes;
+    }
+    if (is_array_type(column.type.id) && (file.parquet_rows || file.syntax.format == FileFormat::kJsonLines)) {
+      conversion.spelling = Spelling::kJsonArray;
     }
     converter.conversions_.push_back(conversion);
     if (!layout.sources[i].evaluates_default) continue;
     SIDEDB_ASSIGN(converter.evaluators_[i], DefaultEvaluator::create(column, layout.seed, converter.time_zone_));
-  }
-  for (uint32_t i = 0; i < layout.field_names.size(); ++i) {
-    if (layout.field_names[i].empty()) converter.unnamed_fields_.push_back(i);
   }
   return converter;
 }
 
 Status FieldConverter::convert_fields(std::span<const TextField> fields, bool is_valid_utf8, uint64_t record_index,
                                       std::span<Cell> cells, CellArena& arena) {
-  if (fields.size() != layout_.field_names.size() || !unnamed_fields_.empty()) [[unlikely]]
+  if (fields.size() != layout_.field_names.size() || !layout_.unnamed_fields.empty()) [[unlikely]]
     SIDEDB_TRY(check_fields(fields));
   for (size_t i = 0; i < cells.size(); ++i) {
     const Conversion& conversion = conversions_[i];
@@ -79,9 +80,10 @@ Status FieldConverter::convert_fields(std::span<const TextField> fields, bool is
 
 Status FieldConverter::check_fields(std::span<const TextField> fields) const {
   const std::vector<std::string>& names = layout_.field_names;
-  for (const uint32_t index : unnamed_fields_) {
+  for (const uint32_t index : layout_.unnamed_fields) {
     if (index >= fields.size() || fields[index].text.empty()) continue;
-    return make_error(ErrorCode::kBadCopyFileFormat, "field {} has the value {}, but no name in the header", index + 1,
+    return make_error(ErrorCode::kBadCopyFileFormat,
+                      "field {} has the value {}, but no name in the header; --ignore-column '' skips it", index + 1,
                       format_field(fields[index].text));
   }
   if (fields.size() == names.size()) return Ok{};
@@ -101,7 +103,11 @@ Result<Cell> FieldConverter::parse_other_spelling(const Conversion& conversion, 
     return Cell::make_bytes(text);
   }
   std::string& standard_text = arena.allocate_string();
-  SIDEDB_TRY(rewrite_spelling(layout_.value_format, conversion.type.id, text, standard_text));
+  if (conversion.spelling == Spelling::kJsonArray) {
+    append_array_literal(standard_text, conversion.type.id, text);
+  } else {
+    SIDEDB_TRY(rewrite_spelling(layout_.value_format, conversion.type.id, text, standard_text));
+  }
   return parse_cell(conversion.type, standard_text, time_zone_, arena);
 }
 

@@ -9,7 +9,7 @@ namespace sidedb {
 class FieldConverter {
  public:
   // layout must outlive the converter.
-  static Result<FieldConverter> create(const RowLayout& layout, std::span<const uint32_t> binary_fields);
+  static Result<FieldConverter> create(const RowLayout& layout, const InputFile& file);
 
   // record_index counts the rows of the split. is_valid_utf8 is true if the fields are known to be valid text. The
   // cells view fields' texts or arena. An error's message names the column and the value.
@@ -18,7 +18,7 @@ class FieldConverter {
 
  private:
   static constexpr uint32_t kNoField = UINT32_MAX;
-  enum class Spelling : uint8_t { kStandard, kDeclared, kRawBytes };
+  enum class Spelling : uint8_t { kStandard, kDeclared, kRawBytes, kJsonArray };
   // A copy of what convert_fields() needs for most fields, in few cache lines.
   struct Conversion {
     uint32_t field_index = kNoField;
@@ -38,7 +38,6 @@ class FieldConverter {
   TimeZone time_zone_;
   std::vector<Conversion> conversions_;                        // per column
   std::vector<std::unique_ptr<DefaultEvaluator>> evaluators_;  // per column; null unless it evaluates its default
-  std::vector<uint32_t> unnamed_fields_;
 };
 
 }  // namespace sidedb

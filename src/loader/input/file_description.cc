@@ -99,6 +99,11 @@ void skip_line(std::string_view head, InputFile& input) {
   ++input.first_line;
 }
 
+bool has_space_after_delimiters(std::span<const TextField> fields) {
+  return fields.size() > 1 &&
+         std::ranges::all_of(fields.subspan(1), [](const TextField& field) { return field.text.starts_with(' '); });
+}
+
 // Sets input's header, and moves its data_begin past it.
 Status read_header(std::string& head, InputFile& input, const ReadOptions& options) {
   const size_t content_begin =
@@ -126,7 +131,15 @@ Status read_header(std::string& head, InputFile& input, const ReadOptions& optio
   SIDEDB_ASSIGN(const auto fields, tokenizer->read_record());
   for (const TextField& field : fields) input.header.emplace_back(field.text);
   for (uint64_t i = 0; i < tokenizer->get_line_offset(); ++i) skip_line(head, input);
-  if (tokenizer->is_at_end()) input.data_begin = head.size();
+  if (tokenizer->is_at_end()) {
+    input.data_begin = head.size();
+  } else if (!options.value_format.trims_fields && options.columns.empty() && has_space_after_delimiters(fields)) {
+    if (const auto record = tokenizer->read_record(); record && has_space_after_delimiters(*record)) {
+      return Error{ErrorCode::kBadCopyFileFormat,
+                   "a space follows each delimiter, in the header and in the first record", "",
+                   "Pass --trim to remove such spaces, or --columns to load them as data."};
+    }
+  }
   return Ok{};
 }
 

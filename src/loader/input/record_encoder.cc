@@ -1,5 +1,8 @@
 #include "loader/input/record_encoder.h"
 
+#include <absl/strings/ascii.h>
+
+#include "loader/formats/json_lines.h"
 #include "loader/formats/tokenizer_factory.h"
 #include "records/character_mask.h"
 #include "types/big_endian.h"
@@ -10,6 +13,20 @@ namespace {
 
 constexpr size_t kBatchCellCount = 8192;
 constexpr size_t kBatchTextBytes = size_t{128} << 10;
+
+std::unique_ptr<Tokenizer> create_record_tokenizer(const TextSyntax& syntax, const RowLayout& layout) {
+  if (syntax.format != FileFormat::kJsonLines) return create_tokenizer(syntax);
+  std::vector<JsonField> fields;
+  fields.reserve(layout.field_names.size());
+  for (const std::string& name : layout.field_names) fields.push_back({name});
+  for (size_t i = 0; i < layout.sources.size(); ++i) {
+    const std::optional<uint32_t>& index = layout.sources[i].field_index;
+    if (!index) continue;
+    fields[*index].is_required = layout.requires_all_fields;
+    fields[*index].keeps_quotes = is_json_type(layout.table->columns[i].type.id);
+  }
+  return create_json_tokenizer(syntax, std::move(fields));
+}
 
 bool is_blank_field(const TextField& field) { return field.text.find_first_not_of(" \t") == std::string_view::npos; }
 
@@ -22,7 +39,7 @@ void append_hidden_key(std::string& output, const GenerationSeed& seed, uint64_t
 }
 
 Result<RecordEncoder> RecordEncoder::create(const InputFile& file, const RowLayout& layout) {
-  SIDEDB_ASSIGN(FieldConverter converter, FieldConverter::create(layout, file.binary_fields));
+  SIDEDB_ASSIGN(FieldConverter converter, FieldConverter::create(layout, file));
   return RecordEncoder(file, layout, std::move(converter));
 }
 
@@ -31,7 +48,8 @@ RecordEncoder::RecordEncoder(const InputFile& file, const RowLayout& layout, Fie
       codec_(*layout.table),
       column_count_(layout.table->columns.size()),
       converter_(std::move(converter)),
-      tokenizer_(create_tokenizer(file.syntax, layout.field_names, layout.requires_all_fields)),
+      tokenizer_(create_record_tokenizer(file.syntax, layout)),
+      null_text_(file.syntax.null_text),
       keys_(1 + layout.table->indexes.size()) {}
 
 void RecordEncoder::set_coded_columns(const CodedColumns& columns) {
@@ -126,12 +144,23 @@ Status RecordEncoder::encode_keys(std::span<const Cell> cells) {
   return Ok{};
 }
 
+std::span<const TextField> RecordEncoder::normalize_fields(std::span<const TextField> fields) {
+  normalized_fields_.clear();
+  for (const auto& [text, is_null] : fields) {
+    const std::string_view trimmed = layout_.value_format.trims_fields ? absl::StripAsciiWhitespace(text) : text;
+    const bool may_be_null = layout_.value_format.has_quoted_nulls || trimmed.size() < text.size();
+    normalized_fields_.push_back({trimmed, is_null || (may_be_null && trimmed == null_text_)});
+  }
+  return normalized_fields_;
+}
+
 Result<bool> RecordEncoder::read_record(std::span<Cell> cells) {
-  const Result<std::span<const TextField>> fields = tokenizer_->read_record();
+  Result<std::span<const TextField>> fields = tokenizer_->read_record();
   if (is_truncated_ && tokenizer_->is_at_end()) {
     return make_error(ErrorCode::kProgramLimitExceeded, "the record is longer than {} bytes", kMaximumRecordBytes);
   }
   SIDEDB_TRY(fields);
+  if (layout_.value_format.trims_fields || layout_.value_format.has_quoted_nulls) *fields = normalize_fields(*fields);
   const bool is_valid_utf8 = is_valid_utf8_ && tokenizer_->preserves_validity();
   if (const Status status = converter_.convert_fields(*fields, is_valid_utf8, record_index_, cells, arena_); !status) {
     if (fields->empty() || (layout_.skips_blank_records && std::ranges::all_of(*fields, is_blank_field))) return false;

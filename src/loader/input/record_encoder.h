@@ -59,6 +59,8 @@ class RecordEncoder {
   void read_batch();
   Status encode_keys(std::span<const Cell> cells);
   void encode_column(CodedValues& coded);
+  // Applies ValueFormat::trims_fields and has_quoted_nulls.
+  std::span<const TextField> normalize_fields(std::span<const TextField> fields);
   // Returns false for a blank record that is skipped.
   Result<bool> read_record(std::span<Cell> cells);
 
@@ -70,6 +72,8 @@ class RecordEncoder {
   bool is_valid_utf8_ = false;
   uint64_t skipped_line_count_ = 0;
   std::unique_ptr<Tokenizer> tokenizer_;
+  std::string null_text_;
+  std::vector<TextField> normalized_fields_;
   uint64_t record_index_ = 0;
   uint64_t line_offset_ = 0;
 

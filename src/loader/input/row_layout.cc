@@ -27,14 +27,24 @@ Error make_unknown_column_error(const InputFile& file, const Table& table, std::
                            table.name);
   error.detail =
       fmt::format("The columns are: {}.", fmt::join(table.columns | std::views::transform(&Column::name), ", "));
-  if (file.header_line == 0) return error;
-  if (const size_t offset = name.find_first_of(";\t|,"); offset != std::string_view::npos) {
-    error.code = ErrorCode::kBadCopyFileFormat;
-    error.message = fmt::format("the header uses {:?} as its delimiter, not {:?}", name[offset], file.syntax.delimiter);
-    error.hint = fmt::format("Pass --delimiter {:?}. ", name[offset]);
+  const auto names_column = [&](std::string_view field) {
+    return std::ranges::count(table.columns | std::views::transform(&Column::name), normalize_name(field),
+                              normalize_name) > 0;
+  };
+  if (file.header_line == 0 || std::ranges::any_of(file.header, names_column)) {
+    error.hint = "To skip the field, pass its name to --ignore-column.";
+    return error;
   }
-  error.hint += "If other lines precede the header, pass --skip-lines N; if there is no header, pass --no-header.";
-  return error;
+  const size_t offset = name.find_first_of(";\t|,");
+  if (offset == std::string_view::npos || !names_column(name.substr(0, offset))) {
+    error.hint =
+        "If other lines precede the header, pass --skip-lines N; if there is no header, pass --no-header. --columns "
+        "replaces the header's names, and --delimiter sets the character between them.";
+    return error;
+  }
+  return {ErrorCode::kBadCopyFileFormat,
+          fmt::format("the header uses {:?} as its delimiter, not {:?}", name[offset], file.syntax.delimiter), "",
+          fmt::format("Pass --delimiter {:?}.", name[offset])};
 }
 
 Result<const Column*> find_column(const InputFile& file, const Table& table, std::string_view name) {
@@ -68,10 +78,11 @@ Result<std::vector<std::string>> list_field_names(const InputFile& file, const T
   return std::vector(names.begin(), names.end());
 }
 
-Result<FieldIndexes> match_field_names(const InputFile& file, const Table& table, std::span<const std::string> names) {
+Result<FieldIndexes> match_field_names(const InputFile& file, const Table& table, std::span<const std::string> names,
+                                       const ReadOptions& options) {
   FieldIndexes indexes;
   for (uint32_t i = 0; i < names.size(); ++i) {
-    if (names[i].empty()) continue;
+    if (names[i].empty() || std::ranges::count(options.ignored_columns, names[i]) > 0) continue;
     SIDEDB_ASSIGN(const Column* column, find_column(file, table, names[i]));
     if (!indexes.emplace(column->id, i).second) {
       return make_error(ErrorCode::kDuplicateColumn, "the header names column \"{}\" twice", column->name);
@@ -156,7 +167,11 @@ Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const
                    .skips_blank_records = read_options.skips_blank_records && !is_json && !file.parquet_rows,
                    .requires_all_fields = options.mode == LoadMode::kUpdate};
   SIDEDB_ASSIGN(layout.field_names, list_field_names(file, *table, read_options));
-  SIDEDB_ASSIGN(const FieldIndexes fields, match_field_names(file, *table, layout.field_names));
+  SIDEDB_ASSIGN(const FieldIndexes fields, match_field_names(file, *table, layout.field_names, read_options));
+  for (uint32_t i = 0; i < layout.field_names.size(); ++i) {
+    if (layout.field_names[i].empty() && std::ranges::count(read_options.ignored_columns, "") == 0)
+      layout.unnamed_fields.push_back(i);
+  }
   if (options.mode == LoadMode::kUpdate || options.mode == LoadMode::kDelete) {
     SIDEDB_ASSIGN(Table projected, project_table(*table, fields, options.mode));
     layout.table = std::make_shared<Table>(std::move(projected));

@@ -39,11 +39,12 @@ struct GenerationSeed {
 struct RowLayout {
   // In a load that updates or deletes, it has only the columns and indexes that the load writes.
   std::shared_ptr<const Table> table;
-  std::vector<std::string> field_names;  // a field without a name must be empty
+  std::vector<std::string> field_names;
+  std::vector<uint32_t> unnamed_fields;  // they must be empty
   std::vector<ColumnSource> sources;     // one per column of table
   ValueFormat value_format;
   bool skips_blank_records = false;
-  bool requires_all_fields = false;  // see create_tokenizer()
+  bool requires_all_fields = false;  // otherwise a key that a JSON record lacks is NULL
   GenerationSeed seed;
 };
 

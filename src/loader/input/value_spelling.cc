@@ -91,8 +91,9 @@ Status rewrite_spelling(const ValueFormat& format, TypeId type, std::string_view
 }
 
 std::string suggest_option(TypeId type, std::string_view text, ErrorCode code) {
-  if (code == ErrorCode::kCharacterNotInRepertoire) return std::string(kEncodingHint);
+  if (code == ErrorCode::kCharacterNotInRepertoire && !absl::StrContains(text, '\0')) return std::string(kEncodingHint);
   if (is_string_type(type)) return "";
+  if (text.empty()) return "If a quoted empty field stands for NULL, pass --force-null.";
   if (std::ranges::none_of(text, absl::ascii_isdigit)) return "If this value stands for NULL, pass it to --null.";
   if (is_datetime_type(type)) return "Declare other spellings of dates, as in --date-format %d/%m/%Y or %m/%d/%Y.";
   if (is_number_type(type) && absl::StrContains(text, ',')) {

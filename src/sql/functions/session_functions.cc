@@ -3,6 +3,7 @@
 
 #include "sql/functions/function.h"
 #include "sql/parser/parse_nodes.h"
+#include "types/random_values.h"
 
 namespace sidedb {
 namespace {
@@ -24,16 +25,12 @@ Result<Value> get_statement_timestamp(const FunctionCall& call) {
 Result<Value> get_clock_timestamp(const FunctionCall& /*call*/) { return Value::make_integer(get_current_timestamp()); }
 
 Result<Value> draw_random_fraction(const FunctionCall& /*call*/) {
-  return Value::make_float(static_cast<double>(get_environment().draw_random() >> 11) * 0x1p-53);
+  return make_random_fraction(get_environment().draw_random());
 }
 
 Result<Value> generate_random_uuid(const FunctionCall& /*call*/) {
-  std::string bytes;
-  append_fixed(bytes, get_environment().draw_random());
-  append_fixed(bytes, get_environment().draw_random());
-  bytes[6] = static_cast<char>((bytes[6] & 0x0f) | 0x40);  // version 4
-  bytes[8] = static_cast<char>((bytes[8] & 0x3f) | 0x80);  // the variant of RFC 4122
-  return Value::make_string(std::move(bytes));
+  const uint64_t first_bits = get_environment().draw_random();
+  return make_random_uuid(first_bits, get_environment().draw_random());
 }
 
 Result<Value> get_version(const FunctionCall& call) {

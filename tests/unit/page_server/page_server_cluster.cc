@@ -327,6 +327,7 @@ Status PageServerCluster::check_range(const NodeName& server, MapId map, const K
     expected.push_back({key, version});
     expected_rows.push_back(version.row);
   }
+  std::ranges::sort(expected_rows);
   for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
     SIDEDB_ASSIGN(const auto rows, read_range(server, {map, range, {lsn, lsn}, direction, 200}));
     EXPECT_TRUE(rows == expected) << "a range read has " << rows.size() << " rows; expected " << expected.size();
