@@ -74,3 +74,16 @@ SELECT pg_advisory_unlock_all(), pg_advisory_unlock_shared(0, 1), pg_try_advisor
 SELECT pg_advisory_lock(2)
 DISCARD ALL
 SELECT pg_advisory_unlock(2)
+
+-- A deferred check outlives a later savepoint, and a failed statement.
+CREATE TABLE remarks (draft_id int REFERENCES drafts DEFERRABLE INITIALLY DEFERRED, weight int CHECK (weight > 0))
+BEGIN; INSERT INTO remarks VALUES (99, 1); SAVEPOINT a; INSERT INTO drafts VALUES (99); ROLLBACK TO a
+INSERT INTO remarks VALUES (98, 1), (1, 0) -- error 23514
+ROLLBACK TO a; COMMIT -- error 23503
+BEGIN; SAVEPOINT a; INSERT INTO remarks VALUES (99, 1); ROLLBACK TO a; INSERT INTO remarks VALUES (1, 1); COMMIT
+
+-- A prepared statement follows the search path.
+CREATE SCHEMA archived; CREATE TABLE archived.drafts (id int); PREPARE count_drafts AS SELECT count(*) FROM drafts
+BEGIN; SAVEPOINT a; SET search_path = archived; EXECUTE count_drafts
+ROLLBACK TO a; EXECUTE count_drafts
+COMMIT

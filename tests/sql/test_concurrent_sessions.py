@@ -289,9 +289,10 @@ def test_row_lock_modes_conflict(connect):
     writes = [
         "UPDATE cells SET value = 0",
         "UPDATE cells SET id = id",
+        "UPDATE cells SET id = -id",
         "DELETE FROM cells",
     ]
-    assert list_conflicts(connect, writes, requests) == [".XXX", ".XXX", "XXXX"]
+    assert list_conflicts(connect, writes, requests) == [".XXX", ".XXX", "XXXX", "XXXX"]
 
 
 def test_table_lock_modes_conflict(connect):

@@ -5,7 +5,7 @@ import random
 import psycopg
 import pytest
 from psycopg import errors, pq
-from support.cluster import run_psql
+from support.cluster import run_program, run_psql
 from support.sql_results import run_simple_query
 
 SCHEMA = "DROP TABLE IF EXISTS notes; CREATE TABLE notes (id int PRIMARY KEY, body text, tag varchar(3) DEFAULT 'new')"
@@ -210,3 +210,22 @@ def test_settings_select_the_label_and_policy_of_a_load(primary, scan):
     assert read_notes(primary) == [(b"1", b"new", b"c")]
     scan.execute("BEGIN")
     assert run_copy(scan, "COPY notes FROM STDIN") == b"25001"
+
+
+def test_constraints_apply_at_the_end_of_the_data(primary, reference):
+    schema = """DROP TABLE IF EXISTS parts; CREATE TABLE parts (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+                parent_id int REFERENCES parts, code int UNIQUE CHECK (code > 0))"""
+    for data in [b"1,2,1\n2,,2\n", b"1,3,1\n2,,2\n", b"1,,1\n2,,1\n", b"1,,0\n"]:
+        outcomes = []
+        for connection in (primary, reference):
+            connection.execute(schema)
+            outcomes.append(run_copy(connection, "COPY parts FROM STDIN CSV", [data]))
+        assert outcomes[0] == outcomes[1], data
+
+
+def test_pgbench_initializes_its_tables(cluster, primary):
+    run_program("pgbench", "--initialize", "--scale=2", cluster.primary_url)
+    query = "SELECT count(*), max(aid) FROM pgbench_accounts"
+    assert run_simple_query(primary, query).sqlstate == "54000"
+    primary.execute("SET sidedb.statement_row_budget = 300000")
+    assert primary.execute(query).fetchone() == (200_000, 200_000)
