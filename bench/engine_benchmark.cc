@@ -104,6 +104,9 @@ class DelayPageClient final : public PageClient {
   }
   Task<Result<ScanResponse>> scan_range(ScanRange) override { abort_process("unused"); }
   Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict) override { abort_process("unused"); }
+  Task<Result<RangeReadResult>> export_rows(ExportRows) override { abort_process("unused"); }
+  Task<Result<MapSample>> sample_map(SampleMap) override { abort_process("unused"); }
+  Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry) override { abort_process("unused"); }
   Task<Result<CatalogPointer>> read_catalog_at(Lsn) override { abort_process("unused"); }
 
  private:
