@@ -143,7 +143,7 @@ class SqlSession final : public BaseSession {
     const ParseNode& node = statement.get_node();
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock_statement(state_, *node.lock_stmt);
     if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return copy_from_client(state_, *node.copy_stmt, writer);
-    return execute_ddl_statement(state_, node, is_in_block());
+    return execute_ddl_statement(state_, *statement.tree, is_in_block());
   }
 
   void begin_transaction() override { engine_->begin_transaction(); }

@@ -1,5 +1,7 @@
 #include "storage/page.h"
 
+#include <numeric>
+
 #include "storage/chunk_checksum.h"
 #include "storage/shared_symbols.h"
 
@@ -102,6 +104,22 @@ Result<std::string> Page::read_row(size_t row, const ColumnSelection& selection)
     writer.append_cell(column.id, *cell);
   }
   return output;
+}
+
+Result<std::vector<std::string>> Page::read_rows(size_t first_row, size_t row_count) const {
+  std::vector<uint16_t> indexes(row_count);
+  std::iota(indexes.begin(), indexes.end(), first_row);
+  std::vector<std::string> rows(row_count);
+  for (std::string& row : rows) row.reserve(columns_.size() * kTypicalCellBytes);
+  std::vector<RowWriter> writers(rows.begin(), rows.end());
+  DecodedColumn cells;
+  for (const Column& column : columns_) {
+    SIDEDB_ASSIGN(const ColumnChunk chunk, parse_column(column));
+    const ColumnChunk::Slice slice{&chunk, {indexes.data(), row_count}};
+    if (!ColumnChunk::decode_slices({&slice, 1}, cells)) return segment_->make_chunk_error(index_, column.id);
+    for (size_t i = 0; i < row_count; ++i) writers[i].append_cell(column.id, cells.get_cell(i));
+  }
+  return rows;
 }
 
 Status Page::decode_columns(std::span<const CodedColumn> coded_columns) {

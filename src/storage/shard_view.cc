@@ -1,6 +1,7 @@
 #include "storage/shard_view.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "storage/version_cursor.h"
 
@@ -114,6 +115,45 @@ std::optional<KeyRange> find_occupied_range(const ShardView& view, const KeyRang
   return hull;
 }
 
+// Decodes the rows of one range read. Once the read has proved long, it decodes the next rows of a page together.
+class RangeDecoder {
+ public:
+  explicit RangeDecoder(Direction direction) : direction_(direction) {}
+
+  // Pages are identified by their addresses, so they must stay alive.
+  void retain_page(const PagePointer& page) { retained_pages_.push_back(page); }
+
+  // About expected_row_count rows will be read, this one included.
+  Result<RowVersion> read_version(const VersionReference& version, size_t expected_row_count) {
+    const Page* page = version.page;
+    if (page == nullptr || expected_row_count < kMinimumGroupRows || !page->has_columns())
+      return version.read_version();
+    auto& [first_row, rows] = groups_[page];
+    const size_t row = version.page_row;
+    if (row - first_row >= rows.size()) {
+      const bool is_forward = direction_ == Direction::kForward;
+      const size_t row_count = std::min(
+          {expected_row_count, kMaximumGroupRows, is_forward ? page->get_keys().get_row_count() - row : row + 1});
+      first_row = is_forward ? row : row + 1 - row_count;
+      SIDEDB_ASSIGN(rows, page->read_rows(first_row, row_count));
+    }
+    return RowVersion{version.header.kind, version.header.stamp, std::move(rows[row - first_row])};
+  }
+
+ private:
+  static constexpr size_t kMinimumGroupRows = 8;
+  static constexpr size_t kMaximumGroupRows = 128;
+
+  struct RowGroup {
+    size_t first_row = 0;
+    std::vector<std::string> rows;
+  };
+
+  Direction direction_;
+  absl::InlinedVector<PagePointer, 8> retained_pages_;
+  absl::flat_hash_map<const Page*, RowGroup> groups_;
+};
+
 }  // namespace
 
 std::span<const SegmentPointer> SortedRun::find_segments(const KeyRange& range) const {
@@ -139,14 +179,15 @@ Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn
 
 Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn lsn, Direction direction,
                              const RangeLimits& limits, PageLoader load_page) {
+  const PageAccess access = limits.bypasses_cache ? PageAccess::kStreamed : PageAccess::kCached;
+  RangeDecoder decoder(direction);
+  const auto load_retained_page = [&](const Segment& segment, size_t page_index) {
+    Result<PagePointer> page = load_page(segment, page_index);
+    if (page && (*page)->has_columns()) decoder.retain_page(*page);
+    return page;
+  };
   SIDEDB_ASSIGN(const auto cursor,
-                VersionCursor::open_cursor(view, {range,
-                                                  direction,
-                                                  limits.bypasses_cache ? PageAccess::kStreamed : PageAccess::kCached,
-                                                  lsn,
-                                                  lsn,
-                                                  {},
-                                                  load_page}));
+                VersionCursor::open_cursor(view, {range, direction, access, lsn, lsn, {}, load_retained_page}));
   const bool is_forward = direction == Direction::kForward;
   RangeRows result;
   uint64_t size_bytes = 0;
@@ -156,7 +197,10 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
     SIDEDB_TRY(cursor->read_next_key());
     ++examined_key_count;
     if (const VersionReference* winner = cursor->find_existing_row(lsn)) {
-      SIDEDB_ASSIGN(RowVersion version, winner->read_version());
+      // Streamed pages do not pass through load_page, so they are not retained.
+      const size_t expected_row_count =
+          limits.bypasses_cache ? 1 : std::min<size_t>(result.rows.size(), limits.row_count - result.rows.size());
+      SIDEDB_ASSIGN(RowVersion version, decoder.read_version(*winner, expected_row_count));
       size_bytes += cursor->get_key().size() + version.row.size();
       result.rows.push_back({cursor->get_key(), std::move(version)});
     }

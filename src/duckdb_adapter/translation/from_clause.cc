@@ -77,6 +77,7 @@ class FromTranslator {
     get_or_throw(check_stack_depth());
     get_or_throw(context_.binding.get_query_state().count_relation());
     const auto tree = get_or_throw(ParseTree::parse(view.definition));
+    const auto view_scope = context_.binding.enter_view();
     const View* enclosing_view = std::exchange(context_.expanded_view, &view);
     const Subquery query = translate_select(context_, nullptr, *tree->get_statement(0).select_stmt);
     context_.expanded_view = enclosing_view;

@@ -111,6 +111,10 @@ Result<ExpressionPointer> BindContext::assign_type(const Expression& untyped, Ty
   if (untyped.kind == ExpressionKind::kConstant) {
     if (untyped.constant.is_null()) return make_constant({type}, Value());
     SIDEDB_ASSIGN(Value value, parse_text_value(type, untyped.constant.get_string(), options_.time_zone));
+    if (type == TypeId::kTimestampTz || get_element_type(type) == TypeId::kTimestampTz) {
+      const Result<Value> utc_value = parse_text_value(type, untyped.constant.get_string());
+      has_local_time_literal_ |= !utc_value || *utc_value != value;
+    }
     return resolve_object_reference(make_constant({type}, std::move(value)));
   }
   TypeId& parameter_type = plan_.parameter_types[untyped.index];

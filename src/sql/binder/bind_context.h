@@ -1,6 +1,8 @@
 // The state shared by the binders of one statement: name lookup in the catalog, slots, parameters and coercion.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/executor/plan.h"
 #include "sql/functions/function.h"
 #include "sql/parser/parse_nodes.h"
@@ -30,6 +32,17 @@ class BindContext {
   Plan& get_plan() const { return plan_; }
   const SearchPath& get_search_path() const { return *options_.search_path; }
   QueryBindingState& get_query_state();
+
+  // Until the result is destroyed, text has the meaning that it has in a view, which no session setting changes.
+  [[nodiscard]] auto enter_view() {
+    static const SearchPath empty_path;
+    const BindOptions session_options = options_;
+    options_.time_zone = {};
+    options_.search_path = &empty_path;
+    return absl::MakeCleanup([this, session_options] { options_ = session_options; });
+  }
+  // True if a literal would have had another value in UTC.
+  bool has_local_time_literal() const { return has_local_time_literal_; }
 
   // Searches the path, and makes the plan invalid once name denotes another relation.
   Result<CatalogRelation> resolve_relation(const QualifiedName& name);
@@ -69,6 +82,7 @@ class BindContext {
   const Catalog& catalog_;
   BindOptions options_;
   Plan& plan_;
+  bool has_local_time_literal_ = false;
   std::shared_ptr<QueryBindingState> query_state_;  // created on first use
 };
 

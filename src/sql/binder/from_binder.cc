@@ -162,6 +162,7 @@ FromItem make_from_item(BindContext& context, RowSource::Definition definition, 
 
 std::vector<ResultColumn> list_result_columns(const QueryBlock& query) {
   std::vector<ResultColumn> columns;
+  columns.reserve(query.targets.size());
   for (size_t i = 0; i < query.targets.size(); ++i) columns.push_back({query.target_names[i], query.targets[i]->type});
   return columns;
 }

@@ -37,6 +37,7 @@ Result<FromItem> bind_with_query_reference(BindContext& context, const NameScope
 
 Result<FromItem> bind_view_query(BindContext& context, std::string_view text, const View* view) {
   SIDEDB_ASSIGN(const auto tree, ParseTree::parse(text));
+  const auto view_scope = context.enter_view();
   SIDEDB_ASSIGN(const QueryBlockPointer query,
                 bind_query(context, {.view = view}, *tree->get_statement(0).select_stmt));
   return make_from_item(context, SubquerySource{query}, list_result_columns(*query));
@@ -50,6 +51,9 @@ Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope
   }
   const SystemRelation* relation = find_system_relation(name, context.get_search_path());
   if (relation == nullptr) return FromItem();
+  if (scope.get_root().relation_uses != nullptr && find_system_relation(name, {}) != relation) {
+    return make_unsupported_error(fmt::format("an unqualified relation of {} in a view", relation->schema_name));
+  }
   if (relation->generate_rows == nullptr) return bind_view_query(context, relation->view_query, nullptr);
   return make_from_item(context, SystemSource{relation}, relation->columns);
 }

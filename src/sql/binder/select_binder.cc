@@ -125,7 +125,7 @@ class SelectBinder {
       distinct_slots.insert(keys.back().slot);
     }
     std::vector<size_t> sorted_slots;
-    for (const SortKey& key : query_.sort_keys) sorted_slots.push_back(key.slot);
+    std::ranges::transform(query_.sort_keys, std::back_inserter(sorted_slots), &SortKey::slot);
     for (const SortKey& key : keys) {
       if (!has_slot(query_.sort_keys, key.slot)) query_.sort_keys.push_back(key);
     }

@@ -124,8 +124,7 @@ Status DdlContext::edit_column(ObjectId table, ColumnId column, absl::FunctionRe
   return edit_table(table, [&](Table& definition) { edit(definition.columns[definition.get_column_index(column)]); });
 }
 
-Result<std::optional<QualifiedName>> DdlContext::choose_relation_name(const PgQuery__RangeVar& name,
-                                                                      bool if_not_exists) const {
+Result<QualifiedName> DdlContext::qualify_new_name(const PgQuery__RangeVar& name) const {
   if (*name.relpersistence != 'p') return make_unsupported_error("a TEMPORARY or UNLOGGED relation");
   SIDEDB_ASSIGN(QualifiedName result, read_relation_name(name));
   const CatalogPointer catalog = get_catalog();
@@ -135,6 +134,12 @@ Result<std::optional<QualifiedName>> DdlContext::choose_relation_name(const PgQu
     result.schema_name = schema->name;
   }
   if (catalog->find_schema(result.schema_name) == nullptr) return make_missing_schema_error(result.schema_name);
+  return result;
+}
+
+Result<std::optional<QualifiedName>> DdlContext::choose_relation_name(const PgQuery__RangeVar& name,
+                                                                      bool if_not_exists) const {
+  SIDEDB_ASSIGN(QualifiedName result, qualify_new_name(name));
   const Status status = check_relation_name_unused(result);
   if (status) return std::optional(std::move(result));
   SIDEDB_TRY(fail_unless_skipped(status.get_error(), if_not_exists));

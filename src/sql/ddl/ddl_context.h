@@ -51,7 +51,9 @@ class DdlContext {
   Status edit_table(ObjectId table, absl::FunctionRef<void(Table&)> edit) const;
   Status edit_column(ObjectId table, ColumnId column, absl::FunctionRef<void(Column&)> edit) const;
 
-  // The qualified name of a relation to be created. nullopt, after a notice, if it is taken and if_not_exists is set.
+  // The qualified name of a relation to be created.
+  Result<QualifiedName> qualify_new_name(const PgQuery__RangeVar& name) const;
+  // The same for an unused name. nullopt, after a notice, if it is taken and if_not_exists is set.
   Result<std::optional<QualifiedName>> choose_relation_name(const PgQuery__RangeVar& name, bool if_not_exists) const;
   // kDuplicateTable if a relation has the name, which is qualified.
   Status check_relation_name_unused(const QualifiedName& name) const;

@@ -35,7 +35,7 @@ Result<Command> make_object_command(std::string_view verb, PgQuery__ObjectType t
   return make_unsupported_error(fmt::format("{} {}", verb, format_object_type(type)));
 }
 
-Result<Command> make_command(DdlContext& context, const ParseNode& node) {
+Result<Command> make_command(DdlContext& context, const ParseNode& node, std::string_view text) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return Command{"CREATE TABLE", create_table(context, *node.create_stmt)};
@@ -43,6 +43,8 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node) {
       return Command{"CREATE INDEX", create_index(context, *node.index_stmt)};
     case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
       return Command{"CREATE SEQUENCE", create_sequence(context, *node.create_seq_stmt)};
+    case PG_QUERY__NODE__NODE_VIEW_STMT:
+      return Command{"CREATE VIEW", create_view(context, *node.view_stmt, text)};
     case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
       return Command{"CREATE SCHEMA", create_schema(context, *node.create_schema_stmt)};
     case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
@@ -79,13 +81,13 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node) {
 
 }  // namespace
 
-Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseNode& statement,
-                                                    bool is_in_block) {
+Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseTree& tree, bool is_in_block) {
+  const ParseNode& statement = tree.get_statement(0);
   DdlContext context(session, is_in_block);
   if (statement.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT) {
     co_return co_await create_table_as(context, *statement.create_table_as_stmt);
   }
-  SIDEDB_CO_ASSIGN(Command command, make_command(context, statement));
+  SIDEDB_CO_ASSIGN(Command command, make_command(context, statement, tree.get_statement_text(0)));
   if (command.is_write) SIDEDB_CO_TRY(session.check_writable(command.tag));
   SIDEDB_CO_TRY(co_await std::move(command.task));
   co_return ExecutionResult{command.tag};

@@ -28,7 +28,7 @@ std::optional<KeyPart> encode_key_part(const KeyPartFormat& format, Value value)
   return part;
 }
 
-void append_equal_part(const KeyPartFormat& format, Value&& value, KeyList& parts) {
+[[gnu::always_inline]] inline void append_equal_part(const KeyPartFormat& format, Value&& value, KeyList& parts) {
   if (value.is_null()) return;
   std::optional<KeyPart> part = encode_key_part(format, std::move(value));
   if (part && part->is_exact) parts.push_back(std::move(part->bytes));
@@ -50,6 +50,7 @@ Result<KeyList> encode_equality_values(const KeyEquality& equality, ExecutionCon
     SIDEDB_TRY(BufferedByteCount(context).add_bytes(reader.get_element_count() * sizeof(std::string)));
     while (!reader.is_at_end()) append_equal_part(equality.format, reader.read_value(element_type), parts);
   }
+  if (parts.size() < 2) return parts;
   std::ranges::sort(parts);
   parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
   return parts;
@@ -91,6 +92,7 @@ bool KeySearch::is_single_key() const {
 
 Result<KeyList> compute_key_prefixes(std::span<const KeyEquality> equalities, ExecutionContext& context) {
   if (equalities.empty()) return KeyList(1);
+  if (equalities.size() == 1) return encode_equality_values(equalities.front(), context);
   SIDEDB_ASSIGN(KeyList prefixes, encode_equality_values(equalities.front(), context));
   for (const KeyEquality& equality : equalities.subspan(1)) {
     SIDEDB_ASSIGN(const KeyList parts, encode_equality_values(equality, context));

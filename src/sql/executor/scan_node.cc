@@ -16,13 +16,14 @@ constexpr uint64_t kMaximumTableBatchRows = 2048;
 constexpr uint64_t kMaximumPrefetchedRangeRows = 32;
 
 Result<KeyList> compute_ordered_prefixes(const KeySearch& search, ExecutionContext& context) {
-  SIDEDB_ASSIGN(KeyList prefixes, compute_key_prefixes(search.equalities, context));
-  if (search.direction == Direction::kBackward) std::ranges::reverse(prefixes);
+  Result<KeyList> prefixes = compute_key_prefixes(search.equalities, context);
+  if (prefixes && search.direction == Direction::kBackward) std::ranges::reverse(*prefixes);
   return prefixes;
 }
 
 // Reads a row as it was when the statement started.
-Task<Result<RowPointer>> read_original_row(ExecutionContext& context, MapId map, std::string_view key) {
+[[gnu::always_inline]] inline Task<Result<RowPointer>> read_original_row(ExecutionContext& context, MapId map,
+                                                                         std::string_view key) {
   const RowPointer* row = context.original_rows == nullptr ? nullptr : context.original_rows->find_row(map, key);
   if (row == nullptr) return context.get_engine().read_row(map, key);
   return [](RowPointer original) -> Task<Result<RowPointer>> { co_return original; }(*row);
@@ -189,7 +190,7 @@ class RangeScanNode : public PrefetchableScan {
     RowKeyList keys;
     for (const KeyedRow& entry : entries) {
       SIDEDB_ASSIGN(const auto key, reference_.codec.extract_primary_key(*search_.index_position, entry.key));
-      keys.push_back({table_.id, std::string(key)});
+      keys.emplace_back(table_.id).key = key;
     }
     context.get_engine().prefetch_rows(keys);
     return Ok{};

@@ -73,6 +73,13 @@ ExpressionPointer make_call(const Function& function, ExpressionList arguments) 
 
 ExpressionPointer make_logical_expression(ExpressionKind kind, ExpressionList operands) {
   if (operands.size() <= 1) return operands.empty() ? nullptr : operands[0];
+  // PostgreSQL evaluates no other operand if a constant decides the result, apart from earlier constant operations.
+  const auto decisive =
+      std::ranges::find(operands, Value::make_boolean(kind == ExpressionKind::kOr), &Expression::constant);
+  if (decisive != operands.end() &&
+      std::ranges::none_of(operands.begin(), decisive, &Expression::has_constant_operation)) {
+    std::rotate(operands.begin(), decisive, decisive + 1);
+  }
   return make_expression({.kind = kind, .type = {TypeId::kBoolean}, .arguments = std::move(operands)});
 }
 

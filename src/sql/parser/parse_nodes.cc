@@ -20,6 +20,8 @@ constexpr std::pair<std::string_view, std::string_view> kFeatureNames[] = {
     {"RowExpr", "row constructor"},
     {"SubLink", "subquery"},
     {"ViewStmt", "CREATE VIEW"},
+    {"ViewStmt.options", "a view option"},
+    {"ViewStmt.with_check_option", "WITH CHECK OPTION"},
     {"Alias.colnames", "a list of column aliases"},
     {"Constraint.deferrable", "DEFERRABLE"},
     {"Constraint.including", "INCLUDE"},

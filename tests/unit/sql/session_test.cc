@@ -6,6 +6,7 @@
 #include "runtime/system_environment.h"
 #include "sql/session/sql_statement.h"
 #include "sql/sql_session.h"
+#include "sql/system/catalog_engine.h"
 #include "unit/sql/memory_engine.h"
 
 namespace sidedb {
@@ -112,6 +113,29 @@ TEST_F(SqlSessionTest, LatestRowsOfACustomerAreOneBackwardIndexRead) {
   EXPECT_THAT(database_.range_reads, ElementsAre(MemoryDatabase::RangeRead{index_, Direction::kBackward, 3}));
   EXPECT_THAT(database_.read_keys, SizeIs(3));
   EXPECT_EQ(database_.prefetched_keys, database_.read_keys);
+}
+
+TEST_F(SqlSessionTest, JoinsAndCorrelatedSubqueriesPrefetchTheirRows) {
+  for (const char* sql : {"SELECT day FROM generate_series(7, 9) id JOIN bookings USING (id)",
+                          "SELECT (SELECT day FROM bookings WHERE id = n) FROM generate_series(7, 9) n"}) {
+    database_.read_keys.clear();
+    database_.prefetched_keys.clear();
+    EXPECT_THAT(run_query(sql), ElementsAre("7", "8", "9"));
+    EXPECT_THAT(database_.read_keys, SizeIs(3));
+    EXPECT_EQ(database_.prefetched_keys, database_.read_keys);
+  }
+}
+
+TEST_F(SqlSessionTest, SystemRelationsNeedOnlyACatalog) {
+  session_ = run_synchronously(loop_, [&]() -> Task<std::unique_ptr<SessionHandler>> {
+    co_return create_sql_session(create_catalog_engine(database_.catalog, Lsn(7)), settings_, cache_, connection_);
+  });
+  EXPECT_THAT(
+      run_query("SELECT count(*), sidedb_current_lsn() FROM information_schema.information_schema_catalog_name"),
+      ElementsAre("1,7"));
+  Portal portal{prepare_statement("INSERT INTO bookings VALUES (99, 1, 1)")};
+  Rows rows;
+  EXPECT_TRUE(execute_portal(portal, rows).has_error(ErrorCode::kFeatureNotSupported));
 }
 
 TEST_F(SqlSessionTest, StaleIndexEntriesAreSkippedUntilTheLimitIsMet) {

@@ -1,0 +1,106 @@
+// CREATE [OR REPLACE] VIEW. A view is stored as the text of its query, and the objects that its names denote.
+#include <algorithm>
+
+#include "sql/binder/select_binder.h"
+#include "sql/ddl/column_definition.h"
+#include "sql/ddl/ddl_statements.h"
+#include "sql/parser/tokens.h"
+
+namespace sidedb {
+namespace {
+
+// The text after the first AS that is not part of a qualified name.
+Result<std::string> extract_query_text(std::string_view statement_text) {
+  SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(std::string(statement_text)));
+  const auto last_before_keyword = std::ranges::adjacent_find(tokens, [](const Token& previous, const Token& token) {
+    return token.kind == PG_QUERY__TOKEN__AS && previous.kind != PG_QUERY__TOKEN__ASCII_46;
+  });
+  if (std::ranges::count(tokens.begin(), std::ranges::find(tokens, PG_QUERY__TOKEN__VIEW, &Token::kind),
+                         PG_QUERY__TOKEN__RECURSIVE, &Token::kind) != 0) {
+    return make_unsupported_error("CREATE RECURSIVE VIEW, unlike WITH RECURSIVE in a view,");
+  }
+  return std::string(statement_text.substr(last_before_keyword[2].begin));
+}
+
+void add_relation(View& view, const RelationUse& use) {
+  auto relation = std::ranges::find_if(view.relations, [&](const ViewRelation& other) {
+    return use.written_name == QualifiedName{other.written_schema_name, other.written_name};
+  });
+  if (relation == view.relations.end()) {
+    relation = view.relations.insert(
+        relation, {use.written_name.schema_name, use.written_name.name, use.relation.get_object_id()});
+    for (const Column& column : use.relation.view ? use.relation.view->columns : use.relation.table->columns) {
+      relation->columns.push_back({column.id, column.name, use.relation.view != nullptr});
+    }
+  }
+  if (use.reference == nullptr) return;
+  for (const ColumnSlot& column : use.reference->column_slots)
+    relation->columns[column.column_index].is_referenced = true;
+}
+
+// Sets the columns and relations of view.
+Status bind_definition(const DdlContext& context, const PgQuery__ViewStmt& statement, View& view) {
+  const CatalogPointer catalog = context.get_catalog();
+  Plan plan;
+  BindContext binding(*catalog, context.get_bind_options(), plan);
+  std::vector<RelationUse> uses;
+  SIDEDB_ASSIGN(const QueryBlockPointer query,
+                bind_query(binding, {.relation_uses = &uses}, *statement.query->select_stmt));
+  if (!plan.sequences.empty()) return make_unsupported_error("a sequence function in a view");
+  if (binding.has_local_time_literal()) {
+    return make_unsupported_error("a timestamptz literal without an offset in a view, unless TimeZone is UTC,");
+  }
+  if (std::ranges::count(plan.views, view.id, &View::id) != 0) {
+    return make_error(ErrorCode::kInvalidObjectDefinition, "view \"{}\" would depend on itself", view.name);
+  }
+  for (const RelationUse& use : uses) add_relation(view, use);
+  std::vector<ResultColumn> columns = list_result_columns(*query);
+  if (!rename_columns(columns, SIDEDB_NODE_LIST(statement, aliases), view.name)) {
+    return Error{ErrorCode::kSyntaxError, "CREATE VIEW specifies more column names than columns"};
+  }
+  for (const auto& [name, type] : columns) {
+    if (std::ranges::count(view.columns, name, &Column::name) != 0) {
+      return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once", name);
+    }
+    view.columns.push_back({ColumnId(view.columns.size() + 1), name, type});
+  }
+  return Ok{};
+}
+
+// Other views rely on the old columns.
+Status keep_old_columns(const View& old_view, View& view) {
+  if (view.columns.size() < old_view.columns.size())
+    return Error{ErrorCode::kInvalidTableDefinition, "cannot drop columns from view"};
+  for (size_t i = 0; i < old_view.columns.size(); ++i) {
+    const Column& old_column = old_view.columns[i];
+    if (view.columns[i].name != old_column.name || view.columns[i].type != old_column.type) {
+      return make_error(ErrorCode::kInvalidTableDefinition, "cannot change the name or data type of view column \"{}\"",
+                        old_column.name);
+    }
+    view.columns[i] = old_column;
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement, std::string_view statement_text) {
+  SIDEDB_CO_TRY(check_supported_fields(statement.base, {"view", "aliases", "query", "replace"}));
+  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_ASSIGN(const QualifiedName name, context.qualify_new_name(*statement.view));
+  const CatalogRelation existing = find_relation(*context.get_catalog(), name);
+  if (existing) {
+    SIDEDB_CO_TRY(statement.replace != 0 ? check_relation_kind(existing, RelationKind::kView)
+                                         : context.check_relation_name_unused(name));
+  }
+  View view{existing ? existing.view->id : ObjectId(context.get_next_id()), name.schema_name, name.name};
+  SIDEDB_CO_ASSIGN(view.definition, extract_query_text(statement_text));
+  SIDEDB_CO_TRY(bind_definition(context, statement, view));
+  if (existing) {
+    SIDEDB_CO_TRY(keep_old_columns(*existing.view, view));
+    view.comment = existing.view->comment;
+  }
+  co_return context.change_catalog(PutView{std::move(view)});
+}
+
+}  // namespace sidedb

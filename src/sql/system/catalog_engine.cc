@@ -1,0 +1,74 @@
+#include "sql/system/catalog_engine.h"
+
+namespace sidedb {
+namespace {
+
+Error make_refusal() {
+  return {ErrorCode::kFeatureNotSupported,
+          "a query of system catalogs can use tables, sequences and locks only on the primary"};
+}
+
+template <typename T>
+Task<Result<T>> refuse_call() {
+  co_return make_refusal();
+}
+
+class CatalogEngine final : public EngineSession {
+ public:
+  CatalogEngine(CatalogPointer catalog, Lsn current_lsn) : catalog_(std::move(catalog)), current_lsn_(current_lsn) {}
+
+  const CatalogPointer& get_catalog() override { return catalog_; }
+  Lsn get_current_lsn() override { return current_lsn_; }
+
+  // A transaction has no state.
+  void begin_transaction() override {}
+  void set_isolation_level(IsolationLevel) override {}
+  void begin_statement() override {}
+  Task<Status> commit() override { co_return Ok{}; }
+  void rollback() override {}
+  void create_savepoint() override {}
+  void roll_back_to_savepoint(size_t) override {}
+  void release_savepoint(size_t) override {}
+  Task<Status> wait_until_durable() override { co_return Ok{}; }
+  void interrupt(Error) override {}
+  void clear_interrupt() override {}
+  bool has_written(MapId) const override { return false; }
+  void prefetch_rows(std::span<const RowKey>) override {}
+  bool release_advisory_lock(AdvisoryLock) override { return false; }
+  void release_advisory_locks() override {}
+
+  Task<Status> lock_table(MapId, TableLockMode, LockWaitPolicy) override { return refuse_call<Ok>(); }
+  Task<Status> lock_schema() override { return refuse_call<Ok>(); }
+  Status change_catalog(CatalogChange) override { return make_refusal(); }
+  Task<Result<RowPointer>> read_row(MapId, std::string_view) override { return refuse_call<RowPointer>(); }
+  Task<Result<RowBatch>> read_range(MapId, KeyRange, Direction, size_t) override { return refuse_call<RowBatch>(); }
+  Task<Result<RowPointer>> read_latest_row(MapId, std::string_view) override { return refuse_call<RowPointer>(); }
+  Task<Result<RowBatch>> read_latest_range(MapId, KeyRange, size_t, Lsn&) override { return refuse_call<RowBatch>(); }
+  Task<Result<RowPointer>> lock_row(MapId, std::string_view, LockWaitPolicy, bool, RowLockMode) override {
+    return refuse_call<RowPointer>();
+  }
+  Status write_row(MapId, std::string_view, RowPointer) override { return make_refusal(); }
+  Result<std::optional<RowRelocation>> find_relocation(MapId, std::string_view, Lsn) override { return make_refusal(); }
+  Task<Result<bool>> acquire_advisory_lock(AdvisoryLock, LockScope, LockWaitPolicy) override {
+    return refuse_call<bool>();
+  }
+  Task<Result<int64_t>> get_next_sequence_value(SequenceId) override { return refuse_call<int64_t>(); }
+  Task<Status> set_sequence_value(SequenceId, int64_t, bool) override { return refuse_call<Ok>(); }
+
+  void record_relocation(MapId, std::string_view, std::optional<std::string_view>) override { abort_write(); }
+  std::string generate_hidden_key() override { abort_write(); }
+
+ private:
+  [[noreturn]] static void abort_write() { abort_process("a statement writes a table without its lock"); }
+
+  CatalogPointer catalog_;
+  Lsn current_lsn_;
+};
+
+}  // namespace
+
+std::unique_ptr<EngineSession> create_catalog_engine(CatalogPointer catalog, Lsn current_lsn) {
+  return std::make_unique<CatalogEngine>(std::move(catalog), current_lsn);
+}
+
+}  // namespace sidedb
