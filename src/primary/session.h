@@ -47,6 +47,8 @@ class Session final : public EngineSession {
                                                   size_t row_limit) override;
   Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) override;
   Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, size_t row_limit, Lsn& lsn) override;
+  Task<Result<std::vector<RowBatch>>> read_latest_ranges(MapId map, std::span<const KeyRange> ranges,
+                                                         size_t row_limit) override;
   bool has_written(MapId map) const override;
   void prefetch_rows(std::span<const RowKey> keys) override;
   Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy, bool ignore_snapshot,

@@ -33,6 +33,13 @@ Task<Result<RowBatch>> Session::read_latest_range(MapId map, KeyRange range, siz
   return read_range_at(map, std::move(range), Direction::kForward, row_limit, lsn, nullptr);
 }
 
+Task<Result<std::vector<RowBatch>>> Session::read_latest_ranges(MapId map, std::span<const KeyRange> ranges,
+                                                                size_t row_limit) {
+  const Lsn lsn = shared_.sequencer.get_visible_lsn();
+  SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map, lsn));
+  co_return co_await loop_.ranges.read_ranges(transaction_, *state, ranges, Direction::kForward, row_limit, lsn);
+}
+
 bool Session::has_written(MapId map) const {
   return transaction_.writes && transaction_.writes->find_map_writes(map) != nullptr;
 }

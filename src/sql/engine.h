@@ -130,6 +130,9 @@ class EngineSession {
   virtual Task<Result<RowPointer>> read_latest_row(MapId map, std::string_view key) = 0;
   // Reads forward at lsn, after setting it to the newest commit if it is zero, so that a scan's batches agree.
   virtual Task<Result<RowBatch>> read_latest_range(MapId map, KeyRange range, size_t row_limit, Lsn& lsn) = 0;
+  // The first batch of each of ranges, none of which is empty. An engine may read them concurrently.
+  virtual Task<Result<std::vector<RowBatch>>> read_latest_ranges(MapId map, std::span<const KeyRange> ranges,
+                                                                 size_t row_limit) = 0;
   // Whether the open transaction has a write to map.
   virtual bool has_written(MapId map) const = 0;
   // Starts fetching rows that later calls will probably need. Callable outside a transaction too.

@@ -129,7 +129,7 @@ def run_random_transactions(cluster, seed):
     with cluster.connect_primary() as connection:
         for _ in range(400):
             try:
-                connection.execute(f"BEGIN ISOLATION LEVEL {generator.choice(LEVELS[:2])}")
+                connection.execute(f"BEGIN ISOLATION LEVEL {generator.choice(LEVELS)}")
                 for _ in range(generator.randint(1, 3)):
                     connection.execute(draw_statement(generator))
                 connection.execute("COMMIT")

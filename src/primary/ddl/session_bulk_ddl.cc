@@ -9,7 +9,7 @@
 namespace sidedb {
 namespace {
 
-// Above either, a table is large. The first is about where loaders become faster than the transaction.
+// Above either, a table is large. They bound the work of an event loop that also runs transactions.
 constexpr size_t kMaximumSmallTableRows = 20'000;
 constexpr size_t kMaximumSmallTableBytes = size_t{16} << 20;
 constexpr size_t kProbeBatchRows = 2048;
@@ -45,6 +45,8 @@ Task<> drop_staging_table(SharedState& shared, LoopState& loop, MapId staging_ta
 Task<Result<bool>> SessionBulkDdl::is_large_table(MapId table) {
   const MapStatePointer map = shared_.sequencer.find_map(table);
   if (!map) co_return false;
+  const std::pair version(table, map->get_publish_lsn());
+  if (version == last_small_table_) co_return false;
   TransactionState reader{owner_};  // without the transaction's writes
   size_t row_count = 0;
   size_t size_bytes = 0;
@@ -57,6 +59,7 @@ Task<Result<bool>> SessionBulkDdl::is_large_table(MapId table) {
     if (row_count > kMaximumSmallTableRows || size_bytes > kMaximumSmallTableBytes) co_return true;
     range = std::move(batch.remaining);
   }
+  last_small_table_ = version;
   co_return false;
 }
 

@@ -29,6 +29,7 @@ class SessionBulkDdl final : public BulkDdlService {
   LoopState& loop_;
   LockOwnerPointer owner_;
   std::vector<StagingTablePointer> staging_tables_;
+  std::pair<MapId, Lsn> last_small_table_;  // with its last publish
 };
 
 }  // namespace sidedb

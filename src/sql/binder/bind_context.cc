@@ -183,12 +183,6 @@ Result<SqlType> BindContext::coerce_to_common_type(std::span<ExpressionPointer> 
   return have_same_modifier ? first_type : SqlType{type};
 }
 
-Result<std::shared_ptr<const Table>> resolve_table_name(const Catalog& catalog, std::string_view name) {
-  if (std::shared_ptr<const Table> table = catalog.find_table(name)) return table;
-  if (catalog.has_relation(name)) return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name);
-  return make_error(ErrorCode::kUndefinedTable, "relation \"{}\" does not exist", name);
-}
-
 Result<size_t> resolve_column_name(const Table& table, std::string_view name) {
   if (const Column* column = table.find_column(name)) return table.get_column_index(column->id);
   return make_error(ErrorCode::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", name, table.name);

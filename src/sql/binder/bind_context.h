@@ -86,8 +86,6 @@ class BindContext {
   std::shared_ptr<QueryBindingState> query_state_;  // created on first use
 };
 
-// kUndefinedTable, or kWrongObjectType for an index or sequence.
-Result<std::shared_ptr<const Table>> resolve_table_name(const Catalog& catalog, std::string_view name);
 // The index in Table::columns, or kUndefinedColumn.
 Result<size_t> resolve_column_name(const Table& table, std::string_view name);
 std::vector<TypeId> list_expression_types(std::span<const ExpressionPointer> expressions);

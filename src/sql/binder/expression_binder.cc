@@ -153,7 +153,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_condition(const ParseNode& node
 Result<std::vector<TableReference*>> ExpressionBinder::resolve_qualifier(const PgQuery__ColumnRef& column) const {
   const ParseNodeList qualifier = SIDEDB_NODE_LIST(column, fields).first(column.n_fields - 1);
   if (qualifier.empty()) return scope_.tables;
-  SIDEDB_ASSIGN(const std::string_view name, get_relation_name(qualifier));
+  const std::string_view name = get_string(*qualifier.back());
   const auto found = std::ranges::find(scope_.tables, name, &TableReference::name);
   if (found == scope_.tables.end()) {
     return make_error(ErrorCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);

@@ -59,7 +59,7 @@ Task<Status> TableConstraints::prepare_write(ExecutionContext& context, const Ke
   for (size_t i = 0; i < indexes_.size(); ++i) {
     const MaintainedIndex& index = indexes_[i];
     if (index.is_pending || (index.definition->is_unique && std::ranges::count(verified_indexes, i) == 0)) {
-      SIDEDB_CO_TRY(co_await prepare_index_write(context, index, old_row, new_row));
+      SIDEDB_CO_TRY(co_await prepare_index_write(context, i, old_row, new_row));
     }
   }
   if (!has_foreign_key_events(get_table())) co_return Ok{};
@@ -73,7 +73,7 @@ Task<Result<KeyedRow>> TableConstraints::find_conflicting_row(ExecutionContext& 
   if (!value.must_be_unique) co_return KeyedRow{};
   // Writers lock a row before its values, so the value is locked only if it seems to have no row.
   for (bool is_value_locked = false;;) {
-    SIDEDB_CO_ASSIGN(KeyedRow existing, co_await find_row_with_value(context, index, value));
+    SIDEDB_CO_ASSIGN(KeyedRow existing, co_await find_row_with_value(context, index, value.prefix));
     if (existing.row ? !locks_row : std::exchange(is_value_locked, true)) co_return existing;
     if (!existing.row) {
       SIDEDB_CO_TRY(co_await lock_row_with_timeout(*context.session, index.definition->id, value.prefix,
@@ -100,25 +100,54 @@ Result<TableConstraints::IndexValue> TableConstraints::compute_index_value(const
 }
 
 Task<Result<KeyedRow>> TableConstraints::find_row_with_value(ExecutionContext& context, const MaintainedIndex& index,
-                                                             const IndexValue& value) const {
+                                                             const std::string& prefix,
+                                                             std::string_view ignored_key) const {
   KeyedRow result;
   const auto find_row = [&](std::span<KeyedRow> entries) -> Task<Result<Flow>> {
     SIDEDB_CO_TRY(co_await read_latest_indexed_rows(context.get_engine(), get_table().id, index.codec, entries));
     for (KeyedRow& entry : entries) {
       SIDEDB_CO_ASSIGN(const IndexValue row_value, compute_index_value(index, entry.row));
-      if (row_value.prefix != value.prefix) continue;
+      if (row_value.prefix != prefix || entry.key == ignored_key) continue;
       result = std::move(entry);
       co_return Flow::kStop;
     }
     co_return Flow::kContinue;
   };
-  SIDEDB_CO_TRY(co_await visit_latest_rows(context, index.definition->id, make_prefix_range(value.prefix), find_row));
+  SIDEDB_CO_TRY(co_await visit_latest_rows(context, index.definition->id, make_prefix_range(prefix), find_row));
   co_return result;
 }
 
-Task<Status> TableConstraints::prepare_index_write(ExecutionContext& context, const MaintainedIndex& index,
+Task<Result<std::optional<std::string>>> TableConstraints::lock_unique_value(ExecutionContext& context,
+                                                                             size_t index_position,
+                                                                             const RowPointer& row) const {
+  const MaintainedIndex& index = indexes_[index_position];
+  SIDEDB_CO_ASSIGN(IndexValue value, compute_index_value(index, row));
+  if (!value.must_be_unique) co_return std::nullopt;
+  SIDEDB_CO_TRY(
+      co_await lock_row_with_timeout(*context.session, index.definition->id, value.prefix, RowLockMode::kUpdate, true));
+  co_return std::optional(std::move(value.prefix));
+}
+
+Task<Status> TableConstraints::check_value_is_unique(ExecutionContext& context, size_t index_position,
+                                                     const std::string& prefix, const KeyedRow& row) const {
+  SIDEDB_CO_ASSIGN(const KeyedRow existing,
+                   co_await find_row_with_value(context, indexes_[index_position], prefix, row.key));
+  if (existing.row) co_return make_duplicate_error(index_position, row.row);
+  co_return Ok{};
+}
+
+Error TableConstraints::make_duplicate_error(size_t index_position, const RowPointer& row) const {
+  const MaintainedIndex& index = indexes_[index_position];
+  CellList cells;
+  const Status status = get_reference().decode_row(*row, cells);
+  return status ? make_unique_error(get_table(), index.definition->name, index.codec.format_key(cells))
+                : status.get_error();
+}
+
+Task<Status> TableConstraints::prepare_index_write(ExecutionContext& context, size_t index_position,
                                                    const KeyedRow& old_row, const KeyedRow& new_row) const {
   SessionState& session = *context.session;
+  const MaintainedIndex& index = indexes_[index_position];
   const MapId map = index.definition->id;
   SIDEDB_CO_ASSIGN(const IndexValue old_value, compute_index_value(index, old_row.row));
   SIDEDB_CO_ASSIGN(const IndexValue new_value, compute_index_value(index, new_row.row));
@@ -131,12 +160,7 @@ Task<Status> TableConstraints::prepare_index_write(ExecutionContext& context, co
   }
   if (new_value.must_be_unique && !keeps_value) {
     SIDEDB_CO_TRY(co_await lock_row_with_timeout(session, map, new_value.prefix, RowLockMode::kUpdate, true));
-    SIDEDB_CO_ASSIGN(const KeyedRow existing, co_await find_row_with_value(context, index, new_value));
-    if (existing.row) {
-      CellList cells;
-      SIDEDB_CO_TRY(get_reference().decode_row(*new_row.row, cells));
-      co_return make_unique_error(get_table(), index.definition->name, index.codec.format_key(cells));
-    }
+    SIDEDB_CO_TRY(co_await check_value_is_unique(context, index_position, new_value.prefix, new_row));
   }
   if (!index.is_pending) co_return Ok{};
   if (old_row.row) SIDEDB_CO_TRY(session.engine.write_row(map, old_value.prefix + old_row.key, nullptr));

@@ -23,14 +23,21 @@ class TableConstraints {
   // Evaluates the CHECK constraints.
   Task<Status> check_row(ExecutionContext& context, const RowPointer& row) const;
   // Checks the unique indexes and queues the work of foreign keys, before old_row is replaced by new_row. Either row
-  // may be null; their keys are locked. verified_indexes are positions in Table::indexes for which
-  // find_conflicting_row() has found nothing.
+  // may be null; their keys are locked. verified_indexes are the positions in Table::indexes that the caller checks.
   Task<Status> prepare_write(ExecutionContext& context, const KeyedRow& old_row, const KeyedRow& new_row,
                              std::span<const size_t> verified_indexes = {}) const;
   // For ON CONFLICT: the row that has the values of row in a unique index, locked if locks_row is set. If there is
   // none, the result's row is null, and no other transaction can write those values before this one ends.
   Task<Result<KeyedRow>> find_conflicting_row(ExecutionContext& context, size_t index_position, const RowPointer& row,
                                               bool locks_row) const;
+
+  // The steps of the check of one unique index. The first returns row's encoded value, unless NULLs exempt it.
+  Task<Result<std::optional<std::string>>> lock_unique_value(ExecutionContext& context, size_t index_position,
+                                                             const RowPointer& row) const;
+  // Fails if a row with another key has the value.
+  Task<Status> check_value_is_unique(ExecutionContext& context, size_t index_position, const std::string& prefix,
+                                     const KeyedRow& row) const;
+  Error make_duplicate_error(size_t index_position, const RowPointer& row) const;
 
  private:
   struct MaintainedIndex {
@@ -46,8 +53,8 @@ class TableConstraints {
 
   Result<IndexValue> compute_index_value(const MaintainedIndex& index, const RowPointer& row) const;
   Task<Result<KeyedRow>> find_row_with_value(ExecutionContext& context, const MaintainedIndex& index,
-                                             const IndexValue& value) const;
-  Task<Status> prepare_index_write(ExecutionContext& context, const MaintainedIndex& index, const KeyedRow& old_row,
+                                             const std::string& prefix, std::string_view ignored_key = {}) const;
+  Task<Status> prepare_index_write(ExecutionContext& context, size_t index_position, const KeyedRow& old_row,
                                    const KeyedRow& new_row) const;
 
   RowExpressions expressions_;

@@ -74,6 +74,8 @@ Result<bool> CopyReader::take_row(std::span<Value> values) {
 }
 
 Error CopyReader::add_line_context(Error error, uint64_t line_number, std::string_view suffix) const {
+  // A batched check of a unique index has named an earlier row.
+  if (!error.fields.empty() && error.fields.back().first == 'W') return error;
   error.fields.emplace_back('W', fmt::format("COPY {}, line {}{}", options_.table_name, line_number, suffix));
   return error;
 }

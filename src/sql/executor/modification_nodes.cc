@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "sql/constraints/foreign_key_queue.h"
+#include "sql/constraints/unique_check_batch.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -10,6 +11,8 @@ namespace {
 
 // The number of VALUES rows that are inserted without yielding to the loop.
 constexpr size_t kRowsPerYield = 256;
+// The first rows of an INSERT are checked at once, so that a short one evaluates no row after a duplicate.
+constexpr size_t kUnbatchedRowCount = 16;
 
 const KeyedRow kNoRow;
 
@@ -48,15 +51,27 @@ class RowInserter {
       KeyedRow existing{proposed.key, std::move(existing_row)};
       co_return co_await resolve_conflict(std::move(proposed), std::move(existing));
     }
-    if (const TableConstraints* constraints = writer_.get_constraints()) {
-      SIDEDB_CO_TRY(co_await constraints->prepare_write(context_, kNoRow, proposed, conflict_clause_.arbiter_indexes));
-    }
+    if (writer_.get_constraints() != nullptr) SIDEDB_CO_TRY(co_await check_constraints(proposed));
     SIDEDB_CO_TRY(writer_.replace_row(kNoRow, proposed));
     if (conflict_clause_.action == ConflictAction::kUpdate) written_keys_.insert(proposed.key);
     co_return proposed;
   }
 
+  bool has_batched_checks() const { return unique_checks_ != nullptr; }
+  Task<Status> run_batched_checks() { return unique_checks_->check_rows(); }
+
  private:
+  Task<Status> check_constraints(const KeyedRow& row) {
+    const TableConstraints& constraints = *writer_.get_constraints();
+    if (conflict_clause_.action == ConflictAction::kFail && checked_row_count_++ == kUnbatchedRowCount) {
+      unique_checks_ = std::make_unique<UniqueCheckBatch>(constraints, context_);
+    }
+    if (!unique_checks_)
+      co_return co_await constraints.prepare_write(context_, kNoRow, row, conflict_clause_.arbiter_indexes);
+    SIDEDB_CO_TRY(co_await unique_checks_->add_row(row, checked_row_count_));
+    co_return co_await constraints.prepare_write(context_, kNoRow, row, unique_checks_->get_index_positions());
+  }
+
   bool keeps_snapshot() const { return has_transaction_snapshot(context_.session->transaction.isolation_level); }
 
   Task<Result<KeyedRow>> resolve_conflict(KeyedRow proposed, KeyedRow existing) {
@@ -84,6 +99,8 @@ class RowInserter {
   ExecutionContext& context_;
   TableWriter writer_;
   absl::flat_hash_set<std::string> written_keys_;
+  size_t checked_row_count_ = 0;
+  std::unique_ptr<UniqueCheckBatch> unique_checks_;
 };
 
 class InsertNode : public PlanNode {
@@ -112,7 +129,9 @@ class InsertNode : public PlanNode {
       }
       co_return Flow::kContinue;
     };
-    co_return co_await input_->produce_rows(context, kAllRows, insert_rows);
+    Status status = co_await input_->produce_rows(context, kAllRows, insert_rows);
+    if (inserter.has_batched_checks()) SIDEDB_CO_TRY(co_await inserter.run_batched_checks());
+    co_return status;
   }
 
  private:

@@ -119,24 +119,6 @@ Result<QualifiedName> read_relation_name(ParseNodeList name_parts) {
   return QualifiedName{name_parts.size() == 2 ? name_parts[0]->string->sval : "", name_parts.back()->string->sval};
 }
 
-Status check_schema_name(std::string_view schema_name) {
-  if (schema_name.empty() || schema_name == "public") return Ok{};
-  return make_unsupported_error(fmt::format("schema \"{}\"", schema_name));
-}
-
-Result<std::string_view> get_relation_name(const PgQuery__RangeVar& relation) {
-  if (*relation.catalogname != '\0') return make_unsupported_error("a database-qualified name");
-  if (*relation.relpersistence != 'p') return make_unsupported_error("a TEMPORARY or UNLOGGED relation");
-  SIDEDB_TRY(check_schema_name(relation.schemaname));
-  return relation.relname;
-}
-
-Result<std::string_view> get_relation_name(ParseNodeList name_parts) {
-  if (name_parts.size() > 2) return make_unsupported_error("a database-qualified name");
-  if (name_parts.size() == 2) SIDEDB_TRY(check_schema_name(get_string(*name_parts[0])));
-  return get_string(*name_parts.back());
-}
-
 Result<SqlType> resolve_type(const PgQuery__TypeName& type_name) {
   SIDEDB_TRY(check_supported_fields(type_name.base, {"names", "typmods", "typemod", "array_bounds"}));
   SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(type_name, names)));

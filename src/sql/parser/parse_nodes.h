@@ -32,12 +32,6 @@ Result<std::string_view> get_builtin_name(ParseNodeList name_parts);
 Result<QualifiedName> read_relation_name(const PgQuery__RangeVar& relation);
 Result<QualifiedName> read_relation_name(ParseNodeList name_parts);
 
-// Fails unless schema_name is empty or "public", the only schema for user objects.
-Status check_schema_name(std::string_view schema_name);
-// The unqualified name of a table, index or sequence.
-Result<std::string_view> get_relation_name(const PgQuery__RangeVar& relation);
-Result<std::string_view> get_relation_name(ParseNodeList name_parts);
-
 Result<SqlType> resolve_type(const PgQuery__TypeName& type_name);
 // Fails unless values of type have a collation and name_parts denotes the C collation, which is the default.
 Status check_collation(ParseNodeList name_parts, TypeId type);

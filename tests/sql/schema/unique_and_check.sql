@@ -50,6 +50,21 @@ INSERT INTO amounts VALUES (2, '-0', 'b'); -- error 23505
 INSERT INTO amounts VALUES (2, 'NaN', 'b'); -- error 23505
 INSERT INTO amounts VALUES (2, 2, 'a  '); -- error 23505
 INSERT INTO amounts VALUES (2, 2, NULL); -- error 23505
+-- A long INSERT reports its first violation.
+CREATE TABLE pairs (a int UNIQUE, b int UNIQUE CHECK (b <> 990));
+INSERT INTO pairs SELECT i, nullif(i, 50) FROM generate_series(0, 300) i;
+INSERT INTO pairs SELECT i, NULL FROM generate_series(500, 300, -1) i; -- error 23505
+INSERT INTO pairs SELECT CASE i WHEN 985 THEN 1 ELSE i END, CASE i WHEN 980 THEN 2 ELSE i END FROM generate_series(900, 999) i; -- error 23505
+INSERT INTO pairs SELECT 1000 + least(i, 61 - i), NULL FROM generate_series(1, 60) i; -- error 23505
+INSERT INTO pairs SELECT 1000 + i % 200, NULL FROM generate_series(20, 400) i; -- error 23505
+BEGIN;
+SAVEPOINT first;
+DELETE FROM pairs WHERE a = 1;
+INSERT INTO pairs VALUES (-1, 1);
+ROLLBACK TO first;
+INSERT INTO pairs VALUES (-1, -1);
+INSERT INTO pairs VALUES (-2, 1); -- error 23505
+ROLLBACK;
 -- CHECK and NOT NULL.
 CREATE TABLE items (id int PRIMARY KEY CHECK (id > 0) CHECK (id < 100), price numeric(6,2) CHECK (items.price >= 0), name text NOT NULL DEFAULT 'x', CHECK (price < id * 100), CONSTRAINT a_name CHECK (length(name) < 5));
 INSERT INTO items VALUES (1, 1), (2, NULL);

@@ -70,6 +70,11 @@ class MemoryEngine final : public EngineSession {
     return read_range(map, std::move(range), Direction::kForward, row_limit);
   }
 
+  Task<Result<std::vector<RowBatch>>> read_latest_ranges(MapId map, std::span<const KeyRange> ranges,
+                                                         size_t row_limit) override {
+    return read_ranges(map, ranges, Direction::kForward, row_limit);
+  }
+
   bool has_written(MapId map) const override {
     return std::ranges::any_of(undo_log_, [&](const auto& entry) { return entry.first == map; });
   }

@@ -1,0 +1,48 @@
+# DDL on large tables
+
+Code: `src/sql/ddl/staged_building.cc`, `src/primary/ddl`, `src/loader/table_copy_source.cc`. Tests:
+`tests/cluster/test_large_table_ddl.py`. Benchmark: `bench/measure_schema_changes.py`.
+
+## The problem
+
+An index built inside a transaction is one log record and lives in the primary's memory. Loaders can build it instead, but
+they load only committed maps, while DDL must stay invisible until its transaction commits, and vanish if it does not.
+
+## Where the built data lives
+
+Only the chosen option was built.
+
+- An invalid index in the table's definition, as in PostgreSQL. Every reader of the catalog must skip it, a load needs a
+  list of the maps that it fills, a rewrite has no place for its rows, and a crash leaves it to the operator.
+- **A staging table (chosen).** The primary commits a hidden table outside the transaction, and an ordinary load fills it.
+  The transaction's `PutTable` takes over its maps. Seal, publish, repair and placement need no change. The first record
+  of a term drops all staging tables, so a failover cleans up by itself.
+
+Staging maps have their own id counter, because the transaction may hold uncommitted ids from the ordinary one.
+
+## Writes during an index build
+
+- Catching up from the commits since the snapshot would keep them in the primary's memory for the whole build.
+- **Writers maintain the index from the start (chosen).** A short transaction adds it to `pending_indexes`. The load then
+  reads the table at its own begin record, and is published as `keep-newer` with that position, so a later tombstone wins
+  against a loaded entry. The index is exact, without stale entries.
+
+Writers check a pending unique index against whatever it holds, which is complete only after the publish. So after the
+publish the build waits for the open writers, and page servers then search the index for adjacent equal values. A
+`GROUP BY` on a scan worker would find the same, but needs memory for every value.
+
+The three steps that lock out writers try for 10 ms at first, and pause for 20 times as long, so one long transaction does
+not queue all others behind the build.
+
+## Validation
+
+`CHECK`, `NOT NULL` and foreign keys become one query on a scan worker, which gets the transaction's uncommitted table
+definitions with the request. Reading the table on the primary remains for small tables, for the transaction's own
+writes, and for expressions that the scan endpoint refuses.
+
+## Wrong guesses
+
+- A rewrite first replaced the table's map in the transaction's catalog and then read the old one, which the session could
+  no longer find.
+- libpg_query's deparser omits necessary parentheses, as in `(a OR b) IS NULL`. Stored expressions now have them around
+  every operand, and are bound again and compared with the original.

@@ -1,0 +1,230 @@
+"""DDL on tables that are too large for the primary, beside transactions and faults."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from psycopg import errors
+from support.cluster import wait_until
+from support.loading import run_load, sum_loader_metric, write_csv
+
+ROW_COUNT = 30_000
+COLUMNS = "id bigint NOT NULL, code int, category int NOT NULL, note text"
+
+
+def create_table(cluster, connection, primary_key=", PRIMARY KEY (id)"):
+    connection.execute(f"DROP TABLE IF EXISTS items CASCADE; CREATE TABLE items ({COLUMNS}{primary_key})")
+    rows = [(i, i * 7 if i % 10 else None, i % 50, f"note {i % 20}") for i in range(ROW_COUNT)]
+    run_load(
+        cluster,
+        "--table",
+        "items",
+        write_csv(cluster.directory / "items.csv", rows, ["id", "code", "category", "note"]),
+    )
+
+
+@pytest.fixture
+def primary(cluster):
+    with cluster.connect_primary() as connection:
+        create_table(cluster, connection)
+        yield connection
+
+
+def check_index(cluster, connection, column):
+    """Compares the rows that the index on column finds with those of a scan."""
+    query = f"SELECT * FROM items WHERE {column} >= -1000000"
+    assert f"items_{column}" in str(connection.execute(f"EXPLAIN {query}").fetchall())
+    with cluster.connect_scan() as scan:
+        assert sorted(connection.execute(query)) == sorted(scan.execute(query))
+
+
+@contextlib.contextmanager
+def start_paused_build(cluster, connection, statement):
+    """Yields the statement's future while its load is open and the loaders are paused."""
+    process_ids = [node["pid"] for node in cluster.list_nodes("loader")]
+    with ThreadPoolExecutor() as executor:
+        try:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGSTOP)
+            future = executor.submit(connection.execute, statement)
+            wait_until(lambda: future.done() or has_open_load(cluster), "the build has begun")
+            assert not future.done(), future.exception()
+            yield future
+        finally:
+            for process_id in process_ids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(process_id, signal.SIGCONT)
+
+
+def has_open_load(cluster):
+    return any(load["state"] != "published" for load in json.loads(cluster.run_command("loads list", "--json").stdout))
+
+
+def wait_until_build_is_dropped(cluster):
+    """A load is refused while the table has a pending index."""
+    path = write_csv(cluster.directory / "item.csv", [(-1, None, 0, "")], ["id", "code", "category", "note"])
+    arguments = ["load", "--table", "items", "--on-conflict", "replace", path]
+    wait_until(lambda: cluster.run_command(*arguments, check=False).returncode == 0, "the pending index is dropped")
+    assert not has_open_load(cluster)
+
+
+def write_until_stopped(cluster, seed, stop):
+    generator = random.Random(seed)
+    with cluster.connect_primary() as connection:
+        while not stop.is_set():
+            key, other = generator.randrange(ROW_COUNT + 500), generator.randrange(ROW_COUNT + 500)
+            statements = [
+                f"UPDATE items SET category = {other} WHERE id = {key}",
+                f"UPDATE items SET code = nextval('codes') WHERE id = {key}",
+                f"UPDATE items SET id = {other} WHERE id = {key}",
+                f"DELETE FROM items WHERE id = {key}",
+                f"INSERT INTO items VALUES ({key}, nextval('codes'), 1)",
+            ]
+            with contextlib.suppress(errors.UniqueViolation, errors.DeadlockDetected):
+                connection.execute(generator.choice(statements))
+
+
+def test_indexes_built_beside_writers_equal_the_table(cluster, primary):
+    primary.execute("CREATE SEQUENCE codes INCREMENT -1 OWNED BY items.code")
+    mapped_rows = sum_loader_metric(cluster, "mapped_rows")
+    stop = threading.Event()
+    with ThreadPoolExecutor() as executor:
+        writers = [executor.submit(write_until_stopped, cluster, seed, stop) for seed in range(3)]
+        try:
+            primary.execute("CREATE INDEX ON items (category)")
+            primary.execute("CREATE UNIQUE INDEX CONCURRENTLY ON items (code DESC)")
+        finally:
+            stop.set()
+        assert [writer.result() for writer in writers] == [None] * 3
+    assert sum_loader_metric(cluster, "mapped_rows") > mapped_rows + ROW_COUNT
+    check_index(cluster, primary, "category")
+    check_index(cluster, primary, "code")
+    with pytest.raises(errors.UniqueViolation, match="items_code_idx"):
+        primary.execute("INSERT INTO items SELECT -1, max(code), 0 FROM items")
+
+
+def test_duplicate_written_during_a_unique_build_fails_the_build(cluster, primary):
+    with cluster.connect_primary() as writer:
+        with start_paused_build(cluster, primary, "CREATE UNIQUE INDEX ON items (code)") as build:
+            writer.execute("UPDATE items SET code = 7 WHERE id = 29000")
+            assert sorted(writer.execute("SELECT id FROM items WHERE code = 7")) == [(1,), (29000,)]
+        with pytest.raises(errors.UniqueViolation, match=r"Key \(code\)=\(7\) is duplicated"):
+            build.result()
+        wait_until_build_is_dropped(cluster)
+        with start_paused_build(cluster, primary, "CREATE UNIQUE INDEX ON items (code)") as build:
+            writer.execute("DELETE FROM items WHERE id = 1")
+            writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        build.result()
+        assert writer.execute("SELECT id FROM items WHERE code = 14").fetchall() == [(2,)]
+    check_index(cluster, primary, "code")
+
+
+def test_canceled_or_rolled_back_build_leaves_no_index(cluster, primary):
+    with start_paused_build(cluster, primary, "CREATE INDEX ON items (category)") as build:
+        primary.cancel_safe()
+        with pytest.raises(errors.QueryCanceled):
+            build.result()
+    with cluster.connect_primary() as other:
+        other.execute("BEGIN; CREATE INDEX ON items (category)")
+        assert other.execute("SELECT count(*) FROM items WHERE category = 3").fetchone() == (ROW_COUNT // 50,)
+        other.close()
+    wait_until_build_is_dropped(cluster)
+    with pytest.raises(errors.UndefinedObject):
+        primary.execute("DROP INDEX items_category_idx")
+
+
+def test_build_survives_a_killed_loader_and_is_dropped_by_a_failover(create_cluster):
+    cluster = create_cluster()
+    with cluster.connect_primary() as connection:
+        create_table(cluster, connection)
+        loader = cluster.list_nodes("loader")[0]["name"]
+        with start_paused_build(cluster, connection, "CREATE INDEX ON items (category)") as build:
+            cluster.kill_node(loader)
+        cluster.start_node(loader)
+        build.result()
+        with start_paused_build(cluster, connection, "CREATE UNIQUE INDEX ON items (code)") as build:
+            cluster.kill_node(cluster.list_nodes("primary")[0]["name"])
+        with pytest.raises(psycopg.OperationalError):
+            build.result()
+    wait_until_build_is_dropped(cluster)
+    with cluster.connect_primary() as connection:
+        connection.execute("UPDATE items SET code = -5, category = 77 WHERE id IN (1, 2)")
+        check_index(cluster, connection, "category")
+        connection.execute("CREATE INDEX ON items (code)")
+        check_index(cluster, connection, "code")
+
+
+def test_primary_key_and_type_changes_rewrite_the_table(cluster):
+    with cluster.connect_primary() as primary, cluster.connect_primary() as reader:
+        create_table(cluster, primary, primary_key="")
+        primary.execute("INSERT INTO items VALUES (5, -1, -1)")
+        primary.execute("ALTER TABLE items ADD size numeric(4,1) DEFAULT 2.5; CREATE UNIQUE INDEX ON items (code)")
+        with pytest.raises(errors.UniqueViolation, match=r"Key \(id\)=\(5\) is duplicated"):
+            primary.execute("ALTER TABLE items ADD PRIMARY KEY (id)")
+        with pytest.raises(errors.NotNullViolation, match='column "code" of relation "items" contains null values'):
+            primary.execute("ALTER TABLE items ADD PRIMARY KEY (code)")
+        with pytest.raises(errors.NumericValueOutOfRange):
+            primary.execute("ALTER TABLE items ALTER code TYPE smallint")
+        with pytest.raises(errors.UniqueViolation, match="items_code_idx"):
+            primary.execute("ALTER TABLE items ALTER code TYPE numeric(9,-2)")
+        primary.execute("DELETE FROM items WHERE code = -1")
+        expected_rows = sorted(primary.execute("SELECT * FROM items"))
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        with primary.transaction():
+            primary.execute("ALTER TABLE items ADD PRIMARY KEY (id), ALTER size TYPE numeric(8,3)")
+            primary.execute("DELETE FROM items WHERE id = 0")
+        assert primary.execute("SELECT * FROM items ORDER BY id").fetchall() == expected_rows[1:]
+        check_index(cluster, primary, "code")
+        with pytest.raises(errors.SerializationFailure):
+            reader.execute("SELECT * FROM items WHERE id = 1")
+
+
+@pytest.mark.parametrize("first_statement", ["SELECT 1", "UPDATE items SET note = 'x' WHERE id = 1"])
+def test_new_constraints_are_validated_beyond_the_row_budget(primary, first_statement):
+    """After the transaction's own write, the primary validates instead of a scan worker."""
+    notices = []
+    primary.execute("DROP TABLE IF EXISTS categories; CREATE TABLE categories (id bigint PRIMARY KEY)")
+    primary.execute("INSERT INTO categories SELECT generate_series(0, 48)")
+    primary.execute("SET sidedb.statement_row_budget = 100")
+    primary.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    for command, message in [
+        ("ALTER code SET NOT NULL", "contains null values"),
+        (f"ADD CHECK (id < {ROW_COUNT - 1})", "violated by some row"),
+        ("ADD extra int DEFAULT 1 CHECK (extra > id)", "violated by some row"),
+        ("ADD FOREIGN KEY (category) REFERENCES categories", r"Key \(category\)=\(49\) is not present"),
+        ("ADD FOREIGN KEY (code) REFERENCES items", "is not present"),
+    ]:
+        with pytest.raises(psycopg.IntegrityError, match=message):
+            primary.execute(f"{first_statement}; ALTER TABLE items {command}")
+    primary.execute("INSERT INTO categories VALUES (49)")
+    primary.execute(
+        f"{first_statement}; ALTER TABLE items ALTER note SET NOT NULL, ADD CHECK (code = id * 7),"
+        " ADD FOREIGN KEY (category) REFERENCES categories, ADD FOREIGN KEY (category) REFERENCES items"
+    )
+    assert notices == []
+    with pytest.raises(errors.ProgramLimitExceeded, match="loaders cannot"):
+        primary.execute("ALTER TABLE items ADD number serial")
+
+
+def test_scans_see_the_default_of_an_added_column(cluster, primary):
+    primary.execute(
+        "ALTER TABLE items DROP note, ADD note text DEFAULT 'old value', ADD size int DEFAULT 500, ADD empty int"
+    )
+    rows = [(i, 0, f"new {i % 3}" if i % 7 else None, i % 9 or None) for i in range(0, ROW_COUNT, 3)]
+    path = write_csv(cluster.directory / "new.csv", rows, ["id", "category", "note", "size"])
+    run_load(cluster, "--table", "items", "--mode", "update", path)
+    primary.execute("UPDATE items SET size = NULL WHERE id < 5; ALTER TABLE items ALTER size SET DEFAULT 1")
+    conditions = ["true", "size = 500", "size < 9", "size > 500", "size IS NULL", "empty IS NULL", "empty = 0"]
+    conditions += ["note = 'old value'", "note LIKE '%val%'", "note < 'o'", "note IS NOT NULL"]
+    with cluster.connect_scan() as scan:
+        for condition in conditions:
+            query = f"SELECT note, count(*), sum(size) FROM items WHERE {condition} GROUP BY note ORDER BY note"
+            assert scan.execute(query).fetchall() == primary.execute(query).fetchall(), condition
+    primary.execute("CREATE INDEX ON items (size)")
+    check_index(cluster, primary, "size")
