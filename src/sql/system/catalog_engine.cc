@@ -44,6 +44,9 @@ class CatalogEngine final : public EngineSession {
   Task<Result<RowBatch>> read_range(MapId, KeyRange, Direction, size_t) override { return refuse_call<RowBatch>(); }
   Task<Result<RowPointer>> read_latest_row(MapId, std::string_view) override { return refuse_call<RowPointer>(); }
   Task<Result<RowBatch>> read_latest_range(MapId, KeyRange, size_t, Lsn&) override { return refuse_call<RowBatch>(); }
+  Task<Result<std::vector<RowBatch>>> read_latest_ranges(MapId, std::span<const KeyRange>, size_t) override {
+    return refuse_call<std::vector<RowBatch>>();
+  }
   Task<Result<RowPointer>> lock_row(MapId, std::string_view, LockWaitPolicy, bool, RowLockMode) override {
     return refuse_call<RowPointer>();
   }
