@@ -24,6 +24,8 @@ searches.
 
 Each check is a range read from a page server, which made an `INSERT` of 10,000 rows take 1,355 ms, against 354 ms without
 the index. After its first 16 rows a plain `INSERT` therefore only locks the values, and reads 128 of them concurrently.
+That gave 620 ms against 321 ms, on a table twice as large; both runs shared a heavily loaded machine. The searches of a
+cascading delete are still sequential.
 
 ## Foreign keys
 
@@ -45,4 +47,6 @@ satisfied them may have been rolled back.
 ## Binding
 
 Cascades form cycles, so constraints are not part of a plan. A session binds them per table definition on first use. The
-plan nodes of a table without constraints test one flag.
+plan nodes of a table without constraints test one flag. Five alternating runs of a transaction with two inserts, an update
+and a read took 30.5 to 41.8 µs of the primary's SQL threads before, and 31.6 to 38.8 µs after: no difference within that
+noise.

@@ -40,6 +40,16 @@ not queue all others behind the build.
 definitions with the request. Reading the table on the primary remains for small tables, for the transaction's own
 writes, and for expressions that the scan endpoint refuses.
 
+## Measurements
+
+On a machine with a load average near 100, three runs each:
+
+- Page servers first decoded the exported rows one by one: 0.96 to 1.28 s of CPU per million rows. Decoding whole pages
+  takes 0.23 to 0.27 s, and cut `CREATE INDEX` from 1.4 to 2.2 s to 0.6 to 1.2 s. Loaders need 0.5 s. All columns are still
+  exported, although an index needs few.
+- Beside builds on 3 million rows, one client's updates of the indexed column had a p99 of 4.6 to 4.9 ms, against 3.3 to
+  5.0 ms without. The primary's resident memory did not grow.
+
 ## Wrong guesses
 
 - A rewrite first replaced the table's map in the transaction's catalog and then read the old one, which the session could

@@ -126,6 +126,7 @@ class RangeDecoder {
   // About expected_row_count rows will be read, this one included.
   Result<RowVersion> read_version(const VersionReference& version, size_t expected_row_count) {
     const Page* page = version.page;
+    if (page != nullptr && page->get_decoded_page()) return read_decoded_version(version);
     if (page == nullptr || expected_row_count < kMinimumGroupRows || !page->has_columns())
       return version.read_version();
     auto& [first_row, rows] = groups_[page];
@@ -144,12 +145,21 @@ class RangeDecoder {
   static constexpr size_t kMinimumGroupRows = 8;
   static constexpr size_t kMaximumGroupRows = 128;
 
+  RowVersion read_decoded_version(const VersionReference& version) {
+    row_buffer_.clear();
+    RowWriter writer(row_buffer_);
+    for (const auto& [column, cells] : version.page->get_decoded_page()->columns)
+      writer.append_cell(column, cells.get_cell(version.page_row));
+    return {version.header.kind, version.header.stamp, row_buffer_};
+  }
+
   struct RowGroup {
     size_t first_row = 0;
     std::vector<std::string> rows;
   };
 
   Direction direction_;
+  std::string row_buffer_;
   absl::InlinedVector<PagePointer, 8> retained_pages_;
   absl::flat_hash_map<const Page*, RowGroup> groups_;
 };
@@ -179,7 +189,7 @@ Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn
 
 Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn lsn, Direction direction,
                              const RangeLimits& limits, PageLoader load_page) {
-  const PageAccess access = limits.bypasses_cache ? PageAccess::kStreamed : PageAccess::kCached;
+  const PageAccess access = limits.bypasses_cache ? PageAccess::kDecoded : PageAccess::kCached;
   RangeDecoder decoder(direction);
   const auto load_retained_page = [&](const Segment& segment, size_t page_index) {
     Result<PagePointer> page = load_page(segment, page_index);
@@ -197,9 +207,7 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
     SIDEDB_TRY(cursor->read_next_key());
     ++examined_key_count;
     if (const VersionReference* winner = cursor->find_existing_row(lsn)) {
-      // Streamed pages do not pass through load_page, so they are not retained.
-      const size_t expected_row_count =
-          limits.bypasses_cache ? 1 : std::min<size_t>(result.rows.size(), limits.row_count - result.rows.size());
+      const size_t expected_row_count = std::min<size_t>(result.rows.size(), limits.row_count - result.rows.size());
       SIDEDB_ASSIGN(RowVersion version, decoder.read_version(*winner, expected_row_count));
       size_bytes += cursor->get_key().size() + version.row.size();
       result.rows.push_back({cursor->get_key(), std::move(version)});

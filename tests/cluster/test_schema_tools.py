@@ -10,14 +10,17 @@ DUMPED_SCHEMA = """
     CREATE TABLE shop.customers (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, email varchar(40) NOT NULL UNIQUE,
         state varchar(8) DEFAULT 'new' CHECK (state IN ('new', 'active')), created date DEFAULT '2020-01-01');
     CREATE TABLE shop."Orders" (id serial PRIMARY KEY, customer bigint REFERENCES shop.customers ON DELETE CASCADE,
-        total numeric(10,2) CHECK (total >= 0), previous int REFERENCES shop."Orders" DEFERRABLE) WITH (fillfactor = 80);
+        total numeric(10,2) CHECK (total >= 0), previous int REFERENCES shop."Orders" DEFERRABLE)
+        WITH (fillfactor = 80);
     CREATE INDEX ON shop."Orders" (customer, total DESC);
     CREATE VIEW shop.totals AS
-        SELECT c.email, sum(o.total) AS total FROM shop.customers c JOIN shop."Orders" o ON o.customer = c.id GROUP BY 1;
+        SELECT c.email, sum(o.total) AS total
+        FROM shop.customers c JOIN shop."Orders" o ON o.customer = c.id GROUP BY 1;
     COMMENT ON TABLE shop.customers IS 'Who orders';
     COMMENT ON COLUMN shop.totals.total IS 'Of all orders';
     INSERT INTO shop.customers (email) SELECT i || E'\\t@example.com' FROM generate_series(1, 50) i;
-    INSERT INTO shop."Orders" (customer, total, previous) SELECT i % 50 + 1, i / 4.0, nullif(i - 50, least(i - 50, 0)) FROM generate_series(1, 500) i"""
+    INSERT INTO shop."Orders" (customer, total, previous)
+        SELECT i % 50 + 1, i / 4.0, nullif(i - 50, least(i - 50, 0)) FROM generate_series(1, 500) i"""
 STATEMENTS_AFTER_RESTORE = [
     "SELECT * FROM shop.totals",
     "INSERT INTO shop.customers (email) VALUES ('a') RETURNING *",

@@ -15,7 +15,8 @@ SCHEMA = """
     CREATE TABLE parents (id int PRIMARY KEY, code int UNIQUE, size int DEFAULT 0 CHECK (size < 2));
     CREATE TABLE children (id int PRIMARY KEY, parent int REFERENCES parents DEFERRABLE,
                            code int REFERENCES parents (code) ON UPDATE CASCADE ON DELETE SET NULL);
-    CREATE TABLE parts (id int PRIMARY KEY, parent int REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE, rank int);
+    CREATE TABLE parts (id int PRIMARY KEY, parent int REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE,
+                        rank int);
     CREATE INDEX ON parts (parent, rank);
     INSERT INTO parents VALUES (1, 10), (2, 20);
     INSERT INTO children VALUES (2, 2);

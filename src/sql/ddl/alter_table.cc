@@ -171,6 +171,9 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
   if (const RelationKind kind = *find_relation_kind(statement.objtype); kind != RelationKind::kTable)
     SIDEDB_CO_TRY(check_relation_kind(relation, kind));
   if (passes.empty()) co_return Ok{};
+  if (relation.view && passes.begin()->second.front()->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault) {
+    co_return make_unsupported_error("a default for a column of a view");
+  }
   SIDEDB_CO_TRY(check_relation_kind(relation, RelationKind::kTable));
 
   const ObjectId table = relation.get_object_id();

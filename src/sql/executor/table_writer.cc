@@ -1,8 +1,8 @@
 #include "sql/executor/table_writer.h"
 
-#include "sql/executor/original_rows.h"
 #include "sql/constraints/table_constraints.h"
 #include "sql/constraints/violation_errors.h"
+#include "sql/executor/original_rows.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
