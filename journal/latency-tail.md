@@ -39,8 +39,7 @@ conditions are below 1.25 times idle.
 | --- | --- | --- |
 | The budget restarts at 2 threads after a publish of 100,000 rows or more | See above | The second around a night's first publish, at 20 million rows: 4.8-9.0 ms before, 5.0 and 5.3 after; not alternated |
 | The loop that drops applied versions pauses after every 32 commits | At 75,000/s the log writer waited behind it for 8% of the time, up to 4 ms at once. Its interval of 3 ms did nothing, because page servers report every 50 ms | p99 at 70,000/s: 5.5 and 6.2 ms before, 4.7 after; on different hosts |
-| Log nodes keep 16 spare files instead of 4 | They removed files and filled new ones with zeros, at 53 MB/s | Not resolved |
-| During bulk work the latency target rises by at most 1% a tick | When the host took half the CPU time, a backlog outlasted the probes and became the target, and the budget rose to 99 threads | Shown in the unit test's model only |
+| During bulk work the latency target rises by at most 26% a probe | When the host took half the CPU time, a backlog outlasted the probes and became the target, and the budget rose to 99 threads | Shown in the unit test's model only |
 
 ## What failed
 
@@ -57,5 +56,8 @@ sender's interrupt, which was 15% of the primary's samples.
 The median gains, the ratio loses, and p99 at 70,000/s rose from 5.5-6.2 to 8.5-9.9 ms. It was dropped.
 
 **Delaying misses by 200 µs** for larger batches gave 90,400 and 100,100 transactions/s: no gain.
+
+**Sixteen spare log files** instead of four were meant to save the filling of new ones with zeros, 53 MB/s in a night's first
+minute. No gain was resolved, and the simulation's bound on an idle log's disk use failed, so it was reverted.
 
 Two nights were lost to a host that withheld up to 15 of the 32 cores. A run needs its stolen time beside it.

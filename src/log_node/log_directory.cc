@@ -5,8 +5,7 @@ namespace {
 
 // File sizes double from here, so that a new node starts at once and an idle one stays small.
 constexpr uint64_t kFirstFileBytes = uint64_t{1} << 20;
-// One truncation frees up to about nine files. Removing one and filling a new one with zeros would delay appends twice.
-constexpr size_t kMaximumSpareFiles = 16;
+constexpr size_t kMaximumSpareFiles = 4;
 // Preallocation proceeds in small steps with pauses, to keep the device queue short for appends.
 constexpr uint64_t kPreallocationStepBytes = uint64_t{256} << 10;
 constexpr Duration kPreallocationPause = 1ms;
