@@ -288,11 +288,11 @@ TEST_F(QueryEngineTest, ChecksNestedQueries) {
                           "SELECT 1 UNION (SELECT 1 FROM items FOR SHARE)"}) {
     EXPECT_TRUE(describe_query(sql).has_error(ErrorCode::kReadOnlySqlTransaction)) << sql;
   }
-  EXPECT_TRUE(
-      describe_query("SELECT sum(id) OVER (ORDER BY getenv('X')) FROM items").has_error(ErrorCode::kUndefinedFunction));
-  for (const char* sql : {"SELECT * FROM duckdb_settings()", "SELECT 1 WHERE EXISTS (TABLE pg_catalog.pg_class)"}) {
-    EXPECT_TRUE(describe_query(sql).has_error(ErrorCode::kFeatureNotSupported)) << sql;
+  for (const char* sql : {"SELECT sum(id) OVER (ORDER BY getenv('X')) FROM items", "SELECT * FROM duckdb_settings()"}) {
+    EXPECT_TRUE(describe_query(sql).has_error(ErrorCode::kUndefinedFunction)) << sql;
   }
+  EXPECT_TRUE(
+      describe_query("SELECT 1 WHERE EXISTS (TABLE pg_catalog.pg_class)").has_error(ErrorCode::kFeatureNotSupported));
 }
 
 TEST_F(QueryEngineTest, CountsEveryRowWhenThePartialGroupTableIsEnlarged) {
