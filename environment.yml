@@ -34,7 +34,9 @@ dependencies:
   # Tests. PostgreSQL is the reference for SQL results and provides psql, pgbench and libpq.
   - gtest
   - benchmark
+  - openjdk
   - postgresql=17
   - psycopg
   - pytest
   - pytest-xdist
+  - sqlalchemy

@@ -55,7 +55,7 @@ void append_row_description(std::string& output, std::span<const ResultColumn> c
   for (size_t i = 0; i < columns.size(); ++i) {
     const SqlType type = columns[i].type;
     const WireFormat format = formats.empty() ? WireFormat::kText : formats[i];
-    message.add_string(columns[i].name).add_integer<uint32_t>(0).add_integer<uint16_t>(0);  // no source table or column
+    message.add_string(columns[i].name).add_integer(columns[i].table_oid).add_integer(columns[i].column_number);
     message.add_integer(static_cast<uint32_t>(type.id)).add_integer(get_type_size(type.id)).add_integer(type.modifier);
     message.add_integer(static_cast<uint16_t>(format));
   }

@@ -14,8 +14,11 @@ enum class WireFormat : uint8_t { kText, kBinary };
 struct ResultColumn {
   std::string name;
   SqlType type;  // any OID; the values of an unsupported type are strings in text form
+  // Of the table column that this one shows unchanged; otherwise zero. They are not compared.
+  uint32_t table_oid = 0;
+  uint16_t column_number = 0;
 
-  bool operator==(const ResultColumn&) const = default;
+  bool operator==(const ResultColumn& other) const { return name == other.name && type == other.type; }
 };
 
 // Appends an ErrorResponse or, below kError, a NoticeResponse.

@@ -4,9 +4,13 @@
 
 #include "scan/copy_load.h"
 #include "scan/running_query.h"
-#include "sql/session/base_session.h"
-#include "sql/session/setting_statements.h"
+#include "sql/binder/statement_binder.h"
+#include "sql/parser/expression_text.h"
 #include "sql/session/lock_statement.h"
+#include "sql/session/plan_execution.h"
+#include "sql/session/setting_statements.h"
+#include "sql/system/catalog_engine.h"
+#include "sql/system/system_relation.h"
 
 namespace sidedb {
 namespace {
@@ -14,7 +18,8 @@ namespace {
 constexpr std::string_view kSnapshotSetting = "sidedb.snapshot_lsn";
 constexpr Duration kLsnPollInterval = 20ms;
 
-struct ScanStatement : ParsedStatement {
+// One with a plan reads no table, and runs on the executor of src/sql instead of DuckDB.
+struct ScanStatement : SqlStatement {
   size_t table_reference_count = 0;
   uint64_t schema_version = 0;  // of the last catalog under which the query had `columns`
 };
@@ -40,7 +45,7 @@ class ScanSession final : public BaseSession {
     if (type == PG_QUERY__NODE__NODE_COPY_STMT || type == PG_QUERY__NODE__NODE_LOCK_STMT) co_return statement;
     SIDEDB_CO_TRY(check_is_query(statement->get_node()));
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
-    SIDEDB_CO_ASSIGN(QueryDescription description, co_await describe_query(*statement, snapshot));
+    SIDEDB_CO_ASSIGN(QueryDescription description, co_await choose_executor(*statement, snapshot));
     statement->parameter_types = std::move(description.parameter_types);
     statement->columns = std::move(description.columns);
     statement->table_reference_count = description.table_reference_count;
@@ -62,7 +67,48 @@ class ScanSession final : public BaseSession {
     const ParseNode& node = get_parsed_statement(portal).get_node();
     if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return execute_load(*node.copy_stmt, writer);
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock(*node.lock_stmt);
-    return execute_query(portal, writer);
+    if (!static_cast<const ScanStatement&>(*portal.statement).plan) return execute_query(portal, writer);
+    if (portal.state) return write_buffered_rows(static_cast<BufferedResult&>(*portal.state), writer);
+    return execute_catalog_query(portal, writer);
+  }
+
+  // Catalog functions, and views of system relations, are found by the translator's refusal.
+  Task<Result<QueryDescription>> choose_executor(ScanStatement& statement, SnapshotPointer snapshot) {
+    const auto is_system_relation = [&](const ParseNode& node) {
+      return node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR &&
+             find_system_relation(snapshot->get_catalog(), {node.range_var->schemaname, node.range_var->relname},
+                                  get_connection().get_settings().get_search_path()) != nullptr;
+    };
+    if (contains_node(statement.get_node(), is_system_relation))
+      co_return plan_catalog_query(statement, snapshot->get_catalog());
+    Result<QueryDescription> translated = co_await describe_query(statement, snapshot);
+    if (translated.has_error(ErrorCode::kFeatureNotSupported) || translated.has_error(ErrorCode::kUndefinedFunction) ||
+        translated.has_error(ErrorCode::kUndefinedTable)) {
+      if (auto planned = plan_catalog_query(statement, snapshot->get_catalog())) co_return planned;
+    }
+    co_return translated;
+  }
+
+  Result<QueryDescription> plan_catalog_query(ScanStatement& statement, const Catalog& catalog) {
+    statement.time_zone = get_connection().get_settings().get_time_zone();
+    BindOptions options{statement.time_zone, statement.parameter_types};
+    options.search_path = &get_connection().get_settings().get_search_path();
+    SIDEDB_ASSIGN(const auto plan, plan_statement(statement.get_node(), catalog, options));
+    if (!plan->table_references.empty())
+      return make_unsupported_error("a query of both a system catalog and a table on the scan endpoint");
+    statement.plan = plan;
+    return QueryDescription{plan->parameter_types, plan->columns};
+  }
+
+  Task<Result<ExecutionResult>> execute_catalog_query(Portal& portal, ResultWriter& writer) {
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+    const auto engine = create_catalog_engine({snapshot, &snapshot->get_catalog()}, snapshot->get_lsn());
+    SessionState state{*engine, get_connection(), services_.settings, get_transaction()};
+    state.interruption = interruption_;
+    wake_waiter_ = [&state](const Error& error) { state.interruption = error; };
+    Result<ExecutionResult> result = co_await execute_plan(state, portal, writer);
+    wake_waiter_ = nullptr;
+    co_return result;
   }
 
   Task<Result<ExecutionResult>> execute_load(const PgQuery__CopyStmt& statement, ResultWriter& writer) {
@@ -145,7 +191,7 @@ class ScanSession final : public BaseSession {
 
   std::unique_ptr<RunningQuery> create_query(const ScanStatement& statement, SnapshotPointer snapshot) {
     QueryRequest request{statement.tree, snapshot, get_connection().get_settings().get_text_options(),
-                         list_session_functions(snapshot->get_lsn())};
+                         list_session_functions(*snapshot)};
     request.get_setting = [this](std::string_view name) -> Result<std::string> {
       SIDEDB_ASSIGN(SessionSettings::Setting setting,
                     get_session_setting(get_connection().get_settings(),
@@ -157,19 +203,20 @@ class ScanSession final : public BaseSession {
                                           services_.metrics);
   }
 
-  std::map<std::string_view, Value> list_session_functions(Lsn lsn) {
+  std::map<std::string_view, Value> list_session_functions(const TableSource& snapshot) {
     SessionContext& connection = get_connection();
+    const Schema* schema = find_current_schema(snapshot.get_catalog(), connection.get_settings().get_search_path());
     const Value transaction_time = Value::make_integer(get_transaction().start_timestamp);
     const std::string server_version = connection.get_settings().get_setting("server_version")->value;
     return {
-        {"sidedb_snapshot_lsn", Value::make_integer(static_cast<int64_t>(lsn.value))},
+        {"sidedb_snapshot_lsn", Value::make_integer(static_cast<int64_t>(snapshot.get_lsn().value))},
         {"now", transaction_time},
         {"transaction_timestamp", transaction_time},
         {"statement_timestamp", Value::make_integer(get_current_timestamp())},
         {"version", Value::make_string(fmt::format("PostgreSQL {} compatible, SideDB scan worker", server_version))},
         {"current_user", Value::make_string(connection.get_startup_request().user)},
         {"current_database", Value::make_string(connection.get_startup_request().database)},
-        {"current_schema", Value::make_string("public")},
+        {"current_schema", schema == nullptr ? Value() : Value::make_string(schema->name)},
         {"pg_backend_pid", Value::make_integer(connection.get_process_id())},
         {"pg_is_in_recovery", Value::make_boolean(true)}};
   }

@@ -18,6 +18,7 @@ struct ScanServices {
   Duration queue_timeout;    // the longest wait for one
   ScanMetrics& metrics;
   LoadDriver& load_driver;
+  const Settings& settings;
 };
 
 std::vector<SettingDefinition> list_scan_settings();

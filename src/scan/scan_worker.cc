@@ -63,8 +63,8 @@ class ScanWorker final : public Node {
   }
 
   ScanServices get_services() {
-    return {*snapshots_, *engine_,     query_pool_, query_threads_, config_.settings.scan_queue_timeout_ms * 1ms,
-            metrics_,    *load_driver_};
+    return {*snapshots_, *engine_,      query_pool_,     query_threads_, config_.settings.scan_queue_timeout_ms * 1ms,
+            metrics_,    *load_driver_, config_.settings};
   }
 
   WireServerOptions make_server_options() {

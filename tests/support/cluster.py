@@ -13,6 +13,7 @@ import psycopg
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 SIDEDB = Path(os.environ.get("SIDEDB_EXECUTABLE", REPOSITORY / "build/install/bin/sidedb"))
+DEPENDENCY_DIRECTORY = Path(os.environ.get("DEPENDENCY_DIRECTORY", REPOSITORY / ".deps")).resolve()
 WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
 # Several test clusters share one machine.
 SMALL_SETTINGS = ["thread_count=2", "cache_bytes=67108864", "memory_bytes=268435456", "log_file_bytes=8388608"]

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import socket
 import tempfile
 
 import psycopg
@@ -29,16 +30,22 @@ def grant_directory_to_server(directory):
 
 
 @contextlib.contextmanager
-def run_postgres():
-    """Yields a Postgres with the C collation and time zone UTC, on a Unix socket."""
+def run_postgres(uses_tcp=False):
+    """Yields a Postgres with the C collation and time zone UTC, on a Unix socket or on a loopback port."""
     with tempfile.TemporaryDirectory(prefix="sidedb-postgres-") as directory:
         prefix = grant_directory_to_server(directory)
         data = f"--pgdata={directory}/data"
         run_program(*prefix, "initdb", data, "--no-sync", "--auth=trust", "-U", "sidedb", "-E", "UTF8", "--locale=C")
         options = f"-c listen_addresses= -c unix_socket_directories={directory} -c fsync=off -c timezone=UTC"
+        url = f"postgresql://sidedb@/postgres?host={directory}"
+        if uses_tcp:
+            with socket.create_server(("127.0.0.1", 0)) as probe:
+                port = probe.getsockname()[1]
+            options += f" -c listen_addresses=127.0.0.1 -c port={port}"
+            url = f"postgresql://sidedb@127.0.0.1:{port}/postgres"
         run_program(*prefix, "pg_ctl", "start", data, "--wait", f"--log={directory}/log", "-o", options)
         try:
-            yield Postgres(f"postgresql://sidedb@/postgres?host={directory}")
+            yield Postgres(url)
         finally:
             run_program(*prefix, "pg_ctl", "stop", data, "--mode=immediate")
 

@@ -154,7 +154,9 @@ Result<ExpressionPointer> BindContext::resolve_object_reference(ExpressionPointe
   if (!is_object_reference_type(type) && !is_object_reference_type(get_element_type(type))) return expression;
   const std::deque<Function>* lookup = options_.functions->find_overloads(kResolveObjectFunction);
   if (lookup == nullptr) return make_unsupported_error(fmt::format("type {} in this context", format_type_name(type)));
-  return make_call(lookup->front(), {std::move(expression)});
+  ExpressionPointer call = make_call(lookup->front(), {expression});
+  if (expression->kind == ExpressionKind::kConstant) plan_.constant_checks.push_back(call);
+  return call;
 }
 
 Result<ExpressionPointer> BindContext::coerce_for_assignment(ExpressionPointer expression, SqlType target,

@@ -2,6 +2,7 @@
 
 #include "pgwire/result_limits.h"
 #include "sql/binder/query_binder.h"
+#include "sql/functions/function_records.h"
 #include "sql/functions/set_returning_functions.h"
 #include "sql/parser/column_name.h"
 
@@ -23,6 +24,11 @@ Result<ExpressionPointer> ClauseBinder::bind_node(const ParseNode& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_A_EXPR && is_row_subquery_comparison(*node.a_expr)) {
     return bind_subquery_comparison(*node.a_expr->lexpr, SIDEDB_NODE_LIST(*node.a_expr, name),
                                     *node.a_expr->rexpr->sub_link, SubqueryKind::kScalar);
+  }
+  if (node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION && node.a_indirection->n_indirection == 1 &&
+      node.a_indirection->indirection[0]->node_case == PG_QUERY__NODE__NODE_STRING) {
+    SIDEDB_ASSIGN(ExpressionPointer record, bind_expression(*node.a_indirection->arg));
+    return select_record_field(std::move(record), get_string(*node.a_indirection->indirection[0]));
   }
   if (clause_.allows_set_calls &&
       (node.node_case == PG_QUERY__NODE__NODE_CASE_EXPR || node.node_case == PG_QUERY__NODE__NODE_COALESCE_EXPR)) {
@@ -79,19 +85,18 @@ Result<ExpressionPointer> ClauseBinder::bind_set_call(const ParseNode& node) {
     return make_unsupported_error(fmt::format("a set-returning function at this position in {}", clause_.name));
   }
   SIDEDB_ASSIGN(const ExpressionPointer call, bind_table_function(node));
-  if (call->function->set_returning->columns.size() > 1) {
-    return make_unsupported_error(fmt::format("function {} outside of FROM", call->function->name));
-  }
   SetCallLevels& levels = clause_.select->query.set_calls;
   size_t level = 0;
   for (size_t i = 0; i < levels.size(); ++i) {
     for (const SetCall& other : levels[i]) {
-      if (are_expressions_equal(*other.expression, *call)) return make_slot_reference(call->type, other.first_slot);
+      if (are_expressions_equal(*other.expression, *call)) return make_set_call_result(*call, other.first_slot);
       if (reads_any_slot(call, {other.first_slot})) level = i + 1;
     }
   }
   if (level == levels.size()) levels.emplace_back();
-  return make_slot_reference(call->type, levels[level].emplace_back(call, context_.allocate_slots()).first_slot);
+  const size_t column_count = std::max<size_t>(call->function->set_returning->columns.size(), 1);
+  levels[level].push_back({call, context_.allocate_slots(column_count), column_count});
+  return make_set_call_result(*call, levels[level].back().first_slot);
 }
 
 ExpressionPointer add_projection(BindContext& context, std::vector<Projection>& projections,

@@ -4,7 +4,7 @@
 
 #include "sql/binder/clause_binder.h"
 #include "sql/binder/select_binder.h"
-#include "sql/functions/set_returning_functions.h"
+#include "sql/functions/function_records.h"
 #include "sql/parser/column_name.h"
 #include "sql/planner/join_planner.h"
 
@@ -99,10 +99,6 @@ class FromBinder {
     return item;
   }
 
-  static std::vector<ResultColumn> list_named_columns(const Expression& call) {
-    return is_set_returning_call(call) ? call.function->set_returning->columns : std::vector<ResultColumn>();
-  }
-
   Status add_function(const ParseNode& node, const NameScope& scope, FunctionSource& source,
                       std::vector<Target>& columns) {
     const std::string name = choose_column_name(node);
@@ -122,7 +118,8 @@ class FromBinder {
     if (results.empty()) results.push_back({name, call->type});
     size_t slot = context_.allocate_slots(results.size());
     source.calls.push_back({call, slot, results.size()});
-    for (const auto& [column_name, type] : results) columns.push_back({column_name, make_slot_reference(type, slot++)});
+    for (const ResultColumn& result : results)
+      columns.push_back({result.name, make_slot_reference(result.type, slot++)});
     return Ok{};
   }
 

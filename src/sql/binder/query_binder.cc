@@ -11,6 +11,7 @@ std::vector<Projection> assign_output_slots(BindContext& context, BoundQuery& qu
   std::vector<Projection> projections;
   for (size_t i = 0; i < query.targets.size(); ++i) {
     ExpressionPointer& expression = query.targets[i].expression;
+    query.projected_expressions.push_back(expression);
     if (expression->type.id == TypeId::kUnknown) continue;
     projections.push_back({expression, query.first_output_slot + i});
     expression = make_slot_reference(expression->type, query.first_output_slot + i);

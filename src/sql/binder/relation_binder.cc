@@ -4,6 +4,7 @@
 #include "sql/binder/from_binder.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/view_expansion.h"
+#include "sql/system/system_relation.h"
 
 namespace sidedb {
 namespace {
@@ -49,12 +50,12 @@ Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope
     const auto definition = std::ranges::find(owner->with_queries, name.name, &WithQuery::name);
     if (definition != owner->with_queries.end()) return bind_with_query_reference(context, scope, *owner, *definition);
   }
-  const SystemRelation* relation = find_system_relation(name, context.get_search_path());
+  const SystemRelation* relation = find_system_relation(context.get_catalog(), name, context.get_search_path());
   if (relation == nullptr) return FromItem();
-  if (scope.get_root().relation_uses != nullptr && find_system_relation(name, {}) != relation) {
+  if (scope.get_root().relation_uses != nullptr && find_system_relation(context.get_catalog(), name, {}) != relation) {
     return make_unsupported_error(fmt::format("an unqualified relation of {} in a view", relation->schema_name));
   }
-  if (relation->generate_rows == nullptr) return bind_view_query(context, relation->view_query, nullptr);
+  if (!relation->view_query.empty()) return bind_view_query(context, relation->view_query, nullptr);
   return make_from_item(context, SystemSource{relation}, relation->columns);
 }
 

@@ -4,8 +4,8 @@
 
 #include "sql/binder/modification_binder.h"
 #include "sql/binder/name_scope.h"
-#include "sql/executor/original_rows.h"
 #include "sql/constraints/foreign_key_queue.h"
+#include "sql/executor/original_rows.h"
 #include "sql/executor/plan_description.h"
 
 namespace sidedb {
@@ -53,6 +53,20 @@ const PgQuery__WithClause* describe_command(const ParseNode& statement, Plan& pl
   }
 }
 
+ResultColumn describe_column(const Plan& plan, const std::string& name, const Expression& expression) {
+  // The modifier of a record is internal: see functions/function_records.h.
+  if (expression.type.id == TypeId::kRecord) return {name, {TypeId::kRecord}};
+  if (expression.kind != ExpressionKind::kSlot) return {name, expression.type};
+  for (const TableReference& reference : plan.table_references) {
+    const auto slot = std::ranges::find(reference.column_slots, expression.index, &ColumnSlot::slot);
+    if (slot == reference.column_slots.end()) continue;
+    const Column& column = reference.table->columns[slot->column_index];
+    if (column.type != expression.type) break;
+    return {name, column.type, compute_oid(reference.table->get_object_id()), static_cast<uint16_t>(column.id.value)};
+  }
+  return {name, expression.type};
+}
+
 Status fill_plan(BindContext& context, const ParseNode& statement) {
   Plan& plan = context.get_plan();
   QueryBindingState& state = context.get_query_state();
@@ -63,7 +77,8 @@ Status fill_plan(BindContext& context, const ParseNode& statement) {
   plan.root = add_modifying_queries(state, std::move(query.root));
   if (reads_written_table(plan)) plan.root = make_original_rows_node(std::move(plan.root));
   plan.first_output_slot = query.first_output_slot;
-  for (Target& target : query.targets) plan.columns.push_back({std::move(target.name), target.expression->type});
+  for (size_t i = 0; i < query.targets.size(); ++i)
+    plan.columns.push_back(describe_column(plan, query.targets[i].name, *query.projected_expressions[i]));
   return state.planner.plan_subqueries();
 }
 

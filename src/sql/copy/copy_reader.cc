@@ -124,12 +124,13 @@ Status CopyReader::parse_binary_row(std::string_view row, std::span<Value> value
 }
 
 Result<Value> CopyReader::parse_field(size_t column_index, const RawParameter& field) const {
-  const auto& [name, type] = options_.columns[column_index];
-  Result<Value> value = decode_parameter(type.id, field, time_zone_);
-  if (value && type.modifier >= 0) value = apply_modifier(type, *std::move(value), CastContext::kAssignment);
+  const ResultColumn& column = options_.columns[column_index];
+  Result<Value> value = decode_parameter(column.type.id, field, time_zone_);
+  if (value && column.type.modifier >= 0)
+    value = apply_modifier(column.type, *std::move(value), CastContext::kAssignment);
   if (value) return value;
   const std::string text = field.format == WireFormat::kText ? format_context_value(*field.bytes) : "";
-  return add_line_context(value.get_error(), get_line_number(), fmt::format(", column {}{}", name, text));
+  return add_line_context(value.get_error(), get_line_number(), fmt::format(", column {}{}", column.name, text));
 }
 
 }  // namespace sidedb

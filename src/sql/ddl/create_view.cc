@@ -58,11 +58,11 @@ Status bind_definition(const DdlContext& context, const PgQuery__ViewStmt& state
   if (!rename_columns(columns, SIDEDB_NODE_LIST(statement, aliases), view.name)) {
     return Error{ErrorCode::kSyntaxError, "CREATE VIEW specifies more column names than columns"};
   }
-  for (const auto& [name, type] : columns) {
-    if (std::ranges::count(view.columns, name, &Column::name) != 0) {
-      return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once", name);
+  for (const ResultColumn& column : columns) {
+    if (std::ranges::count(view.columns, column.name, &Column::name) != 0) {
+      return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once", column.name);
     }
-    view.columns.push_back({ColumnId(view.columns.size() + 1), name, type});
+    view.columns.push_back({ColumnId(view.columns.size() + 1), column.name, column.type});
   }
   return Ok{};
 }

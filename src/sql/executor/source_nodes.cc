@@ -1,6 +1,5 @@
 #include "sql/executor/source_nodes.h"
 
-#include "sql/executor/materialization.h"
 #include "sql/expression/evaluator.h"
 #include "sql/functions/set_returning_functions.h"
 
@@ -85,33 +84,6 @@ class FunctionNode : public PlanNode {
   std::optional<size_t> ordinality_slot_;
 };
 
-class SystemRelationNode : public PlanNode {
- public:
-  SystemRelationNode(const SystemRelation& relation, std::vector<size_t> slots, FrameLayout referenced_slots)
-      : relation_(relation), slots_(std::move(slots)), layout_(std::move(referenced_slots)) {}
-
-  Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
-                            RowConsumer consume_row) const override {
-    auto& rows = context.get_node_state<std::optional<RowBuffer>>(this);
-    if (!rows) SIDEDB_CO_TRY(generate_rows(context, rows.emplace(layout_, context)));
-    co_return co_await produce_buffered_rows(*rows, layout_.slots, context, consume_row);
-  }
-
- private:
-  Status generate_rows(ExecutionContext& context, RowBuffer& rows) const {
-    const CatalogPointer catalog = context.get_engine().get_catalog();
-    return relation_.generate_rows(*catalog, context, [&](std::vector<Value> row) {
-      SIDEDB_CHECK(row.size() == slots_.size());
-      for (size_t i = 0; i < row.size(); ++i) context.frame.slots[slots_[i]] = std::move(row[i]);
-      return rows.append_current_row();
-    });
-  }
-
-  const SystemRelation& relation_;
-  std::vector<size_t> slots_;
-  FrameLayout layout_;
-};
-
 }  // namespace
 
 PlanNodePointer make_values_node(std::vector<ExpressionList> rows, std::vector<size_t> slots) {
@@ -120,11 +92,6 @@ PlanNodePointer make_values_node(std::vector<ExpressionList> rows, std::vector<s
 
 PlanNodePointer make_function_node(std::vector<SetCall> calls, std::optional<size_t> ordinality_slot) {
   return std::make_unique<FunctionNode>(std::move(calls), ordinality_slot);
-}
-
-PlanNodePointer make_system_relation_node(const SystemRelation& relation, std::vector<size_t> slots,
-                                          FrameLayout referenced_slots) {
-  return std::make_unique<SystemRelationNode>(relation, std::move(slots), std::move(referenced_slots));
 }
 
 }  // namespace sidedb

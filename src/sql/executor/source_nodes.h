@@ -2,7 +2,6 @@
 #pragma once
 
 #include "sql/executor/plan_node.h"
-#include "sql/system/system_relation.h"
 
 namespace sidedb {
 
@@ -17,8 +16,5 @@ struct SetCall {
 PlanNodePointer make_values_node(std::vector<ExpressionList> rows, std::vector<size_t> slots);
 // Produces the n-th rows of all calls together, with NULL for a call that has fewer, and with n in ordinality_slot.
 PlanNodePointer make_function_node(std::vector<SetCall> calls, std::optional<size_t> ordinality_slot = std::nullopt);
-// slots has one element for each column of relation.
-PlanNodePointer make_system_relation_node(const SystemRelation& relation, std::vector<size_t> slots,
-                                          FrameLayout referenced_slots);
 
 }  // namespace sidedb

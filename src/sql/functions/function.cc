@@ -1,5 +1,6 @@
 #include "sql/functions/function.h"
 #include "sql/functions/record_functions.h"
+#include "sql/system/catalog_functions.h"
 #include "types/input_error.h"
 
 namespace sidedb {
@@ -30,6 +31,8 @@ const FunctionRegistry& FunctionRegistry::get_instance() {
     register_advisory_lock_functions(registry);
     register_aggregate_functions(registry);
     register_collecting_aggregates(registry);
+    register_definition_functions(registry);
+    register_lookup_functions(registry);
     register_scalar_functions(registry);
     register_sequence_functions(registry);
     register_session_functions(registry);

@@ -94,6 +94,7 @@ class FunctionRegistry {
   const std::deque<Function>* find_overloads(std::string_view name) const;
   // For a function that has one overload.
   const Function& get_function(std::string_view name) const { return overloads_.at(name).front(); }
+  const std::map<std::string_view, std::deque<Function>>& get_all_overloads() const { return overloads_; }
 
  private:
   std::map<std::string_view, std::deque<Function>> overloads_;

@@ -13,11 +13,6 @@ namespace {
 using enum TypeId;
 using Candidates = std::vector<const Function*>;
 
-bool is_preferred_type(TypeId type) {
-  return type == kDouble || type == kOid || type == kText || type == kTimestampTz || type == kInterval ||
-         type == kBoolean;
-}
-
 bool is_implicit_cast(TypeId source, TypeId target) { return is_cast_allowed(source, target, CastContext::kImplicit); }
 
 size_t count_matches(const Function& function, std::span<const TypeId> types, bool (*matches)(TypeId, TypeId)) {
@@ -123,6 +118,11 @@ std::string format_signature(std::string_view name, std::span<const TypeId> type
 }
 
 }  // namespace
+
+bool is_preferred_type(TypeId type) {
+  return type == kDouble || type == kOid || type == kText || type == kTimestampTz || type == kInterval ||
+         type == kBoolean;
+}
 
 TypeCategory get_type_category(TypeId type) {
   if (is_number_type(type) || type == kOid || is_object_reference_type(type)) return TypeCategory::kNumber;

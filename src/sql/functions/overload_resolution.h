@@ -21,6 +21,7 @@ enum class TypeCategory : char {
   kInternal = 'Z',
 };
 TypeCategory get_type_category(TypeId type);
+bool is_preferred_type(TypeId type);
 
 // kFeatureNotSupported for an unknown name, because PostgreSQL may define it.
 Result<const Function*> resolve_overload(const FunctionRegistry& registry, std::string_view name,

@@ -50,8 +50,6 @@ Result<Value> get_database_name(const FunctionCall& call) {
   return Value::make_string(get_connection(call).get_startup_request().database);
 }
 
-Result<Value> get_schema_name(const FunctionCall& /*call*/) { return Value::make_string("public"); }
-
 Result<Value> get_process_id(const FunctionCall& call) {
   return Value::make_integer(get_connection(call).get_process_id());
 }
@@ -106,7 +104,6 @@ void register_session_functions(FunctionRegistry& registry) {
   registry.add_function({"sidedb_current_lsn", {}, kBigint, get_current_lsn, kVolatile});
   registry.add_function({"current_user", {}, kName, get_user_name, kStable});
   registry.add_function({"current_database", {}, kName, get_database_name, kStable});
-  registry.add_function({"current_schema", {}, kName, get_schema_name, kStable});
   registry.add_function({"pg_backend_pid", {}, kInteger, get_process_id, kStable});
   registry.add_function({"pg_is_in_recovery", {}, kBoolean, is_in_recovery, kStable});
   registry.add_function({"current_setting", {kText}, kText, get_setting_value, kStable});

@@ -68,6 +68,13 @@ Result<RowGenerator> start_unnest(const FunctionCall& call) {
   return make_element_generator(call.get_result_type(), call.get_string(0));
 }
 
+Result<RowGenerator> start_numbered_unnest(const FunctionCall& call) {
+  return [generate_element = *start_unnest(call), number = 0](std::span<Value> columns) mutable {
+    columns[1] = Value::make_integer(++number);
+    return generate_element(columns);
+  };
+}
+
 Result<Value> convert_json_part(std::string_view part, bool is_text) {
   const JsonKind kind = get_json_kind(part);
   if (is_text && kind == JsonKind::kNull) return Value();
@@ -156,6 +163,8 @@ void register_set_returning_functions(FunctionRegistry& registry) {
   add_set_returning_function(registry, {"generate_subscripts", {kAnyArray, kInteger, kBoolean}, kInteger},
                              {start_subscripts});
   add_set_returning_function(registry, {"unnest", {kAnyArray}, kAnyElement}, {start_unnest});
+  add_set_returning_function(registry, {"_pg_expandarray", {kAnyArray}, kAnyElement},
+                             {start_numbered_unnest, {{"x", {kAnyElement}}, {"n", {kInteger}}}});
   register_json_expansions(registry);
 }
 

@@ -32,6 +32,8 @@ std::string_view find_inherited_name(const ParseNode* node) {
     case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
       return "array";
     case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      if (const ParseNode& field = *node->a_indirection->indirection[0]; field.node_case == PG_QUERY__NODE__NODE_STRING)
+        return field.string->sval;
       return find_inherited_name(node->a_indirection->arg);
     case PG_QUERY__NODE__NODE_COALESCE_EXPR:
       return "coalesce";

@@ -116,6 +116,15 @@ Result<ParsedExpression> parse_expression(std::string_view text) {
   return ParsedExpression{std::move(tree)};
 }
 
+bool contains_node(const ParseNode& root, absl::FunctionRef<bool(const ParseNode&)> predicate) {
+  bool is_found = false;
+  std::ignore = edit_nodes(const_cast<ProtobufCMessage&>(root.base), [&](const ParseNode& node) -> Status {
+    is_found = is_found || predicate(node);
+    return Ok{};
+  });
+  return is_found;
+}
+
 Result<std::string> map_column_names(std::string_view text, NameMapper map_name) {
   return edit_expression(text, [&](ParseNode& node) -> Status {
     if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return Ok{};

@@ -18,6 +18,9 @@ Result<std::string> format_expression(const ParseNode& expression);
 // text is the result of format_expression().
 Result<ParsedExpression> parse_expression(std::string_view text);
 
+// Whether predicate accepts root or a node below it.
+bool contains_node(const ParseNode& root, absl::FunctionRef<bool(const ParseNode&)> predicate);
+
 using NameMapper = absl::FunctionRef<Result<std::string>(std::string_view name)>;
 
 // Replaces each column reference by the unqualified name that map_name returns for the column's name.

@@ -103,7 +103,8 @@ Status check_supported_fields(const ProtobufCMessage& message,
 }
 
 Result<std::string_view> get_builtin_name(ParseNodeList name_parts) {
-  if (name_parts.size() > 2 || (name_parts.size() == 2 && get_string(*name_parts[0]) != "pg_catalog")) {
+  const char* schema_name = get_string(*name_parts.back()).starts_with("_pg_") ? "information_schema" : "pg_catalog";
+  if (name_parts.size() > 2 || (name_parts.size() == 2 && get_string(*name_parts[0]) != schema_name)) {
     return make_unsupported_error(fmt::format("a function, operator or type in \"{}\"", get_string(*name_parts[0])));
   }
   return get_string(*name_parts.back());

@@ -13,6 +13,7 @@
 
 namespace sidedb {
 
+struct SystemRelation;
 struct QueryBlock;
 struct RowSource;
 using QueryBlockPointer = std::shared_ptr<QueryBlock>;

@@ -4,6 +4,7 @@
 #include "sql/executor/prefetch_node.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/predicate_analysis.h"
+#include "sql/system/system_relation_node.h"
 
 namespace sidedb {
 namespace {
@@ -38,6 +39,29 @@ PlanNodePointer filter_table_rows(PlanNodePointer input, const RowSource& table,
   input = make_prefetch_node(std::move(input), make_output_layout(table), {},
                              list_correlated_subqueries(subquery_conjuncts));
   return filter_rows(std::move(input), std::move(subquery_conjuncts));
+}
+
+// An expression that has one value in the whole statement, and that conjuncts require slot to equal; otherwise null.
+ExpressionPointer find_required_value(size_t slot, const ExpressionList& conjuncts) {
+  for (const ExpressionPointer& conjunct : conjuncts) {
+    const std::optional<HashEquality> equality = match_hash_equality(*conjunct, {slot});
+    if (equality && equality->key->kind == ExpressionKind::kSlot && !equality->probe->reads_slots &&
+        !equality->probe->is_asynchronous)
+      return equality->probe;
+  }
+  return nullptr;
+}
+
+SystemRelationScan make_system_scan(const RowSource& source, const ExpressionList& conjuncts,
+                                    const SlotSet& referenced_slots) {
+  const SystemRelation& relation = *std::get<SystemSource>(source.definition).relation;
+  SystemRelationScan scan{&relation, make_output_layout(source).slots};
+  for (size_t i = 0; i < scan.slots.size(); ++i) {
+    if (referenced_slots.contains(scan.slots[i])) scan.referenced_slots.push_back(scan.slots[i]);
+    if (relation.columns[i].name == relation.relation_column)
+      scan.relation_oid = find_required_value(scan.slots[i], conjuncts);
+  }
+  return scan;
 }
 
 }  // namespace
@@ -80,6 +104,11 @@ Result<PlannedRows> Planner::plan_source(const RowSource& source, RowRequest req
   if (std::holds_alternative<JoinSource>(source.definition)) return plan_joins(*this, source, std::move(request));
   if (std::holds_alternative<SetOperationSource>(source.definition)) return plan_set_operation(source, request);
   if (const QueryBlock* query = find_inlined_query(source)) return plan_subquery(*query, source.columns, request);
+  if (const auto* system = std::get_if<SystemSource>(&source.definition)) {
+    PlanNodePointer scan = make_system_relation_node(make_system_scan(source, request.conjuncts, referenced_slots_));
+    scan = describe_node(std::move(scan), 0, fmt::format("Catalog Scan on {}", system->relation->name));
+    return PlannedRows{filter_rows(std::move(scan), std::move(request.conjuncts))};
+  }
   SIDEDB_ASSIGN(PlanNodePointer root, plan_unfiltered_source(source));
   return PlannedRows{filter_rows(std::move(root), std::move(request.conjuncts))};
 }
@@ -163,12 +192,6 @@ Result<PlanNodePointer> Planner::plan_unfiltered_source(const RowSource& source)
   }
   if (const auto* working = std::get_if<WorkingTableSource>(&source.definition)) {
     return describe_node(make_working_table_node(working->table, layout.slots), 0, "WorkTable Scan");
-  }
-  if (const auto* system = std::get_if<SystemSource>(&source.definition)) {
-    std::vector<size_t> slots = layout.slots;
-    std::erase_if(layout.slots, [&](size_t slot) { return !referenced_slots_.contains(slot); });
-    return describe_node(make_system_relation_node(*system->relation, std::move(slots), std::move(layout)), 0,
-                         fmt::format("Catalog Scan on {}", system->relation->name));
   }
   return plan_with_query_scan(*std::get<WithQuerySource>(source.definition).definition, std::move(layout.slots));
 }

@@ -1,28 +1,47 @@
 #include "sql/system/system_relation.h"
 
+#include <absl/strings/str_split.h>
+
 namespace sidedb {
 namespace {
 
-Status generate_catalog_name(const Catalog& /*catalog*/, ExecutionContext& context, SystemRowSink add_row) {
-  return add_row({Value::make_string(context.session->connection.get_startup_request().database)});
+void parse_column_declarations(SystemRelation& relation) {
+  for (const std::string_view declaration : absl::StrSplit(relation.column_declarations, ',', absl::SkipEmpty())) {
+    const std::vector<std::string_view> words = absl::StrSplit(declaration, absl::ByAnyChar(" \n"), absl::SkipEmpty());
+    const SqlType type = *resolve_type_name(words[1]);
+    relation.columns.push_back({std::string(words[0]), type});
+    std::optional<Value>& constant = relation.constants.emplace_back();
+    if (words.size() == 2) continue;
+    constant = words[2] == "NULL" ? Value() : *parse_text_value(type.id, words[2] == "''" ? "" : words[2]);
+  }
 }
 
 }  // namespace
 
 std::span<const SystemRelation> list_system_relations() {
-  static const std::vector<SystemRelation> relations = {{"information_schema",
-                                                         "information_schema_catalog_name",
-                                                         {{"catalog_name", {TypeId::kName}}},
-                                                         generate_catalog_name}};
+  static const std::vector<SystemRelation> relations = [] {
+    std::vector<SystemRelation> result;
+    for (const auto define_relations : {define_builtin_catalogs, define_relation_catalogs, define_empty_catalogs,
+                                        define_system_views, define_information_schema_views})
+      std::ranges::move(define_relations(), std::back_inserter(result));
+    uint32_t next_oid = 12000;  // in the range from which PostgreSQL numbers its views
+    for (SystemRelation& relation : result) {
+      if (relation.oid == 0) relation.oid = next_oid++;
+      parse_column_declarations(relation);
+    }
+    return result;
+  }();
   return relations;
 }
 
-const SystemRelation* find_system_relation(const QualifiedName& name, const SearchPath& search_path) {
+const SystemRelation* find_system_relation(const Catalog& catalog, const QualifiedName& name,
+                                           const SearchPath& search_path) {
   for (const SystemRelation& relation : list_system_relations()) {
     if (relation.name != name.name) continue;
-    const bool is_on_path =
-        relation.schema_name == "pg_catalog" || std::ranges::count(search_path, relation.schema_name) > 0;
-    if (name.schema_name.empty() ? is_on_path : relation.schema_name == name.schema_name) return &relation;
+    if (!name.schema_name.empty()) return relation.schema_name == name.schema_name ? &relation : nullptr;
+    const auto position = std::ranges::find(search_path, relation.schema_name);
+    if (position == search_path.end()) return relation.schema_name == kCatalogSchemaName ? &relation : nullptr;
+    return find_relation(catalog, name, {search_path.begin(), position}) ? nullptr : &relation;
   }
   return nullptr;
 }

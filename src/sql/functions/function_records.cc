@@ -1,0 +1,71 @@
+#include "sql/functions/function_records.h"
+
+#include "sql/functions/record_functions.h"
+#include "sql/functions/set_returning_functions.h"
+#include "sql/parser/parse_nodes.h"
+#include "types/record.h"
+
+namespace sidedb {
+namespace {
+
+// A modifier is the position of the function's name in the registry, followed by this many bits for the call's type.
+constexpr int kTypeBitCount = 16;
+
+std::vector<ResultColumn> list_function_columns(const Function& function, TypeId call_type) {
+  std::vector<ResultColumn> columns = function.set_returning->columns;
+  for (ResultColumn& column : columns) {
+    if (is_polymorphic_type(column.type.id)) column.type = {call_type};
+  }
+  return columns;
+}
+
+Result<Value> get_record_field(const FunctionCall& call) {
+  return std::move(list_record_fields(call.arguments[0])[call.get_integer(1)].value);
+}
+
+}  // namespace
+
+std::vector<ResultColumn> list_named_columns(const Expression& call) {
+  return is_set_returning_call(call) ? list_function_columns(*call.function, call.type.id)
+                                     : std::vector<ResultColumn>();
+}
+
+ExpressionPointer make_set_call_result(const Expression& call, size_t first_slot) {
+  const std::vector<ResultColumn> columns = list_named_columns(call);
+  if (columns.size() <= 1) return make_slot_reference(call.type, first_slot);
+  ExpressionList arguments;
+  for (const ResultColumn& column : columns) {
+    arguments.push_back(make_constant({TypeId::kText}, Value::make_string(column.name)));
+    arguments.push_back(make_slot_reference(column.type, first_slot++));
+  }
+  const FunctionRegistry& registry = FunctionRegistry::get_instance();
+  const auto& overloads = registry.get_all_overloads();
+  const auto position = static_cast<int32_t>(std::distance(overloads.begin(), overloads.find(call.function->name)));
+  // The slots are NULL after the last row, while other calls have more.
+  arguments = {make_call(registry.get_function(kRowFunction), std::move(arguments)),
+               make_constant({TypeId::kBoolean}, Value::make_boolean(true))};
+  return make_expression({.kind = ExpressionKind::kCall,
+                          .type = {TypeId::kRecord, position << kTypeBitCount | static_cast<int32_t>(call.type.id)},
+                          .arguments = std::move(arguments),
+                          .function = &registry.get_function(kJoinedRowFunction)});
+}
+
+Result<ExpressionPointer> select_record_field(ExpressionPointer record, std::string_view name) {
+  const auto [type, modifier] = record->type;
+  if (type != TypeId::kRecord || modifier < 0) return make_unsupported_error("field selection from this value");
+  const auto overloads =
+      std::next(FunctionRegistry::get_instance().get_all_overloads().begin(), modifier >> kTypeBitCount);
+  const std::vector<ResultColumn> columns =
+      list_function_columns(overloads->second.front(), static_cast<TypeId>(modifier % (1 << kTypeBitCount)));
+  const auto column = std::ranges::find(columns, name, &ResultColumn::name);
+  if (column == columns.end())
+    return make_error(ErrorCode::kUndefinedColumn, "could not identify column \"{}\" in record data type", name);
+  static const Function selection{"FIELD", {TypeId::kRecord, TypeId::kInteger}, kAnyType, get_record_field};
+  ExpressionPointer index = make_constant({TypeId::kInteger}, Value::make_integer(column - columns.begin()));
+  return make_expression({.kind = ExpressionKind::kCall,
+                          .type = column->type,
+                          .arguments = {std::move(record), std::move(index)},
+                          .function = &selection});
+}
+
+}  // namespace sidedb

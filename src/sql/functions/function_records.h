@@ -1,0 +1,17 @@
+// The records that a set-returning function with several columns yields outside of FROM. Their type modifier
+// identifies the function, so that the binder knows their fields wherever they are passed.
+#pragma once
+
+#include "sql/functions/function.h"
+
+namespace sidedb {
+
+// SetReturningFunction::columns, with the type of call in place of a polymorphic one. Empty for any other expression.
+std::vector<ResultColumn> list_named_columns(const Expression& call);
+
+// The value of a set-returning call whose columns are in the slots from first_slot on.
+ExpressionPointer make_set_call_result(const Expression& call, size_t first_slot);
+// (record).name
+Result<ExpressionPointer> select_record_field(ExpressionPointer record, std::string_view name);
+
+}  // namespace sidedb

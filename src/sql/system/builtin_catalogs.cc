@@ -1,0 +1,168 @@
+// The tables of pg_catalog that describe schemas, types, functions and the session.
+#include "sql/functions/overload_resolution.h"
+#include "sql/system/builtin_objects.h"
+#include "sql/system/system_catalog.h"
+#include "types/object_reference.h"
+
+namespace sidedb {
+namespace {
+
+void generate_schemas(const SystemCatalog& catalog, SystemRowSink add_row) {
+  for (const SchemaEntry& schema : catalog.list_schemas()) add_row({schema.oid, schema.name});
+}
+
+constexpr std::string_view kTypeColumns = R"(
+    oid oid, typname name, typnamespace oid, typowner oid 10, typlen int2, typbyval bool, typtype char,
+    typcategory char, typispreferred bool, typisdefined bool t, typdelim char \054, typrelid oid,
+    typsubscript regproc -, typelem oid, typarray oid, typinput regproc, typoutput regproc, typreceive regproc,
+    typsend regproc, typmodin regproc -, typmodout regproc -, typanalyze regproc -, typalign char, typstorage char,
+    typnotnull bool f, typbasetype oid 0, typtypmod int4 -1, typndims int4 0, typcollation oid,
+    typdefaultbin pg_node_tree NULL, typdefault text NULL, typacl _aclitem NULL)";
+
+struct TypeIdentity {
+  uint32_t oid = 0;
+  std::string_view name;
+  uint32_t schema_oid = 0;
+  char kind = 'b';
+  char category = 'U';
+  uint32_t relation_oid = 0;
+};
+
+// The other properties are those of type.
+void add_type_row(const TypeIdentity& identity, TypeId type, SystemRowSink add_row) {
+  const auto refer_to_function = [&](std::string_view suffix) {
+    const Function& function = find_procedures(get_conversion_function_name(type, suffix)).front();
+    return make_object_reference({get_procedure_oid(function), function.name});
+  };
+  const TypeProperties properties = get_type_properties(type);
+  add_row({identity.oid, identity.name, identity.schema_oid, get_type_size(type), properties.is_by_value, identity.kind,
+           identity.category, is_preferred_type(type), identity.relation_oid,
+           type == TypeId::kName ? TypeId::kInternalChar : get_element_type(type),
+           identity.relation_oid == 0 ? get_array_type(type) : TypeId::kUnspecified, refer_to_function("in"),
+           refer_to_function("out"), refer_to_function("recv"), refer_to_function("send"), properties.alignment,
+           properties.storage, properties.collation});
+}
+
+void generate_builtin_types(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
+  for (const TypeId type : list_types()) {
+    const bool has_records = type == TypeId::kRecord || get_element_type(type) == TypeId::kRecord;
+    const TypeCategory category = has_records ? TypeCategory::kPseudo : get_type_category(type);
+    const char kind = category == TypeCategory::kPseudo || type == TypeId::kUnknown ? 'p' : 'b';
+    add_type_row({static_cast<uint32_t>(type), get_catalog_type_name(type), kCatalogSchemaOid, kind,
+                  static_cast<char>(category)},
+                 type, add_row);
+  }
+}
+
+void generate_row_type(const SystemCatalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
+  if (relation.get_row_type_oid() == 0) return;
+  const uint32_t schema_oid = catalog.find_schema(relation.schema_name)->oid;
+  add_type_row({relation.get_row_type_oid(), relation.name, schema_oid, 'c', 'C', relation.oid}, TypeId::kRecord,
+               add_row);
+}
+
+constexpr std::string_view kProcedureColumns = R"(
+    oid oid, proname name, pronamespace oid 11, proowner oid 10, prolang oid 12, procost float4 1, prorows float4 0,
+    provariadic oid, prosupport regproc -, prokind char, prosecdef bool f, proleakproof bool f, proisstrict bool,
+    proretset bool, provolatile char, proparallel char s, pronargs int2, pronargdefaults int2 0, prorettype oid,
+    proargtypes oidvector, proallargtypes _oid NULL, proargmodes _char NULL, proargnames _text NULL,
+    proargdefaults pg_node_tree NULL, protrftypes _oid NULL, prosrc text, probin text NULL,
+    prosqlbody pg_node_tree NULL, proconfig _text NULL, proacl _aclitem NULL)";
+
+void generate_procedures(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
+  for (const Function& function : list_procedures()) {
+    std::vector<int64_t> types;
+    for (const TypeId type : function.parameter_types) types.push_back(get_signature_type_oid(type));
+    const char kind = !function.aggregate ? 'f' : function.aggregate->compute_in_window != nullptr ? 'w' : 'a';
+    add_row({get_procedure_oid(function), function.name, (function.flags & Function::kVariadic) != 0 ? types.back() : 0,
+             kind, function.is_strict(), function.set_returning != nullptr,
+             "isv"[static_cast<size_t>(function.get_volatility())], types.size(),
+             get_signature_type_oid(function.result_type), make_integer_array(TypeId::kOidVector, types),
+             function.name});
+  }
+}
+
+constexpr std::string_view kOperatorClassColumns = R"(
+    oid oid, opcmethod oid 403, opcname name, opcnamespace oid 11, opcowner oid 10, opcfamily oid 0, opcintype oid,
+    opcdefault bool t, opckeytype oid 0)";
+
+void generate_operator_classes(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
+  for (const auto& [oid, type] : list_operator_classes())
+    add_row({oid, fmt::format("{}_ops", type == TypeId::kAnyArray ? "array" : get_catalog_type_name(type)), type});
+}
+
+constexpr std::string_view kCollationColumns = R"(
+    oid oid, collname name, collnamespace oid 11, collowner oid 10, collprovider char, collisdeterministic bool t,
+    collencoding int4 -1, collcollate text, collctype text, colllocale text NULL, collicurules text NULL,
+    collversion text NULL)";
+
+void generate_collations(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
+  add_row({kDefaultCollationOid, "default", 'd', nullptr, nullptr});
+  add_row({kCCollationOid, "C", 'c', "C", "C"});
+  add_row({951, "POSIX", 'c', "POSIX", "POSIX"});
+}
+
+void generate_access_methods(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
+  add_row({kHeapMethodOid, "heap", 't'});
+  add_row({kBtreeMethodOid, "btree", 'i'});
+}
+
+void generate_constant_row(const SystemCatalog& /*catalog*/, SystemRowSink add_row) { add_row({}); }
+
+constexpr std::string_view kTablespaceColumns =
+    "oid oid 1663, spcname name pg_default, spcowner oid 10, spcacl _aclitem NULL, spcoptions _text NULL";
+
+constexpr std::string_view kLanguageColumns = R"(
+    oid oid 12, lanname name internal, lanowner oid 10, lanispl bool f, lanpltrusted bool f, lanplcallfoid oid 0,
+    laninline oid 0, lanvalidator oid 0, lanacl _aclitem NULL)";
+
+constexpr std::string_view kDatabaseColumns = R"(
+    oid oid 5, datname name, datdba oid 10, encoding int4 6, datlocprovider char c, datistemplate bool f,
+    datallowconn bool t, dathasloginevt bool f, datconnlimit int4 -1, datfrozenxid xid 0, datminmxid xid 0,
+    dattablespace oid 1663, datcollate text C, datctype text C, datlocale text NULL, daticurules text NULL,
+    datcollversion text NULL, datacl _aclitem NULL)";
+
+void generate_database(const SystemCatalog& catalog, SystemRowSink add_row) {
+  add_row({catalog.get_session().connection.get_startup_request().database});
+}
+
+constexpr std::string_view kRoleColumns = R"(
+    rolname name, rolsuper bool t, rolinherit bool t, rolcreaterole bool t, rolcreatedb bool t, rolcanlogin bool t,
+    rolreplication bool t, rolconnlimit int4 -1, rolpassword text ********, rolvaliduntil timestamptz NULL,
+    rolbypassrls bool t, rolconfig _text NULL, oid oid 10)";
+
+void generate_role(const SystemCatalog& catalog, SystemRowSink add_row) { add_row({catalog.get_user_name()}); }
+
+constexpr std::string_view kSettingColumns = R"(
+    name text, setting text, unit text NULL, category text NULL, short_desc text, extra_desc text NULL,
+    context text NULL, vartype text NULL, source text NULL, min_val text NULL, max_val text NULL, enumvals _text NULL,
+    boot_val text NULL, reset_val text NULL, sourcefile text NULL, sourceline int4 NULL, pending_restart bool f)";
+
+void generate_settings(const SystemCatalog& catalog, SystemRowSink add_row) {
+  const SessionState& session = catalog.get_session();
+  std::vector<SessionSettings::Setting> settings = session.connection.get_settings().list_settings();
+  for (const std::string_view name : {"transaction_isolation", "transaction_read_only"})
+    settings.push_back(*session.get_setting(name));
+  for (const auto& [name, value, description] : settings) add_row({name, value, description});
+}
+
+}  // namespace
+
+std::vector<SystemRelation> define_builtin_catalogs() {
+  return {
+      {kPgNamespaceOid, "pg_namespace", "oid oid, nspname name, nspowner oid 10, nspacl _aclitem NULL",
+       generate_schemas},
+      {1247, "pg_type", kTypeColumns, generate_builtin_types, generate_row_type},
+      {1255, "pg_proc", kProcedureColumns, generate_procedures},
+      {2616, "pg_opclass", kOperatorClassColumns, generate_operator_classes},
+      {3456, "pg_collation", kCollationColumns, generate_collations},
+      {2601, "pg_am", "oid oid, amname name, amhandler regproc -, amtype char", generate_access_methods},
+      {1213, "pg_tablespace", kTablespaceColumns, generate_constant_row},
+      {2612, "pg_language", kLanguageColumns, generate_constant_row},
+      {1262, "pg_database", kDatabaseColumns, generate_database},
+      {0, "pg_roles", kRoleColumns, generate_role},
+      {0, "pg_settings", kSettingColumns, generate_settings},
+  };
+}
+
+}  // namespace sidedb

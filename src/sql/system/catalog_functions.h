@@ -1,0 +1,13 @@
+// The SQL functions that read the catalog.
+#pragma once
+
+#include "sql/functions/function.h"
+
+namespace sidedb {
+
+// Names, OIDs, visibility and privileges.
+void register_lookup_functions(FunctionRegistry& registry);
+// Definitions, comments and sizes.
+void register_definition_functions(FunctionRegistry& registry);
+
+}  // namespace sidedb

@@ -1,0 +1,12 @@
+// Prints stored expressions in PostgreSQL's normal form, with its casts and parentheses, because schema tools compare
+// that text. An expression with a construct that has no rule here is printed as it is stored, which is equivalent.
+#pragma once
+
+#include "sql/system/system_catalog.h"
+
+namespace sidedb {
+
+std::string print_check(const SystemCatalog& catalog, const Table& table, const CheckConstraint& check, bool is_pretty);
+std::string print_default(const SystemCatalog& catalog, const Table& table, const Column& column, bool is_pretty);
+
+}  // namespace sidedb

@@ -1,0 +1,147 @@
+#include "sql/parser/quoting.h"
+#include "sql/system/builtin_objects.h"
+#include "sql/system/catalog_functions.h"
+#include "sql/system/object_lookup.h"
+#include "types/array.h"
+#include "types/object_reference.h"
+
+namespace sidedb {
+namespace {
+
+using enum TypeId;
+
+constexpr uint8_t kStable = Function::kStable;
+
+Result<Value> complete_reference(const SystemCatalog& catalog, TypeId type, ObjectReference reference) {
+  if (reference.oid == 0 && !reference.name.empty()) {
+    SIDEDB_ASSIGN(reference.oid, resolve_object_name(catalog, type, reference.name));
+  }
+  return make_object_reference({reference.oid, format_object_name(catalog, type, reference.oid)});
+}
+
+Result<Value> complete_references(const FunctionCall& call) {
+  const bool is_array = is_array_type(call.get_result_type());
+  const TypeId type = is_array ? get_element_type(call.get_result_type()) : call.get_result_type();
+  const auto complete_value = [&](const Value& value) {
+    return complete_reference(get_system_catalog(call.context), type, get_object_reference(value));
+  };
+  return is_array ? transform_array(type, type, call.get_string(0), complete_value) : complete_value(call.arguments[0]);
+}
+
+Result<Value> find_named_object(const FunctionCall& call) {
+  if (call.get_string(0).empty()) return Value();
+  Result<Value> reference =
+      complete_reference(get_system_catalog(call.context), call.get_result_type(), {.name = call.get_string(0)});
+  if (reference || reference.has_error(ErrorCode::kSyntaxError) || reference.has_error(ErrorCode::kFeatureNotSupported))
+    return reference;
+  return Value();
+}
+
+Result<Value> format_type(const FunctionCall& call) {
+  if (call.arguments[0].is_null()) return Value();
+  const auto type = static_cast<TypeId>(call.get_integer(0));
+  if (is_supported_type(type) && !call.arguments[1].is_null())
+    return Value::make_string(format_type_with_modifier({type, static_cast<int32_t>(call.get_integer(1))}));
+  const std::string name = format_object_name(get_system_catalog(call.context), kRegtype, call.get_integer(0));
+  return Value::make_string(type == kUnspecified ? "-" : name.empty() ? "???" : name);
+}
+
+// True, or NULL if no object has the OID.
+Value test_existence(const FunctionCall& call, TypeId reference_type, int64_t oid) {
+  const bool exists = !format_object_name(get_system_catalog(call.context), reference_type, oid).empty();
+  return exists ? Value::make_boolean(true) : Value();
+}
+
+Result<Value> is_table_visible(const FunctionCall& call) {
+  const SystemCatalog& catalog = get_system_catalog(call.context);
+  const RelationEntry* relation = catalog.find_relation(call.get_integer(0));
+  return relation == nullptr ? Value() : Value::make_boolean(catalog.is_visible(*relation));
+}
+
+Result<Value> is_type_visible(const FunctionCall& call) {
+  const SystemCatalog& catalog = get_system_catalog(call.context);
+  const RelationEntry* relation = catalog.find_row_type(call.get_integer(0));
+  return relation == nullptr ? test_existence(call, kRegtype, call.get_integer(0))
+                             : Value::make_boolean(catalog.is_visible(*relation));
+}
+
+Result<Value> is_function_visible(const FunctionCall& call) {
+  return test_existence(call, kRegproc, call.get_integer(0));
+}
+
+Result<Value> return_true(const FunctionCall& /*call*/) { return Value::make_boolean(true); }
+
+// There is no access control, so the result is true for every object that exists. The object precedes
+// kTrailingArgumentCount other arguments.
+template <TypeId kReferenceType, size_t kTrailingArgumentCount = 1>
+Result<Value> has_privilege(const FunctionCall& call) {
+  const size_t index = call.arguments.size() - kTrailingArgumentCount - 1;
+  if (call.get_argument_type(index) == kOid) return test_existence(call, kReferenceType, call.get_integer(index));
+  const bool is_identifier = kReferenceType == kRegnamespace || kReferenceType == kRegrole;
+  const std::string name =
+      is_identifier ? quote_identifier(call.get_string(index)) : std::string(call.get_string(index));
+  SIDEDB_TRY(resolve_object_name(get_system_catalog(call.context), kReferenceType, name));
+  return Value::make_boolean(true);
+}
+
+// The parameters are an optional role, the object, and trailing_types.
+void add_privilege_function(FunctionRegistry& registry, std::string_view name, decltype(Function::compute) compute,
+                            const std::vector<TypeId>& trailing_types = {kText}) {
+  for (std::vector<TypeId> types :
+       {std::vector{kText}, {kOid}, {kName, kText}, {kName, kOid}, {kOid, kText}, {kOid, kOid}}) {
+    types.insert(types.end(), trailing_types.begin(), trailing_types.end());
+    registry.add_function({name, std::move(types), kBoolean, compute, kStable});
+  }
+}
+
+Result<Value> get_role_name(const FunctionCall& call) {
+  return Value::make_string(call.get_integer(0) == kRoleOid ? get_system_catalog(call.context).get_user_name()
+                                                            : fmt::format("unknown (OID={})", call.get_integer(0)));
+}
+
+Result<Value> get_current_schema(const FunctionCall& call) {
+  const auto names = get_system_catalog(call.context).list_searched_schemas(/*includes_implicit=*/false);
+  return names.empty() ? Value() : Value::make_string(std::string(names.front()));
+}
+
+Result<Value> list_current_schemas(const FunctionCall& call) {
+  ArrayBuilder builder;
+  for (const auto name : get_system_catalog(call.context).list_searched_schemas(call.arguments[0].get_boolean()))
+    builder.append_cell({.kind = CellKind::kBytes, .bytes = name});
+  return builder.build_array();
+}
+
+}  // namespace
+
+void register_lookup_functions(FunctionRegistry& registry) {
+  registry.add_function({kResolveObjectFunction, {kAnyType}, kAnyType, complete_references, kStable});
+  for (const auto& [name, type] : {std::pair{"to_regclass", kRegclass},
+                                   {"to_regtype", kRegtype},
+                                   {"to_regproc", kRegproc},
+                                   {"to_regprocedure", kRegprocedure},
+                                   {"to_regnamespace", kRegnamespace},
+                                   {"to_regrole", kRegrole}})
+    registry.add_function({name, {kText}, type, find_named_object, kStable});
+  registry.add_function({"format_type", {kOid, kInteger}, kText, format_type, kStable | Function::kAcceptsNull});
+  registry.add_function({"pg_get_userbyid", {kOid}, kName, get_role_name, kStable});
+  registry.add_function({"current_schema", {}, kName, get_current_schema, kStable});
+  registry.add_function({"current_schemas", {kBoolean}, get_array_type(kName), list_current_schemas, kStable});
+  registry.add_function({"pg_table_is_visible", {kOid}, kBoolean, is_table_visible, kStable});
+  registry.add_function({"pg_type_is_visible", {kOid}, kBoolean, is_type_visible, kStable});
+  registry.add_function({"pg_function_is_visible", {kOid}, kBoolean, is_function_visible, kStable});
+  // All collations and operator classes are in pg_catalog.
+  for (const std::string_view name : {"pg_collation_is_visible", "pg_opclass_is_visible"})
+    registry.add_function({name, {kOid}, kBoolean, return_true, kStable});
+  for (const std::string_view name : {"has_table_privilege", "has_sequence_privilege", "has_any_column_privilege"})
+    add_privilege_function(registry, name, has_privilege<kRegclass>);
+  for (const TypeId column_type : {kText, kSmallint})
+    add_privilege_function(registry, "has_column_privilege", has_privilege<kRegclass, 2>, {column_type, kText});
+  add_privilege_function(registry, "has_schema_privilege", has_privilege<kRegnamespace>);
+  add_privilege_function(registry, "has_type_privilege", has_privilege<kRegtype>);
+  add_privilege_function(registry, "has_function_privilege", has_privilege<kRegprocedure>);
+  add_privilege_function(registry, "pg_has_role", has_privilege<kRegrole>);
+  // Every database name denotes the one database.
+  add_privilege_function(registry, "has_database_privilege", return_true);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,133 @@
+#include "sql/system/object_lookup.h"
+
+#include <fmt/ranges.h>
+
+#include "sql/parser/parse_nodes.h"
+#include "sql/parser/quoting.h"
+#include "sql/system/builtin_objects.h"
+
+namespace sidedb {
+namespace {
+
+using enum TypeId;
+
+constexpr std::pair<TypeId, std::string_view> kPseudoTypeNames[] = {
+    {kAnyType, "\"any\""},         {kAnyArray, "anyarray"},           {kAnyElement, "anyelement"},
+    {kAnyNonArray, "anynonarray"}, {kAnyCompatible, "anycompatible"}, {kAnyCompatibleArray, "anycompatiblearray"}};
+
+Result<uint32_t> resolve_schema(const SystemCatalog& catalog, std::string_view name) {
+  if (const SchemaEntry* schema = catalog.find_schema(name)) return schema->oid;
+  return make_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name);
+}
+
+// DROP is the statement whose grammar has a bare type name or function signature. It is only parsed.
+Result<std::shared_ptr<const ParseTree>> parse_object_name(std::string_view object_keyword, std::string_view text) {
+  SIDEDB_ASSIGN(auto tree, ParseTree::parse(fmt::format("DROP {} IF EXISTS {}\nCASCADE", object_keyword, text)));
+  if (tree->get_statement_count() == 1 && tree->get_statement(0).drop_stmt->n_objects == 1) return tree;
+  return make_error(ErrorCode::kSyntaxError, "invalid name \"{}\"", text);
+}
+
+Result<uint32_t> resolve_type_text(const SystemCatalog& catalog, std::string_view text) {
+  SIDEDB_ASSIGN(const auto tree, parse_object_name("TYPE", text));
+  const PgQuery__TypeName& type_name = *tree->get_statement(0).drop_stmt->objects[0]->type_name;
+  if (const Result<SqlType> type = resolve_type(type_name)) return static_cast<uint32_t>(type->id);
+  SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(type_name, names)));
+  const RelationEntry* relation = catalog.find_relation(name.schema_name, name.name);
+  if (relation != nullptr && relation->get_row_type_oid() != 0 && type_name.n_array_bounds == 0)
+    return relation->get_row_type_oid();
+  return make_error(ErrorCode::kUndefinedObject, "type \"{}\" does not exist", text);
+}
+
+std::span<const Function> find_named_procedures(const QualifiedName& name) {
+  if (!name.schema_name.empty() && name.schema_name != kCatalogSchemaName) return {};
+  return find_procedures(name.name);
+}
+
+Result<uint32_t> resolve_signature(std::string_view text) {
+  SIDEDB_ASSIGN(const auto tree, parse_object_name("FUNCTION", text));
+  const PgQuery__ObjectWithArgs& signature = *tree->get_statement(0).drop_stmt->objects[0]->object_with_args;
+  SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(signature, objname)));
+  std::vector<TypeId> types;
+  for (const ParseNode* node : SIDEDB_NODE_LIST(signature, objargs)) {
+    SIDEDB_ASSIGN(const SqlType type, resolve_type(*node->type_name));
+    types.push_back(type.id);
+  }
+  for (const Function& procedure : find_named_procedures(name)) {
+    if (procedure.parameter_types == types) return get_procedure_oid(procedure);
+  }
+  return make_error(ErrorCode::kUndefinedFunction, "function \"{}\" does not exist", text);
+}
+
+std::string format_type_oid(const SystemCatalog& catalog, int64_t oid) {
+  const auto type = static_cast<TypeId>(oid);
+  if (is_supported_type(type) || type == kVoid) return format_type_name(type);
+  for (const auto& [pseudo_type, name] : kPseudoTypeNames) {
+    if (get_signature_type_oid(pseudo_type) == oid) return std::string(name);
+  }
+  const RelationEntry* relation = catalog.find_row_type(oid);
+  return relation != nullptr ? catalog.format_relation_name(*relation) : "";
+}
+
+}  // namespace
+
+Result<uint32_t> resolve_object_name(const SystemCatalog& catalog, TypeId reference_type, std::string_view name) {
+  if (reference_type == kRegtype) return resolve_type_text(catalog, name);
+  if (reference_type == kRegprocedure) return resolve_signature(name);
+  SIDEDB_ASSIGN(const QualifiedName parsed, parse_qualified_name(name));
+  if (reference_type == kRegclass) {
+    if (const RelationEntry* relation = catalog.find_relation(parsed.schema_name, parsed.name)) return relation->oid;
+    return make_error(ErrorCode::kUndefinedTable, "relation \"{}\" does not exist", parsed);
+  }
+  if (reference_type == kRegproc) {
+    const std::span<const Function> overloads = find_named_procedures(parsed);
+    if (overloads.size() == 1) return get_procedure_oid(overloads.front());
+    if (overloads.empty()) return make_error(ErrorCode::kUndefinedFunction, "function \"{}\" does not exist", name);
+    return make_error(ErrorCode::kAmbiguousFunction, "more than one function named \"{}\"", name);
+  }
+  if (!parsed.schema_name.empty()) return make_error(ErrorCode::kInvalidName, "invalid name syntax: \"{}\"", name);
+  if (reference_type == kRegnamespace) return resolve_schema(catalog, parsed.name);
+  if (parsed.name == catalog.get_user_name()) return kRoleOid;
+  return make_error(ErrorCode::kUndefinedObject, "role \"{}\" does not exist", parsed);
+}
+
+std::string format_object_name(const SystemCatalog& catalog, TypeId reference_type, int64_t oid) {
+  if (reference_type == kRegtype) return format_type_oid(catalog, oid);
+  if (reference_type == kRegrole) return oid == kRoleOid ? quote_identifier(catalog.get_user_name()) : "";
+  if (reference_type == kRegclass) {
+    const RelationEntry* relation = catalog.find_relation(oid);
+    return relation == nullptr ? "" : catalog.format_relation_name(*relation);
+  }
+  if (reference_type == kRegnamespace) {
+    const SchemaEntry* schema = catalog.find_schema(oid);
+    return schema == nullptr ? "" : quote_identifier(schema->name);
+  }
+  const Function* procedure = find_procedure(oid);
+  if (procedure == nullptr) return "";
+  const std::string name = quote_identifier(procedure->name);
+  if (reference_type == kRegproc) return (find_procedures(procedure->name).size() == 1 ? "" : "pg_catalog.") + name;
+  return fmt::format("{}({})", name, format_parameter_types(catalog, *procedure, ","));
+}
+
+std::string format_type_with_modifier(SqlType type) {
+  const TypeId scalar = is_array_type(type.id) ? get_element_type(type.id) : type.id;
+  const bool has_length = scalar == kChar || scalar == kVarchar || scalar == kNumeric;
+  if (has_length ? type.modifier > kModifierOffset : is_timestamp_type(scalar) || scalar == kTime)
+    return format_type_name(type);
+  if (scalar == kChar) return type.id == kChar ? "bpchar" : "bpchar[]";
+  return format_type_name(type.id);
+}
+
+const Function* find_procedure(int64_t oid) {
+  return oid >= 1 && oid <= std::ssize(list_procedures()) ? &list_procedures()[oid - 1] : nullptr;
+}
+
+std::string format_parameter_types(const SystemCatalog& catalog, const Function& procedure,
+                                   std::string_view separator) {
+  std::vector<std::string> names;
+  names.reserve(procedure.parameter_types.size());
+  for (const TypeId type : procedure.parameter_types)
+    names.push_back(format_type_oid(catalog, get_signature_type_oid(type)));
+  return fmt::to_string(fmt::join(names, separator));
+}
+
+}  // namespace sidedb

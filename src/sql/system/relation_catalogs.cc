@@ -1,0 +1,235 @@
+// The tables of pg_catalog that describe relations and their parts.
+#include <algorithm>
+
+#include "sql/system/builtin_objects.h"
+#include "sql/system/object_definitions.h"
+
+namespace sidedb {
+namespace {
+
+constexpr std::string_view kClassColumns = R"(
+    oid oid, relname name, relnamespace oid, reltype oid, reloftype oid 0, relowner oid 10, relam oid,
+    relfilenode oid 0, reltablespace oid 0, relpages int4 0, reltuples float4 -1, relallvisible int4 0,
+    reltoastrelid oid 0, relhasindex bool, relisshared bool f, relpersistence char p, relkind char, relnatts int2,
+    relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool f, relrowsecurity bool f,
+    relforcerowsecurity bool f, relispopulated bool t, relreplident char, relispartition bool f, relrewrite oid 0,
+    relfrozenxid xid 0, relminmxid xid 0, relacl _aclitem NULL, reloptions _text NULL, relpartbound pg_node_tree NULL)";
+
+void generate_class(const SystemCatalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
+  static const Table empty_table;
+  const bool is_table = relation.is_user_table();
+  const Table& table = is_table ? *relation.table : empty_table;
+  const uint32_t access_method = relation.kind == ClassKind::kTable   ? kHeapMethodOid
+                                 : relation.kind == ClassKind::kIndex ? kBtreeMethodOid
+                                                                      : 0;
+  // PostgreSQL implements foreign keys as triggers, and psql looks for them only if relhastriggers is set.
+  const bool has_triggers = !table.foreign_keys.empty() || !table.referencing_tables.empty();
+  add_row({relation.oid, relation.name, catalog.find_schema(relation.schema_name)->oid, relation.get_row_type_oid(),
+           access_method, !table.primary_key.empty() || !table.indexes.empty(), static_cast<char>(relation.kind),
+           is_table ? table.last_column_id.value : relation.list_columns().size(), table.checks.size(),
+           relation.kind == ClassKind::kView, has_triggers, is_table ? 'd' : 'n'});
+}
+
+constexpr std::string_view kAttributeColumns = R"(
+    attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, attcacheoff int4 -1, atttypmod int4,
+    attndims int2, attbyval bool, attalign char, attstorage char, attcompression char '', attnotnull bool,
+    atthasdef bool, atthasmissing bool f, attidentity char, attgenerated char '', attisdropped bool f,
+    attislocal bool t, attinhcount int2 0, attcollation oid, attstattarget int2 NULL, attacl _aclitem NULL,
+    attoptions _text NULL, attfdwoptions _text NULL, attmissingval _text NULL)";
+
+void generate_attributes(const SystemCatalog& /*catalog*/, const RelationEntry& relation, SystemRowSink add_row) {
+  constexpr char kIdentityCodes[] = {'\0', 'd', 'a'};
+  for (const Column& column : relation.list_columns()) {
+    const TypeId type = column.type.id;
+    const TypeProperties properties = get_type_properties(type);
+    add_row({relation.oid, column.name, type, get_type_size(type), column.id.value, column.type.modifier,
+             is_array_type(type) && relation.kind != ClassKind::kView ? 1 : 0, properties.is_by_value,
+             properties.alignment, properties.storage, column.is_not_null, has_default_expression(column),
+             kIdentityCodes[static_cast<size_t>(column.identity)], properties.collation});
+  }
+}
+
+void generate_defaults(const SystemCatalog& /*catalog*/, const RelationEntry& relation, SystemRowSink add_row) {
+  if (!relation.is_user_table()) return;
+  constexpr uint32_t kOidsPerTable = 2048;  // exceeds every column number
+  for (const Column& column : relation.table->columns) {
+    if (!has_default_expression(column)) continue;
+    const uint32_t oid = compute_oid({}) + relation.table->get_object_id().value * kOidsPerTable + column.id.value;
+    add_row({oid, relation.oid, column.id.value, make_expression_reference(relation.oid, column.id)});
+  }
+}
+
+constexpr std::string_view kIndexColumns = R"(
+    indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool,
+    indisprimary bool, indisexclusion bool f, indimmediate bool t, indisclustered bool f, indisvalid bool t,
+    indcheckxmin bool f, indisready bool t, indislive bool t, indisreplident bool f, indkey int2vector,
+    indcollation oidvector, indclass oidvector, indoption int2vector, indexprs pg_node_tree NULL,
+    indpred pg_node_tree NULL)";
+
+void add_index_row(const RelationEntry& relation, SystemRowSink add_row) {
+  constexpr int64_t kDescendingWithNullsFirst = 3;
+  std::vector<int64_t> numbers;
+  std::vector<int64_t> collations;
+  std::vector<int64_t> classes;
+  std::vector<int64_t> options;
+  for (const KeyColumn& key : relation.get_key_columns()) {
+    const TypeId type = relation.table->get_column(key.column).type.id;
+    numbers.push_back(key.column.value);
+    collations.push_back(get_type_properties(type).collation);
+    classes.push_back(get_operator_class_oid(type));
+    options.push_back(key.is_descending ? kDescendingWithNullsFirst : 0);
+  }
+  const bool is_primary = relation.index == nullptr;
+  add_row({relation.oid, compute_oid(relation.table->get_object_id()), numbers.size(), numbers.size(),
+           relation.is_unique_index(), !is_primary && !relation.index->are_nulls_distinct, is_primary,
+           make_integer_array(TypeId::kInt2Vector, numbers), make_integer_array(TypeId::kOidVector, collations),
+           make_integer_array(TypeId::kOidVector, classes), make_integer_array(TypeId::kInt2Vector, options)});
+}
+
+void generate_indexes(const SystemCatalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
+  if (!relation.is_user_table()) return;
+  const Table& table = *relation.table;
+  if (!table.primary_key.empty())
+    add_index_row(*catalog.find_relation(compute_oid(table.get_object_id(), OidKind::kPrimaryKeyIndex)), add_row);
+  for (const Index& index : table.indexes)
+    add_index_row(*catalog.find_relation(compute_oid(index.get_object_id())), add_row);
+}
+
+constexpr std::string_view kConstraintColumns = R"(
+    oid oid, conname name, connamespace oid, contype char, condeferrable bool, condeferred bool, convalidated bool,
+    conrelid oid, contypid oid 0, conindid oid, conparentid oid 0, confrelid oid, confupdtype char, confdeltype char,
+    confmatchtype char, conislocal bool t, coninhcount int2 0, connoinherit bool, conkey _int2, confkey _int2,
+    conpfeqop _oid NULL, conppeqop _oid NULL, conffeqop _oid NULL, confdelsetcols _int2 NULL, conexclop _oid NULL,
+    conbin pg_node_tree)";
+
+Value make_column_number_array(std::span<const ColumnId> columns) {
+  std::vector<int64_t> numbers;
+  for (const ColumnId column : columns) numbers.push_back(column.value);
+  return numbers.empty() ? Value() : make_integer_array(TypeId::kSmallintArray, numbers);
+}
+
+void generate_constraints(const SystemCatalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
+  if (!relation.is_user_table()) return;
+  static const ForeignKey empty_key;
+  for (const ConstraintEntry& constraint : list_constraints(*relation.table)) {
+    const bool is_foreign = constraint.foreign_key != nullptr;
+    const ForeignKey& key = is_foreign ? *constraint.foreign_key : empty_key;
+    const auto get_key_code = [&](auto code) { return is_foreign ? static_cast<char>(code) : ' '; };
+    add_row({constraint.oid, constraint.name, catalog.find_schema(relation.schema_name)->oid, constraint.type,
+             key.is_deferrable, key.is_initially_deferred, constraint.is_validated(), relation.oid,
+             constraint.index_oid, is_foreign ? compute_oid(key.referenced_table) : 0, get_key_code(key.on_update),
+             get_key_code(key.on_delete), get_key_code(key.is_match_full ? 'f' : 's'), constraint.check == nullptr,
+             make_column_number_array(constraint.columns), make_column_number_array(key.referenced_columns),
+             constraint.check != nullptr ? make_expression_reference(constraint.oid) : Value()});
+  }
+}
+
+constexpr std::string_view kSequenceColumns = R"(
+    seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8 1,
+    seqcycle bool f)";
+
+void generate_sequence(const SystemCatalog& /*catalog*/, const RelationEntry& relation, SystemRowSink add_row) {
+  if (const Sequence* sequence = relation.sequence) {
+    add_row({relation.oid, sequence->type, sequence->declared_start, sequence->increment, sequence->maximum,
+             sequence->minimum});
+  }
+}
+
+constexpr std::string_view kRuleColumns = R"(
+    oid oid, rulename name _RETURN, ev_class oid, ev_type char 1, ev_enabled char O, is_instead bool t,
+    ev_qual pg_node_tree NULL, ev_action pg_node_tree NULL)";
+
+// The rule of a view has the view's OID.
+void generate_rule(const SystemCatalog& /*catalog*/, const RelationEntry& relation, SystemRowSink add_row) {
+  if (relation.view != nullptr) add_row({relation.oid, relation.oid});
+}
+
+void generate_schema_comments(const SystemCatalog& catalog, SystemRowSink add_row) {
+  for (const SchemaEntry& schema : catalog.list_schemas()) {
+    if (!schema.comment.empty()) add_row({schema.oid, kPgNamespaceOid, 0, schema.comment});
+  }
+}
+
+void generate_comments(const SystemCatalog& /*catalog*/, const RelationEntry& relation, SystemRowSink add_row) {
+  if (!relation.comment.empty()) add_row({relation.oid, kPgClassOid, 0, relation.comment});
+  for (const Column& column : relation.get_user_columns()) {
+    if (!column.comment.empty()) add_row({relation.oid, kPgClassOid, column.id.value, column.comment});
+  }
+  if (!relation.is_user_table()) return;
+  for (const ConstraintEntry& constraint : list_constraints(*relation.table)) {
+    if (!constraint.comment.empty()) add_row({constraint.oid, kPgConstraintOid, 0, constraint.comment});
+  }
+}
+
+constexpr std::string_view kDependencyColumns =
+    "classid oid, objid oid, objsubid int4 0, refclassid oid, refobjid oid, refobjsubid int4, deptype char";
+
+void add_constraint_dependencies(const ConstraintEntry& constraint, SystemRowSink add_row) {
+  const auto add_column_dependencies = [&](ObjectId table, std::span<const ColumnId> columns, char type) {
+    for (const ColumnId column : columns)
+      add_row({kPgConstraintOid, constraint.oid, kPgClassOid, compute_oid(table), column.value, type});
+  };
+  add_column_dependencies(constraint.table->get_object_id(), constraint.columns, 'a');
+  if (const ForeignKey* key = constraint.foreign_key) {
+    add_column_dependencies(key->referenced_table, key->referenced_columns, 'n');
+    add_row({kPgConstraintOid, constraint.oid, kPgClassOid, constraint.index_oid, 0, 'n'});
+  } else if (constraint.check != nullptr) {
+    add_column_dependencies(constraint.table->get_object_id(), constraint.columns, 'n');
+  } else {
+    add_row({kPgClassOid, constraint.index_oid, kPgConstraintOid, constraint.oid, 0, 'i'});
+  }
+}
+
+void add_rule_dependencies(const View& view, SystemRowSink add_row) {
+  const uint32_t oid = compute_oid(view.id);
+  add_row({kPgRewriteOid, oid, kPgClassOid, oid, 0, 'i'});
+  for (const ViewRelation& source : view.relations) {
+    const uint32_t source_oid = compute_oid(source.object_id);
+    if (std::ranges::none_of(source.columns, &ViewColumn::is_referenced))
+      add_row({kPgRewriteOid, oid, kPgClassOid, source_oid, 0, 'n'});
+    for (const ViewColumn& column : source.columns) {
+      if (column.is_referenced) add_row({kPgRewriteOid, oid, kPgClassOid, source_oid, column.id.value, 'n'});
+    }
+  }
+}
+
+void generate_dependencies(const SystemCatalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
+  const auto add_owner = [&](const Table& table, ColumnId column, char type) {
+    add_row({kPgClassOid, relation.oid, kPgClassOid, compute_oid(table.get_object_id()), column.value, type});
+  };
+  if (relation.index != nullptr && !relation.index->is_constraint) {
+    for (const KeyColumn& key : relation.index->columns) add_owner(*relation.table, key.column, 'a');
+  }
+  if (relation.system != nullptr || relation.kind == ClassKind::kIndex) return;
+  add_row({kPgClassOid, relation.oid, kPgNamespaceOid, catalog.find_schema(relation.schema_name)->oid, 0, 'n'});
+  if (relation.view != nullptr) {
+    add_rule_dependencies(*relation.view, add_row);
+  } else if (relation.table != nullptr) {
+    for (const ConstraintEntry& constraint : list_constraints(*relation.table))
+      add_constraint_dependencies(constraint, add_row);
+  } else if (const auto owner = catalog.get_catalog().find_table(relation.sequence->owner_table)) {
+    const auto column = std::ranges::find(owner->columns, relation.sequence->owner_column, &Column::id);
+    if (column != owner->columns.end())
+      add_owner(*owner, column->id, column->identity == IdentityKind::kNone ? 'a' : 'i');
+  }
+}
+
+}  // namespace
+
+std::vector<SystemRelation> define_relation_catalogs() {
+  return {
+      {kPgClassOid, "pg_class", kClassColumns, nullptr, generate_class, "oid"},
+      {1249, "pg_attribute", kAttributeColumns, nullptr, generate_attributes, "attrelid"},
+      {2604, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin pg_node_tree", nullptr, generate_defaults,
+       "adrelid"},
+      {2610, "pg_index", kIndexColumns, nullptr, generate_indexes, "indrelid"},
+      {kPgConstraintOid, "pg_constraint", kConstraintColumns, nullptr, generate_constraints, "conrelid"},
+      {2224, "pg_sequence", kSequenceColumns, nullptr, generate_sequence, "seqrelid"},
+      {kPgRewriteOid, "pg_rewrite", kRuleColumns, nullptr, generate_rule, "ev_class"},
+      {2609, "pg_description", "objoid oid, classoid oid, objsubid int4, description text", generate_schema_comments,
+       generate_comments},
+      {2608, "pg_depend", kDependencyColumns, nullptr, generate_dependencies},
+  };
+}
+
+}  // namespace sidedb

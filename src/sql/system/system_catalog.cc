@@ -1,0 +1,214 @@
+#include "sql/system/system_catalog.h"
+
+#include <algorithm>
+
+#include "sql/binder/statement_binder.h"
+#include "sql/parser/quoting.h"
+#include "types/array.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint32_t kInitialSchemaOid = 2200;
+constexpr uint32_t kInformationSchemaOid = 13000;
+
+std::vector<ResultColumn> list_system_columns(const SystemRelation& relation) {
+  if (relation.view_query.empty()) return relation.columns;
+  thread_local absl::flat_hash_map<const SystemRelation*, std::vector<ResultColumn>> view_columns;
+  std::vector<ResultColumn>& columns = view_columns[&relation];
+  if (columns.empty()) {
+    const auto tree = *ParseTree::parse(relation.view_query);
+    const auto plan = plan_statement(tree->get_statement(0), Catalog(), {});
+    // Planning fails only if the caller has almost exhausted the stack.
+    if (plan) columns = (*plan)->columns;
+  }
+  return columns;
+}
+
+std::vector<ColumnId> list_column_ids(std::span<const KeyColumn> key) {
+  std::vector<ColumnId> ids;
+  for (const KeyColumn& column : key) ids.push_back(column.column);
+  return ids;
+}
+
+}  // namespace
+
+Value make_integer_array(TypeId array_type, std::span<const int64_t> elements) {
+  ArrayBuilder builder;
+  for (const int64_t element : elements) builder.append_cell({CellKind::kInteger, element});
+  return *builder.build_array(is_vector_type(array_type) ? 0 : 1);
+}
+
+uint32_t RelationEntry::get_row_type_oid() const {
+  if (view != nullptr) return compute_oid(view->id, OidKind::kRowType);
+  return is_user_table() ? compute_oid(table->get_object_id(), OidKind::kRowType) : 0;
+}
+
+std::string RelationEntry::format_qualified_name() const {
+  return quote_identifier(schema_name) + "." + quote_identifier(name);
+}
+
+std::span<const Column> RelationEntry::get_user_columns() const {
+  if (view != nullptr) return view->columns;
+  return is_user_table() ? table->columns : std::span<const Column>();
+}
+
+std::vector<Column> RelationEntry::list_columns() const {
+  const std::span<const Column> user_columns = get_user_columns();
+  std::vector<Column> columns(user_columns.begin(), user_columns.end());
+  const auto add_column = [&](const std::string& column_name, SqlType type) {
+    columns.push_back({ColumnId(columns.size() + 1), column_name, type, /*is_not_null=*/sequence != nullptr});
+  };
+  if (system != nullptr) {
+    for (const ResultColumn& column : list_system_columns(*system)) add_column(column.name, column.type);
+  } else if (sequence != nullptr) {
+    add_column("last_value", {TypeId::kBigint});
+    add_column("log_cnt", {TypeId::kBigint});
+    add_column("is_called", {TypeId::kBoolean});
+  } else if (kind == ClassKind::kIndex) {
+    for (const KeyColumn& key : get_key_columns())
+      add_column(table->get_column(key.column).name, table->get_column(key.column).type);
+  }
+  return columns;
+}
+
+std::vector<ConstraintEntry> list_constraints(const Table& table) {
+  using enum OidKind;
+  std::vector<ConstraintEntry> constraints;
+  if (const ObjectId id = table.get_object_id(); !table.primary_key.empty()) {
+    constraints.push_back({compute_oid(id, kKeyConstraint), 'p', table.primary_key_name, table.primary_key_comment,
+                           list_column_ids(table.primary_key), compute_oid(id, kPrimaryKeyIndex), &table});
+  }
+  for (const Index& index : table.indexes) {
+    if (!index.is_constraint) continue;
+    const ObjectId id = index.get_object_id();
+    constraints.push_back({compute_oid(id, kKeyConstraint), 'u', index.name, index.constraint_comment,
+                           list_column_ids(index.columns), compute_oid(id), &table, &index});
+  }
+  for (const CheckConstraint& check : table.checks) {
+    constraints.push_back({compute_oid(check.id), 'c', check.name, check.comment, check.columns, 0, &table});
+    constraints.back().check = &check;
+  }
+  for (const ForeignKey& key : table.foreign_keys) {
+    const uint32_t index_oid =
+        key.referenced_index ? compute_oid(key.referenced_index) : compute_oid(key.referenced_table, kPrimaryKeyIndex);
+    constraints.push_back({compute_oid(key.id), 'f', key.name, key.comment, key.columns, index_oid, &table});
+    constraints.back().foreign_key = &key;
+  }
+  return constraints;
+}
+
+SystemCatalog::SystemCatalog(const SessionState& session)
+    : session_(session),
+      catalog_(session.engine.get_catalog()),
+      schemas_{{kCatalogSchemaOid, kCatalogSchemaName}, {kInformationSchemaOid, kInformationSchemaName}} {
+  for (const Schema& schema : catalog_->schemas)
+    schemas_.push_back({schema.id ? compute_oid(schema.id) : kInitialSchemaOid, schema.name, schema.comment});
+  for (const SchemaEntry& schema : schemas_) schemas_by_name_.emplace(schema.name, &schema);
+  searched_schemas_ = list_searched_schemas(/*includes_implicit=*/true);
+  for (const SystemRelation& relation : list_system_relations()) {
+    const ClassKind kind = relation.view_query.empty() ? ClassKind::kTable : ClassKind::kView;
+    relations_.emplace_back(relation.oid, kind, relation.schema_name, relation.name).system = &relation;
+  }
+  add_user_relations();
+  std::ranges::stable_sort(relations_, {}, &RelationEntry::oid);
+}
+
+void SystemCatalog::add_user_relations() {
+  using enum ClassKind;
+  for (const auto& [map, table] : catalog_->tables) {
+    if (table->is_staging) continue;
+    const ObjectId id = table->get_object_id();
+    relations_.push_back({compute_oid(id), kTable, table->schema_name, table->name, table->comment, table.get()});
+    if (!table->primary_key.empty()) {
+      relations_.push_back({compute_oid(id, OidKind::kPrimaryKeyIndex), kIndex, table->schema_name,
+                            table->primary_key_name, "", table.get()});
+    }
+    for (const Index& index : table->indexes) {
+      relations_.push_back({compute_oid(index.get_object_id()), kIndex, table->schema_name, index.name, index.comment,
+                            table.get(), &index});
+    }
+  }
+  for (const auto& [id, view] : catalog_->views)
+    relations_.emplace_back(compute_oid(id), kView, view->schema_name, view->name, view->comment).view = view.get();
+  for (const auto& [id, sequence] : catalog_->sequences) {
+    const uint32_t oid = compute_oid(sequence.get_object_id());
+    relations_.emplace_back(oid, kSequence, sequence.schema_name, sequence.name, sequence.comment).sequence = &sequence;
+  }
+}
+
+std::vector<std::string_view> SystemCatalog::list_searched_schemas(bool includes_implicit) const {
+  std::vector<std::string_view> names;
+  for (const std::string& name : session_.connection.get_settings().get_search_path()) {
+    const SchemaEntry* schema = find_schema(name);
+    if (schema != nullptr && std::ranges::count(names, name) == 0) names.push_back(schema->name);
+  }
+  if (includes_implicit && std::ranges::count(names, kCatalogSchemaName) == 0)
+    names.insert(names.begin(), kCatalogSchemaName);
+  return names;
+}
+
+const SchemaEntry* SystemCatalog::find_schema(int64_t oid) const {
+  const auto found = std::ranges::find(schemas_, oid, &SchemaEntry::oid);
+  return found == schemas_.end() ? nullptr : &*found;
+}
+
+const SchemaEntry* SystemCatalog::find_schema(std::string_view name) const {
+  const auto found = schemas_by_name_.find(name);
+  return found == schemas_by_name_.end() ? nullptr : found->second;
+}
+
+const RelationEntry* SystemCatalog::find_relation(int64_t oid) const {
+  const auto found = std::ranges::equal_range(relations_, oid, {}, &RelationEntry::oid);
+  return found.empty() ? nullptr : &found.front();
+}
+
+const RelationEntry* SystemCatalog::find_relation(std::string_view schema_name, std::string_view name) const {
+  if (relations_by_name_.empty()) {
+    relations_by_name_.reserve(relations_.size());
+    for (const RelationEntry& relation : relations_)
+      relations_by_name_[{relation.schema_name, relation.name}] = &relation;
+  }
+  using Names = std::span<const std::string_view>;
+  for (const std::string_view candidate : schema_name.empty() ? Names(searched_schemas_) : Names(&schema_name, 1)) {
+    const auto found = relations_by_name_.find({candidate, name});
+    if (found != relations_by_name_.end()) return found->second;
+  }
+  return nullptr;
+}
+
+std::string SystemCatalog::format_relation_name(const RelationEntry& relation) const {
+  return is_visible(relation) ? quote_identifier(relation.name) : relation.format_qualified_name();
+}
+
+const RelationEntry* SystemCatalog::find_row_type(int64_t type_oid) const {
+  const RelationEntry* relation = find_relation(type_oid - static_cast<int64_t>(OidKind::kRowType));
+  return relation != nullptr && relation->get_row_type_oid() != 0 ? relation : nullptr;
+}
+
+const Column* SystemCatalog::find_user_column(int64_t relation_oid, int64_t column_number) const {
+  const RelationEntry* relation = find_relation(relation_oid);
+  if (relation == nullptr) return nullptr;
+  const auto found = std::ranges::equal_range(relation->get_user_columns(), ColumnId(column_number), {}, &Column::id);
+  return found.empty() ? nullptr : &found.front();
+}
+
+const ConstraintEntry* SystemCatalog::find_constraint(int64_t oid) const {
+  if (constraints_.empty()) {
+    for (const RelationEntry& relation : relations_) {
+      if (!relation.is_user_table()) continue;
+      for (const ConstraintEntry& constraint : list_constraints(*relation.table))
+        constraints_[constraint.oid] = constraint;
+    }
+  }
+  const auto found = constraints_.find(oid);
+  return found == constraints_.end() ? nullptr : &found->second;
+}
+
+const SystemCatalog& get_system_catalog(ExecutionContext& context) {
+  static const char state_owner = 0;
+  auto& catalog = context.get_node_state<std::optional<SystemCatalog>>(&state_owner);
+  return catalog ? *catalog : catalog.emplace(*context.session);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,67 @@
+#include "sql/system/system_relation_node.h"
+
+#include "sql/executor/materialization.h"
+#include "sql/expression/evaluator.h"
+#include "sql/system/system_catalog.h"
+
+namespace sidedb {
+namespace {
+
+class SystemRelationNode : public PlanNode {
+ public:
+  explicit SystemRelationNode(SystemRelationScan scan) : scan_(std::move(scan)), layout_{scan_.referenced_slots} {
+    for (size_t i = 0; i < scan_.slots.size(); ++i) {
+      if (!scan_.relation->constants[i]) generated_slots_.push_back(scan_.slots[i]);
+    }
+  }
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
+                            RowConsumer consume_row) const override {
+    auto& rows = context.get_node_state<std::optional<RowBuffer>>(this);
+    if (!rows) SIDEDB_CO_TRY(co_await generate_rows(context, rows.emplace(layout_, context)));
+    co_return co_await produce_buffered_rows(*rows, layout_.slots, context, consume_row);
+  }
+
+ private:
+  Task<Status> generate_rows(ExecutionContext& context, RowBuffer& rows) const {
+    const SystemRelation& definition = *scan_.relation;
+    for (size_t i = 0; i < scan_.slots.size(); ++i)
+      context.frame.slots[scan_.slots[i]] = definition.constants[i].value_or(Value());
+    Status status = Ok{};
+    bool should_yield = false;
+    const auto add_row = [&](std::initializer_list<SystemValue> values) {
+      SIDEDB_CHECK(values.size() == generated_slots_.size());
+      for (size_t i = 0; i < values.size(); ++i) context.frame.slots[generated_slots_[i]] = values.begin()[i].value;
+      if (status) status = rows.append_current_row();
+      should_yield |= context.count_memory_row();
+    };
+    if (definition.generate_rows != nullptr) definition.generate_rows(get_system_catalog(context), add_row);
+    SIDEDB_CO_ASSIGN(const std::span<const RelationEntry> relations, select_relations(context));
+    for (const RelationEntry& relation : relations) {
+      definition.generate_relation_rows(get_system_catalog(context), relation, add_row);
+      if (std::exchange(should_yield, false)) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+    }
+    co_return status;
+  }
+
+  Result<std::span<const RelationEntry>> select_relations(ExecutionContext& context) const {
+    if (scan_.relation->generate_relation_rows == nullptr) return std::span<const RelationEntry>();
+    const SystemCatalog& catalog = get_system_catalog(context);
+    if (!scan_.relation_oid) return catalog.list_relations();
+    SIDEDB_ASSIGN(const Value oid, evaluate_synchronously(*scan_.relation_oid, context));
+    const RelationEntry* relation = oid.is_null() ? nullptr : catalog.find_relation(oid.get_integer());
+    return std::span(relation, relation == nullptr ? 0 : 1);
+  }
+
+  SystemRelationScan scan_;
+  FrameLayout layout_;
+  std::vector<size_t> generated_slots_;
+};
+
+}  // namespace
+
+PlanNodePointer make_system_relation_node(SystemRelationScan scan) {
+  return std::make_unique<SystemRelationNode>(std::move(scan));
+}
+
+}  // namespace sidedb
