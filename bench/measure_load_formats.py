@@ -112,8 +112,14 @@ class Measurement:
             self.measure_load(f"--mode {mode}", ["--mode", mode, path], is_table_filled=True)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def measure_formats_and_modes(cluster: MeasuredCluster, postgres_url: str, row_count: int) -> None:
+    measurement = Measurement(cluster, postgres_url, row_count)
+    measurement.measure_formats()
+    measurement.measure_modes()
+
+
+def run_measurements(description: str, measure_loads: Callable[[MeasuredCluster, str, int], None]) -> None:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("directory", type=Path, help="keeps the node logs")
     parser.add_argument("--rows", type=int, nargs="+", default=[1000, 2_000_000])
     arguments = parser.parse_args()
@@ -124,9 +130,7 @@ def main() -> None:
         with run_postgres() as postgres:
             for row_count in arguments.rows:
                 print(f"{row_count} rows")
-                measurement = Measurement(cluster, postgres.url, row_count)
-                measurement.measure_formats()
-                measurement.measure_modes()
+                measure_loads(cluster, postgres.url, row_count)
     finally:
         cluster.stop()
         for directory in (cluster.directory / "data", cluster.import_directory):
@@ -134,4 +138,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    run_measurements(__doc__, measure_formats_and_modes)

@@ -85,7 +85,6 @@ absence inferred from the greatest key that hides a tombstone, and a commit seen
 
 ## Not done
 
-- Unique secondary indexes are not checked against a load.
 - A cache that cannot be checked within `publish_warmup_ms` loses its colder entries. At the measured rate the default
   covers 100,000 to 370,000 entries.
 - The warm-up is part of a load's duration. Starting it during the upload would hide it.

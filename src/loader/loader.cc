@@ -1,5 +1,6 @@
 #include "loader/loader.h"
 
+#include "loader/constraints/constraint_checker.h"
 #include "loader/driver/cluster_clients.h"
 #include "loader/input/file_listing.h"
 #include "loader/worker/file_tasks.h"
@@ -13,6 +14,8 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kIoThreadCount = 2;
+// A check holds up to three batches of rows, and the values that it looks up.
+constexpr uint64_t kCheckTaskBytes = uint64_t{48} << 20;
 constexpr Duration kCollectionInterval = 3s;
 // The next load then needs no page faults. On a virtual machine, returning memory can also stall the disk.
 constexpr std::chrono::milliseconds kMemoryRetention = 60s;
@@ -46,6 +49,7 @@ class Loader : public Node {
     bulk_server_.add_handler<FetchShuffleBlocks>(
         [this](auto request) { return shuffle_store_.read_blocks(std::move(request)); });
     bulk_server_.add_handler<BuildPartition>([this](auto request) { return build_partition(std::move(request)); });
+    bulk_server_.add_handler<CheckConstraints>([this](auto request) { return check_constraints(std::move(request)); });
     bulk_server_.add_handler<ReleaseLoad>([this](ReleaseLoad request) -> Task<Status> {
       release_load(request.load);
       co_return Ok{};
@@ -132,6 +136,23 @@ class Loader : public Node {
     SIDEDB_CO_ASSIGN(BuildResult result, co_await run_build_task(resources_, load->channels, std::move(request)));
     built_segment_count_ += result.objects.size();
     co_return result;
+  }
+
+  Task<Result<CheckConstraints::Response>> check_constraints(CheckConstraints request) {
+    track_load(request.load);
+    const uint64_t working_bytes = std::min(kCheckTaskBytes, resources_.budget.task_bytes);
+    SIDEDB_CO_ASSIGN(const Semaphore::Permit memory, co_await resources_.admit_task(request.load, 0, working_bytes));
+    SIDEDB_CO_ASSIGN(PageClient* const pages, co_await get_page_client(request.seal_lsn));
+    const CatalogPointer catalog = clients_->get_cached_catalog();
+    const OpenLoad* load = catalog->find_open_load(request.load);
+    if (load == nullptr) co_return make_error(ErrorCode::kLoadNotSealed, "load {} is not open", request.load);
+    const LoadConstraints constraints(*catalog, load->begin, request.updated_columns);
+    SIDEDB_CO_TRY(constraints.check_seal_is_current(*catalog, load->begin, request.seal_lsn));
+    ConstraintChecker checker(constraints, *pages, {request.load, request.seal_lsn}, &resources_.compute_pool);
+    SIDEDB_CO_TRY(co_await checker.run_task(request));
+    CheckConstraints::Response unscanned_keys;
+    for (const CheckedForeignKey* key : checker.get_unscanned_keys()) unscanned_keys.push_back(key->definition->id);
+    co_return unscanned_keys;
   }
 
   std::shared_ptr<LoadState> track_load(LoadId load) {

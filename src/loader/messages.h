@@ -136,6 +136,7 @@ struct BuildResult {
   std::vector<uint32_t> failed_sources;  // indexes into BuildPartition::sources
   std::optional<Error> upload_error;     // no replica accepted an object
   uint64_t dropped_entry_count = 0;      // those whose key another entry has too
+  std::optional<RecordOrigin> located_record;
 };
 
 // Fetches and sorts one partition, builds its segments and uploads them.
@@ -154,6 +155,7 @@ struct BuildPartition {
   std::vector<StoredDictionary> shared_dictionaries;  // as in MapSplit
   bool keeps_last_duplicate = false;                  // by RecordOrigin
   bool writes_tombstones = false;
+  std::string located_key;  // if not empty, the task builds nothing and only finds the last record with this key
 };
 
 // Frees the load's map outputs. Without it, a loader does so a few seconds after the load has been published or

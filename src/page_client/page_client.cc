@@ -92,6 +92,12 @@ class RoutingPageClient final : public PageClient {
     });
   }
 
+  Task<Result<PreviewBatch>> preview_load(PreviewLoad preview) override {
+    return call_shard(bulk_, std::move(preview), [](const ShardMap& map, const PreviewLoad& request) {
+      return &map.find_shard_for_key(request.ranges.front().begin);
+    });
+  }
+
   Task<Result<RangeReadResult>> export_rows(ExportRows request) override {
     return call_first_shard(std::move(request));
   }

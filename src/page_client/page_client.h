@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "common/cluster_config.h"
+#include "page_server/load_preview_messages.h"
 #include "page_server/row_export_messages.h"
 #include "runtime/task.h"
 
@@ -29,6 +30,7 @@ class PageClient {
   // range is inside one shard.
   virtual Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict request) = 0;
   virtual Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad request) = 0;
+  virtual Task<Result<PreviewBatch>> preview_load(PreviewLoad request) = 0;
   virtual Task<Result<RangeReadResult>> export_rows(ExportRows request) = 0;
   virtual Task<Result<MapSample>> sample_map(SampleMap request) = 0;
   virtual Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry request) = 0;

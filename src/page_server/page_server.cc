@@ -192,6 +192,7 @@ class PageServer : public Node {
     add_method(bulk_server_, scan_service_, &ScanService::scan_range);
     add_method(bulk_server_, scan_service_, &ScanService::find_load_conflict);
     add_method(bulk_server_, scan_service_, &ScanService::probe_load);
+    add_method(bulk_server_, scan_service_, &ScanService::preview_load);
     add_method(bulk_server_, scan_service_, &ScanService::serve_export<ExportRows>);
     add_method(bulk_server_, scan_service_, &ScanService::serve_export<SampleMap>);
     add_method(bulk_server_, scan_service_, &ScanService::serve_export<FindDuplicateEntry>);

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/row_update.h"
+#include "page_server/load_preview.h"
 
 namespace sidedb {
 namespace {
@@ -83,11 +83,9 @@ void adopt_load(std::vector<ReplicaPointer>& replicas, const Result<PreparedLoad
         prepared ? (*prepared)->make_run(replica->map, replica->contents.range, stamp) : prepared.get_error();
     auto updated = std::make_shared<Replica>(*replica);
     if (run) {
-      if (load.begin.mode == LoadMode::kUpdate && replica->map == shard_map->table) run->kind = RunKind::kColumnUpdates;
-      if (load.begin.mode == LoadMode::kReplaceTable) {
-        updated->add_run({{}, make_replacement_stamp(transition.record_lsn), RunKind::kDeleteAll});
+      for (const SortedRun& added : list_published_runs(load, replica->map, *run, transition.record_lsn)) {
+        updated->add_run(added);
       }
-      updated->add_run(*run);
     } else {
       spdlog::info("the replica of shard {} is incomplete: {}", replica->shard, run.get_error());
       updated->state = ReplicaState::kIncomplete;

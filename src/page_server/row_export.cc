@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/bulk_pacing.h"
+#include "types/unique_prefix.h"
 
 namespace sidedb {
 namespace {
@@ -11,18 +12,6 @@ constexpr uint64_t kRowsPerMemtablePoint = 256;
 constexpr uint64_t kResponseBytes = uint64_t{4} << 20;
 // A request for more rows reads whole stripes.
 constexpr uint64_t kMaximumPageWiseRows = 256;
-
-// The index columns of key, or nullopt if they cannot conflict with those of another entry.
-std::optional<std::string_view> find_unique_prefix(std::string_view key, const FindDuplicateEntry& request) {
-  size_t prefix_size = 0;
-  for (const KeyPartFormat& format : request.parts) {
-    const std::optional<size_t> part_size = get_key_part_size(key.substr(prefix_size), format);
-    const bool is_null = format.is_nullable && part_size == 1;
-    if (!part_size || (is_null && request.are_nulls_distinct)) return std::nullopt;
-    prefix_size += *part_size;
-  }
-  return key.substr(0, prefix_size);
-}
 
 // One point per page, and per kRowsPerMemtablePoint keys of a memtable.
 std::vector<MapSamplePoint> list_all_points(const ShardView& view, const KeyRange& range) {
@@ -78,7 +67,8 @@ Result<DuplicateSearch> answer_request(const ShardView& view, const FindDuplicat
   SIDEDB_ASSIGN(RangeReadResult entries, answer_request(view, ExportRows{request.map, request.range, request.lsn}));
   DuplicateSearch search{false, request.previous_key, std::move(entries.remaining)};
   for (KeyedVersion& entry : entries.rows) {
-    const std::optional<std::string_view> prefix = find_unique_prefix(entry.key, request);
+    const std::optional<std::string_view> prefix =
+        find_unique_prefix(entry.key, request.parts, request.are_nulls_distinct);
     search.is_found = prefix && search.last_key.starts_with(*prefix);
     search.last_key = std::move(entry.key);
     if (search.is_found) break;

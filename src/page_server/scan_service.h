@@ -2,7 +2,7 @@
 #pragma once
 
 #include "page_server/disk_turns.h"
-#include "page_server/messages.h"
+#include "page_server/load_preview_messages.h"
 #include "page_server/prepared_loads.h"
 #include "page_server/read_snapshot.h"
 #include "page_server/scan_history.h"
@@ -22,6 +22,7 @@ class ScanService {
   Task<Result<ScanResponse>> scan_range(ScanRange scan);
   Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict request);
   Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad request);
+  Task<Result<PreviewBatch>> preview_load(PreviewLoad request);
   // For the requests of row_export_messages.h.
   template <typename Request>
   Task<Result<typename Request::Response>> serve_export(Request request);

@@ -1,8 +1,8 @@
 #include "storage/shard_view.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include "storage/ascending_page_loader.h"
 #include "storage/version_cursor.h"
 
 namespace sidedb {
@@ -233,16 +233,7 @@ Result<PagePointer> read_uncached_page(const Segment& segment, size_t index) {
 
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
                                                           const KeyRange& range, Lsn lsn) {
-  // The keys ascend, so keeping the last page of each segment reads every page about once at most.
-  absl::flat_hash_map<const Segment*, std::pair<size_t, PagePointer>> last_pages;
-  const auto load_page = [&](const Segment& segment, size_t page) -> Result<PagePointer> {
-    auto& [last_index, last_page] = last_pages[&segment];
-    if (last_page == nullptr || last_index != page) {
-      SIDEDB_ASSIGN(last_page, segment.read_uncached_page(page));
-      last_index = page;
-    }
-    return last_page;
-  };
+  const AscendingPageLoader load_page;
   // A load of new keys mostly lies outside the keys of the view, where it need not be read.
   const std::optional<KeyRange> occupied_range = find_occupied_range(view, intersect_ranges(range, view.range));
   if (!occupied_range) return std::nullopt;

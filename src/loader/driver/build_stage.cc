@@ -66,6 +66,22 @@ void BuildStage::discard_objects(uint32_t task) {
   count_built_rows();
 }
 
+Task<Result<std::string>> BuildStage::locate_record(MapId table, std::string key) {
+  const std::vector<PlannedPartition>& partitions = context_.plan.partitions;
+  const auto has_key = [&](const auto& partition) { return partition.map == table && partition.range.contains(key); };
+  const size_t index = std::ranges::find_if(partitions, has_key) - partitions.begin();
+  if (index == partitions.size()) co_return std::string();
+  SIDEDB_CO_TRY(co_await map_stage_.run(std::span(&index, 1)));
+  SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context_.loaders->acquire_slot({}));
+  const std::optional<std::vector<LocatedSource>> sources = map_stage_.locate_sources(index);
+  if (!sources) co_return make_error(ErrorCode::kUnavailable, "a map output of partition {} was lost", index);
+  SIDEDB_CO_ASSIGN(BuildPartition request, co_await make_request(index, *sources, partitions_[index].attempt_count++));
+  request.located_key = std::move(key);
+  SIDEDB_CO_ASSIGN(const BuildResult result,
+                   co_await context_.loaders->call(LoaderPool::get_loader(slot), std::move(request)));
+  co_return result.located_record ? map_stage_.format_origin(*result.located_record) : std::string();
+}
+
 LoadCheckpoint BuildStage::make_checkpoint() const {
   LoadCheckpoint checkpoint{context_.command_hash, context_.plan, map_stage_.get_progress()};
   for (uint32_t i = 0; i < partitions_.size(); ++i) {

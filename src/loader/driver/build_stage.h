@@ -16,6 +16,9 @@ class BuildStage {
   // Makes the next run() build the task again, and every other task that has an object on no further page server.
   void discard_objects(uint32_t task);
 
+  // After run(): the file and line of the record with a primary key of table, or an empty string if there is none.
+  Task<Result<std::string>> locate_record(MapId table, std::string key);
+
   LoadCheckpoint make_checkpoint() const;
   // Before run(), with the plan of checkpoint. Returns false, without any effect, if the input has changed.
   Task<Result<bool>> restore_progress(const LoadCheckpoint& checkpoint);

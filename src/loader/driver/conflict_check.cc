@@ -13,14 +13,20 @@ Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> con
                          FindLoadConflict request) {
   const Semaphore::Permit permit = co_await concurrency->acquire();
   const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(std::move(request));
-  // A new seal is at a position whose history exists.
-  if (conflict.has_error(ErrorCode::kSnapshotTooOld)) {
-    co_return Error{ErrorCode::kLoadNotSealed, conflict.get_error().message};
-  }
   SIDEDB_CO_TRY(conflict);
   if (!*conflict) co_return Ok{};
   co_return add_policy_explanation(make_error(ErrorCode::kUniqueViolation, "key {} already exists in table \"{}\"",
                                               format_primary_key(table, (*conflict)->version.row), table.name));
+}
+
+// A conflict takes precedence over other errors.
+Task<Status> combine_checks(std::vector<Task<Status>> checks) {
+  Status result = Ok{};
+  for (const Status& status : co_await wait_for_all(std::move(checks))) {
+    if (status.has_error(ErrorCode::kUniqueViolation)) co_return status;
+    if (!status) result = status;
+  }
+  co_return result;
 }
 
 }  // namespace
@@ -40,23 +46,25 @@ Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, c
       checks.push_back(check_range(page_client, concurrency, table, {context.load, table.id, shard.range, seal_lsn}));
     }
   }
+  co_return co_await run_check_at_seal(context, seal_lsn, combine_checks(std::move(checks)));
+}
 
+Task<Status> run_check_at_seal(LoadContext& context, Lsn seal_lsn, Task<Status> check) {
+  PageClient& page_client = context.resources.clients.get_page_client();
   // A page server that the lease does not reach in time answers kSnapshotTooOld at worst, so nothing waits for it.
   const uint64_t lease_holder = get_environment().draw_random();
-  const Future<std::vector<Status>> all_checks = start_task(wait_for_all(std::move(checks)));
-  std::optional<std::vector<Status>> statuses;
-  while (!statuses) {
+  const Future<Status> running_check = start_task(std::move(check));
+  std::optional<Status> status;
+  while (!status) {
     start_task(page_client.renew_read_lease({lease_holder, seal_lsn}, kLeaseRenewalTimeout));
-    statuses = co_await all_checks.wait_for(kLeaseRenewalInterval);
+    status = co_await running_check.wait_for(kLeaseRenewalInterval);
   }
   start_task(page_client.renew_read_lease({lease_holder, Lsn{}}, kLeaseRenewalTimeout));
-
-  Status result = Ok{};
-  for (const Status& status : *statuses) {
-    if (status.has_error(ErrorCode::kUniqueViolation)) co_return status;
-    if (!status) result = status;
+  // A new seal is at a position whose history and maps exist.
+  if (status->has_error(ErrorCode::kSnapshotTooOld) || status->has_error(ErrorCode::kUndefinedTable)) {
+    co_return Error{ErrorCode::kLoadNotSealed, status->get_error().message};
   }
-  co_return result;
+  co_return *status;
 }
 
 Error add_policy_explanation(Error error) {

@@ -2,7 +2,7 @@
 
 #include "catalog/name_resolution.h"
 #include "loader/driver/decoding_stage.h"
-#include "loader/driver/table_support.h"
+#include "loader/input/check_evaluator.h"
 #include "loader/input/input_errors.h"
 #include "loader/input/key_sampler.h"
 
@@ -18,6 +18,18 @@ Result<std::shared_ptr<const Table>> find_table(const Catalog& catalog, const st
     return table;
   SIDEDB_ASSIGN(const QualifiedName qualified_name, parse_qualified_name(name));
   return resolve_table(catalog, qualified_name);
+}
+
+// Refuses a CHECK constraint that the load would need and cannot evaluate. written_table has the columns of the input.
+Status check_conditions_are_supported(const std::shared_ptr<const Table>& table, const Table& written_table,
+                                      LoadMode mode) {
+  const auto is_written = [&](ColumnId id) { return std::ranges::count(written_table.columns, id, &Column::id) > 0; };
+  for (const CheckConstraint& check : table->checks) {
+    if (mode != LoadMode::kDelete && (check.columns.empty() || std::ranges::any_of(check.columns, is_written))) {
+      SIDEDB_TRY(CheckEvaluator::create(table, std::span(&check, 1), 0, {}));
+    }
+  }
+  return Ok{};
 }
 
 class FileSource final : public InputSource {
@@ -40,7 +52,7 @@ class FileSource final : public InputSource {
       SIDEDB_ASSIGN(RowLayout layout, bind_header(*listed.file, table, binding_options));
       const size_t table_index = std::ranges::find(tables, table->id, &Table::id) - tables.begin();
       if (table_index == tables.size()) {
-        SIDEDB_TRY(check_table_is_loadable(catalog, *layout.table, options));
+        SIDEDB_TRY(check_conditions_are_supported(table, *layout.table, options.mode));
         tables.push_back(layout.table);
       } else if (!std::ranges::equal(tables[table_index]->columns, layout.table->columns, {}, &Column::id,
                                      &Column::id)) {

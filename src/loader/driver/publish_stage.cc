@@ -5,6 +5,7 @@
 #include <set>
 
 #include "loader/driver/conflict_check.h"
+#include "loader/driver/constraint_stage.h"
 
 namespace sidedb {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr size_t kMaximumKeyBoundBytes = 64;
 // The longest time for which the log or the primary may be unreachable.
 constexpr Duration kUnavailabilityTimeout = 60s;
+// Of the constraints, when only loaders can check a transaction's write: see ConflictChecker.
+constexpr int kMaximumCheckCount = 5;
 
 class PublishStage {
  public:
@@ -27,7 +30,12 @@ class PublishStage {
       const Result<LoadResult> result = co_await try_to_publish();
       if (result) co_return result;
       const Error& error = result.get_error();
-      if (!is_retryable(error.code) || error.code == ErrorCode::kDiskFull) co_return error;
+      if (!is_retryable(error.code)) co_return co_await locate_violation(build_stage_, error);
+      if (error.code == ErrorCode::kDiskFull) co_return error;
+      if (error.code == ErrorCode::kSerializationFailure) {
+        if (++outdated_check_count_ == kMaximumCheckCount) co_return error;
+        checked_seal_lsn_ = {};
+      }
       if (unavailable_since_ && get_monotonic_time() > *unavailable_since_ + kUnavailabilityTimeout) co_return error;
       context_.progress.delay_reason = error.message;
       co_await sleep_for(kRetryInterval);
@@ -54,6 +62,7 @@ class PublishStage {
       if (context_.options.policy == ConflictPolicy::kFail) {
         SIDEDB_CO_TRY(co_await check_for_conflicts(context_, *catalog, manifest_, sealed.lsn));
       }
+      SIDEDB_CO_TRY(co_await check_constraints(context_, sealed.lsn));
       checked_seal_lsn_ = sealed.lsn;
     }
     if (context_.options.is_dry_run) co_return LoadResult{LoadState::kValidated, row_count};
@@ -65,7 +74,9 @@ class PublishStage {
     const Result<ProposalResult> published = track_availability(co_await propose_publish(publish, catalog->term), true);
     if (published) co_return LoadResult{LoadState::kPublished, row_count, published->lsn};
     if (published.has_error(ErrorCode::kLoadNotSealed)) checked_seal_lsn_ = {};
-    if (published.has_error(ErrorCode::kUniqueViolation)) co_return add_policy_explanation(published.get_error());
+    if (published.has_error(ErrorCode::kUniqueViolation) && published.get_error().fields.empty()) {
+      co_return add_policy_explanation(published.get_error());
+    }
     co_return published.get_error();
   }
 
@@ -171,7 +182,8 @@ class PublishStage {
   ClusterClients& clients_;
   BuildStage& build_stage_;
   LoadManifest manifest_;
-  Lsn checked_seal_lsn_;  // a seal of manifest_ that has passed the conflict check
+  Lsn checked_seal_lsn_;  // a seal of manifest_ that has passed the checks
+  int outdated_check_count_ = 0;
   std::optional<TimePoint> unavailable_since_;
 };
 

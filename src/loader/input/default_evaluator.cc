@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "loader/input/sessionless_expression.h"
 #include "sql/binder/assignment_binder.h"
 #include "sql/expression/evaluator.h"
 #include "types/random_values.h"
@@ -9,20 +10,7 @@
 namespace sidedb {
 namespace {
 
-constexpr std::string_view kClockFunctions[] = {"now", "transaction_timestamp", "statement_timestamp",
-                                                "clock_timestamp"};
 constexpr std::string_view kRandomFunctions[] = {"random", "gen_random_uuid"};
-
-// Like those of dates and times, these depend on nothing but the time zone and the output formats.
-constexpr std::string_view kFormattingFunctions[] = {
-    "||", "concat", "concat_ws", "format", "to_jsonb", "jsonb_build_object", "jsonb_build_array"};
-
-bool needs_session(const Expression& call) {
-  if (call.function->compute == nullptr || call.function->get_volatility() == Volatility::kVolatile) return true;
-  return call.function->get_volatility() == Volatility::kStable &&
-         !absl::c_linear_search(kFormattingFunctions, call.function->name) &&
-         absl::c_none_of(call.arguments, [](const auto& argument) { return is_datetime_type(argument->type.id); });
-}
 
 class ExpressionEvaluator final : public DefaultEvaluator {
  public:
@@ -34,7 +22,12 @@ class ExpressionEvaluator final : public DefaultEvaluator {
     Plan plan;
     BindContext binder(empty_catalog, {.time_zone = time_zone}, plan);
     SIDEDB_ASSIGN(const ExpressionPointer expression, bind_column_default(binder, column));
-    SIDEDB_ASSIGN(expression_, make_repeatable(*expression, binder));
+    const auto replace_random_call = [&](const Expression& call) -> ExpressionPointer {
+      if (!call.arguments.empty() || !absl::c_linear_search(kRandomFunctions, call.function->name)) return nullptr;
+      random_slots_.emplace_back(binder.allocate_slots(), call.type.id);
+      return make_slot_reference(call.type, random_slots_.back().first);
+    };
+    SIDEDB_ASSIGN(expression_, make_sessionless_expression(*expression, seed_.timestamp, replace_random_call));
     context_.frame.slots.resize(binder.allocate_slots(0));
     context_.sessionless_text_options.time_zone = time_zone;
     return Ok{};
@@ -51,25 +44,6 @@ class ExpressionEvaluator final : public DefaultEvaluator {
   }
 
  private:
-  // Replaces the clock by a constant, and each random function by a slot.
-  Result<ExpressionPointer> make_repeatable(Expression expression, BindContext& binder) {
-    if (expression.kind == ExpressionKind::kCall) {
-      const std::string_view name = expression.function->name;
-      if (absl::c_linear_search(kClockFunctions, name)) {
-        return make_constant(expression.type, Value::make_integer(seed_.timestamp));
-      }
-      if (expression.arguments.empty() && absl::c_linear_search(kRandomFunctions, name)) {
-        random_slots_.emplace_back(binder.allocate_slots(), expression.type.id);
-        return make_slot_reference(expression.type, random_slots_.back().first);
-      }
-      if (needs_session(expression)) return make_unsupported_error(fmt::format("{}() in a load", name));
-    }
-    for (ExpressionPointer& argument : expression.arguments) {
-      SIDEDB_ASSIGN(argument, make_repeatable(*argument, binder));
-    }
-    return make_expression(std::move(expression));
-  }
-
   Value draw_value(TypeId type, size_t slot, uint64_t record_index) const {
     const std::array<uint64_t, 4> position = {seed_.split, record_index, column_.value, slot};
     const std::string_view position_bytes(reinterpret_cast<const char*>(position.data()), sizeof(position));

@@ -45,6 +45,10 @@ Result<FieldConverter> FieldConverter::create(const RowLayout& layout, const Inp
     if (!layout.sources[i].evaluates_default) continue;
     SIDEDB_ASSIGN(converter.evaluators_[i], DefaultEvaluator::create(column, layout.seed, converter.time_zone_));
   }
+  if (!layout.table->checks.empty()) {
+    SIDEDB_ASSIGN(converter.checks_, CheckEvaluator::create(layout.table, layout.table->checks, layout.seed.timestamp,
+                                                            converter.time_zone_));
+  }
   return converter;
 }
 
@@ -75,6 +79,7 @@ Status FieldConverter::convert_fields(std::span<const TextField> fields, bool is
       return make_value_error(i, fields, {ErrorCode::kNotNullViolation, "violates not-null constraint"});
     }
   }
+  if (checks_) return checks_->check_row(cells);
   return Ok{};
 }
 

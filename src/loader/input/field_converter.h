@@ -1,6 +1,7 @@
-// Converts the fields of a record to the cells of a row, by the input rules of the columns' types.
+// Converts the fields of a record to the cells of a row, by the input rules of the columns' types, and checks the row.
 #pragma once
 
+#include "loader/input/check_evaluator.h"
 #include "loader/input/default_evaluator.h"
 
 namespace sidedb {
@@ -38,6 +39,7 @@ class FieldConverter {
   TimeZone time_zone_;
   std::vector<Conversion> conversions_;                        // per column
   std::vector<std::unique_ptr<DefaultEvaluator>> evaluators_;  // per column; null unless it evaluates its default
+  std::unique_ptr<CheckEvaluator> checks_;                     // null if the table has no CHECK constraint
 };
 
 }  // namespace sidedb

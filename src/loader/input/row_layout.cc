@@ -114,6 +114,11 @@ Result<Table> project_table(const Table& table, const FieldIndexes& fields, Load
   std::erase_if(projected.indexes, [&](const Index& index) {
     return std::ranges::none_of(index.columns, is_updated, &KeyColumn::column);
   });
+  // A check that also reads other columns needs the existing rows: see LoadConstraints.
+  std::erase_if(projected.checks, [&](const CheckConstraint& check) {
+    return mode == LoadMode::kDelete ||
+           !std::ranges::all_of(check.columns, [&](ColumnId id) { return fields.contains(id); });
+  });
   if (mode == LoadMode::kUpdate && projected.columns.size() == table.primary_key.size()) {
     return make_error(ErrorCode::kBadCopyFileFormat, "--mode update needs a column outside the primary key");
   }

@@ -65,6 +65,9 @@ class BuildTask {
     if (!result_.failed_sources.empty()) co_return std::move(result_);
 
     SIDEDB_CO_TRY(co_await run_blocking(resources_.compute_pool, [&] { return sorter_->finish(); }));
+    if (!request_.located_key.empty()) {
+      SIDEDB_CO_TRY(co_await run_blocking(resources_.compute_pool, [&] { return locate_record(); }));
+    }
     while (sorter_) {
       SIDEDB_CO_TRY(co_await run_blocking(resources_.compute_pool, [&] { return build_next_segment(); }));
       if (result_.duplicate_key) break;
@@ -133,6 +136,19 @@ class BuildTask {
       }
       SIDEDB_TRY(sorter_->add_entries(*std::move(entries)));
     }
+    return Ok{};
+  }
+
+  // Blocks, and destroys the sorter.
+  Status locate_record() {
+    while (true) {
+      SIDEDB_ASSIGN(const ShuffleEntry* entry, sorter_->read_next());
+      if (entry == nullptr || entry->key > request_.located_key) break;
+      if (entry->key == request_.located_key && entry->origin > result_.located_record) {
+        result_.located_record = entry->origin;
+      }
+    }
+    sorter_.reset();
     return Ok{};
   }
 

@@ -19,6 +19,7 @@ class RowLock {
   bool is_held() const { return writer_.owner || (others_ && !others_->sharers.empty()); }
   // The holder that may write the key, or null.
   const LockOwner* get_writer() const { return writer_.owner.get(); }
+  bool is_held_for_update() const { return writer_.owner && writer_.mode == RowLockMode::kUpdate; }
   // Null if owner does not hold the lock. Valid until the next change.
   Holder* find_holder(const LockOwner& owner) {
     if (writer_.owner.get() == &owner) return &writer_;

@@ -36,6 +36,7 @@ Task<> CacheProber::probe_key_filters(TimePoint deadline) {
   const size_t shard_count = shared_.cache.get_shard_count();
   for (const uint8_t minimum_frequency : kPassFrequencies) {
     const auto needs_probe = [&](MapState& table, CacheEntry& entry) {
+      if (std::ranges::count(publish_.get_load().begin.tables, entry.map) == 0) return false;
       return entry.frequency >= minimum_frequency && entry.frequency <= maximum_frequency && entry.revalidate(table) &&
              !RowFetcher::check_load_locally(publish_.get_load(), entry);
     };
@@ -54,6 +55,10 @@ Task<> CacheProber::probe_key_filters(TimePoint deadline) {
 Task<Status> CacheProber::register_earlier_holders() {
   const auto needs_probe = [&](MapState& table, CacheEntry& entry) {
     if (!entry.lock.is_held()) return false;
+    if (entry.lock.is_held_for_update() && publish_.is_guarded(entry.map)) {
+      publish_.add_holder({entry.lock.get_writer()->get_transaction(), entry.map, entry.key});
+      return false;
+    }
     const Blockers readers = entry.lock.list_readers();
     if (readers.empty()) return false;
     entry.revalidate(table);

@@ -8,7 +8,7 @@ namespace sidedb {
 // Belongs to the maintenance loop, for one publish. Its work depends on the cache's size, not on the load's.
 class CacheProber {
  public:
-  // tables are those of the load, and publish is staged in them.
+  // tables are those of the load and the guarded maps, and publish is staged in them.
   CacheProber(SharedState& shared, LoopState& loop, StagedPublish& publish, std::vector<MapStatePointer> tables,
               LockOwnerPointer owner)
       : shared_(shared), loop_(loop), publish_(publish), tables_(std::move(tables)), owner_(std::move(owner)) {}

@@ -17,9 +17,9 @@ Error make_blocked_error(const OpenLoad& load, const Holders& holders, const Cat
                            "the publish of load \"{}\" is blocked by {} transaction(s) with a lock on its keys",
                            load.begin.label, holders.size());
   for (const auto& holder : std::span(holders).first(std::min(holders.size(), kMaximumReportedHolders))) {
-    error.message +=
-        fmt::format("; transaction {} holds encoded key \\x{} of table \"{}\"", holder.transaction,
-                    absl::BytesToHexString(holder.key.substr(0, 32)), catalog.find_table(holder.table)->name);
+    error.message += fmt::format("; transaction {} holds encoded key \\x{} of table \"{}\"", holder.transaction,
+                                 absl::BytesToHexString(holder.key.substr(0, 32)),
+                                 catalog.find_table(catalog.find_map(holder.table)->table)->name);
   }
   return error;
 }

@@ -5,7 +5,7 @@
 
 namespace sidedb {
 
-// Belongs to the maintenance loop. Publishes that share a table run one at a time.
+// Belongs to the maintenance loop. Publishes that write or check a common table run one at a time.
 class Publisher {
  public:
   Publisher(SharedState& shared, LoopState& loop, ConflictCheckers& checkers)
@@ -15,11 +15,20 @@ class Publisher {
   Task<Result<Lsn>> publish_load(PublishLoad request);
 
  private:
-  bool is_any_table_busy(const std::vector<MapId>& tables) const;
-  Task<Result<Lsn>> stage_and_publish(const PublishLoad& request, const Catalog& catalog);
-  Task<Result<Lsn>> run_phases(const PublishLoad& request, const Catalog& catalog, StagedPublish& publish,
-                               const std::vector<MapStatePointer>& tables, const LockOwnerPointer& owner);
-  Task<Status> check_conflicts(const OpenLoad& load);
+  struct Attempt {
+    const PublishLoad& request;
+    const Catalog& catalog;
+    const OpenLoad& load;
+    std::shared_ptr<ConflictChecker> checker;
+    const LoadConstraints& constraints;
+    std::set<MapId> tables;  // those that the load writes or checks
+  };
+
+  Task<Result<Lsn>> stage_and_publish(const Attempt& attempt);
+  // publish is staged in maps.
+  Task<Result<Lsn>> run_phases(const Attempt& attempt, StagedPublish& publish, const std::vector<MapStatePointer>& maps,
+                               const LockOwnerPointer& owner);
+  Status check_seal_is_current(const Attempt& attempt) const;
 
   SharedState& shared_;
   LoopState& loop_;

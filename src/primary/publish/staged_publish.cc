@@ -89,6 +89,7 @@ void StagedPublish::notify_waiters() {
 }
 
 bool may_contain_key(const OpenLoad& load, MapId table, std::string_view key) {
+  if (std::ranges::count(load.begin.tables, table) == 0) return false;
   const auto bound = load.seal.key_upper_bounds.find(table);
   return bound == load.seal.key_upper_bounds.end() || key < bound->second;
 }

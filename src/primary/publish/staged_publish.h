@@ -1,6 +1,9 @@
 // One attempt to publish a sealed load, as transactions see it: a lock request of the lowest priority on the load's
 // keys. A holder is a transaction that has locked and read one of those keys; the publish record is appended only while
 // there is none, so no transaction can overwrite a loaded row with a value derived from its predecessor.
+//
+// A transaction with a kUpdate lock in a guarded map is a holder too. With such a lock it adds a unique value or
+// removes a referenced row, after a check that has not seen the load.
 #pragma once
 
 #include <set>
@@ -28,9 +31,11 @@ class StagedPublish {
     std::string key;  // the first of the load's keys that it locked
   };
 
-  explicit StagedPublish(OpenLoad load) : load_(std::move(load)) {}
+  explicit StagedPublish(OpenLoad load, std::set<MapId> guarded_maps = {})
+      : load_(std::move(load)), guarded_maps_(std::move(guarded_maps)) {}
 
   const OpenLoad& get_load() const { return load_; }
+  bool is_guarded(MapId map) const { return guarded_maps_.contains(map); }
   PublishPhase get_phase() const { return phase_.load(); }
 
   // ---- For transactions ----
@@ -67,6 +72,7 @@ class StagedPublish {
   void notify_waiters();
 
   const OpenLoad load_;
+  const std::set<MapId> guarded_maps_;
   std::atomic<PublishPhase> phase_ = PublishPhase::kWarming;
   Notifier holders_ended_;
 
@@ -77,7 +83,7 @@ class StagedPublish {
   uint64_t delayed_transaction_count_ = 0;
 };
 
-// False if the load's seal proves that it does not have key.
+// False if the load does not write table, or its seal proves that it does not have key.
 bool may_contain_key(const OpenLoad& load, MapId table, std::string_view key);
 
 }  // namespace sidedb

@@ -48,7 +48,8 @@ void CacheEntry::clear_load_check() {
 
 void CacheEntry::set_load_check(const OpenLoad& load, std::optional<RowPointer> loaded_row) {
   checked_seal_lsn = load.seal_lsn;
-  is_in_load = loaded_row || load.begin.mode == LoadMode::kReplaceTable;
+  is_in_load =
+      loaded_row || (load.begin.mode == LoadMode::kReplaceTable && std::ranges::count(load.begin.tables, map) > 0);
   staged_row = std::move(loaded_row).value_or(nullptr);
 }
 

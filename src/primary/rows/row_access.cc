@@ -15,6 +15,13 @@ void store_committed_write(CacheEntry& entry, const RecentVersion& write, Lsn co
   entry.set_version({write.row, {commit_lsn, commit_lsn}}, std::max(commit_lsn, entry.valid_lsn));
 }
 
+// For a transaction that has a kUpdate lock on key. If it returns false, a publish delays it and will notify it.
+bool try_pass_guard(const LockOwnerPointer& owner, const MapState& map, std::string_view key) {
+  const std::shared_ptr<StagedPublish> publish = map.get_staged_publish();
+  return !publish || publish->get_phase() == PublishPhase::kWarming || !publish->is_guarded(map.get_id()) ||
+         publish->try_add_holder(owner, map.get_id(), key);
+}
+
 }  // namespace
 
 Task<Result<VisibleVersion>> RowAccess::read_version(TransactionState& transaction, MapState& map, std::string_view key,
@@ -102,6 +109,10 @@ Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transacti
     SIDEDB_CO_TRY(co_await wait_for_row_lock(transaction, mode));
   } else if (attempt->version) {
     metrics_.cache_hits.add();
+  }
+  while (mode == RowLockMode::kUpdate && !try_pass_guard(owner, map, key)) {
+    SIDEDB_CO_TRY(owner->check_interrupt());
+    co_await owner->wait_for_notification(1s);
   }
   if (map.is_index()) co_return VisibleVersion{};
   for (;; attempt.reset()) {

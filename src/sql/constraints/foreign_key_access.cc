@@ -19,22 +19,6 @@ size_t count_leading_parts(const Table& table, std::span<const ColumnId> columns
   return std::ranges::find_if(codec.get_parts(), is_other) - codec.get_parts().begin();
 }
 
-// Encodes the leading parts of codec that are among columns. nullopt if no row can have these values.
-std::optional<std::string> encode_prefix(const Table& table, std::span<const ColumnId> columns, const KeyCodec& codec,
-                                         const KeyValues& values) {
-  std::string prefix;
-  CellArena arena;
-  for (const KeyCodec::Part& part : codec.get_parts().first(count_leading_parts(table, columns, codec))) {
-    const SqlType type = part.format.type;
-    const Value& value = values[find_part_position(table, columns, part)];
-    const Result<Value> stored =
-        is_scaled_numeric(type) ? apply_modifier(type, value, CastContext::kAssignment) : value;
-    if (value.is_null() || !stored || compare_values(type.id, *stored, value) != 0) return std::nullopt;
-    append_key_part(prefix, part.format, convert_value_to_cell(type, *stored, arena));
-  }
-  return prefix;
-}
-
 Result<bool> has_values(const TableReference& reference, std::span<const ColumnId> columns, const RowPointer& row,
                         const KeyValues& values) {
   if (!row) return false;
@@ -59,6 +43,21 @@ Task<Result<std::shared_ptr<const Table>>> lock_table(SessionState& session, Obj
 }
 
 }  // namespace
+
+std::optional<std::string> encode_prefix(const Table& table, std::span<const ColumnId> columns, const KeyCodec& codec,
+                                         const KeyValues& values) {
+  std::string prefix;
+  CellArena arena;
+  for (const KeyCodec::Part& part : codec.get_parts().first(count_leading_parts(table, columns, codec))) {
+    const SqlType type = part.format.type;
+    const Value& value = values[find_part_position(table, columns, part)];
+    const Result<Value> stored =
+        is_scaled_numeric(type) ? apply_modifier(type, value, CastContext::kAssignment) : value;
+    if (value.is_null() || !stored || compare_values(type.id, *stored, value) != 0) return std::nullopt;
+    append_key_part(prefix, part.format, convert_value_to_cell(type, *stored, arena));
+  }
+  return prefix;
+}
 
 KeyValues extract_key_values(const Table& table, std::span<const ColumnId> columns, std::span<const Cell> cells) {
   KeyValues values;

@@ -12,6 +12,9 @@ using KeyValues = absl::InlinedVector<Value, 1>;
 KeyValues extract_key_values(const Table& table, std::span<const ColumnId> columns, std::span<const Cell> cells);
 // False if NULLs exempt a row of the child table from the constraint.
 bool needs_parent(const ForeignKey& foreign_key, const KeyValues& values);
+// Encodes the leading parts of codec that are among columns. nullopt if no row can have these values.
+std::optional<std::string> encode_prefix(const Table& table, std::span<const ColumnId> columns, const KeyCodec& codec,
+                                         const KeyValues& values);
 
 // It is valid while the transaction holds its locks on both tables and does not change their definitions.
 class ForeignKeyAccess {

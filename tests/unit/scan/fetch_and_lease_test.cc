@@ -20,6 +20,7 @@ class FakePageClient : public PageClient {
   }
   Task<Result<RangeReadResult>> export_rows(ExportRows /*request*/) override { abort_process("unexpected call"); }
   Task<Result<MapSample>> sample_map(SampleMap /*request*/) override { abort_process("unexpected call"); }
+  Task<Result<PreviewBatch>> preview_load(PreviewLoad /*request*/) override { abort_process("unexpected call"); }
   Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry /*request*/) override {
     abort_process("unexpected call");
   }

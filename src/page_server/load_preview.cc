@@ -1,0 +1,138 @@
+#include "page_server/load_preview.h"
+
+#include "common/row_update.h"
+#include "runtime/bulk_pacing.h"
+#include "storage/ascending_page_loader.h"
+#include "storage/version_cursor.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kResponseBytes = uint64_t{4} << 20;
+constexpr uint64_t kMaximumExaminedKeys = 131'072;
+
+bool is_single_key(const KeyRange& range) {
+  return range.end.size() == range.begin.size() + 1 && range.end.back() == '\0' && range.end.starts_with(range.begin);
+}
+
+class BatchReader {
+ public:
+  BatchReader(const ShardView& contents, const OpenLoad& load, const RunPointer& staged_run, const PreviewLoad& request)
+      : request_(request), view_(contents), lsn_(request.source.lsn.value + 1) {
+    ShardView staged_view{contents.range};
+    if (staged_run) staged_view.runs = {staged_run};
+    const bool keeps_staged_rows =
+        load.begin.mode != LoadMode::kUpdate && load.begin.policy != ConflictPolicy::kKeepNewer;
+    const PreviewRows rows = request.rows;
+    if (rows == PreviewRows::kStaged || (rows == PreviewRows::kLoadedKeys && keeps_staged_rows)) {
+      view_ = std::move(staged_view);
+      return;
+    }
+    if (rows == PreviewRows::kLoadedKeys || rows == PreviewRows::kReplaced) key_view_ = std::move(staged_view);
+    if (!staged_run || rows == PreviewRows::kWithoutLoad || rows == PreviewRows::kReplaced) return;
+    for (SortedRun& run : list_published_runs(load, request.map, *staged_run, lsn_)) {
+      view_.runs.insert(view_.runs.begin(), std::make_shared<SortedRun>(std::move(run)));
+    }
+  }
+
+  Result<PreviewBatch> read_batch() {
+    for (const KeyRange& range : request_.ranges) {
+      if (is_full() || !view_.range.contains(range.begin)) {
+        batch_.resume_key = range.begin;
+      } else if (request_.source.is_urgent && !key_view_ && is_single_key(range)) {
+        SIDEDB_ASSIGN(RowVersion version, read_row(view_, range.begin, lsn_));
+        if (version.kind == VersionKind::kRow) add_row(range.begin, std::move(version.row));
+      } else {
+        SIDEDB_TRY(read_key_range(range));
+      }
+      if (!batch_.resume_key.empty()) break;
+    }
+    return std::move(batch_);
+  }
+
+ private:
+  bool is_full() const {
+    return size_bytes_ >= kResponseBytes || examined_key_count_ >= kMaximumExaminedKeys ||
+           batch_.rows.size() >= std::max<uint64_t>(request_.row_limit, 1);
+  }
+
+  void count_examined_key() {
+    if (examined_key_count_++ % kRowsPerPacingCall == 0 && !request_.source.is_urgent) pace_bulk_thread();
+  }
+
+  Result<std::unique_ptr<VersionCursor>> open_cursor(const ShardView& view, KeyRange range) {
+    const PageLoader load_page = request_.source.is_urgent ? PageLoader(read_segment_page) : PageLoader(page_loader_);
+    return VersionCursor::open_cursor(view, {.range = std::move(range),
+                                             .minimum_lsn = lsn_,
+                                             .maximum_lsn = lsn_,
+                                             .load_page = load_page,
+                                             .resolved_columns = request_.columns});
+  }
+
+  Status read_key_range(const KeyRange& range) {
+    SIDEDB_ASSIGN(const auto cursor, open_cursor(key_view_ ? *key_view_ : view_, range));
+    if (!cursor->has_next_key()) count_examined_key();
+    while (cursor->has_next_key()) {
+      SIDEDB_TRY(cursor->read_next_key());
+      if (is_full()) {
+        batch_.resume_key = cursor->get_key();
+        return Ok{};
+      }
+      count_examined_key();
+      SIDEDB_TRY(key_view_ ? look_up_key(cursor->get_key()) : add_current_row(*cursor));
+    }
+    if (!view_.range.end.empty() && range.is_before_end(view_.range.end)) batch_.resume_key = view_.range.end;
+    return Ok{};
+  }
+
+  Status look_up_key(const std::string& key) {
+    SIDEDB_ASSIGN(const auto cursor, open_cursor(view_, {key, make_next_key(key)}));
+    if (!cursor->has_next_key()) return Ok{};
+    SIDEDB_TRY(cursor->read_next_key());
+    return add_current_row(*cursor);
+  }
+
+  Status add_current_row(const VersionCursor& cursor) {
+    const VersionReference* winner = cursor.find_existing_row(lsn_);
+    if (winner == nullptr) return Ok{};
+    SIDEDB_ASSIGN(RowVersion version, winner->read_version(request_.columns));
+    add_row(cursor.get_key(), std::move(version.row));
+    return Ok{};
+  }
+
+  void add_row(const std::string& key, std::string row) {
+    size_bytes_ += key.size() + row.size();
+    batch_.rows.push_back({key, std::move(row)});
+  }
+
+  const PreviewLoad& request_;
+  ShardView view_;
+  std::optional<ShardView> key_view_;  // if set, only its keys are read from view_
+  const Lsn lsn_;                      // of the assumed publish; no record has it, because records are longer
+  AscendingPageLoader page_loader_;
+  PreviewBatch batch_;
+  uint64_t size_bytes_ = 0;
+  uint64_t examined_key_count_ = 0;
+};
+
+}  // namespace
+
+std::vector<SortedRun> list_published_runs(const OpenLoad& load, MapId map, SortedRun staged, Lsn publish_lsn) {
+  std::vector<SortedRun> runs;
+  if (load.begin.mode == LoadMode::kReplaceTable) {
+    runs.push_back({{}, make_replacement_stamp(publish_lsn), RunKind::kDeleteAll});
+  }
+  staged.load_stamp = load.get_stamp(map, publish_lsn);
+  if (load.begin.mode == LoadMode::kUpdate && std::ranges::count(load.begin.tables, map) > 0) {
+    staged.kind = RunKind::kColumnUpdates;
+  }
+  runs.push_back(std::move(staged));
+  return runs;
+}
+
+Result<PreviewBatch> read_preview(const ShardView& contents, const OpenLoad& load, const RunPointer& staged_run,
+                                  const PreviewLoad& request) {
+  return BatchReader(contents, load, staged_run, request).read_batch();
+}
+
+}  // namespace sidedb

@@ -1,0 +1,45 @@
+// The RPC on a page server's bulk address with which the constraints of a sealed load are checked.
+#pragma once
+
+#include "page_server/messages.h"
+
+namespace sidedb {
+
+enum class PreviewRows : uint8_t {
+  kWithoutLoad,  // the rows at lsn
+  kWithLoad,     // the rows that would exist if the load were published right after lsn
+  kLoadedKeys,   // those of kWithLoad whose keys the load has
+  kReplaced,     // those of kWithoutLoad whose keys the load has
+  kStaged,       // the rows as the load stores them
+};
+
+struct PreviewSource {
+  LoadId load;
+  Lsn lsn;  // at or after the load's seal
+  // Transactions may wait for the response, so the read uses the page cache and is not paced.
+  bool is_urgent = false;
+};
+
+struct PreviewRow {
+  std::string key;
+  std::string row;  // it has at least the requested columns
+};
+
+struct PreviewBatch {
+  std::vector<PreviewRow> rows;  // in key order
+  std::string resume_key;        // the ranges were read up to here; empty if to their end
+};
+
+// Reads from the shard at the start of the first range. It fails as the reads in messages.h do, or with kLoadNotSealed.
+struct PreviewLoad {
+  static constexpr std::string_view kMethod = "page_server.preview_load";
+  using Response = PreviewBatch;
+  PreviewSource source;
+  MapId map;
+  PreviewRows rows = PreviewRows::kWithoutLoad;
+  std::vector<ColumnId> columns;
+  std::vector<KeyRange> ranges;  // ascending, disjoint and not empty
+  uint64_t row_limit = UINT64_MAX;
+};
+
+}  // namespace sidedb
