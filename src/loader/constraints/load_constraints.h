@@ -62,8 +62,8 @@ class LoadConstraints {
   bool checks_replaced_rows(MapId table) const;
   // Whether a transaction's write of a row of table, or its deletion, can conflict with the load.
   bool checks_write(MapId table, bool is_deletion) const;
-  // A commit's rows of table can conflict with the load only if it also writes one of these indexes. nullopt if they can
-  // in any case.
+  // A commit's rows of table can conflict with the load only if it also writes one of these indexes. nullopt if they
+  // can in any case.
   std::optional<std::vector<MapId>> list_covering_indexes(MapId table) const;
   // The maps in which a transaction takes a kUpdate lock before a write that can conflict with the load, unless the
   // write locks one of the load's keys.

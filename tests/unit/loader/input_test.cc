@@ -1,4 +1,3 @@
-#include "loader/driver/table_support.h"
 #include "loader/input/file_listing.h"
 #include "loader/input/row_layout.h"
 #include "loader_fixture.h"
@@ -111,12 +110,6 @@ TEST_F(RowLayoutTest, OnlyTheFailPolicyFillsMissingColumns) {
   EXPECT_THAT(bind_names({"id"}), fails_with(ErrorCode::kNotNullViolation, "name"));
   table->columns[1].default_value = {DefaultKind::kExpression, "current_user"};
   EXPECT_THAT(bind_names({"id"}), fails_with(ErrorCode::kFeatureNotSupported, "current_user"));
-}
-
-TEST_F(RowLayoutTest, RefusesTablesThatALoadCannotCheck) {
-  EXPECT_TRUE(check_table_is_loadable({}, *table, {}));
-  table->indexes[0].is_unique = true;
-  EXPECT_THAT(check_table_is_loadable({}, *table, {}), fails_with(ErrorCode::kFeatureNotSupported, "items_by_name"));
 }
 
 }  // namespace

@@ -1,0 +1,65 @@
+# Constraints in loads
+
+Code: `src/loader/constraints`, `src/page_server/load_preview.cc`, `src/primary/publish/conflict_checker.cc`. Tests:
+`tests/cluster/test_load_constraints.py`. Benchmark: `bench/measure_load_constraints.py`.
+
+## The problem
+
+Whether a load violates a constraint depends on rows that it does not have, at a position that is not known until it is
+published. It may free a unique value by replacing its row, unless `keep-newer` keeps that row; an `update` record takes
+effect only if a transaction has inserted its key by then. The primary's work must not grow with the load.
+
+## What is checked
+
+Only the last option was built.
+
+| Option | |
+| --- | --- |
+| Rules per mode and policy, in the build tasks | A third copy of the version rules. Dropped duplicates and losing rows would give false violations |
+| Queries on a scan worker | They read the whole table for a load of ten rows, and do not help with later commits |
+| A preview (chosen) | A page server adds the staged run to its view with the code of the publish, as if that followed the read's LSN. No check needs to know which version wins |
+
+The argument is an induction. Loaders show that the preview at the seal is valid, by checking what the load changes. Two
+later previews differ only in the keys that were committed between them, so the primary reads those keys in both and runs
+the same checks on the difference. Any other change, a publish or DDL, invalidates the seal.
+
+Loaders check a unique index in the order of the load's entries, so each page is read about once, and they read rows only
+for a value with two entries. Segments do not store line numbers. After a violation, one task sorts the partition of the
+violating key again to find its record.
+
+## The last commits
+
+A transaction that has checked a value before the publish must not commit after it.
+
+| Option | |
+| --- | --- |
+| Check it again at its commit | The transaction would fail, not the load |
+| Treat every key of the tables as the load's | Any open update would block the publish |
+| Probe each locked value in the load | Exact, but it adds a remote read to inserts, and a parent's children in the load may have no index. Not built |
+| Wait for every `kUpdate` lock in a checked unique index or a referenced table (chosen) | Such locks precede exactly the checks that the publish outdates. A child's lock on a parent that the load changes is on one of the load's keys already |
+
+New holders wait during the last check, so that one has a timeout and starts only after a check that took under 100 ms.
+
+## Measurements
+
+1 million rows of 115 bytes into an empty table; unique values and references are in random order, with 100,000 parents.
+Three alternating runs on a machine with a load average near 90. Bulk work has idle priority, so the times of the first
+two runs (3 to 31 s) reflect the other work; CPU is comparable.
+
+| Constraint | CPU of all roles, s | Third run, s | PostgreSQL COPY, one run, s |
+| --- | --- | --- | --- |
+| None | 3.95, 4.33, 3.18 | 2.21 | 2.67 |
+| CHECK | 4.79, 4.24, 3.62 | 2.06 | 2.70 |
+| An index that is not unique | 5.43, 4.09, 3.83 | 2.25 | 8.23 |
+| UNIQUE | 7.20, 6.12, 5.36 | 3.77 | 7.22 |
+| Foreign key | 6.43, 5.21, 4.79 | 2.86 | 9.15 |
+
+32 clients ran 5,900 transactions/s, each with an update and an insert, on a table with UNIQUE and a foreign key.
+Refreshes of 60,000 rows under `replace`, `keep-newer` and `update` took 1.2, 1.0 and 2.6 s, against 0.4, 0.5 and 1.5 s
+without the constraints (one run each). Each was published at its first attempt, and delayed each client at most once.
+
+## Not done
+
+- Parents are looked up per batch of up to 131,072 rows, so each batch may read much of a large parent table. Shuffling
+  the references would read it once.
+- One thread per page server answers the primary. If commits outpace it, the publish waits until they slow down.
