@@ -77,6 +77,7 @@ Task<Result<Lsn>> Publisher::publish_load(PublishLoad request) {
 
 Status Publisher::check_seal_is_current(const Attempt& attempt) const {
   const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
+  if (catalog->find_open_load(attempt.load.id) == nullptr) return Ok{};  // the append reports that
   return attempt.constraints.check_seal_is_current(*catalog, attempt.load.begin, attempt.load.seal_lsn);
 }
 
