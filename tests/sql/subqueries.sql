@@ -77,3 +77,6 @@ WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT a.i FROM n a, n b) TABLE n; -
 WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT (SELECT i FROM n)) TABLE n; -- error 42P19
 WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT max(i) FROM n) TABLE n; -- error 42P19
 WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i FROM staff LEFT JOIN n ON true) TABLE n; -- error 42P19
+
+-- A constant that decides the result hides the errors of the other operands.
+SELECT NULL::int + id + 1 / (id - 1), 1 / (id - 1) = 0 OR true FROM staff;

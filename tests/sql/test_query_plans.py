@@ -98,6 +98,8 @@ def nest_with_queries(count, template):
         ("WITH RECURSIVE r AS (SELECT 1 UNION ALL TABLE r) SELECT count(*) FROM r", "54000"),
         ("SELECT array_agg(repeat('x', 1000000 + id)) FROM users", "53200"),
         ("SELECT 1 FROM " + ", ".join(f"users u{i}" for i in range(65)), "54001"),
+        ("SELECT 1 FROM users ORDER BY " + ", ".join(f"id + {i}" for i in range(2000)), "54011"),
+        (f"SELECT greatest({', '.join(f'sum(id + {i})' for i in range(6000))}) FROM users", "54001"),
         (nest_with_queries(2000, "TABLE {}"), "54001"),
         (nest_with_queries(200, "SELECT (TABLE {})" + " + 1" * 400), "54001"),
         (nest_with_queries(200, "SELECT greatest(a, a) FROM {}"), None),

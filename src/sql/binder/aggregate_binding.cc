@@ -7,6 +7,9 @@
 namespace sidedb {
 namespace {
 
+// Each new input is compared with the earlier ones.
+constexpr size_t kMaximumAggregateInputs = 5000;
+
 // An input is not evaluated for the rows that the filter rejects.
 ExpressionPointer add_filtered_input(BindContext& context, const AggregateCall& aggregate, ExpressionPointer input,
                                      std::vector<Projection>& projections) {
@@ -34,6 +37,10 @@ Result<AggregateCall> ClauseBinder::bind_aggregate_inputs(const PgQuery__FuncCal
                                                           std::vector<Projection>& projections) {
   SIDEDB_TRY(check_supported_fields(
       call.base, {"funcname", "args", "agg_order", "agg_filter", "over", "agg_star", "agg_distinct", "funcformat"}));
+  if (projections.size() + call.n_agg_order > kMaximumAggregateInputs) {
+    return make_error(ErrorCode::kStatementTooComplex, "a query can have at most {} aggregate inputs",
+                      kMaximumAggregateInputs);
+  }
   SIDEDB_ASSIGN(ExpressionList arguments, bind_expressions(SIDEDB_NODE_LIST(call, args)));
   const ExpressionList written_arguments = arguments;
   SIDEDB_ASSIGN(const Function* function, resolve_call(name, arguments, CallSyntax::kFunction));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "pgwire/result_limits.h"
 #include "sql/binder/clause_binder.h"
 #include "sql/binder/grouping_check.h"
 #include "sql/binder/query_binder.h"
@@ -22,6 +23,8 @@ class SelectBinder {
     if (statement_.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES) {
       return make_unsupported_error("FETCH FIRST WITH TIES");
     }
+    SIDEDB_TRY(check_result_column_count(
+        std::max({statement_.n_group_clause, statement_.n_sort_clause, statement_.n_distinct_clause})));
     SIDEDB_TRY(bind_with_clause(context_, with_scope_, statement_.with_clause));
     SIDEDB_TRY(bind_input_and_targets(options.recursive_query));
     SIDEDB_ASSIGN(query_.predicate, make_binder({"WHERE"}).bind_predicate(statement_.where_clause));

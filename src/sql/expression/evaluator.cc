@@ -104,6 +104,16 @@ class NodeState {
   Value result_;
 };
 
+// PostgreSQL's planner replaces such an expression by NULL, so the errors of its other arguments never occur.
+bool is_always_null(const Expression& expression, const ExecutionContext& context) {
+  if (expression.kind == ExpressionKind::kSlot) return false;
+  if (const Value* value = find_leaf_value(expression, context)) return value->is_null();
+  const bool is_strict = expression.kind == ExpressionKind::kCast ||
+                         (expression.kind == ExpressionKind::kCall && expression.function->is_strict());
+  return is_strict && std::ranges::any_of(expression.arguments,
+                                          [&](const auto& argument) { return is_always_null(*argument, context); });
+}
+
 }  // namespace
 
 Result<Value> evaluate_synchronously(const Expression& expression, ExecutionContext& context) {
@@ -112,7 +122,8 @@ Result<Value> evaluate_synchronously(const Expression& expression, ExecutionCont
   NodeState state(expression, context);
   while (const Expression* argument = state.find_next_argument()) {
     Result<Value> value = evaluate_synchronously(*argument, context);
-    if (!value) return value;
+    if (!value) [[unlikely]]
+      return is_always_null(expression, context) ? Result<Value>(Value()) : std::move(value);
     state.add_argument_value(*std::move(value));
   }
   return state.compute_result();
