@@ -26,6 +26,7 @@ class BatchQueue {
 
   // For the loop only.
   ScanSchedule& get_schedule() { return schedule_; }
+  size_t& get_fetcher_count() { return fetcher_count_; }
   Task<Semaphore::Permit> reserve_slot() { return capacity_.acquire(); }
 
   void add_batch(ScanBatchPointer batch, Semaphore::Permit slot) {
@@ -66,6 +67,7 @@ class BatchQueue {
  private:
   Semaphore capacity_;
   ScanSchedule schedule_;
+  size_t fetcher_count_ = 1;
 
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -87,11 +89,14 @@ Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSche
   for (size_t i = 0; i < std::min(server.ranges.size(), kMaximumOfferedRanges); ++i) {
     scan.unread_ranges.push_back(server.ranges[i].range);
   }
+  const TimePoint start_time = get_monotonic_time();
   SIDEDB_CO_ASSIGN(ScanResponse response, co_await context.page_client.scan_range(scan));
   if (response.is_deferred) {
     schedule.return_server(std::move(server));
     co_return ScanBatchPointer();
   }
+  server.fetch_duration += get_monotonic_time() - start_time;
+  ++server.batch_count;
   const bool is_selective =
       !scan.request.bounds.empty() && response.batch.size() < ScanRequest().target_bytes / kSelectiveBatchFactor;
   scan.request.target_bytes = ScanRequest().target_bytes * (is_selective ? kSelectiveBatchFactor : 1);
@@ -110,9 +115,15 @@ Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSche
   co_return batch;
 }
 
-// Ends when the other fetchers have taken all servers that are left.
+// Starts more fetchers while servers lack one. Ends when the other fetchers have taken all servers that are left.
 Task<> fetch_batches(FetchContext context, std::shared_ptr<BatchQueue> queue, ScanRange scan) {
-  while (true) {
+  size_t& fetcher_count = queue->get_fetcher_count();
+  while (!queue->has_failed()) {
+    if (fetcher_count <
+        std::min(queue->get_schedule().get_unfinished_server_count(), context.concurrent_server_count)) {
+      ++fetcher_count;
+      spawn_on(context.loop, [context, queue, scan] { return fetch_batches(context, queue, scan); });
+    }
     Semaphore::Permit slot = co_await queue->reserve_slot();
     std::optional<ServerScan> server = queue->get_schedule().take_server();
     if (!server || queue->has_failed()) break;
@@ -123,6 +134,7 @@ Task<> fetch_batches(FetchContext context, std::shared_ptr<BatchQueue> queue, Sc
       queue->fail_scan(describe_read_failure(batch.get_error()));
     }
   }
+  --fetcher_count;
 }
 
 class QueueReader final : public BatchStream {
@@ -145,12 +157,9 @@ Error describe_read_failure(Error error) {
 
 std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards, ScanRange scan) {
   ScanSchedule schedule(shards, scan.request.range, context.loop.get_environment().draw_random());
-  const size_t fetcher_count = std::min(schedule.get_unfinished_server_count(), context.concurrent_server_count);
   scan.scan_id = context.loop.get_environment().draw_random();
   auto queue = std::make_shared<BatchQueue>(std::move(schedule), context.concurrent_server_count * kBatchesPerServer);
-  for (size_t i = 0; i < fetcher_count; ++i) {
-    spawn_on(context.loop, [context, queue, scan] { return fetch_batches(context, queue, scan); });
-  }
+  spawn_on(context.loop, [context, queue, scan] { return fetch_batches(context, queue, scan); });
   return std::make_unique<QueueReader>(std::move(queue));
 }
 

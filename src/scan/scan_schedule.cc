@@ -9,6 +9,10 @@
 namespace sidedb {
 namespace {
 
+// The other replica of a shard has not cached it, so a shard is taken only from a server that is clearly slow.
+constexpr Duration kMinimumSlowLatency = 50ms;
+constexpr int kSlowLatencyFactor = 2;
+
 // Assigns each shard to one of its replicas, so that the busiest server has as few as possible. Older shards are
 // assigned first and moved only when necessary, so that a split changes few choices and caches stay useful.
 class ReplicaAssignment {
@@ -69,7 +73,7 @@ Status ServerScan::remove_keys(const std::string& begin_key, const std::string& 
   }
   std::ranges::rotate(ranges, found);
   if (const UnreadRange& first = ranges.front(); first.range.begin != begin_key) {
-    ranges.push_back({{first.range.begin, begin_key}, first.replica_index});
+    ranges.push_back({{first.range.begin, begin_key}, first.replica_index, first.shard_index});
   }
   ranges.front().range.begin = resume_key;
   if (resume_key.empty()) ranges.pop_front();
@@ -85,7 +89,9 @@ ScanSchedule::ScanSchedule(const ShardMap& shards, const KeyRange& range, uint64
     const uint32_t replica_index = assignment.get_replica_index(index++);
     const auto [entry, is_new] = server_indexes.try_emplace(shard.replicas[replica_index], idle_servers_.size());
     if (is_new) idle_servers_.push_back({.name = shard.replicas[replica_index]});
-    idle_servers_[entry->second].ranges.push_back({intersect_ranges(shard.range, range), replica_index});
+    const auto shard_index = static_cast<uint32_t>(replicas_by_shard_.size());
+    replicas_by_shard_.push_back(shard.replicas);
+    idle_servers_[entry->second].ranges.push_back({intersect_ranges(shard.range, range), replica_index, shard_index});
   }
   std::ranges::rotate(idle_servers_, idle_servers_.begin() + first_server % idle_servers_.size());
 }
@@ -100,7 +106,30 @@ std::optional<ServerScan> ScanSchedule::take_server() {
 
 void ScanSchedule::return_server(ServerScan server) {
   --taken_server_count_;
-  if (!server.ranges.empty()) idle_servers_.push_back(std::move(server));
+  if (server.ranges.empty()) {
+    finished_servers_[server.name] = server.get_mean_latency();
+    return;
+  }
+  if (server.get_mean_latency() >= kMinimumSlowLatency) reassign_ranges(server);
+  idle_servers_.push_back(std::move(server));
+}
+
+// The server keeps the shard that it is reading, and gives away those that it would read last.
+void ScanSchedule::reassign_ranges(ServerScan& server) {
+  for (size_t i = server.ranges.size() - 1; i > 0 && !finished_servers_.empty(); --i) {
+    UnreadRange& range = server.ranges[i];
+    if (range.shard_index == server.ranges.front().shard_index) continue;
+    const std::vector<NodeName>& replicas = replicas_by_shard_[range.shard_index];
+    const auto replica = std::ranges::find_if(replicas, [&](const NodeName& name) {
+      const auto finished = finished_servers_.find(name);
+      return finished != finished_servers_.end() && finished->second * kSlowLatencyFactor < server.get_mean_latency();
+    });
+    if (replica == replicas.end()) continue;
+    finished_servers_.erase(*replica);
+    range.replica_index = replica - replicas.begin();
+    idle_servers_.push_back({.ranges = {std::move(range)}, .name = *replica});
+    server.ranges.erase(server.ranges.begin() + i);
+  }
 }
 
 }  // namespace sidedb

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "catalog/shard_map.h"
+#include "runtime/environment.h"
 #include "storage/scan_batch.h"
 
 namespace sidedb {
@@ -12,6 +14,7 @@ namespace sidedb {
 struct UnreadRange {
   KeyRange range;
   uint32_t replica_index = 0;  // in Shard::replicas
+  uint32_t shard_index = 0;    // among the shards of the scan
 };
 
 // The part of a scan that one page server serves.
@@ -23,10 +26,15 @@ struct ServerScan {
   std::deque<UnreadRange> ranges;  // in cyclic key order, from the end of the previous batch
   DictionaryMap dictionaries;      // of the previous batch
   NodeName name;
+  uint64_t batch_count = 0;
+  Duration fetch_duration{};  // of all its batches
+
+  Duration get_mean_latency() const { return fetch_duration / std::max<int64_t>(batch_count, 1); }
 };
 
 // All scans of a table read a shard from the same replica, take one batch from each page server in turn, and cycle
-// through a server's shards in key order. So they load the servers evenly and share their caches. Not thread-safe.
+// through a server's shards in key order. So they load the servers evenly and share their caches. A server that has
+// finished its part takes unread shards from much slower ones. Not thread-safe.
 class ScanSchedule {
  public:
   // first_server is any number; it selects the server of the first batch.
@@ -38,6 +46,10 @@ class ScanSchedule {
   size_t get_unfinished_server_count() const { return idle_servers_.size() + taken_server_count_; }
 
  private:
+  void reassign_ranges(ServerScan& server);
+
+  std::vector<std::vector<NodeName>> replicas_by_shard_;
+  std::map<NodeName, Duration> finished_servers_;  // with their mean latencies
   std::deque<ServerScan> idle_servers_;
   size_t taken_server_count_ = 0;
 };

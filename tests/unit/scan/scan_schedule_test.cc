@@ -21,7 +21,7 @@ ShardMap make_shard_map(const std::vector<std::vector<NodeName>>& replicas) {
 std::vector<std::string> format_ranges(const ServerScan& server) {
   std::vector<std::string> ranges;
   ranges.reserve(server.ranges.size());
-  for (const auto& [range, replica_index] : server.ranges) ranges.push_back(range.begin + "-" + range.end);
+  for (const UnreadRange& unread : server.ranges) ranges.push_back(unread.range.begin + "-" + unread.range.end);
   return ranges;
 }
 
@@ -39,6 +39,27 @@ TEST(ScanScheduleTest, ServersGetEqualSharesAndAlternate) {
   EXPECT_EQ(schedule.get_unfinished_server_count(), 0);
   EXPECT_EQ(servers.substr(0, 3), servers.substr(3));
   EXPECT_THAT(servers.substr(3), testing::UnorderedElementsAre('x', 'y', 'z'));
+}
+
+TEST(ScanScheduleTest, FinishedServerTakesTheLastShardOfASlowOne) {
+  const ShardMap map = make_shard_map({{"x", "y"}, {"x", "y"}, {"x", "y"}, {"x", "y"}});
+  ScanSchedule schedule(map, {}, 0);
+  ServerScan slow = schedule.take_server().value();
+  ServerScan fast = schedule.take_server().value();
+  ASSERT_THAT(format_ranges(slow), ElementsAre("-b", "b-c"));
+  fast.ranges.clear();
+  schedule.return_server(std::move(fast));
+  ASSERT_TRUE(slow.remove_keys("", "a1"));
+  schedule.return_server(std::move(slow));
+  ASSERT_EQ(schedule.get_unfinished_server_count(), 1);
+  slow = schedule.take_server().value();
+  slow.fetch_duration = 1s;
+  schedule.return_server(std::move(slow));
+
+  fast = schedule.take_server().value();
+  ASSERT_THAT(format_ranges(fast), ElementsAre("b-c"));
+  EXPECT_EQ(fast.ranges.front().replica_index, 1);
+  EXPECT_THAT(format_ranges(schedule.take_server().value()), ElementsAre("a1-b"));
 }
 
 TEST(ScanScheduleTest, ScanContinuesAfterTheBatchAndWrapsAround) {
