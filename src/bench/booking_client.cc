@@ -14,7 +14,8 @@ namespace sidedb {
 namespace {
 
 constexpr double kRatePerThread = 8'000;
-// A transaction that has not ended this long after its arrival fails, which bounds the client's queue.
+// A transaction that waits this long for a connection fails, which bounds the client's queue. So does one that
+// waits this long for its reply.
 constexpr double kTransactionTimeoutSeconds = 30;
 constexpr double kReconnectIntervalSeconds = 0.05;
 constexpr size_t kConcurrentConnectCount = 32;
@@ -145,7 +146,7 @@ class BookingClient::Worker {
     const timespec timeout{0, static_cast<long>(std::max(timeout_seconds, 0.0) * 1e9)};
     ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr);
 
-    const double oldest_allowed_arrival = night_.get_time() - kTransactionTimeoutSeconds;
+    const double oldest_allowed_send_time = night_.get_time() - kTransactionTimeoutSeconds;
     for (size_t i = busy_.size(); i-- > 0;) {
       PipelineConnection& pipeline = *busy_[i];
       TransactionRecord& record = pipeline.transaction.record;
@@ -161,7 +162,7 @@ class BookingClient::Worker {
       } else if (PQstatus(pipeline.connection.get_handle()) == CONNECTION_BAD) {
         end_transaction(record, TransactionOutcome::kUnknown, pipeline.connection.get_error().message);
         idle_.clear();  // they lead to the same server
-      } else if (record.scheduled_time < oldest_allowed_arrival) {
+      } else if (record.sent_time < oldest_allowed_send_time) {
         end_transaction(record, TransactionOutcome::kUnknown, "no reply before the timeout");
       } else {
         continue;

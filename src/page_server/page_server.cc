@@ -165,6 +165,8 @@ class PageServer : public Node {
   Status start_serving(LogReaderFactory create_log_reader) {
     add_handlers();
     SIDEDB_TRY(foreground_server_.listen(config_.get_rpc_address(), executors_.read_loops));
+    bulk_server_.set_stream_wrapper(executors_.gate->make_stream_pacer(/*is_repair=*/false));
+    repair_server_.set_stream_wrapper(executors_.gate->make_stream_pacer(/*is_repair=*/true));
     SIDEDB_TRY(bulk_server_.listen(config_.get_bulk_address(), {&executors_.bulk_loop}));
     SIDEDB_TRY(repair_server_.listen(config_.get_repair_address(), {&executors_.repair_loop}));
     executors_.apply_loop.post(

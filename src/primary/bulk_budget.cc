@@ -97,6 +97,7 @@ void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, d
     update_target(signal, std::move(counts), is_unloaded);
   }
 
+  last_step_ = 0;
   if (is_probing) {
     --remaining_probe_ticks_;
   } else if (is_probe_due()) {
@@ -131,11 +132,10 @@ void BulkBudget::update_target(Signal& signal, LatencyCounts counts, bool is_unl
 void BulkBudget::adjust_thread_count(double excess_ratio, double demand) {
   excess_tick_count_ = excess_ratio > 1 ? excess_tick_count_ + 1 : 0;
   if (excess_tick_count_ >= kSlowStartExcessTicks) is_in_slow_start_ = false;
-  if (excess_ratio > 1) {
-    const double decrease = std::min(kGain * (excess_ratio - 1), kMaximumDecrease);
-    thread_count_ = std::max(thread_count_ * std::exp(-decrease), kMinimumThreadCount);
-  } else if (demand > get_thread_count()) {
-    thread_count_ *= std::exp((is_in_slow_start_ ? kSlowStartGain : kGain) * (1 - excess_ratio));
+  last_step_ = excess_ratio > 1 ? -std::min(kGain * (excess_ratio - 1), kMaximumDecrease)
+                                : (is_in_slow_start_ ? kSlowStartGain : kGain) * (1 - excess_ratio);
+  if (last_step_ < 0 || demand > get_thread_count()) {
+    thread_count_ = std::max(thread_count_ * std::exp(last_step_), kMinimumThreadCount);
   }
 }
 

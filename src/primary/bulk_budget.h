@@ -27,6 +27,8 @@ class BulkBudget {
   // How many bulk threads may run on one machine, on average. Infinite while there are no transactions, and zero
   // during a probe, which measures the unloaded latency.
   double get_thread_count() const;
+  // The change that the last tick asks of the logarithm of any budget that is in full use.
+  double get_last_step() const { return last_step_; }
   // Zero until the signal has been measured without bulk work.
   Duration get_latency_target(size_t signal) const { return signals_[signal].target; }
 
@@ -49,6 +51,7 @@ class BulkBudget {
   std::vector<Signal> signals_;
   double target_ratio_;
   double thread_count_ = kInitialThreadCount;
+  double last_step_ = 0;
   bool is_in_slow_start_ = true;
   uint64_t ticks_without_samples_ = UINT32_MAX;
   // Each counts consecutive ticks.

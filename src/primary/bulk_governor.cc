@@ -74,17 +74,32 @@ void BulkGovernor::observe_loads(const Catalog& catalog) {
   }
 }
 
+double BulkGovernor::get_network_rate(const Machine& machine) const {
+  const double thread_count = get_thread_count(machine);
+  if (thread_count == 0 || std::isinf(thread_count)) return thread_count;
+  const auto node_count =
+      std::ranges::count_if(machine.nodes, [](const auto& node) { return node.second.network.has_demand(); });
+  return network_budget_.get_bytes_per_second() / std::max<double>(node_count, 1);
+}
+
 void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now) {
   double greatest_demand = 0;
+  double greatest_traffic = 0;
   for (auto& [host, machine] : machines_) {
     std::erase_if(machine.nodes, [&](const auto& node) { return now - node.second.report_time > kReportLifetime; });
     if (!machine.serves_transactions) continue;
+    double traffic = 0;
+    for (const auto& [name, node] : machine.nodes) traffic += node.network.bytes_per_second;
+    greatest_traffic = std::max(greatest_traffic, traffic);
+    // Traffic is bulk work even if a slow link leaves its threads nearly idle.
+    if (traffic >= NetworkBudget::kMinimumBytesPerSecond / 2) greatest_demand = std::max(greatest_demand, 1.0);
     // A whole disk counts as much as all cores.
     greatest_demand =
         std::max({greatest_demand, add_up_classes(machine.add_up_demands()),
                   add_up_classes(machine.add_up_demands(&NodeDemand::disk_demands)) * machine.core_count});
   }
   budget_.run_tick({latencies.requests, latencies.commits}, greatest_demand);
+  if (std::isfinite(budget_.get_thread_count())) network_budget_.run_tick(budget_.get_last_step(), greatest_traffic);
   for (QueueDelay& delay : queue_delays_) {
     delay = {delay.job_count * kQueueDelayDecay, delay.microseconds * kQueueDelayDecay};
   }
@@ -105,6 +120,7 @@ Result<ReportBulkUsage::Response> BulkGovernor::accept_report(const ReportBulkUs
   }
   NodeDemand& node = machine->second->nodes[report.node];
   node.report_time = now;
+  node.network = std::isfinite(report.network.bytes_per_second) ? report.network : NetworkUsage();
   machine->second->core_count = std::max<uint32_t>(report.core_count, 1);
   for (size_t i = 0; i < kBulkClassCount; ++i) {
     node.demands[i] = report.classes[i].demand;
@@ -114,12 +130,14 @@ Result<ReportBulkUsage::Response> BulkGovernor::accept_report(const ReportBulkUs
   }
   const BulkClassValues duty_cycles = get_duty_cycles(*machine->second);
   return BulkLimits{{duty_cycles.begin(), duty_cycles.end()},
-                    get_thread_count(*machine->second) / machine->second->core_count};
+                    get_thread_count(*machine->second) / machine->second->core_count,
+                    get_network_rate(*machine->second)};
 }
 
 void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
   if (std::isfinite(budget_.get_thread_count())) {
     metrics["bulk_budget_millithreads"] = std::llround(1000 * budget_.get_thread_count());
+    metrics["bulk_network_bytes_per_second"] = std::llround(network_budget_.get_bytes_per_second());
   }
   metrics["request_latency_target_us"] = budget_.get_latency_target(kRequestSignal) / 1us;
   metrics["commit_latency_target_us"] = budget_.get_latency_target(kCommitSignal) / 1us;

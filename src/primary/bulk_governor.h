@@ -4,6 +4,7 @@
 #include "catalog/catalog.h"
 #include "common/cluster_config.h"
 #include "primary/bulk_budget.h"
+#include "primary/network_budget.h"
 #include "runtime/bulk_messages.h"
 
 namespace sidedb {
@@ -33,6 +34,7 @@ class BulkGovernor {
   struct NodeDemand {
     BulkClassValues demands{};
     BulkClassValues disk_demands{};
+    NetworkUsage network;
     TimePoint report_time;
   };
 
@@ -52,9 +54,12 @@ class BulkGovernor {
 
   double get_thread_count(const Machine& machine) const;
   BulkClassValues get_duty_cycles(const Machine& machine) const;
+  // For each of the machine's nodes that has traffic.
+  double get_network_rate(const Machine& machine) const;
 
   BulkBudget budget_;
   std::vector<LoadId> large_sealed_loads_;
+  NetworkBudget network_budget_;
   std::map<std::string, Machine> machines_;  // by host
   std::map<NodeName, Machine*> machine_of_node_;
   std::array<QueueDelay, kBulkClassCount> queue_delays_;

@@ -54,13 +54,14 @@ Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node) {
   for (Duration interval = kIdleReportInterval;;) {
     const bool is_surge = co_await surge_notifier_.wait_for(interval);
     const TimePoint previous_time = std::exchange(report_time, get_monotonic_time());
-    const ReportBulkUsage report{node, take_usage(report_time - previous_time, is_surge), core_count};
+    const ReportBulkUsage report{node, take_usage(report_time - previous_time, is_surge), core_count,
+                                 network_.take_usage(report_time - previous_time)};
     // A total timeout of zero makes one attempt; the next report goes to the next candidate.
     const Result<BulkLimits> limits = co_await primary.call(report, kReportTimeout, 0s);
     const bool is_answered = limits && limits->duty_cycles.size() == kBulkClassCount;
     if (is_answered) answer_time = get_monotonic_time();
     // An idle gate does not report, so it must not keep a duty cycle of zero.
-    const bool is_idle = !has_demand(report.classes);
+    const bool is_idle = !has_demand(report.classes) && !report.network.has_demand();
     if (is_idle || get_monotonic_time() - answer_time > kDutyCycleLifetime) {
       apply_limits({std::vector<double>(kBulkClassCount, 1)}, report.classes);
     } else if (is_answered) {
@@ -87,6 +88,7 @@ std::vector<BulkUsage> BulkGate::take_usage(Duration interval, bool is_surge) {
 }
 
 void BulkGate::apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage) {
+  network_.set_rate(limits.network_bytes_per_second > 0 ? limits.network_bytes_per_second : 0);
   const std::vector<double>& duty_cycles = limits.duty_cycles;
   for (size_t i = 0; i < kBulkClassCount; ++i) {
     const double duty_cycle = duty_cycles[i] > 0 ? std::clamp(duty_cycles[i], kMinimumDutyCycle, 1.0) : 0;

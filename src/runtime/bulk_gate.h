@@ -8,6 +8,7 @@
 #include "common/cluster_config.h"
 #include "runtime/bulk_messages.h"
 #include "runtime/bulk_pacing.h"
+#include "runtime/network_pacer.h"
 #include "runtime/synchronization.h"
 
 namespace sidedb {
@@ -23,6 +24,12 @@ class BulkGate {
   Priority get_priority() const { return is_enabled_ ? Priority::kBulk : Priority::kForeground; }
   // The pool's threads pause after a job, and inside it in pace_bulk_thread().
   Executor& create_thread_pool(std::string_view name, size_t thread_count, Priority priority, BulkClass bulk_class);
+  // For RpcServer::set_stream_wrapper().
+  auto make_stream_pacer(bool is_repair) {
+    return [this, is_repair](std::unique_ptr<Stream> stream) {
+      return network_.pace_stream(std::move(stream), is_repair);
+    };
+  }
 
  private:
   class GatedPool final : public Executor {
@@ -46,6 +53,9 @@ class BulkGate {
   Environment& environment_;
   const bool is_enabled_;
   Notifier surge_notifier_;
+  NetworkPacer network_{[this] {
+    if (is_enabled_) surge_notifier_.notify();
+  }};
   std::array<BulkClassState, kBulkClassCount> classes_;
   std::deque<GatedPool> pools_;
 };

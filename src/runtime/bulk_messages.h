@@ -29,9 +29,18 @@ struct BulkUsage {
   uint64_t queue_delay_microseconds = 0;  // the sum of the started jobs' waits for a thread
 };
 
+// The bulk traffic between one node and other machines, since its previous report.
+struct NetworkUsage {
+  double bytes_per_second = 0;        // in the busier direction
+  uint64_t waiting_stream_count = 0;  // at the time of the report
+
+  bool has_demand() const { return bytes_per_second > 0 || waiting_stream_count > 0; }
+};
+
 struct BulkLimits {
-  std::vector<double> duty_cycles;  // of each class
-  double disk_share = INFINITY;     // of all classes on the machine; see DiskSchedule::reserve_interval()
+  std::vector<double> duty_cycles;             // of each class
+  double disk_share = INFINITY;                // of all classes on the machine; see DiskSchedule::reserve_interval()
+  double network_bytes_per_second = INFINITY;  // of the node; see NetworkPacer::set_rate()
 };
 
 // Sent to the primary's RPC address while a node has bulk work.
@@ -42,6 +51,7 @@ struct ReportBulkUsage {
   NodeName node;
   std::vector<BulkUsage> classes;
   uint32_t core_count = 1;  // of the node's machine
+  NetworkUsage network;
 };
 
 }  // namespace sidedb

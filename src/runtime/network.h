@@ -20,6 +20,11 @@ class Stream {
   virtual Task<Status> write(std::string_view bytes) = 0;
   // Fails pending and later operations. The destructor closes too.
   virtual void close() = 0;
+
+  // True if the peer is known to be on this machine.
+  virtual bool is_local() const { return false; }
+  // From now on, the peer can send only about size_bytes beyond what has been read.
+  virtual void limit_receive_buffer(size_t /*size_bytes*/) {}
 };
 
 class Listener {

@@ -131,7 +131,7 @@ Status RpcServer::listen(const Address& address, std::vector<EventLoop*> loops) 
 Task<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) const {
   const auto connection = std::make_shared<FrameConnection>();
   const auto running_count = std::make_shared<size_t>();
-  connection->attach_stream(std::move(stream));
+  connection->attach_stream(wrap_stream_(std::move(stream)));
   while (const Result<Frame> request = co_await connection->read_frame()) {
     const auto handler = handlers_.find(request->method_id);
     spawn(send_response(connection, request->call_id,

@@ -114,6 +114,10 @@ class RpcServer {
     });
   }
 
+  // Each accepted stream is replaced by what wrapper returns for it. Call it before listen().
+  using StreamWrapper = std::function<std::unique_ptr<Stream>(std::unique_ptr<Stream>)>;
+  void set_stream_wrapper(StreamWrapper wrapper) { wrap_stream_ = std::move(wrapper); }
+
   // Connections are spread over loops; by default all use the calling loop.
   Status listen(const Address& address, std::vector<EventLoop*> loops = {});
 
@@ -131,6 +135,7 @@ class RpcServer {
   Task<> serve_connection(std::unique_ptr<Stream> stream) const;
 
   std::map<uint32_t, RawHandler> handlers_;
+  StreamWrapper wrap_stream_ = std::identity();
 };
 
 }  // namespace sidedb

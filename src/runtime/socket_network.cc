@@ -51,6 +51,16 @@ struct SocketAddress {
   }
 };
 
+// The numeric host of the end of socket that get_address returns; empty for a Unix socket.
+std::string format_host(int socket, decltype(&getsockname) get_address) {
+  SocketAddress address;
+  std::array<char, NI_MAXHOST> host{};
+  if (get_address(socket, address.get_pointer(), &address.size) == 0 && address.storage.ss_family != AF_UNIX) {
+    getnameinfo(address.get_pointer(), address.size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  }
+  return host.data();
+}
+
 // Blocks unless flags has AI_NUMERICHOST.
 Result<SocketAddress> resolve_address(const Address& address, int flags) {
   const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
@@ -126,6 +136,15 @@ class SocketStream final : public Stream {
   }
 
   void close() override { socket_.close(); }
+
+  bool is_local() const override {
+    return format_host(socket_.get_number(), getsockname) == format_host(socket_.get_number(), getpeername);
+  }
+
+  void limit_receive_buffer(size_t size_bytes) override {
+    const int value = static_cast<int>(size_bytes);
+    setsockopt(socket_.get_number(), SOL_SOCKET, SO_RCVBUF, &value, sizeof value);
+  }
 
  private:
   WatchedDescriptor socket_;

@@ -1,1 +1,1 @@
-sidedb_add_test(runtime sidedb_runtime)
+sidedb_add_test(runtime sidedb_runtime sidedb_simulator)
