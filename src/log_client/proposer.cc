@@ -8,6 +8,10 @@ constexpr size_t kMaximumPendingRequests = 8;
 // While earlier entries await their commit, new ones are sent at most this often. A request costs the primary and a log
 // node about 100 us of CPU whatever its size, and each commit wakes every SQL loop.
 constexpr Duration kMinimumSendInterval = 600us;
+// On a slower or congested network the interval grows with the latency of appends (journal/many-machines.md).
+constexpr int kSendsPerRoundTrip = 3;
+constexpr Duration kMaximumSendInterval = 2ms;
+constexpr int kLatencySmoothingSamples = 16;
 // A new commit LSN waits this long for entries that can carry it.
 constexpr Duration kCommitAnnouncementDelay = 1ms;
 constexpr size_t kRequestBytes = size_t{1} << 20;
@@ -31,7 +35,8 @@ Proposer::Proposer(const ClusterConfig& cluster, const Settings& settings, Elect
       states_(followers_.size()),
       flush_lsns_(followers_.size()),
       append_buffer_(election.term, election.start),
-      retained_end_lsn_(election.start.lsn) {}
+      retained_end_lsn_(election.start.lsn),
+      send_interval_(kMinimumSendInterval) {}
 
 void Proposer::start_heartbeats() {
   for (size_t index = 0; index < followers_.size(); ++index) spawn(send_heartbeats(shared_from_this(), index));
@@ -60,8 +65,7 @@ void Proposer::schedule_send() {
     return follower.is_streaming && follower.next_lsn < get_end_lsn();
   });
   const TimePoint now = get_monotonic_time();
-  const TimePoint send_time =
-      has_unsent_entries ? last_entry_time_ + kMinimumSendInterval : now + kCommitAnnouncementDelay;
+  const TimePoint send_time = has_unsent_entries ? last_entry_time_ + send_interval_ : now + kCommitAnnouncementDelay;
   if (send_time <= now) return send_to_all_followers();
   start_send_timer(send_time);
 }
@@ -93,7 +97,7 @@ bool Proposer::take_new_entries() {
   for (LogEntry& entry : entries) retained_entries_.add_entry(std::make_shared<LogEntry>(std::move(entry)));
   last_entry_time_ = get_monotonic_time();
   cancel_send_timer();
-  start_send_timer(last_entry_time_ + kMinimumSendInterval);
+  start_send_timer(last_entry_time_ + send_interval_);
   return true;
 }
 
@@ -127,11 +131,23 @@ Task<> Proposer::send_request([[maybe_unused]] std::shared_ptr<Proposer> self, s
   Follower& follower = followers_[node_index];
   auto call = append_channels_[node_index].call(request, 2 * lease_duration_);
   request = {};
+  const TimePoint send_time = get_monotonic_time();
   auto result = co_await call;
+  record_latency(follower, get_monotonic_time() - send_time);
   --follower.pending_request_count;
   if (!result || !result->is_accepted) follower.is_streaming = false;
   if (result) record_state(node_index, std::move(result->state));
   schedule_send();
+}
+
+void Proposer::record_latency(Follower& follower, Duration latency) {
+  latency = std::min(latency, kSendsPerRoundTrip * kMaximumSendInterval);
+  follower.mean_latency += (latency - follower.mean_latency) / kLatencySmoothingSamples;
+  Duration least_latency = follower.mean_latency;
+  for (const Follower& other : followers_) {
+    if (other.is_streaming) least_latency = std::min(least_latency, other.mean_latency);
+  }
+  send_interval_ = std::max(least_latency / kSendsPerRoundTrip, kMinimumSendInterval);
 }
 
 Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self, size_t node_index) {

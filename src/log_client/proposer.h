@@ -32,6 +32,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
     bool is_streaming = true;
     Lsn next_lsn;
     Lsn sent_commit_lsn;
+    Duration mean_latency{};  // of appends
     size_t pending_request_count = 0;
     TimePoint response_time;                        // of the last heartbeat
     TimePoint lease_start_time = TimePoint::min();  // when the last granted heartbeat was sent
@@ -39,6 +40,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
 
   Lsn get_first_retained_lsn() const;
   void schedule_send();
+  void record_latency(Follower& follower, Duration latency);
   void start_send_timer(TimePoint send_time);
   void cancel_send_timer();
   void send_to_all_followers();
@@ -68,6 +70,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   LogEntryBuffer retained_entries_;
   Lsn retained_end_lsn_;
   TimePoint last_entry_time_ = TimePoint::min();  // when entries were last taken from append_buffer_
+  Duration send_interval_;
   std::optional<EventLoop::TimerId> send_timer_;
   LsnWatermark commit_watermark_;
   std::atomic<TimePoint> lease_expiration_time_ = TimePoint::min();

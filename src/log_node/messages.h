@@ -75,6 +75,7 @@ struct AppendResult {
 // The response follows the flush of entries, which all belong to term.
 struct AppendEntries {
   static constexpr std::string_view kMethod = "log.append_entries";
+  static constexpr bool kIsCompressible = true;
   using Response = AppendResult;
   Term term;
   Lsn commit_lsn;

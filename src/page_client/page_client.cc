@@ -42,8 +42,10 @@ Task<> wait_until_hedge_starts(ReplicaSelector& selector, Notifier& attempt_ende
 
 class RoutingPageClient final : public PageClient {
  public:
-  RoutingPageClient(const ClusterConfig& cluster, RoutingCatalogSource catalog_source)
-      : cluster_(cluster), catalog_source_(std::move(catalog_source)) {}
+  RoutingPageClient(const ClusterConfig& cluster, RoutingCatalogSource catalog_source, ReadCoalescer* coalescer)
+      : cluster_(cluster), catalog_source_(std::move(catalog_source)) {
+    row_batcher_.set_coalescer(coalescer);
+  }
 
   Task<Result<RowReadResult>> read_row(RowRead read) override {
     const CatalogPointer catalog = co_await catalog_source_(read.map, false);
@@ -297,8 +299,9 @@ class RoutingPageClient final : public PageClient {
 
 }  // namespace
 
-std::unique_ptr<PageClient> PageClient::create(const ClusterConfig& cluster, RoutingCatalogSource catalog_source) {
-  return std::make_unique<RoutingPageClient>(cluster, std::move(catalog_source));
+std::unique_ptr<PageClient> PageClient::create(const ClusterConfig& cluster, RoutingCatalogSource catalog_source,
+                                               ReadCoalescer* coalescer) {
+  return std::make_unique<RoutingPageClient>(cluster, std::move(catalog_source), coalescer);
 }
 
 }  // namespace sidedb

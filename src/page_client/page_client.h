@@ -10,6 +10,8 @@
 
 namespace sidedb {
 
+class ReadCoalescer;
+
 // Returns the newest catalog that the caller can get, for routing to map. is_stale is true after page servers refused
 // a read under the previous result. For a dropped map it may return an older catalog that still has it.
 using RoutingCatalogSource = std::function<Task<CatalogPointer>(MapId map, bool is_stale)>;
@@ -20,7 +22,8 @@ using RoutingCatalogSource = std::function<Task<CatalogPointer>(MapId map, bool 
 class PageClient {
  public:
   virtual ~PageClient() = default;
-  static std::unique_ptr<PageClient> create(const ClusterConfig& cluster, RoutingCatalogSource catalog_source);
+  static std::unique_ptr<PageClient> create(const ClusterConfig& cluster, RoutingCatalogSource catalog_source,
+                                            ReadCoalescer* coalescer = nullptr);
 
   // Reads started in one loop iteration share one message per server. The result has no error field set.
   virtual Task<Result<RowReadResult>> read_row(RowRead read) = 0;

@@ -41,8 +41,12 @@ Task<> RowReadBatcher::send_batch(const NodeConfig& server, std::unique_ptr<Batc
     });
   };
   start_hedge_timer(start_hedge_timer, start_time + selector_.get_hedge_delay());
-  Result<ReadRows::Response> response =
-      co_await channels_.get_channel(server.get_rpc_address()).call(batch->request, timeout_);
+  Result<ReadRows::Response> response = ReadRows::Response();
+  if (coalescer_ != nullptr && coalescer_->is_remote(server)) {
+    response = co_await coalescer_->read_rows(server, batch->request, timeout_);
+  } else {
+    response = co_await channels_.get_channel(server.get_rpc_address()).call(batch->request, timeout_);
+  }
   get_current_loop().cancel_timer(hedge_timer);
 
   const bool is_answered = response && response->size() == read_count;

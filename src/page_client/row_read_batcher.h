@@ -2,6 +2,7 @@
 // server, with one hedge timer.
 #pragma once
 
+#include "page_client/read_coalescer.h"
 #include "page_client/replica_selector.h"
 #include "page_server/messages.h"
 #include "runtime/rpc.h"
@@ -17,6 +18,9 @@ class RowReadBatcher {
   RowReadBatcher(RpcChannelPool& channels, ReplicaSelector& selector, Duration timeout, RetryFunction retry_read)
       : channels_(channels), selector_(selector), timeout_(timeout), retry_read_(std::move(retry_read)) {}
 
+  // Reads from other machines then go through coalescer, unless it is null.
+  void set_coalescer(ReadCoalescer* coalescer) { coalescer_ = coalescer; }
+
   // The first success of server, or else the result of the retry.
   Future<Result<RowReadResult>> read_row(const NodeConfig& server, RowRead read);
 
@@ -31,6 +35,7 @@ class RowReadBatcher {
 
   RpcChannelPool& channels_;
   ReplicaSelector& selector_;
+  ReadCoalescer* coalescer_ = nullptr;
   const Duration timeout_;
   const RetryFunction retry_read_;
   std::map<const NodeConfig*, Batch*> open_batches_;

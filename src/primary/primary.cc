@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "page_client/read_coalescer.h"
 #include "pgwire/wire_server.h"
 #include "primary/bulk_governor.h"
 #include "primary/ddl/bulk_ddl_client.h"
@@ -52,8 +53,9 @@ class Primary final : public PrimaryNode {
 
     spawn(hot_keys_.follow_primary(cluster_, config_.settings.standby_key_bytes));
     log_ = co_await LogWriter::win_election(cluster_, config_);
-    engine_.emplace(config_.settings, *log_, cluster_,
-                    [this](RoutingCatalogSource source) { return PageClient::create(cluster_, std::move(source)); });
+    engine_.emplace(config_.settings, *log_, cluster_, [this](RoutingCatalogSource source) {
+      return PageClient::create(cluster_, std::move(source), &read_coalescer_);
+    });
     engine_->set_bulk_ddl_client(bulk_ddl_client_);
     Result<std::unique_ptr<Listener>> listener = get_environment().get_network().listen(config_.get_sql_address());
     if (!listener) co_return get_environment().terminate_node(listener.get_error().message);
@@ -115,6 +117,7 @@ class Primary final : public PrimaryNode {
 
   const ClusterConfig& cluster_;
   const NodeConfig& config_;
+  ReadCoalescer read_coalescer_{get_environment().create_event_loop("page-read", Priority::kInteractive), config_.host};
   BulkGovernor governor_;
   Lsn governed_membership_;  // the version of the members that governor_ knows
   HotKeyCopy hot_keys_;

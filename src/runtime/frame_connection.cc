@@ -1,6 +1,7 @@
 #include "runtime/frame_connection.h"
 
 #include <absl/strings/resize_and_overwrite.h>
+#include <lz4.h>
 
 #include "common/bytes.h"
 #include "runtime/rpc.h"
@@ -16,11 +17,15 @@ constexpr size_t kMaximumCopiedPayloadBytes = size_t{128} << 10;
 constexpr size_t kInitialPayloadBytes = size_t{2} << 20;
 constexpr size_t kPayloadGrowthFactor = 8;
 constexpr size_t kRetainedOutputBytes = size_t{64} << 10;
+constexpr size_t kMinimumCompressedPayloadBytes = 512;
+constexpr size_t kMaximumCompressedPayloadBytes = size_t{2} << 20;
+
+enum class FrameKind : uint8_t { kPlain, kError, kCompressed /* the payload's size as uint32_t, then an LZ4 block */ };
 
 struct FrameHeader {
   uint16_t magic = kFrameMagic;
   uint8_t version = kRpcFormatVersion;
-  uint8_t is_error = 0;
+  FrameKind kind = FrameKind::kPlain;
   uint32_t payload_size = 0;
   uint64_t call_id = 0;
   uint32_t method_id = 0;
@@ -33,21 +38,53 @@ uint32_t compute_frame_checksum(const Frame& frame) {
   return static_cast<uint32_t>(compute_checksum(frame.payload, seed));
 }
 
+// Returns false, and leaves payload unchanged, if that gains nothing.
+bool try_compress_payload(std::string& payload) {
+  if (payload.size() < kMinimumCompressedPayloadBytes || payload.size() > kMaximumCompressedPayloadBytes) return false;
+  const auto size = static_cast<uint32_t>(payload.size());
+  std::string output(size, '\0');
+  store_fixed(output.data(), size);
+  const int block_size = LZ4_compress_default(payload.data(), output.data() + sizeof size, static_cast<int>(size),
+                                              static_cast<int>(size - sizeof size));
+  if (block_size == 0) return false;
+  output.resize(sizeof size + block_size);
+  payload = std::move(output);
+  return true;
+}
+
+Result<std::string> decompress_payload(std::string_view compressed) {
+  ByteReader reader(compressed);
+  const auto size = reader.read_fixed<uint32_t>();
+  if (!reader.has_failed() && size <= kMaximumCompressedPayloadBytes) {
+    const std::string_view block = reader.get_remaining();
+    std::string payload(size, '\0');
+    const int decoded_size =
+        LZ4_decompress_safe(block.data(), payload.data(), static_cast<int>(block.size()), static_cast<int>(size));
+    if (std::cmp_equal(decoded_size, size)) return payload;
+  }
+  return make_error(ErrorCode::kProtocolViolation, "a compressed RPC message of {} bytes is corrupt",
+                    compressed.size());
+}
+
 }  // namespace
 
 void FrameConnection::attach_stream(std::unique_ptr<Stream> stream) {
   stream_ = std::move(stream);
+  is_remote_ = !stream_->is_local();
   if (is_closed_) stream_->close();
   start_writer();
 }
 
-void FrameConnection::queue_frame(Frame frame) {
+void FrameConnection::queue_frame(Frame frame, bool is_compressible) {
   if (is_closed_) return;
-  append_fixed(queued_output_, FrameHeader{.is_error = frame.is_error,
+  const uint32_t checksum = compute_frame_checksum(frame);
+  FrameKind kind = frame.is_error ? FrameKind::kError : FrameKind::kPlain;
+  if (is_compressible && is_remote_ && try_compress_payload(frame.payload)) kind = FrameKind::kCompressed;
+  append_fixed(queued_output_, FrameHeader{.kind = kind,
                                            .payload_size = static_cast<uint32_t>(frame.payload.size()),
                                            .call_id = frame.call_id,
                                            .method_id = frame.method_id,
-                                           .checksum = compute_frame_checksum(frame)});
+                                           .checksum = checksum});
   if (frame.payload.size() <= kMaximumCopiedPayloadBytes) {
     queued_output_ += frame.payload;
   } else {
@@ -114,18 +151,21 @@ Task<Status> FrameConnection::read_exactly(std::span<char> destination) {
 Task<Result<Frame>> FrameConnection::read_frame() {
   FrameHeader header;
   SIDEDB_CO_TRY(co_await read_exactly({reinterpret_cast<char*>(&header), sizeof header}));
-  if (header.magic != kFrameMagic || header.version != kRpcFormatVersion ||
+  if (header.magic != kFrameMagic || header.version != kRpcFormatVersion || header.kind > FrameKind::kCompressed ||
       header.payload_size > kMaximumRpcMessageBytes) {
     co_return make_error(ErrorCode::kProtocolViolation, "the peer does not speak version {} of the RPC protocol",
                          kRpcFormatVersion);
   }
-  Frame frame{header.call_id, header.method_id, header.is_error != 0};
+  Frame frame{header.call_id, header.method_id, header.kind == FrameKind::kError};
   while (frame.payload.size() < header.payload_size) {
     const size_t received_size = frame.payload.size();
     const size_t maximum_size = std::max(kInitialPayloadBytes, received_size * kPayloadGrowthFactor);
     absl::StringResizeAndOverwrite(frame.payload, std::min<size_t>(header.payload_size, maximum_size),
                                    [](char*, size_t size) { return size; });
     SIDEDB_CO_TRY(co_await read_exactly(std::span(frame.payload).subspan(received_size)));
+  }
+  if (header.kind == FrameKind::kCompressed) {
+    SIDEDB_CO_ASSIGN(frame.payload, decompress_payload(frame.payload));
   }
   if (header.checksum != compute_frame_checksum(frame)) {
     co_return make_error(ErrorCode::kProtocolViolation, "an RPC message of {} bytes has a wrong checksum",

@@ -20,7 +20,8 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
  public:
   // Frames may be queued before a stream is attached.
   void attach_stream(std::unique_ptr<Stream> stream);
-  void queue_frame(Frame frame);
+  // is_compressible: the payload is compressed if the peer is on another machine.
+  void queue_frame(Frame frame, bool is_compressible = false);
   // Needs a stream. One call at a time.
   Task<Result<Frame>> read_frame();
   void close();
@@ -37,6 +38,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
 
   std::unique_ptr<Stream> stream_;
   bool is_closed_ = false;
+  bool is_remote_ = false;
   bool is_writing_ = false;
   // They precede queued_output_. A large payload is queued here as it is, instead of being copied.
   std::list<std::string> queued_buffers_;

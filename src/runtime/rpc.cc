@@ -94,7 +94,8 @@ RpcChannel::~RpcChannel() {
   if (session_) session_->connection->close();
 }
 
-Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::string payload, Duration timeout) {
+Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::string payload, bool is_compressible,
+                                                   Duration timeout) {
   if (const Status status = check_message_size(payload.size()); !status) return fail_call(status.get_error());
   const bool needs_session = !session_ || session_->connection->is_closed();
   if (needs_session) session_ = std::make_shared<Session>(address_);
@@ -103,7 +104,7 @@ Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::stri
   }
   const uint64_t call_id = ++session_->last_call_id;
   const Session::Response& response = session_->pending_calls[call_id];
-  session_->connection->queue_frame({call_id, method_id, false, std::move(payload)});
+  session_->connection->queue_frame({call_id, method_id, false, std::move(payload)}, is_compressible);
   if (needs_session) spawn(Session::run(session_));
   return Session::wait_for_response(session_, call_id, response, timeout);
 }

@@ -3,6 +3,7 @@
 // A request is a serializable aggregate (common/serialization.h) with two more members:
 //   static constexpr std::string_view kMethod = "role.verb_noun";
 //   using Response = ...;
+// With `static constexpr bool kIsCompressible = true`, it is compressed on its way to another machine.
 // A call is sent at most once. After kUnavailable or kTimeout its outcome is unknown. The handlers of calls made on one
 // channel start in the order of the calls, unless the connection broke between them.
 #pragma once
@@ -25,6 +26,9 @@ consteval uint32_t compute_method_id(std::string_view method) {
   for (const char character : method) hash = (hash ^ static_cast<uint8_t>(character)) * 16777619;
   return hash;
 }
+
+template <typename Request>
+concept CompressibleRequest = Request::kIsCompressible;
 
 // A response may name one large string, as `static constexpr auto kBulkField = &Response::field`. That string's buffer
 // becomes the message's, and the other fields and their size follow it, so neither side copies it.
@@ -72,7 +76,7 @@ class RpcChannel {
   template <typename Request>
   Task<Result<typename Request::Response>> call(const Request& request, Duration timeout) {
     return decode_response<typename Request::Response>(
-        send_request(compute_method_id(Request::kMethod), serialize(request), timeout));
+        send_request(compute_method_id(Request::kMethod), serialize(request), CompressibleRequest<Request>, timeout));
   }
 
   const Address& get_address() const { return address_; }
@@ -80,7 +84,8 @@ class RpcChannel {
  private:
   struct Session;
 
-  Task<Result<std::string>> send_request(uint32_t method_id, std::string payload, Duration timeout);
+  Task<Result<std::string>> send_request(uint32_t method_id, std::string payload, bool is_compressible,
+                                         Duration timeout);
 
   template <typename Response>
   static Task<Result<Response>> decode_response(Task<Result<std::string>> payload_task) {
