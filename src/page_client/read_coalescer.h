@@ -40,6 +40,7 @@ class ReadCoalescer {
   // For loop_ only.
   RpcChannelPool channels_;
   TimePoint next_send_time_;
+  Duration mean_latency_{};
 };
 
 }  // namespace sidedb

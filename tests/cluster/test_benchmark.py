@@ -75,6 +75,23 @@ def test_booking_night_fails_when_another_client_changes_its_rows(create_cluster
     assert json.loads(result.stdout)["wrong_answers"] > 0
 
 
+def test_booking_night_reports_killed_nodes_and_resolves_transactions_in_doubt(create_cluster, tmp_path):
+    cluster = create_cluster(settings=[*FAST_SETTINGS, "page_server_timeout_ms=2000"])
+    options = [*SMALL_NIGHT, "--refreshes=1", "--report", tmp_path / "report.html", "--plot", tmp_path / "plot.svg"]
+    with subprocess.Popen(cluster.build_command("bench booking-night", *options), stdout=subprocess.PIPE) as night:
+        wait_until(
+            lambda: cluster.get_node("primary-1").get("metrics", {}).get("transactions", 0) > 500, "bookings are running"
+        )
+        for name in ("loader-1", "page-1", "primary-1"):
+            cluster.kill_node(name)
+        figures = json.loads(night.communicate()[0])
+    assert figures["wrong_answers"] == 0
+    faults = {fault["role"]: fault for fault in figures["faults"]}
+    assert faults.keys() >= {"loader", "page_server", "primary"}
+    assert faults["page_server"]["recovery_seconds"] is not None
+    assert "page_server down" in (tmp_path / "plot.svg").read_text()
+
+
 def test_booking_night_leaves_other_tables_of_the_same_name_alone(cluster):
     with cluster.connect_primary() as connection:
         connection.execute("CREATE TABLE voyages (id integer PRIMARY KEY); INSERT INTO voyages VALUES (1)")

@@ -56,6 +56,13 @@ TEST_P(ScanCheckerTest, RequiresAcknowledgedShipmentsAndRefusesUnsentOnes) {
   EXPECT_EQ(is_possible(compute_answer(0), created, created), !is_affected || query_ == kTopCustomers);
 }
 
+TEST(ShipmentSetTest, HasExactlyTheKeysOfItsRows) {
+  const ShipmentSet refresh{kTableRows, 3};
+  std::vector<bool> is_listed(refresh.get_key_count() + 2);
+  for (uint64_t i = 0; i < refresh.get_row_count(); ++i) is_listed[refresh.get_shipment_id(i)] = true;
+  for (uint64_t key = 0; key < is_listed.size(); ++key) ASSERT_EQ(refresh.has_shipment(key), is_listed[key]) << key;
+}
+
 INSTANTIATE_TEST_SUITE_P(AllQueries, ScanCheckerTest, testing::Range<int>(0, kAnalystQueryCount));
 
 }  // namespace
