@@ -74,13 +74,14 @@ class ScanSession final : public BaseSession {
 
   // Catalog functions, and views of system relations, are found by the translator's refusal.
   Task<Result<QueryDescription>> choose_executor(ScanStatement& statement, SnapshotPointer snapshot) {
-    const auto is_system_relation = [&](const ParseNode& node) {
-      return node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR &&
-             find_system_relation(snapshot->get_catalog(), {node.range_var->schemaname, node.range_var->relname},
-                                  get_connection().get_settings().get_search_path()) != nullptr;
-    };
-    if (contains_node(statement.get_node(), is_system_relation))
-      co_return plan_catalog_query(statement, snapshot->get_catalog());
+    bool names_system_relation = false;
+    visit_nodes(statement.get_node(), [&](const ParseNode& node) {
+      names_system_relation |=
+          node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR &&
+          find_system_relation(snapshot->get_catalog(), {node.range_var->schemaname, node.range_var->relname},
+                               get_connection().get_settings().get_search_path()) != nullptr;
+    });
+    if (names_system_relation) co_return plan_catalog_query(statement, snapshot->get_catalog());
     Result<QueryDescription> translated = co_await describe_query(statement, snapshot);
     if (translated.has_error(ErrorCode::kFeatureNotSupported) || translated.has_error(ErrorCode::kUndefinedFunction) ||
         translated.has_error(ErrorCode::kUndefinedTable)) {

@@ -21,7 +21,8 @@ SELECT oid, amname, amtype FROM pg_am WHERE amname IN ('heap', 'btree');
 SELECT * FROM pg_collation WHERE oid IN (100, 950, 951);
 SELECT opcname, opcintype, opcdefault FROM pg_opclass WHERE oid IN (SELECT unnest(indclass) FROM pg_index WHERE indrelid = 'customers'::regclass);
 SELECT oid::regprocedure, prokind, proretset, proisstrict, provolatile, pronargs, prorettype, proargtypes, pg_get_function_result(oid), pg_get_function_arguments(oid) FROM pg_proc WHERE proname IN ('now', 'initcap', 'split_part');
-SELECT name, setting FROM pg_settings WHERE name IN ('max_index_keys', 'TimeZone', 'search_path', 'transaction_isolation');
+SET lock_timeout = '2min';
+SELECT name, setting, unit FROM pg_settings WHERE name IN ('lock_timeout', 'statement_timeout', 'work_mem', 'effective_cache_size', 'max_index_keys', 'TimeZone', 'search_path', 'transaction_isolation');
 SELECT * FROM pg_enum, pg_inherits, pg_policy, pg_publication;
 SELECT * FROM pg_tables WHERE schemaname IN ('public', 'archive');
 SELECT * FROM pg_indexes WHERE schemaname IN ('public', 'archive');
@@ -41,7 +42,7 @@ SELECT * FROM information_schema.constraint_column_usage WHERE table_schema IN (
 
 SELECT 'ORDERS'::regclass, 'archive.orders'::regclass, 'archive."Old Orders"'::regclass::text, 'pg_class'::regclass::oid, 1259::regclass, 0::regclass, 7::regclass, 'information_schema.tables'::regclass;
 SELECT 'int'::regtype, 'varchar(5)[]'::regtype, 'timestamp with time zone'::regtype::oid, '"char"'::regtype, 'orders'::regtype, 'public'::regnamespace::oid, 'now'::regproc, 'lower(text)'::regprocedure, 10::regrole;
-SELECT to_regclass('absent'), to_regclass('absent.orders'), to_regclass('totals'), to_regtype('absent'), to_regtype('int8'), to_regnamespace('archive'), to_regrole('absent'), to_regproc('abs');
+SELECT to_regclass('absent'), to_regclass('absent.orders'), to_regclass('totals'), to_regtype('absent'), to_regtype('int8'), to_regnamespace('archive'), to_regrole('absent'), to_regproc('abs'), to_regclass('1259'), pg_my_temp_schema(), pg_is_other_temp_schema(11), pg_tablespace_location(1663), pg_size_pretty(1e5);
 SELECT 'absent'::regclass; -- error 42P01
 SELECT 1 FROM pg_trigger WHERE tgrelid = 'absent'::regclass; -- error 42P01
 SELECT 'absent'::regtype; -- error 42704

@@ -13,6 +13,8 @@ CREATE TABLE customers (
     token uuid DEFAULT gen_random_uuid(),
     tags text[] DEFAULT '{}',
     profile jsonb DEFAULT '{"b":1,"a":"it''s"}',
+    seen_at timestamp DEFAULT (now() AT TIME ZONE 'utc'),
+    CHECK (trim(email) <> '' AND (profile ->> 'age')::int ^ 2 > 0),
     UNIQUE NULLS NOT DISTINCT (country, token)
 );
 ALTER TABLE customers DROP COLUMN obsolete;

@@ -88,10 +88,29 @@ def test_view_definition_is_its_source_text(reference, endpoint_url):
     assert expected_text in run_psql(endpoint_url, "-c", r"\d+ totals")
 
 
+def test_view_definition_keeps_its_meaning_after_schema_changes(cluster):
+    with cluster.connect_primary() as primary, primary.transaction(force_rollback=True):
+        primary.execute("""CREATE TABLE bins (id int, size int); CREATE TABLE parts (bin int, name text, unused int);
+                           INSERT INTO bins VALUES (1, 5); INSERT INTO parts VALUES (1, 'a');
+                           CREATE VIEW stock AS SELECT bins.*, name FROM bins, public.parts p
+                           WHERE p.bin = id -- end""")
+        for change in (
+            "ALTER TABLE parts DROP unused",
+            "ALTER TABLE bins RENAME TO boxes",
+            "ALTER TABLE boxes ADD name text",
+            "ALTER TABLE parts RENAME bin TO size",
+            "SET LOCAL search_path = ''",
+        ):
+            primary.execute(change)
+            (definition,) = primary.execute("SELECT pg_get_viewdef('public.stock')").fetchone()
+            assert primary.execute(definition).fetchall() == [(1, 5, "a")], definition
+
+
 def test_catalogs_show_own_changes_and_the_pinned_position(cluster):
     query = "SELECT count(*), to_regclass('drafts') FROM pg_tables WHERE tablename = 'drafts'"
     with cluster.connect_primary() as writer, cluster.connect_primary() as other, cluster.connect_scan() as scan:
-        writer.execute("BEGIN; CREATE TABLE drafts (id int)")
+        writer.execute("BEGIN; CREATE TABLE drafts (id serial)")
+        assert writer.execute("SELECT nextval(oid) FROM pg_class WHERE relname = 'drafts_id_seq'").fetchone() == (1,)
         scan.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         assert writer.execute(query).fetchone() == (1, "drafts")
         assert other.execute(query, prepare=True).fetchone() == scan.execute(query).fetchone() == (0, None)
@@ -108,4 +127,5 @@ def test_only_the_primary_joins_catalogs_with_tables(cluster, reference):
     with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
         assert primary.execute(query).fetchall() == [("totals",)]
         assert run_simple_query(scan, query).sqlstate == "0A000"
+        assert run_simple_query(scan, "SELECT nextval(seqrelid) FROM pg_sequence").sqlstate == "25006"
         assert run_simple_query(primary, "DELETE FROM pg_class").sqlstate == "0A000"

@@ -119,3 +119,6 @@ SELECT length(pg_sleep(0)); -- error 42883
 SELECT DISTINCT pg_sleep(0); -- error 42883
 SELECT pg_sleep(0) ORDER BY 1; -- error 42883
 SELECT greatest(pg_sleep(0), pg_sleep(0)); -- error 42883
+
+-- Long IN lists are hashed after some rows.
+SELECT i, nullif(i, 30) IN (2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30, 32, 34, 36, $1), i NOT IN (2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30, 32, 34, 36, NULL), i / 2.0 IN (2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30, 32, 34, 36), i::char(3) IN ('2 ', '4 ', '6 ', '8 ', '10 ', '12 ', '14 ', '16 ', '18 ', '20 ', '22 ', '24 ', '26 ', '28 ', '30 ', '32 ', '34 ', '36 ') FROM generate_series(1, 40) i \bind 39

@@ -4,6 +4,7 @@
 
 #include "sql/binder/name_scope.h"
 #include "sql/functions/overload_resolution.h"
+#include "sql/system/system_relation.h"
 #include "types/text_format.h"
 
 namespace sidedb {
@@ -56,6 +57,8 @@ Result<CatalogRelation> BindContext::resolve_relation(const QualifiedName& name)
 
 Result<TableReference*> BindContext::add_table_reference(const PgQuery__RangeVar& relation) {
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(relation));
+  if (find_system_relation(catalog_, name, get_search_path()) != nullptr)
+    return make_unsupported_error("INSERT, UPDATE or DELETE on a system catalog");
   SIDEDB_ASSIGN(const CatalogRelation found, resolve_relation(name));
   if (found.view) return make_unsupported_error("INSERT, UPDATE or DELETE on a view");
   if (found.kind != RelationKind::kTable) return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name);

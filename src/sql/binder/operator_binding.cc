@@ -194,7 +194,10 @@ Result<ExpressionPointer> ExpressionBinder::bind_sequence_argument(const ParseNo
   const bool is_regclass_cast = node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST &&
                                 get_string(*SIDEDB_NODE_LIST(*node.type_cast->type_name, names).back()) == "regclass";
   SIDEDB_ASSIGN(ExpressionPointer name, bind_expression(is_regclass_cast ? *node.type_cast->arg : node));
-  if (is_integer_type(name->type.id)) return make_unsupported_error("a sequence OID");
+  if (const TypeId type = name->type.id; is_integer_type(type) || type == TypeId::kOid || type == TypeId::kRegclass) {
+    SIDEDB_ASSIGN(name, context_.coerce_expression(name, {TypeId::kRegclass}));
+    SIDEDB_ASSIGN(name, context_.coerce_expression(name, {TypeId::kText}, CastContext::kExplicit));
+  }
   SIDEDB_ASSIGN(ExpressionPointer lookup, make_resolved_call(kSequenceIdFunction, {name}, CallSyntax::kFunction));
   name = lookup->arguments[0];
   if (name->kind != ExpressionKind::kConstant || name->constant.is_null()) return lookup;

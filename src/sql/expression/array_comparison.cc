@@ -11,7 +11,6 @@ namespace {
 
 // Hashing an array costs about as much as this many searches of it.
 constexpr size_t kLinearSearchCount = 16;
-constexpr int64_t kMinimumHashedElementCount = 16;
 
 struct CachedArray {
   Value array;
@@ -19,6 +18,13 @@ struct CachedArray {
   absl::flat_hash_set<std::string> sort_keys;  // of the elements, NULL included
   bool has_null = false;
   std::string operand_key;
+
+  Value search_value(TypeId type, const Value& operand, bool result_if_found) {
+    operand_key.clear();
+    append_sort_key(operand_key, type, operand);
+    const bool is_found = sort_keys.contains(operand_key);
+    return !is_found && has_null ? Value() : Value::make_boolean(is_found == result_if_found);
+  }
 };
 
 // For a type whose equal values have equal cells. The result is result_if_found, its negation, or NULL.
@@ -30,6 +36,19 @@ Value search_cell(ArrayReader& reader, const Cell& key, bool result_if_found) {
     has_null |= is_null_cell(cell);
   }
   return has_null ? Value() : Value::make_boolean(!result_if_found);
+}
+
+// Empty if an item can vary, or fails: a search that ends before it must not.
+absl::flat_hash_set<std::string> hash_list_items(const Expression& list, ExecutionContext& context) {
+  absl::flat_hash_set<std::string> sort_keys;
+  size_t byte_count = 0;
+  for (const ExpressionPointer& item : std::span(list.arguments).subspan(1)) {
+    if (item->reads_slots || item->volatility == Volatility::kVolatile || byte_count > kMaximumValueBytes) return {};
+    const Result<Value> value = evaluate_synchronously(*item, context);
+    if (!value) return {};
+    byte_count += sort_keys.insert(build_sort_key(list.arguments[0]->type.id, *value)).first->size();
+  }
+  return sort_keys;
 }
 
 }  // namespace
@@ -87,11 +106,20 @@ Result<Value> evaluate_array_comparison(const Expression& comparison, ExecutionC
   }
   if (cache.sort_keys.empty() || operand.is_null())
     return compare_with_elements(comparison, operand, cache.array, context);
-  cache.operand_key.clear();
-  append_sort_key(cache.operand_key, type, operand);
-  const bool is_found = cache.sort_keys.contains(cache.operand_key);
-  return !is_found && cache.has_null ? Value()
-                                     : Value::make_boolean(is_found == (comparison.kind == ExpressionKind::kAny));
+  return cache.search_value(type, operand, comparison.kind == ExpressionKind::kAny);
+}
+
+Result<std::optional<Value>> search_hashed_list(const Expression& list, ExecutionContext& context) {
+  const Expression& operand = *list.arguments[0];
+  if (!operand.reads_slots) return std::optional<Value>();
+  auto& cache = context.get_node_state<CachedArray>(&list);
+  if (++cache.search_count == kLinearSearchCount) {
+    cache.sort_keys = hash_list_items(list, context);
+    cache.has_null = cache.sort_keys.contains(build_sort_key(operand.type.id, Value()));
+  }
+  if (cache.sort_keys.empty()) return std::optional<Value>();
+  SIDEDB_ASSIGN(const Value value, evaluate_synchronously(operand, context));
+  return std::optional(value.is_null() ? Value() : cache.search_value(operand.type.id, value, true));
 }
 
 }  // namespace sidedb

@@ -17,4 +17,10 @@ Result<Value> compare_with_elements(const Expression& comparison, const Value& o
 // context, and hashed if it is searched repeatedly.
 Result<Value> evaluate_array_comparison(const Expression& comparison, ExecutionContext& context);
 
+constexpr int64_t kMinimumHashedElementCount = 16;
+
+// The value of a kIn node that is not asynchronous, if its items are the same for every row and it is searched
+// repeatedly. Otherwise nullopt.
+Result<std::optional<Value>> search_hashed_list(const Expression& list, ExecutionContext& context);
+
 }  // namespace sidedb

@@ -119,6 +119,10 @@ bool is_always_null(const Expression& expression, const ExecutionContext& contex
 Result<Value> evaluate_synchronously(const Expression& expression, ExecutionContext& context) {
   if (const Value* leaf_value = find_leaf_value(expression, context)) return *leaf_value;
   if (is_array_comparison(expression.kind)) return evaluate_array_comparison(expression, context);
+  if (expression.kind == ExpressionKind::kIn && std::ssize(expression.arguments) > kMinimumHashedElementCount) {
+    SIDEDB_ASSIGN(std::optional<Value> result, search_hashed_list(expression, context));
+    if (result) return *std::move(result);
+  }
   NodeState state(expression, context);
   while (const Expression* argument = state.find_next_argument()) {
     Result<Value> value = evaluate_synchronously(*argument, context);

@@ -20,7 +20,12 @@ std::vector<ResultColumn> list_function_columns(const Function& function, TypeId
 }
 
 Result<Value> get_record_field(const FunctionCall& call) {
-  return std::move(list_record_fields(call.arguments[0])[call.get_integer(1)].value);
+  std::vector<RecordField> fields = list_record_fields(call.arguments[0]);
+  const int64_t index = call.get_integer(1);
+  // The recursive term of a WITH query can supply other records than those that gave the column its type.
+  if (index >= std::ssize(fields) || fields[index].type != call.get_result_type())
+    return Error{ErrorCode::kDatatypeMismatch, "cannot select a field from records with different column types"};
+  return std::move(fields[index].value);
 }
 
 }  // namespace

@@ -116,13 +116,11 @@ Result<ParsedExpression> parse_expression(std::string_view text) {
   return ParsedExpression{std::move(tree)};
 }
 
-bool contains_node(const ParseNode& root, absl::FunctionRef<bool(const ParseNode&)> predicate) {
-  bool is_found = false;
+void visit_nodes(const ParseNode& root, absl::FunctionRef<void(const ParseNode&)> visit_node) {
   std::ignore = edit_nodes(const_cast<ProtobufCMessage&>(root.base), [&](const ParseNode& node) -> Status {
-    is_found = is_found || predicate(node);
+    visit_node(node);
     return Ok{};
   });
-  return is_found;
 }
 
 Result<std::string> map_column_names(std::string_view text, NameMapper map_name) {

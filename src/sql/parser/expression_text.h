@@ -18,8 +18,8 @@ Result<std::string> format_expression(const ParseNode& expression);
 // text is the result of format_expression().
 Result<ParsedExpression> parse_expression(std::string_view text);
 
-// Whether predicate accepts root or a node below it.
-bool contains_node(const ParseNode& root, absl::FunctionRef<bool(const ParseNode&)> predicate);
+// Visits root and every node below it.
+void visit_nodes(const ParseNode& root, absl::FunctionRef<void(const ParseNode&)> visit_node);
 
 using NameMapper = absl::FunctionRef<Result<std::string>(std::string_view name)>;
 

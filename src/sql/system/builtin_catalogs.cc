@@ -1,4 +1,6 @@
 // The tables of pg_catalog that describe schemas, types, functions and the session.
+#include <charconv>
+
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/builtin_objects.h"
 #include "sql/system/system_catalog.h"
@@ -134,16 +136,42 @@ constexpr std::string_view kRoleColumns = R"(
 void generate_role(const SystemCatalog& catalog, SystemRowSink add_row) { add_row({catalog.get_user_name()}); }
 
 constexpr std::string_view kSettingColumns = R"(
-    name text, setting text, unit text NULL, category text NULL, short_desc text, extra_desc text NULL,
+    name text, setting text, unit text, category text NULL, short_desc text, extra_desc text NULL,
     context text NULL, vartype text NULL, source text NULL, min_val text NULL, max_val text NULL, enumvals _text NULL,
     boot_val text NULL, reset_val text NULL, sourcefile text NULL, sourceline int4 NULL, pending_restart bool f)";
+
+struct SettingUnit {
+  std::string_view name;
+  int64_t size = 0;  // in milliseconds or kilobytes
+};
+
+constexpr SettingUnit kDisplayedUnits[] = {{"ms", 1},        {"s", 1000},       {"min", 60'000},
+                                           {"h", 3'600'000}, {"d", 86'400'000}, {"kB", 1},
+                                           {"MB", 1 << 10},  {"GB", 1 << 20},   {"TB", 1 << 30}};
+// By the end of a parameter's name.
+constexpr std::pair<std::string_view, SettingUnit> kBaseUnits[] = {
+    {"_timeout", {"ms", 1}}, {"_mem", {"kB", 1}}, {"_cache_size", {"8kB", 8}}};
+
+// Unlike SHOW, pg_settings has quantities in their base units.
+void add_setting_row(const SessionSettings::Setting& setting, SystemRowSink add_row) {
+  const auto* base =
+      std::ranges::find_if(kBaseUnits, [&](const auto& entry) { return setting.name.ends_with(entry.first); });
+  if (base == std::end(kBaseUnits)) return add_row({setting.name, setting.value, nullptr, setting.description});
+  int32_t count = 0;
+  const std::string_view unit_name =
+      std::from_chars(setting.value.data(), setting.value.data() + setting.value.size(), count).ptr;
+  const auto* unit = std::ranges::find(kDisplayedUnits, unit_name, &SettingUnit::name);
+  add_row({setting.name,
+           unit == std::end(kDisplayedUnits) ? setting.value : std::to_string(count * unit->size / base->second.size),
+           base->second.name, setting.description});
+}
 
 void generate_settings(const SystemCatalog& catalog, SystemRowSink add_row) {
   const SessionState& session = catalog.get_session();
   std::vector<SessionSettings::Setting> settings = session.connection.get_settings().list_settings();
   for (const std::string_view name : {"transaction_isolation", "transaction_read_only"})
     settings.push_back(*session.get_setting(name));
-  for (const auto& [name, value, description] : settings) add_row({name, value, description});
+  for (const SessionSettings::Setting& setting : settings) add_setting_row(setting, add_row);
 }
 
 }  // namespace

@@ -1,11 +1,11 @@
 #include "sql/binder/bind_context.h"
 #include "sql/functions/set_returning_functions.h"
 #include "sql/parser/quoting.h"
-#include "sql/parser/tokens.h"
 #include "sql/system/builtin_objects.h"
 #include "sql/system/catalog_functions.h"
 #include "sql/system/object_definitions.h"
 #include "sql/system/object_lookup.h"
+#include "sql/system/view_printer.h"
 #include "types/object_reference.h"
 
 namespace sidedb {
@@ -59,9 +59,7 @@ Result<Value> get_expression_text(const FunctionCall& call) {
 Result<Value> get_view_definition(const FunctionCall& call) {
   SIDEDB_ASSIGN(const RelationEntry* relation, find_relation_argument(call));
   if (relation == nullptr || relation->kind != ClassKind::kView) return Value();
-  const std::string text(relation->view != nullptr ? relation->view->definition : relation->system->view_query);
-  SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(text));
-  return Value::make_string(fmt::format(" {};", text.substr(0, tokens.back().end).substr(tokens.front().begin)));
+  return make_checked_string(print_view_query(get_system_catalog(call.context), *relation));
 }
 
 Result<Value> get_rule_definition(const FunctionCall& call) {
@@ -130,7 +128,9 @@ Result<Value> get_encoding_name(const FunctionCall& call) {
 // Uses the smallest unit in which the rounded size is below 10240.
 Result<Value> format_byte_count(const FunctionCall& call) {
   constexpr std::string_view kUnits[] = {"bytes", "kB", "MB", "GB", "TB", "PB"};
-  const Int128 size = call.get_integer(0);
+  SIDEDB_ASSIGN(const Value integer,
+                cast_value(call.get_argument_type(0), {kBigint}, call.arguments[0], CastContext::kExplicit));
+  const Int128 size = integer.get_integer();
   for (size_t i = 0;; ++i) {
     const Int128 unit_bytes = Int128{1} << (10 * i);
     const auto count = static_cast<int64_t>((size + (size < 0 ? -unit_bytes : unit_bytes) / 2) / unit_bytes);
@@ -141,15 +141,22 @@ Result<Value> format_byte_count(const FunctionCall& call) {
 
 Result<Value> return_null(const FunctionCall& /*call*/) { return Value(); }
 
+Result<Value> return_zero(const FunctionCall& /*call*/) { return Value::make_integer(0); }
+Result<Value> return_empty_text(const FunctionCall& /*call*/) { return Value::make_string(""); }
+
 Result<RowGenerator> start_empty_set(const FunctionCall& /*call*/) { return make_list_generator({}); }
 
-// SideDB has no objects of these kinds, so each function has PostgreSQL's result for an unknown OID.
+// SideDB has no objects of these kinds, so each function has PostgreSQL's result for that case.
 void register_absent_object_functions(FunctionRegistry& registry) {
   registry.add_with_optional_parameters({"pg_get_triggerdef", {kOid, kBoolean}, kText, return_null, kStable}, 1);
   for (const std::string_view name : {"pg_get_partkeydef", "pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
                                       "pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody"})
     registry.add_function({name, {kOid}, kText, return_null, kStable});
   registry.add_function({"shobj_description", {kOid, kName}, kText, return_null, kStable});
+  registry.add_function({"pg_statistics_obj_is_visible", {kOid}, kBoolean, return_null, kStable});
+  registry.add_function({"pg_my_temp_schema", {}, kOid, return_zero, kStable});
+  registry.add_function({"pg_is_other_temp_schema", {kOid}, kBoolean, return_zero, kStable});
+  registry.add_function({"pg_tablespace_location", {kOid}, kText, return_empty_text, kStable});
   add_set_returning_function(registry, {"pg_partition_ancestors", {kRegclass}, kRegclass},
                              {start_empty_set, {{"relid", {kRegclass}}}});
 }
@@ -175,7 +182,7 @@ void register_definition_functions(FunctionRegistry& registry) {
   add_text_function("pg_get_function_result", {kOid}, get_function_result);
   add_text_function("obj_description", {kOid, kName}, get_object_comment, 1);
   add_text_function("col_description", {kOid, kInteger}, get_column_comment);
-  add_text_function("pg_size_pretty", {kBigint}, format_byte_count);
+  for (const TypeId type : {kBigint, kNumeric}) add_text_function("pg_size_pretty", {type}, format_byte_count);
   registry.add_function({"pg_relation_is_publishable", {kRegclass}, kBoolean, is_publishable, kStable});
   registry.add_function({"pg_encoding_to_char", {kInteger}, kName, get_encoding_name, kStable});
   registry.add_function({"getdatabaseencoding", {}, kName, get_encoding_name, kStable});

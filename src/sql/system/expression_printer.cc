@@ -29,9 +29,10 @@ struct Fragment {
 
 // PostgreSQL has operators for these pairs of different types, where SideDB converts an operand.
 bool has_mixed_operator(std::string_view symbol, TypeId left, TypeId right) {
-  return (is_integer_type(left) && is_integer_type(right) && symbol != "%") ||
-         (is_float_type(left) && is_float_type(right)) ||
-         (is_datetime_type(left) && is_datetime_type(right) && is_comparison_symbol(symbol));
+  if (is_datetime_type(left) && is_datetime_type(right)) return is_comparison_symbol(symbol);
+  const bool is_arithmetic = symbol == "+" || symbol == "-" || symbol == "*" || symbol == "/";
+  return (is_arithmetic || is_comparison_symbol(symbol)) &&
+         ((is_integer_type(left) && is_integer_type(right)) || (is_float_type(left) && is_float_type(right)));
 }
 
 class ExpressionPrinter {
@@ -75,8 +76,10 @@ class ExpressionPrinter {
     } else if (SqlType{fragment.type} != type) {
       const bool is_bare = is_pretty_ && fragment.precedence == Precedence::kAtom;
       const std::string operand = is_pretty_ ? fragment.text : enclose_operand(fragment, Precedence::kAtom);
+      // PostgreSQL treats a conversion of text like its operand.
+      const bool is_compound = is_pretty_ && !is_bare && (is_string_type(fragment.type) || is_string_type(type.id));
       fragment = {fmt::format("{}::{}", is_bare ? operand : "(" + operand + ")", format_type_with_modifier(type)),
-                  type.id};
+                  type.id, is_compound ? Precedence::kOperator : Precedence::kAtom};
     }
     return Ok{};
   }
@@ -199,13 +202,17 @@ class ExpressionPrinter {
   }
 
   Result<Fragment> print_call(const PgQuery__FuncCall& call) {
-    if (call.funcformat != PG_QUERY__COERCION_FORM__COERCE_EXPLICIT_CALL)
-      return make_unsupported_error("a function with its own syntax");
     const std::string_view name = get_string(*SIDEDB_NODE_LIST(call, funcname).back());
     SIDEDB_ASSIGN(std::vector<Fragment> arguments, print_nodes(SIDEDB_NODE_LIST(call, args)));
+    const bool is_plain = call.funcformat == PG_QUERY__COERCION_FORM__COERCE_EXPLICIT_CALL;
+    if (!is_plain && name == "btrim" && arguments.size() == 1 && arguments[0].type != kUnknown)
+      return Fragment{fmt::format("TRIM(BOTH FROM {})", join_arguments(arguments))};
     SIDEDB_TRY(name == "nextval" ? add_cast(arguments[0], {kRegclass})
                                  : convert_arguments(name, arguments, CallSyntax::kFunction));
-    return Fragment{fmt::format("{}({})", quote_identifier(name), join_arguments(arguments))};
+    if (is_plain) return Fragment{fmt::format("{}({})", quote_identifier(name), join_arguments(arguments))};
+    if (name != "timezone") return make_unsupported_error(name);
+    return Fragment{fmt::format("({} AT TIME ZONE {})", enclose_operand(arguments[1], Precedence::kAtom),
+                                enclose_operand(arguments[0], Precedence::kAtom))};
   }
 
   Result<Fragment> print_operator(std::string_view symbol, std::vector<Fragment> operands) const {

@@ -30,8 +30,9 @@ Result<Value> complete_references(const FunctionCall& call) {
 
 Result<Value> find_named_object(const FunctionCall& call) {
   if (call.get_string(0).empty()) return Value();
+  SIDEDB_ASSIGN(const Value parsed, parse_text_value(call.get_result_type(), call.get_string(0)));
   Result<Value> reference =
-      complete_reference(get_system_catalog(call.context), call.get_result_type(), {.name = call.get_string(0)});
+      complete_reference(get_system_catalog(call.context), call.get_result_type(), get_object_reference(parsed));
   if (reference || reference.has_error(ErrorCode::kSyntaxError) || reference.has_error(ErrorCode::kFeatureNotSupported))
     return reference;
   return Value();

@@ -46,6 +46,8 @@ std::span<const Function> find_named_procedures(const QualifiedName& name) {
 Result<uint32_t> resolve_signature(std::string_view text) {
   SIDEDB_ASSIGN(const auto tree, parse_object_name("FUNCTION", text));
   const PgQuery__ObjectWithArgs& signature = *tree->get_statement(0).drop_stmt->objects[0]->object_with_args;
+  if (signature.args_unspecified != 0)
+    return Error{ErrorCode::kInvalidTextRepresentation, "expected a left parenthesis"};
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(signature, objname)));
   std::vector<TypeId> types;
   for (const ParseNode* node : SIDEDB_NODE_LIST(signature, objargs)) {
