@@ -74,6 +74,7 @@ constexpr std::string_view kProcedureColumns = R"(
 void generate_procedures(const SystemCatalog& /*catalog*/, SystemRowSink add_row) {
   for (const Function& function : list_procedures()) {
     std::vector<int64_t> types;
+    types.reserve(function.parameter_types.size());
     for (const TypeId type : function.parameter_types) types.push_back(get_signature_type_oid(type));
     const char kind = !function.aggregate ? 'f' : function.aggregate->compute_in_window != nullptr ? 'w' : 'a';
     add_row({get_procedure_oid(function), function.name, (function.flags & Function::kVariadic) != 0 ? types.back() : 0,
