@@ -99,7 +99,7 @@ duckdb::unique_ptr<duckdb::DataChunk> fetch_chunk(duckdb::QueryResult& result) {
 
 std::string write_text_conversion(size_t column_index, const duckdb::LogicalType& type) {
   using enum duckdb::LogicalTypeId;
-  const std::string column = fmt::format("#{}", column_index + 1);
+  std::string column = fmt::format("#{}", column_index + 1);
   if (type.id() == BLOB) return column;
   if (type.IsNested()) return fmt::format("to_json({})::VARCHAR", column);
   if (type.id() == DATE || type.id() == TIMESTAMP || type.id() == TIMESTAMP_TZ) {

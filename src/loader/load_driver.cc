@@ -13,8 +13,7 @@
 namespace sidedb {
 namespace {
 
-constexpr uint32_t kMinimumFileThreadCount = 4;
-constexpr uint32_t kMaximumFileThreadCount = 8;
+constexpr size_t kFileThreadCount = 4;
 constexpr uint64_t kStreamingMemoryBytes = uint64_t{256} << 20;
 constexpr Duration kProgressInterval = 100ms;
 constexpr Duration kReleaseTimeout = 100ms;
@@ -118,10 +117,7 @@ class ClusterLoadDriver : public LoadDriver {
   ClusterLoadDriver(const ClusterConfig& cluster, std::string temporary_directory, const Settings* node_settings,
                     Environment& environment)
       : resources_{ClusterClients(cluster),
-                   environment.create_thread_pool(
-                       "load-file",
-                       std::clamp(environment.count_machine_cores(), kMinimumFileThreadCount, kMaximumFileThreadCount),
-                       Priority::kBulk),
+                   environment.create_thread_pool("load-file", kFileThreadCount, Priority::kBulk),
                    Semaphore(kStreamingMemoryBytes),
                    make_spool_directory(environment, std::move(temporary_directory), node_settings)} {}
 

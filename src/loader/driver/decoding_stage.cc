@@ -8,6 +8,7 @@ namespace {
 
 // A stream's pieces may be single lines, and each write changes threads.
 constexpr size_t kMinimumWriteBytes = size_t{1} << 20;
+constexpr uint32_t kMaximumDecodingThreadCount = 8;
 
 Task<Result<std::shared_ptr<File>>> spool_stream(DriverResources& resources, const InputStream& read_stream) {
   Executor& pool = resources.file_pool;
@@ -17,7 +18,8 @@ Task<Result<std::shared_ptr<File>>> spool_stream(DriverResources& resources, con
   for (bool is_at_end = false; !is_at_end;) {
     SIDEDB_CO_ASSIGN(std::string bytes, co_await read_stream());
     is_at_end = bytes.empty();
-    buffer = buffer.empty() ? std::move(bytes) : std::move(buffer) + bytes;
+    if (buffer.empty()) buffer.swap(bytes);
+    buffer += bytes;
     if (!is_at_end && buffer.size() < kMinimumWriteBytes) continue;
     SIDEDB_CO_TRY(co_await run_blocking(pool, [&] { return writer.append(buffer); }));
     buffer.clear();
@@ -25,9 +27,18 @@ Task<Result<std::shared_ptr<File>>> spool_stream(DriverResources& resources, con
   co_return co_await run_blocking(pool, [&] { return std::move(writer).finish(); });
 }
 
+Executor& get_decoding_pool(DriverResources& resources) {
+  if (resources.decoding_pool == nullptr) {
+    Environment& environment = get_environment();
+    const uint32_t thread_count = std::min(environment.count_machine_cores(), kMaximumDecodingThreadCount);
+    resources.decoding_pool = &environment.create_thread_pool("load-decode", thread_count, Priority::kBulk);
+  }
+  return *resources.decoding_pool;
+}
+
 Task<Status> decode_on_driver(LoadContext& context, ListedFile& listed) {
   SIDEDB_CO_ASSIGN(DecodedFile decoded,
-                   co_await run_blocking(context.resources.file_pool, [&]() -> Result<DecodedFile> {
+                   co_await run_blocking(get_decoding_pool(context.resources), [&]() -> Result<DecodedFile> {
                      SIDEDB_TRY(context.check_is_running());
                      SIDEDB_ASSIGN(const std::shared_ptr<File> file, listed.open_on_driver());
                      return decode_file(*file, *listed.file, context.resources.spool_directory, context.has_ended);

@@ -15,6 +15,7 @@ struct DriverResources {
   Executor& file_pool;
   Semaphore streaming_memory;  // input bytes that have been read for a map task that has not ended
   SpillDirectory spool_directory;
+  Executor* decoding_pool = nullptr;  // created at its first use
 };
 
 // Belongs to the driver's loop. The stages may still be running when the load's result has been returned; they end at
