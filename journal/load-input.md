@@ -29,6 +29,10 @@ Sampling, parallel map tasks and their retries all read at arbitrary offsets.
 Parquet is decoded to COPY's text format, so a line number is a row number, and its values meet the same input functions
 as those of every other format.
 
+Plain CSV is still read in place, now with a delimiter and a null text that are variables. In 12 alternating loads of
+1 million rows on a busy machine, the loaders' task threads took 1.4% more samples than before these formats existed, and
+the median CPU of a load was 7.06 s against 6.85 s (ranges 5.7-12.3 and 5.8-10.7). The newer build also had other changes.
+
 ## Spellings
 
 126 variants of a CSV and a JSON Lines file were loaded: other encodings, line ends, delimiters, headers, dates and

@@ -26,6 +26,11 @@ applies the same two rules to its cached rows, and treats every key as part of a
 An index over both an updated and another column would need an entry that only a page server can compute, in a shard
 that another server holds. Such an update is refused.
 
+After an update of a fifth of 1 million rows of 27 columns, scans took 0.2 to 0.4 s instead of 0.03 s until the run was
+materialized, under a second later. They decode only their own columns; with whole rows, half as many rows took 0.5 s
+(another run on a busy machine). Materializing decodes each base row by random access, which is 30% of compaction's
+CPU there and could be done by page.
+
 ## What failed
 
 **Wrong guess:** that a replica may always keep its memtables when it copies a shard. That was true while every
