@@ -43,3 +43,32 @@ log node's or page server's death, pause or return; a killed load collected in 9
 
 The disk was the limit, not the CPU. Forty scans each read the table for themselves, which delayed the transactions' own
 reads and starved the loaders. `shared-scans.md`, `transaction-path.md` and `isolation.md` start from here.
+
+## Loads and scans against it
+
+Three alternating runs of `bench/measure_loads.py` and `bench/measure_scans.py`, with the set-ups of `docs/benchmarks.md`. To
+save time the baseline ran one refresh instead of ten, 100 small loads instead of 1,000, and no concurrent scans; on 300,000
+rows its 40 wide scans read 40.0 times the bytes of one. A timeout ended its first scan run at 50 million rows, which also
+had to load DuckDB's file.
+
+| 50 million rows, 32 cores | Baseline | Commit `bc829af47b64` |
+| --- | --- | --- |
+| Initial load, µs of CPU a row | 11.4, 11.0, 12.1 | 6.9, 7.1, 6.9 |
+| Refresh, µs of CPU a row | 10.2, 10.6, 11.1 | 6.5, 7.0, 6.5 |
+| Refresh, million rows/s | 2.00, 1.90, 1.79 | 2.76, 2.41, 2.64 |
+| Refresh, disk bytes read a row | 274, 275, 292 | 28, 35, 34 |
+| Compaction of one refresh, µs per refreshed row | 31.2, 31.2, 30.3 | 12.5, 14.7, 11.9 |
+| The six queries, warm, ns a row | 57.0, 55.5 | 20.4, 20.9, 22.8 |
+| Cold | 104.5, 105.4 | 55.0, 57.3, 60.9 |
+| Warm after a refresh | 70.4, 69.4 | 25.5, 28.1, 28.0 |
+
+| 10 million rows, 6 cores of a busy machine | Baseline | Commit `bc829af47b64` |
+| --- | --- | --- |
+| Refresh, µs of CPU a row | 6.3, 8.0, 7.6 | 5.3, 4.9, 4.0 |
+| A filter on `customer_id`, CPU ms | 1,355, 1,309, 1,267 | 146, 178, 130 |
+| A sum over refreshed text keys, CPU ms | 97, 105, 118 | 21, 24, 11 |
+| Export, µs of CPU a row | 6.7, 6.7, 5.8 | 5.2, 5.3, 3.8 |
+| A load of 1,000 rows, ms: loads 91-100 of the baseline, 1-100 of the other | 97, 271, 107 | 136, 244, 127 |
+
+Small loads became slower. Starting the executable takes about 20 ms longer (62 against 42, once, on the busy machine); the
+rest is not explained. Nor was it profiled why a refresh costs 2 µs a row more with 160 loaders on 32 cores than with 6 on 6.
