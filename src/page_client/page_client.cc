@@ -119,7 +119,7 @@ class RoutingPageClient final : public PageClient {
   }
 
   Task<std::map<NodeName, Result<ServerProgress>>> renew_read_lease(RenewReadLease lease, Duration timeout) override {
-    return call_all_servers(lease, timeout);
+    return call_all_servers(std::move(lease), timeout);
   }
 
   Task<std::map<NodeName, Result<ServerReport>>> read_server_reports(GetServerReport request,

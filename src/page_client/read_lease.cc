@@ -7,17 +7,22 @@ namespace {
 
 constexpr int kRenewalsPerPeriod = 5;
 
-// Renews at the oldest of pins. A server that has lost that history refuses, but must still keep it for the later
-// pins, so those get leases of their own, which are left to expire.
-Task<> renew_at_pins(PageClient& page_client, uint64_t holder, std::vector<Lsn> pins, Duration timeout) {
-  for (const Lsn lsn : pins) {
-    const auto results = co_await page_client.renew_read_lease({holder++, lsn}, timeout);
-    const auto is_refused = [](const auto& result) { return result.second.has_error(ErrorCode::kSnapshotTooOld); };
-    if (std::ranges::none_of(results, is_refused)) break;
-  }
-}
-
 }  // namespace
+
+RenewReadLease make_lease_request(uint64_t holder, std::vector<Lsn> positions, Lsn range_begin) {
+  std::erase_if(positions, [&](Lsn lsn) { return !lsn || lsn >= range_begin; });
+  if (positions.empty() && range_begin == Lsn::get_maximum()) return {holder};
+  positions.push_back(range_begin);
+  std::ranges::sort(positions);
+  LsnSet gaps;
+  for (size_t i = 1; i < positions.size(); ++i) gaps.add_range({Lsn(positions[i - 1].value + 1), positions[i]});
+  if (gaps.ranges.size() > kMaximumLeaseGaps) {
+    std::ranges::stable_sort(gaps.ranges, std::greater(), [](LsnRange gap) { return gap.end.value - gap.begin.value; });
+    gaps.ranges.resize(kMaximumLeaseGaps);
+    std::ranges::sort(gaps.ranges, {}, &LsnRange::begin);
+  }
+  return {holder, positions.front(), std::move(gaps)};
+}
 
 ReadLease::Pin ReadLease::add_pin(Lsn lsn) {
   const std::scoped_lock lock(mutex_);
@@ -46,9 +51,9 @@ Task<> ReadLease::renew_periodically(PageClient& page_client, const Settings& se
     co_await renewal_request_.wait_for(interval);
     std::vector<Lsn> pins = list_pins();
     const bool was_held = std::exchange(is_held, !pins.empty());
-    if (was_held && !is_held) pins.emplace_back();  // a zero LSN releases the lease
+    if (!was_held && !is_held) continue;
     // Not awaited: a dead server must not delay the next renewal on the others.
-    spawn(renew_at_pins(page_client, holder, std::move(pins), interval));
+    start_task(page_client.renew_read_lease(make_lease_request(holder, std::move(pins)), interval));
   }
 }
 

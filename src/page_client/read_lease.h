@@ -1,4 +1,4 @@
-// A node's read lease: page servers keep the history at and after the oldest pinned position.
+// A node's read lease: page servers keep the history at the pinned positions.
 #pragma once
 
 #include <mutex>
@@ -8,6 +8,10 @@
 #include "runtime/synchronization.h"
 
 namespace sidedb {
+
+// A lease on each of positions, and on everything from range_begin on. With neither, it is a release. To stay within
+// kMaximumLeaseGaps, it also covers the shortest intervals between positions.
+RenewReadLease make_lease_request(uint64_t holder, std::vector<Lsn> positions, Lsn range_begin = Lsn::get_maximum());
 
 // It lives as long as its node.
 class ReadLease {

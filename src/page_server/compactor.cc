@@ -16,6 +16,8 @@ constexpr CompactionPolicy kLoadPolicy{.maximum_obsolete_percent = 15};
 // While the table's next load is open, whose rows would make the merge necessary again.
 constexpr CompactionPolicy kPostponedPolicy{.maximum_obsolete_percent = 55};
 constexpr uint64_t kLargeLoadPercent = 5;
+// A long snapshot defers the merge of at most this many loads.
+constexpr ptrdiff_t kMaximumLoadsAfterSnapshot = 2;
 
 bool has_open_load(const Catalog& catalog, MapId table) {
   return std::ranges::any_of(
@@ -59,10 +61,11 @@ Task<> Compactor::run_worker(CompactionClass compaction_class, Executor& pool) {
   }
 }
 
-RetentionHorizons Compactor::compute_horizons(const Replica& replica, Lsn history_horizon) const {
-  history_horizon = std::min(history_horizon, find_deferred_base_lsn(replica.contents));
-  const Lsn load_horizon = store_.get_view()->catalog->tombstone_horizon;
-  return {history_horizon, replica.is_index ? history_horizon : std::min(history_horizon, load_horizon)};
+RetentionHorizons Compactor::compute_horizons(const Replica& replica, Lsn history_horizon, LsnSet gaps) const {
+  const Lsn base_lsn = find_deferred_base_lsn(replica.contents);
+  gaps.remove_range({base_lsn, Lsn::get_maximum()});
+  return replica.make_horizons(std::min(history_horizon, base_lsn), std::move(gaps),
+                               store_.get_view()->catalog->tombstone_horizon);
 }
 
 std::vector<RunPointer> Compactor::list_busy_runs(ShardId shard) const {
@@ -82,20 +85,28 @@ RunPointer Compactor::pick_deferred_run(const Replica& replica) const {
   });
 }
 
-std::vector<RunPointer> Compactor::pick_bulk_runs(const Replica& replica, Lsn history_horizon,
+std::vector<RunPointer> Compactor::pick_bulk_runs(const Replica& replica, const RetentionHorizons& horizons,
                                                   bool is_postponed) const {
   if (RunPointer run = pick_deferred_run(replica)) return {std::move(run)};
   ShardView candidates = replica.contents;
   // Until the horizon passes a publish, a merge would keep every replaced row, and a second one would have to follow.
+  // But the loads after a long snapshot also replace each other's rows.
+  const auto follows_long_snapshot = [&](const RunPointer& run) {
+    return is_loaded_run(run) && run->load_stamp->visibility > horizons.history &&
+           run->load_stamp->visibility <= horizons.get_continuous_begin();
+  };
+  const bool has_many_loads =
+      std::ranges::count_if(candidates.runs, follows_long_snapshot) > kMaximumLoadsAfterSnapshot;
+  const Lsn publish_limit = has_many_loads ? horizons.get_continuous_begin() : horizons.history;
   std::erase_if(candidates.runs, [&](const RunPointer& run) {
-    return run->is_deferred() || (is_loaded_run(run) && run->load_stamp->visibility > history_horizon);
+    return run->is_deferred() || (is_loaded_run(run) && run->load_stamp->visibility > publish_limit);
   });
   // A large load that the horizon has yet to pass postpones the merge as an open one does.
   is_postponed |= estimate_view_size(candidates).size_bytes * 100 <
                   estimate_view_size(replica.contents).size_bytes * (100 - kLargeLoadPercent);
   CompactionPolicy policy;
   if (std::ranges::any_of(candidates.runs, is_loaded_run)) policy = is_postponed ? kPostponedPolicy : kLoadPolicy;
-  return pick_runs(candidates, compute_horizons(replica, history_horizon), policy);
+  return pick_runs(candidates, horizons, policy);
 }
 
 std::vector<RunPointer> Compactor::pick_urgent_runs(const Replica& replica) const {
@@ -114,6 +125,7 @@ std::vector<RunPointer> Compactor::pick_urgent_runs(const Replica& replica) cons
 std::optional<Compactor::Compaction> Compactor::pick_next_compaction(CompactionClass compaction_class,
                                                                      ShardId previous_shard) const {
   const Lsn history_horizon = store_.get_retention().get_collection_horizon();
+  const LsnSet gaps = store_.get_retention().compute_collection_gaps();
   std::vector<ReplicaPointer> replicas = store_.get_view()->replicas;
   std::ranges::sort(replicas, {}, [&](const ReplicaPointer& replica) {
     // Scans are slow while a replica has a deferred run.
@@ -124,16 +136,15 @@ std::optional<Compactor::Compaction> Compactor::pick_next_compaction(CompactionC
     if (!can_compact(*replica) || (!is_urgent && !list_busy_runs(replica->shard).empty())) continue;
     // An open load does not postpone an index: it is small, and a lookup reads a page of each of its runs.
     const bool is_postponed = has_open_load(*store_.get_view()->catalog, replica->map);
+    RetentionHorizons horizons = compute_horizons(*replica, history_horizon, gaps);
     std::vector<RunPointer> runs =
-        is_urgent ? pick_urgent_runs(*replica) : pick_bulk_runs(*replica, history_horizon, is_postponed);
+        is_urgent ? pick_urgent_runs(*replica) : pick_bulk_runs(*replica, horizons, is_postponed);
     if (runs.empty()) continue;
     ShardView others = replica->contents;
     if (runs.front()->is_deferred()) return Compaction{replica->shard, {others.range, {}, std::move(runs)}, others};
     std::erase_if(others.runs, [&](const RunPointer& run) { return contains_run(runs, run); });
-    return Compaction{replica->shard,
-                      {replica->contents.range, {}, std::move(runs)},
-                      std::move(others),
-                      compute_horizons(*replica, history_horizon)};
+    return Compaction{
+        replica->shard, {replica->contents.range, {}, std::move(runs)}, std::move(others), std::move(horizons)};
   }
   return std::nullopt;
 }
@@ -168,7 +179,7 @@ Task<Status> Compactor::run_compaction(const Compaction& compaction, Executor& p
     runs.insert(std::ranges::find_if(runs, is_input), std::make_shared<SortedRun>(std::move(output)));
   }
   std::erase_if(runs, is_input);
-  compacted.history_horizon = std::max(compacted.history_horizon, compaction.horizons.history);
+  compacted.record_collected_history(compaction.horizons.history, compaction.horizons.gaps);
   store_.replace_replica(std::move(compacted));
   ++finished_count_;
   co_return Ok{};
@@ -181,7 +192,8 @@ PendingCompactions Compactor::count_pending_compactions() const {
   for (const ReplicaPointer& replica : view->replicas) {
     std::vector<RunPointer> runs = list_busy_runs(replica->shard);
     if (can_compact(*replica)) {
-      std::ranges::copy(pick_bulk_runs(*replica, history_horizon, /*is_postponed=*/false), std::back_inserter(runs));
+      const RetentionHorizons horizons = compute_horizons(*replica, history_horizon, {});
+      std::ranges::copy(pick_bulk_runs(*replica, horizons, /*is_postponed=*/false), std::back_inserter(runs));
     }
     pending.total_count += !runs.empty();
     pending.load_count += std::ranges::any_of(runs, is_loaded_run);

@@ -36,12 +36,13 @@ class Compactor {
     RetentionHorizons horizons;
   };
 
-  RetentionHorizons compute_horizons(const Replica& replica, Lsn history_horizon) const;
+  RetentionHorizons compute_horizons(const Replica& replica, Lsn history_horizon, LsnSet gaps) const;
   // The inputs of the running compactions of shard.
   std::vector<RunPointer> list_busy_runs(ShardId shard) const;
   // The oldest deferred run, if its publish has been applied. Null otherwise.
   RunPointer pick_deferred_run(const Replica& replica) const;
-  std::vector<RunPointer> pick_bulk_runs(const Replica& replica, Lsn history_horizon, bool is_postponed) const;
+  std::vector<RunPointer> pick_bulk_runs(const Replica& replica, const RetentionHorizons& horizons,
+                                         bool is_postponed) const;
   std::vector<RunPointer> pick_urgent_runs(const Replica& replica) const;
   // Takes the replicas in turn, starting after previous_shard.
   std::optional<Compaction> pick_next_compaction(CompactionClass compaction_class, ShardId previous_shard) const;

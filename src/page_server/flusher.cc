@@ -72,8 +72,9 @@ Task<Status> Flusher::flush_replica(ShardId shard) {
   const CodedColumns current_symbols = find_current_symbols(replica.contents);
   store_.replace_replica(std::move(replica));
   const Lsn flushed_lsn = store_.get_applied_lsn();
-  // All tombstones are kept: an incomplete replica does not know which versions they hide.
-  const RetentionHorizons horizons{store_.get_retention().get_collection_horizon(), Lsn()};
+  const HistoryRetention& retention = store_.get_retention();
+  // All winning tombstones are kept: an incomplete replica does not know which versions they hide.
+  const RetentionHorizons horizons{retention.get_collection_horizon(), Lsn(), retention.compute_collection_gaps()};
   const auto append_versions = [&](SegmentBuilder& builder) {
     builder.suggest_symbols(current_symbols);
     return merge_versions(inputs, {}, horizons, builder);
@@ -94,7 +95,7 @@ Task<Status> Flusher::flush_replica(ShardId shard) {
   std::erase_if(flushed.contents.memtables, is_input);
   flushed.add_run(run);
   flushed.flushed_lsn = std::max(flushed.flushed_lsn, flushed_lsn);
-  flushed.history_horizon = std::max(flushed.history_horizon, horizons.history);
+  flushed.record_collected_history(horizons.history, horizons.gaps);
   store_.replace_replica(std::move(flushed));
   co_return Ok{};
 }

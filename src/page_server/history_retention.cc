@@ -1,34 +1,63 @@
 #include "page_server/history_retention.h"
 
+#include "page_server/messages.h"
+
 namespace sidedb {
 
-HistoryRetention::HistoryRetention(const Settings& settings, Lsn initial_horizon, TimePoint start_time)
+HistoryRetention::HistoryRetention(const Settings& settings, Lsn initial_horizon, TimePoint start_time,
+                                   LsnSet initial_gaps)
     : lease_duration_(std::chrono::milliseconds(settings.read_lease_ms)),
-      window_duration_(std::chrono::milliseconds(settings.minimum_history_ms)),
       collection_start_time_(start_time + lease_duration_),
-      horizon_(initial_horizon) {}
+      horizon_(initial_horizon),
+      gaps_(std::move(initial_gaps)),
+      window_begin_{std::chrono::milliseconds(settings.minimum_history_ms)},
+      gap_limit_{window_begin_.delay + lease_duration_} {}
 
-Status HistoryRetention::renew_lease(uint64_t holder, Lsn lsn, TimePoint now) {
+Status HistoryRetention::renew_lease(uint64_t holder, Lsn lsn, const LsnSet& gaps, TimePoint now) {
+  if (gaps.ranges.size() > kMaximumLeaseGaps) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "a read lease has {} gaps; the limit is {}", gaps.ranges.size(),
+                      kMaximumLeaseGaps);
+  }
   if (!lsn) {
     leases_.erase(holder);
     return Ok{};
   }
-  leases_[holder] = {lsn, now + lease_duration_};
-  if (lsn < horizon_) {
-    return make_error(ErrorCode::kSnapshotTooOld, "the history at LSN {} was collected; history begins at LSN {}", lsn,
-                      horizon_);
+  LsnSet positions;
+  positions.add_range({lsn, Lsn::get_maximum()});
+  positions.remove_set(gaps);
+  leases_[holder] = {lsn, std::move(positions), now + lease_duration_};
+  if (lsn < horizon_ || gaps_.contains(lsn)) {
+    return make_error(ErrorCode::kSnapshotTooOld, "the history at LSN {} was collected; the history horizon is LSN {}",
+                      lsn, horizon_);
   }
   return Ok{};
 }
 
+void HistoryRetention::DelayedLsn::add_sample(Lsn applied_lsn, TimePoint now) {
+  samples.emplace_back(now, applied_lsn);
+  for (; !samples.empty() && samples.front().first + delay <= now; samples.pop_front()) lsn = samples.front().second;
+}
+
 void HistoryRetention::update_horizon(Lsn applied_lsn, TimePoint now) {
   std::erase_if(leases_, [&](const auto& lease) { return lease.second.expiration_time <= now; });
-  applied_samples_.emplace_back(now, applied_lsn);
-  while (!applied_samples_.empty() && applied_samples_.front().first + window_duration_ <= now) {
-    window_begin_lsn_ = applied_samples_.front().second;
-    applied_samples_.pop_front();
-  }
-  if (now >= collection_start_time_) horizon_ = std::max(horizon_, std::min(window_begin_lsn_, get_oldest_lease_lsn()));
+  window_begin_.add_sample(applied_lsn, now);
+  gap_limit_.add_sample(applied_lsn, now);
+  is_collecting_ = now >= collection_start_time_;
+  if (!is_collecting_) return;
+  horizon_ = std::max(horizon_, std::min(window_begin_.lsn, get_oldest_lease_lsn()));
+  LsnSet old_positions;
+  old_positions.add_range({horizon_, gap_limit_.lsn});
+  gaps_.add_set(remove_leased_positions(std::move(old_positions)));
+  gaps_.remove_range({Lsn(), horizon_});
+}
+
+LsnSet HistoryRetention::compute_collection_gaps() const {
+  return is_collecting_ ? remove_leased_positions(gaps_) : LsnSet{};
+}
+
+LsnSet HistoryRetention::remove_leased_positions(LsnSet positions) const {
+  for (const auto& [holder, lease] : leases_) positions.remove_set(lease.positions);
+  return positions;
 }
 
 Lsn HistoryRetention::get_oldest_lease_lsn() const {

@@ -1,10 +1,11 @@
-// Decides how much history a page server keeps: everything at or after a read lease, and a minimum window of time.
+// Decides which history a page server keeps: the positions of read leases, and a minimum window of time. See
+// journal/long-snapshots.md.
 #pragma once
 
 #include <deque>
 #include <map>
 
-#include "common/ids.h"
+#include "common/lsn_set.h"
 #include "common/result.h"
 #include "common/settings.h"
 #include "runtime/environment.h"
@@ -14,35 +15,54 @@ namespace sidedb {
 // Not thread-safe.
 class HistoryRetention {
  public:
-  // Leases are not stored, so the horizon stays at initial_horizon until one lease length after start_time.
-  HistoryRetention(const Settings& settings, Lsn initial_horizon, TimePoint start_time);
+  // Leases are not stored, so the horizon and the gaps keep their initial values until one lease length after
+  // start_time.
+  HistoryRetention(const Settings& settings, Lsn initial_horizon, TimePoint start_time, LsnSet initial_gaps = {});
 
-  // A zero lsn releases the lease. A lease before the horizon is kSnapshotTooOld, but still suspends collection: its
-  // holder may have later snapshots too.
-  Status renew_lease(uint64_t holder, Lsn lsn, TimePoint now);
-  // Expires leases and advances the horizon. Call it periodically.
+  // See RenewReadLease. A lease that is kSnapshotTooOld still suspends the collection of all its positions: a replica
+  // may have them yet.
+  Status renew_lease(uint64_t holder, Lsn lsn, const LsnSet& gaps, TimePoint now);
+  // Expires leases and advances the horizon and the gaps. Call it periodically.
   void update_horizon(Lsn applied_lsn, TimePoint now);
 
   // The lowest position that a new lease can keep. It never decreases.
   Lsn get_horizon() const { return horizon_; }
   // Versions that only positions before it see may be collected now. At most get_horizon().
   Lsn get_collection_horizon() const { return std::min(horizon_, get_oldest_lease_lsn()); }
+  // The positions above the horizon that a new lease cannot keep. A position never leaves them before the horizon
+  // passes.
+  const LsnSet& get_gaps() const { return gaps_; }
+  // Versions that only these positions see may be collected now. A subset of get_gaps().
+  LsnSet compute_collection_gaps() const;
 
  private:
   struct Lease {
     Lsn lsn;
+    LsnSet positions;  // none is before lsn
     TimePoint expiration_time;
   };
 
+  // The applied LSN of a fixed time ago.
+  struct DelayedLsn {
+    Duration delay;
+    Lsn lsn;
+    std::deque<std::pair<TimePoint, Lsn>> samples;  // newer than delay, oldest first
+
+    void add_sample(Lsn applied_lsn, TimePoint now);
+  };
+
   Lsn get_oldest_lease_lsn() const;
+  LsnSet remove_leased_positions(LsnSet positions) const;
 
   Duration lease_duration_;
-  Duration window_duration_;
   TimePoint collection_start_time_;
   Lsn horizon_;
-  Lsn window_begin_lsn_;
-  std::map<uint64_t, Lease> leases_;                       // by holder
-  std::deque<std::pair<TimePoint, Lsn>> applied_samples_;  // inside the window, oldest first
+  LsnSet gaps_;
+  bool is_collecting_ = false;  // collection_start_time_ has passed
+  DelayedLsn window_begin_;
+  // Trails the window by one lease length, within which the holder of a valid lease reports each of its new positions.
+  DelayedLsn gap_limit_;
+  std::map<uint64_t, Lease> leases_;  // by holder
 };
 
 }  // namespace sidedb

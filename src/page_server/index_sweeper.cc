@@ -130,7 +130,8 @@ Task<Status> IndexSweeper::sweep_partition(MapId index, KeyPartition partition) 
   std::vector<ReplicaPointer> replicas = list_complete_replicas(*view, index);
   if (replicas.empty()) co_return Ok{};
   const std::shared_ptr<const Table> table = view->catalog->find_table(view->catalog->find_map(index)->table);
-  if (lsn < table->schema_lsn || std::ranges::max(replicas, {}, &Replica::history_horizon)->history_horizon > lsn) {
+  const auto has_history = [&](const ReplicaPointer& replica) { return replica->has_history_at(lsn); };
+  if (lsn < table->schema_lsn || !std::ranges::all_of(replicas, has_history)) {
     co_return make_error(ErrorCode::kReplicaBehind, "the replicas of index {} cannot be read at LSN {} yet", index,
                          lsn);
   }

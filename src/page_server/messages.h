@@ -7,6 +7,7 @@
 
 #include "catalog/catalog_update.h"
 #include "catalog/placement_summary.h"
+#include "common/lsn_set.h"
 #include "page_server/load_manifest.h"
 #include "storage/scan_request.h"
 #include "storage/segment_metadata.h"
@@ -69,13 +70,17 @@ struct ServerProgress {
   Lsn flushed_lsn;  // after a restart the server needs only the log after it
 };
 
-// Keeps the history at and after lsn for read_lease_ms, replacing the holder's previous lease. A zero lsn releases it.
-// kSnapshotTooOld if that history is already gone.
+constexpr size_t kMaximumLeaseGaps = 64;
+
+// Keeps the history at and after lsn, except in gaps, for read_lease_ms, replacing the holder's previous lease. A zero
+// lsn releases it. kSnapshotTooOld if the history at lsn is already gone; the lease then still keeps its other
+// positions.
 struct RenewReadLease {
   static constexpr std::string_view kMethod = "page_server.renew_read_lease";
   using Response = ServerProgress;
   uint64_t holder = 0;
   Lsn lsn;
+  LsnSet gaps;  // at most kMaximumLeaseGaps ranges
 };
 
 // The catalog at exactly lsn.

@@ -10,13 +10,17 @@ constexpr Duration kApplyTimeout = 500ms;
 }  // namespace
 
 Task<Result<ServerProgress>> MetadataService::renew_read_lease(RenewReadLease request) {
-  SIDEDB_CO_TRY(store_.get_retention().renew_lease(request.holder, request.lsn, get_monotonic_time()));
+  SIDEDB_CO_TRY(store_.get_retention().renew_lease(request.holder, request.lsn, request.gaps, get_monotonic_time()));
   co_return get_progress();
 }
 
 Task<Result<CatalogUpdate>> MetadataService::get_catalog_at(GetCatalogAt request) {
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.lsn, kApplyTimeout));
-  co_return store_.get_catalog_history().make_update(request.known_lsn, request.lsn);
+  Result<CatalogUpdate> update = store_.get_catalog_history().make_update(request.known_lsn, request.lsn);
+  if (update || request.lsn < store_.get_history_horizon()) co_return update;
+  // The catalog was not collected: this server skipped that part of the log, and another may still have it.
+  co_return make_error(ErrorCode::kWrongServer, "page server {} has no catalog at LSN {}", store_.get_config().name,
+                       request.lsn);
 }
 
 Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport request) {

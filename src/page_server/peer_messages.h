@@ -15,6 +15,7 @@ struct ReplicaExport {
   Lsn lsn;
   Lsn history_horizon;
   std::vector<StoredRun> runs;  // newest first
+  LsnSet history_gaps;
 };
 
 // Flushes the replica if necessary, and keeps its files until ReleaseExport or a timeout. kWrongServer unless the

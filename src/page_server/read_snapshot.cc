@@ -24,10 +24,10 @@ Result<const ShardView*> ReadSnapshot::check_replica(const Replica* replica, Map
   if (replica->drop_lsn && lsn >= replica->drop_lsn) {
     return make_error(ErrorCode::kUndefinedTable, "map {} was dropped at LSN {}", map, replica->drop_lsn);
   }
-  if (lsn < replica->history_horizon) {
+  if (!replica->has_history_at(lsn)) {
     return make_error(ErrorCode::kSnapshotTooOld,
-                      "the history of map {} at LSN {} was collected; on page server {} it begins at LSN {}", map, lsn,
-                      server, replica->history_horizon);
+                      "the history of map {} at LSN {} was collected; on page server {} its horizon is LSN {}", map,
+                      lsn, server, replica->history_horizon);
   }
   return &replica->contents;
 }

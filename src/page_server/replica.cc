@@ -4,6 +4,19 @@
 
 namespace sidedb {
 
+void ReplicaMetadata::record_collected_history(Lsn horizon, const LsnSet& gaps) {
+  history_horizon = std::max(history_horizon, horizon);
+  history_gaps.add_set(gaps);
+  history_gaps.remove_range({Lsn(), history_horizon});
+}
+
+RetentionHorizons ReplicaMetadata::make_horizons(Lsn horizon, LsnSet gaps, Lsn load_horizon) const {
+  RetentionHorizons horizons{.history = horizon, .gaps = std::move(gaps)};
+  // The stamp of a table's tombstone also matters to keep-newer loads and to the write-conflict checks of snapshots.
+  horizons.tombstone = is_index ? horizons.get_continuous_begin() : std::min(horizon, load_horizon);
+  return horizons;
+}
+
 void Replica::freeze_memtable() {
   if (active_memtable && active_memtable->is_empty()) return;
   active_memtable = std::make_shared<Memtable>();

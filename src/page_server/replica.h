@@ -4,7 +4,7 @@
 
 #include "catalog/catalog.h"
 #include "page_server/request_meter.h"
-#include "storage/shard_view.h"
+#include "storage/compaction.h"
 
 namespace sidedb {
 
@@ -27,6 +27,13 @@ struct ReplicaMetadata {
   Lsn missing_publish_lsn;  // the last load that the replica could not adopt
   Lsn drop_lsn;             // the record that dropped the map, if any
   std::string damaged_file_name;
+  LsnSet history_gaps;  // the positions above history_horizon at which reads may lack collected versions
+
+  bool has_history_at(Lsn lsn) const { return lsn >= history_horizon && !history_gaps.contains(lsn); }
+  // Must accompany the addition of runs that may lack the versions for reads before horizon or in gaps.
+  void record_collected_history(Lsn horizon, const LsnSet& gaps);
+  // The horizons of a compaction that collects that history. load_horizon is Catalog::tombstone_horizon.
+  RetentionHorizons make_horizons(Lsn horizon, LsnSet gaps, Lsn load_horizon) const;
 };
 
 struct Replica : ReplicaMetadata {

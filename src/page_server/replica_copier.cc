@@ -177,8 +177,9 @@ Task<Result<ReplicaExport>> ReplicaCopier::fetch_export(const Replica& initial, 
 Lsn ReplicaCopier::find_collected_publish_lsn(const Replica& replica, const ReplicaExport& source) const {
   const CatalogPointer catalog = store_.get_view()->catalog;
   const ShardMap* map = catalog->find_map(replica.map);
-  const Lsn lsn = std::min(source.history_horizon, map != nullptr ? map->last_publish_lsn : Lsn());
-  return replica.is_index ? lsn : std::min(lsn, catalog->tombstone_horizon);
+  const RetentionHorizons horizons =
+      replica.make_horizons(source.history_horizon, source.history_gaps, catalog->tombstone_horizon);
+  return std::min(horizons.tombstone, map != nullptr ? map->last_publish_lsn : Lsn());
 }
 
 Task<Status> ReplicaCopier::fetch_runs(const NodeConfig& peer, const ReplicaExport& source, FetchedSegments& fetched) {
@@ -221,7 +222,7 @@ void ReplicaCopier::install_runs(Replica replica, const ReplicaExport& source, c
   }
   replica.state = ReplicaState::kComplete;
   replica.damaged_file_name.clear();
-  replica.history_horizon = std::max(replica.history_horizon, source.history_horizon);
+  replica.record_collected_history(source.history_horizon, source.history_gaps);
   replica.required_checkpoint = checkpointer_.request_checkpoint();
   store_.replace_replica(std::move(replica));
 }

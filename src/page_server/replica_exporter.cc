@@ -26,7 +26,8 @@ Task<Result<ReplicaExport>> ReplicaExporter::export_replica(ExportReplica reques
   }
   const uint64_t export_id = get_environment().draw_random();
   checkpointer_.add_pin(export_id, replica, kPinDuration);
-  co_return ReplicaExport{export_id, applied_lsn, replica->history_horizon, make_stored_runs(*replica)};
+  co_return ReplicaExport{export_id, applied_lsn, replica->history_horizon, make_stored_runs(*replica),
+                          replica->history_gaps};
 }
 
 Task<Result<ReplicaPointer>> ReplicaExporter::extract_ranges(ReplicaPointer replica, const KeyRanges& ranges) {

@@ -14,7 +14,7 @@ ReplicaStore::ReplicaStore(const NodeConfig& config, EventLoop& apply_loop, Reco
       apply_loop_(apply_loop),
       recovered_position_(state.catalog_position),
       catalog_history_(std::move(state.catalog_history)),
-      retention_(config.settings, state.history_horizon, get_monotonic_time()) {
+      retention_(config.settings, state.history_horizon, get_monotonic_time(), std::move(state.history_gaps)) {
   replace_replicas(std::move(state.replicas));
   applied_.advance_to(compute_flushed_lsn());
 }

@@ -14,6 +14,7 @@ struct RecoveredState {
   Lsn history_horizon;
   CatalogHistory catalog_history{Lsn(), std::make_shared<Catalog>()};
   std::vector<ReplicaPointer> replicas;
+  LsnSet history_gaps;
 };
 
 class ReplicaStore {

@@ -57,6 +57,7 @@ ServerCheckpoint make_checkpoint(ReplicaStore& store) {
   for (const ReplicaPointer& replica : view->replicas) {
     checkpoint.replicas.push_back({*replica, replica->contents.range, make_stored_runs(*replica)});
   }
+  checkpoint.history_gaps = store.get_retention().get_gaps();
   return checkpoint;
 }
 
@@ -78,6 +79,7 @@ Result<RecoveredState> recover_state(DataDirectory& directory) {
   SIDEDB_ASSIGN(const ServerCheckpoint checkpoint, deserialize<ServerCheckpoint>(*payload));
   SIDEDB_TRY(directory.check_owner(checkpoint.server));
   RecoveredState state{checkpoint.catalog_position, checkpoint.history_horizon};
+  state.history_gaps = checkpoint.history_gaps;
   SIDEDB_ASSIGN(state.catalog_history, CatalogHistory::restore(checkpoint.catalog_history));
   std::map<std::string, Result<SegmentPointer>> open_segments;
   for (const StoredReplica& stored : checkpoint.replicas) {

@@ -33,6 +33,7 @@ struct ServerCheckpoint {
   Lsn history_horizon;
   StoredCatalogHistory catalog_history;
   std::vector<StoredReplica> replicas;
+  LsnSet history_gaps;
 };
 
 using FileNameSet = std::set<std::string, std::less<>>;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/placement_summary.h"
+#include "page_client/read_lease.h"
 #include "runtime/memory_pressure.h"
 
 namespace sidedb {
@@ -120,14 +121,19 @@ Task<> Retention::watch_page_servers() {
 }
 
 Task<> Retention::renew_read_lease() {
-  const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
-  const Lsn oldest_lsn = std::min(commit_lsn, compute_oldest_snapshot());
-  auto responses = co_await loop_.page_client->renew_read_lease({lease_holder_, oldest_lsn}, kProgressTimeout);
+  Lsn range_begin = std::min(shared_.log.get_commit_watermark().get_lsn(), shared_.sequencer.get_visible_lsn());
+  std::vector<Lsn> snapshots;
+  shared_.owners.visit_owners([&](const LockOwner& owner) {
+    if (const Lsn snapshot = owner.get_snapshot()) snapshots.push_back(snapshot);
+    if (const Lsn history_begin = owner.get_history_begin()) range_begin = std::min(range_begin, history_begin);
+  });
+  RenewReadLease lease = make_lease_request(lease_holder_, std::move(snapshots), range_begin);
+  auto responses = co_await loop_.page_client->renew_read_lease(lease, kProgressTimeout);
   // A server that has lost the oldest snapshot must still report its progress and keep the history of new ones.
   if (std::ranges::any_of(responses,
                           [](const auto& entry) { return entry.second.has_error(ErrorCode::kSnapshotTooOld); })) {
-    const Lsn newest_lsn = shared_.log.get_commit_watermark().get_lsn();
-    responses = co_await loop_.page_client->renew_read_lease({lease_holder_ + 1, newest_lsn}, kProgressTimeout);
+    lease = {lease_holder_ + 1, shared_.log.get_commit_watermark().get_lsn()};
+    responses = co_await loop_.page_client->renew_read_lease(lease, kProgressTimeout);
   }
   shared_.page_servers.record_responses(responses);
 }

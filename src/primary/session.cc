@@ -65,6 +65,8 @@ void Session::begin_statement() {
   // The announced position is read first, so a read lease that was computed without it is not above the snapshot.
   owner_.set_snapshot(shared_.sequencer.get_visible_lsn());
   snapshot_ = shared_.sequencer.get_visible_lsn();
+  if (snapshot_ != owner_.get_snapshot()) owner_.set_snapshot(snapshot_);
+  owner_.release_history();
   // Otherwise a scan that starts after this statement's reply could lack a commit that later statements will show.
   if (has_transaction_snapshot(isolation_level_)) transaction_.observe_lsn(snapshot_);
 }

@@ -25,17 +25,17 @@ Task<Result<std::vector<RowBatch>>> Session::read_ranges(MapId map, std::span<co
 }
 
 Task<Result<RowPointer>> Session::read_latest_row(MapId map, std::string_view key) {
-  return read_row_at(map, key, shared_.sequencer.get_visible_lsn(), nullptr);
+  return read_row_at(map, key, owner_.retain_history_from(shared_.sequencer.get_visible_lsn()), nullptr);
 }
 
 Task<Result<RowBatch>> Session::read_latest_range(MapId map, KeyRange range, size_t row_limit, Lsn& lsn) {
-  if (!lsn) lsn = shared_.sequencer.get_visible_lsn();
+  if (!lsn) lsn = owner_.retain_history_from(shared_.sequencer.get_visible_lsn());
   return read_range_at(map, std::move(range), Direction::kForward, row_limit, lsn, nullptr);
 }
 
 Task<Result<std::vector<RowBatch>>> Session::read_latest_ranges(MapId map, std::span<const KeyRange> ranges,
                                                                 size_t row_limit) {
-  const Lsn lsn = shared_.sequencer.get_visible_lsn();
+  const Lsn lsn = owner_.retain_history_from(shared_.sequencer.get_visible_lsn());
   SIDEDB_CO_ASSIGN(MapState* const state, find_map_for_read(map, lsn));
   co_return co_await loop_.ranges.read_ranges(transaction_, *state, ranges, Direction::kForward, row_limit, lsn);
 }

@@ -23,6 +23,20 @@ Status append_version(std::string_view key, const VersionReference& version, Seg
   return output.append_page_row(key, stamp, version.page->get_decoded_page(), version.page_row);
 }
 
+// Replaces the contents of winners by those of one key's versions that win a read at a retained position.
+void select_winners(std::span<const VersionReference> versions, const RetentionHorizons& horizons,
+                    std::vector<const VersionReference*>& winners) {
+  winners.clear();
+  // A version wins the reads from its visibility up to the least visibility among the versions with greater stamps.
+  std::optional<Lsn> superseded_at;
+  for (const VersionReference& version : versions) {
+    const Lsn first_read = std::max(version.header.stamp.visibility, horizons.history);
+    if (superseded_at && first_read >= *superseded_at) continue;
+    if (!superseded_at || !horizons.gaps.contains_range({first_read, *superseded_at})) winners.push_back(&version);
+    superseded_at = first_read;
+  }
+}
+
 }  // namespace
 
 Status merge_versions(const ShardView& inputs, const ShardView& others, const RetentionHorizons& horizons,
@@ -36,25 +50,23 @@ Status merge_versions(const ShardView& inputs, const ShardView& others, const Re
                                                                        .minimum_lsn = horizons.history,
                                                                        .on_stripe_read = on_progress,
                                                                        .coded_columns = coded_columns}));
-  const Lsn tombstone_limit = std::min(horizons.history, horizons.tombstone);
+  const Lsn tombstone_limit = std::min(horizons.get_continuous_begin(), horizons.tombstone);
+  std::vector<const VersionReference*> winners;
   size_t memtable_bytes = 0;  // since the last call of on_progress
   while (cursor->has_next_key()) {
     SIDEDB_TRY(cursor->read_next_key());
     const std::string& key = cursor->get_key();
-    // A version wins the reads from its visibility up to the least visibility among the versions with greater stamps.
-    std::optional<Lsn> superseded_at;
     for (const VersionReference& version : cursor->get_versions()) {
-      const auto& [kind, stamp] = version.header;
       if (version.page == nullptr) memtable_bytes += key.size() + version.memtable_row.size();
-      const Lsn first_read = std::max(stamp.visibility, horizons.history);
-      if (superseded_at && first_read >= *superseded_at) continue;
-      superseded_at = first_read;
-      if (kind == VersionKind::kTombstone && stamp.visibility <= tombstone_limit &&
-          !may_hold_older_version(others, key, stamp)) {
-        continue;
-      }
-      SIDEDB_TRY(append_version(key, version, output));
     }
+    select_winners(cursor->get_versions(), horizons, winners);
+    // A tombstone that hides no version is equivalent to the absence of its key.
+    for (; !winners.empty(); winners.pop_back()) {
+      const auto& [kind, stamp] = winners.back()->header;
+      if (kind != VersionKind::kTombstone || stamp.visibility > tombstone_limit) break;
+      if (may_hold_older_version(others, key, stamp)) break;
+    }
+    for (const VersionReference* version : winners) SIDEDB_TRY(append_version(key, *version, output));
     if (memtable_bytes >= kSegmentPartBytes && on_progress) {
       memtable_bytes = 0;
       SIDEDB_TRY(on_progress());

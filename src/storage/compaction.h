@@ -1,13 +1,18 @@
 // Flush and compaction: which runs to merge, and the merge itself.
 #pragma once
 
+#include "common/lsn_set.h"
 #include "storage/shard_view.h"
 
 namespace sidedb {
 
 struct RetentionHorizons {
-  Lsn history;    // every read at or above it returns the same row after a merge as before
+  Lsn history;    // every read at or above it and outside gaps returns the same row after a merge as before
   Lsn tombstone;  // winning tombstones whose visibility is above it are kept
+  LsnSet gaps;    // positions at which nobody reads
+
+  // The position from which on all history is kept.
+  Lsn get_continuous_begin() const { return gaps.ranges.empty() ? history : std::max(history, gaps.ranges.back().end); }
 };
 
 // Merges the versions of `inputs` in inputs.range into one run without a load stamp, and finishes the builder. The run

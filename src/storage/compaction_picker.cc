@@ -75,11 +75,21 @@ std::vector<size_t> pick_smallest_runs(std::vector<RunProfile> runs, const Compa
   return picked;
 }
 
+// The number of retained positions at which a version of the segment that another one supersedes may win.
+uint64_t count_earlier_positions(const SegmentMetadata& metadata, const RetentionHorizons& horizons) {
+  LsnSet positions;
+  positions.add_range({std::max(metadata.minimum_visibility, horizons.history), metadata.maximum_visibility});
+  positions.remove_set(horizons.gaps);
+  uint64_t position_count = 0;
+  for (const auto& [begin, end] : positions.ranges) position_count += end.value - begin.value;
+  return position_count;
+}
+
 // Whether rewriting the run by itself is certain to drop many versions, now that the horizons have passed them.
 bool has_expired_versions(const ShardView& view, const RunProfile& run, const RetentionHorizons& horizons,
                           const CompactionPolicy& policy) {
   if (run.run->load_stamp) return false;
-  Lsn tombstone_limit = horizons.tombstone;
+  Lsn tombstone_limit = std::min(horizons.get_continuous_begin(), horizons.tombstone);
   for (const MemtablePointer& memtable : view.memtables) {
     if (!memtable->is_empty()) tombstone_limit = std::min(tombstone_limit, Lsn(memtable->get_first_lsn().value - 1));
   }
@@ -89,10 +99,12 @@ bool has_expired_versions(const ShardView& view, const RunProfile& run, const Re
     const SegmentMetadata& metadata = segment->get_metadata();
     const uint64_t row_count = segment->get_summary().row_count;
     total_count += row_count;
-    if (metadata.maximum_visibility > horizons.history) continue;
-    const bool can_drop_tombstones = !run.overlaps_other_run && metadata.maximum_visibility <= tombstone_limit;
-    expired_count +=
-        std::min(row_count, row_count - metadata.key_count + (can_drop_tombstones ? metadata.tombstone_count : 0));
+    const uint64_t position_count = count_earlier_positions(metadata, horizons);
+    if (position_count >= row_count) continue;
+    const uint64_t kept_count = std::min(row_count, metadata.key_count * (position_count + 1));
+    const bool can_drop_tombstones =
+        position_count == 0 && !run.overlaps_other_run && metadata.maximum_visibility <= tombstone_limit;
+    expired_count += std::min(row_count, row_count - kept_count + (can_drop_tombstones ? metadata.tombstone_count : 0));
   }
   return exceeds_obsolete_limit(expired_count, total_count, policy);
 }

@@ -80,7 +80,8 @@ def test_booking_night_reports_killed_nodes_and_resolves_transactions_in_doubt(c
     options = [*SMALL_NIGHT, "--refreshes=1", "--report", tmp_path / "report.html", "--plot", tmp_path / "plot.svg"]
     with subprocess.Popen(cluster.build_command("bench booking-night", *options), stdout=subprocess.PIPE) as night:
         wait_until(
-            lambda: cluster.get_node("primary-1").get("metrics", {}).get("transactions", 0) > 500, "bookings are running"
+            lambda: cluster.get_node("primary-1").get("metrics", {}).get("transactions", 0) > 500,
+            "bookings are running",
         )
         for name in ("loader-1", "page-1", "primary-1"):
             cluster.kill_node(name)

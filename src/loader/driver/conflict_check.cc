@@ -1,6 +1,7 @@
 #include "loader/driver/conflict_check.h"
 
 #include "loader/input/record_encoder.h"
+#include "page_client/read_lease.h"
 
 namespace sidedb {
 namespace {
@@ -56,7 +57,7 @@ Task<Status> run_check_at_seal(LoadContext& context, Lsn seal_lsn, Task<Status> 
   const Future<Status> running_check = start_task(std::move(check));
   std::optional<Status> status;
   while (!status) {
-    start_task(page_client.renew_read_lease({lease_holder, seal_lsn}, kLeaseRenewalTimeout));
+    start_task(page_client.renew_read_lease(make_lease_request(lease_holder, {seal_lsn}), kLeaseRenewalTimeout));
     status = co_await running_check.wait_for(kLeaseRenewalInterval);
   }
   start_task(page_client.renew_read_lease({lease_holder, Lsn{}}, kLeaseRenewalTimeout));

@@ -51,9 +51,8 @@ Task<Result<bool>> SessionBulkDdl::is_large_table(MapId table) {
   size_t row_count = 0;
   size_t size_bytes = 0;
   for (std::optional<KeyRange> range = KeyRange{}; range; co_await yield_to_loop()) {
-    SIDEDB_CO_ASSIGN(RowBatch batch,
-                     co_await loop_.ranges.read_range(reader, *map, *range, Direction::kForward, kProbeBatchRows,
-                                                      shared_.sequencer.get_visible_lsn()));
+    SIDEDB_CO_ASSIGN(RowBatch batch, co_await loop_.ranges.read_range(reader, *map, *range, Direction::kForward,
+                                                                      kProbeBatchRows, retain_latest_lsn()));
     row_count += batch.rows.size();
     for (const KeyedRow& row : batch.rows) size_bytes += row.row.get_memory_bytes();
     if (row_count > kMaximumSmallTableRows || size_bytes > kMaximumSmallTableBytes) co_return true;
@@ -79,6 +78,7 @@ Result<StagingTablePointer> SessionBulkDdl::create_staging_table(Table definitio
 }
 
 Task<Status> SessionBulkDdl::copy_table(TableCopy copy) {
+  retain_latest_lsn();  // loaders read the source at a later position, and hold no lease
   // The load may outlive this call, on another thread.
   copy.target = std::make_shared<Table>(*copy.target);
   const auto is_canceled = std::make_shared<std::atomic<bool>>(false);
@@ -88,8 +88,10 @@ Task<Status> SessionBulkDdl::copy_table(TableCopy copy) {
   co_return status;
 }
 
+Lsn SessionBulkDdl::retain_latest_lsn() { return owner_->retain_history_from(shared_.sequencer.get_visible_lsn()); }
+
 Task<Result<Lsn>> SessionBulkDdl::wait_for_latest_lsn() {
-  const Lsn lsn = shared_.sequencer.get_visible_lsn();
+  const Lsn lsn = retain_latest_lsn();
   SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(lsn));
   co_return lsn;
 }

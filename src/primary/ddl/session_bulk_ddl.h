@@ -22,6 +22,8 @@ class SessionBulkDdl final : public BulkDdlService {
   Task<Result<std::optional<TextRow>>> find_first_row(std::vector<Table> tables, std::string query) override;
 
  private:
+  // Returns the newest position, and leases all history from there on.
+  Lsn retain_latest_lsn();
   // The newest position, once it is durable.
   Task<Result<Lsn>> wait_for_latest_lsn();
 

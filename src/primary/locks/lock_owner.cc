@@ -7,6 +7,7 @@ namespace sidedb {
 void LockOwner::end_transaction() {
   commit_lsn_.store(Lsn(), std::memory_order_release);
   snapshot_.store(Lsn(), std::memory_order_release);
+  release_history();
   transaction_count_.store(transaction_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
 }
 

@@ -36,6 +36,14 @@ class LockOwner {
   // Zero if there is none.
   Lsn get_snapshot() const { return snapshot_.load(); }
   void set_snapshot(Lsn snapshot) { snapshot_.store(snapshot); }
+  // The read lease covers the snapshot, and every position from this one on unless it is zero.
+  Lsn get_history_begin() const { return history_begin_.load(std::memory_order_relaxed); }
+  // Own loop. Precedes a read at lsn, a recent position other than the snapshot. Returns lsn.
+  Lsn retain_history_from(Lsn lsn) {
+    if (!get_history_begin()) history_begin_.store(lsn, std::memory_order_relaxed);
+    return lsn;
+  }
+  void release_history() { history_begin_.store(Lsn(), std::memory_order_relaxed); }
   // Nonzero from the append of the commit record until end_transaction().
   Lsn get_commit_lsn() const { return commit_lsn_.load(std::memory_order_acquire); }
   void set_commit_lsn(Lsn lsn) { commit_lsn_.store(lsn, std::memory_order_release); }
@@ -64,6 +72,7 @@ class LockOwner {
   const uint32_t session_number_;
   std::atomic<uint32_t> transaction_count_ = 1;
   std::atomic<Lsn> snapshot_;
+  std::atomic<Lsn> history_begin_;
   std::atomic<Lsn> commit_lsn_;
   std::atomic<bool> is_interrupted_ = false;
   Notifier notifier_;

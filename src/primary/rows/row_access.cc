@@ -119,7 +119,7 @@ Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transacti
     if (!attempt) attempt = try_read_locked(transaction, map, *cache_.access_entry(*pinned_entry));
     if (attempt->version && mode == RowLockMode::kKeyShare) {
       // A concurrent writer may have a version that is visible but not yet in the entry.
-      co_return co_await read_version(transaction, map, key, sequencer_.get_visible_lsn());
+      co_return co_await read_version(transaction, map, key, owner->retain_history_from(sequencer_.get_visible_lsn()));
     }
     if (attempt->version) co_return *std::move(attempt->version);
     if (attempt->fetch) {

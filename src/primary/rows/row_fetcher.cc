@@ -98,7 +98,9 @@ Task<> RowFetcher::run_fetch(MapStatePointer map, CacheEntry* pinned_entry, bool
     }
     if (entry->revalidate(*map)) fetch->result = entry->version;
   } else if (!probes_load) {
-    fetch->result = response.get_error();
+    // No lease covers lsn during a very slow fetch. The waiters then fetch again at a newer position.
+    const bool is_outdated = response.has_error(ErrorCode::kSnapshotTooOld) && lsn < sequencer_.get_visible_lsn();
+    if (!is_outdated) fetch->result = response.get_error();
   }
   fetch->is_done = true;
   for (const LockOwnerPointer& waiter : fetch->waiters) waiter->notify();

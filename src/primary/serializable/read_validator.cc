@@ -26,7 +26,7 @@ Task<Result<Lsn>> ReadValidator::validate_and_append(const AppendRequest& reques
 
 Task<Status> ReadValidator::compare_reads() {
   commit_pin_ = shared_.sequencer.pin_commits();
-  validated_lsn_ = shared_.sequencer.get_visible_lsn();
+  validated_lsn_ = reader_.owner->retain_history_from(shared_.sequencer.get_visible_lsn());
   if (validated_lsn_ == snapshot_) co_return Ok{};
   for (const ReadSet::MapReads& reads : reads_.get_maps()) SIDEDB_CO_TRY(co_await compare_map_reads(reads));
   co_return Ok{};

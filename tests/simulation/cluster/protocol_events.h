@@ -14,6 +14,7 @@ BOOST_DEFINE_ENUM_CLASS(ProtocolEvent,
                         // Seen by the clients.
                         kAcknowledgment, kSealRequest, kPublishRequest, kAbortBeforePublish, kAbortAfterPublish,
                         kRefusedLoad, kRepeatedLabel, kReusedWork, kLeasedScanAcrossPromotion, kCollectedHistory,
+                        kReadBeforeHistoryGap,
                         // Seen in the log.
                         kFailover, kSeal, kRepeatedSeal, kPublish, kPublishedUpdate, kPublishedDelete,
                         kPublishedReplacement, kSplit, kJoin, kPromotion, kEviction, kLoadAbortedByDdl, kDroppedTable,

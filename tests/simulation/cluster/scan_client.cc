@@ -1,5 +1,5 @@
 #include "log_client/log_reader.h"
-#include "page_client/page_client.h"
+#include "page_client/read_lease.h"
 #include "runtime/rpc.h"
 #include "simulation/cluster/clients.h"
 #include "simulator/simulated_process.h"
@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kRenewalInterval = 500ms;
+constexpr double kLongSnapshotChance = 0.3;
 
 // Adds the rows of range to read. send_scan(ScanRange) returns a task with the response.
 template <typename SendScan>
@@ -90,16 +91,52 @@ class ScanClient {
       lease_ = std::make_shared<Lease>(*read.lsn);
       co_await renew_lease(lease_);
     }
-    SIDEDB_CO_ASSIGN(pinned_catalog_, co_await page_client_->read_catalog_at(*read.lsn));
-    if (pinned_catalog_->lsn > newest_catalog_->lsn) newest_catalog_ = pinned_catalog_;
+    SIDEDB_CO_TRY(co_await read_catalog(*read.lsn));
     for (size_t table = 0; table < kDataTableCount; ++table) {
       if (events_.draw_chance(0.25)) co_await sleep_for(events_.draw_duration(0s, lease_ ? 8s : 4s));
-      cover_keys(read.rows, table, 0, kKeyCount);
-      SIDEDB_CO_TRY(co_await scan_table(workload_, *pinned_catalog_, table, {}, read,
-                                        [&](const ScanRange& scan) { return page_client_->scan_range(scan); }));
+      SIDEDB_CO_TRY(co_await read_table(table, read));
     }
+    workload_.history.reads.push_back(read);
+    if (lease_ && events_.draw_chance(kLongSnapshotChance)) co_return co_await hold_snapshot(std::move(read));
+    co_return Ok{};
+  }
+
+  // Repeats pinned_read, and reads at later positions, which have no lease.
+  Task<Status> hold_snapshot(SnapshotRead pinned_read) {
+    std::vector<SnapshotRead> unleased_reads;
+    for (uint64_t count = events_.draw_integer(30); count > 0 && workload_.is_running; --count) {
+      co_await sleep_for(events_.draw_duration(200ms, 1s));
+      const Duration begin_time = events_.get_time();
+      const Result<Lsn> lsn = co_await log_reader_->read_latest_lsn(kRequestTimeout);
+      if (!lsn) continue;
+      unleased_reads.push_back({.begin_time = begin_time, .lsn = *lsn});
+      const Status status = co_await repeat_read(unleased_reads[events_.draw_integer(unleased_reads.size())]);
+      const bool is_refused = status.has_error(ErrorCode::kSnapshotTooOld);
+      if (!is_refused) SIDEDB_CO_TRY(status);
+      SIDEDB_CO_TRY(co_await repeat_read(pinned_read));
+      if (is_refused) workload_.event_counts.add_event(ProtocolEvent::kReadBeforeHistoryGap);
+    }
+    co_return Ok{};
+  }
+
+  Task<Status> repeat_read(SnapshotRead read) {
+    SIDEDB_CO_TRY(co_await read_catalog(*read.lsn));
+    read.rows.clear();
+    for (size_t table = 0; table < kDataTableCount; ++table) SIDEDB_CO_TRY(co_await read_table(table, read));
     workload_.history.reads.push_back(std::move(read));
     co_return Ok{};
+  }
+
+  Task<Status> read_catalog(Lsn lsn) {
+    SIDEDB_CO_ASSIGN(pinned_catalog_, co_await page_client_->read_catalog_at(lsn));
+    if (pinned_catalog_->lsn > newest_catalog_->lsn) newest_catalog_ = pinned_catalog_;
+    co_return Ok{};
+  }
+
+  Task<Status> read_table(size_t table, SnapshotRead& read) {
+    cover_keys(read.rows, table, 0, kKeyCount);
+    return scan_table(workload_, *pinned_catalog_, table, {}, read,
+                      [this](const ScanRange& scan) { return page_client_->scan_range(scan); });
   }
 
   Task<> renew_periodically() {
@@ -111,7 +148,8 @@ class ScanClient {
   Task<> renew_lease(std::shared_ptr<Lease> lease) {
     const Duration request_time = events_.get_time();
     const bool is_first = lease->renewal_times.empty();
-    const auto results = co_await page_client_->renew_read_lease({lease->lsn.value, lease->lsn}, kRenewalInterval);
+    const auto results =
+        co_await page_client_->renew_read_lease(make_lease_request(lease->lsn.value, {lease->lsn}), kRenewalInterval);
     for (const auto& [server, result] : results) {
       if (is_first) {
         lease->has_lapsed |= !result && !workload_.lost_machines.contains(server);

@@ -1,4 +1,5 @@
 // Seeded random writes, loads, splits, moves and faults. Every read is either refused or equal to the model.
+#include "page_client/read_lease.h"
 #include "unit/page_server/page_server_cluster.h"
 
 namespace sidedb {
@@ -11,13 +12,14 @@ class RandomFaultScenario : public PageServerCluster {
  public:
   using PageServerCluster::PageServerCluster;
 
-  void run_scenario(bool draws_modes) {
+  void run_scenario(bool draws_modes, bool has_long_snapshots = false) {
     draws_modes_ = draws_modes;
     for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
       for (uint64_t count = draw_below(4); count > 0; --count) write_random_rows();
       run_random_action();
       simulation.run_for(std::chrono::microseconds(uint64_t{1} << draw_below(20)));
       check_random_shard();
+      if (has_long_snapshots) check_long_snapshots();
     }
     for (const NodeName& server : servers_) restart_server(server);
     wait_until_all_complete();
@@ -124,6 +126,24 @@ class RandomFaultScenario : public PageServerCluster {
     const Lsn lsn = snapshots_[snapshots_.size() - 1 - draw_below(std::min<size_t>(snapshots_.size(), 20))];
     const NodeName& server = draw_server();
     if (draw_below(4) == 0) std::ignore = call(server, RenewReadLease{1, lsn});
+    expect_match_or_refusal(server, map, lsn);
+  }
+
+  // Leases a few exact positions, and reads at one of them and at any other. Faults make some leases expire.
+  void check_long_snapshots() {
+    if (snapshots_.empty()) return;
+    if (pins_.empty() || draw_below(15) == 0) pins_.push_back(snapshots_.back());
+    if (pins_.size() > 3) pins_.erase(pins_.begin() + static_cast<ptrdiff_t>(draw_below(pins_.size())));
+    for (const NodeName& server : servers_) {
+      if (!get_machine(server).is_running()) continue;
+      std::ignore = call(server, make_lease_request(2, pins_));
+      expect_match_or_refusal(server, draw_map(), pins_[draw_below(pins_.size())]);
+      expect_match_or_refusal(server, draw_map(), snapshots_[draw_below(snapshots_.size())]);
+    }
+    simulation.run_for(200ms);
+  }
+
+  void expect_match_or_refusal(const NodeName& server, MapId map, Lsn lsn) {
     const Status status = check_range(server, map, get_shard(map, draw_below(kKeyCount)).range, lsn);
     if (status) return;
     const ErrorCode code = status.get_error().code;
@@ -152,6 +172,7 @@ class RandomFaultScenario : public PageServerCluster {
   std::vector<NodeName> servers_{kServerA, kServerB, kServerC};
   std::map<NodeName, SimulatedDisk::Image> old_images_;
   std::vector<Lsn> snapshots_;
+  std::vector<Lsn> pins_;
   bool draws_modes_ = false;  // otherwise every load is an upsert
 };
 
@@ -159,6 +180,14 @@ TEST(PageServerRandomFaultTest, NoFaultChangesAnAnswer) {
   for (const uint64_t seed : list_simulation_seeds(5)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     for (const bool draws_modes : {false, true}) RandomFaultScenario(seed).run_scenario(draws_modes);
+    if (HasFailure()) break;
+  }
+}
+
+TEST(PageServerRandomFaultTest, NoFaultChangesAnAnswerUnderLongSnapshots) {
+  for (const uint64_t seed : list_simulation_seeds(5)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomFaultScenario(seed).run_scenario(/*draws_modes=*/true, /*has_long_snapshots=*/true);
     if (HasFailure()) break;
   }
 }

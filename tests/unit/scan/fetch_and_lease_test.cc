@@ -43,18 +43,14 @@ class FakePageClient : public PageClient {
 
   Task<std::map<NodeName, Result<ServerProgress>>> renew_read_lease(RenewReadLease lease,
                                                                     Duration /*timeout*/) override {
-    leases[lease.holder] = lease.lsn;
+    last_lease = std::move(lease);
     renewed.notify();
-    const Result<ServerProgress> result = lease.lsn && lease.lsn < history_start
-                                              ? Result<ServerProgress>(Error{ErrorCode::kSnapshotTooOld, "too old"})
-                                              : ServerProgress{};
-    co_return std::map<NodeName, Result<ServerProgress>>{{"page-1", result}};
+    co_return std::map<NodeName, Result<ServerProgress>>{};
   }
 
   std::vector<std::string> scanned_keys;
   std::string failing_key;
-  Lsn history_start;
-  std::map<uint64_t, Lsn> leases;
+  RenewReadLease last_lease;
   Notifier renewed;
 };
 
@@ -79,14 +75,15 @@ class FetchAndLeaseTest : public testing::Test {
     });
   }
 
+  // Returns the leased positions below 100.
   std::vector<Lsn> renew_leases() {
     return run_synchronously(loop, [&]() -> Task<std::vector<Lsn>> {
-      page_client.leases.clear();
       lease.request_renewal();
       co_await page_client.renewed.wait_for(1h);
       std::vector<Lsn> positions;
-      positions.reserve(page_client.leases.size());
-      for (const auto& [holder, lsn] : page_client.leases) positions.push_back(lsn);
+      for (Lsn lsn = page_client.last_lease.lsn; lsn && lsn < Lsn(100); ++lsn.value) {
+        if (!page_client.last_lease.gaps.contains(lsn)) positions.push_back(lsn);
+      }
       co_return positions;
     });
   }
@@ -125,20 +122,19 @@ TEST_F(FetchAndLeaseTest, FailedRangeFailsTheScan) {
   EXPECT_TRUE(count_batches(*start_scan()).has_error(ErrorCode::kSnapshotTooOld));
 }
 
-TEST_F(FetchAndLeaseTest, LeaseFollowsTheOldestPinThatStillHasHistory) {
-  page_client.history_start = Lsn(20);
+TEST_F(FetchAndLeaseTest, LeaseCoversExactlyThePins) {
   static constexpr Settings kSettings{.read_lease_ms = 18'000'000, .minimum_history_ms = 18'000'000};
   spawn_on(loop, [&] { return lease.renew_periodically(page_client, kSettings); });
   ReadLease::Pin middle_pin = lease.add_pin(Lsn(30));
   ReadLease::Pin newest_pin = lease.add_pin(Lsn(40));
-  EXPECT_THAT(renew_leases(), testing::ElementsAre(Lsn(30)));
-  ReadLease::Pin expired_pin = lease.add_pin(Lsn(10));
-  EXPECT_THAT(renew_leases(), testing::UnorderedElementsAre(Lsn(10), Lsn(30)));
-  expired_pin.reset();
+  EXPECT_THAT(renew_leases(), testing::ElementsAre(Lsn(30), Lsn(40)));
+  ReadLease::Pin oldest_pin = lease.add_pin(Lsn(10));
+  EXPECT_THAT(renew_leases(), testing::ElementsAre(Lsn(10), Lsn(30), Lsn(40)));
+  oldest_pin.reset();
   middle_pin.reset();
   EXPECT_THAT(renew_leases(), testing::ElementsAre(Lsn(40)));
   newest_pin.reset();
-  EXPECT_THAT(renew_leases(), testing::ElementsAre(Lsn()));
+  EXPECT_THAT(renew_leases(), testing::IsEmpty());
 }
 
 }  // namespace

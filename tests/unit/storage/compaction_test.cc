@@ -15,14 +15,14 @@ class CompactionTest : public StorageTest {
 
   // Adds run and compacts until nothing is due. Returns the number of versions that were rewritten.
   uint64_t add_run(RunPointer run, const CompactionPolicy& policy = {}) {
-    constexpr RetentionHorizons kHorizons{Lsn::get_maximum()};
+    const RetentionHorizons horizons{Lsn::get_maximum()};
     view.runs.insert(view.runs.begin(), std::move(run));
     uint64_t rewritten_count = 0;
-    for (std::vector<size_t> picked; !(picked = pick_compaction(view, kHorizons, policy)).empty();) {
+    for (std::vector<size_t> picked; !(picked = pick_compaction(view, horizons, policy)).empty();) {
       ShardView inputs;
       for (const size_t index : picked) inputs.runs.push_back(std::exchange(view.runs[index], nullptr));
       std::erase(view.runs, nullptr);
-      view.runs.push_back(merge_view(inputs, view, kHorizons));
+      view.runs.push_back(merge_view(inputs, view, horizons));
       rewritten_count += estimate_view_size(inputs).row_count;
     }
     return rewritten_count;
@@ -50,6 +50,24 @@ TEST_F(CompactionTest, DropsATombstoneOnlyBelowBothHorizonsAndWithoutOlderVersio
   EXPECT_EQ(count_merged_versions(run, {{}, {}, {build_load(0, 10, 2, 10)}}, 20, 20), 1);
   EXPECT_EQ(count_merged_versions(run, {{}, {}, {build_load(1, 10, 2, 10)}}, 20, 20), 0);  // other keys
   EXPECT_EQ(count_merged_versions(run, {{}, {}, {build_load(0, 10, 2, 30)}}, 20, 20), 0);  // newer versions
+}
+
+TEST_F(CompactionTest, DropsTheVersionsThatWinOnlyInAGap) {
+  view.runs = {build_run({make_tombstone(1, make_stamp(30)), make_row_version(1, make_stamp(20), row),
+                          make_row_version(1, make_stamp(10), row)})};
+  const auto make_horizons = [](uint64_t gap_begin, uint64_t gap_end, uint64_t tombstone) {
+    return RetentionHorizons{Lsn(5), Lsn(tombstone), {{LsnRange{Lsn(gap_begin), Lsn(gap_end)}}}};
+  };
+  const auto count_versions = [&](const RetentionHorizons& horizons) {
+    return estimate_run_size(*merge_view(view, {}, horizons), {}).row_count;
+  };
+  EXPECT_EQ(count_versions(make_horizons(11, 29, 30)), 3);
+  EXPECT_EQ(count_versions(make_horizons(21, 30, 30)), 3);
+  EXPECT_EQ(count_versions(make_horizons(11, 30, 30)), 2);  // the tombstone hides the retained row
+  EXPECT_EQ(count_versions(make_horizons(10, 30, 29)), 1);
+  EXPECT_EQ(count_versions(make_horizons(10, 30, 30)), 0);
+  EXPECT_THAT(pick_compaction(view, make_horizons(10, 30, 0)), ElementsAre(0));
+  EXPECT_THAT(pick_compaction(view, make_horizons(21, 30, 0)), IsEmpty());
 }
 
 TEST_F(CompactionTest, StopsWithTheErrorOfTheProgressCallback) {

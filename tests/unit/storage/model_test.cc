@@ -7,6 +7,7 @@
 namespace sidedb {
 namespace {
 
+constexpr int kSeedCount = 48;  // as many again have gaps in their history
 constexpr int kStepCount = 120;
 constexpr uint32_t kColumnCount = 8;
 
@@ -28,6 +29,7 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
   }
 
   void run_step() {
+    if (has_long_snapshots() && draw_below(6) == 0) add_gap();
     const uint64_t choice = draw_below(100);
     Shard& shard = shards_[draw_below(shards_.size())];
     if (choice < 40) {
@@ -47,18 +49,18 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
     } else if (choice < 91 && !shard.view.runs.empty()) {
       shard.view.runs.push_back(shard.view.runs[draw_below(shard.view.runs.size())]);  // as after a replica copy
     } else {
-      horizons_.history = draw_lsn(horizons_.history);
+      if (!has_long_snapshots() || draw_below(4) == 0) horizons_.history = draw_lsn(horizons_.history);
       horizons_.tombstone = draw_lsn(horizons_.tombstone);
     }
   }
 
   void check_reads() {
     const ShardView& view = shards_[draw_below(shards_.size())].view;
-    const Lsn lsn = draw_below(2) == 0 ? lsn_ : draw_lsn(horizons_.history);
+    const Lsn lsn = draw_below(2) == 0 ? lsn_ : draw_retained_lsn();
     for (int i = 0; i < 20; ++i) check_point_read(view, draw_key(), lsn);
     check_range_read(view, lsn, draw_below(2) == 0 ? Direction::kForward : Direction::kBackward);
     // The later scans use the row selections that the earlier ones cached, also at another LSN.
-    for (const Lsn scan_lsn : {lsn, lsn, draw_lsn(horizons_.history)}) check_scan(view, scan_lsn);
+    for (const Lsn scan_lsn : {lsn, lsn, draw_retained_lsn()}) check_scan(view, scan_lsn);
     const std::string middle_key = estimate_middle_key(view);
     ASSERT_TRUE(middle_key.empty() || (middle_key > view.range.begin && view.range.contains(middle_key)));
   }
@@ -69,6 +71,25 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
   // A fifth of the draws are one key, whose versions then span pages.
   uint64_t draw_key_number() { return draw_below(5) == 0 ? key_count_ / 2 : draw_below(key_count_); }
   std::string draw_key() { return make_key(draw_key_number()); }
+
+  bool has_long_snapshots() const { return GetParam() >= kSeedCount; }
+
+  // Half of the gaps leave a single retained position before them.
+  void add_gap() {
+    const Lsn begin =
+        draw_below(2) == 0 ? Lsn(horizons_.get_continuous_begin().value + 1) : draw_lsn(horizons_.history);
+    if (begin <= lsn_) horizons_.gaps.add_range({begin, draw_lsn(begin)});
+  }
+
+  // Replaces a position in a gap by one that adjoins the gap.
+  Lsn draw_retained_lsn() {
+    const Lsn lsn = draw_lsn(horizons_.history);
+    for (const auto& [begin, end] : horizons_.gaps.ranges) {
+      if (begin <= lsn && lsn < end)
+        return begin > horizons_.history && draw_below(2) == 0 ? Lsn(begin.value - 1) : end;
+    }
+    return lsn;
+  }
 
   std::string make_key(uint64_t number) const {
     switch (key_shape_) {
@@ -324,7 +345,7 @@ TEST_P(StorageModelTest, ReadsMatchTheModel) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StorageModelTest, testing::Range(0, 48));
+INSTANTIATE_TEST_SUITE_P(Seeds, StorageModelTest, testing::Range(0, 2 * kSeedCount));
 
 }  // namespace
 }  // namespace sidedb

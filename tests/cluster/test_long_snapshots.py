@@ -1,0 +1,65 @@
+"""A long snapshot costs page servers only the versions that it can see."""
+
+import pytest
+from psycopg import errors
+from support.cluster import wait_until
+
+ROW_COUNT = 500
+PAYLOAD_BYTES = 32
+ROUND_COUNT = 400
+REPLICA_COUNT = 2
+SETTINGS = ["minimum_history_ms=500", "read_lease_ms=3000", "flush_interval_ms=300"]
+UPDATE_ROWS = "UPDATE items SET state = (state + 1) % 3, payload = md5(payload)"
+SELECT_ROWS = "SELECT * FROM items ORDER BY id"
+
+
+def get_stored_bytes(cluster):
+    return sum(node["metrics"]["stored_bytes"] for node in cluster.list_nodes("page_server"))
+
+
+def test_snapshots_retain_only_their_own_versions_of_hot_rows(create_cluster):
+    cluster = create_cluster(settings=SETTINGS)
+    with (
+        cluster.connect_primary() as writer,
+        cluster.connect_primary() as primary_reader,
+        cluster.connect_scan() as scan_reader,
+        cluster.connect_scan() as other_scan,
+    ):
+        writer.execute(
+            "CREATE TABLE items (id int PRIMARY KEY, state int, payload text); CREATE INDEX ON items (state)"
+        )
+        writer.execute(f"INSERT INTO items SELECT i, i % 3, md5(i::text) FROM generate_series(1, {ROW_COUNT}) AS i")
+        snapshots = []
+        for reader in (scan_reader, primary_reader):
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            snapshots.append((reader, reader.execute(SELECT_ROWS).fetchall()))
+            for round_index in range(ROUND_COUNT // 2):
+                writer.execute(UPDATE_ROWS)
+                if round_index == ROUND_COUNT // 4:
+                    (unleased_lsn,) = other_scan.execute("SELECT sidedb_snapshot_lsn()").fetchone()
+        writer.execute("DELETE FROM items WHERE id = 1")
+
+        (end_lsn,) = other_scan.execute("SELECT sidedb_snapshot_lsn()").fetchone()
+        wait_until(
+            lambda: all(node["metrics"]["flushed_lsn"] >= end_lsn for node in cluster.list_nodes("page_server")),
+            "the updates are flushed",
+        )
+        updated_bytes = REPLICA_COUNT * ROUND_COUNT * ROW_COUNT * PAYLOAD_BYTES
+        wait_until(
+            lambda: get_stored_bytes(cluster) < updated_bytes / 20, "the versions between the snapshots are collected"
+        )
+
+        for reader, expected_rows in snapshots:
+            assert reader.execute(SELECT_ROWS).fetchall() == expected_rows
+            indexed_rows = reader.execute("SELECT * FROM items WHERE state = 1").fetchall()
+            assert sorted(indexed_rows) == [row for row in expected_rows if row[1] == 1]
+        (pinned_lsn,) = scan_reader.execute("SELECT sidedb_snapshot_lsn()").fetchone()
+        other_scan.execute(f"SET sidedb.snapshot_lsn = {pinned_lsn}")
+        assert other_scan.execute(SELECT_ROWS).fetchall() == snapshots[0][1]
+        other_scan.execute(f"SET sidedb.snapshot_lsn = {unleased_lsn}")
+        with pytest.raises(errors.DatabaseError) as refusal:
+            other_scan.execute(SELECT_ROWS)
+        assert refusal.value.sqlstate == "72000"
+        with pytest.raises(errors.SerializationFailure):
+            primary_reader.execute("UPDATE items SET payload = '' WHERE id = 1")
+        primary_reader.execute("ROLLBACK")

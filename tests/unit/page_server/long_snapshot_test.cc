@@ -1,0 +1,79 @@
+// A lease on an exact position keeps that position, and the history after it is collected and refused.
+#include "page_client/read_lease.h"
+#include "unit/page_server/page_server_cluster.h"
+
+namespace sidedb {
+namespace {
+
+class LongSnapshotTest : public testing::Test, public PageServerCluster {
+ protected:
+  void renew_lease_and_wait() {
+    for (const NodeName& server : {kServerA, kServerB, kServerC}) {
+      ASSERT_TRUE(call(server, make_lease_request(1, {pinned_lsn_})));
+    }
+    simulation.run_for(500ms);
+  }
+
+  // Returns the peak of kServerA's stored bytes.
+  uint64_t overwrite_rows(int round_count) {
+    uint64_t peak_bytes = 0;
+    for (int round = 0; round < round_count; ++round) {
+      write_rows(0, 90);
+      renew_lease_and_wait();
+      peak_bytes = std::max(peak_bytes, get_metric(kServerA, "stored_bytes"));
+    }
+    return peak_bytes;
+  }
+
+  void expect_only_leased_history(const NodeName& server) {
+    expect_model_contents(server, pinned_lsn_);
+    expect_model_contents(server);
+    for (const uint64_t key_number : {0, 80}) {
+      EXPECT_TRUE(read_row(server, key_number, unleased_lsn_).has_error(ErrorCode::kSnapshotTooOld));
+    }
+    renew_lease_and_wait();
+  }
+
+  const Lsn pinned_lsn_ = write_rows(0, 100);
+  const Lsn unleased_lsn_ = write_rows(50, 50, VersionKind::kTombstone);
+};
+
+TEST_F(LongSnapshotTest, StoredBytesAreBounded) {
+  const uint64_t early_peak_bytes = overwrite_rows(40);
+  EXPECT_LT(overwrite_rows(200), 2 * early_peak_bytes);
+  expect_only_leased_history(kServerA);
+}
+
+TEST_F(LongSnapshotTest, GapSurvivesARestartASplitAndACopy) {
+  overwrite_rows(40);
+  restart_server(kServerA);
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  renew_lease_and_wait();
+  expect_only_leased_history(kServerA);
+  EXPECT_TRUE(call(kServerA, make_lease_request(2, {unleased_lsn_})).has_error(ErrorCode::kSnapshotTooOld));
+  split_shard(kTable, 60);
+  expect_only_leased_history(kServerA);
+  for (const uint64_t key_number : {0, 80}) change_replicas(kTable, key_number, {kServerA, kServerB}, {kServerC});
+  restart_server(kServerC);  // it then collects nothing itself for one lease length
+  ASSERT_TRUE(wait_until_complete(kServerC));
+  renew_lease_and_wait();
+  expect_only_leased_history(kServerC);
+}
+
+TEST_F(LongSnapshotTest, LoadsAfterTheSnapshotAreMerged) {
+  uint64_t early_peak_bytes = 0;
+  for (int round = 0; round < 40; ++round) {
+    const TestLoad load =
+        begin_load(0, 100, ConflictPolicy::kReplace, round % 2 == 0 ? LoadMode::kUpsert : LoadMode::kUpdate);
+    stage_load(load);
+    publish_load(load);
+    for (int i = 0; i < 6; ++i) renew_lease_and_wait();
+    const uint64_t stored_bytes = get_metric(kServerA, "stored_bytes");
+    if (round < 4) early_peak_bytes = std::max(early_peak_bytes, stored_bytes);
+    ASSERT_LT(stored_bytes, 2 * early_peak_bytes);
+  }
+  expect_only_leased_history(kServerA);
+}
+
+}  // namespace
+}  // namespace sidedb
