@@ -114,6 +114,12 @@ def test_load_parses_every_type(cluster, postgres, connections):
         ("format('%2000000000s', 'a')", "54000"),
         ("regexp_replace(repeat('a', 100000), 'a', repeat('b', 100000), 'g')", "54000"),
         ("'a' ~ repeat('a', 200000)", "54000"),
+        ("regexp_count(repeat('a', 2000000), 'a*b|a')", "54000"),
+        ("repeat('ab', 4000000) ~ '(a|b)*a(a|b){250}c'", "54000"),
+        (
+            "('[' || repeat('[1],', 200000) || '[2,3]]')::jsonb @> ('[' || repeat('[2],', 200000) || '1]')::jsonb",
+            "54000",
+        ),
         ("'a' ~ repeat('(', 50000)", "0A000"),
         ("to_char(1, repeat('9', 100000))", "54000"),
         ("repeat('[', 100000)::json", "54001"),
@@ -124,3 +130,18 @@ def test_load_parses_every_type(cluster, postgres, connections):
 def test_value_beyond_a_limit_is_refused(connections, expression, sqlstate):
     for connection in connections[1:]:
         assert run_simple_query(connection, f"SELECT {expression}").sqlstate == sqlstate
+
+
+@pytest.mark.parametrize(
+    ("expression", "sqlstate"),
+    [
+        ("repeat('a', 8000000) LIKE '%' || repeat('a', 4000000) || 'b%'", "54000"),
+        ("ltrim(repeat('a', 8000000), repeat('b', 8000000) || 'a')", "54000"),
+        ("translate(repeat('a', 8000000), repeat('b', 1000000), '')", "54000"),
+        ("to_jsonb(array_fill(1, ARRAY[500000])) ?| array_fill('a'::text, ARRAY[500000])", "54000"),
+        ("strpos(repeat('a', 16000000), repeat('a', 8000000) || 'b')", None),
+        ("length(replace(repeat('a', 16000000), repeat('a', 8000000) || 'b', ''))", None),
+    ],
+)
+def test_search_with_a_quadratic_worst_case_ends(connections, expression, sqlstate):
+    assert run_simple_query(connections[1], f"SELECT {expression}").sqlstate == sqlstate

@@ -1,7 +1,6 @@
 // Functions that build arrays or read their shape and their parts.
-#include <absl/strings/str_split.h>
-
 #include "sql/functions/set_returning_functions.h"
+#include "sql/functions/text_search.h"
 #include "types/array_format.h"
 #include "types/input_error.h"
 #include "types/utf8.h"
@@ -183,7 +182,7 @@ Result<Value> split_string(const FunctionCall& call) {
   } else if (call.get_string(1).empty()) {
     append_field(text);
   } else {
-    for (const std::string_view field : absl::StrSplit(text, call.get_string(1))) append_field(field);
+    for (const std::string_view field : split_text(text, call.get_string(1))) append_field(field);
   }
   return builder.build_array();
 }

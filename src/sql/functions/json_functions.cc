@@ -1,6 +1,7 @@
 // Functions and operators that read or build json and jsonb.
 #include <absl/container/flat_hash_set.h>
 
+#include "sql/functions/call_budget.h"
 #include "sql/functions/function.h"
 #include "types/array.h"
 #include "types/input_error.h"
@@ -39,8 +40,10 @@ Result<Value> select_element(const FunctionCall& call) {
 
 Result<Value> follow_path(const FunctionCall& call, std::span<const Value> path) {
   OptionalPart part = get_document(call);
+  CallBudget budget;
   for (const Value& step : path) {
     if (!part || step.is_null()) return Value();
+    if (!budget.count_bytes(part->size())) return budget.get_status().get_error();
     const std::optional<int32_t> index = part->starts_with('[') ? parse_json_index(step.get_string()) : std::nullopt;
     part = index ? find_json_element(*part, *index) : find_json_field(*part, step.get_string());
   }
@@ -71,20 +74,21 @@ std::string_view normalize_scalar(std::string_view scalar) {
   return scalar.substr(0, scalar[last_offset] == '.' ? last_offset : last_offset + 1);
 }
 
-bool contains_document(std::string_view document, std::string_view part);
+// The result is meaningless once budget is exceeded.
+bool contains_document(std::string_view document, std::string_view part, CallBudget& budget);
 
 // The keys of both are in the same order.
-bool contains_members(JsonPartReader object, JsonPartReader members) {
+bool contains_members(JsonPartReader object, JsonPartReader members, CallBudget& budget) {
   for (std::string_view key = members.read_part(); !key.empty(); key = members.read_part()) {
     while (object.read_part() != key) {
       if (object.read_part().empty()) return false;
     }
-    if (!contains_document(object.read_part(), members.read_part())) return false;
+    if (!contains_document(object.read_part(), members.read_part(), budget)) return false;
   }
   return true;
 }
 
-bool contains_elements(std::string_view array, std::string_view elements) {
+bool contains_elements(std::string_view array, std::string_view elements, CallBudget& budget) {
   // Beyond this size of elements, the scalars of array are hashed.
   constexpr size_t kMaximumLinearSearchBytes = 64;
   const bool is_hashed = elements.size() > kMaximumLinearSearchBytes;
@@ -94,20 +98,21 @@ bool contains_elements(std::string_view array, std::string_view elements) {
   JsonPartReader reader(elements);
   for (std::string_view element = reader.read_part(); !element.empty(); element = reader.read_part()) {
     if (is_hashed && scalars.contains(normalize_scalar(element))) continue;
+    if (!budget.count_bytes(array.size())) return false;
     JsonPartReader candidates(array);
     std::string_view candidate = candidates.read_part();
-    while (!candidate.empty() && !contains_document(candidate, element)) candidate = candidates.read_part();
+    while (!candidate.empty() && !contains_document(candidate, element, budget)) candidate = candidates.read_part();
     if (candidate.empty()) return false;
   }
   return true;
 }
 
-bool contains_document(std::string_view document, std::string_view part) {
+bool contains_document(std::string_view document, std::string_view part, CallBudget& budget) {
   const JsonKind kind = get_json_kind(document);
-  if (kind != get_json_kind(part)) return false;
+  if (kind != get_json_kind(part) || !budget.count_bytes(document.size() + part.size())) return false;
   if (document == part) return true;
-  if (kind == JsonKind::kObject) return contains_members(JsonPartReader(document), JsonPartReader(part));
-  if (kind == JsonKind::kArray) return contains_elements(document, part);
+  if (kind == JsonKind::kObject) return contains_members(JsonPartReader(document), JsonPartReader(part), budget);
+  if (kind == JsonKind::kArray) return contains_elements(document, part, budget);
   return normalize_scalar(document) == normalize_scalar(part);
 }
 
@@ -115,10 +120,13 @@ template <size_t kDocumentIndex>
 Result<Value> test_containment(const FunctionCall& call) {
   const std::string_view document = call.get_string(kDocumentIndex);
   const std::string_view part = call.get_string(1 - kDocumentIndex);
+  CallBudget budget;
   // Only at the top level does an array contain a scalar.
-  if (document.starts_with('[') && !is_json_container(part))
-    return Value::make_boolean(contains_elements(document, fmt::format("[{}]", part)));
-  return Value::make_boolean(contains_document(document, part));
+  const bool is_contained = document.starts_with('[') && !is_json_container(part)
+                                ? contains_elements(document, fmt::format("[{}]", part), budget)
+                                : contains_document(document, part, budget);
+  SIDEDB_TRY(budget.get_status());
+  return Value::make_boolean(is_contained);
 }
 
 bool has_key_or_string(std::string_view document, std::string_view text) {
@@ -137,7 +145,9 @@ Result<Value> test_key(const FunctionCall& call) {
 
 template <bool kRequiresEveryKey>
 Result<Value> test_keys(const FunctionCall& call) {
+  CallBudget budget;
   for (ArrayReader reader(call.get_string(1)); !reader.is_at_end();) {
+    if (!budget.count_bytes(call.get_string(0).size())) return budget.get_status().get_error();
     const Cell key = reader.read_cell();
     if (!is_null_cell(key) && has_key_or_string(call.get_string(0), key.bytes) != kRequiresEveryKey)
       return Value::make_boolean(!kRequiresEveryKey);

@@ -1,6 +1,7 @@
 // LIKE and ILIKE.
 #include <absl/strings/ascii.h>
 
+#include "sql/functions/call_budget.h"
 #include "sql/functions/function.h"
 #include "types/utf8.h"
 
@@ -15,6 +16,7 @@ void skip_character(std::string_view& text) { text.remove_prefix(get_character_p
 Result<bool> match_pattern(std::string_view text, std::string_view pattern) {
   std::optional<std::string_view> retry_pattern;
   std::string_view retry_text;
+  CallBudget budget;
   while (!text.empty()) {
     if (pattern.starts_with('%')) {
       pattern.remove_prefix(1);
@@ -36,6 +38,7 @@ Result<bool> match_pattern(std::string_view text, std::string_view pattern) {
       continue;
     }
     if (!retry_pattern) return false;
+    if (!budget.count_bytes(retry_text.size() - text.size())) return budget.get_status().get_error();
     skip_character(retry_text);
     text = retry_text;
     pattern = *retry_pattern;

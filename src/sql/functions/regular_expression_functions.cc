@@ -69,7 +69,8 @@ template <bool kIgnoresCase, bool kIsNegated>
 Result<Value> test_match(const FunctionCall& call) {
   SIDEDB_ASSIGN(const auto* expression,
                 RegularExpression::compile_pattern(call.get_string(1), kIgnoresCase ? "i" : get_flags(call)));
-  return Value::make_boolean(expression->has_match(call.get_string(0)) != kIsNegated);
+  SIDEDB_ASSIGN(const bool is_match, expression->has_match(call.get_string(0)));
+  return Value::make_boolean(is_match != kIsNegated);
 }
 
 Result<Value> extract_groups(const FunctionCall& call) {

@@ -1,10 +1,12 @@
 // Functions of text and bytea. Letter case follows the C locale: only ASCII letters change.
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
-
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+
+#include "sql/functions/call_budget.h"
 #include "sql/functions/function.h"
+#include "sql/functions/text_search.h"
 #include "types/utf8.h"
 
 namespace sidedb {
@@ -105,7 +107,7 @@ Result<Value> extract_right(const FunctionCall& call) {
 }
 
 Result<Value> find_substring(const FunctionCall& call) {
-  const size_t offset = call.get_string(0).find(call.get_string(1));
+  const size_t offset = find_text(call.get_string(0), call.get_string(1));
   if (offset == std::string_view::npos) return Value::make_integer(0);
   return Value::make_integer(count_units(call.get_argument_type(0), call.get_string(0).substr(0, offset)) + 1);
 }
@@ -125,12 +127,17 @@ template <bool kTrimsStart, bool kTrimsEnd>
 Result<Value> trim_characters(const FunctionCall& call) {
   const std::string_view characters = call.arguments.size() == 2 ? call.get_string(1) : " ";
   std::string_view text = call.get_string(0);
-  while (kTrimsStart && !text.empty() && absl::StrContains(characters, get_character_prefix(text, 1))) {
+  CallBudget budget;
+  const auto is_trimmed = [&](std::string_view character) {
+    return budget.count_bytes(characters.size()) && absl::StrContains(characters, character);
+  };
+  while (kTrimsStart && !text.empty() && is_trimmed(get_character_prefix(text, 1))) {
     text.remove_prefix(get_character_prefix(text, 1).size());
   }
-  while (kTrimsEnd && !text.empty() && absl::StrContains(characters, get_last_character(text))) {
+  while (kTrimsEnd && !text.empty() && is_trimmed(get_last_character(text))) {
     text.remove_suffix(get_last_character(text).size());
   }
+  SIDEDB_TRY(budget.get_status());
   return make_text(text);
 }
 
@@ -146,7 +153,7 @@ Result<Value> replace_substrings(const FunctionCall& call) {
   if (call.get_string(1).empty()) return call.arguments[0];
   std::string result;
   std::string_view replacement;
-  for (const std::string_view part : absl::StrSplit(call.get_string(0), call.get_string(1))) {
+  for (const std::string_view part : split_text(call.get_string(0), call.get_string(1))) {
     result.append(std::exchange(replacement, call.get_string(2))).append(part);
     SIDEDB_TRY(check_result_size(result.size()));
   }
@@ -183,7 +190,7 @@ Result<Value> extract_field(const FunctionCall& call) {
   const int64_t position = call.get_integer(2);
   if (position == 0) return Error{ErrorCode::kInvalidParameterValue, "field position must not be zero"};
   std::vector<std::string_view> fields = {call.get_string(0)};
-  if (!call.get_string(1).empty()) fields = absl::StrSplit(call.get_string(0), call.get_string(1));
+  if (!call.get_string(1).empty()) fields = split_text(call.get_string(0), call.get_string(1));
   const int64_t index = position > 0 ? position - 1 : std::ssize(fields) + position;
   return make_text(index >= 0 && index < std::ssize(fields) ? fields[index] : "");
 }
@@ -205,11 +212,13 @@ Result<Value> translate_characters(const FunctionCall& call) {
     replacements.insert(replacements.end(), consume_first_character(remaining).size(),
                         consume_first_character(targets));
   std::string result;
-  for (std::string_view text = call.get_string(0); !text.empty();) {
+  CallBudget budget;
+  for (std::string_view text = call.get_string(0); !text.empty() && budget.count_bytes(sources.size());) {
     const std::string_view character = consume_first_character(text);
     const size_t offset = character.size() == 1 ? sources.find(character[0]) : sources.find(character);
     for (const char byte : offset == std::string_view::npos ? character : replacements[offset]) result.push_back(byte);
   }
+  SIDEDB_TRY(budget.get_status());
   return make_checked_string(std::move(result));
 }
 

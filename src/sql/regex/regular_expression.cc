@@ -16,8 +16,9 @@ constexpr size_t kMaximumCachedPatterns = 32;
 constexpr size_t kMaximumPartPrograms = 128;
 constexpr int64_t kProgramMemoryBytes = 4 << 20;
 constexpr int64_t kPartProgramMemoryBytes = 256 << 10;
-// About a second of work. A call of RE2 counts as kBytesPerCall in addition to what it matches.
-constexpr size_t kMaximumExaminedBytes = size_t{1} << 29;
+// One search cannot be interrupted. At worst it runs each instruction of the program for each byte of the text.
+constexpr size_t kMaximumSearchSteps = size_t{1} << 29;
+// RE2 does not report how far it read, so a call counts as its whole range and this overhead.
 constexpr size_t kBytesPerCall = 32;
 
 std::unique_ptr<RE2> compile_program(const std::string& text, bool finds_longest_match, int64_t memory_bytes) {
@@ -28,6 +29,14 @@ std::unique_ptr<RE2> compile_program(const std::string& text, bool finds_longest
 }
 
 Error make_complexity_error() { return make_unsupported_error("a regular expression of this complexity"); }
+
+Status check_search_size(const RE2& program, std::string_view text) {
+  const size_t maximum_bytes = kMaximumSearchSteps / std::max(program.ProgramSize(), 1);
+  if (text.size() <= maximum_bytes) return Ok{};
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "a regular expression of this complexity can search at most {} bytes, and the text has {}",
+                    maximum_bytes, text.size());
+}
 
 }  // namespace
 
@@ -58,16 +67,18 @@ RegularExpression::RegularExpression(TranslatedPattern pattern)
 
 RegularExpression::~RegularExpression() = default;
 
-bool RegularExpression::has_match(std::string_view text) const {
+Result<bool> RegularExpression::has_match(std::string_view text) const {
+  SIDEDB_TRY(check_search_size(*program_, text));
   return program_->Match(text, 0, text.size(), RE2::UNANCHORED, nullptr, 0);
 }
 
 Status RegularExpression::visit_matches(std::string_view text, size_t offset, bool needs_groups,
                                         absl::FunctionRef<bool(const MatchGroups&)> visit) {
+  SIDEDB_TRY(check_search_size(*program_, text));
   text_ = text;
-  examined_bytes_ = 0;
+  budget_ = {};
   status_ = Ok{};
-  while (true) {
+  while (budget_.count_bytes(kBytesPerCall + text.size() - offset)) {
     MatchGroups groups(needs_groups ? pattern_.group_count + 1 : 1);
     const auto native_count = static_cast<int>(pattern_.has_same_matches ? groups.size() : 1);
     if (!program_->Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(), native_count)) return Ok{};
@@ -82,12 +93,11 @@ Status RegularExpression::visit_matches(std::string_view text, size_t offset, bo
     if (!visit(groups) || begin == text.size()) return Ok{};
     if (begin == offset) offset += get_character_prefix(text.substr(offset), 1).size();
   }
+  return budget_.get_status();
 }
 
 std::optional<size_t> RegularExpression::find_longest_end(NodeSequence nodes, size_t begin, size_t limit) {
-  if (examined_bytes_ > kMaximumExaminedBytes && status_)
-    status_ =
-        Error{ErrorCode::kProgramLimitExceeded, "the regular expression is too ambiguous for a text of this size"};
+  if (!budget_.count_bytes(kBytesPerCall + limit - begin)) status_ = budget_.get_status();
   if (!status_) return std::nullopt;
   auto program = part_programs_.find({nodes.data(), nodes.size()});
   if (program == part_programs_.end() && part_programs_.size() < kMaximumPartPrograms) {
@@ -102,8 +112,6 @@ std::optional<size_t> RegularExpression::find_longest_end(NodeSequence nodes, si
   }
   std::string_view match;
   const bool is_match = program->second->Match(text_, begin, limit, RE2::ANCHOR_START, &match, 1);
-  // RE2 does not report how far it read. Most failures come early, so they count a fraction of the range.
-  examined_bytes_ += kBytesPerCall + match.size() + (limit - begin) / 8;
   return is_match ? std::optional(begin + match.size()) : std::nullopt;
 }
 

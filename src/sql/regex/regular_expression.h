@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 
+#include "sql/functions/call_budget.h"
 #include "sql/regex/pattern_translation.h"
 
 namespace re2 {
@@ -28,9 +29,10 @@ class RegularExpression {
   explicit RegularExpression(TranslatedPattern pattern);
   ~RegularExpression();
 
-  bool has_match(std::string_view text) const;
-  // Passes the successive matches from a byte offset on to visit, until it returns false. kProgramLimitExceeded if
-  // finding the groups takes far more than linear time.
+  // kProgramLimitExceeded if the product of the sizes of text and of the pattern is too large.
+  Result<bool> has_match(std::string_view text) const;
+  // Passes the successive matches from a byte offset on to visit, until it returns false. kProgramLimitExceeded as
+  // for has_match(), or beyond a CallBudget.
   Status visit_matches(std::string_view text, size_t offset, bool needs_groups,
                        absl::FunctionRef<bool(const MatchGroups&)> visit);
 
@@ -50,7 +52,7 @@ class RegularExpression {
   std::map<std::pair<const PatternNode*, size_t>, std::unique_ptr<re2::RE2>> part_programs_;
   // Of the current call of visit_matches().
   std::string_view text_;
-  size_t examined_bytes_ = 0;
+  CallBudget budget_;
   Status status_ = Ok{};
 };
 

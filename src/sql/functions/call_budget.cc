@@ -1,0 +1,27 @@
+#include "sql/functions/call_budget.h"
+
+#include <ctime>
+
+namespace sidedb {
+namespace {
+
+constexpr std::chrono::milliseconds kMaximumCpuTime{1000};
+
+}  // namespace
+
+void CallBudget::read_clock() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  const auto cpu_time = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  if (!start_cpu_time_) start_cpu_time_ = cpu_time;
+  is_exceeded_ = cpu_time - *start_cpu_time_ > kMaximumCpuTime;
+  untimed_bytes_ = 0;
+}
+
+Status CallBudget::get_status() const {
+  if (!is_exceeded_) return Ok{};
+  return make_error(ErrorCode::kProgramLimitExceeded, "one call of a function or operator exceeds {} ms of CPU time",
+                    kMaximumCpuTime.count());
+}
+
+}  // namespace sidedb
