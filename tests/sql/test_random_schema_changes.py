@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 
 import pytest
 from support.sql_results import run_simple_query
@@ -61,6 +62,16 @@ def draw_statement(generator):
     )
 
 
+def has_ambiguous_referenced_key(reference, statement):
+    """Whether statement references a column with a primary key and another unique index; see docs/schema.md."""
+    referenced_column = re.search(r"REFERENCES (\w+) \((\w+)\)", statement)
+    query = (
+        "SELECT bool_or(indisprimary) AND count(*) > 1 FROM pg_index JOIN pg_attribute ON attrelid = indrelid"
+        " WHERE indrelid = to_regclass(%s) AND attname = %s AND indisunique AND indnatts = 1 AND indkey[0] = attnum"
+    )
+    return referenced_column and reference.execute(query, referenced_column.groups()).fetchone()[0]
+
+
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_random_schema_changes_match_postgres(cluster, postgres, seed):
     generator = random.Random(seed)
@@ -80,7 +91,10 @@ def test_random_schema_changes_match_postgres(cluster, postgres, seed):
         for _ in range(100):
             compare_statement("BEGIN")
             for _ in range(generator.randint(1, 15)):
-                if not compare_statement(f"SAVEPOINT s; {draw_statement(generator)}") or generator.random() < 0.1:
+                statement = draw_statement(generator)
+                if has_ambiguous_referenced_key(reference, statement):
+                    continue
+                if not compare_statement(f"SAVEPOINT s; {statement}") or generator.random() < 0.1:
                     compare_statement("ROLLBACK TO s")
             compare_statement("COMMIT" if generator.random() < 0.9 else "ROLLBACK")
             for table in TABLES:
