@@ -35,6 +35,7 @@ class Session final : public EngineSession {
 
   const CatalogPointer& get_catalog() override { return catalog_.get_catalog(); }
   Task<Status> lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy) override;
+  bool may_have_strong_lock(MapId table) override { return shared_.table_locks.may_have_strong_request(table); }
   Task<Status> lock_schema() override {
     return lock_table(kSchemaLockTable, TableLockMode::kAccessExclusive, LockWaitPolicy::kWait);
   }

@@ -37,7 +37,9 @@ Result<MapState*> SessionCatalog::find_map(MapId map) {
 Status SessionCatalog::add_change(CatalogChange change) {
   SIDEDB_ASSIGN(catalog_, apply_privately(*get_catalog(), std::span(&change, 1)));
   if (const auto* put = std::get_if<PutSequence>(&change)) {
-    if (put->part == SequencePart::kAll || private_sequences_.contains(put->sequence.id))
+    const bool is_private = private_sequences_.contains(put->sequence.id);
+    if (is_private) replaced_sequences_[changes_.size()] = private_sequences_.at(put->sequence.id);
+    if (put->part == SequencePart::kAll || is_private)
       apply_sequence_change(private_sequences_[put->sequence.id], *put);
   }
   changes_.push_back(std::move(change));
@@ -72,9 +74,12 @@ std::vector<MapStatePointer> SessionCatalog::list_new_maps() const {
 void SessionCatalog::undo_changes(const Mark& mark) {
   if (changes_.size() == mark.change_count) return;
   for (; changes_.size() > mark.change_count; changes_.pop_back()) {
-    if (const auto* put = std::get_if<PutSequence>(&changes_.back())) private_sequences_.erase(put->sequence.id);
+    const auto* put = std::get_if<PutSequence>(&changes_.back());
+    if (put == nullptr) continue;
+    private_sequences_.erase(put->sequence.id);
+    if (const auto replaced = replaced_sequences_.extract(changes_.size() - 1))
+      private_sequences_[put->sequence.id] = std::move(replaced.mapped());
   }
-  private_sequences_.insert(mark.private_sequences.begin(), mark.private_sequences.end());
   catalog_ = mark.catalog;
   rebase_changes();
   absl::erase_if(maps_,
@@ -86,6 +91,7 @@ void SessionCatalog::end_transaction() {
   if (!has_changes()) return;
   changes_.clear();
   private_sequences_.clear();
+  replaced_sequences_.clear();
   catalog_ = committed_.catalog;
 }
 

@@ -15,7 +15,6 @@ class SessionCatalog {
   struct Mark {
     size_t change_count = 0;
     CatalogPointer catalog;
-    std::map<SequenceId, Sequence> private_sequences;
   };
 
   explicit SessionCatalog(const Sequencer& sequencer) : sequencer_(sequencer) {}
@@ -35,8 +34,8 @@ class SessionCatalog {
   // The changes to log, with the final state of the private sequences.
   std::vector<CatalogChange> list_changes() const;
   std::vector<MapStatePointer> list_new_maps() const;
-  Mark get_mark() { return {changes_.size(), get_catalog(), private_sequences_}; }
-  // Values that were drawn from a sequence stay used, unless a change that is undone replaced the sequence.
+  Mark get_mark() { return {changes_.size(), get_catalog()}; }
+  // Values that were drawn from a sequence stay used, except those drawn after a change of it that is undone.
   void undo_changes(const Mark& mark);
   void end_transaction();
 
@@ -50,6 +49,7 @@ class SessionCatalog {
   CatalogPointer catalog_;
   std::vector<CatalogChange> changes_;
   std::map<SequenceId, Sequence> private_sequences_;
+  std::map<size_t, Sequence> replaced_sequences_;     // by index in changes_, the private state before that change
   absl::flat_hash_map<MapId, MapStatePointer> maps_;  // those that the session has used
   bool may_have_dropped_maps_ = false;
 };

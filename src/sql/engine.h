@@ -104,6 +104,8 @@ class EngineSession {
   // After it returns, get_catalog() may show another definition of the table, or none: check again. Deadlocks are
   // kDeadlockDetected; a conflict under kFail is kLockNotAvailable.
   virtual Task<Status> lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy = LockWaitPolicy::kWait) = 0;
+  // False if no transaction holds or awaits a lock under which it could change the table.
+  virtual bool may_have_strong_lock(MapId /*table*/) { return false; }
   // Excludes other transactions' DDL until this one ends. Take it before choosing ids from Catalog::last_object_id.
   virtual Task<Status> lock_schema() = 0;
   // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.

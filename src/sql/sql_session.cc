@@ -34,14 +34,20 @@ class SqlSession final : public BaseSession {
 
   Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql,
                                                        std::span<const TypeId> parameter_types) override {
-    StatementPointer statement = find_cached_statement(sql, parameter_types);
-    if (!statement && parameter_types.empty()) statement = prepare_with_extracted_literals(sql);
-    if (!statement) {
-      SIDEDB_CO_ASSIGN(statement, create_statement(sql, parameter_types));
-      if (depends_on_session(*statement)) SIDEDB_CO_TRY(co_await describe_statement(*statement));
+    while (true) {
+      StatementPointer statement = find_cached_statement(sql, parameter_types);
+      if (!statement && parameter_types.empty()) statement = prepare_with_extracted_literals(sql);
+      if (!statement) {
+        SIDEDB_CO_ASSIGN(statement, create_statement(sql, parameter_types));
+        if (depends_on_session(*statement)) SIDEDB_CO_TRY(co_await describe_statement(*statement));
+      }
+      SIDEDB_CO_TRY(check_statement_allowed(*statement));
+      if (!statement->plan || !may_race_with_ddl(*statement->plan)) co_return statement;
+      // The columns and parameter types that the client learns must be those after the DDL.
+      const std::shared_ptr<const Plan> plan = statement->plan;
+      SIDEDB_CO_TRY(co_await lock_tables(*plan));
+      if (plan->is_valid_for(*engine_->get_catalog())) co_return statement;
     }
-    SIDEDB_CO_TRY(check_statement_allowed(*statement));
-    co_return statement;
   }
 
   void interrupt(const Error& error) override {
@@ -70,6 +76,20 @@ class SqlSession final : public BaseSession {
   }
 
  private:
+  bool may_race_with_ddl(const Plan& plan) {
+    return std::ranges::any_of(plan.table_references, [&](const TableReference& reference) {
+      return engine_->may_have_strong_lock(reference.table->id);
+    });
+  }
+
+  Task<Status> lock_tables(const Plan& plan) {
+    begin_implicit_transaction();
+    const LockTimeoutScope timeout(state_);
+    for (const TableReference& reference : plan.table_references)
+      SIDEDB_CO_TRY(co_await engine_->lock_table(reference.table->id, reference.lock_mode));
+    co_return Ok{};
+  }
+
   void append_prefetch_keys(const PipelinedBind& bind, RowKeyList& keys) {
     const auto& statement = static_cast<const SqlStatement&>(*bind.statement);
     const Plan* plan = statement.plan.get();

@@ -8,6 +8,7 @@ import psycopg
 import pytest
 from psycopg import errors
 from support.cluster import wait_until
+from support.sql_results import run_simple_query
 
 
 @pytest.fixture(params=["sidedb", "postgres"])
@@ -435,3 +436,32 @@ def test_serializable_transactions_keep_an_invariant_across_rows(connect, execut
     list(executor.map(change_cells, range(6), [connect() for _ in range(6)]))
     values = [value for _, value in read_cells(connect())]
     assert {values.count(10), values.count(20)} <= {1, 2}
+
+
+def test_statement_behind_ddl_has_the_new_columns(connect, executor):
+    holder, observer, reader = connect(), connect(), connect()
+    holder.execute("BEGIN; ALTER TABLE cells ADD extra int DEFAULT 5, ALTER value TYPE text")
+    statement = "SELECT pg_advisory_xact_lock(8); UPDATE cells SET value = '007' WHERE id = 1 RETURNING *"
+    pending = executor.submit(run_simple_query, reader, statement)
+    wait_until(lambda: not observer.execute("SELECT pg_try_advisory_xact_lock(8)").fetchone()[0], "the query runs")
+    holder.execute("COMMIT")
+    assert pending.result().rows == [(b"1", b"007", b"5")]
+
+
+def test_snapshot_is_complete_after_the_transaction_rebuilds_an_index(connect):
+    migrator, writer = connect(), connect()
+    writer.execute("ALTER TABLE cells ALTER value SET NOT NULL; CREATE INDEX ON cells (value)")
+    migrator.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    writer.execute("UPDATE cells SET value = 11 WHERE id = 1")
+    migrator.execute("ALTER TABLE cells ALTER value DROP NOT NULL")
+    assert migrator.execute("SELECT id FROM cells WHERE value = 10").fetchall() == [(1,)]
+
+
+def test_unique_value_that_was_read_as_free_is_a_serialization_failure(connect):
+    first, second = connect(), connect()
+    first.execute("ALTER TABLE cells ADD UNIQUE (value)")
+    for session in (first, second):
+        session.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM cells WHERE value = 30")
+    first.execute("INSERT INTO cells VALUES (3, 30); COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        second.execute("INSERT INTO cells VALUES (4, 30)")

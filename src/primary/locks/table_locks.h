@@ -31,6 +31,7 @@ class TableLocks {
   Task<Status> acquire(LockOwner& owner, LockTarget target, TableLockMode mode, TimePoint deadline = TimePoint::max());
   // Returns false where acquire() would wait.
   bool try_acquire(LockOwner& owner, const LockTarget& target, TableLockMode mode);
+  bool may_have_strong_request(MapId table) { return get_strong_count(table) != 0; }
 
   // Releases owner's weak locks, except for the first kept_count.
   void release_weak_locks(LockOwner& owner, size_t kept_count = 0);

@@ -46,12 +46,8 @@ Result<CatalogRelation> BindContext::resolve_relation(const QualifiedName& name)
   if (!relation && (name.name.starts_with("pg_") || name.schema_name == "information_schema")) {
     return make_unsupported_error(fmt::format("system catalog \"{}\"", name));
   }
-  if (!relation || !name.schema_name.empty()) return relation;
-  const std::string found_schema_name = relation->get_qualified_name().schema_name;
-  for (const std::string& schema_name : get_search_path()) {
-    if (schema_name == found_schema_name) break;
-    plan_.shadowing_names.push_back({schema_name, name.name});
-  }
+  if (relation && name.schema_name.empty())
+    plan_.add_shadowing_names(relation->get_qualified_name(), get_search_path());
   return relation;
 }
 
@@ -101,8 +97,12 @@ Status BindContext::check_parameter_types() const {
 }
 
 ExpressionPointer BindContext::bind_sequence(const Sequence& sequence) {
-  const std::pair dependency(sequence.id, sequence.name);
-  if (std::ranges::count(plan_.sequences, dependency) == 0) plan_.sequences.push_back(dependency);
+  const std::pair dependency(sequence.id, QualifiedName{sequence.schema_name, sequence.name});
+  if (std::ranges::count(plan_.sequences, dependency) == 0) {
+    plan_.sequences.push_back(dependency);
+    if (find_relation(catalog_, {"", sequence.name}, get_search_path()).sequence == &sequence)
+      plan_.add_shadowing_names(dependency.second, get_search_path());
+  }
   return make_constant({TypeId::kBigint}, Value::make_integer(sequence.id.value));
 }
 

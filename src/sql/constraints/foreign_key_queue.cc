@@ -106,21 +106,9 @@ Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReferen
   const auto extract_values = [&](const std::vector<ColumnId>& columns, const CellList& cells) {
     return cells.empty() ? KeyValues() : extract_key_values(table, columns, cells);
   };
-  for (const ForeignKey& foreign_key : table.foreign_keys) {
-    KeyValues values = extract_values(foreign_key.columns, new_cells);
-    // A row that moves to another key locks its parent too, or a concurrent search for children could miss it.
-    const bool is_unchanged = old_row.key == new_row.key && values == extract_values(foreign_key.columns, old_cells);
-    if (!new_row.row || is_unchanged || !needs_parent(foreign_key, values)) continue;
-    SIDEDB_TRY(add_event(context, {EventKind::kChildWritten,
-                                   table.get_object_id(),
-                                   foreign_key.id,
-                                   table.id,
-                                   std::move(values),
-                                   {},
-                                   new_row.key}));
-  }
-  if (!old_row.row) return Ok{};
+  // A row's actions precede its checks, since they may change the row itself.
   for (const ObjectId child_id : table.referencing_tables) {
+    if (!old_row.row) break;
     const std::shared_ptr<const Table> child = context.get_engine().get_catalog()->find_table(child_id);
     for (const ForeignKey& foreign_key : child->foreign_keys) {
       if (foreign_key.referenced_table != table.get_object_id()) continue;
@@ -131,14 +119,22 @@ Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReferen
                   extract_values(foreign_key.referenced_columns, old_cells),
                   extract_values(foreign_key.referenced_columns, new_cells)};
       if (event.values == event.new_values || std::ranges::any_of(event.values, &Value::is_null)) continue;
-      SIDEDB_TRY(add_event(context, std::move(event)));
+      SIDEDB_TRY(add_event(context, events_, std::move(event)));
     }
+  }
+  for (const ForeignKey& foreign_key : table.foreign_keys) {
+    KeyValues values = extract_values(foreign_key.columns, new_cells);
+    const bool keeps_values = values == extract_values(foreign_key.columns, old_cells);
+    if (!new_row.row || (keeps_values && old_row.key == new_row.key) || !needs_parent(foreign_key, values)) continue;
+    Event event{EventKind::kChildWritten, table.get_object_id(), foreign_key.id, table.id, std::move(values)};
+    event.child_key = new_row.key;
+    SIDEDB_TRY(add_event(context, keeps_values ? moved_child_events_ : events_, std::move(event)));
   }
   return Ok{};
 }
 
-Status ForeignKeyQueue::add_event(ExecutionContext& context, Event event) {
-  return context.count_buffered_bytes(events_.emplace_back(std::move(event)).estimate_memory_bytes());
+Status ForeignKeyQueue::add_event(ExecutionContext& context, std::deque<Event>& events, Event event) {
+  return context.count_buffered_bytes(events.emplace_back(std::move(event)).estimate_memory_bytes());
 }
 
 Task<Status> ForeignKeyQueue::run_statement(const PlanNode& root, ExecutionContext& context, RowConsumer consume_row) {
@@ -146,6 +142,7 @@ Task<Status> ForeignKeyQueue::run_statement(const PlanNode& root, ExecutionConte
   const absl::Cleanup end_statement = [this] {
     is_in_statement_ = false;
     events_.clear();
+    moved_child_events_.clear();
   };
   SIDEDB_CO_TRY(co_await root.produce_rows(context, kAllRows, consume_row));
   co_return co_await run_events(context);
@@ -163,7 +160,8 @@ Task<Result<const ForeignKeyAccess*>> ForeignKeyQueue::find_access(SessionState&
 
 Task<Status> ForeignKeyQueue::run_events(ExecutionContext& context) {
   AccessCache cache;
-  while (!events_.empty()) {
+  while (!events_.empty() || !moved_child_events_.empty()) {
+    if (events_.empty()) events_.swap(moved_child_events_);
     const size_t batch_size = std::min(events_.size(), kEventsPerBatch);
     for (size_t i = 0; i < batch_size; ++i) {
       SIDEDB_CO_ASSIGN(const ForeignKeyAccess* access, co_await find_access(*context.session, cache, events_[i]));
@@ -188,8 +186,9 @@ Task<Status> ForeignKeyQueue::run_or_defer_event(ExecutionContext& context, cons
   if (action == ReferentialAction::kRestrict) co_return co_await check_no_children(context, access, event.values);
   if (action != ReferentialAction::kNoAction) {
     SIDEDB_CO_TRY(co_await change_children(context, access, action, event.values, event.new_values));
-    // The default may be the removed value, in which case the children have not changed.
-    if (action != ReferentialAction::kSetDefault) co_return Ok{};
+    // The default, or the new value after rounding to the child's type, may be the removed value.
+    const bool is_cascaded_update = action == ReferentialAction::kCascade && event.kind == EventKind::kParentUpdated;
+    if (action != ReferentialAction::kSetDefault && !is_cascaded_update) co_return Ok{};
   } else if (is_deferred(foreign_key)) {
     deferred_bytes_ += deferred_events_.emplace_back(std::move(event)).estimate_memory_bytes();
     if (deferred_bytes_ <= context.session->settings.memory_bytes) co_return Ok{};
@@ -215,18 +214,22 @@ Task<Status> ForeignKeyQueue::check_event(ExecutionContext& context, const Forei
 
 bool ForeignKeyQueue::is_deferred(const ForeignKey& foreign_key) const {
   if (!foreign_key.is_deferrable) return false;
-  const auto found = deferral_overrides_.find(foreign_key.id);
-  return found != deferral_overrides_.end() ? found->second
-                                            : are_all_deferred_.value_or(foreign_key.is_initially_deferred);
+  if (!timing_) return foreign_key.is_initially_deferred;
+  const auto found = timing_->deferral_overrides.find(foreign_key.id);
+  if (found != timing_->deferral_overrides.end()) return found->second;
+  return timing_->are_all_deferred.value_or(foreign_key.is_initially_deferred);
 }
 
 Task<Status> ForeignKeyQueue::set_deferred(SessionState& session, std::span<const ObjectId> constraints,
                                            bool is_deferred) {
+  Timing timing = timing_ ? *timing_ : Timing{};
+  ++timing.statement_count;
   if (constraints.empty()) {
-    are_all_deferred_ = is_deferred;
-    deferral_overrides_.clear();
+    timing.are_all_deferred = is_deferred;
+    timing.deferral_overrides.clear();
   }
-  for (const ObjectId constraint : constraints) deferral_overrides_[constraint] = is_deferred;
+  for (const ObjectId constraint : constraints) timing.deferral_overrides[constraint] = is_deferred;
+  timing_ = std::make_shared<const Timing>(std::move(timing));
   return check_deferred_events(session, false);
 }
 
@@ -236,20 +239,29 @@ Task<Status> ForeignKeyQueue::check_deferred_events(SessionState& session, bool 
   for (size_t i = 0; i < deferred_events_.size(); ++i) {
     Event& event = deferred_events_[i];
     if ((i + 1) % kEventsPerBatch == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
-    // DDL replaces a map only after its events were checked.
-    if ((event.was_checked && !is_commit) || !session.engine.get_catalog()->find_table(event.written_map)) continue;
+    if (event.checking_statement != 0) continue;
     SIDEDB_CO_ASSIGN(const ForeignKeyAccess* access, co_await find_access(session, cache, event));
     if (access != nullptr && !is_commit && is_deferred(access->get_definition())) continue;
     context.examined_row_count = 0;
     if (access != nullptr) SIDEDB_CO_TRY(co_await check_event(context, *access, event));
-    event.was_checked = true;
+    if (!is_commit) event.checking_statement = timing_->statement_count;
   }
   co_return Ok{};
 }
 
 bool ForeignKeyQueue::has_unchecked_events(MapId table) const {
-  return std::ranges::any_of(deferred_events_,
-                             [&](const Event& event) { return event.written_map == table && !event.was_checked; });
+  return std::ranges::any_of(deferred_events_, [&](const Event& event) {
+    return event.written_map == table && event.checking_statement == 0;
+  });
+}
+
+void ForeignKeyQueue::roll_back_to_mark(const Mark& mark) {
+  deferred_events_.resize(mark.deferred_event_count);
+  deferred_bytes_ = mark.deferred_bytes;
+  if (std::exchange(timing_, mark.timing) == mark.timing) return;
+  for (Event& event : deferred_events_) {
+    if (!timing_ || event.checking_statement > timing_->statement_count) event.checking_statement = 0;
+  }
 }
 
 ForeignKeyQueue& get_foreign_key_queue(SessionState& session) {

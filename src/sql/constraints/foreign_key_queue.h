@@ -14,6 +14,19 @@ inline bool has_foreign_key_events(const Table& table) {
 
 class ForeignKeyQueue {
  public:
+  // The combined effect of the transaction's SET CONSTRAINTS statements.
+  struct Timing {
+    uint64_t statement_count = 0;
+    std::optional<bool> are_all_deferred;
+    std::map<ObjectId, bool> deferral_overrides;
+  };
+  // The state at a savepoint.
+  struct Mark {
+    size_t deferred_event_count = 0;
+    uint64_t deferred_bytes = 0;
+    std::shared_ptr<const Timing> timing;
+  };
+
   // For the replacement of old_row by new_row, either of which may be null. Only inside run_statement().
   Status add_events(ExecutionContext& context, const TableReference& reference, const KeyedRow& old_row,
                     const KeyedRow& new_row);
@@ -26,11 +39,13 @@ class ForeignKeyQueue {
   // Whether a write to table has a deferred check that has not run.
   bool has_unchecked_events(MapId table) const;
 
+  Mark get_mark() const { return {deferred_events_.size(), deferred_bytes_, timing_}; }
+  // Discards the later events. Earlier ones that SET CONSTRAINTS has checked since are pending again.
+  void roll_back_to_mark(const Mark& mark);
+
  private:
   enum class EventKind : uint8_t { kChildWritten, kParentUpdated, kParentDeleted };
 
-  // A deferred event only verifies the current rows, so it stays harmless after a rollback to a savepoint. For the same
-  // reason it runs at the commit even if SET CONSTRAINTS has run it.
   struct Event {
     EventKind kind = EventKind::kChildWritten;
     ObjectId child_table;
@@ -39,13 +54,13 @@ class ForeignKeyQueue {
     KeyValues values;      // of the new child row or the old parent row
     KeyValues new_values;  // kParentUpdated
     std::string child_key;
-    bool was_checked = false;
+    uint64_t checking_statement = 0;  // Timing::statement_count when it was checked; 0 while it is pending
 
     size_t estimate_memory_bytes() const;
   };
   using AccessCache = std::map<ObjectId, std::optional<ForeignKeyAccess>>;
 
-  Status add_event(ExecutionContext& context, Event event);
+  static Status add_event(ExecutionContext& context, std::deque<Event>& events, Event event);
   bool is_deferred(const ForeignKey& foreign_key) const;
   Task<Status> run_events(ExecutionContext& context);
   Task<Status> run_or_defer_event(ExecutionContext& context, const ForeignKeyAccess& access, Event& event);
@@ -55,11 +70,13 @@ class ForeignKeyQueue {
   static Task<Status> check_event(ExecutionContext& context, const ForeignKeyAccess& access, const Event& event);
 
   std::deque<Event> events_;
+  // A child that only moves to another key locks its parent too, or a concurrent search for children could miss it.
+  // These events run last, because an action of the same statement may still update the child.
+  std::deque<Event> moved_child_events_;
   bool is_in_statement_ = false;
   std::deque<Event> deferred_events_;
   uint64_t deferred_bytes_ = 0;
-  std::optional<bool> are_all_deferred_;
-  std::map<ObjectId, bool> deferral_overrides_;
+  std::shared_ptr<const Timing> timing_;  // null before the first SET CONSTRAINTS
 };
 
 ForeignKeyQueue& get_foreign_key_queue(SessionState& session);

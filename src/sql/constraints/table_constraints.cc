@@ -132,8 +132,16 @@ Task<Status> TableConstraints::check_value_is_unique(ExecutionContext& context, 
                                                      const std::string& prefix, const KeyedRow& row) const {
   SIDEDB_CO_ASSIGN(const KeyedRow existing,
                    co_await find_row_with_value(context, indexes_[index_position], prefix, row.key));
-  if (existing.row) co_return make_duplicate_error(index_position, row.row);
-  co_return Ok{};
+  if (!existing.row) co_return Ok{};
+  // A serializable transaction, which may have found the value free, must not be told that it is a duplicate.
+  if (context.session->transaction.isolation_level == IsolationLevel::kSerializable) {
+    SIDEDB_CO_ASSIGN(const RowPointer visible_row,
+                     co_await context.get_engine().read_row(get_table().id, existing.key));
+    SIDEDB_CO_ASSIGN(const IndexValue visible_value, compute_index_value(indexes_[index_position], visible_row));
+    if (visible_value.prefix != prefix)
+      co_return Error{ErrorCode::kSerializationFailure, "could not serialize access due to concurrent update"};
+  }
+  co_return make_duplicate_error(index_position, row.row);
 }
 
 Error TableConstraints::make_duplicate_error(size_t index_position, const RowPointer& row) const {

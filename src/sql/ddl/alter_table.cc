@@ -5,6 +5,7 @@
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/row_validation.h"
+#include "sql/parser/expression_text.h"
 
 namespace sidedb {
 namespace {
@@ -152,6 +153,29 @@ Task<Status> run_command(DdlContext& context, ObjectId table, const PgQuery__Alt
   }
 }
 
+// PostgreSQL computes every new value from the original row, whereas these commands rewrite the table in turn.
+Status check_independent_type_changes(const PgQuery__AlterTableStmt& statement) {
+  std::set<std::string_view> changed_names;
+  const auto reads_changed_column = [&](const ParseNode& node) {
+    if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return false;
+    const ParseNode& name = *SIDEDB_NODE_LIST(*node.column_ref, fields).back();
+    return name.node_case == PG_QUERY__NODE__NODE_STRING ? changed_names.contains(get_string(name))
+                                                         : !changed_names.empty();
+  };
+  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, cmds)) {
+    const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+    if (command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) continue;
+    const ParseNode* expression = command.def->column_def->raw_default;
+    bool is_dependent = false;
+    if (expression != nullptr)
+      visit_nodes(*expression, [&](const ParseNode& part) { is_dependent |= reads_changed_column(part); });
+    if (is_dependent)
+      return make_unsupported_error("a USING expression that reads a column which an earlier subcommand converts");
+    changed_names.insert({command.name, statement.relation->relname});  // the table's name denotes the whole row
+  }
+  return Ok{};
+}
+
 }  // namespace
 
 Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& statement) {
@@ -175,6 +199,7 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
     co_return make_unsupported_error("a default for a column of a view");
   }
   SIDEDB_CO_TRY(check_relation_kind(relation, RelationKind::kTable));
+  SIDEDB_CO_TRY(check_independent_type_changes(statement));
 
   const ObjectId table = relation.get_object_id();
   std::vector<ConstraintDeclaration> constraints;

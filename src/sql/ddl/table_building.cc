@@ -99,6 +99,9 @@ Task<Status> build_index(DdlContext& context, ObjectId table, Index index) {
   SIDEDB_CO_ASSIGN(const bool is_staged, co_await choose_staging(context, *definition, true));
   const MapId replaced_map = index.id;
   index.object_id = replaced_map ? index.get_object_id() : ObjectId(context.get_next_id());
+  // The new map has entries for the newest rows only, so plans that read the transaction's snapshot must not use it.
+  if (std::optional<uint32_t>& newest_usable_id = context.get_session().transaction.snapshot_object_id)
+    newest_usable_id = std::min(*newest_usable_id, index.object_id.value - 1);
   index.id = MapId(context.get_next_id());
   if (is_staged) {
     SIDEDB_CO_ASSIGN(index.id, co_await stage_index(context, definition, index));

@@ -4,6 +4,7 @@
 
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/constraints/unique_check_batch.h"
+#include "sql/executor/original_rows.h"
 #include "sql/expression/evaluator.h"
 
 namespace sidedb {
@@ -78,7 +79,9 @@ class RowInserter {
     // A conflict with a version after the snapshot is a serialization failure.
     if (keeps_snapshot()) SIDEDB_CO_TRY(co_await writer_.lock_key(existing.key, false));
     if (conflict_clause_.action == ConflictAction::kDoNothing) co_return KeyedRow{};
-    if (written_keys_.contains(existing.key)) {
+    const OriginalRows* original_rows = context_.original_rows;
+    if (written_keys_.contains(existing.key) ||
+        (original_rows != nullptr && original_rows->find_row(target_.table->id, existing.key) != nullptr)) {
       co_return Error{ErrorCode::kCardinalityViolation,
                       "ON CONFLICT DO UPDATE command cannot affect row a second time"};
     }

@@ -25,7 +25,8 @@ bool Plan::is_valid_for(const Catalog& catalog) const {
   };
   const auto is_sequence_current = [&](const auto& sequence) {
     const auto found = catalog.sequences.find(sequence.first);
-    return found != catalog.sequences.end() && found->second.name == sequence.second;
+    return found != catalog.sequences.end() && found->second.name == sequence.second.name &&
+           found->second.schema_name == sequence.second.schema_name;
   };
   const auto is_view_current = [&](const auto& view) { return catalog.find_view(view->id) == view; };
   const auto is_defined = [&](const QualifiedName& name) {
@@ -34,6 +35,13 @@ bool Plan::is_valid_for(const Catalog& catalog) const {
   if (catalog.schemas.size() > 1 && std::ranges::any_of(shadowing_names, is_defined)) return false;
   return std::ranges::all_of(table_references, is_table_current) && std::ranges::all_of(views, is_view_current) &&
          std::ranges::all_of(sequences, is_sequence_current);
+}
+
+void Plan::add_shadowing_names(const QualifiedName& relation, std::span<const std::string> search_path) {
+  for (const std::string& schema_name : search_path) {
+    if (schema_name == relation.schema_name) break;
+    shadowing_names.push_back({schema_name, relation.name});
+  }
 }
 
 void Plan::add_key_prefetch(MapId table, std::vector<KeyEquality> equalities) {

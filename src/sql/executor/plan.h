@@ -16,7 +16,7 @@ class PlanDescription;
 
 struct Plan {
   std::deque<TableReference> table_references;
-  std::vector<std::pair<SequenceId, std::string>> sequences;  // those resolved by name
+  std::vector<std::pair<SequenceId, QualifiedName>> sequences;  // those resolved by name
   std::vector<std::shared_ptr<const View>> views;
   std::vector<QualifiedName> shadowing_names;  // the search path would prefer these to a relation that the plan uses
   MapId newest_scanned_index;
@@ -39,6 +39,8 @@ struct Plan {
   // True if every table, view and sequence has the definition that the plan was built for. Tables are compared by
   // identity, which also tells a transaction's uncommitted definition from any later one.
   bool is_valid_for(const Catalog& catalog) const;
+  // For a relation that search_path has led to.
+  void add_shadowing_names(const QualifiedName& relation, std::span<const std::string> search_path);
   // Adds a prefetch if the equalities need no session, row or volatile function, and the plan's limit is not reached.
   void add_key_prefetch(MapId table, std::vector<KeyEquality> equalities);
   // A key that fails to evaluate is skipped.

@@ -106,6 +106,7 @@ Result<std::string_view> TransactionControl::execute_savepoint_command(const PgQ
     backend_.create_savepoint();
     savepoints_.push_back(
         {std::string(name), properties_, connection_.get_settings().get_mark(), portals_.get_last_portal_number()});
+    if (properties_.foreign_key_queue) savepoints_.back().foreign_keys = properties_.foreign_key_queue->get_mark();
     return "SAVEPOINT";
   }
   const auto newest = std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), name, &Savepoint::name);
@@ -132,6 +133,7 @@ void TransactionControl::roll_back_to_savepoint(size_t index) {
   connection_.get_settings().roll_back_to_mark(savepoint.settings);
   savepoint.properties.snapshot_object_id = properties_.snapshot_object_id;  // the snapshot stays
   properties_ = savepoint.properties;
+  if (properties_.foreign_key_queue) properties_.foreign_key_queue->roll_back_to_mark(savepoint.foreign_keys);
 }
 
 Status TransactionControl::begin_block(const PgQuery__TransactionStmt& statement) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "pgwire/portal_store.h"
+#include "sql/constraints/foreign_key_queue.h"
 #include "sql/executor/execution_context.h"
 #include "sql/session/setting_statements.h"
 
@@ -56,6 +57,7 @@ class TransactionControl {
     TransactionProperties properties;
     SessionSettings::Mark settings;
     uint64_t last_portal_number = 0;
+    ForeignKeyQueue::Mark foreign_keys;  // if properties has a queue
   };
 
   Status begin_block(const PgQuery__TransactionStmt& statement);

@@ -1,0 +1,27 @@
+CREATE TABLE ds_parents (id int PRIMARY KEY)
+CREATE TABLE ds_children (id int PRIMARY KEY, parent_id int CONSTRAINT ds_key REFERENCES ds_parents DEFERRABLE)
+INSERT INTO ds_parents VALUES (1)
+
+-- ROLLBACK TO undoes SET CONSTRAINTS in both directions.
+BEGIN; INSERT INTO ds_children VALUES (1, 1); SAVEPOINT s; SET CONSTRAINTS ALL DEFERRED; ROLLBACK TO s
+INSERT INTO ds_children VALUES (2, 2) -- error 23503
+ROLLBACK TO s; SET CONSTRAINTS ds_key DEFERRED; SAVEPOINT t; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO t
+INSERT INTO ds_children VALUES (2, 2)
+SAVEPOINT u; SET CONSTRAINTS ds_key IMMEDIATE -- error 23503
+ROLLBACK TO u; INSERT INTO ds_children VALUES (3, 2)
+INSERT INTO ds_parents VALUES (2); COMMIT
+
+-- RELEASE keeps it.
+BEGIN; SAVEPOINT s; SET CONSTRAINTS ALL DEFERRED; RELEASE s; INSERT INTO ds_children VALUES (4, 4)
+COMMIT -- error 23503
+
+-- A check that ran after the savepoint is pending again, so no rewrite can lose it.
+BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO ds_children VALUES (4, 4); SAVEPOINT s
+INSERT INTO ds_parents VALUES (4); SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s
+ALTER TABLE ds_children ALTER id TYPE text -- error 55006
+ROLLBACK TO s; COMMIT -- error 23503
+
+-- The checks of undone writes are discarded.
+BEGIN; SET CONSTRAINTS ALL DEFERRED; SAVEPOINT s; INSERT INTO ds_children VALUES (4, 4); ROLLBACK TO s
+ALTER TABLE ds_children ADD note text; COMMIT
+SELECT * FROM ds_children
