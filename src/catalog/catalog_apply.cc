@@ -53,6 +53,7 @@ class ChangeApplier {
     }
     if (const auto previous = catalog_.find_table(definition.get_object_id())) {
       replaced_tables.insert(previous->id);
+      if (previous->id != definition.id) edit_map(definition.id).rewrite_lsn = catalog_.lsn;
       for (auto& [id, sequence] : catalog_.sequences) {
         if (sequence.owner_table == previous->id) sequence.owner_table = definition.id;
       }
@@ -230,6 +231,12 @@ class ChangeApplier {
       if (const auto definition = catalog_.find_table(table); !definition->pending_indexes.empty()) {
         return make_error(ErrorCode::kLockNotAvailable, R"(index "{}" of table "{}" is being built)",
                           definition->pending_indexes.front().name, definition->name);
+      }
+      if (const Lsn lsn = catalog_.find_map(table)->rewrite_lsn; change.since_lsn && change.since_lsn < lsn) {
+        return make_error(ErrorCode::kInvalidParameterValue,
+                          "table \"{}\" was truncated or rewritten at position {}, so its changes since extract "
+                          "position {} are unknown",
+                          catalog_.find_table(table)->name, lsn, change.since_lsn);
       }
     }
     if (catalog_.open_loads.size() >= kMaximumOpenLoads) {

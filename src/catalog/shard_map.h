@@ -11,6 +11,7 @@ struct ShardMap {
   uint32_t replica_count = 0;
   Lsn placement_lsn;     // the last record that changed a shard's servers
   Lsn last_publish_lsn;  // the last load published into the map
+  Lsn rewrite_lsn;       // when it replaced its table's previous map, whose versions and tombstones it lacks
 
   const Shard& find_shard_for_key(std::string_view key) const;
   const Shard* find_shard(ShardId id) const;

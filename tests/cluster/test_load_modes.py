@@ -146,3 +146,19 @@ def test_an_update_that_could_break_the_schema_is_refused(cluster, primary, tabl
     assert "must have the same columns" in update_columns("note", "counter")
     primary.execute(f"CREATE INDEX by_generation ON {table} (generation, note)")
     assert 'lacks column "generation"; --mode update must set all columns of index' in update_columns("note")
+
+
+@pytest.mark.parametrize("rewrite", ["TRUNCATE {0}", "ALTER TABLE {0} ALTER counter TYPE smallint"])
+def test_extract_from_before_a_rewrite_is_refused(cluster, tmp_path, rewrite):
+    table = f"rewritten_{next(TABLE_NUMBERS)}"
+    rows = generate_items([1], 1)
+    options = ["--table", table, "--on-conflict=keep-newer", write_csv(tmp_path / "items.csv", rows), "--since"]
+    with cluster.connect_primary() as primary:
+        create_items_table(primary, table)
+        primary.execute(f"INSERT INTO {table} VALUES (1, 0, 0, 0)")
+        (extract_lsn,) = primary.execute("SELECT sidedb_current_lsn()").fetchone()
+        primary.execute(f"DELETE FROM {table}; {rewrite.format(table)}")
+        assert "truncated or rewritten" in run_failing_load(cluster, *options, extract_lsn)
+        assert read_rows(primary, table) == []
+        run_load(cluster, *options, *primary.execute("SELECT sidedb_current_lsn()").fetchone())
+        assert read_rows(primary, table) == rows
