@@ -12,6 +12,7 @@ namespace sidedb {
 namespace {
 
 constexpr double kCompactionTimeoutSeconds = 1800;
+constexpr double kServerSilenceSeconds = 30;
 constexpr double kRepairTimeoutSeconds = 600;
 constexpr double kCollectionTimeoutSeconds = 120;
 
@@ -108,8 +109,10 @@ class BookingNight {
   }
 
   // Transactions keep adding small compactions, so each server needs to have been without any only once.
+  // A server that is down is not waited for. A lost machine refuses no connection, and only stays silent.
   Status wait_for_compaction(const std::string& metric) {
     const double deadline = night_.get_time() + kCompactionTimeoutSeconds;
+    std::map<NodeName, double> answer_times;
     for (std::vector<NodeConfig> busy_servers = page_servers_; !busy_servers.empty();) {
       if (night_.get_time() > deadline) {
         return make_error(ErrorCode::kTimeout, "{} has not finished compacting after {} s", busy_servers.front().name,
@@ -120,7 +123,10 @@ class BookingNight {
       const NodeStatuses statuses = run_synchronously(loop_, [&] { return poll_node_statuses(busy_servers); });
       std::erase_if(busy_servers, [&](const NodeConfig& server) {
         const Result<NodeStatus>& status = statuses.at(server.name);
-        return status ? status->get_metric(metric) == 0 : status.has_error(ErrorCode::kUnavailable);
+        if (status || !answer_times.contains(server.name)) answer_times[server.name] = night_.get_time();
+        if (status) return status->get_metric(metric) == 0;
+        return status.has_error(ErrorCode::kUnavailable) ||
+               night_.get_time() - answer_times[server.name] > kServerSilenceSeconds;
       });
     }
     return Ok{};
