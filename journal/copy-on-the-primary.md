@@ -15,8 +15,25 @@ bookings, and a transaction is one log record.
 - A transaction above 512 KiB builds its record, inserts its versions and releases its locks in steps of 256, and yields
   between them. The effect of this was not measured separately.
 
+## The stall at the commit
+
+A first run on a saturated machine showed a p99 of concurrent updates of 8.0 ms during a `COPY` of a million rows, against
+2.2 ms. With free cores that does not repeat (2.2-4.4 ms against 1.9-4.7 ms in six runs), but the stall at the commit does.
+Two causes were found by reading the code, and removed:
+
+- Commits wait while recent versions exceed half of `memory_bytes`, and the large commit was counted until the last of its
+  versions had been removed. It now leaves the count when the removal starts. The count omits at most that one commit.
+- The versions went into hash tables, which rehash without yielding as they grow and shrink, and which the first range
+  read sorts. A commit with more than 32,768 writes to a map now switches that map to B-trees first.
+
+`bench/measure_copy_isolation.py`, alternately. The two changes were not measured separately.
+
+| | Before | After |
+| --- | --- | --- |
+| Worst latency of an update, ms | 1,029, 1,263, 586 | 191, 318, 384 |
+| Duration of the commit, s | 1.64, 1.75, 0.79 | 0.65, 0.66, 0.78 |
+
 ## What remains
 
-In one run on a loaded machine, a million rows raised the p99 of concurrent updates from 2.2 ms to 8.0 ms during the `COPY`,
-and their worst latency to 400 ms at its commit. Later commits queue behind the record in the log, and while recent versions
-exceed half of `memory_bytes`. Pacing cannot remove that; a transaction that spans several records could.
+Later commits queue behind a record of 100 MB, which is also copied under the sequencer's mutex. Pacing cannot remove that;
+a transaction that spans several records could. The peak of 890 MiB of resident memory was not addressed.

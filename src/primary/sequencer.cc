@@ -14,6 +14,9 @@ int64_t get_unix_microseconds() { return get_environment().get_wall_time().time_
 namespace {
 
 constexpr size_t kMaximumConditionCommits = 32;
+// A larger commit leaves recent_version_bytes_ before its versions are removed, so that other commits do not wait for
+// the removal. The count therefore omits at most one commit.
+constexpr uint64_t kMaximumUnreportedDropBytes = uint64_t{1} << 20;
 
 }  // namespace
 
@@ -183,9 +186,11 @@ size_t Sequencer::drop_commits_until(Lsn lsn, size_t limit) {
     if (!dropped.empty()) dropped_lsn_ = dropped.back()->get_commit_lsn();
   }
   uint64_t dropped_bytes = 0;
-  for (const WriteSetPointer& commit : dropped) {
-    commit->remove_recent_versions();
+  for (WriteSetPointer& commit : dropped) {
     dropped_bytes += commit->estimate_memory_bytes();
+    if (dropped_bytes > kMaximumUnreportedDropBytes) recent_version_bytes_ -= std::exchange(dropped_bytes, 0);
+    commit->remove_recent_versions();
+    commit = nullptr;
   }
   recent_version_bytes_ -= dropped_bytes;
   return dropped.size();

@@ -65,6 +65,13 @@ void RecentVersions::insert_version(std::string_view key, RecentVersion& version
   if (version.older != nullptr) version.older->newer = &version;
 }
 
+void RecentVersions::order_keys() {
+  for (Partition& partition : partitions_) {
+    const std::scoped_lock lock(partition.mutex);
+    partition.order_versions();
+  }
+}
+
 void RecentVersions::remove_version(std::string_view key, RecentVersion& version) {
   Partition& partition = partitions_[get_partition_index(key)];
   const std::scoped_lock lock(partition.mutex);

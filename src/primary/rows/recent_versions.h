@@ -52,6 +52,8 @@ class RecentVersions {
   void insert_version(std::string_view key, RecentVersion& version);
   // For a durable version, in commit order; or for a version whose commit failed.
   void remove_version(std::string_view key, RecentVersion& version);
+  // Replaces the hash tables by ordered maps, as the first range read does.
+  void order_keys();
 
   RecentLookup find_version(std::string_view key, Lsn snapshot) const;
   // Adds the versions that are visible at snapshot to output, and returns the base LSN for the other keys of range. To

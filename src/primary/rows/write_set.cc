@@ -10,6 +10,8 @@ constexpr uint64_t kMaximumMutationHeaderBytes = 15;
 constexpr uint64_t kMaximumMutationBytes = kMaximumLogRecordBytes / 8 * 7;
 constexpr uint64_t kVersionOverheadBytes = 192;
 constexpr size_t kWritesPerStep = 256;
+// With more keys, a rehash or the sort for the first range read would block the loop for milliseconds.
+constexpr size_t kMaximumHashedWrites = 32768;
 
 size_t get_row_size(const RowPointer& row) { return (*row).size(); }
 
@@ -91,6 +93,7 @@ Task<> WriteSet::prepare_commit_in_steps(std::string& record) {
   record.reserve(record.size() + payload_bytes_ + write_count_ * kMaximumMutationHeaderBytes);
   size_t prepared_count = 0;
   for (MapWrites& writes : maps_) {
+    if (writes.versions.size() > kMaximumHashedWrites) writes.map->get_recent_versions().order_keys();
     for (auto& [key, version] : writes.versions) {
       prepare_write(*writes.map, key, version, record);
       if (++prepared_count % kWritesPerStep == 0) co_await yield_to_loop();
