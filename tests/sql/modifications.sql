@@ -85,3 +85,14 @@ CREATE TABLE documents (name text PRIMARY KEY, body text);
 INSERT INTO documents VALUES ('large', repeat('0123456789abcdef', 1000000));
 UPDATE documents SET name = 'renamed';
 SELECT name, length(body), right(body, 3) FROM documents;
+
+-- INSERT ... SELECT with more rows than one batch of prefetched keys
+CREATE TABLE batched_inserts (id smallint, kind varchar(3), total int, PRIMARY KEY (id, kind));
+INSERT INTO batched_inserts SELECT i * 37 % 301, 'a', i FROM generate_series(1, 200) i;
+INSERT INTO batched_inserts SELECT 1000 + i % 150, 'a', i FROM generate_series(1, 200) i; -- error 23505
+INSERT INTO batched_inserts SELECT 32600 + i, 'a', i FROM generate_series(1, 200) i; -- error 22003
+INSERT INTO batched_inserts SELECT nullif(i, 130), 'b', i FROM generate_series(1, 200) i; -- error 23502
+INSERT INTO batched_inserts SELECT CASE i WHEN 70 THEN 1 WHEN 71 THEN 99999 ELSE i END, 'c', i FROM generate_series(1, 200) i; -- error 23505
+INSERT INTO batched_inserts SELECT id + 1, kind, total FROM batched_inserts ON CONFLICT (id, kind) DO UPDATE SET total = batched_inserts.total + excluded.total;
+SELECT * FROM batched_inserts ORDER BY id, kind;
+DROP TABLE batched_inserts;

@@ -7,6 +7,7 @@
 #include "sql/binder/clause_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/executor/modification_nodes.h"
+#include "sql/executor/prefetch_node.h"
 
 namespace sidedb {
 namespace {
@@ -36,7 +37,7 @@ class InsertBinder {
       ExpressionList values;
       for (const Target& target : query.targets) values.push_back(target.expression);
       SIDEDB_TRY(add_row(values));
-      input = materialize_query(std::move(query));
+      input = plan_query_input(std::move(query));
     }
     add_constant_checks(!input && rows_.size() == 1);
     if (!input) input = context_.get_query_state().planner.describe_node(make_single_row_node(), 0, "Result");
@@ -108,12 +109,32 @@ class InsertBinder {
       }
       row[i] = defaults_[i];
     }
+    if (!table_.primary_key.empty()) context_.get_plan().add_key_prefetch(table_.id, list_key_equalities(row));
+    return Ok{};
+  }
+
+  std::vector<KeyEquality> list_key_equalities(const ExpressionList& row) const {
     std::vector<KeyEquality> key;
     for (const KeyCodec::Part& part : target_.codec.get_primary_key_codec().get_parts()) {
       key.push_back({part.format, {row[part.column_index]}});
     }
-    if (!key.empty()) context_.get_plan().add_key_prefetch(table_.id, std::move(key));
-    return Ok{};
+    return key;
+  }
+
+  // If query supplies the whole primary key, the keys of consecutive rows are looked up concurrently.
+  PlanNodePointer plan_query_input(BoundQuery query) const {
+    FrameLayout layout;
+    for (size_t i = 0; i < query.targets.size(); ++i) layout.slots.push_back(query.first_output_slot + i);
+    PlanNodePointer input = materialize_query(std::move(query));
+    const ExpressionList& row = rows_.front();
+    const auto is_supplied = [&](const KeyCodec::Part& part) {
+      return !defaults_[part.column_index] && !row[part.column_index]->is_asynchronous;
+    };
+    if (table_.primary_key.empty() ||
+        !std::ranges::all_of(target_.codec.get_primary_key_codec().get_parts(), is_supplied))
+      return input;
+    KeySearch search{.equalities = list_key_equalities(row), .is_point_lookup = true, .reads_slots = true};
+    return make_key_prefetch_node(std::move(input), std::move(layout), make_scan_node(target_, std::move(search)));
   }
 
   // A single row is evaluated before any other work, so its casts of parameters need no second evaluation.

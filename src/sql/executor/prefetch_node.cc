@@ -22,6 +22,11 @@ class PrefetchNode : public PlanNode {
     }
   }
 
+  PrefetchNode(PlanNodePointer input, FrameLayout layout, std::unique_ptr<const PrefetchableScan> scan)
+      : PrefetchNode(std::move(input), std::move(layout), {scan.get()}, {}) {
+    owned_scan_ = std::move(scan);
+  }
+
   // A batch ends with the current row of input, so input finds the frame as it left it.
   Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
                             RowConsumer consume_row) const override {
@@ -83,6 +88,7 @@ class PrefetchNode : public PlanNode {
   PlanNodePointer input_;
   FrameLayout layout_;
   FirstScan scan_;
+  std::unique_ptr<const PrefetchableScan> owned_scan_;  // null if another node owns scan_.node
   std::vector<Reader> readers_;
 };
 
@@ -92,6 +98,11 @@ PlanNodePointer make_prefetch_node(PlanNodePointer input, FrameLayout layout, Fi
                                    ExpressionList subqueries) {
   if (scan.node == nullptr && subqueries.empty()) return input;
   return std::make_unique<PrefetchNode>(std::move(input), std::move(layout), scan, std::move(subqueries));
+}
+
+PlanNodePointer make_key_prefetch_node(PlanNodePointer input, FrameLayout layout,
+                                       std::unique_ptr<const PrefetchableScan> scan) {
+  return std::make_unique<PrefetchNode>(std::move(input), std::move(layout), std::move(scan));
 }
 
 }  // namespace sidedb

@@ -9,5 +9,8 @@ namespace sidedb {
 // They are those of scan, if it is set, and of the first scans of subqueries, whose arguments are not asynchronous.
 PlanNodePointer make_prefetch_node(PlanNodePointer input, FrameLayout layout, FirstScan scan,
                                    ExpressionList subqueries = {});
+// The same for the reads of a scan that is never executed.
+PlanNodePointer make_key_prefetch_node(PlanNodePointer input, FrameLayout layout,
+                                       std::unique_ptr<const PrefetchableScan> scan);
 
 }  // namespace sidedb
