@@ -41,6 +41,9 @@ conditions are below 1.25 times idle.
 | The loop that drops applied versions pauses after every 32 commits | At 75,000/s the log writer waited behind it for 8% of the time, up to 4 ms at once. Its interval of 3 ms did nothing, because page servers report every 50 ms | p99 at 70,000/s: 5.5 and 6.2 ms before, 4.7 after; on different hosts |
 | During bulk work the latency target rises by at most 26% a probe | When the host took half the CPU time, a backlog outlasted the probes and became the target, and the budget rose to 99 threads | Shown in the unit test's model only |
 
+The runs above had a mistake in the last change: the target rose by 3% a probe, not by 26%. A night with interactive clients
+did not finish in 400 s on that build. It was not traced; an overloaded primary would have held bulk work at its minimum.
+
 ## What failed
 
 **Polling before sleeping.** Loops polled for up to 700 µs (page servers: 200), to save wake-ups of 23-35 µs each and the
