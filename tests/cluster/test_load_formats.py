@@ -9,7 +9,6 @@ import subprocess
 from decimal import Decimal
 
 import pytest
-from compression import zstd
 from support.loading import (
     ITEM_COLUMNS,
     create_items_table,
@@ -37,6 +36,10 @@ SEMICOLONS = CLEAN_CSV.replace(",", ";").replace("; ", ", ")
 DAY_FIRST = CLEAN_CSV.replace("2024-02-01", "1/2/2024").replace("2024-12-13", "13/12/2024")
 GZIP_CSV = gzip.compress(CLEAN_CSV.encode(), compresslevel=0, mtime=0)
 TABLE_NUMBERS = itertools.count()
+
+
+def compress_with_zstd(content):
+    return subprocess.run(["zstd", "--stdout"], input=content, stdout=subprocess.PIPE, check=True).stdout
 
 
 @pytest.fixture(scope="module")
@@ -83,7 +86,7 @@ VARIANTS = {
     "month_first.csv": (CLEAN_CSV.replace("2024-02-01", "02/01/2024"), ["--date-format", "%m/%d/%Y"]),
     "month_name.csv": (CLEAN_CSV.replace("2024-02-01", "1 Feb 2024"), []),
     "members.csv.gz": (gzip.compress(f"{HEADER}\n".encode()) + gzip.compress(RECORDS.encode()), []),
-    "utf16.csv.zst": (zstd.compress(CLEAN_CSV.encode("utf-16")), []),
+    "utf16.csv.zst": (compress_with_zstd(CLEAN_CSV.encode("utf-16")), []),
     "a.jsonl": (CLEAN_JSON, []),
     "a.ndjson.gz": (gzip.compress(CLEAN_JSON.encode()), []),
     "json.txt": (CLEAN_JSON, ["--format", "jsonl"]),
@@ -103,7 +106,7 @@ def test_a_variant_gives_the_same_rows_or_names_its_option(cluster, primary, por
 INVALID_FILES = {
     "truncated.csv.gz": (GZIP_CSV[: GZIP_CSV.index(b"2,,")], [], "truncated"),
     "corrupt.csv.gz": (GZIP_CSV.replace(b"1.50", b"9.50"), [], "invalid gzip data"),
-    "truncated.csv.zst": (zstd.compress(CLEAN_CSV.encode())[:-1], [], "truncated"),
+    "truncated.csv.zst": (compress_with_zstd(CLEAN_CSV.encode())[:-1], [], "truncated"),
     "truncated.parquet": (b"PAR1" + bytes(100), [], "invalid Parquet data"),
     "odd_utf16.csv": (CLEAN_CSV.encode("utf-16")[:-1], [], "line 3"),
     "other_order.csv": (DAY_FIRST, ["--date-format", "%m/%d/%Y"], 'line 3: column "day", value "13/12/2024"'),
@@ -215,7 +218,7 @@ def test_a_directory_of_large_files_in_all_formats(cluster, primary, options):
     directory = cluster.import_directory / table
     rows = generate_items(range(-60_000, 0), 0, note_bytes=100)
     write_file(directory / "a.csv.gz", gzip.compress(write_csv(directory / "_a.csv", rows[::3]).read_bytes(), 1))
-    write_file(directory / "b.csv.zst", zstd.compress(write_csv(directory / ".b.csv", rows[1::3]).read_bytes()))
+    write_file(directory / "b.csv.zst", compress_with_zstd(write_csv(directory / ".b.csv", rows[1::3]).read_bytes()))
     lines = [json.dumps(dict(zip(ITEM_COLUMNS, row, strict=True))) for row in rows[2::3]]
     write_file(directory / "nested/c.jsonl", "\n".join(lines))
     query = "SELECT i AS id, 1 AS generation, {} AS counter, i % 50 AS category FROM range(250000) AS numbers(i)"
