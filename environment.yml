@@ -23,6 +23,7 @@ dependencies:
   - tomlplusplus
   - nlohmann_json
   - libiconv
+  - openssl
   - re2
   - lz4-c
   - simdjson
@@ -37,6 +38,7 @@ dependencies:
   - openjdk
   - postgresql=17
   - psycopg
+  - pyarrow
   - pytest
   - pytest-xdist
   - sqlalchemy
