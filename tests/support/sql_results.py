@@ -60,3 +60,10 @@ def run_prepared_statement(connection, statement, parameters):
     outcome = read_outcome(connection, connection.pgconn.exec_prepared(b"", values), statement)
     outcome.parameter_types = [description.param_type(i) for i in range(description.nparams)]
     return outcome
+
+
+def read_text_rows(connection, query):
+    """The rows of a query that must succeed, as lists of strings and None."""
+    outcome = run_simple_query(connection, query)
+    assert outcome.sqlstate is None, outcome.message
+    return [[None if value is None else value.decode() for value in row] for row in outcome.rows]

@@ -1,0 +1,96 @@
+"""Cluster directories that releases have written open whole. tests/released_formats has the archives."""
+
+import contextlib
+import json
+import random
+import re
+import socket
+import tarfile
+
+import psycopg
+import pytest
+from support.cluster import REPOSITORY, run_cluster, wait_until
+from support.loading import generate_items, run_load, write_csv
+from support.sql_results import read_text_rows
+
+ARCHIVES = sorted((REPOSITORY / "tests/released_formats").glob("*.tar.xz"))
+
+
+def find_free_ports(port_count):
+    """Returns the first of port_count consecutive free ports below the ephemeral range."""
+    while True:
+        first_port = random.randrange(10_000, 32_000)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            for port in range(first_port, first_port + port_count):
+                stack.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first_port
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
+def released_cluster(request, tmp_path):
+    """Only the ports of the archived cluster file are changed."""
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path, filter="data")
+    cluster_file = tmp_path / "cluster.toml"
+    text = cluster_file.read_text()
+    ports = [int(port) for port in re.findall(r"(?m)^port = (\d+)", text)]
+    offset = find_free_ports(max(ports) + 3 - min(ports)) - min(ports)
+    cluster_file.write_text(re.sub(r"(?m)^port = (\d+)", lambda match: f"port = {int(match[1]) + offset}", text))
+    with run_cluster(tmp_path) as cluster:
+        yield cluster
+
+
+def read_expected(cluster, key):
+    return json.loads((cluster.directory / "expected.json").read_text())[key]
+
+
+def check_rows(cluster):
+    with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        for query, expected_rows in read_expected(cluster, "rows_by_query").items():
+            assert read_text_rows(primary, query) == expected_rows, query
+            assert read_text_rows(scan, query) == expected_rows, query
+
+
+def test_the_first_release_has_an_archive():
+    assert ARCHIVES[0].name == "format-1.tar.xz"
+
+
+def test_every_replica_has_its_rows_also_after_a_restart(released_cluster):
+    cluster = released_cluster
+    check_rows(cluster)
+    for node in cluster.list_nodes("page_server"):
+        cluster.stop()
+        cluster.start()
+        wait_until(lambda: cluster.get_status()["under_replicated_shards"] == 0, "every replica is complete")
+        cluster.kill_node(node["name"])
+        check_rows(cluster)
+
+
+def test_labels_do_not_apply_again(released_cluster):
+    cluster = released_cluster
+    for load in read_expected(cluster, "loads"):
+        result = run_load(cluster, "--label", load["label"], *load["options"], cluster.import_directory / load["file"])
+        assert result["state"] == "already_published"
+    check_rows(cluster)
+
+
+def test_sequences_constraints_and_loads_continue(released_cluster):
+    cluster = released_cluster
+    with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        greatest_id = primary.execute("SELECT max(id) FROM sales.calls").fetchone()[0]
+        assert primary.execute("INSERT INTO sales.calls DEFAULT VALUES RETURNING id").fetchone()[0] > greatest_id
+        for statement, error in [
+            ("INSERT INTO sales.calls (port) VALUES ('USLAX')", psycopg.errors.ForeignKeyViolation),
+            ("INSERT INTO sales.ports VALUES ('USLAX', 'Hamburg')", psycopg.errors.UniqueViolation),
+            ("UPDATE sales.ports SET depth = 0", psycopg.errors.CheckViolation),
+        ]:
+            with pytest.raises(error):
+                primary.execute(statement)
+
+        expected_rows = {row[0]: row for row in primary.execute("SELECT * FROM items")}
+        new_rows = generate_items(range(0, 8000, 3), 9)
+        expected_rows |= {row[0]: row for row in new_rows}
+        path = write_csv(cluster.directory / "next.csv", new_rows)
+        run_load(cluster, "--table", "items", "--on-conflict", "replace", path)
+        for connection in (primary, scan):
+            assert connection.execute("SELECT * FROM items ORDER BY id").fetchall() == sorted(expected_rows.values())
