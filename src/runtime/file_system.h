@@ -2,7 +2,10 @@
 // thread-safe.
 //
 // Durability: written bytes survive a power loss only after File::sync(); a created, renamed or removed name only after
-// sync_directory(). A missing file is kUndefinedFile, a full disk kDiskFull, any other failure kIoError.
+// sync_directory().
+//
+// Errors: a missing file is kUndefinedFile and a full disk kDiskFull. A file or sector that the disk cannot read (EIO)
+// is kDataCorrupted, like a wrong checksum, with the file's path in Error::detail. Any other failure is kIoError.
 #pragma once
 
 #include <memory>

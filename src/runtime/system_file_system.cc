@@ -29,6 +29,16 @@ Status check_system_call(int64_t result, std::string_view operation, const std::
   return check_file_operation({result < 0 ? errno : 0, std::generic_category()}, operation, path);
 }
 
+// For an operation that only reads. EIO is an unreadable sector; ext4 and XFS report a wrong checksum in their own
+// metadata as EBADMSG, and an inconsistent structure as EUCLEAN.
+Status check_read(int error_number, std::string_view operation, const std::string& path) {
+  const std::error_code error(error_number, std::generic_category());
+  if (error_number != EIO && error_number != EBADMSG && error_number != EUCLEAN) {
+    return check_file_operation(error, operation, path);
+  }
+  return Error{ErrorCode::kDataCorrupted, fmt::format("cannot {} {}: {}", operation, path, error.message()), path};
+}
+
 class SystemFile final : public File {
  public:
   SystemFile(int descriptor, std::string path, Caching caching)
@@ -42,7 +52,7 @@ class SystemFile final : public File {
       const ssize_t size = transfer_bytes(buffer.size() - total, [&](size_t request_bytes) {
         return TEMP_FAILURE_RETRY(pread(descriptor_, &buffer[total], request_bytes, offset + total));
       });
-      SIDEDB_TRY(check_system_call(size, "read", path_));
+      if (size < 0) return check_read(errno, "read", path_).get_error();
       total += size;
       // A direct read cannot continue at the unaligned end of a file.
       if (size == 0 || (caching_ == Caching::kDirect && total % kBlockSize != 0)) break;
@@ -54,7 +64,7 @@ class SystemFile final : public File {
     DiskReadQueue& queue = get_current_epoll_loop().get_disk_read_queue();
     const int64_t size = co_await queue.read(descriptor_, offset, buffer);
     if (size >= 0) co_return size;
-    co_return check_file_operation({static_cast<int>(-size), std::generic_category()}, "read", path_).get_error();
+    co_return check_read(static_cast<int>(-size), "read", path_).get_error();
   }
 
   Status write(uint64_t offset, std::string_view bytes) override {
@@ -112,6 +122,7 @@ class SystemFileSystem final : public FileSystem {
     if (mode == OpenMode::kCreate) flags |= O_CREAT | O_TRUNC;
     if (caching == Caching::kDirect) flags |= O_DIRECT;
     const int descriptor = open(path.c_str(), flags, 0600);
+    if (descriptor < 0 && mode != OpenMode::kCreate) return check_read(errno, "open", path).get_error();
     SIDEDB_TRY(check_system_call(descriptor, "open", path));
     return std::make_unique<SystemFile>(descriptor, path, caching);
   }

@@ -20,12 +20,21 @@ Status check_running(const std::function<bool()>& may_modify) {
 
 class SimulatedDisk::SimulatedFile final : public File {
  public:
-  SimulatedFile(SimulatedDisk& disk, const std::function<bool()>& may_modify, std::shared_ptr<Inode> inode,
-                OpenMode mode, Caching caching)
-      : disk_(disk), may_modify_(may_modify), inode_(std::move(inode)), mode_(mode), caching_(caching) {}
+  SimulatedFile(SimulatedDisk& disk, const std::function<bool()>& may_modify, const std::string& path, OpenMode mode,
+                Caching caching)
+      : disk_(disk),
+        may_modify_(may_modify),
+        path_(path),
+        inode_(disk.names_.at(path)),
+        mode_(mode),
+        caching_(caching) {}
 
   Result<size_t> read(uint64_t offset, std::span<char> buffer) override {
     check_alignment(offset, buffer.data(), buffer.size());
+    const auto block = inode_->unreadable_blocks.lower_bound(offset / kBlockSize);
+    if (block != inode_->unreadable_blocks.end() && *block * kBlockSize < offset + buffer.size()) {
+      return Error{ErrorCode::kDataCorrupted, fmt::format("cannot read {}: Input/output error", path_), path_};
+    }
     return offset >= inode_->contents.size() ? 0 : inode_->contents.copy(buffer.data(), buffer.size(), offset);
   }
 
@@ -41,6 +50,10 @@ class SimulatedDisk::SimulatedFile final : public File {
     SIDEDB_TRY(resize(std::max(inode_->contents.size(), offset + bytes.size())));
     std::ranges::copy(bytes, inode_->contents.begin() + offset);
     mark_dirty(offset, offset + bytes.size());
+    std::erase_if(inode_->unreadable_blocks, [&](uint64_t block) {
+      return offset <= block * kBlockSize &&
+             std::min((block + 1) * kBlockSize, inode_->contents.size()) <= offset + bytes.size();
+    });
     return Ok{};
   }
 
@@ -78,11 +91,13 @@ class SimulatedDisk::SimulatedFile final : public File {
     }
     inode_->contents.resize(size);
     mark_dirty(old_size, size);
+    std::erase_if(inode_->unreadable_blocks, [&](uint64_t block) { return block * kBlockSize >= size; });
     return Ok{};
   }
 
   SimulatedDisk& disk_;
   const std::function<bool()>& may_modify_;
+  std::string path_;
   std::shared_ptr<Inode> inode_;
   OpenMode mode_;
   Caching caching_;
@@ -100,7 +115,7 @@ class SimulatedDisk::SimulatedFileSystem final : public FileSystem {
       SIDEDB_TRY(check_running(may_modify_));
       disk_.change_names({{path, std::make_shared<Inode>()}});
     }
-    auto file = std::make_unique<SimulatedFile>(disk_, may_modify_, disk_.names_.at(path), mode, caching);
+    auto file = std::make_unique<SimulatedFile>(disk_, may_modify_, path, mode, caching);
     if (mode == OpenMode::kCreate) SIDEDB_TRY(file->truncate(0));
     return file;
   }
@@ -210,7 +225,11 @@ void SimulatedDisk::lose_unsynced_writes() {
     }
   }
   const std::set<std::string> directories = directories_;
+  const Names old_inodes = durable_names_;
   restore_image(copy_image());
+  for (const auto& [name, inode] : old_inodes) {
+    for (const uint64_t block : inode->unreadable_blocks) make_unreadable(name, block * kBlockSize);
+  }
   directories_.insert(directories.begin(), directories.end());
 }
 
@@ -236,6 +255,15 @@ void SimulatedDisk::corrupt_byte(const std::string& path, uint64_t offset) {
   if (!names_.contains(path)) return;
   for (std::string* contents : {&names_.at(path)->contents, &names_.at(path)->durable_contents}) {
     if (offset < contents->size()) (*contents)[offset] = static_cast<char>(~(*contents)[offset]);
+  }
+}
+
+void SimulatedDisk::make_unreadable(const std::string& path, uint64_t offset, uint64_t size) {
+  if (!names_.contains(path)) return;
+  Inode& inode = *names_.at(path);
+  const uint64_t end = std::min(offset + size, inode.contents.size());
+  for (uint64_t block = offset / kBlockSize; offset < end && block * kBlockSize < end; ++block) {
+    inode.unreadable_blocks.insert(block);
   }
 }
 

@@ -27,6 +27,10 @@ class SimulatedDisk {
   void restore_image(const Image& image);
   // Inverts the byte at offset, in memory and on the medium.
   void corrupt_byte(const std::string& path, uint64_t offset);
+  // Makes the blocks that overlap size bytes at offset unreadable, as bad sectors are: a read that covers one fails
+  // with kDataCorrupted, also after a restart or a power loss. A block recovers when a write covers all of its bytes or
+  // a truncation removes it. A file that replaces this one has no unreadable block, and an Image has none.
+  void make_unreadable(const std::string& path, uint64_t offset, uint64_t size = 1);
 
   // Of the files whose path starts with prefix.
   uint64_t get_used_bytes(std::string_view prefix = "") const;
@@ -43,6 +47,7 @@ class SimulatedDisk {
     std::string contents;
     std::string durable_contents;
     std::set<uint64_t> dirty_blocks;
+    std::set<uint64_t> unreadable_blocks;
 
     void persist_block(uint64_t block);
   };

@@ -99,7 +99,8 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   };
 
   static bool is_loader_failure(ErrorCode code) {
-    return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout || code == ErrorCode::kIoError;
+    return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout || code == ErrorCode::kIoError ||
+           code == ErrorCode::kDataCorrupted;
   }
 
   LoaderHandle start_health_checks(LoaderState& state);

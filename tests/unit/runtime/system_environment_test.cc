@@ -66,6 +66,15 @@ TEST_F(SystemEnvironmentTest, AsynchronousReadReportsTheEndOfTheFileAndErrors) {
   EXPECT_EQ(*read_at(0), 2 * kBlockSize);
 }
 
+// A read of this file at an unmapped address fails with EIO.
+TEST_F(SystemEnvironmentTest, ReportsAnUnreadableSectorAsCorruptionOfItsFile) {
+  const auto file = *get_system_file_system().open_file("/proc/self/mem", OpenMode::kRead, Caching::kBuffered);
+  std::string buffer(1, '\0');
+  const Error error = file->read(0, buffer).get_error();
+  EXPECT_EQ(error.code, ErrorCode::kDataCorrupted);
+  EXPECT_EQ(error.detail, "/proc/self/mem");
+}
+
 TEST_F(SystemEnvironmentTest, RemovedFileStaysWholeWhileItIsOpenAndIsThenReleased) {
   const auto count_removed_files = [] {
     return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {

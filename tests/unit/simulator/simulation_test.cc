@@ -112,5 +112,23 @@ TEST(SimulationTest, APowerLossMayDropUnsyncedWrites) {
   EXPECT_EQ(outcomes, (std::set<std::string>{"new", "old"}));
 }
 
+TEST(SimulationTest, AnUnreadableBlockFailsReadsUntilItIsRewritten) {
+  EventQueue events(1);
+  SimulatedDisk disk(events);
+  disk.restore_image({{"/data/file", std::string(3 * kBlockSize, 'a')}});
+  disk.make_unreadable("/data/file", kBlockSize + 10);
+  disk.lose_unsynced_writes();
+  const auto files = disk.create_file_system([] { return true; });
+  const auto file = *files->open_file("/data/file", OpenMode::kReadWrite, Caching::kBuffered);
+  std::string block(kBlockSize, 'b');
+  EXPECT_TRUE(file->read(0, block));
+  EXPECT_TRUE(file->read(2 * kBlockSize, block));
+  EXPECT_EQ(file->read(1, block).get_error().detail, "/data/file");
+  ASSERT_TRUE(file->write(kBlockSize, block.substr(1)));
+  EXPECT_TRUE(file->read(kBlockSize, block).has_error(ErrorCode::kDataCorrupted));
+  ASSERT_TRUE(file->write(kBlockSize, block));
+  EXPECT_TRUE(file->read(kBlockSize, block));
+}
+
 }  // namespace
 }  // namespace sidedb
