@@ -28,11 +28,12 @@ def is_ordered(statement):
     return False
 
 
-def read_outcome(connection, result, statement):
+def read_outcome(connection, result, statement=None):
+    """The rows are sorted if statement is given and has no ORDER BY."""
     outcome = Outcome(transaction_status=connection.pgconn.transaction_status)
     if result.status == pq.ExecStatus.FATAL_ERROR:
         outcome.sqlstate = (result.error_field(pq.DiagnosticField.SQLSTATE) or b"none").decode()
-        outcome.message = result.error_message.decode()
+        outcome.message = result.error_message.decode(errors="replace")
         if outcome.sqlstate.startswith("23"):
             outcome.violation_fields = tuple(result.error_field(code) for code in b"MDstcn")
         return outcome
@@ -40,7 +41,7 @@ def read_outcome(connection, result, statement):
     outcome.command_tag = result.command_status
     outcome.columns = [(result.fname(i), result.ftype(i), result.fmod(i)) for i in fields]
     outcome.rows = [tuple(result.get_value(row, i) for i in fields) for row in range(result.ntuples)]
-    if not is_ordered(statement):
+    if statement is not None and not is_ordered(statement):
         outcome.rows.sort(key=repr)
     return outcome
 

@@ -1,0 +1,126 @@
+"""Runs statements on PostgreSQL and on both SideDB endpoints, keeps their data equal, and classifies the outcomes."""
+
+import dataclasses
+import enum
+from collections import Counter
+
+from psycopg import pq
+from support.sql_results import Outcome
+
+from differential.execution import is_in_transaction, roll_back_afterwards, run_recoverably, run_statement
+from differential.statements import Statement
+from differential.unspecified_results import find_unspecified_cause, has_outer_order
+
+FEATURE_NOT_SUPPORTED = "0A000"
+SETTING_COMMANDS_QUERY = (
+    "SELECT format('SELECT set_config(%L, %L, false)', name, setting) FROM pg_settings WHERE source = 'session'"
+)
+
+
+class Verdict(enum.StrEnum):
+    EQUAL = "equal"
+    SAME_ERROR = "same_error"
+    REFUSED = "refused"  # 0A000
+    UNSPECIFIED = "unspecified"  # a rule or an exclusion explains the difference
+    DIFFERENT_ERROR = "different_error"  # both fail, with different SQLSTATEs
+    OTHER_ERROR = "other_error"  # PostgreSQL succeeds, and the SQLSTATE is not 0A000
+    INTERNAL_ERROR = "internal_error"  # class XX, or a lost connection
+    WRONG = "wrong"  # other rows, columns or command tag, or success where PostgreSQL fails
+
+
+@dataclasses.dataclass
+class Finding:
+    endpoint: str
+    statement: Statement
+    verdict: Verdict
+    expected: Outcome | None
+    actual: Outcome
+    reason: str = ""
+
+
+def classify_outcome(reference, statement, expected, actual):
+    """Returns the verdict and, for UNSPECIFIED, the rule."""
+    if actual.sqlstate == FEATURE_NOT_SUPPORTED:
+        return Verdict.REFUSED, ""
+    if actual.sqlstate and actual.sqlstate.startswith(("XX", "none")):
+        return Verdict.INTERNAL_ERROR, ""
+    if actual.sqlstate and not expected.sqlstate:
+        return Verdict.OTHER_ERROR, ""
+    if actual.sqlstate:
+        return Verdict.SAME_ERROR if actual.sqlstate == expected.sqlstate else Verdict.DIFFERENT_ERROR, ""
+    if expected.sqlstate == "57014":
+        return Verdict.UNSPECIFIED, "PostgreSQL exceeded the statement timeout"
+    if expected.sqlstate or actual.columns != expected.columns:
+        return Verdict.WRONG, ""
+    arrange_rows = list if has_outer_order(statement.text) else Counter
+    if arrange_rows(actual.rows) == arrange_rows(expected.rows):
+        return Verdict.EQUAL if actual.command_tag == expected.command_tag else Verdict.WRONG, ""
+    cause = find_unspecified_cause(reference, statement, expected, actual)
+    return (Verdict.UNSPECIFIED, cause) if cause else (Verdict.WRONG, "")
+
+
+class Comparison:
+    """One session on each server. PostgreSQL keeps the effects of a statement only if the primary has run it.
+
+    A failed statement does not abort its transaction, so that the following statements are still compared.
+    """
+
+    def __init__(self, reference, primary, scan):
+        self.reference = reference
+        self.primary = primary
+        self.scan = scan
+        self.scan_settings = []
+        self.has_uncommitted_writes = False
+
+    def is_connected(self):
+        return all(c.pgconn.status == pq.ConnStatus.OK for c in (self.reference, self.primary, self.scan))
+
+    def run_on_reference(self, statement, primary_outcome):
+        """Returns None for a refused statement that no endpoint is compared on."""
+        sqlstate = primary_outcome.sqlstate
+        if sqlstate == FEATURE_NOT_SUPPORTED and not statement.is_read_only_query():
+            return None
+        # An error of class 25 depends on the transaction state, which a trial transaction would change.
+        if not sqlstate or sqlstate.startswith("25") or statement.is_transaction_control():
+            return run_recoverably(self.reference, statement)
+        was_in_transaction = is_in_transaction(self.reference)
+        with roll_back_afterwards(self.reference):
+            outcome = run_statement(self.reference, statement.text, statement.copy_data)
+            if not outcome.sqlstate and not was_in_transaction:
+                deferred_checks = run_statement(self.reference, "SET CONSTRAINTS ALL IMMEDIATE")
+                outcome = deferred_checks if deferred_checks.sqlstate else outcome
+        if outcome.command_tag == b"PREPARE":  # which a rollback does not undo
+            run_statement(self.reference, f"DEALLOCATE {statement.list_words()[1]}")
+        return outcome
+
+    def align_transactions(self):
+        connections = (self.reference, self.primary)
+        if len({connection.pgconn.transaction_status for connection in connections}) > 1:
+            for connection in connections:
+                run_statement(connection, "ROLLBACK")
+
+    def copy_settings_to_scan(self):
+        settings = run_statement(self.reference, SETTING_COMMANDS_QUERY).rows
+        if settings != self.scan_settings:
+            for command in [b"RESET ALL", *(row[0] for row in settings)]:
+                run_statement(self.scan, command.decode())
+            self.scan_settings = settings
+
+    def compare_statement(self, statement):
+        """Returns a Finding for the primary and, if the scan endpoint can see the same data, one for that."""
+        outcomes = {"primary": run_recoverably(self.primary, statement)}
+        expected = self.run_on_reference(statement, outcomes["primary"])
+        self.align_transactions()
+        is_query = statement.is_read_only_query()
+        is_write = not (is_query or statement.is_transaction_control() or statement.list_words()[:1] == ["set"])
+        self.has_uncommitted_writes |= is_write and not outcomes["primary"].sqlstate
+        self.has_uncommitted_writes &= is_in_transaction(self.primary)
+        is_aborted = self.reference.pgconn.transaction_status == pq.TransactionStatus.INERROR
+        if is_query and not self.has_uncommitted_writes and not is_aborted:
+            self.copy_settings_to_scan()
+            outcomes["scan"] = run_statement(self.scan, statement.text)
+        findings = []
+        for endpoint, actual in outcomes.items():
+            verdict, reason = classify_outcome(self.reference, statement, expected, actual)
+            findings.append(Finding(endpoint, statement, verdict, expected, actual, reason))
+        return findings

@@ -1,0 +1,53 @@
+"""Runs one statement on one connection."""
+
+import contextlib
+
+from psycopg import pq
+from support.sql_results import read_outcome
+
+
+def is_in_transaction(connection):
+    return connection.pgconn.transaction_status != pq.TransactionStatus.IDLE
+
+
+def run_statement(connection, text, copy_data=b""):
+    """The outcome, with the rows in the order of arrival. Each line of COPY TO is a row."""
+    libpq = connection.pgconn
+    libpq.nonblocking = 0
+    result = libpq.exec_(text.encode(errors="surrogateescape"))
+    copied_rows = []
+    while result.status in (pq.ExecStatus.COPY_IN, pq.ExecStatus.COPY_OUT):
+        if result.status == pq.ExecStatus.COPY_IN:
+            libpq.put_copy_data(copy_data)
+            libpq.put_copy_end()
+        else:
+            while (chunk := libpq.get_copy_data(0))[0] >= 0:
+                copied_rows.append((bytes(chunk[1]),))
+        while following_result := libpq.get_result():
+            result = following_result
+            if result.status in (pq.ExecStatus.COPY_IN, pq.ExecStatus.COPY_OUT):
+                break
+    outcome = read_outcome(connection, result)
+    outcome.rows = outcome.rows or ([] if outcome.sqlstate else copied_rows)
+    return outcome
+
+
+@contextlib.contextmanager
+def roll_back_afterwards(connection):
+    """Undoes what the block does, inside a transaction too."""
+    is_nested = is_in_transaction(connection)
+    run_statement(connection, "SAVEPOINT differential_trial" if is_nested else "BEGIN")
+    yield
+    run_statement(connection, "ROLLBACK TO differential_trial; RELEASE differential_trial" if is_nested else "ROLLBACK")
+
+
+def run_recoverably(connection, statement):
+    """Runs the statement so that its failure does not abort the current transaction."""
+    if not is_in_transaction(connection) or statement.is_transaction_control():
+        return run_statement(connection, statement.text, statement.copy_data)
+    run_statement(connection, "SAVEPOINT differential_statement")
+    outcome = run_statement(connection, statement.text, statement.copy_data)
+    if outcome.sqlstate:
+        run_statement(connection, "ROLLBACK TO differential_statement")
+    run_statement(connection, "RELEASE differential_statement")
+    return outcome
