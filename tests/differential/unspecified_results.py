@@ -15,6 +15,7 @@ VOLATILE_FUNCTIONS = {
 }
 FLOAT_AGGREGATE_PREFIXES = ("sum", "avg", "stddev", "var", "covar_", "corr", "regr_")
 RELATIVE_TOLERANCES = {700: 1e-5, 701: 1e-10}  # by the OIDs of real and double precision
+MAXIMUM_ROW_COUNT = 50_000  # of a query without its LIMIT
 ALTERNATIVE_PLANS = [
     ["hashagg", "hashjoin"],
     ["sort", "mergejoin", "nestloop"],
@@ -32,13 +33,13 @@ def has_outer_order(text):
     return find_outer_keyword(text, {"order"}) is not None
 
 
-def run_with_tie_breaker(reference, query, column_count, direction, limit_clause=""):
-    """The rows of query with every output column appended to its sort keys, or None if a column has no order."""
+def run_with_tie_breaker(reference, query, column_count, direction):
+    """The rows of query with every output column as a further sort key. None if that fails or returns too many."""
     keys = ", ".join(f"{index + 1} {direction}" for index in range(column_count))
     with roll_back_afterwards(reference):
         separator = "," if has_outer_order(query) else "ORDER BY"
-        outcome = run_statement(reference, f"{query}\n{separator} {keys} {limit_clause}")
-    return None if outcome.sqlstate else outcome.rows
+        outcome = run_statement(reference, f"{query}\n{separator} {keys} LIMIT {MAXIMUM_ROW_COUNT}")
+    return None if outcome.sqlstate or len(outcome.rows) == MAXIMUM_ROW_COUNT else outcome.rows
 
 
 def is_valid_tie_order(reference, statement, actual):
