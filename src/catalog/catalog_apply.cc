@@ -296,6 +296,7 @@ class ChangeApplier {
     catalog_.open_loads.erase(change.load);
     for (const MapId table : change.tables) {
       for (const MapId map : catalog_.find_table(table)->list_maps()) edit_map(map).last_publish_lsn = catalog_.lsn;
+      if (change.keeps_seals) continue;
       for (auto& [id, other] : catalog_.open_loads) {
         if (other.begin.policy == ConflictPolicy::kFail && loads_table(other, table)) other.seal_lsn = {};
       }

@@ -150,6 +150,7 @@ struct PublishLoad {
   std::vector<MapId> tables;
   uint64_t manifest_hash = 0;
   Lsn seal_lsn;
+  bool keeps_seals = false;  // set by the primary, which then checks these rows against the other loads itself
 };
 
 // kLoadAborted if the load is not open, whether it was aborted or published.

@@ -33,6 +33,10 @@ struct Settings {
   uint64_t latency_target_percent = 125;  // the accepted p95 during bulk work, relative to the unloaded one
   uint64_t publish_warmup_ms = 5'000;     // before a publish, cached keys are checked against the load for this long
   uint64_t publish_timeout_ms = 10'000;   // after it, a publish that transactions still block is kLockNotAvailable
+  // A publish may delay sessions with long transactions for this long, so that it ends although such transactions
+  // always overlap on rows that it changes. Off because transactions take precedence over loads; set it above the
+  // duration of those transactions if loads keep naming them. See journal/publish-protocol.md.
+  uint64_t publish_long_hold_ms = 0;
   uint64_t standby_key_bytes = uint64_t{64} << 20;  // for the keys that a standby fetches when it takes over
 
   // Page servers.

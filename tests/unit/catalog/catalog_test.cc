@@ -85,6 +85,14 @@ TEST_F(CatalogTest, APublishInvalidatesOnlySealsThatDependOnAConflictCheck) {
   EXPECT_TRUE(apply(replacing));
 }
 
+TEST_F(CatalogTest, APublishThatThePrimaryChecksKeepsAllSeals) {
+  const PublishLoad checked = seal_load(begin_load("checked", ConflictPolicy::kFail));
+  PublishLoad first = seal_load(begin_load("first"));
+  first.keeps_seals = true;
+  ASSERT_TRUE(apply(first));
+  EXPECT_TRUE(apply(checked));
+}
+
 TEST_F(CatalogTest, OpenLoadsAreLimited) {
   LoadId load;
   for (int i = 0; i < 128; ++i) load = begin_load(std::to_string(i));
