@@ -71,6 +71,7 @@ struct Index {
   ObjectId object_id;              // zero means the value of id: use get_object_id()
   std::string comment;
   std::string constraint_comment;
+  bool is_older_than_primary_key = false;  // a foreign key depends on the oldest index of its columns
 
   ObjectId get_object_id() const { return object_id ? object_id : ObjectId(id.value); }
 };
@@ -166,6 +167,9 @@ struct View {
   std::vector<Column> columns;  // they correspond to its result columns by position
   std::vector<ViewRelation> relations;
   std::string comment;
+
+  // Views are locked as tables are. No map has this id, because maps and objects share one counter.
+  MapId get_lock_id() const { return MapId(id.value); }
 };
 
 struct Sequence {

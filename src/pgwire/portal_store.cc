@@ -108,6 +108,15 @@ void PortalStore::close_portal(std::string_view name) {
   unnamed_portal_.portal.statement.reset();
 }
 
+std::vector<BoundPortal*> PortalStore::list_idle_portals() {
+  std::vector<BoundPortal*> portals{&unnamed_portal_};
+  for (auto& [name, bound] : named_portals_) portals.push_back(&bound);
+  std::erase_if(portals, [](const BoundPortal* bound) {
+    return !bound->portal.statement || bound->is_executing || bound->lifetime == PortalLifetime::kSession;
+  });
+  return portals;
+}
+
 void PortalStore::prefetch_contents() const {
   prefetch_buffer(unnamed_portal_.portal.parameters);
   prefetch_buffer(unnamed_portal_.result_formats);

@@ -42,6 +42,12 @@ class PortalStore {
   Result<BoundPortal*> get_portal(std::string_view name);
   void close_portal(std::string_view name);
   void close_all_portals();
+  // The open portals that are not executing and end with their transaction.
+  std::vector<BoundPortal*> list_idle_portals();
+  // False if list_idle_portals() has no portal that can run.
+  bool may_have_runnable_portal() const {
+    return !named_portals_.empty() || (unnamed_portal_.is_runnable && !unnamed_portal_.is_executing);
+  }
   // The number of the newest named portal so far.
   uint64_t get_last_portal_number() const { return last_portal_number_; }
   // Closes the named portals with greater numbers, except for one that is executing.

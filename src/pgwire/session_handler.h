@@ -44,6 +44,7 @@ struct Portal {
   WireStatementPointer statement;
   std::vector<Value> parameters;  // of statement->parameter_types
   std::unique_ptr<PortalState> state;
+  bool is_holdable = false;  // it is a cursor that is declared WITH HOLD
 };
 
 // A parameter of a Bind message. It views the input buffer.

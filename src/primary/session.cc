@@ -62,6 +62,11 @@ void Session::set_isolation_level(IsolationLevel level) {
 void Session::begin_statement() {
   if (!request_start_time_) request_start_time_ = get_monotonic_time();
   if (snapshot_ && has_transaction_snapshot(isolation_level_)) return;
+  if (views_ && views_->has_open_view()) {
+    // The announced snapshot stays that of the oldest view.
+    snapshot_ = owner_.retain_history_from(shared_.sequencer.get_visible_lsn());
+    return;
+  }
   // The announced position is read first, so a read lease that was computed without it is not above the snapshot.
   owner_.set_snapshot(shared_.sequencer.get_visible_lsn());
   snapshot_ = shared_.sequencer.get_visible_lsn();
@@ -69,6 +74,16 @@ void Session::begin_statement() {
   owner_.release_history();
   // Otherwise a scan that starts after this statement's reply could lack a commit that later statements will show.
   if (has_transaction_snapshot(isolation_level_)) transaction_.observe_lsn(snapshot_);
+}
+
+std::shared_ptr<StatementView> Session::retain_statement_view() {
+  if (!views_) views_ = std::make_unique<StatementViews>(transaction_.writes, snapshot_);
+  return views_->create_view();
+}
+
+Status Session::enter_statement_view(StatementView& view) {
+  if (views_ && views_->try_enter_view(view)) return Ok{};
+  return Error{ErrorCode::kInvalidCursorName, "the portal's transaction has ended"};
 }
 
 Task<Status> Session::commit() {
@@ -119,7 +134,8 @@ void Session::release_savepoint(size_t index) {
 uint64_t Session::get_transaction_bytes() const {
   return transaction_.row_locks.size() * kRowLockBytes +
          (transaction_.writes ? transaction_.writes->estimate_memory_bytes() : 0) +
-         (savepoints_ ? savepoints_->undo_log.get_memory_bytes() : 0) + (reads_ ? reads_->get_memory_bytes() : 0);
+         (savepoints_ ? savepoints_->undo_log.get_memory_bytes() : 0) + (reads_ ? reads_->get_memory_bytes() : 0) +
+         (views_ ? views_->get_memory_bytes() : 0);
 }
 
 Task<> Session::yield_to_transactions() {
@@ -225,6 +241,7 @@ void Session::end_transaction() {
   transaction_.writes = nullptr;
   relocations_ = nullptr;
   bulk_ddl_ = nullptr;
+  views_ = nullptr;
   savepoints_ = nullptr;
   reads_ = nullptr;
   memory_.reset();
@@ -289,6 +306,8 @@ Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {
   }
   const Result<SequenceValue> next = shared_.sequences.take_next_value(sequence);
   transaction_.observe_lsn(next ? next->reservation_lsn : shared_.sequencer.get_catalog_lsn());
+  if (catalog_.has_changes())
+    SIDEDB_CO_TRY(catalog_.check_shared_sequence_value(sequence, next ? std::optional(next->value) : std::nullopt));
   SIDEDB_CO_TRY(next);
   co_return next->value;
 }

@@ -3,6 +3,7 @@
 
 #include "primary/engine_state.h"
 #include "primary/locks/session_locks.h"
+#include "primary/rows/statement_views.h"
 #include "primary/rows/undo_log.h"
 #include "primary/serializable/read_validator.h"
 #include "primary/session_catalog.h"
@@ -22,6 +23,9 @@ class Session final : public EngineSession {
   void begin_transaction() override;
   void set_isolation_level(IsolationLevel level) override;
   void begin_statement() override;
+  std::shared_ptr<StatementView> retain_statement_view() override;
+  Status enter_statement_view(StatementView& view) override;
+  void leave_statement_view() override { views_->leave_view(); }
   Task<Status> commit() override;
   void rollback() override;
   void create_savepoint() override;
@@ -51,6 +55,9 @@ class Session final : public EngineSession {
   Task<Result<std::vector<RowBatch>>> read_latest_ranges(MapId map, std::span<const KeyRange> ranges,
                                                          size_t row_limit) override;
   bool has_written(MapId map) const override;
+  bool has_written_key(MapId map, std::string_view key) const override {
+    return transaction_.find_write(map, key) != nullptr;
+  }
   void prefetch_rows(std::span<const RowKey> keys) override;
   Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy, bool ignore_snapshot,
                                     RowLockMode mode) override;
@@ -116,6 +123,7 @@ class Session final : public EngineSession {
   std::unique_ptr<ReadSet> reads_;                       // null unless the transaction is kSerializable
   std::unique_ptr<TransactionRelocations> relocations_;  // null before the transaction's first
   std::unique_ptr<BulkDdlService> bulk_ddl_;             // null before the transaction needs it
+  std::unique_ptr<StatementViews> views_;                // null before the transaction's first
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   Lsn snapshot_;
   MemoryQuota::Reservation memory_;

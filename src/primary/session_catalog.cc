@@ -55,6 +55,24 @@ Sequence* SessionCatalog::find_private_sequence(SequenceId sequence) {
   return found == private_sequences_.end() || !catalog_->sequences.contains(sequence) ? nullptr : &found->second;
 }
 
+Status SessionCatalog::check_shared_sequence_value(SequenceId sequence, std::optional<int64_t> value) const {
+  const auto altered = catalog_->sequences.find(sequence);
+  const auto committed = committed_.catalog->sequences.find(sequence);
+  if (altered == catalog_->sequences.end() || committed == committed_.catalog->sequences.end()) return Ok{};
+  const Sequence& definition = altered->second;
+  const bool has_same_limits =
+      definition.minimum == committed->second.minimum && definition.maximum == committed->second.maximum;
+  if (definition.increment == committed->second.increment &&
+      (value ? *value >= definition.minimum && *value <= definition.maximum : has_same_limits)) {
+    return Ok{};
+  }
+  Error error = make_error(ErrorCode::kFeatureNotSupported,
+                           "a value of sequence \"{}\" that depends on an uncommitted ALTER SEQUENCE is not supported",
+                           definition.name);
+  error.hint = "Commit first, or add RESTART WITH to the ALTER SEQUENCE.";
+  return error;
+}
+
 std::vector<CatalogChange> SessionCatalog::list_changes() const {
   std::vector<CatalogChange> changes = changes_;
   for (const auto& [id, sequence] : private_sequences_) {

@@ -29,6 +29,9 @@ class SessionCatalog {
   Status add_change(CatalogChange change);
   // The state of a sequence that the transaction has created or replaced, for the caller to advance; else null.
   Sequence* find_private_sequence(SequenceId sequence);
+  // value follows from the committed definition, and is nullopt if that has none left. kFeatureNotSupported if the
+  // transaction's own definition would give another result.
+  Status check_shared_sequence_value(SequenceId sequence, std::optional<int64_t> value) const;
 
   bool has_changes() const { return !changes_.empty(); }
   // The changes to log, with the final state of the private sequences.

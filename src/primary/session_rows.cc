@@ -91,6 +91,7 @@ Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, Lock
                                            RowLockMode mode) {
   SIDEDB_CO_TRY(owner_.check_interrupt());
   SIDEDB_CO_ASSIGN(MapState* const state, catalog_.find_map(map));
+  if (views_ && views_->is_written_after_view(map, key)) co_return nullptr;
   const RecentVersion* write = state->is_index() ? nullptr : transaction_.find_write(map, key);
   if (write != nullptr && mode != RowLockMode::kUpdate) co_return write->row;
   SIDEDB_CO_TRY(reserve_transaction_memory());
@@ -103,7 +104,8 @@ Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, Lock
     co_return std::move(newest.row);
   }
   // A serializable transaction that has found key free must not be told that it is a duplicate.
-  if (ignore_snapshot && !(reads_ && reads_->contains_key(map, key))) co_return std::move(newest.row);
+  if (ignore_snapshot && !(reads_ && reads_->contains_key(map, key)) && (newest.row || mode == RowLockMode::kKeyShare))
+    co_return std::move(newest.row);
   co_return co_await resolve_concurrent_update(map, key, std::move(newest.row),
                                                ignore_snapshot ? RowLockMode::kUpdate : mode);
 }
@@ -124,6 +126,7 @@ Task<Result<RowPointer>> Session::resolve_concurrent_update(MapId map, std::stri
 
 Status Session::write_row(MapId map, std::string_view key, RowPointer row) {
   SIDEDB_ASSIGN(MapState* const state, catalog_.find_map(map));
+  if (views_) views_->detach_views();
   if (!transaction_.writes) transaction_.writes = std::make_shared<WriteSet>();
   if (savepoints_) {
     if (savepoints_->undo_log.get_memory_bytes() > kMaximumLogRecordBytes) {

@@ -68,7 +68,7 @@ class ScanSession final : public BaseSession {
     if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return execute_load(*node.copy_stmt, writer);
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock(*node.lock_stmt);
     if (!static_cast<const ScanStatement&>(*portal.statement).plan) return execute_query(portal, writer);
-    if (portal.state) return write_buffered_rows(static_cast<BufferedResult&>(*portal.state), writer);
+    if (portal.state) return static_cast<PendingResult&>(*portal.state).write_rows(writer);
     return execute_catalog_query(portal, writer);
   }
 

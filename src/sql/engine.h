@@ -57,6 +57,11 @@ struct RowRelocation {
   Lsn commit_lsn;
 };
 
+// What a statement sees: its snapshot, and the writes that its transaction had made before it.
+struct StatementView {
+  virtual ~StatementView() = default;
+};
+
 // One SQL connection's access to the engine: at most one transaction at a time, and one pending call. It belongs to the
 // connection's event loop, except for interrupt(). Destroying it rolls back.
 class EngineSession {
@@ -73,6 +78,12 @@ class EngineSession {
   virtual void set_isolation_level(IsolationLevel level) = 0;
   // Takes the snapshot: only for the first statement if has_transaction_snapshot().
   virtual void begin_statement() = 0;
+  // For a statement that writes nothing and continues after later ones have run. Its view stays readable while the
+  // result exists, until the transaction ends. Null if the engine cannot do that.
+  virtual std::shared_ptr<StatementView> retain_statement_view() { return nullptr; }
+  // Between these two calls, reads use view, and lock_row() returns null for a row that a later statement has written.
+  virtual Status enter_statement_view(StatementView& /*view*/) { return Ok{}; }
+  virtual void leave_statement_view() {}
   // Buffers the commit record and releases the locks. The transaction has ended, whatever the result.
   virtual Task<Status> commit() = 0;
   virtual void rollback() = 0;
@@ -135,8 +146,9 @@ class EngineSession {
   // The first batch of each of ranges, none of which is empty. An engine may read them concurrently.
   virtual Task<Result<std::vector<RowBatch>>> read_latest_ranges(MapId map, std::span<const KeyRange> ranges,
                                                                  size_t row_limit) = 0;
-  // Whether the open transaction has a write to map.
+  // Whether the open transaction has a write to map, or to one of its keys.
   virtual bool has_written(MapId map) const = 0;
+  virtual bool has_written_key(MapId map, std::string_view /*key*/) const { return has_written(map); }
   // Starts fetching rows that later calls will probably need. Callable outside a transaction too.
   virtual void prefetch_rows(std::span<const RowKey> keys) = 0;
 
@@ -146,6 +158,7 @@ class EngineSession {
   //
   // With a transaction snapshot, a version after it is kSerializationFailure, unless ignore_snapshot is set (for
   // constraint checks). kKeyShare then fails only if the row was deleted or relocated, and returns the snapshot's row.
+  // The other modes always fail if the snapshot's row was deleted, because one key cannot show both it and a new row.
   virtual Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
                                             bool ignore_snapshot, RowLockMode mode = RowLockMode::kUpdate) = 0;
   // Writes row, or a tombstone if it is null. For a table's map key is locked, in a mode that allows the write; an

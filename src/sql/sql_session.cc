@@ -158,13 +158,15 @@ class SqlSession final : public BaseSession {
 
   Task<Result<ExecutionResult>> execute_statement(Portal& portal, ResultWriter& writer) override {
     const auto& statement = static_cast<const SqlStatement&>(*portal.statement);
-    if (portal.state) return write_buffered_rows(static_cast<BufferedResult&>(*portal.state), writer);
+    if (portal.state) return static_cast<PendingResult&>(*portal.state).write_rows(writer);
     if (statement.plan) return execute_plan(state_, portal, writer);
     const ParseNode& node = statement.get_node();
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock_statement(state_, *node.lock_stmt);
     if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return copy_from_client(state_, *node.copy_stmt, writer);
     return execute_ddl_statement(state_, *statement.tree, is_in_block());
   }
+
+  Task<Status> start_portal(Portal& portal) override { return start_plan(state_, portal); }
 
   void begin_transaction() override { engine_->begin_transaction(); }
   Task<Status> commit_transaction() override {

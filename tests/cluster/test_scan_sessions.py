@@ -2,13 +2,12 @@
 
 import concurrent.futures
 import re
-import socket
-import struct
 
 import psycopg
 import pytest
 from psycopg import errors
 from support.cluster import wait_until
+from support.protocol import build_execute_message, build_portal_messages, exchange_messages, list_integers
 
 ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000) i WHERE i % 7 = 9"
 
@@ -106,19 +105,10 @@ def test_rows_stream_before_the_query_ends(scan):
 
 
 def test_portal_is_fetched_in_parts(scan):
-    """libpq never limits the rows of an Execute message, so this test writes the messages itself."""
-    query = b"SELECT i FROM generate_series(1, 5000) i ORDER BY i"
-    execute = (b"E", struct.pack("!xi", 2100))
-    requests = [(b"P", b"\0" + query + bytes(3)), (b"B", bytes(8)), execute, execute, execute, (b"S", b"")]
-    replies = []
-    with socket.fromfd(scan.fileno(), socket.AF_INET, socket.SOCK_STREAM) as connection:
-        connection.settimeout(120)
-        connection.sendall(b"".join(kind + struct.pack("!i", len(body) + 4) + body for kind, body in requests))
-        with connection.makefile("rb") as stream:
-            while (header := struct.unpack("!ci", stream.read(5)))[0] != b"Z":
-                replies.append((header[0], stream.read(header[1] - 4)))
+    query = "SELECT i FROM generate_series(1, 5000) i ORDER BY i"
+    replies = exchange_messages(scan, *build_portal_messages("", query), *[build_execute_message("", 2100)] * 3)
     assert b"".join(kind for kind, _ in replies) == b"12" + (b"D" * 2100 + b"s") * 2 + b"D" * 800 + b"C"
-    assert [int(body[6:]) for kind, body in replies if kind == b"D"] == list(range(1, 5001))
+    assert list_integers(replies) == list(range(1, 5001))
 
 
 def test_cancel_request_ends_the_query(cluster, scan):

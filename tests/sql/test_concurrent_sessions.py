@@ -2,31 +2,12 @@
 
 import contextlib
 import random
-from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from psycopg import errors
 from support.cluster import wait_until
 from support.sql_results import run_simple_query
-
-
-@pytest.fixture(params=["sidedb", "postgres"])
-def connect(request, cluster, postgres):
-    """Opens sessions on a server whose table `cells` has the rows (1, 10) and (2, 20)."""
-    open_connection = cluster.connect_primary if request.param == "sidedb" else postgres.connect
-    with open_connection() as connection:
-        connection.execute("DROP TABLE IF EXISTS cells; CREATE TABLE cells (id int PRIMARY KEY, value int)")
-        connection.execute("INSERT INTO cells VALUES (1, 10), (2, 20)")
-    with contextlib.ExitStack() as stack:
-        yield lambda: stack.enter_context(contextlib.closing(open_connection()))
-
-
-@pytest.fixture
-def executor():
-    pool = ThreadPoolExecutor()
-    yield pool
-    pool.shutdown(wait=False)
 
 
 def read_cells(connection):

@@ -2,7 +2,6 @@
 
 import os
 import random
-import re
 
 import pytest
 from support.sql_results import run_simple_query
@@ -62,16 +61,6 @@ def draw_statement(generator):
     )
 
 
-def has_ambiguous_referenced_key(reference, statement):
-    """Whether statement references a column with a primary key and another unique index; see docs/schema.md."""
-    referenced_column = re.search(r"REFERENCES (\w+) \((\w+)\)", statement)
-    query = (
-        "SELECT bool_or(indisprimary) AND count(*) > 1 FROM pg_index JOIN pg_attribute ON attrelid = indrelid"
-        " WHERE indrelid = to_regclass(%s) AND attname = %s AND indisunique AND indnatts = 1 AND indkey[0] = attnum"
-    )
-    return referenced_column and reference.execute(query, referenced_column.groups()).fetchone()[0]
-
-
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_random_schema_changes_match_postgres(cluster, postgres, seed):
     generator = random.Random(seed)
@@ -92,8 +81,6 @@ def test_random_schema_changes_match_postgres(cluster, postgres, seed):
             compare_statement("BEGIN")
             for _ in range(generator.randint(1, 15)):
                 statement = draw_statement(generator)
-                if has_ambiguous_referenced_key(reference, statement):
-                    continue
                 if not compare_statement(f"SAVEPOINT s; {statement}") or generator.random() < 0.1:
                     compare_statement("ROLLBACK TO s")
             compare_statement("COMMIT" if generator.random() < 0.9 else "ROLLBACK")

@@ -103,7 +103,7 @@ def test_view_that_could_change_its_meaning_is_refused(cluster):
         for statement, sqlstate in [
             ("CREATE VIEW v AS SELECT timestamptz '2024-01-01'", "0A000"),
             ("CREATE VIEW v AS SELECT nextval('numbers')", "0A000"),
-            ("CREATE OR REPLACE VIEW first AS TABLE second", "42P17"),
+            ("CREATE OR REPLACE VIEW first AS TABLE second", "0A000"),
             ("UPDATE first SET a = 2", "0A000"),
             ("CREATE VIEW fixed AS SELECT timestamptz '2024-01-01 00:00+09'", None),
         ]:

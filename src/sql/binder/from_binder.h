@@ -12,6 +12,8 @@ struct FromItem {
 
 // The cross join of nodes.
 Result<FromItem> bind_from_clause(BindContext& context, const NameScope& scope, ParseNodeList nodes);
+// text is a SELECT. view resolves its names, and is null for a system view.
+Result<FromItem> bind_view_query(BindContext& context, std::string_view text, const View* view);
 // A WITH query, system relation, view or table.
 Result<FromItem> bind_relation(BindContext& context, const NameScope& scope, const PgQuery__RangeVar& relation);
 

@@ -46,6 +46,7 @@ class ModificationBinder {
     SIDEDB_ASSIGN(target_, context_.add_table_reference(*statement.relation));
     target_->lock_mode = TableLockMode::kRowExclusive;
     context_.get_plan().writing_command = command;
+    context_.get_plan().must_run_to_completion = true;
     input_ = {make_row_source(BaseTableSource{target_}), list_table_names(*target_)};
     return Ok{};
   }

@@ -22,6 +22,7 @@ Result<FromItem> bind_with_query_reference(BindContext& context, const NameScope
                         "recursive reference to query \"{}\" must not appear within a subquery or more than once",
                         definition->name);
     }
+    definition->is_recursive = true;
     source = WorkingTableSource{definition->working_table};
   } else if (definition->is_being_bound) {
     return make_error(ErrorCode::kInvalidRecursion,
@@ -36,14 +37,6 @@ Result<FromItem> bind_with_query_reference(BindContext& context, const NameScope
   return item;
 }
 
-Result<FromItem> bind_view_query(BindContext& context, std::string_view text, const View* view) {
-  SIDEDB_ASSIGN(const auto tree, ParseTree::parse(text));
-  const auto view_scope = context.enter_view();
-  SIDEDB_ASSIGN(const QueryBlockPointer query,
-                bind_query(context, {.view = view}, *tree->get_statement(0).select_stmt));
-  return make_from_item(context, SubquerySource{query}, list_result_columns(*query));
-}
-
 // The source is null if name is that of neither a WITH query nor a system relation.
 Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope& scope, const QualifiedName& name) {
   for (const NameScope* owner = &scope; owner != nullptr && name.schema_name.empty(); owner = owner->parent) {
@@ -55,11 +48,20 @@ Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope
   if (scope.get_root().relation_uses != nullptr && find_system_relation(context.get_catalog(), name, {}) != relation) {
     return make_unsupported_error(fmt::format("an unqualified relation of {} in a view", relation->schema_name));
   }
+  context.get_plan().must_run_to_completion = true;
   if (!relation->view_query.empty()) return bind_view_query(context, relation->view_query, nullptr);
   return make_from_item(context, SystemSource{relation}, relation->columns);
 }
 
 }  // namespace
+
+Result<FromItem> bind_view_query(BindContext& context, std::string_view text, const View* view) {
+  SIDEDB_ASSIGN(const auto tree, ParseTree::parse(text));
+  const auto view_scope = context.enter_view();
+  SIDEDB_ASSIGN(const QueryBlockPointer query,
+                bind_query(context, {.view = view}, *tree->get_statement(0).select_stmt));
+  return make_from_item(context, SubquerySource{query}, list_result_columns(*query));
+}
 
 Result<FromItem> bind_relation(BindContext& context, const NameScope& scope, const PgQuery__RangeVar& relation) {
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(relation));

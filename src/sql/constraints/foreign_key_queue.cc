@@ -118,16 +118,23 @@ Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReferen
                   table.id,
                   extract_values(foreign_key.referenced_columns, old_cells),
                   extract_values(foreign_key.referenced_columns, new_cells)};
-      if (event.values == event.new_values || std::ranges::any_of(event.values, &Value::is_null)) continue;
+      // As in PostgreSQL, an equal value of another form, such as 1.00 for 1.0, is a change.
+      if (std::ranges::equal(event.values, event.new_values, &Value::is_identical_to) ||
+          std::ranges::any_of(event.values, &Value::is_null))
+        continue;
       SIDEDB_TRY(add_event(context, events_, std::move(event)));
     }
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
     KeyValues values = extract_values(foreign_key.columns, new_cells);
     const bool keeps_values = values == extract_values(foreign_key.columns, old_cells);
-    if (!new_row.row || (keeps_values && old_row.key == new_row.key) || !needs_parent(foreign_key, values)) continue;
+    if (!new_row.row || (keeps_values && old_row.key == new_row.key)) continue;
+    // In PostgreSQL any insert leaves a deferred check pending, which excludes DDL.
+    if (!needs_parent(foreign_key, values) && (old_row.row || !foreign_key.is_deferrable)) continue;
     Event event{EventKind::kChildWritten, table.get_object_id(), foreign_key.id, table.id, std::move(values)};
     event.child_key = new_row.key;
+    event.may_lack_parent =
+        keeps_values && !foreign_key.is_validated && !context.get_engine().has_written_key(table.id, old_row.key);
     SIDEDB_TRY(add_event(context, keeps_values ? moved_child_events_ : events_, std::move(event)));
   }
   return Ok{};
@@ -201,8 +208,9 @@ Task<Status> ForeignKeyQueue::run_or_defer_event(ExecutionContext& context, cons
 Task<Status> ForeignKeyQueue::check_event(ExecutionContext& context, const ForeignKeyAccess& access,
                                           const Event& event) {
   const bool is_parent_event = event.kind != EventKind::kChildWritten;
+  if (!needs_parent(access.get_definition(), event.values)) co_return Ok{};
   SIDEDB_CO_ASSIGN(const bool has_parent, co_await access.lock_parent(context, event.values, is_parent_event));
-  if (has_parent) co_return Ok{};
+  if (has_parent || event.may_lack_parent) co_return Ok{};
   if (is_parent_event) co_return co_await check_no_children(context, access, event.values);
   SIDEDB_CO_ASSIGN(const RowPointer row,
                    co_await context.get_engine().read_latest_row(event.written_map, event.child_key));

@@ -54,6 +54,7 @@ class ForeignKeyQueue {
     KeyValues values;      // of the new child row or the old parent row
     KeyValues new_values;  // kParentUpdated
     std::string child_key;
+    bool may_lack_parent = false;     // a committed row only moves to another key, and the constraint is NOT VALID
     uint64_t checking_statement = 0;  // Timing::statement_count when it was checked; 0 while it is pending
 
     size_t estimate_memory_bytes() const;

@@ -9,6 +9,7 @@
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
 #include "sql/parser/expression_text.h"
+#include "sql/system/expression_printer.h"
 
 namespace sidedb {
 namespace {
@@ -61,6 +62,21 @@ Result<ColumnDefault> convert_default(const DdlContext& context, const Column& o
   return build_column_default(context, new_column, parsed.get_node());
 }
 
+// As in PostgreSQL, the literals and conversions of the column's checks keep the types that they have now.
+Status fix_check_types(const DdlContext& context, ColumnId column, Table& table) {
+  for (CheckConstraint& check : table.checks) {
+    if (std::ranges::count(check.columns, column) == 0) continue;
+    Result<std::string> text = normalize_check(SystemCatalog(context.get_session()), table, check);
+    if (!text) {
+      Error error = make_unsupported_error(fmt::format("this type change under check constraint \"{}\"", check.name));
+      error.hint = "Drop the constraint, and add it again afterwards.";
+      return error;
+    }
+    check.expression = *std::move(text);
+  }
+  return Ok{};
+}
+
 Task<Status> revalidate_foreign_keys(DdlContext& context, ObjectId table, ColumnId column, bool have_values_changed) {
   const std::shared_ptr<const Table> definition = context.get_table(table);
   std::set<ObjectId> children(definition->referencing_tables.begin(), definition->referencing_tables.end());
@@ -93,6 +109,8 @@ Task<Status> change_column_type(DdlContext& context, ObjectId table, const Colum
   Table new_table = *expressions.get_reference().table;
   Column& new_column = new_table.columns[new_table.get_column_index(column.id)];
   SIDEDB_CO_ASSIGN(new_column.type, resolve_column_type(definition));
+  if (column.type.id != new_column.type.id && !is_widening(column.type, new_column.type))
+    SIDEDB_CO_TRY(fix_check_types(context, column.id, new_table));
   ColumnConversion conversion{column.id, &expressions};
   SIDEDB_CO_ASSIGN(conversion.value, bind_conversion(context, expressions, new_column, definition.raw_default));
   SIDEDB_CO_ASSIGN(new_column.default_value, convert_default(context, column, new_column));

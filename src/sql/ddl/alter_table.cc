@@ -95,6 +95,10 @@ Task<Status> drop_constraint(DdlContext& context, ObjectId table, const PgQuery_
     co_return context.fail_unless_skipped(make_missing_constraint_error(*definition, command.name),
                                           command.missing_ok != 0);
   }
+  for (const auto definition = context.get_table(table); const ForeignKey& key : definition->foreign_keys) {
+    if (key.name == command.name)
+      SIDEDB_CO_TRY(context.check_table_not_in_use(*context.get_table(key.referenced_table)));
+  }
   ObjectDropper dropper(context, command.behavior);
   co_return co_await dropper.drop_constraint(table, command.name);
 }
@@ -156,6 +160,10 @@ Task<Status> run_command(DdlContext& context, ObjectId table, const PgQuery__Alt
 // PostgreSQL computes every new value from the original row, whereas these commands rewrite the table in turn.
 Status check_independent_type_changes(const PgQuery__AlterTableStmt& statement) {
   std::set<std::string_view> changed_names;
+  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, cmds)) {
+    if (node->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn)
+      changed_names.insert({node->alter_table_cmd->name, statement.relation->relname});
+  }
   const auto reads_changed_column = [&](const ParseNode& node) {
     if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return false;
     const ParseNode& name = *SIDEDB_NODE_LIST(*node.column_ref, fields).back();
@@ -170,7 +178,8 @@ Status check_independent_type_changes(const PgQuery__AlterTableStmt& statement) 
     if (expression != nullptr)
       visit_nodes(*expression, [&](const ParseNode& part) { is_dependent |= reads_changed_column(part); });
     if (is_dependent)
-      return make_unsupported_error("a USING expression that reads a column which an earlier subcommand converts");
+      return make_unsupported_error(
+          "a USING expression that reads a column which another subcommand converts or drops");
     changed_names.insert({command.name, statement.relation->relname});  // the table's name denotes the whole row
   }
   return Ok{};
@@ -194,6 +203,7 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
   if (!relation) co_return Ok{};
   if (const RelationKind kind = *find_relation_kind(statement.objtype); kind != RelationKind::kTable)
     SIDEDB_CO_TRY(check_relation_kind(relation, kind));
+  if (relation.table) SIDEDB_CO_TRY(context.check_table_not_in_use(*relation.table));
   if (passes.empty()) co_return Ok{};
   if (relation.view && passes.begin()->second.front()->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault) {
     co_return make_unsupported_error("a default for a column of a view");

@@ -181,6 +181,7 @@ Status set_primary_key(const DdlContext& context, Table& table, std::span<const 
   if (name == table.name) return make_error(ErrorCode::kDuplicateTable, "relation \"{}\" already exists", name);
   SIDEDB_TRY(context.check_relation_name_unused({table.schema_name, table.primary_key_name}));
   SIDEDB_TRY(check_constraint_name_unused(table, table.primary_key_name));
+  for (Index& index : table.indexes) index.is_older_than_primary_key = true;
   for (const ColumnId id : columns) {
     Column& column = table.columns[table.get_column_index(id)];
     column.is_not_null = true;

@@ -78,6 +78,7 @@ Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& stateme
     SIDEDB_CO_ASSIGN(const ObjectId id,
                      co_await context.lock_table(*statement.relation, TableLockMode::kShareRowExclusive));
     table = context.get_table(id);
+    SIDEDB_CO_TRY(context.check_table_not_in_use(*table));
   }
   SIDEDB_CO_ASSIGN(std::optional<Index> index, build_index_definition(context, *table, statement));
   if (!index) co_return Ok{};

@@ -51,7 +51,7 @@ Status bind_definition(const DdlContext& context, const PgQuery__ViewStmt& state
     return make_unsupported_error("a timestamptz literal without an offset in a view, unless TimeZone is UTC,");
   }
   if (std::ranges::count(plan.views, view.id, &View::id) != 0) {
-    return make_error(ErrorCode::kInvalidObjectDefinition, "view \"{}\" would depend on itself", view.name);
+    return make_unsupported_error(fmt::format("view \"{}\", which would depend on itself,", view.name));
   }
   for (const RelationUse& use : uses) add_relation(view, use);
   std::vector<ResultColumn> columns = list_result_columns(*query);
@@ -89,6 +89,7 @@ Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement
   SIDEDB_CO_TRY(co_await context.lock_schema());
   SIDEDB_CO_ASSIGN(const QualifiedName name, context.qualify_new_name(*statement.view));
   const CatalogRelation existing = find_relation(*context.get_catalog(), name);
+  if (existing.view && statement.replace != 0) SIDEDB_CO_TRY(co_await context.lock_view(*existing.view));
   if (existing) {
     SIDEDB_CO_TRY(statement.replace != 0 ? check_relation_kind(existing, RelationKind::kView)
                                          : context.check_relation_name_unused(name));

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "pgwire/portal_store.h"
 #include "sql/constraints/foreign_key_queue.h"
+#include "sql/session/sql_statement.h"
 #include "types/utf8.h"
 
 namespace sidedb {
@@ -51,25 +53,37 @@ Task<Status> DdlContext::lock_schema() {
   co_return Ok{};
 }
 
-Task<Status> DdlContext::lock_table_map(const Table& table, TableLockMode mode) {
-  const auto& queue = session_.transaction.foreign_key_queue;
-  if (queue && queue->has_unchecked_events(table.id)) {
-    co_return make_error(ErrorCode::kObjectInUse, "cannot change table \"{}\" because it has pending trigger events",
-                         table.name);
+Status DdlContext::check_table_not_in_use(const Table& table) const {
+  for (const BoundPortal* bound : session_.connection.get_portals().list_idle_portals()) {
+    const std::shared_ptr<const Plan>& plan = static_cast<const SqlStatement&>(*bound->portal.statement).plan;
+    if (!plan || plan->must_run_to_completion || !plan->reads_table(table.id)) continue;
+    return make_error(ErrorCode::kObjectInUse,
+                      "cannot change table \"{}\" because it is being used by active queries in this session",
+                      table.name);
   }
+  const auto& queue = session_.transaction.foreign_key_queue;
+  if (!queue || !queue->has_unchecked_events(table.id)) return Ok{};
+  return make_error(ErrorCode::kObjectInUse, "cannot change table \"{}\" because it has pending trigger events",
+                    table.name);
+}
+
+Task<Status> DdlContext::lock_map(MapId map, TableLockMode mode) {
   const LockTimeoutScope timeout(session_);
-  co_return co_await session_.engine.lock_table(table.id, mode);
+  co_return co_await session_.engine.lock_table(map, mode);
 }
 
 // The table comes first, so that waiting for its users does not block the DDL of other tables.
 Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, TableLockMode mode) {
+  const auto get_lock_id = [](const CatalogRelation& relation) {
+    return relation.table ? relation.table->id : relation.view ? relation.view->get_lock_id() : MapId();
+  };
   while (true) {
-    const std::shared_ptr<const Table> table = find_relation(*get_catalog(), name, get_search_path()).table;
-    if (table) SIDEDB_CO_TRY(co_await lock_table_map(*table, mode));
+    const MapId locked_map = get_lock_id(find_relation(*get_catalog(), name, get_search_path()));
+    if (locked_map) SIDEDB_CO_TRY(co_await lock_map(locked_map, mode));
     SIDEDB_CO_TRY(co_await lock_schema());
     relation_catalog_ = get_catalog();
     CatalogRelation relation = find_relation(*relation_catalog_, name, get_search_path());
-    if (!relation.table || (table && relation.table->id == table->id)) co_return relation;
+    if (!get_lock_id(relation) || get_lock_id(relation) == locked_map) co_return relation;
   }
 }
 
@@ -88,8 +102,11 @@ Task<Result<ObjectId>> DdlContext::lock_table(const PgQuery__RangeVar& name, Tab
 }
 
 Task<Status> DdlContext::lock_table(ObjectId table) {
-  const std::shared_ptr<const Table> definition = get_table(table);
-  co_return co_await lock_table_map(*definition, TableLockMode::kAccessExclusive);
+  return lock_map(get_table(table)->id, TableLockMode::kAccessExclusive);
+}
+
+Task<Status> DdlContext::lock_view(const View& view) {
+  return lock_map(view.get_lock_id(), TableLockMode::kAccessExclusive);
 }
 
 Error DdlContext::make_missing_error(const QualifiedName& name, std::string_view noun) const {

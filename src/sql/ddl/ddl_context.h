@@ -26,8 +26,8 @@ class DdlContext {
   Status fail_unless_skipped(const Error& error, bool is_skipped) const;
 
   Task<Status> lock_schema();
-  // Locks the relation's table, if it has one, and then the schema. Returns the relation under those locks, or kNone.
-  // It stays valid until the next call.
+  // Locks the relation's table or view, if it has one, and then the schema. Returns the relation under those locks, or
+  // kNone. It stays valid until the next call.
   Task<Result<CatalogRelation>> lock_relation(QualifiedName name, TableLockMode mode = TableLockMode::kAccessExclusive);
   // The same, but a missing relation is an error unless is_optional.
   Task<Result<CatalogRelation>> lock_existing_relation(const PgQuery__RangeVar& name, bool is_optional = false,
@@ -37,6 +37,9 @@ class DdlContext {
                                     TableLockMode mode = TableLockMode::kAccessExclusive);
   // The schema is locked already.
   Task<Status> lock_table(ObjectId table);
+  Task<Status> lock_view(const View& view);
+  // kObjectInUse if the session has an open query on table, or a deferred check of a write to it.
+  Status check_table_not_in_use(const Table& table) const;
   // For a relation that lock_relation() has not found. noun is such as "table".
   Error make_missing_error(const QualifiedName& name, std::string_view noun = "relation") const;
 
@@ -64,7 +67,7 @@ class DdlContext {
                             NameKind kind) const;
 
  private:
-  Task<Status> lock_table_map(const Table& table, TableLockMode mode);
+  Task<Status> lock_map(MapId map, TableLockMode mode);
 
   SessionState& session_;
   bool is_in_block_;

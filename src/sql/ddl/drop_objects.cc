@@ -75,7 +75,10 @@ Task<Status> truncate_tables(DdlContext& context, const PgQuery__TruncateStmt& s
       tables.push_back(child);
     }
   }
-  for (const ObjectId table : tables) SIDEDB_CO_TRY(truncate_table(context, table, statement.restart_seqs != 0));
+  for (const ObjectId table : tables) {
+    SIDEDB_CO_TRY(context.check_table_not_in_use(*context.get_table(table)));
+    SIDEDB_CO_TRY(truncate_table(context, table, statement.restart_seqs != 0));
+  }
   co_return Ok{};
 }
 

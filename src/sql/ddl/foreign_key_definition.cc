@@ -29,12 +29,14 @@ Status resolve_referenced_key(const Table& parent, const PgQuery__Constraint& no
   const auto has_columns = [&](const std::vector<KeyColumn>& key) {
     return std::ranges::is_permutation(list_key_columns(key), foreign_key.referenced_columns);
   };
-  if (has_columns(parent.primary_key)) return Ok{};
+  const bool is_primary_key = has_columns(parent.primary_key);
   for (const Index& index : parent.indexes) {
-    if (!index.is_unique || !has_columns(index.columns)) continue;
+    if (!index.is_unique || !has_columns(index.columns) || (is_primary_key && !index.is_older_than_primary_key))
+      continue;
     foreign_key.referenced_index = index.get_object_id();
     return Ok{};
   }
+  if (is_primary_key) return Ok{};
   return make_error(ErrorCode::kInvalidForeignKey,
                     "there is no unique constraint matching given keys for referenced table \"{}\"", parent.name);
 }

@@ -2,11 +2,22 @@
 
 #include <algorithm>
 
+#include "sql/binder/from_binder.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
 
 namespace sidedb {
+namespace {
+
+bool is_view_valid(const DdlContext& context, const View& view) {
+  const CatalogPointer catalog = context.get_catalog();
+  Plan plan;
+  BindContext binding(*catalog, context.get_bind_options(), plan);
+  return static_cast<bool>(bind_view_query(binding, view.definition, &view));
+}
+
+}  // namespace
 
 Task<Status> ObjectDropper::drop_relations(std::set<ObjectId> relations) {
   targets_.insert(relations.begin(), relations.end());
@@ -34,7 +45,10 @@ Task<Status> ObjectDropper::drop_relation(ObjectId id) {
   const std::string description =
       fmt::format("{} {}", get_relation_noun(relation.kind), relation.get_qualified_name().name);
   // Before its dependents, since replaced views may depend on each other.
-  if (relation.view) SIDEDB_CO_TRY(context_.change_catalog(DropView{id}));
+  if (relation.view) {
+    SIDEDB_CO_TRY(co_await context_.lock_view(*relation.view));
+    SIDEDB_CO_TRY(context_.change_catalog(DropView{id}));
+  }
   SIDEDB_CO_TRY(co_await drop_dependent_views(id, {}, description));
   if (relation.table) co_return co_await drop_table(relation.table, description);
   if (relation.view) co_return Ok{};
@@ -43,6 +57,7 @@ Task<Status> ObjectDropper::drop_relation(ObjectId id) {
 }
 
 Task<Status> ObjectDropper::drop_table(std::shared_ptr<const Table> table, std::string_view description) {
+  SIDEDB_CO_TRY(context_.check_table_not_in_use(*table));
   const auto is_any = [](const ForeignKey&) { return true; };
   SIDEDB_CO_TRY(co_await drop_foreign_keys(table->get_object_id(), is_any));
   SIDEDB_CO_TRY(co_await drop_referencing_keys(table->get_object_id(), is_any, description));
@@ -130,7 +145,17 @@ Task<Status> ObjectDropper::drop_primary_key(ObjectId table) {
   Table definition = *context_.get_table(table);
   definition.primary_key.clear();
   definition.primary_key_name = definition.primary_key_comment = "";
-  co_return co_await rewrite_table(context_, std::move(definition));
+  // A view that groups by the primary key may read the other columns only because of it.
+  std::vector<std::shared_ptr<const View>> views = list_dependent_views(*context_.get_catalog(), table, {});
+  std::erase_if(views, [&](const auto& view) { return !is_view_valid(context_, *view); });
+  SIDEDB_CO_TRY(co_await rewrite_table(context_, std::move(definition)));
+  std::erase_if(views, [&](const auto& view) { return is_view_valid(context_, *view); });
+  // A view that only reads such a view is dropped as its dependent.
+  for (const std::shared_ptr<const View>& view : views) {
+    SIDEDB_CO_TRY(require_cascade(description, "view " + view->name));
+    SIDEDB_CO_TRY(co_await drop_relation(view->id));
+  }
+  co_return Ok{};
 }
 
 Task<Status> ObjectDropper::drop_constraint(ObjectId table, std::string name) {

@@ -9,6 +9,10 @@ namespace {
 
 using MaterializationList = std::vector<std::shared_ptr<const Materialization>>;
 
+void copy_row_to_slots(std::span<const Value> row, std::span<const size_t> slots, RowFrame& frame) {
+  for (size_t i = 0; i < slots.size(); ++i) frame.slots[slots[i]] = row[i];
+}
+
 class HashLookupNode : public PlanNode {
  public:
   HashLookupNode(Materialization rows, std::vector<Projection> probes)
@@ -40,8 +44,17 @@ class MaterializedScanNode : public PlanNode {
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
                             RowConsumer consume_row) const override {
-    SIDEDB_CO_ASSIGN(const MaterializedRows* rows, co_await MaterializedRows::load_rows(*rows_, context));
-    co_return co_await produce_buffered_rows(rows->get_rows(), slots_, context, consume_row);
+    SIDEDB_CO_ASSIGN(MaterializedRows* const rows, co_await MaterializedRows::load_rows(*rows_, context));
+    for (size_t i = 0;; ++i) {
+      if (i == rows->get_rows().get_row_count()) {
+        SIDEDB_CO_ASSIGN(const bool has_row, co_await rows->load_next_row());
+        if (!has_row) co_return Ok{};
+      }
+      if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+      copy_row_to_slots(rows->get_rows().get_row(i), slots_, context.frame);
+      SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
+      if (flow == Flow::kStop) co_return Ok{};
+    }
   }
 
  private:
@@ -70,12 +83,16 @@ class SideEffectNode : public PlanNode {
 
 }  // namespace
 
-Task<Result<const MaterializedRows*>> MaterializedRows::load_rows(const Materialization& definition,
-                                                                  ExecutionContext& context) {
+Task<Result<MaterializedRows*>> MaterializedRows::load_rows(const Materialization& definition,
+                                                            ExecutionContext& context) {
   auto& rows = context.get_node_state<std::optional<MaterializedRows>>(&definition);
   if (rows && rows->has_current_dependencies()) co_return &*rows;
   SIDEDB_CO_TRY(check_stack_depth());
   rows.emplace(definition, context);
+  if (definition.is_lazy) {
+    rows->iterator_.emplace(*definition.input, context, 1);
+    co_return &*rows;
+  }
   const auto save_row = [&]() -> Task<Result<Flow>> {
     SIDEDB_CO_TRY(rows->append_current_row());
     co_return Flow::kContinue;
@@ -90,6 +107,14 @@ MaterializedRows::MaterializedRows(const Materialization& definition, ExecutionC
       rows_(definition.layout, context),
       keys_(definition.keys, context) {
   for (const size_t slot : definition.dependencies) dependency_values_.push_back(frame_.slots[slot]);
+}
+
+Task<Result<bool>> MaterializedRows::load_next_row() {
+  if (!iterator_) co_return false;
+  SIDEDB_CO_TRY(check_stack_depth());
+  SIDEDB_CO_ASSIGN(const bool has_row, co_await iterator_->advance());
+  if (has_row) SIDEDB_CO_TRY(append_current_row());
+  co_return has_row;
 }
 
 bool MaterializedRows::has_current_dependencies() const {
@@ -127,8 +152,7 @@ Task<Status> produce_buffered_rows(const RowBuffer& rows, std::span<const size_t
                                    RowConsumer consume_row) {
   for (size_t i = 0; i < rows.get_row_count(); ++i) {
     if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
-    const Value* value = rows.get_row(i).data();
-    for (const size_t slot : slots) context.frame.slots[slot] = *value++;
+    copy_row_to_slots(rows.get_row(i), slots, context.frame);
     SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
     if (flow == Flow::kStop) break;
   }

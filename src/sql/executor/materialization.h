@@ -2,6 +2,7 @@
 // uncorrelated subquery.
 #pragma once
 
+#include "sql/executor/plan_iterator.h"
 #include "sql/executor/row_buffer.h"
 
 namespace sidedb {
@@ -12,6 +13,7 @@ struct Materialization {
   FrameLayout layout;
   SlotSet dependencies;       // the outer slots that input reads; the rows are computed again when one changes
   std::vector<SortKey> keys;  // of the hash table; without any, every row matches
+  bool is_lazy = false;       // scans compute only the rows that they read, because input has effects or may not end
 };
 
 // Owned by the ExecutionContext.
@@ -19,11 +21,13 @@ class MaterializedRows {
  public:
   static constexpr size_t kNoRow = SIZE_MAX;
 
-  // Computes the rows unless they are current.
-  static Task<Result<const MaterializedRows*>> load_rows(const Materialization& definition, ExecutionContext& context);
+  // Computes the rows unless they are current. Those of a lazy definition are left to load_next_row().
+  static Task<Result<MaterializedRows*>> load_rows(const Materialization& definition, ExecutionContext& context);
 
   MaterializedRows(const Materialization& definition, ExecutionContext& context);
 
+  // Returns false if there are no more rows.
+  Task<Result<bool>> load_next_row();
   const RowBuffer& get_rows() const { return rows_; }
   // These iterate, in input order, over the rows whose key equals that in the frame. NULL equals nothing.
   size_t find_first_match() const;
@@ -48,6 +52,7 @@ class MaterializedRows {
   std::vector<MatchList> match_lists_;  // by key
   std::vector<size_t> next_matches_;    // by row
   std::vector<size_t> rows_with_null_key_;
+  std::optional<PlanIterator> iterator_;  // only for a lazy definition
 };
 
 // Produces the rows whose key equals the one that probes store in the key's slots.

@@ -53,6 +53,8 @@ class RowInserter {
       co_return co_await resolve_conflict(std::move(proposed), std::move(existing));
     }
     if (writer_.get_constraints() != nullptr) SIDEDB_CO_TRY(co_await check_constraints(proposed));
+    if (context_.original_rows != nullptr)
+      SIDEDB_CO_TRY(co_await context_.original_rows->record_write(target_, proposed.key, context_));
     SIDEDB_CO_TRY(writer_.replace_row(kNoRow, proposed));
     if (conflict_clause_.action == ConflictAction::kUpdate) written_keys_.insert(proposed.key);
     co_return proposed;
@@ -165,6 +167,8 @@ class ChangeNode : public PlanNode {
         SIDEDB_CO_TRY(target_.load_written_row(context.frame, std::move(new_row)));
       } else {
         if (has_constraints_) SIDEDB_CO_TRY(co_await writer.get_constraints()->prepare_write(context, old_row, kNoRow));
+        if (context.original_rows != nullptr)
+          SIDEDB_CO_TRY(co_await context.original_rows->record_write(target_, old_row.key, context));
         SIDEDB_CO_TRY(writer.replace_row(old_row, kNoRow));
       }
       SIDEDB_CO_TRY(co_await consume_row());

@@ -46,21 +46,22 @@ class UnmodifiedRowNode : public PlanNode {
 
 }  // namespace
 
-Status OriginalRows::record_write(const TableReference& reference, const KeyedRow& old_row, const KeyedRow& new_row,
-                                  ExecutionContext& context) {
+Task<Status> OriginalRows::record_write(const TableReference& reference, std::string_view key,
+                                        ExecutionContext& context) {
   const Table& table = *reference.table;
-  const bool is_original = old_row.row && rows_[table.id].try_emplace(old_row.key, old_row.row).second;
-  if (new_row.row) rows_[table.id].try_emplace(new_row.key);
-  if (!is_original) return Ok{};
+  if (find_row(table.id, key) != nullptr) co_return Ok{};
+  SIDEDB_CO_ASSIGN(const RowPointer row, co_await context.get_engine().read_row(table.id, key));
+  rows_[table.id].emplace(key, row);
+  if (!row) co_return Ok{};
   CellList cells;
-  SIDEDB_TRY(reference.decode_row(*old_row.row, cells));
+  SIDEDB_CO_TRY(reference.decode_row(*row, cells));
   for (size_t i = 0; i < table.indexes.size(); ++i) {
-    std::string key;
-    SIDEDB_TRY(reference.codec.append_index_key(key, i, cells, old_row.key));
-    SIDEDB_TRY(context.count_buffered_bytes(sizeof(KeyedRow) + key.size()));
-    rows_[table.indexes[i].id].try_emplace(std::move(key), "");
+    std::string index_key;
+    SIDEDB_CO_TRY(reference.codec.append_index_key(index_key, i, cells, key));
+    SIDEDB_CO_TRY(context.count_buffered_bytes(sizeof(KeyedRow) + index_key.size()));
+    rows_[table.indexes[i].id].try_emplace(std::move(index_key), "");
   }
-  return context.count_buffered_bytes(sizeof(KeyedRow) + old_row.key.size() + old_row.row.get_memory_bytes());
+  co_return context.count_buffered_bytes(sizeof(KeyedRow) + key.size() + row.get_memory_bytes());
 }
 
 const RowPointer* OriginalRows::find_row(MapId map, std::string_view key) const {

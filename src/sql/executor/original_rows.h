@@ -11,9 +11,8 @@ namespace sidedb {
 // It lives for one execution of a statement.
 class OriginalRows {
  public:
-  // Call it before old_row is replaced by new_row. Either may be null.
-  Status record_write(const TableReference& reference, const KeyedRow& old_row, const KeyedRow& new_row,
-                      ExecutionContext& context);
+  // Call it before each write of key. It keeps the row of the snapshot, which may be older than the one replaced.
+  Task<Status> record_write(const TableReference& reference, std::string_view key, ExecutionContext& context);
   // Null unless the statement has written key.
   const RowPointer* find_row(MapId map, std::string_view key) const;
   // Undoes the statement's writes in batch, which is the result of reading range in direction.

@@ -37,6 +37,10 @@ bool Plan::is_valid_for(const Catalog& catalog) const {
          std::ranges::all_of(sequences, is_sequence_current);
 }
 
+bool Plan::reads_table(MapId table) const {
+  return std::ranges::any_of(table_references, [&](const TableReference& other) { return other.table->id == table; });
+}
+
 void Plan::add_shadowing_names(const QualifiedName& relation, std::span<const std::string> search_path) {
   for (const std::string& schema_name : search_path) {
     if (schema_name == relation.schema_name) break;

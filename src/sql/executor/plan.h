@@ -33,12 +33,15 @@ struct Plan {
   std::string_view command_tag;      // without the row count
   std::string_view writing_command;  // what a read-only transaction refuses; empty if the plan only reads
   bool returns_rows = false;
+  // It writes rows or reads the current catalog, so a cursor cannot leave a part of it for later.
+  bool must_run_to_completion = false;
   std::vector<ResultColumn> columns;
   size_t first_output_slot = 0;  // the result columns are consecutive
 
   // True if every table, view and sequence has the definition that the plan was built for. Tables are compared by
   // identity, which also tells a transaction's uncommitted definition from any later one.
   bool is_valid_for(const Catalog& catalog) const;
+  bool reads_table(MapId table) const;
   // For a relation that search_path has led to.
   void add_shadowing_names(const QualifiedName& relation, std::span<const std::string> search_path);
   // Adds a prefetch if the equalities need no session, row or volatile function, and the plan's limit is not reached.

@@ -89,6 +89,22 @@ class LimitNode : public PlanNode {
   ExpressionPointer offset_;
 };
 
+Result<bool> have_equal_unique_keys(const TableReference& reference, std::string_view row, std::string_view other_row) {
+  CellList cells;
+  CellList other_cells;
+  SIDEDB_TRY(reference.decode_row(row, cells));
+  SIDEDB_TRY(reference.decode_row(other_row, other_cells));
+  for (size_t i = 0; i < reference.table->indexes.size(); ++i) {
+    if (!reference.table->indexes[i].is_unique) continue;
+    std::string key;
+    std::string other_key;
+    SIDEDB_TRY(reference.codec.get_index_codec(i).append_key(key, cells));
+    SIDEDB_TRY(reference.codec.get_index_codec(i).append_key(other_key, other_cells));
+    if (key != other_key) return false;
+  }
+  return true;
+}
+
 class LockNode : public PlanNode {
  public:
   LockNode(PlanNodePointer input, const TableReference& reference, ExpressionPointer predicate, RowLockMode mode,
@@ -113,6 +129,8 @@ class LockNode : public PlanNode {
     std::string_view key = current.key;
     RowRelocation last_relocation;
     RowPointer newest;
+    // An update that kKeyShare does not conflict with leaves the snapshot's row valid.
+    bool keeps_snapshot_row = mode_ == RowLockMode::kKeyShare;
     // Follows the row until it is still at a key whose lock has been acquired.
     for (bool is_locked = false;;) {
       SIDEDB_CO_ASSIGN(auto relocation, engine.find_relocation(map, key, last_relocation.commit_lsn));
@@ -120,21 +138,28 @@ class LockNode : public PlanNode {
         if (!relocation->new_key) co_return Flow::kContinue;
         last_relocation = *std::move(relocation);
         key = *last_relocation.new_key;
-        is_locked = false;
+        is_locked = keeps_snapshot_row = false;
         continue;
       }
       if (std::exchange(is_locked, true)) break;
       std::optional<LockTimeoutScope> timeout;
       if (conflict_action_ == LockConflictAction::kWait) timeout.emplace(*context.session);
-      const LockWaitPolicy policy = timeout ? LockWaitPolicy::kWait : LockWaitPolicy::kFail;
+      const LockWaitPolicy policy = timeout && !keeps_snapshot_row ? LockWaitPolicy::kWait : LockWaitPolicy::kFail;
       Result<RowPointer> locked_row = co_await engine.lock_row(map, key, policy, false, mode_);
+      if (timeout && keeps_snapshot_row && locked_row.has_error(ErrorCode::kLockNotAvailable)) {
+        is_locked = keeps_snapshot_row = false;
+        continue;
+      }
       if (conflict_action_ == LockConflictAction::kSkip && locked_row.has_error(ErrorCode::kLockNotAvailable)) {
         co_return Flow::kContinue;
       }
       SIDEDB_CO_ASSIGN(newest, std::move(locked_row));
     }
     if (!newest) co_return Flow::kContinue;
-    if (newest != current.row) {
+    if (keeps_snapshot_row && newest != current.row) {
+      SIDEDB_CO_ASSIGN(keeps_snapshot_row, have_equal_unique_keys(reference_, *current.row, *newest));
+    }
+    if (!keeps_snapshot_row && (newest != current.row || key != current.key)) {
       SIDEDB_CO_TRY(reference_.load_row(context.frame, {std::string(key), std::move(newest)}));
       if (predicate_) {
         SIDEDB_CO_ASSIGN(const Value condition, co_await evaluate_expression(*predicate_, context));

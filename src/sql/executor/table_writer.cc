@@ -81,13 +81,15 @@ Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const Ro
     if (existing_row) co_return make_duplicate_key_error(*new_row.row);
   }
   if (constraints_) SIDEDB_CO_TRY(co_await constraints_->prepare_write(context_, old_row, new_row));
+  if (context_.original_rows != nullptr) {
+    SIDEDB_CO_TRY(co_await context_.original_rows->record_write(reference_, old_row.key, context_));
+    SIDEDB_CO_TRY(co_await context_.original_rows->record_write(reference_, new_row.key, context_));
+  }
   SIDEDB_CO_TRY(replace_row(old_row, new_row));
   co_return new_row;
 }
 
 Status TableWriter::replace_row(const KeyedRow& old_row, const KeyedRow& new_row) {
-  if (context_.original_rows != nullptr)
-    SIDEDB_TRY(context_.original_rows->record_write(reference_, old_row, new_row, context_));
   EngineSession& engine = context_.get_engine();
   if (old_row.row && old_row.key != new_row.key) {
     SIDEDB_TRY(engine.write_row(table_.id, old_row.key, nullptr));

@@ -32,7 +32,7 @@ class TableWriter {
   Error make_duplicate_key_error(std::string_view row);
 
   // Either row may be null; their keys are locked. If the table has constraints, TableConstraints::prepare_write()
-  // comes first.
+  // comes first, and so does OriginalRows::record_write() if the context has original rows.
   Status replace_row(const KeyedRow& old_row, const KeyedRow& new_row);
   // old_row is the current row of the reference. Returns the new one.
   Task<Result<KeyedRow>> update_row(const KeyedRow& old_row, const RowAssignments& assignments);

@@ -28,6 +28,7 @@ struct WithQuery {
   QueryBlockPointer query;                            // null for an INSERT, UPDATE or DELETE, and before it is bound
   std::shared_ptr<const WorkingTable> working_table;  // set while its recursive term is bound
   bool requires_materialization = false;
+  bool is_recursive = false;
   size_t reference_count = 0;
   std::shared_ptr<const Materialization> rows;  // of a query: planned on first use
 };

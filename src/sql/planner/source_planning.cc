@@ -205,8 +205,9 @@ Result<PlanNodePointer> Planner::plan_with_query_scan(WithQuery& definition, std
       outputs.push_back({target, layout.slots.emplace_back(allocate_slot())});
     }
     SIDEDB_ASSIGN(PlannedRows rows, plan_query(*definition.query, std::move(outputs)));
-    definition.rows =
-        std::make_shared<Materialization>(std::move(rows.root), std::move(layout), definition.query->outer_slots);
+    definition.rows = std::make_shared<Materialization>(std::move(rows.root), std::move(layout),
+                                                        definition.query->outer_slots, std::vector<SortKey>(),
+                                                        definition.query->is_volatile || definition.is_recursive);
   }
   return describe_node(make_materialized_scan_node(definition.rows, std::move(slots)), is_first_scan ? 1 : 0,
                        "CTE Scan on " + definition.name);

@@ -82,7 +82,18 @@ Task<Status> BaseSession::describe_statement(ParsedStatement& statement) {
 
 Task<Status> BaseSession::end_implicit_transaction() {
   is_in_multi_statement_query_ = false;
+  if (get_transaction_status() == TransactionStatus::kInTransaction &&
+      connection_.get_portals().may_have_runnable_portal()) {
+    return start_bound_portals();
+  }
   return transaction_.commit_implicit_transaction();
+}
+
+Task<Status> BaseSession::start_bound_portals() {
+  for (BoundPortal* bound : connection_.get_portals().list_idle_portals()) {
+    if (bound->is_runnable && !bound->portal.state) SIDEDB_CO_TRY(co_await start_portal(bound->portal));
+  }
+  co_return Ok{};
 }
 
 void BaseSession::fail_transaction(const Error& /*error*/) {
@@ -106,6 +117,7 @@ Task<Result<ExecutionResult>> BaseSession::execute_portal(Portal& portal, Result
                      co_await transaction_.execute_statement(*node.transaction_stmt));
     co_return ExecutionResult{command_tag};
   }
+  if (connection_.get_portals().may_have_runnable_portal()) SIDEDB_CO_TRY(co_await start_bound_portals());
   if (is_session_statement(node)) co_return co_await execute_session_statement(portal, writer);
   if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT && !is_in_block()) co_return make_no_block_error("LOCK TABLE");
   co_return co_await execute_statement(portal, writer);
@@ -132,7 +144,7 @@ Task<Result<ExecutionResult>> BaseSession::execute_session_statement(Portal& por
       if (!portal.state) {
         SIDEDB_CO_ASSIGN(portal.state, execute_show(*statement.get_node().variable_show_stmt));
       }
-      co_return co_await write_buffered_rows(static_cast<BufferedResult&>(*portal.state), writer);
+      co_return co_await static_cast<BufferedResult&>(*portal.state).write_rows(writer);
     default:
       SIDEDB_CO_ASSIGN(const std::string_view command_tag, execute_command(statement.get_node()));
       co_return ExecutionResult{command_tag};

@@ -42,9 +42,13 @@ class BaseSession : public SessionHandler, private TransactionBackend {
  private:
   // Runs any statement but a session statement, in an open transaction.
   virtual Task<Result<ExecutionResult>> execute_statement(Portal& portal, ResultWriter& writer) = 0;
+  // Takes the snapshot of a portal that is bound and has not run. It may leave portal as it is.
+  virtual Task<Status> start_portal(Portal& /*portal*/) { co_return Ok{}; }
   virtual void discard_sequence_values() {}
   virtual void release_advisory_locks() {}
 
+  // A query sees the state at its Bind. Its snapshot is taken only when something else is about to happen.
+  Task<Status> start_bound_portals();
   Task<Result<ExecutionResult>> execute_session_statement(Portal& portal, ResultWriter& writer);
   Result<ShowResult> read_settings(const PgQuery__VariableShowStmt& statement) const;
   Result<std::unique_ptr<PortalState>> execute_show(const PgQuery__VariableShowStmt& statement) const;

@@ -137,8 +137,11 @@ Task<Result<ExecutionResult>> declare_cursor(SessionHandler& session, PortalStor
   const ParsedStatement& statement = get_parsed_statement(portal);
   const PgQuery__DeclareCursorStmt& declaration = *statement.get_node().declare_cursor_stmt;
   SIDEDB_CO_ASSIGN(BoundPortal* const cursor,
-                   portals.open_cursor(declaration.portalname, {statement.cursor_query, portal.parameters}));
+                   portals.open_cursor(declaration.portalname,
+                                       {statement.cursor_query, portal.parameters, nullptr, is_holdable(declaration)}));
+  cursor->is_executing = true;
   const Status status = co_await start_query(session, *cursor, declaration.options, writer);
+  cursor->is_executing = false;
   if (!status) portals.close_portal(declaration.portalname);
   SIDEDB_CO_TRY(status);
   if (is_holdable(declaration)) cursor->lifetime = PortalLifetime::kSessionIfCommitted;

@@ -1,7 +1,10 @@
 #include "sql/session/plan_execution.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "pgwire/result_limits.h"
 #include "sql/binder/statement_binder.h"
+#include "sql/executor/plan_iterator.h"
 #include "sql/expression/constant_folding.h"
 
 namespace sidedb {
@@ -31,6 +34,9 @@ Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& state
     for (const TableReference& reference : plan->table_references) {
       SIDEDB_CO_TRY(co_await session.engine.lock_table(reference.table->id, reference.lock_mode));
     }
+    for (const std::shared_ptr<const View>& view : plan->views) {
+      SIDEDB_CO_TRY(co_await session.engine.lock_table(view->get_lock_id(), TableLockMode::kAccessShare));
+    }
     if (plan->is_valid_for(*session.engine.get_catalog())) co_return plan;
   }
 }
@@ -51,8 +57,13 @@ std::span<const Value> get_output_values(const Plan& plan, const ExecutionContex
   return std::span(context.frame.slots).subspan(plan.first_output_slot, plan.columns.size());
 }
 
-Task<Result<ExecutionResult>> buffer_and_write_rows(const Plan& plan, ExecutionContext& context, Portal& portal,
-                                                    ResultWriter& writer) {
+Status write_checked_row(std::span<const Value> values, ResultWriter& writer) {
+  SIDEDB_TRY(check_result_row_size(values));
+  writer.write_row(values);
+  return Ok{};
+}
+
+Task<Status> buffer_rows(const Plan& plan, ExecutionContext& context, Portal& portal) {
   auto result = std::make_unique<BufferedResult>();
   result->command_tag = plan.command_tag;
   result->has_row_count = !plan.description;
@@ -63,42 +74,105 @@ Task<Result<ExecutionResult>> buffer_and_write_rows(const Plan& plan, ExecutionC
     co_return Flow::kContinue;
   };
   SIDEDB_CO_TRY(co_await plan.root->produce_rows(context, kAllRows, buffer_row));
-  BufferedResult& rows = *result;
   portal.state = std::move(result);
-  co_return co_await write_buffered_rows(rows, writer);
+  co_return Ok{};
+}
+
+// A query that computes only the rows that are fetched, in the view that it had at its start.
+class SuspendedQuery final : public PendingResult {
+ public:
+  SuspendedQuery(PlanPointer plan, ExecutionContext context, std::shared_ptr<StatementView> view)
+      : plan_(std::move(plan)),
+        parameters_(context.parameters.begin(), context.parameters.end()),
+        context_(std::move(context)),
+        view_(std::move(view)) {
+    context_.parameters = parameters_;
+  }
+
+  Task<Result<ExecutionResult>> write_rows(ResultWriter& writer) override {
+    EngineSession& engine = context_.get_engine();
+    SIDEDB_CO_TRY(engine.enter_statement_view(*view_));
+    const absl::Cleanup leave_view = [&] { engine.leave_statement_view(); };
+    ExecutionResult result{plan_->command_tag, 0};
+    for (; writer.get_remaining_row_count() > 0; ++*result.row_count) {
+      if (!rows_) rows_.emplace(*plan_->root, context_, writer.get_remaining_row_count());
+      SIDEDB_CO_ASSIGN(const bool has_row, co_await rows_->advance());
+      if (!has_row) co_return result;
+      SIDEDB_CO_TRY(write_checked_row(get_output_values(*plan_, context_), writer));
+      if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
+    }
+    result.is_suspended = true;
+    co_return result;
+  }
+
+ private:
+  PlanPointer plan_;
+  std::vector<Value> parameters_;
+  ExecutionContext context_;
+  std::shared_ptr<StatementView> view_;
+  std::optional<PlanIterator> rows_;
+};
+
+bool can_suspend(const Plan& plan, const Portal& portal) {
+  return plan.returns_rows && !plan.must_run_to_completion && !plan.description && !portal.is_holdable;
+}
+
+// Returns false, and leaves context as it is, if the query must run to its end now.
+bool try_suspend_query(const PlanPointer& plan, ExecutionContext& context, Portal& portal) {
+  if (!can_suspend(*plan, portal)) return false;
+  std::shared_ptr<StatementView> view = context.get_engine().retain_statement_view();
+  if (view) portal.state = std::make_unique<SuspendedQuery>(plan, std::move(context), std::move(view));
+  return portal.state != nullptr;
+}
+
+// Takes the snapshot for plan, whose tables are locked, and completes context. plan is replaced if
+// it uses an index that the snapshot lacks.
+Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& context) {
+  SessionState& session = *context.session;
+  const auto& statement = static_cast<const SqlStatement&>(*portal.statement);
+  context.parameters = portal.parameters.empty() ? statement.literal_values : portal.parameters;
+  for (const ExpressionPointer& expression : plan->constant_checks) {
+    SIDEDB_TRY(check_constant_subexpressions(*expression, context));
+  }
+  if (!plan->writing_command.empty()) SIDEDB_TRY(session.check_writable(plan->writing_command));
+  if (portal.is_holdable && (!plan->writing_command.empty() || !plan->sequences.empty()))
+    return make_unsupported_error("a cursor WITH HOLD that locks rows or uses a sequence");
+  session.begin_statement();
+  if (const MapId newest_index = get_newest_usable_index(session.transaction);
+      plan->newest_scanned_index > newest_index) {
+    SIDEDB_ASSIGN(plan, plan_again(session, statement, newest_index));
+  }
+  if (plan->key_prefetches.size() > 1) prefetch_plan_rows(*plan, context.parameters, session.engine);
+  context.frame.slots.resize(plan->slot_count);
+  context.frame.rows.resize(plan->table_references.size());
+  return Ok{};
 }
 
 }  // namespace
 
-Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer) {
+Task<Status> start_plan(SessionState& session, Portal& portal) {
   auto& statement = static_cast<SqlStatement&>(*portal.statement);
-  const int64_t start_timestamp = get_current_timestamp();
+  if (!statement.plan || !can_suspend(*statement.plan, portal)) co_return Ok{};
+  ExecutionContext context{.session = &session, .statement_timestamp = get_current_timestamp()};
   SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(session, statement));
-  const std::span<const Value> parameters = portal.parameters.empty() ? statement.literal_values : portal.parameters;
-  ExecutionContext context{.session = &session, .parameters = parameters, .statement_timestamp = start_timestamp};
-  for (const ExpressionPointer& expression : plan->constant_checks) {
-    SIDEDB_CO_TRY(check_constant_subexpressions(*expression, context));
-  }
-  if (!plan->writing_command.empty()) SIDEDB_CO_TRY(session.check_writable(plan->writing_command));
-  session.begin_statement();
-  if (const MapId newest_index = get_newest_usable_index(session.transaction);
-      plan->newest_scanned_index > newest_index) {
-    SIDEDB_CO_ASSIGN(plan, plan_again(session, statement, newest_index));
-  }
-  if (plan->key_prefetches.size() > 1) prefetch_plan_rows(*plan, parameters, session.engine);
+  SIDEDB_CO_TRY(begin_execution(portal, plan, context));
+  try_suspend_query(plan, context, portal);
+  co_return Ok{};
+}
 
-  context.frame.slots.resize(plan->slot_count);
-  context.frame.rows.resize(plan->table_references.size());
+Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer) {
+  ExecutionContext context{.session = &session, .statement_timestamp = get_current_timestamp()};
+  SIDEDB_CO_ASSIGN(PlanPointer plan, co_await lock_tables(session, static_cast<SqlStatement&>(*portal.statement)));
+  SIDEDB_CO_TRY(begin_execution(portal, plan, context));
   if (plan->returns_rows && writer.get_remaining_row_count() != kAllRows) {
-    co_return co_await buffer_and_write_rows(*plan, context, portal, writer);
+    if (!try_suspend_query(plan, context, portal)) SIDEDB_CO_TRY(co_await buffer_rows(*plan, context, portal));
+    co_return co_await static_cast<PendingResult&>(*portal.state).write_rows(writer);
   }
   uint64_t row_count = 0;
   const auto write_row = [&]() -> Task<Result<Flow>> {
     ++row_count;
     if (!plan->returns_rows) co_return Flow::kContinue;
-    const std::span<const Value> values = get_output_values(*plan, context);
-    SIDEDB_CO_TRY(check_result_row_size(values));
-    writer.write_row(values);
+    SIDEDB_CO_TRY(write_checked_row(get_output_values(*plan, context), writer));
     if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
     co_return Flow::kContinue;
   };
@@ -106,15 +180,14 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
   co_return ExecutionResult{plan->command_tag, plan->description ? std::nullopt : std::optional(row_count)};
 }
 
-Task<Result<ExecutionResult>> write_buffered_rows(BufferedResult& result, ResultWriter& writer) {
+Task<Result<ExecutionResult>> BufferedResult::write_rows(ResultWriter& writer) {
   uint64_t row_count = 0;
-  for (; !result.rows.empty() && writer.get_remaining_row_count() > 0; ++row_count) {
-    SIDEDB_CO_TRY(check_result_row_size(result.rows.front()));
-    writer.write_row(result.rows.front());
-    result.rows.pop_front();
+  for (; !rows.empty() && writer.get_remaining_row_count() > 0; ++row_count) {
+    SIDEDB_CO_TRY(write_checked_row(rows.front(), writer));
+    rows.pop_front();
     if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
   }
-  co_return ExecutionResult{result.command_tag, result.has_row_count ? std::optional(row_count) : std::nullopt,
+  co_return ExecutionResult{command_tag, has_row_count ? std::optional(row_count) : std::nullopt,
                             writer.get_remaining_row_count() == 0};
 }
 

@@ -5,17 +5,26 @@
 
 namespace sidedb {
 
-// The rows of a portal that is fetched in parts. They are all computed by its first execution.
-struct BufferedResult : PortalState {
+// The state of a portal that is fetched in parts.
+struct PendingResult : PortalState {
+  // Writes as many rows as the client asked for.
+  virtual Task<Result<ExecutionResult>> write_rows(ResultWriter& writer) = 0;
+};
+
+// Its rows are all computed by the portal's first execution.
+struct BufferedResult final : PendingResult {
   std::string_view command_tag;
   bool has_row_count = true;  // in the command tag
   std::deque<std::vector<Value>> rows;
+
+  Task<Result<ExecutionResult>> write_rows(ResultWriter& writer) override;
 };
 
-// Takes the table locks and the snapshot, planning the statement again if the schema has changed.
+// Takes the table locks and the snapshot, planning the statement again if the schema has changed. If the client limits
+// the rows, portal gets a PendingResult.
 Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal, ResultWriter& writer);
 
-// Writes as many rows as the client asked for.
-Task<Result<ExecutionResult>> write_buffered_rows(BufferedResult& result, ResultWriter& writer);
+// Takes the locks and the snapshot of a query, and gives portal a PendingResult. It ignores other statements.
+Task<Status> start_plan(SessionState& session, Portal& portal);
 
 }  // namespace sidedb

@@ -297,6 +297,10 @@ std::string print_check(const SystemCatalog& catalog, const Table& table, const 
   return print_stored_expression(catalog, table, check.expression, {kBoolean}, is_pretty);
 }
 
+Result<std::string> normalize_check(const SystemCatalog& catalog, const Table& table, const CheckConstraint& check) {
+  return ExpressionPrinter(catalog, table, /*is_pretty=*/false).print_expression(check.expression, {kBoolean});
+}
+
 std::string print_default(const SystemCatalog& catalog, const Table& table, const Column& column, bool is_pretty) {
   const ColumnDefault& definition = column.default_value;
   std::string text = definition.expression;

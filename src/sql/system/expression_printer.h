@@ -7,6 +7,8 @@
 namespace sidedb {
 
 std::string print_check(const SystemCatalog& catalog, const Table& table, const CheckConstraint& check, bool is_pretty);
+// The normal form, in which every literal and conversion has its type; kFeatureNotSupported if there is no rule for it.
+Result<std::string> normalize_check(const SystemCatalog& catalog, const Table& table, const CheckConstraint& check);
 std::string print_default(const SystemCatalog& catalog, const Table& table, const Column& column, bool is_pretty);
 
 }  // namespace sidedb
