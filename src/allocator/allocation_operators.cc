@@ -5,6 +5,7 @@
 
 #include "allocator/huge_page_heap.h"
 #include "runtime/environment.h"
+#include "runtime/loop_threads.h"
 
 namespace sidedb {
 namespace {
@@ -23,8 +24,18 @@ struct FreeList {
   size_t size_bytes = 0;
 };
 
-// Only executors fill theirs: their threads live as long as the process, so no destructor is needed.
+// Only executors fill theirs. One whose thread ends before the process calls free_cached_blocks(), so no destructor is
+// needed.
 constinit thread_local std::array<FreeList, kMaximumCachedBlockBytes / kSizeClassBytes + 1> free_lists;
+
+void free_cached_blocks() {
+  for (FreeList& list : free_lists) {
+    while (list.first != nullptr) free_heap_block(std::exchange(list.first, list.first->next));
+    list.size_bytes = 0;
+  }
+}
+
+const bool kHasRegisteredCache = (release_thread_cache = free_cached_blocks) != nullptr;
 
 size_t round_up_to_size_class(size_t size) { return (size + kSizeClassBytes - 1) / kSizeClassBytes * kSizeClassBytes; }
 

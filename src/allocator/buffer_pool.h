@@ -25,6 +25,9 @@ class BufferPool {
     return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(region_) < kRegionBytes &&
            region_ != nullptr;
   }
+  size_t get_buffer_bytes(const void* buffer) const {
+    return unit_counts_[(static_cast<const char*>(buffer) - region_) / kUnitBytes] * kUnitBytes;
+  }
   void free_buffer(void* buffer);
   // Returns the huge pages without a buffer to the operating system. For one thread at a time.
   void release_free_pages();

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "allocator/buffer_pool.h"
+#include "runtime/computation.h"
 
 namespace sidedb {
 namespace {
@@ -23,6 +24,7 @@ constexpr size_t kArenaPageCount = 7680;
 constexpr size_t kArenaBytes = kArenaPageCount * kHugePageBytes;
 constexpr size_t kKibibyte = 1024;
 constexpr size_t kMappedBytes = kArenaBytes + BufferPool::kRegionBytes + kHugePageBytes;
+constexpr size_t kMinimumCountedBytes = 4 * kKibibyte;  // as the memory of a Computation
 constexpr size_t kPrefaultedPageCount = 3;
 constexpr int kMinimumPurgeKibibytes = 64;
 constexpr int kPurgeDelayMilliseconds = 60'000;
@@ -73,6 +75,11 @@ void prefault_pages(size_t initial_page_count) {
   }
 }
 
+void count_deallocation(void* block) {
+  const size_t size = buffer_pool.contains_address(block) ? buffer_pool.get_buffer_bytes(block) : mi_usable_size(block);
+  if (size >= kMinimumCountedBytes) Computation::count_deallocation(size);
+}
+
 void* try_allocate_buffer(size_t size) {
   return BufferPool::is_pooled_size(size) && get_arena() != nullptr ? buffer_pool.allocate_buffer(size) : nullptr;
 }
@@ -80,6 +87,7 @@ void* try_allocate_buffer(size_t size) {
 }  // namespace
 
 void* allocate_heap_block(size_t size) {
+  if (size >= kMinimumCountedBytes) Computation::count_allocation(size);
   const auto arena_address = std::bit_cast<uintptr_t>(get_arena());
   if (void* const buffer = try_allocate_buffer(size)) [[unlikely]]
     return buffer;
@@ -94,11 +102,14 @@ void* allocate_heap_block(size_t size) {
 }
 
 void* allocate_aligned_heap_block(size_t size, size_t alignment) {
+  if (size >= kMinimumCountedBytes) Computation::count_allocation(size);
   void* const buffer = alignment <= BufferPool::kUnitBytes ? try_allocate_buffer(size) : nullptr;
   return buffer != nullptr ? buffer : mi_new_aligned(size, alignment);
 }
 
 void free_heap_block(void* block) {
+  if (Computation::has_counted_allocations()) [[unlikely]]
+    count_deallocation(block);
   if (buffer_pool.contains_address(block)) [[unlikely]]
     return buffer_pool.free_buffer(block);
   mi_free(block);

@@ -22,16 +22,18 @@ void append_protocol_negotiation(std::string& output, const StartupRequest& requ
 
 }  // namespace
 
-Connection::Connection(std::unique_ptr<Stream> stream, StartupRequest request, const WireServerOptions& options)
+Connection::Connection(std::unique_ptr<Stream> stream, StartupRequest request, const WireServerOptions& options,
+                       MemoryPool& memory)
     : options_(options),
       request_(std::move(request)),
-      channel_(std::move(stream), options.maximum_message_bytes),
+      control_(memory),
+      channel_(std::move(stream), options.maximum_message_bytes, control_.get_memory()),
       settings_(options.setting_definitions) {}
 
 Task<> Connection::serve_client(Result<CancelKey> key) {
   check_client();
   if (const Status status = co_await start_session(std::move(key))) {
-    co_await processor_.emplace(channel_, *handler_, settings_, portals_).serve_messages();
+    co_await processor_.emplace(channel_, *handler_, settings_, portals_, control_).serve_messages();
   } else {
     channel_.close(status.get_error());
   }
@@ -83,6 +85,17 @@ void Connection::check_client() {
   }
   if (processor_->get_monitor().is_running()) channel_.start_background_read();
   if (const Status status = check_timeouts(); !status) terminate(status.get_error());
+  enforce_memory_revocation();
+}
+
+void Connection::enforce_memory_revocation() {
+  MemoryAccount& memory = control_.get_memory();
+  const bool is_revoked = memory.confirm_revocation();
+  const bool was_revoked = std::exchange(was_revoked_, is_revoked);
+  if (!is_revoked) return;
+  processor_->get_monitor().interrupt_statement(memory.make_revocation_error());
+  // A session that waits for its client cannot release anything by failing a statement.
+  if (was_revoked && channel_.is_waiting_for_client()) terminate(memory.make_revocation_error());
 }
 
 Status Connection::check_timeouts() const {

@@ -8,8 +8,9 @@ namespace sidedb {
 
 class Connection final : public SessionContext {
  public:
-  // options outlives the connection.
-  Connection(std::unique_ptr<Stream> stream, StartupRequest request, const WireServerOptions& options);
+  // options and memory outlive the connection.
+  Connection(std::unique_ptr<Stream> stream, StartupRequest request, const WireServerOptions& options,
+             MemoryPool& memory);
 
   // Completes the startup and serves queries until the connection ends. An error in key refuses the connection.
   Task<> serve_client(Result<CancelKey> key);
@@ -21,6 +22,7 @@ class Connection final : public SessionContext {
   SessionSettings& get_settings() override { return settings_; }
   void send_notice(Severity severity, const Error& notice) override;
   PortalStore& get_portals() override { return portals_; }
+  ComputationControl& get_computation_control() override { return control_; }
   Task<Result<std::optional<std::string_view>>> read_copy_data() override { return processor_->read_copy_data(); }
 
  private:
@@ -28,17 +30,21 @@ class Connection final : public SessionContext {
   // Periodic, so that detecting a disconnected or idle client costs nothing per message.
   void check_client();
   Status check_timeouts() const;
+  // Makes a session whose memory account is revoked release its memory.
+  void enforce_memory_revocation();
 
   const WireServerOptions& options_;
   const StartupRequest request_;
   uint32_t process_id_ = 0;
+  ComputationControl control_;
   MessageChannel channel_;
   SessionSettings settings_;
   std::unique_ptr<SessionHandler> handler_;
-  PortalStore portals_;  // destroyed before handler_
+  PortalStore portals_{control_};  // destroyed before handler_
   std::optional<QueryProcessor> processor_;
   ScopedTimer check_timer_;
   uint64_t checked_progress_count_ = 0;
+  bool was_revoked_ = false;                             // at the previous check_client()
   TimePoint last_progress_time_ = get_monotonic_time();  // as seen by check_client()
 };
 

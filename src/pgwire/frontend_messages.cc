@@ -1,6 +1,7 @@
 #include "pgwire/frontend_messages.h"
 
 #include "pgwire/message_io.h"
+#include "runtime/detachable_section.h"
 #include "types/binary_format.h"
 #include "types/utf8.h"
 
@@ -11,7 +12,10 @@ namespace {
 Status validate_message(const ByteReader& reader, std::initializer_list<std::string_view> strings) {
   if (reader.has_failed() || !reader.is_at_end())
     return make_error(ErrorCode::kProtocolViolation, "invalid message format");
-  for (const std::string_view text : strings) SIDEDB_TRY(validate_utf8(text));
+  for (const std::string_view text : strings) {
+    const DetachableSection section(text.size());
+    SIDEDB_TRY(validate_utf8(text));
+  }
   return Ok{};
 }
 

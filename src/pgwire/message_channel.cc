@@ -3,12 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "pgwire/message_io.h"
+#include "runtime/detachable_section.h"
 
 namespace sidedb {
 namespace {
 
 // A buffer that one large message has grown beyond this size is freed afterwards.
-constexpr size_t kRetainedBufferBytes = 1 << 20;
+constexpr size_t kRetainedBufferBytes = 256 << 10;
+constexpr size_t kMaximumBackgroundInputBytes = 256 << 10;
 
 Error make_closed_error() {
   return make_error(ErrorCode::kConnectionFailure, "the connection to the client is closed");
@@ -16,15 +18,17 @@ Error make_closed_error() {
 
 }  // namespace
 
-MessageChannel::MessageChannel(std::unique_ptr<Stream> stream, size_t maximum_message_bytes)
+MessageChannel::MessageChannel(std::unique_ptr<Stream> stream, size_t maximum_message_bytes, MemoryAccount& memory)
     : stream_(std::move(stream)),
       maximum_message_bytes_(maximum_message_bytes),
+      memory_(memory),
       input_buffer_(kInitialInputBufferBytes) {}
 
 Task<Status> MessageChannel::read_input() {
   if (unread_input_.size() >= kMessageHeaderBytes) {
     const size_t size = get_message_size(unread_input_);
     if (size < kMessageHeaderBytes || size > maximum_message_bytes_) {
+      refused_message_bytes_ = size;
       co_return make_error(ErrorCode::kProtocolViolation, "invalid message length {}: the maximum is {} bytes", size,
                            maximum_message_bytes_);
     }
@@ -36,29 +40,42 @@ Task<Status> MessageChannel::read_input() {
     background_read_.reset();
   }
   if (is_closed_) co_return make_closed_error();
-  const std::span<char> space = prepare_input_space(std::max<size_t>(background_input_.size(), 1));
+  SIDEDB_CO_ASSIGN(const std::span<char> space, prepare_input_space(std::max<size_t>(background_input_.size(), 1)));
   size_t size = background_input_.copy(space.data(), space.size());
   background_input_.clear();
   if (size == 0) {
-    SIDEDB_CO_ASSIGN(size, co_await stream_->read_some(space));
+    SIDEDB_CO_ASSIGN(size, co_await stream_->read_some(space.first(std::min(space.size(), kRetainedBufferBytes))));
   }
   unread_input_ = {input_buffer_.data(), unread_input_.size() + size};
   if (size == space.size() && input_buffer_.size() < kInputBufferBytes)
-    prepare_input_space(kInputBufferBytes - unread_input_.size());
+    SIDEDB_CO_TRY(prepare_input_space(kInputBufferBytes - unread_input_.size()));
   co_return Ok{};
 }
 
-std::span<char> MessageChannel::prepare_input_space(size_t minimum_size) {
+Result<std::span<char>> MessageChannel::prepare_input_space(size_t minimum_size) {
   const size_t unread_size = unread_input_.size();
+  const DetachableSection section(input_buffer_.size() > kInputBufferBytes ? input_buffer_.size() : 0);
   if (unread_size > 0 && unread_input_.data() != input_buffer_.data())
     std::memmove(input_buffer_.data(), unread_input_.data(), unread_size);
   // The buffer grows with the bytes received, not with the length that a header declares.
   const size_t required_size = unread_size + minimum_size;
   if (required_size > input_buffer_.size()) {
-    input_buffer_.resize(std::max(required_size, std::min(2 * input_buffer_.size(), maximum_message_bytes_)));
+    const size_t message_size =
+        unread_size < kMessageHeaderBytes ? 0 : get_message_size({input_buffer_.data(), unread_size});
+    const size_t size = std::max(required_size, std::min(2 * input_buffer_.size(), message_size + kInputBufferBytes));
+    if (const Status status = size > kInputBufferBytes ? input_memory_.set_bytes(memory_, size) : Ok{}; !status) {
+      refused_message_bytes_ = message_size;
+      input_buffer_ = std::vector<char>();
+      unread_input_ = {};
+      input_memory_.release_bytes();
+      return status.get_error();
+    }
+    input_buffer_.reserve(size);
+    input_buffer_.resize(size);
   } else if (input_buffer_.size() > kRetainedBufferBytes && required_size <= kInputBufferBytes) {
     input_buffer_.resize(kInputBufferBytes);
     input_buffer_.shrink_to_fit();
+    input_memory_.release_bytes();
   }
   unread_input_ = {input_buffer_.data(), unread_size};
   return std::span(input_buffer_).subspan(unread_size);
@@ -67,16 +84,25 @@ std::span<char> MessageChannel::prepare_input_space(size_t minimum_size) {
 Task<Status> MessageChannel::write_output() {
   if (is_closed_) co_return make_closed_error();
   is_writing_ = true;
-  const Status status = co_await stream_->write(output_);
+  // If this revokes the account, the connection ends unless the client reads the output soon.
+  if (output_.capacity() > kRetainedBufferBytes) std::ignore = output_memory_.set_bytes(memory_, output_.capacity());
+  Status status = co_await stream_->write(std::string_view(output_).substr(0, kRetainedBufferBytes));
+  for (size_t offset = kRetainedBufferBytes; status && offset < output_.size(); offset += kRetainedBufferBytes) {
+    co_await yield_to_foreground();  // writes to a fast client never suspend
+    status = co_await stream_->write(std::string_view(output_).substr(offset, kRetainedBufferBytes));
+  }
   is_writing_ = false;
   if (!status) close();
   output_.clear();
-  if (output_.capacity() > kRetainedBufferBytes) output_.shrink_to_fit();
+  if (output_.capacity() > kRetainedBufferBytes) {
+    output_.shrink_to_fit();
+    output_memory_.release_bytes();
+  }
   co_return status;
 }
 
 void MessageChannel::start_background_read() {
-  if (is_closed_ || is_reading_ || background_input_.size() >= kRetainedBufferBytes) return;
+  if (is_closed_ || is_reading_ || background_input_.size() >= kMaximumBackgroundInputBytes) return;
   if (!background_read_ || background_read_->is_ready()) background_read_ = start_task(read_in_background());
 }
 
@@ -93,15 +119,29 @@ Task<Ok> MessageChannel::read_in_background() {
 void MessageChannel::close(std::optional<Error> fatal_error) {
   if (!std::exchange(is_closed_, true) && fatal_error && !is_writing_) {
     fatal_error_write_ = start_task(send_error_and_close(*std::move(fatal_error)));
-  } else {
+  } else if (!std::exchange(has_discarded_input_, false)) {
     stream_->close();
   }
 }
 
 Task<Ok> MessageChannel::send_error_and_close(Error fatal_error) {
   co_await send_fatal_error(*stream_, std::move(fatal_error));
+  if (refused_message_bytes_ > 0) co_await discard_refused_message();
   stream_->close();
   co_return Ok{};
+}
+
+Task<> MessageChannel::discard_refused_message() {
+  if (background_read_) co_await *background_read_;
+  std::vector<char> buffer(kRetainedBufferBytes);
+  // The margin is for the messages that follow in the same request.
+  for (size_t discarded_bytes = 0; discarded_bytes < refused_message_bytes_ + buffer.size();) {
+    const Result<size_t> size = co_await stream_->read_some(buffer);
+    if (!size) break;
+    discarded_bytes += *size;
+    has_discarded_input_ = true;
+    co_await yield_to_foreground();
+  }
 }
 
 Task<> MessageChannel::wait_for_background_tasks() {

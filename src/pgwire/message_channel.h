@@ -3,17 +3,20 @@
 
 #include "pgwire/frontend_messages.h"
 #include "runtime/future.h"
+#include "runtime/memory_account.h"
 
 namespace sidedb {
 
 class MessageChannel {
  public:
-  MessageChannel(std::unique_ptr<Stream> stream, size_t maximum_message_bytes);
+  // memory outlives the channel.
+  MessageChannel(std::unique_ptr<Stream> stream, size_t maximum_message_bytes, MemoryAccount& memory);
 
   // The next buffered message. It is valid until read_input().
   std::optional<FrontendMessage> take_message() { return split_message(unread_input_); }
   std::string_view get_unread_input() const { return unread_input_; }
-  // Call it when take_message() returns nullopt. kProtocolViolation for an invalid message length.
+  // Call it when take_message() returns nullopt. kProtocolViolation for an invalid message length, and
+  // kOutOfMemory if the memory account cannot hold the message.
   Task<Status> read_input();
 
   // Holds only whole messages whenever the connection is suspended.
@@ -24,8 +27,9 @@ class MessageChannel {
   // Reads in the background while the connection is not reading, so that is_closed() notices a disconnected client.
   void start_background_read();
   // After it, reads and writes fail. fatal_error is sent instead of the buffered output, unless a write is pending.
-  // A second call gives up on sending it.
+  // A second call gives up on sending it, unless the client has sent more of a refused message since the first.
   void close(std::optional<Error> fatal_error = std::nullopt);
+  bool is_waiting_for_client() const { return is_reading_ || is_writing_; }
   bool is_closed() const { return is_closed_; }
   // Await it after close() and before destruction.
   Task<> wait_for_background_tasks();
@@ -37,18 +41,25 @@ class MessageChannel {
   static constexpr size_t kOutputBufferBytes = 64 << 10;
 
   // Moves the unread input to the start of the buffer, and returns the free space, which is at least minimum_size.
-  std::span<char> prepare_input_space(size_t minimum_size);
+  Result<std::span<char>> prepare_input_space(size_t minimum_size);
   Task<Ok> read_in_background();
+  // A client reads the error only after it has sent its whole message.
+  Task<> discard_refused_message();
   Task<Ok> send_error_and_close(Error fatal_error);
 
   const std::unique_ptr<Stream> stream_;
   const size_t maximum_message_bytes_;
+  MemoryAccount& memory_;
+  MemoryCharge input_memory_;
+  MemoryCharge output_memory_;
   std::vector<char> input_buffer_;
   std::string_view unread_input_;  // within input_buffer_
   std::string background_input_;   // follows unread_input_ in the stream
   std::string output_;
   std::optional<Future<>> background_read_;
   std::optional<Future<>> fatal_error_write_;
+  size_t refused_message_bytes_ = 0;
+  bool has_discarded_input_ = false;  // since the last close()
   bool is_reading_ = false;
   bool is_writing_ = false;
   bool is_closed_ = false;

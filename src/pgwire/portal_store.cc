@@ -19,8 +19,21 @@ Status bind_parameters(const BindMessage& message, std::span<const TypeId> types
   values.clear();
   for (size_t i = 0; i < types.size(); ++i) {
     SIDEDB_ASSIGN(values.emplace_back(), decode_parameter(types[i], message.parameters[i], time_zone));
+    if (Computation::should_stop()) [[unlikely]]
+      SIDEDB_TRY(Computation::check_current());
   }
   return Ok{};
+}
+
+// After an error, portal has no parameters.
+Status count_parameters(Portal& portal, MemoryAccount& account) {
+  uint64_t size_bytes = 0;
+  for (const Value& value : portal.parameters) size_bytes += value.get_memory_bytes();
+  Status status = portal.parameter_memory.set_bytes(account, size_bytes);
+  if (status) return status;
+  portal.parameters.clear();
+  portal.parameter_memory.release_bytes();
+  return status;
 }
 
 Status bind_result_formats(const FormatList& requested_formats, const WireStatement& statement,
@@ -52,15 +65,28 @@ Status PortalStore::reserve_statement_name(std::string_view name) {
   return Ok{};
 }
 
+Status PortalStore::add_statement(std::string_view name, WireStatementPointer statement) {
+  StoredStatement stored(std::move(statement));
+  SIDEDB_TRY(stored.memory.add_bytes(control_.get_memory(), std::exchange(stored.statement->uncounted_bytes, 0)));
+  statements_.emplace(name, std::move(stored));
+  return Ok{};
+}
+
 Result<const WireStatementPointer*> PortalStore::get_statement(std::string_view name) const {
-  if (const auto entry = statements_.find(name); entry != statements_.end()) return &entry->second;
+  if (const auto entry = statements_.find(name); entry != statements_.end()) return &entry->second.statement;
   return make_error(ErrorCode::kInvalidSqlStatementName, "prepared statement \"{}\" does not exist", name);
 }
 
 Result<BoundPortal*> PortalStore::open_portal(const BindMessage& message, const WireStatementPointer& statement,
                                               TimeZone time_zone) {
   SIDEDB_ASSIGN(BoundPortal* const bound, allocate_portal(message.portal_name));
-  SIDEDB_TRY(bind_parameters(message, statement->parameter_types, time_zone, bound->portal.parameters));
+  {
+    const Computation computation(control_);
+    const Status status = bind_parameters(message, statement->parameter_types, time_zone, bound->portal.parameters);
+    if (!status) bound->portal.parameters.clear();
+    SIDEDB_TRY(status);
+  }
+  SIDEDB_TRY(count_parameters(bound->portal, control_.get_memory()));
   SIDEDB_TRY(bind_result_formats(message.result_formats, *statement, bound->result_formats));
   bound->portal.statement = statement;
   bound->is_runnable = true;
@@ -70,6 +96,7 @@ Result<BoundPortal*> PortalStore::open_portal(const BindMessage& message, const 
 
 Result<BoundPortal*> PortalStore::open_cursor(std::string_view name, Portal portal) {
   SIDEDB_ASSIGN(BoundPortal* const bound, allocate_portal(name));
+  SIDEDB_TRY(count_parameters(portal, control_.get_memory()));
   bound->result_formats.assign(portal.statement->columns.size(), WireFormat::kText);
   bound->portal = std::move(portal);
   bound->is_runnable = true;
@@ -105,6 +132,7 @@ void PortalStore::close_portal(std::string_view name) {
   }
   unnamed_portal_.portal.state.reset();
   unnamed_portal_.portal.parameters.clear();
+  unnamed_portal_.portal.parameter_memory.release_bytes();
   unnamed_portal_.portal.statement.reset();
 }
 

@@ -24,11 +24,13 @@ struct BoundPortal {
 // reuses the unnamed portal's memory.
 class PortalStore {
  public:
+  // control outlives the store.
+  explicit PortalStore(ComputationControl& control) : control_(control) {}
+
   // Frees name for add_statement(), or fails if it is in use.
   Status reserve_statement_name(std::string_view name);
-  void add_statement(std::string_view name, WireStatementPointer statement) {
-    statements_[name] = std::move(statement);
-  }
+  // kOutOfMemory if the session's memory account cannot hold the statement.
+  Status add_statement(std::string_view name, WireStatementPointer statement);
   Result<const WireStatementPointer*> get_statement(std::string_view name) const;
   // The portals of a closed statement stay open.
   void close_statement(std::string_view name) { statements_.erase(name); }
@@ -61,9 +63,22 @@ class PortalStore {
   void prefetch_contents() const;
 
  private:
+  // While it exists, the statement's bytes count as the session's.
+  struct StoredStatement {
+    explicit StoredStatement(WireStatementPointer stored) : statement(std::move(stored)) {}
+    StoredStatement(StoredStatement&&) = default;
+    ~StoredStatement() {
+      if (statement) statement->uncounted_bytes += memory.get_size_bytes();
+    }
+
+    WireStatementPointer statement;
+    MemoryCharge memory;
+  };
+
   Result<BoundPortal*> allocate_portal(std::string_view name);
 
-  absl::flat_hash_map<std::string, WireStatementPointer> statements_;
+  ComputationControl& control_;
+  absl::flat_hash_map<std::string, StoredStatement> statements_;
   BoundPortal unnamed_portal_;
   std::map<std::string, BoundPortal, std::less<>> named_portals_;
   uint64_t last_portal_number_ = 0;

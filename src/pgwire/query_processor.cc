@@ -52,21 +52,24 @@ class QueryProcessor::PortalWriter final : public ResultWriter {
 
   uint64_t get_remaining_row_count() const override { return remaining_row_count_; }
   const DataRowEncoder& get_encoder() const override { return encoder_; }
+  ComputationControl& get_computation_control() const override { return processor_.control_; }
   bool should_flush() const override { return processor_.channel_.is_output_full(); }
 
   void write_row(std::span<const Value> values) override {
     count_rows(1);
+    const Computation computation(processor_.control_);
     encoder_.append_row(processor_.channel_.get_output(), values);
   }
 
   void write_encoded_rows(std::string_view messages, uint64_t row_count) override {
     count_rows(row_count);
+    const DetachableSection section(messages.size());
     processor_.channel_.get_output() += messages;
   }
 
   Task<Status> flush() override {
     SIDEDB_CO_TRY(co_await processor_.flush_output());
-    co_await yield_to_loop();  // writes to a fast client never suspend
+    co_await yield_to_foreground();  // writes to a fast client never suspend
     co_return processor_.monitor_.check_interrupt();
   }
 
@@ -96,13 +99,16 @@ Task<> QueryProcessor::serve_messages() {
 
 void QueryProcessor::close_channel(const Status& status) {
   if (channel_.is_closed()) return;
-  channel_.close(status.has_error(ErrorCode::kProtocolViolation) ? std::optional(status.get_error()) : std::nullopt);
+  const bool is_reported = status.has_error(ErrorCode::kProtocolViolation) || status.has_error(ErrorCode::kOutOfMemory);
+  channel_.close(is_reported ? std::optional(status.get_error()) : std::nullopt);
 }
 
 Task<Status> QueryProcessor::process_buffered_messages() {
   prefetch_state();
   prefetch_pipeline();
   while (const std::optional<FrontendMessage> message = channel_.take_message()) {
+    if (is_time_slice_expired()) [[unlikely]]
+      co_await yield_to_foreground();
     if (channel_.is_closed()) break;
     ++progress_count_;
     const auto [type, body] = *message;
@@ -167,6 +173,7 @@ Task<Status> QueryProcessor::flush_output() {
 Task<Result<std::optional<std::string_view>>> QueryProcessor::read_copy_data() {
   if (!channel_.get_output().empty()) SIDEDB_CO_TRY(co_await flush_output());
   while (true) {
+    if (is_time_slice_expired()) co_await yield_to_foreground();
     const std::optional<FrontendMessage> message = channel_.take_message();
     if (!message) {
       const Status status = co_await channel_.read_input();
@@ -193,15 +200,26 @@ Task<Result<std::optional<std::string_view>>> QueryProcessor::read_copy_data() {
 Task<Status> QueryProcessor::process_query(std::string_view body) {
   SIDEDB_CO_ASSIGN(const std::string_view sql, decode_query(body));
   portals_.close_statement("");
-  SIDEDB_CO_ASSIGN(const std::vector<std::string_view> statements, handler_.split_query(sql));
+  SIDEDB_CO_ASSIGN(const std::vector<std::string_view> statements, split_query(sql));
   // COPY FROM STDIN reads further input, which overwrites sql.
-  const std::vector<std::string> later_statements(statements.begin() + (statements.empty() ? 0 : 1), statements.end());
+  std::string script;
+  MemoryCharge script_memory;
+  if (statements.size() > 1) {
+    SIDEDB_CO_TRY(script_memory.add_bytes(control_.get_memory(), sql.size() + std::span(statements).size_bytes()));
+    const DetachableSection section(sql.size());
+    script = sql;
+  }
   bool has_result = false;
   bool has_ended_transaction = false;
   for (size_t i = 0; i < statements.size() && !channel_.is_closed(); ++i) {
-    const std::string_view text = i == 0 ? statements[0] : later_statements[i - 1];
+    if (i > 0 && is_time_slice_expired()) co_await yield_to_foreground();
+    const std::string_view text =
+        i == 0 ? statements[0]
+               : std::string_view(script).substr(statements[i].data() - sql.data(), statements[i].size());
     SIDEDB_CO_ASSIGN(const WireStatementPointer statement, co_await prepare_statement(text, {}));
     if (statement->is_empty) continue;
+    MemoryCharge statement_memory;
+    SIDEDB_CO_TRY(statement_memory.add_bytes(control_.get_memory(), statement->uncounted_bytes));
     if (!statement->parameter_types.empty())
       co_return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
                            statement->parameter_types.size());
@@ -222,7 +240,7 @@ Task<Status> QueryProcessor::process_parse(std::string_view body) {
   SIDEDB_CO_ASSIGN(const ParseMessage message, decode_parse(body));
   SIDEDB_CO_TRY(portals_.reserve_statement_name(message.statement_name));
   SIDEDB_CO_ASSIGN(WireStatementPointer statement, co_await prepare_statement(message.sql, message.parameter_types));
-  portals_.add_statement(message.statement_name, std::move(statement));
+  SIDEDB_CO_TRY(portals_.add_statement(message.statement_name, std::move(statement)));
   append_empty_message(channel_.get_output(), kParseComplete);
   co_return Ok{};
 }
@@ -275,10 +293,20 @@ Status QueryProcessor::process_close(std::string_view body) {
   return Ok{};
 }
 
+Result<std::vector<std::string_view>> QueryProcessor::split_query(std::string_view sql) {
+  if (sql.size() < DetachableSection::kMinimumBytes) return handler_.split_query(sql);
+  monitor_.begin_statement(settings_.get_statement_timeout());
+  Result<std::vector<std::string_view>> statements = handler_.split_query(sql);
+  if (const Status status = monitor_.check_interrupt(); !status) statements = status.get_error();
+  monitor_.end_statement();
+  return statements;
+}
+
 Task<Result<WireStatementPointer>> QueryProcessor::prepare_statement(std::string_view sql,
                                                                      std::span<const TypeId> parameter_types) {
   monitor_.begin_statement(settings_.get_statement_timeout());
   Result<WireStatementPointer> statement = co_await handler_.prepare_statement(sql, parameter_types);
+  if (const Status status = monitor_.check_interrupt(); statement && !status) statement = status.get_error();
   monitor_.end_statement();
   co_return statement;
 }

@@ -10,8 +10,14 @@ namespace sidedb {
 // It belongs to the connection's event loop. Its constructor's arguments outlive it.
 class QueryProcessor {
  public:
-  QueryProcessor(MessageChannel& channel, SessionHandler& handler, SessionSettings& settings, PortalStore& portals)
-      : channel_(channel), handler_(handler), settings_(settings), portals_(portals), monitor_(handler) {}
+  QueryProcessor(MessageChannel& channel, SessionHandler& handler, SessionSettings& settings, PortalStore& portals,
+                 ComputationControl& control)
+      : channel_(channel),
+        handler_(handler),
+        settings_(settings),
+        portals_(portals),
+        control_(control),
+        monitor_(handler, control) {}
 
   // Sends ReadyForQuery, then serves messages until it has closed the channel or finds it closed.
   Task<> serve_messages();
@@ -27,7 +33,7 @@ class QueryProcessor {
  private:
   class PortalWriter;
 
-  // Tells the client if status is a protocol violation.
+  // Tells the client if status is a protocol violation or a lack of memory.
   void close_channel(const Status& status);
   // These fail only if the connection must end.
   Task<Status> process_buffered_messages();
@@ -41,6 +47,7 @@ class QueryProcessor {
   Task<Status> process_execute(std::string_view body);
   Status process_close(std::string_view body);
 
+  Result<std::vector<std::string_view>> split_query(std::string_view sql);
   Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql, std::span<const TypeId> parameter_types);
   Result<BoundPortal*> open_portal(const BindMessage& message, const WireStatementPointer& statement);
   Task<Status> execute_portal(BoundPortal& bound, uint64_t row_limit, bool ends_implicit_transaction);
@@ -53,6 +60,7 @@ class QueryProcessor {
   SessionHandler& handler_;
   SessionSettings& settings_;
   PortalStore& portals_;
+  ComputationControl& control_;
   StatementMonitor monitor_;
   uint64_t progress_count_ = 0;
   bool is_waiting_for_input_ = false;

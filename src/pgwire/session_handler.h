@@ -14,6 +14,7 @@
 #include "pgwire/backend_messages.h"
 #include "pgwire/session_settings.h"
 #include "pgwire/startup.h"
+#include "runtime/computation.h"
 
 namespace sidedb {
 
@@ -26,6 +27,9 @@ struct WireStatement {
   std::vector<TypeId> parameter_types;  // all resolved
   bool returns_rows = false;
   std::vector<ResultColumn> columns;
+  // The estimated size, while no session's PortalStore counts it. Sessions may share a statement, and the first one
+  // that stores it takes the number.
+  uint64_t uncounted_bytes = 0;
   bool is_empty = false;  // the text has no statement: it is neither bound nor executed by the handler
 
   bool has_result_of(const WireStatement& other) const {
@@ -45,6 +49,7 @@ struct Portal {
   std::vector<Value> parameters;  // of statement->parameter_types
   std::unique_ptr<PortalState> state;
   bool is_holdable = false;  // it is a cursor that is declared WITH HOLD
+  MemoryCharge parameter_memory;
 };
 
 // A parameter of a Bind message. It views the input buffer.
@@ -74,6 +79,8 @@ class ResultWriter {
   virtual void write_row(std::span<const Value> values) = 0;
   // For encoding rows elsewhere, and writing them with write_encoded_rows().
   virtual const DataRowEncoder& get_encoder() const = 0;
+  // Of the connection that the rows are for.
+  virtual ComputationControl& get_computation_control() const = 0;
   virtual void write_encoded_rows(std::string_view messages, uint64_t row_count) = 0;
 
   // Back-pressure: between rows, if should_flush(), await flush(). It fails if the connection is lost.
@@ -102,6 +109,7 @@ class SessionContext {
   // severity is kNotice or kWarning. client_min_messages is honoured.
   virtual void send_notice(Severity severity, const Error& notice) = 0;
   virtual PortalStore& get_portals() = 0;
+  virtual ComputationControl& get_computation_control() = 0;
   // During execute_portal(), after CopyInResponse: the next CopyData, valid until the next call; nullopt for CopyDone.
   virtual Task<Result<std::optional<std::string_view>>> read_copy_data() = 0;
 };
@@ -131,7 +139,7 @@ class SessionHandler {
   virtual std::optional<int64_t> get_transaction_start() const { return std::nullopt; }
 
   // Makes the pending call fail soon with error: a cancel request, statement_timeout or a lost connection. It is called
-  // only while a call is suspended. clear_interrupt() follows once that call has returned.
+  // only while a call is suspended or in a DetachableSection. clear_interrupt() follows once that call has returned.
   virtual void interrupt(const Error& error) = 0;
   virtual void clear_interrupt() = 0;
 

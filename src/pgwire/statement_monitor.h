@@ -6,10 +6,10 @@
 
 namespace sidedb {
 
-// It belongs to the connection's event loop. handler outlives it.
+// It belongs to the connection's event loop. handler and control outlive it.
 class StatementMonitor {
  public:
-  explicit StatementMonitor(SessionHandler& handler) : handler_(handler) {}
+  StatementMonitor(SessionHandler& handler, ComputationControl& control) : handler_(handler), control_(control) {}
 
   // A zero timeout is disabled.
   void begin_statement(Duration timeout) {
@@ -23,22 +23,25 @@ class StatementMonitor {
   void end_statement() {
     is_running_ = false;
     timer_.cancel_timer();
-    if (interrupt_) handler_.clear_interrupt();
-    interrupt_.reset();
+    if (!control_.is_interrupted()) return;
+    handler_.clear_interrupt();
+    control_.clear_interrupt();
   }
 
   // Does nothing between statements, or if the statement is already interrupted.
-  void interrupt_statement(Error error) {
-    if (is_running_ && !interrupt_) handler_.interrupt(interrupt_.emplace(std::move(error)));
+  void interrupt_statement(const Error& error) {
+    if (!is_running_ || control_.is_interrupted()) return;
+    control_.interrupt(error);
+    handler_.interrupt(error);
   }
 
   bool is_running() const { return is_running_; }
-  Status check_interrupt() const { return interrupt_ ? Status(*interrupt_) : Ok{}; }
+  Status check_interrupt() const { return control_.is_interrupted() ? control_.check_status() : Ok{}; }
 
  private:
   SessionHandler& handler_;
+  ComputationControl& control_;
   ScopedTimer timer_;
-  std::optional<Error> interrupt_;
   bool is_running_ = false;
 };
 

@@ -17,8 +17,8 @@ Task<> WireServer::serve_connection(std::unique_ptr<Stream> stream) {
   } else if (const auto* cancel_key = std::get_if<CancelKey>(&packet->request)) {
     co_await registry_->cancel_statement(*cancel_key);
   } else {
-    const auto connection =
-        std::make_shared<Connection>(std::move(stream), std::get<StartupRequest>(std::move(packet->request)), options_);
+    const auto connection = std::make_shared<Connection>(
+        std::move(stream), std::get<StartupRequest>(std::move(packet->request)), options_, memory_);
     const Result<CancelKey> key = registry_->add_connection(connection);
     co_await connection->serve_client(key);
     if (key) registry_->remove_connection(key->process_id);

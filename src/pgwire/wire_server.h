@@ -19,6 +19,8 @@ struct WireServerOptions {
   uint32_t first_process_id = 1;
   uint32_t process_id_count = 10'000;
   size_t maximum_message_bytes = size_t{128} << 20;
+  // For the buffers, prepared statements, portals and computations of all connections.
+  uint64_t memory_bytes = uint64_t{256} << 20;
 };
 
 // Thread-safe. It must outlive its connections.
@@ -30,11 +32,13 @@ class WireServer {
   // Serves stream on the current loop until the connection ends. Pass it to accept_connections().
   Task<> serve_connection(std::unique_ptr<Stream> stream);
   size_t get_connection_count() const;
+  uint64_t get_memory_bytes() const { return memory_.get_size_bytes(); }
   // Ends every open connection with a FATAL error, interrupting its handler. New connections are still accepted.
   void terminate_connections(const Error& error);
 
  private:
   WireServerOptions options_;
+  MemoryPool memory_{options_.memory_bytes};
   std::unique_ptr<ConnectionRegistry> registry_;
 };
 

@@ -39,7 +39,8 @@ Task<> DurabilityQueue::resume_waiters() {
       waiter->is_durable = has_lease && waiter->lsn <= commit_lsn;
       if (waiter->is_durable || has_timed_out) {
         deadline = now + kProgressTimeout;
-        waiter->handle.resume();
+        // If it were resumed here, a session that is detached from the loop would take this coroutine with it.
+        get_current_loop().post(waiter->handle);
       } else {
         waiters_.push_back(waiter);
       }

@@ -21,7 +21,8 @@ class Primary final : public PrimaryNode {
       : cluster_(cluster),
         config_(config),
         governor_(cluster, config.settings),
-        wire_server_({.create_handler = [this](SessionContext& connection) { return create_handler(connection); }}) {}
+        wire_server_({.create_handler = [this](SessionContext& connection) { return create_handler(connection); },
+                      .memory_bytes = config.settings.memory_bytes}) {}
 
   Status start() {
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
@@ -47,6 +48,7 @@ class Primary final : public PrimaryNode {
     std::vector<EventLoop*> sql_loops;
     for (uint64_t i = 0; i < std::max<uint64_t>(config_.settings.thread_count, 1); ++i) {
       sql_loops.push_back(&get_environment().create_event_loop(fmt::format("sql-{}", i), Priority::kInteractive));
+      sql_loops.back()->enable_time_slices();
       statement_caches_.try_emplace(sql_loops.back());
     }
     get_environment().dedicate_cores(sql_loops);
@@ -105,6 +107,7 @@ class Primary final : public PrimaryNode {
     if (!is_active_) co_return NodeStatus{.metrics = {{"hot_keys", hot_keys_.get_key_count()}}};
     NodeStatus status{.is_active = log_->has_lease(), .metrics = engine_->get_metrics()};
     status.metrics["connections"] = wire_server_.get_connection_count();
+    status.metrics["session_memory_bytes"] = wire_server_.get_memory_bytes();
     governor_.add_to_metrics(status.metrics);
     co_return status;
   }

@@ -2,6 +2,7 @@
 
 #include "catalog/log_record.h"
 #include "primary/ddl/session_bulk_ddl.h"
+#include "runtime/detachable_section.h"
 #include "types/big_endian.h"
 
 namespace sidedb {
@@ -115,6 +116,7 @@ void Session::create_savepoint() {
 
 // reads_ stays as it is, because the client has seen what was read.
 void Session::roll_back_to_savepoint(size_t index) {
+  const DetachableSection section(reserved_bytes_);
   savepoints_->stack.resize(index + 1);
   const Savepoint& savepoint = savepoints_->stack.back();
   if (transaction_.writes) savepoints_->undo_log.undo_writes(*transaction_.writes, savepoint.undo_entry_count);
@@ -128,7 +130,9 @@ void Session::roll_back_to_savepoint(size_t index) {
 
 void Session::release_savepoint(size_t index) {
   savepoints_->stack.resize(index);
-  if (index == 0) savepoints_ = nullptr;
+  if (index > 0) return;
+  const DetachableSection section(reserved_bytes_);
+  savepoints_ = nullptr;
 }
 
 uint64_t Session::get_transaction_bytes() const {
@@ -139,7 +143,7 @@ uint64_t Session::get_transaction_bytes() const {
 }
 
 Task<> Session::yield_to_transactions() {
-  co_await yield_to_loop();
+  co_await yield_to_foreground();
   if (get_monotonic_time() - pacing_start_time_ < kPacingPeriod) co_return;
   const uint64_t transaction_count = loop_.metrics.transactions.get_value();
   if (std::exchange(pacing_transaction_count_, transaction_count) != transaction_count)
@@ -205,7 +209,7 @@ Task<Status> Session::append_commit_record_in_steps() {
   SIDEDB_CO_TRY(finish_commit(lsn, catalog_commit));
   while (transaction_.row_locks.size() > kLocksPerStep) {
     loop_.rows.release_locks_after(transaction_, transaction_.row_locks.size() - kLocksPerStep);
-    co_await yield_to_loop();
+    co_await yield_to_foreground();
   }
   co_return Ok{};
 }
@@ -222,18 +226,23 @@ Session::CatalogCommit Session::begin_commit_record(std::string& record) {
 
 Status Session::finish_commit(const Result<Lsn>& lsn, const CatalogCommit& catalog_commit) {
   if (!lsn) {
+    const DetachableSection section(reserved_bytes_);
     if (transaction_.writes) transaction_.writes->remove_recent_versions();
     transaction_.observe_lsn(shared_.sequencer.get_catalog_lsn());
     return lsn.get_error();
   }
   transaction_.observe_lsn(*lsn);
-  if (relocations_) shared_.relocations.add_commit(*relocations_, *lsn);
+  if (relocations_) {
+    const DetachableSection section(reserved_bytes_);
+    shared_.relocations.add_commit(*relocations_, *lsn);
+  }
   loop_.metrics.committed_transactions.add();
   if (!catalog_commit.changes.empty()) shared_.sequences.discard_outdated_ranges(catalog_commit.changes);
   return Ok{};
 }
 
-void Session::end_transaction() {
+void Session::release_transaction_resources() {
+  const DetachableSection section(reserved_bytes_);
   loop_.rows.release_locks(transaction_);
   locks_.release_transaction_locks({});
   owner_.end_transaction();
@@ -248,6 +257,10 @@ void Session::end_transaction() {
   reserved_bytes_ = 0;
   if (transaction_.row_locks.capacity() > kMaximumRetainedRowLocks) transaction_.row_locks.shrink_to_fit();
   snapshot_ = Lsn();
+}
+
+void Session::end_transaction() {
+  release_transaction_resources();
   if (!std::exchange(is_in_transaction_, false)) return;
   loop_.metrics.transactions.add();
   if (std::exchange(transaction_.has_read_pages, false)) loop_.metrics.transactions_with_page_reads.add();

@@ -111,6 +111,7 @@ class Session final : public EngineSession {
   CatalogCommit begin_commit_record(std::string& record);
   // lsn is the result of the append.
   Status finish_commit(const Result<Lsn>& lsn, const CatalogCommit& catalog_commit);
+  void release_transaction_resources();
   void end_transaction();
 
   SharedState& shared_;

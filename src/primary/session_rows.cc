@@ -1,6 +1,7 @@
 // The methods of Session that read, lock and write rows.
 #include "catalog/log_record.h"
 #include "primary/session.h"
+#include "runtime/detachable_section.h"
 
 namespace sidedb {
 
@@ -95,6 +96,10 @@ Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, Lock
   const RecentVersion* write = state->is_index() ? nullptr : transaction_.find_write(map, key);
   if (write != nullptr && mode != RowLockMode::kUpdate) co_return write->row;
   SIDEDB_CO_TRY(reserve_transaction_memory());
+  if (auto& locks = transaction_.row_locks; locks.size() == locks.capacity()) {
+    const DetachableSection section(locks.size() * sizeof(TransactionState::LockRequest));
+    locks.reserve(2 * locks.size());
+  }
   SIDEDB_CO_ASSIGN(VisibleVersion newest, co_await loop_.rows.lock_version(transaction_, *state, key, policy, mode));
   if (write != nullptr) co_return write->row;
   transaction_.observe_lsn(newest.stamp.visibility);
@@ -133,6 +138,7 @@ Status Session::write_row(MapId map, std::string_view key, RowPointer row) {
       return make_error(ErrorCode::kProgramLimitExceeded, "the transaction's savepoints retain more than {} bytes",
                         kMaximumLogRecordBytes);
     }
+    const DetachableSection section(reserved_bytes_);
     savepoints_->undo_log.record_write(*transaction_.writes, map, key);
   }
   SIDEDB_TRY(transaction_.writes->add_write(*state, key, std::move(row)));
@@ -141,6 +147,7 @@ Status Session::write_row(MapId map, std::string_view key, RowPointer row) {
 
 void Session::record_relocation(MapId map, std::string_view old_key, std::optional<std::string_view> new_key) {
   if (!relocations_) relocations_ = std::make_unique<TransactionRelocations>();
+  const DetachableSection section(reserved_bytes_);
   relocations_->add_relocation(map, old_key, new_key);
 }
 

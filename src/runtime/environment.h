@@ -57,7 +57,8 @@ struct SpawnedCoroutine {
   std::coroutine_handle<> handle;
 };
 
-// One thread that runs coroutines and must not block. Except for post(), its methods are for that thread only.
+// Runs coroutines on one thread at a time, which must not block. Except for post(), its methods are for that thread
+// only.
 class EventLoop : public Executor {
  public:
   using Executor::Executor;
@@ -66,6 +67,11 @@ class EventLoop : public Executor {
   virtual TimerId start_timer(TimePoint deadline, Callback callback) = 0;
   // Does nothing if the timer has fired.
   virtual void cancel_timer(TimerId timer) = 0;
+  // For the next step of long work. Such callbacks run in order, one at a time, when no other is ready. On a saturated
+  // loop they still get a small share of its time.
+  virtual void post_background(Callback callback) { post(std::move(callback)); }
+  // Thread-safe. Turns on what detachable_section.h describes. Call it before Environment::dedicate_cores().
+  virtual void enable_time_slices() {}
 
   SpawnedCoroutine& get_spawned_coroutines() { return spawned_coroutines_; }
   // Destroys every suspended coroutine. The loop must not run again.

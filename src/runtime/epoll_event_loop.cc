@@ -13,15 +13,20 @@ namespace {
 
 // While callbacks keep posting others, descriptors are polled this often.
 constexpr Duration kPollInterval = 100us;
+// On a saturated loop, a background callback starts this often.
+constexpr Duration kBackgroundInterval = 1ms;
 constexpr size_t kMaximumEventsPerPoll = 128;
 
 }  // namespace
 
-EpollEventLoop::EpollEventLoop(Environment& environment)
+EpollEventLoop::EpollEventLoop(Environment& environment, std::string_view name, Priority priority,
+                               std::function<LoopMonitor&()> start_monitor)
     : EventLoop(environment),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wakeup_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      kernel_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
+      kernel_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
+      threads_(*this, std::string(name), priority, [this] { run_until_handover(); }),
+      start_monitor_(std::move(start_monitor)) {
   // Each write and each expiry is an edge, so neither descriptor is ever read.
   SIDEDB_CHECK(change_watch(EPOLL_CTL_ADD, wakeup_event_, EPOLLIN, nullptr) &&
                    change_watch(EPOLL_CTL_ADD, kernel_timer_, EPOLLIN, nullptr),
@@ -34,10 +39,10 @@ bool EpollEventLoop::change_watch(int operation, const FileDescriptor& descripto
   return epoll_ctl(epoll_.get_number(), operation, descriptor.get_number(), &event) == 0;
 }
 
-void EpollEventLoop::run() {
-  std::vector<Callback> running_callbacks;
+void EpollEventLoop::run_until_handover() {
   TimePoint now;
   for (TimePoint next_poll_time; !is_stopped_.load(std::memory_order_relaxed);) {
+    run_taken_callbacks();  // a detached thread may have left some
     const bool polls = ready_callbacks_.empty() || now >= next_poll_time;
     if (polls) {
       poll_descriptors();
@@ -45,22 +50,65 @@ void EpollEventLoop::run() {
       next_poll_time = now + kPollInterval;
     }
     take_remote_callbacks();
-    running_callbacks.swap(ready_callbacks_);
-    for (Callback& callback : running_callbacks) std::exchange(callback, nullptr)();
-    running_callbacks.clear();
+    if (!background_callbacks_.empty() && (ready_callbacks_.empty() || now >= background_deadline_)) {
+      run_background_callback();
+      if (threads_.take_handover_request()) return;
+      run_taken_callbacks();
+    }
+    taken_callbacks_.swap(ready_callbacks_);
+    run_taken_callbacks();
     // After the callbacks, so that a response that has arrived cancels its timeout.
     if (polls) run_expired_timers(now);
     if (!ready_callbacks_.empty()) now = std::chrono::steady_clock::now();
   }
 }
 
+void EpollEventLoop::run_callback(Callback callback) {
+  activity_.callback_count.store(activity_.callback_count.load(std::memory_order_relaxed) + 1,
+                                 std::memory_order_relaxed);
+  callback();
+}
+
+void EpollEventLoop::run_taken_callbacks() {
+  while (next_taken_index_ < taken_callbacks_.size()) run_callback(std::move(taken_callbacks_[next_taken_index_++]));
+  taken_callbacks_.clear();
+  next_taken_index_ = 0;
+}
+
+void EpollEventLoop::run_background_callback() {
+  Callback callback = std::move(background_callbacks_.front());
+  background_callbacks_.pop_front();
+  background_callback_count_ = activity_.callback_count.load(std::memory_order_relaxed) + 1;
+  background_deadline_ = std::chrono::steady_clock::now() + kBackgroundInterval;
+  run_callback(std::move(callback));
+}
+
+void EpollEventLoop::post_background(Callback callback) {
+  SIDEDB_CHECK(!DetachableSection::is_open());
+  const bool continues_background_work =
+      background_callback_count_ == activity_.callback_count.load(std::memory_order_relaxed);
+  if (monitor_ != nullptr && (continues_background_work || is_time_slice_expired())) monitor_->report_long_work();
+  if (background_callbacks_.empty()) background_deadline_ = std::chrono::steady_clock::now() + kBackgroundInterval;
+  background_callbacks_.push_back(std::move(callback));
+}
+
+void EpollEventLoop::enable_time_slices() {
+  post([this, &monitor = start_monitor_()] {
+    threads_.enable_sections();
+    monitor_ = &monitor;
+    monitor.add_loop(threads_);
+  });
+}
+
 void EpollEventLoop::stop() {
   is_stopped_ = true;
   eventfd_write(wakeup_event_.get_number(), 1);
+  threads_.stop();
 }
 
 void EpollEventLoop::post(Callback callback) {
-  if (Executor::current == this) return ready_callbacks_.push_back(std::move(callback));
+  if (Executor::current == this && !DetachableSection::is_open())
+    return ready_callbacks_.push_back(std::move(callback));
   {
     const std::scoped_lock lock(mutex_);
     remote_callbacks_.push_back(std::move(callback));
@@ -70,16 +118,22 @@ void EpollEventLoop::post(Callback callback) {
 }
 
 EventLoop::TimerId EpollEventLoop::start_timer(TimePoint deadline, Callback callback) {
+  SIDEDB_CHECK(!DetachableSection::is_open());
   const TimerId timer{deadline, ++last_timer_number_};
   timers_.emplace(timer, std::move(callback));
   return timer;
 }
 
 void EpollEventLoop::poll_descriptors() {
-  const bool sleeps = ready_callbacks_.empty() && prepare_to_sleep();
+  const bool sleeps = ready_callbacks_.empty() && background_callbacks_.empty() && prepare_to_sleep();
+  if (sleeps && monitor_ != nullptr) activity_.is_sleeping.store(true, std::memory_order_relaxed);
   std::array<epoll_event, kMaximumEventsPerPoll> events;
   const int event_count = epoll_wait(epoll_.get_number(), events.data(), events.size(), sleeps ? -1 : 0);
   needs_wakeup_.store(false, std::memory_order_relaxed);
+  if (sleeps && monitor_ != nullptr) {
+    activity_.is_sleeping = false;
+    monitor_->report_wakeup();
+  }
   // No callback runs here, so none can destroy the watcher of a later event.
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
     if (event.data.ptr != nullptr) static_cast<WatchedDescriptor*>(event.data.ptr)->record_events(event.events);
@@ -112,7 +166,9 @@ void EpollEventLoop::take_remote_callbacks() {
 }
 
 void EpollEventLoop::run_expired_timers(TimePoint now) {
-  while (!timers_.empty() && timers_.begin()->first.first <= now) timers_.extract(timers_.begin()).mapped()();
+  while (!timers_.empty() && timers_.begin()->first.first <= now) {
+    run_callback(std::move(timers_.extract(timers_.begin()).mapped()));
+  }
 }
 
 }  // namespace sidedb

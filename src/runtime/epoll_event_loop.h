@@ -3,24 +3,30 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <vector>
 
 #include "runtime/disk_read_queue.h"
+#include "runtime/loop_monitor.h"
 
 namespace sidedb {
 
 class EpollEventLoop final : public EventLoop {
  public:
-  explicit EpollEventLoop(Environment& environment);
+  // start_monitor returns the environment's monitor, whose thread is then running.
+  EpollEventLoop(Environment& environment, std::string_view name, Priority priority,
+                 std::function<LoopMonitor&()> start_monitor);
 
-  // Returns after stop().
-  void run();
-  // Thread-safe.
+  // The body of the loop's first thread, which must be started.
+  void run() { threads_.run_thread(); }
+  // For another thread, after the monitor has ended. Returns once no thread runs the loop.
   void stop();
 
   void post(Callback callback) override;
+  void post_background(Callback callback) override;
+  void enable_time_slices() override;
   TimerId start_timer(TimePoint deadline, Callback callback) override;
   // Most timers are timeouts that get cancelled. The kernel timer stays armed, which saves a system call for each.
   void cancel_timer(TimerId timer) override { timers_.erase(timer); }
@@ -34,6 +40,11 @@ class EpollEventLoop final : public EventLoop {
   void stop_disk_reads() { disk_read_queue_.reset(); }
 
  private:
+  // Returns after stop(), or when a detached thread is due to get the loop back.
+  void run_until_handover();
+  void run_callback(Callback callback);
+  void run_taken_callbacks();
+  void run_background_callback();
   void poll_descriptors();
   // Returns false if another thread has posted a callback. Otherwise the next such call wakes the loop.
   bool prepare_to_sleep();
@@ -47,6 +58,16 @@ class EpollEventLoop final : public EventLoop {
   uint64_t last_timer_number_ = 0;
   std::map<TimerId, Callback> timers_;
   std::vector<Callback> ready_callbacks_;
+  // The callbacks of the current iteration. If one of them is detached, the next thread runs the remaining ones.
+  std::vector<Callback> taken_callbacks_;
+  size_t next_taken_index_ = 0;
+  std::deque<Callback> background_callbacks_;
+  TimePoint background_deadline_;           // after it, a background callback runs although others are ready
+  uint64_t background_callback_count_ = 0;  // LoopActivity::callback_count of the last background callback
+  LoopThreads threads_;
+  LoopActivity& activity_ = threads_.get_activity();
+  const std::function<LoopMonitor&()> start_monitor_;
+  LoopMonitor* monitor_ = nullptr;  // null without time slices
   std::optional<DiskReadQueue> disk_read_queue_;
 
   // What other threads write.

@@ -24,10 +24,8 @@ namespace {
 
 // Starts a thread that runs body as executor.
 std::jthread start_thread(Executor& executor, std::string_view name, Priority priority, Callback body) {
-  constexpr size_t kMaximumThreadNameLength = 15;
-  return std::jthread([&executor, thread_name = std::string(name.substr(0, kMaximumThreadNameLength)), priority,
-                       body = std::move(body)]() mutable {
-    pthread_setname_np(pthread_self(), thread_name.c_str());
+  return std::jthread([&executor, thread_name = std::string(name), priority, body = std::move(body)]() mutable {
+    set_thread_name(thread_name);
     set_thread_priority(priority);
     Executor::current = &executor;
     body();
@@ -80,8 +78,10 @@ class LinuxEnvironment final : public SystemEnvironment {
 
   EventLoop& create_event_loop(std::string_view name, Priority priority) override {
     const std::scoped_lock lock(mutex_);
-    EpollEventLoop& loop = loops_.emplace_back(*this);
+    EpollEventLoop& loop =
+        loops_.emplace_back(*this, name, priority, [this]() -> LoopMonitor& { return start_monitor(); });
     if (is_stopped_) return loop;
+    started_loops_.push_back(&loop);
     threads_.push_back(start_thread(loop, name, priority, [&loop] { loop.run(); }));
     return loop;
   }
@@ -104,6 +104,8 @@ class LinuxEnvironment final : public SystemEnvironment {
     std::vector<cpu_set_t> loop_cores(loops.size());
     for (size_t i = 0; i < loops.size(); ++i) loop_cores[i] = *select_allowed_cores(spare_count + i, 1);
     const std::scoped_lock lock(mutex_);
+    if (monitor_thread_.joinable())
+      pthread_setaffinity_np(monitor_thread_.native_handle(), sizeof shared_cores, &shared_cores);
     for (std::jthread& thread : threads_)
       pthread_setaffinity_np(thread.native_handle(), sizeof shared_cores, &shared_cores);
     for (size_t i = 0; i < loops.size(); ++i) {
@@ -116,7 +118,9 @@ class LinuxEnvironment final : public SystemEnvironment {
       const std::scoped_lock lock(mutex_);
       is_stopped_ = true;
     }
-    for (EpollEventLoop& loop : loops_) loop.stop();
+    monitor_.stop();
+    monitor_thread_ = {};
+    for (EpollEventLoop* loop : started_loops_) loop->stop();
     for (ThreadPool& pool : pools_) pool.stop();
     threads_.clear();
     Executor* const caller = Executor::current;
@@ -178,8 +182,22 @@ class LinuxEnvironment final : public SystemEnvironment {
   }
 
  private:
+  LoopMonitor& start_monitor() {
+    const std::scoped_lock lock(mutex_);
+    if (is_stopped_ || monitor_thread_.joinable()) return monitor_;
+    monitor_thread_ = std::jthread([this] {
+      set_thread_name("loop-monitor");
+      set_thread_priority(Priority::kInteractive);
+      monitor_.run();
+    });
+    return monitor_;
+  }
+
+  LoopMonitor monitor_;
+  std::jthread monitor_thread_;
   std::mutex mutex_;
   bool is_stopped_ = false;
+  std::vector<EpollEventLoop*> started_loops_;
   std::deque<EpollEventLoop> loops_;
   std::deque<ThreadPool> pools_;
   std::vector<std::jthread> threads_;

@@ -53,4 +53,11 @@ Task<> yield_to_loop() {
   co_await PostAwaiter{};
 }
 
+Task<> yield_to_foreground() {
+  struct BackgroundAwaiter : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> handle) const { get_current_loop().post_background(handle); }
+  };
+  co_await BackgroundAwaiter{};
+}
+
 }  // namespace sidedb

@@ -87,5 +87,7 @@ void spawn_on(EventLoop& loop, absl::AnyInvocable<Task<>()> make_task);
 Task<> sleep_for(Duration duration);
 // Lets the loop run other ready work.
 Task<> yield_to_loop();
+// The same for long work, which continues as EventLoop::post_background() describes.
+Task<> yield_to_foreground();
 
 }  // namespace sidedb

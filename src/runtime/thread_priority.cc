@@ -1,5 +1,6 @@
 #include "runtime/thread_priority.h"
 
+#include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -29,13 +30,18 @@ constexpr int kLowestBestEffortIoPriority = 2 << 13 | 7;
 
 }  // namespace
 
-void set_thread_priority(Priority priority) {
-  SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0)};
+void set_thread_name(std::string_view name) {
+  constexpr size_t kMaximumNameLength = 15;
+  pthread_setname_np(pthread_self(), std::string(name.substr(0, kMaximumNameLength)).c_str());
+}
+
+void set_thread_priority(Priority priority, int thread_id) {
+  SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, thread_id)};
   if (priority == Priority::kInteractive) attributes.runtime_nanoseconds = kInteractiveSlice.count();
   if (priority == Priority::kBulk) attributes.policy = SCHED_IDLE;
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  syscall(SYS_sched_setattr, thread_id, &attributes, 0);
   // SCHED_IDLE implies the idle I/O class, whose requests are held back and then reach the disk in a burst.
-  if (priority == Priority::kBulk) syscall(SYS_ioprio_set, kIoPriorityOfThread, 0, kLowestBestEffortIoPriority);
+  if (priority == Priority::kBulk) syscall(SYS_ioprio_set, kIoPriorityOfThread, thread_id, kLowestBestEffortIoPriority);
 }
 
 }  // namespace sidedb

@@ -5,7 +5,10 @@
 
 namespace sidedb {
 
-// Applies to the calling thread, and to the threads that it starts later.
-void set_thread_priority(Priority priority);
+// Applies to the thread of this process with thread_id, or to the calling one if that is 0, and to the threads that it
+// starts later.
+void set_thread_priority(Priority priority, int thread_id = 0);
+// Of the calling thread. Linux keeps 15 characters.
+void set_thread_name(std::string_view name);
 
 }  // namespace sidedb

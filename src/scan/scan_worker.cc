@@ -75,7 +75,8 @@ class ScanWorker final : public Node {
             },
             .setting_definitions = list_scan_settings(),
             .first_process_id = static_cast<uint32_t>(1 + worker_index * kMaximumConnections),
-            .process_id_count = kMaximumConnections};
+            .process_id_count = kMaximumConnections,
+            .memory_bytes = config_.settings.memory_bytes};
   }
 
   const ClusterConfig& cluster_;

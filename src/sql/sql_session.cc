@@ -12,6 +12,9 @@ namespace {
 
 using StatementPointer = std::shared_ptr<SqlStatement>;
 
+// A short text can have a large plan, if its constants are large.
+constexpr uint64_t kMaximumCachedStatementBytes = uint64_t{4} << 20;
+
 // sql has no NUL, so the key is unambiguous.
 std::string make_cache_key(std::string_view sql, std::span<const TypeId> parameter_types,
                            const SessionSettings& settings) {
@@ -70,8 +73,14 @@ class SqlSession final : public BaseSession {
   }
 
   void prefetch_pipeline(std::span<const PipelinedBind> binds) override {
+    // Another session may replace a statement's plan during the computation.
+    absl::InlinedVector<std::shared_ptr<const Plan>, 8> plans;
+    for (const PipelinedBind& bind : binds) plans.push_back(static_cast<const SqlStatement&>(*bind.statement).plan);
     RowKeyList keys;
-    for (const PipelinedBind& bind : binds) append_prefetch_keys(bind, keys);
+    {
+      const Computation computation(state_.control);
+      for (size_t i = 0; i < binds.size(); ++i) append_prefetch_keys(binds[i], plans[i].get(), keys);
+    }
     engine_->prefetch_rows(keys);
   }
 
@@ -90,9 +99,8 @@ class SqlSession final : public BaseSession {
     co_return Ok{};
   }
 
-  void append_prefetch_keys(const PipelinedBind& bind, RowKeyList& keys) {
+  void append_prefetch_keys(const PipelinedBind& bind, const Plan* plan, RowKeyList& keys) {
     const auto& statement = static_cast<const SqlStatement&>(*bind.statement);
-    const Plan* plan = statement.plan.get();
     if (plan == nullptr || plan->key_prefetches.empty() || !plan->is_valid_for(*engine_->get_catalog())) return;
     if (bind.parameters.empty()) return plan->append_prefetch_keys(statement.literal_values, keys);
     absl::InlinedVector<Value, 8> values(bind.parameters.size());
@@ -107,6 +115,7 @@ class SqlSession final : public BaseSession {
 
   // Null unless the cache has a statement that suits this session's catalog and time zone.
   StatementPointer find_cached_statement(std::string_view sql, std::span<const TypeId> parameter_types) {
+    if (!StatementCache::can_hold_key(sql.size())) return nullptr;
     StatementPointer statement =
         statement_cache_.find_statement(make_cache_key(sql, parameter_types, get_connection().get_settings()));
     if (!statement || !statement->plan) return statement;
@@ -145,12 +154,18 @@ class SqlSession final : public BaseSession {
       statement->time_zone = get_connection().get_settings().get_time_zone();
       BindOptions options{statement->time_zone, parameter_types};
       options.search_path = &get_connection().get_settings().get_search_path();
+      MemoryCharge memory;
+      const Computation computation(state_.control);
+      statement->uncounted_bytes *= 2;  // for the plan
+      SIDEDB_TRY(memory.add_bytes(state_.control.get_memory(), statement->uncounted_bytes));
       SIDEDB_ASSIGN(statement->plan, plan_statement(statement->get_node(), *engine_->get_catalog(), options));
+      statement->uncounted_bytes += computation.get_allocated_bytes();  // folded constants can be large
       statement->parameter_types = statement->plan->parameter_types;
       statement->returns_rows = statement->plan->returns_rows;
       statement->columns = statement->plan->columns;
     }
-    if (!depends_on_session(*statement))
+    if (!depends_on_session(*statement) && StatementCache::can_hold_key(sql.size()) &&
+        statement->uncounted_bytes <= kMaximumCachedStatementBytes)
       statement_cache_.insert_statement(make_cache_key(sql, parameter_types, get_connection().get_settings()),
                                         statement);
     return statement;

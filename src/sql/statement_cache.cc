@@ -3,7 +3,6 @@
 namespace sidedb {
 namespace {
 
-constexpr size_t kMaximumKeyBytes = size_t{16} << 10;
 constexpr size_t kMaximumTotalKeyBytes = size_t{256} << 10;
 
 }  // namespace
@@ -16,7 +15,7 @@ std::shared_ptr<SqlStatement> StatementCache::find_statement(std::string_view ke
 }
 
 void StatementCache::insert_statement(std::string_view key, std::shared_ptr<SqlStatement> statement) {
-  if (key.size() > kMaximumKeyBytes) return;
+  if (!can_hold_key(key.size())) return;
   if (const auto found = entries_by_key_.find(key); found != entries_by_key_.end()) {
     found->second->statement = std::move(statement);
     return;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "runtime/detachable_section.h"
 #include "sql/parser/query_templates.h"
 
 namespace sidedb {
@@ -17,6 +18,9 @@ struct SqlStatement;
 // least recently used statement.
 class StatementCache {
  public:
+  // A larger statement is not worth keeping, and its destructor may be detached from the loop.
+  static bool can_hold_key(size_t key_bytes) { return key_bytes < DetachableSection::kMinimumBytes; }
+
   // Null if key is not cached.
   std::shared_ptr<SqlStatement> find_statement(std::string_view key);
   // Replaces any statement under key. A key too large to be worth keeping is ignored.

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "common/interruption.h"
 #include "types/input_error.h"
 #include "types/json_text.h"
 #include "types/numeric.h"
@@ -78,6 +79,7 @@ class Canonicalizer {
       output_ += integer_part;
       return Ok{};
     }
+    SIDEDB_TRY(check_interruption());  // a short text can be a number of 100,000 digits
     SIDEDB_ASSIGN(const Numeric number,
                   Numeric::parse_text({start.get_remaining().data(), cursor_.get_remaining().data()}));
     number.append_text(output_);

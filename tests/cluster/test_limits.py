@@ -77,7 +77,6 @@ OVERSIZED_QUERIES = {
     "subqueries": (lambda: "SELECT " + "(SELECT " * 5000 + "1" + ")" * 5000, "54001"),
     "jsonb depth": (lambda: f"SELECT '{'[' * 1_000_000}'::jsonb", "54001"),
     "numeric digits": (lambda: "SELECT '1e999999999'::numeric", "22003"),
-    "result row": (lambda: "SELECT " + "repeat('a', 16000000), " * 34 + "1", "54000"),
     "column count": (lambda: "SELECT " + "1," * 70_000 + "1", "54011"),
 }
 
@@ -93,10 +92,20 @@ def test_oversized_query_fails_and_keeps_the_session(cluster, endpoint, limit):
         assert connection.execute("SELECT 1").fetchone() == (1,)
 
 
+def test_oversized_result_row_fails_and_keeps_the_session(create_cluster):
+    cluster = create_cluster(settings=[f"primary.memory_bytes={4096 * MEBIBYTE}"])
+    for connect in (cluster.connect_primary, cluster.connect_scan):
+        with connect() as connection:
+            with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+                connection.execute("SELECT " + "repeat('a', 16000000), " * 34 + "1")
+            assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
 @pytest.mark.parametrize("endpoint", ["primary", "scan"])
 def test_oversized_message_ends_only_its_session(cluster, endpoint):
-    with getattr(cluster, f"connect_{endpoint}")() as connection, pytest.raises(psycopg.OperationalError):
-        connection.execute("SELECT %b", [bytes(129 * MEBIBYTE)])
+    with getattr(cluster, f"connect_{endpoint}")() as connection:
+        with pytest.raises(psycopg.OperationalError, match="the maximum is 134217728 bytes"):
+            connection.execute("SELECT %b", [bytes(129 * MEBIBYTE)])
     assert_no_process_ended(cluster)
 
 

@@ -96,7 +96,7 @@ Task<> WriteSet::prepare_commit_in_steps(std::string& record) {
     if (writes.versions.size() > kMaximumHashedWrites) writes.map->get_recent_versions().order_keys();
     for (auto& [key, version] : writes.versions) {
       prepare_write(*writes.map, key, version, record);
-      if (++prepared_count % kWritesPerStep == 0) co_await yield_to_loop();
+      if (++prepared_count % kWritesPerStep == 0) co_await yield_to_foreground();
     }
   }
 }

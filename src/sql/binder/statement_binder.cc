@@ -130,6 +130,7 @@ bool is_plannable_statement(const ParseNode& statement) {
 
 Result<std::shared_ptr<const Plan>> plan_statement(const ParseNode& statement, const Catalog& catalog,
                                                    const BindOptions& options) {
+  const DetachableSection section;
   auto plan = std::make_shared<Plan>();
   BindContext context(catalog, options, *plan);
   SIDEDB_TRY(statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT

@@ -212,8 +212,16 @@ Task<Result<std::vector<KeyedRow>>> ForeignKeyAccess::lock_children(ExecutionCon
       }
       co_return error;
     }
-    if (child_key_.map != table.id)
+    if (child_key_.map != table.id) {
       SIDEDB_CO_TRY(co_await read_latest_indexed_rows(context.get_engine(), table.id, *child_key_.codec, batch));
+    } else if (batch.size() > 1 && row_limit > 1) {
+      RowKeyList keys;
+      for (const KeyedRow& child : batch) {
+        SIDEDB_CO_ASSIGN(const bool is_match, is_child_with_values(child.row, values));
+        if (is_match) keys.push_back({table.id, child.key});
+      }
+      context.get_engine().prefetch_rows(keys);
+    }
     for (KeyedRow& child : batch) {
       SIDEDB_CO_ASSIGN(bool is_match, is_child_with_values(child.row, values));
       if (!is_match || !locked_keys.insert(child.key).second) continue;

@@ -74,7 +74,8 @@ Task<Status> change_children(ExecutionContext& context, const ForeignKeyAccess& 
   TableWriter writer(access.get_child(), child_context, constraints);
   const KeyedRow no_row;
   for (size_t i = 0; i < children.size(); ++i) {
-    if ((i + 1) % kEventsPerBatch == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+    if ((i + 1) % kEventsPerBatch == 0 || is_time_slice_expired())
+      SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
     if (is_delete) {
       SIDEDB_CO_TRY(co_await constraints->prepare_write(child_context, children[i], no_row));
       SIDEDB_CO_TRY(writer.replace_row(children[i], no_row));
@@ -82,7 +83,7 @@ Task<Status> change_children(ExecutionContext& context, const ForeignKeyAccess& 
       SIDEDB_CO_TRY(co_await writer.update_row(children[i], assignments));
     }
   }
-  co_return context.count_buffered_bytes(child_context.buffered_bytes);
+  co_return context.count_buffered_bytes(child_context.buffered_memory.get_size_bytes());
 }
 
 }  // namespace
@@ -176,6 +177,7 @@ Task<Status> ForeignKeyQueue::run_events(ExecutionContext& context) {
         access->prefetch_parent(context, events_[i].values);
     }
     for (size_t i = 0; i < batch_size; ++i, events_.pop_front()) {
+      if (i > 0 && is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
       const std::optional<ForeignKeyAccess>& access = cache.at(events_.front().constraint);
       if (access) SIDEDB_CO_TRY(co_await run_or_defer_event(context, *access, events_.front()));
     }
@@ -246,7 +248,8 @@ Task<Status> ForeignKeyQueue::check_deferred_events(SessionState& session, bool 
   AccessCache cache;
   for (size_t i = 0; i < deferred_events_.size(); ++i) {
     Event& event = deferred_events_[i];
-    if ((i + 1) % kEventsPerBatch == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+    if ((i + 1) % kEventsPerBatch == 0 || is_time_slice_expired())
+      SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
     if (event.checking_statement != 0) continue;
     SIDEDB_CO_ASSIGN(const ForeignKeyAccess* access, co_await find_access(session, cache, event));
     if (access != nullptr && !is_commit && is_deferred(access->get_definition())) continue;

@@ -10,7 +10,7 @@
 namespace sidedb {
 namespace {
 
-// The rows of a batch have their keys fetched concurrently, and are inserted without yielding to other connections.
+// The rows of a batch have their keys fetched concurrently, and are inserted between two checks for an interrupt.
 constexpr size_t kMaximumBatchRows = 64;
 constexpr size_t kMaximumBatchValues = 512;
 // The most that a transaction with a COPY may hold, as a multiple of Settings::memory_bytes.
@@ -35,6 +35,7 @@ class CopySource {
       for (const Row& row : rows) plan_->append_prefetch_keys(row.values, keys);
       session_.engine.prefetch_rows(keys);
       for (const Row& row : rows) {
+        if (is_time_slice_expired()) co_await yield_to_foreground();
         context.parameters = row.values;
         const Result<Flow> flow = co_await consume_row();
         const Status status = flow ? check_transaction_size() : flow.get_error();
@@ -59,7 +60,7 @@ class CopySource {
     size_t batch_bytes = 0;
     for (row_count_ = 0; row_count_ < batch_.size() && batch_bytes < kMaximumBatchBytes;) {
       Row& row = batch_[row_count_];
-      const Result<bool> has_row = reader_.take_row(row.values);
+      const Result<bool> has_row = take_row(row);
       if (!has_row) {
         input_status_ = has_row.get_error();
         co_return false;
@@ -74,6 +75,11 @@ class CopySource {
       if (!has_data) co_return false;
     }
     co_return true;
+  }
+
+  Result<bool> take_row(Row& row) {
+    const Computation computation(session_.control);
+    return reader_.take_row(row.values);
   }
 
   Status check_transaction_size() const {

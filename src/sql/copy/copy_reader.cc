@@ -50,7 +50,11 @@ Task<Result<bool>> CopyReader::receive_data() {
   const Result<std::optional<std::string_view>> data = co_await connection_.read_copy_data();
   if (!data) co_return add_line_context(data.get_error(), get_line_number() + 1);
   has_received_all_data_ = !*data;
-  if (*data) framer_.append_data(**data);
+  if (*data) {
+    const DetachableSection section;
+    framer_.append_data(**data);
+  }
+  SIDEDB_CO_TRY(memory_.set_bytes(connection_.get_computation_control().get_memory(), framer_.get_buffer_bytes()));
   co_return true;
 }
 

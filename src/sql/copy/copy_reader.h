@@ -40,6 +40,7 @@ class CopyReader {
   ResultWriter& writer_;
   const TimeZone time_zone_;
   RecordFramer framer_;
+  MemoryCharge memory_;  // of framer_
   std::unique_ptr<Tokenizer> tokenizer_;
   bool has_requested_data_ = false;
   bool has_received_all_data_ = false;

@@ -17,6 +17,7 @@ class RecordFramer {
   Result<std::optional<std::span<char>>> take_record(bool is_complete);
   // The number of records so far, plus that of the line terminators within their quotes.
   uint64_t get_line_number() const { return line_number_; }
+  size_t get_buffer_bytes() const { return buffer_.capacity(); }
 
  private:
   std::string_view get_unread_data() const { return std::string_view(buffer_).substr(record_offset_); }

@@ -41,6 +41,11 @@ class AggregateNode : public PlanNode {
     RowBuffer first_rows;
     BufferedByteCount accumulator_bytes;
     std::vector<Accumulator> accumulators;  // by group, then by call
+
+    ~Groups() {
+      const DetachableSection section(accumulator_bytes.get_byte_count());
+      accumulators = std::vector<Accumulator>();
+    }
   };
 
   Status add_group(Groups& groups) const {
@@ -50,6 +55,7 @@ class AggregateNode : public PlanNode {
   }
 
   Status add_current_row(Groups& groups, ExecutionContext& context) const {
+    const DetachableSection section;
     size_t group_index = 0;
     if (!group_keys_.empty()) {
       SIDEDB_ASSIGN(const auto insertion, groups.keys.insert_current_key());
@@ -57,7 +63,14 @@ class AggregateNode : public PlanNode {
       group_index = insertion.first;
     }
     for (size_t i = 0; i < calls_.size(); ++i) {
-      SIDEDB_TRY(groups.accumulators[group_index * calls_.size() + i].add_current_row(context));
+      Accumulator& accumulator = groups.accumulators[group_index * calls_.size() + i];
+      const size_t previous_bytes = accumulator.get_state_bytes();
+      SIDEDB_TRY(accumulator.add_current_row(context));
+      if (const size_t state_bytes = accumulator.get_state_bytes(); state_bytes > previous_bytes) {
+        SIDEDB_TRY(groups.accumulator_bytes.add_bytes(state_bytes - previous_bytes));
+      } else {
+        groups.accumulator_bytes.remove_bytes(previous_bytes - state_bytes);
+      }
     }
     return Ok{};
   }
@@ -123,13 +136,17 @@ Task<Result<Value>> Accumulator::compute_result(ExecutionContext& context) const
     if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
     if (call_.is_distinct && i > 0 && order.compare_rows(row_indexes[i - 1], row_indexes[i]) == 0) continue;
     const std::span<const Value> row = inputs_->get_row(row_indexes[i]).first(call_.call->arguments.size());
+    const DetachableSection section(inputs_->get_byte_count());
     if (collect != nullptr) {
       arguments.insert(arguments.end(), row.begin(), row.end());
     } else {
       SIDEDB_CO_TRY(advance_state(state, row.data()));
     }
   }
-  co_return collect != nullptr ? collect({arguments, *call_.call, context}) : finalize_state(state);
+  const Computation computation(context.session->control);
+  if (collect == nullptr) co_return finalize_state(state);
+  const std::vector<Value> collected = std::move(arguments);  // destroyed within the computation
+  co_return collect({collected, *call_.call, context});
 }
 
 PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<SortKey> group_keys,

@@ -32,6 +32,7 @@ class Accumulator {
 
   // Whether merge_with() gives the result of adding the rows one by one. Floating-point sums depend on their order.
   bool is_mergeable() const;
+  size_t get_state_bytes() const { return state_.value.get_memory_bytes(); }
   // Adds the rows of other.
   Status merge_with(const Accumulator& other);
 

@@ -57,16 +57,24 @@ Status ExecutionContext::check_row_budget(uint64_t row_count) const {
 }
 
 Status ExecutionContext::count_buffered_bytes(uint64_t byte_count) {
-  buffered_bytes += byte_count;
-  if (buffered_bytes <= session->settings.memory_bytes) return Ok{};
+  Status status = buffered_memory.add_bytes(session->control.get_memory(), byte_count);
+  if (buffered_memory.get_size_bytes() <= session->settings.memory_bytes) return status;
   return make_error(ErrorCode::kOutOfMemory,
                     "statement buffers more than memory_bytes ({}) on the primary; run it on the scan endpoint",
                     session->settings.memory_bytes);
 }
 
+Status ExecutionContext::count_result_bytes(const void* expression, uint64_t byte_count) {
+  // The key differs from that of the expression's own state.
+  auto& counted_bytes = get_node_state<uint64_t>(static_cast<const char*>(expression) + 1);
+  buffered_memory.remove_bytes(std::exchange(counted_bytes, byte_count));
+  return count_buffered_bytes(byte_count);
+}
+
 Task<Status> ExecutionContext::yield_and_check_interruption() const {
-  co_await yield_to_loop();
+  co_await yield_to_foreground();
   if (session->interruption) co_return *session->interruption;
+  SIDEDB_CO_TRY(session->control.check_status());
   // A row in memory costs far less than one that may have to be fetched.
   constexpr uint64_t kMemoryRowsPerExaminedRow = 100;
   co_return check_row_budget(memory_row_count / kMemoryRowsPerExaminedRow);

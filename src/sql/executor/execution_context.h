@@ -35,6 +35,7 @@ struct SessionState {
   std::optional<Error> interruption;
   std::string row_buffer;  // in which new rows are encoded
   absl::flat_hash_map<MapId, std::shared_ptr<const TableConstraints>> table_constraints;  // a cache
+  ComputationControl& control = connection.get_computation_control();
 
   // Takes the statement's snapshot. Call it after locking the statement's tables.
   void begin_statement();
@@ -73,7 +74,7 @@ struct ExecutionContext {
   int64_t statement_timestamp = 0;
   RowFrame frame;
   uint64_t examined_row_count = 0;
-  uint64_t buffered_bytes = 0;
+  MemoryCharge buffered_memory;
   TextOptions sessionless_text_options;  // used if session is null
   uint64_t memory_row_count = 0;
   OriginalRows* original_rows = nullptr;  // null unless the statement reads a table that it writes
@@ -87,7 +88,7 @@ struct ExecutionContext {
     return *static_cast<State*>(state.get());
   }
   // Counts a row that is generated or read from a buffer. If it returns true, await yield_and_check_interruption().
-  bool count_memory_row() { return ++memory_row_count % 1024 == 0; }
+  bool count_memory_row() { return ++memory_row_count % 1024 == 0 || is_time_slice_expired(); }
 
   EngineSession& get_engine() const { return session->engine; }
   const TextOptions& get_text_options() const;
@@ -95,8 +96,10 @@ struct ExecutionContext {
   // Counts rows against Settings::statement_row_budget.
   Status count_examined_rows(uint64_t row_count);
   Status check_row_budget(uint64_t row_count) const;
-  // Counts memory that is held until the statement ends against Settings::memory_bytes.
+  // Counts memory that is held until the statement ends against Settings::memory_bytes, which all sessions share.
   Status count_buffered_bytes(uint64_t byte_count);
+  // The same for the result of expression, which replaces its previous one.
+  Status count_result_bytes(const void* expression, uint64_t byte_count);
   // Lets the loop serve other connections, then fails if the statement was interrupted or memory_row_count exceeds its
   // limit. For long loops.
   Task<Status> yield_and_check_interruption() const;

@@ -92,6 +92,7 @@ bool KeySearch::is_single_key() const {
 
 Result<KeyList> compute_key_prefixes(std::span<const KeyEquality> equalities, ExecutionContext& context) {
   if (equalities.empty()) return KeyList(1);
+  const DetachableSection section;
   if (equalities.size() == 1) return encode_equality_values(equalities.front(), context);
   SIDEDB_ASSIGN(KeyList prefixes, encode_equality_values(equalities.front(), context));
   for (const KeyEquality& equality : equalities.subspan(1)) {

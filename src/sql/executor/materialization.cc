@@ -10,7 +10,10 @@ namespace {
 using MaterializationList = std::vector<std::shared_ptr<const Materialization>>;
 
 void copy_row_to_slots(std::span<const Value> row, std::span<const size_t> slots, RowFrame& frame) {
-  for (size_t i = 0; i < slots.size(); ++i) frame.slots[slots[i]] = row[i];
+  for (size_t i = 0; i < slots.size(); ++i) {
+    const DetachableSection section(row[i].get_memory_bytes());
+    frame.slots[slots[i]] = row[i];
+  }
 }
 
 class HashLookupNode : public PlanNode {
@@ -127,6 +130,7 @@ bool MaterializedRows::has_null_in_current_key() const {
 }
 
 Status MaterializedRows::append_current_row() {
+  const DetachableSection section;
   const size_t row_index = rows_.get_row_count();
   SIDEDB_TRY(rows_.append_current_row());
   next_matches_.push_back(kNoRow);

@@ -126,7 +126,8 @@ class InsertNode : public PlanNode {
     RowInserter inserter(target_, conflict_clause_, context, std::move(constraints));
     const auto insert_rows = [&]() -> Task<Result<Flow>> {
       for (size_t i = 0; i < rows_.size(); ++i) {
-        if ((i + 1) % kRowsPerYield == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+        if ((i + 1) % kRowsPerYield == 0 || (i > 0 && is_time_slice_expired()))
+          SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
         SIDEDB_CO_ASSIGN(KeyedRow row, co_await inserter.insert_row(rows_[i]));
         if (!row.row) continue;
         SIDEDB_CO_TRY(target_.load_written_row(context.frame, std::move(row)));

@@ -11,6 +11,11 @@ namespace sidedb {
 // It lives for one execution of a statement.
 class OriginalRows {
  public:
+  ~OriginalRows() {
+    const DetachableSection section;
+    rows_.clear();
+  }
+
   // Call it before each write of key. It keeps the row of the snapshot, which may be older than the one replaced.
   Task<Status> record_write(const TableReference& reference, std::string_view key, ExecutionContext& context);
   // Null unless the statement has written key.

@@ -37,6 +37,7 @@ class PrefetchNode : public PlanNode {
       SIDEDB_CO_TRY(co_await start_reads(context, reads, expected_row_count));
       Flow flow = Flow::kContinue;
       for (size_t i = 0; i < batch.get_row_count() && flow == Flow::kContinue; ++i) {
+        if (i > 0 && is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
         batch.move_row_to_frame(i);
         SIDEDB_CO_ASSIGN(flow, co_await consume_row());
       }
@@ -92,6 +93,33 @@ class PrefetchNode : public PlanNode {
   std::vector<Reader> readers_;
 };
 
+class LockedRowReader : public PrefetchableScan {
+ public:
+  explicit LockedRowReader(std::vector<const TableReference*> references) : references_(std::move(references)) {}
+
+  // The lock nodes read the rows.
+  Task<Status> produce_rows(ExecutionContext& /*context*/, uint64_t /*expected_row_count*/,
+                            RowConsumer /*consume_row*/) const override {
+    co_return Ok{};
+  }
+
+  void append_reads(ExecutionContext& context, PendingReads& reads) const override {
+    for (const TableReference* reference : references_) {
+      const KeyedRow& row = context.frame.rows[reference->row_index];
+      if (row.row) reads.keys.push_back({reference->table->id, row.key});
+    }
+  }
+
+  Task<Status> prefetch_reads(ExecutionContext& context, const PendingReads& reads,
+                              uint64_t /*expected_row_count*/) const override {
+    context.get_engine().prefetch_rows(reads.keys);
+    co_return Ok{};
+  }
+
+ private:
+  std::vector<const TableReference*> references_;
+};
+
 }  // namespace
 
 PlanNodePointer make_prefetch_node(PlanNodePointer input, FrameLayout layout, FirstScan scan,
@@ -103,6 +131,12 @@ PlanNodePointer make_prefetch_node(PlanNodePointer input, FrameLayout layout, Fi
 PlanNodePointer make_key_prefetch_node(PlanNodePointer input, FrameLayout layout,
                                        std::unique_ptr<const PrefetchableScan> scan) {
   return std::make_unique<PrefetchNode>(std::move(input), std::move(layout), std::move(scan));
+}
+
+PlanNodePointer make_lock_prefetch_node(PlanNodePointer input, FrameLayout layout,
+                                        std::vector<const TableReference*> references) {
+  return make_key_prefetch_node(std::move(input), std::move(layout),
+                                std::make_unique<LockedRowReader>(std::move(references)));
 }
 
 }  // namespace sidedb

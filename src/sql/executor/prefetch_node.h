@@ -12,5 +12,9 @@ PlanNodePointer make_prefetch_node(PlanNodePointer input, FrameLayout layout, Fi
 // The same for the reads of a scan that is never executed.
 PlanNodePointer make_key_prefetch_node(PlanNodePointer input, FrameLayout layout,
                                        std::unique_ptr<const PrefetchableScan> scan);
+// The same for the current rows of references, which the consumer is going to lock. A range scan does not cache its
+// rows, and a lock needs its row in the cache.
+PlanNodePointer make_lock_prefetch_node(PlanNodePointer input, FrameLayout layout,
+                                        std::vector<const TableReference*> references);
 
 }  // namespace sidedb

@@ -10,7 +10,7 @@ namespace {
 
 // For the entry of a row in a sort order or a hash table.
 constexpr uint64_t kRowOverheadBytes = 24;
-// The number of rows that are sorted without yielding to the loop.
+// The number of rows that are sorted between two checks for an interrupt.
 constexpr size_t kSortedRunRows = 2048;
 
 // Equal for values that compare as equal.
@@ -25,7 +25,14 @@ size_t hash_value(TypeId type, const Value& value) {
 
 }  // namespace
 
+RowBuffer::~RowBuffer() {
+  const DetachableSection section(get_byte_count());
+  values_ = std::vector<Value>();
+  stored_rows_ = std::vector<KeyedRow>();
+}
+
 Status RowBuffer::append_current_row() {
+  const DetachableSection section;
   uint64_t byte_count = kRowOverheadBytes;
   for (const size_t slot : layout_.slots) byte_count += values_.emplace_back(frame_.slots[slot]).get_memory_bytes();
   for (const size_t row_index : layout_.row_indexes) {
@@ -45,6 +52,7 @@ Task<Status> RowBuffer::append_all_rows(const PlanNode& input, ExecutionContext&
 }
 
 void RowBuffer::restore_row(size_t row_index) const {
+  const DetachableSection section(get_byte_count());
   const Value* value = get_row(row_index).data();
   for (const size_t slot : layout_.slots) frame_.slots[slot] = *value++;
   const KeyedRow* row = stored_rows_.data() + row_index * layout_.row_indexes.size();
@@ -59,6 +67,7 @@ void RowBuffer::move_row_to_frame(size_t row_index) {
 }
 
 void RowBuffer::clear_rows() {
+  const DetachableSection section(get_byte_count());
   values_.clear();
   stored_rows_.clear();
   row_count_ = 0;
@@ -90,6 +99,7 @@ std::weak_ordering RowOrder::compare_rows(size_t left_index, size_t right_index)
 }
 
 std::vector<size_t> RowOrder::list_row_indexes() const {
+  const DetachableSection section(rows_.get_byte_count());
   std::vector<size_t> row_indexes(rows_.get_row_count());
   std::iota(row_indexes.begin(), row_indexes.end(), 0);
   return row_indexes;
@@ -98,6 +108,7 @@ std::vector<size_t> RowOrder::list_row_indexes() const {
 Task<Status> RowOrder::sort_rows(std::span<size_t> row_indexes, ExecutionContext& context) const {
   if (keys_.empty()) co_return Ok{};
   if (row_indexes.size() <= kSortedRunRows) {
+    const DetachableSection section;
     std::ranges::stable_sort(row_indexes, std::cref(*this));
     co_return Ok{};
   }
@@ -106,6 +117,7 @@ Task<Status> RowOrder::sort_rows(std::span<size_t> row_indexes, ExecutionContext
     SIDEDB_CO_TRY(co_await sort_rows(half, context));
     SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
   }
+  const DetachableSection section;
   std::ranges::inplace_merge(row_indexes, row_indexes.begin() + middle, std::cref(*this));
   co_return Ok{};
 }
@@ -130,6 +142,7 @@ KeyTable::CurrentKey KeyTable::hash_current_key() const {
 }
 
 Result<std::pair<size_t, bool>> KeyTable::insert_current_key() {
+  const DetachableSection section;
   const CurrentKey key = hash_current_key();
   const size_t new_index = get_key_count();
   const size_t key_index =
@@ -139,6 +152,7 @@ Result<std::pair<size_t, bool>> KeyTable::insert_current_key() {
 }
 
 std::optional<size_t> KeyTable::find_current_key() const {
+  const DetachableSection section;
   const auto entry = entries_.find(hash_current_key());
   return entry == entries_.end() ? std::nullopt : std::optional(entry->key_index);
 }

@@ -8,7 +8,7 @@
 
 namespace sidedb {
 
-// A share of ExecutionContext::buffered_bytes.
+// A share of ExecutionContext::buffered_memory.
 class BufferedByteCount {
  public:
   explicit BufferedByteCount(ExecutionContext& context) : context_(context) {}
@@ -20,7 +20,11 @@ class BufferedByteCount {
     byte_count_ += byte_count;
     return context_.count_buffered_bytes(byte_count);
   }
-  void release_bytes() { context_.buffered_bytes -= std::exchange(byte_count_, 0); }
+  void remove_bytes(uint64_t byte_count) {
+    byte_count_ -= byte_count;
+    context_.buffered_memory.remove_bytes(byte_count);
+  }
+  void release_bytes() { remove_bytes(byte_count_); }
   uint64_t get_byte_count() const { return byte_count_; }
 
  private:
@@ -32,6 +36,7 @@ class RowBuffer {
  public:
   RowBuffer(const FrameLayout& layout, ExecutionContext& context)
       : layout_(layout), frame_(context.frame), bytes_(context) {}
+  ~RowBuffer();
 
   const FrameLayout& get_layout() const { return layout_; }
   size_t get_row_count() const { return row_count_; }
@@ -74,7 +79,7 @@ class RowOrder {
   }
   // The index of every row, ascending.
   std::vector<size_t> list_row_indexes() const;
-  // Yields to the loop between its steps.
+  // Fails between its steps if the statement is interrupted.
   Task<Status> sort_rows(std::span<size_t> row_indexes, ExecutionContext& context) const;
 
  private:

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "sql/executor/original_rows.h"
+#include "sql/executor/row_buffer.h"
 
 namespace sidedb {
 namespace {
@@ -19,6 +20,12 @@ Result<KeyList> compute_ordered_prefixes(const KeySearch& search, ExecutionConte
   Result<KeyList> prefixes = compute_key_prefixes(search.equalities, context);
   if (prefixes && search.direction == Direction::kBackward) std::ranges::reverse(*prefixes);
   return prefixes;
+}
+
+uint64_t compute_memory_bytes(std::span<const KeyedRow> rows) {
+  uint64_t byte_count = rows.size_bytes();
+  for (const KeyedRow& row : rows) byte_count += row.row.get_memory_bytes();
+  return byte_count;
 }
 
 // Reads a row as it was when the statement started.
@@ -42,6 +49,7 @@ class KeyScanNode : public PrefetchableScan {
         if (i > 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
         if (i + 1 < keys.size()) prefetch_first_batch(context, std::span(keys).subspan(i + 1));
       }
+      if (i > 0 && is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
       SIDEDB_CO_TRY(context.count_examined_rows(1));
       SIDEDB_CO_ASSIGN(RowPointer row, co_await read_original_row(context, map_, keys[i]));
       if (!row) continue;
@@ -171,8 +179,11 @@ class RangeScanNode : public PrefetchableScan {
   Task<Result<Flow>> consume_batch(ExecutionContext& context, std::span<KeyedRow> batch,
                                    RowConsumer consume_row) const {
     if (search_.index_position) SIDEDB_CO_TRY(prefetch_indexed_rows(context, batch));
+    BufferedByteCount batch_bytes(context);
+    SIDEDB_CO_TRY(batch_bytes.add_bytes(compute_memory_bytes(batch)));
     for (size_t i = 0; i < batch.size(); ++i) {
-      if (i > 0 && i % kMaximumBatchRows == 0) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+      if (i > 0 && (i % kMaximumBatchRows == 0 || is_time_slice_expired()))
+        SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
       KeyedRow& item = batch[i];
       SIDEDB_CO_TRY(context.count_examined_rows(1));
       if (search_.index_position) {

@@ -41,7 +41,11 @@ Task<Result<RowGenerator>> start_call(const Expression& expression, ExecutionCon
   if (expression.function->is_strict() && std::ranges::any_of(arguments, &Value::is_null)) {
     co_return make_list_generator({});
   }
-  co_return expression.function->set_returning->start({arguments, expression, context});
+  const Computation computation(context.session->control);
+  SIDEDB_CO_ASSIGN(RowGenerator generator, expression.function->set_returning->start({arguments, expression, context}));
+  if (const uint64_t byte_count = computation.get_allocated_bytes(); byte_count > 0)
+    SIDEDB_CO_TRY(context.count_result_bytes(&expression, byte_count));
+  co_return generator;
 }
 
 class FunctionNode : public PlanNode {
@@ -68,6 +72,7 @@ class FunctionNode : public PlanNode {
  private:
   // Resets each generator that has ended.
   Result<bool> generate_row(std::span<RowGenerator> generators, RowFrame& frame) const {
+    const DetachableSection section;
     bool has_row = false;
     for (size_t i = 0; i < calls_.size(); ++i) {
       const std::span<Value> columns = std::span(frame.slots).subspan(calls_[i].first_slot, calls_[i].column_count);

@@ -43,13 +43,17 @@ Task<Result<Value>> compute_array(const SubqueryFunction& subquery, ExecutionCon
   std::vector<Value> elements;
   BufferedByteCount bytes(context);
   const auto consume_row = [&]() -> Task<Result<Flow>> {
-    SIDEDB_CO_ASSIGN(elements.emplace_back(), co_await evaluate_expression(element, context));
+    SIDEDB_CO_ASSIGN(Value value, co_await evaluate_expression(element, context));
+    const DetachableSection section;
+    elements.push_back(std::move(value));
     SIDEDB_CO_TRY(bytes.add_bytes(elements.back().get_memory_bytes()));
     co_return Flow::kContinue;
   };
   SIDEDB_CO_TRY(co_await subquery.rows.input->produce_rows(context, kAllRows, consume_row));
-  co_return element.type.id == subquery.result_type ? accumulate_arrays(elements)
-                                                    : make_array(element.type.id, elements);
+  const Computation computation(context.session->control);
+  const std::vector<Value> collected = std::move(elements);  // destroyed within the computation
+  co_return element.type.id == subquery.result_type ? accumulate_arrays(collected)
+                                                    : make_array(element.type.id, collected);
 }
 
 // ANY or ALL, over the rows that it has seen.
@@ -103,6 +107,7 @@ Task<Result<Value>> compute_subquery(FunctionCall call) {
   auto& latest = context.get_node_state<LatestCall>(&subquery);
   if (subquery.get_volatility() != Volatility::kVolatile && !latest.results.empty() &&
       std::ranges::equal(latest.arguments, call.arguments, &Value::is_identical_to)) {
+    const DetachableSection section;
     co_return latest.results[call.expression.index];
   }
   SIDEDB_CO_TRY(check_stack_depth());
@@ -121,6 +126,7 @@ Task<Result<Value>> compute_subquery(FunctionCall call) {
     QuantifiedComparison comparison(subquery, context);
     SIDEDB_CO_ASSIGN(latest.results[0], co_await comparison.compute_result());
   }
+  const DetachableSection section;
   co_return latest.results[call.expression.index];
 }
 

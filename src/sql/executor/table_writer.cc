@@ -10,6 +10,13 @@ namespace {
 
 constexpr size_t kMaximumRetainedBufferBytes = size_t{16} << 10;
 
+RowPointer take_row(std::string& buffer) {
+  const DetachableSection section(buffer.size());
+  RowPointer row(buffer);
+  if (buffer.size() > kMaximumRetainedBufferBytes) std::string().swap(buffer);
+  return row;
+}
+
 }  // namespace
 
 Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_values, const RowPointer* old_row) {
@@ -22,6 +29,7 @@ Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_val
   for (size_t i = 0; i < column_values.size(); ++i) {
     const Column& column = table_.columns[i];
     if (!column_values[i]) {
+      const DetachableSection section(old_row->get_memory_bytes());
       writer.append_cell(column.id, cells_[i]);
       continue;
     }
@@ -31,12 +39,12 @@ Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_val
       value = &computed_value;
     }
     if (value->is_null() && column.is_not_null && violated_column == nullptr) violated_column = &column;
+    const DetachableSection section(value->get_memory_bytes() + buffer.size());
     arena_.clear();
     writer.append_cell(column.id, convert_value_to_cell(column.type, *value, arena_));
   }
   if (violated_column != nullptr) co_return make_null_value_error(*violated_column, buffer);
-  RowPointer row(buffer);
-  if (buffer.size() > kMaximumRetainedBufferBytes) std::string().swap(buffer);
+  RowPointer row = take_row(buffer);
   if (constraints_) SIDEDB_CO_TRY(co_await constraints_->check_row(context_, row));
   co_return row;
 }

@@ -42,6 +42,7 @@ class WindowPartition {
   WindowPartition(const RowBuffer& rows, std::span<const size_t> row_indexes, const RowOrder& order,
                   ExecutionContext& context)
       : rows_(rows), row_indexes_(row_indexes), size_(std::ssize(row_indexes)), context_(context) {
+    const DetachableSection section;
     for (int64_t i = 0; i < size_; ++i) {
       if (i == 0 || order.compare_rows(row_indexes[i - 1], row_indexes[i]) != 0) group_starts_.push_back(i);
     }
@@ -107,6 +108,7 @@ class WindowPartition {
   }
 
   Result<Value> compute_window_function(const WindowCall& call, const CallState& state) const {
+    const DetachableSection section;
     const Expression& expression = *call.call.call;
     const auto get_argument = [&](int64_t position, size_t argument_index) -> const Value& {
       return get_value(position, expression.arguments[argument_index]->index);
@@ -117,6 +119,7 @@ class WindowPartition {
   }
 
   Status add_row(const AggregateCall& call, int64_t position, Accumulator& accumulator) const {
+    const DetachableSection section;
     for (const size_t slot : call.inputs.slots) context_.frame.slots[slot] = get_value(position, slot);
     if (call.filter_slot) context_.frame.slots[*call.filter_slot] = get_value(position, *call.filter_slot);
     return accumulator.add_current_row(context_);
@@ -202,8 +205,11 @@ class WindowNode : public PlanNode {
     std::vector<size_t> row_indexes = order.list_row_indexes();
     SIDEDB_CO_TRY(co_await order.sort_rows(row_indexes, context));
     for (auto begin = row_indexes.begin(); begin != row_indexes.end();) {
-      const auto end = std::find_if(begin + 1, row_indexes.end(),
-                                    [&](size_t index) { return partition_order.compare_rows(*begin, index) != 0; });
+      const auto end = [&] {
+        const DetachableSection section;
+        return std::find_if(begin + 1, row_indexes.end(),
+                            [&](size_t index) { return partition_order.compare_rows(*begin, index) != 0; });
+      }();
       WindowPartition partition(rows, {begin, end}, order, context);
       SIDEDB_CO_ASSIGN(const Flow flow, co_await partition.produce_rows(window_.calls, states, consume_row));
       if (flow == Flow::kStop) break;

@@ -114,10 +114,10 @@ bool is_always_null(const Expression& expression, const ExecutionContext& contex
                                           [&](const auto& argument) { return is_always_null(*argument, context); });
 }
 
-}  // namespace
-
-Result<Value> evaluate_synchronously(const Expression& expression, ExecutionContext& context) {
-  if (const Value* leaf_value = find_leaf_value(expression, context)) return *leaf_value;
+// expression is not a leaf.
+Result<Value> evaluate_node(const Expression& expression, ExecutionContext& context) {
+  if (Computation::should_stop()) [[unlikely]]
+    SIDEDB_TRY(Computation::check_current());
   if (is_array_comparison(expression.kind)) return evaluate_array_comparison(expression, context);
   if (expression.kind == ExpressionKind::kIn && std::ssize(expression.arguments) > kMinimumHashedElementCount) {
     SIDEDB_ASSIGN(std::optional<Value> result, search_hashed_list(expression, context));
@@ -125,12 +125,36 @@ Result<Value> evaluate_synchronously(const Expression& expression, ExecutionCont
   }
   NodeState state(expression, context);
   while (const Expression* argument = state.find_next_argument()) {
-    Result<Value> value = evaluate_synchronously(*argument, context);
+    Result<Value> value = evaluate_node(*argument, context);
     if (!value) [[unlikely]]
       return is_always_null(expression, context) ? Result<Value>(Value()) : std::move(value);
     state.add_argument_value(*std::move(value));
   }
   return state.compute_result();
+}
+
+// Runs compute, which returns the value of expression, as a Computation of the session. The caller will probably keep
+// the value until the next one, so a large one counts as the statement's memory.
+template <typename Compute>
+Result<Value> compute_for_session(const Expression& expression, ExecutionContext& context, Compute compute) {
+  if (context.session == nullptr) return compute();
+  Result<Value> value = [&] {
+    const Computation computation(context.session->control);
+    return compute();
+  }();
+  if (value && value->get_memory_bytes() >= DetachableSection::kMinimumBytes) [[unlikely]]
+    SIDEDB_TRY(context.count_result_bytes(&expression, value->get_memory_bytes()));
+  return value;
+}
+
+}  // namespace
+
+Result<Value> evaluate_synchronously(const Expression& expression, ExecutionContext& context) {
+  const Value* leaf_value = find_leaf_value(expression, context);
+  if (leaf_value == nullptr)
+    return compute_for_session(expression, context, [&] { return evaluate_node(expression, context); });
+  if (leaf_value->get_memory_bytes() < DetachableSection::kMinimumBytes) return *leaf_value;
+  return compute_for_session(expression, context, [&] { return Result<Value>(*leaf_value); });
 }
 
 Task<Result<Value>> Evaluation::evaluate_asynchronously() {
@@ -141,7 +165,7 @@ Task<Result<Value>> Evaluation::evaluate_asynchronously() {
   }
   const Function* function = expression_.function;
   if (function == nullptr || function->compute_asynchronously == nullptr || state.is_strict_call_with_null()) {
-    co_return state.compute_result();
+    co_return compute_for_session(expression_, context_, [&] { return state.compute_result(); });
   }
   co_return co_await function->compute_asynchronously(state.get_call());
 }

@@ -2,6 +2,8 @@
 
 #include <ctime>
 
+#include "runtime/computation.h"
+
 namespace sidedb {
 namespace {
 
@@ -14,12 +16,13 @@ void CallBudget::read_clock() {
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   const auto cpu_time = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
   if (!start_cpu_time_) start_cpu_time_ = cpu_time;
-  is_exceeded_ = cpu_time - *start_cpu_time_ > kMaximumCpuTime;
+  is_exceeded_ = cpu_time - *start_cpu_time_ > kMaximumCpuTime || Computation::should_stop();
   untimed_bytes_ = 0;
 }
 
 Status CallBudget::get_status() const {
   if (!is_exceeded_) return Ok{};
+  SIDEDB_TRY(Computation::check_current());
   return make_error(ErrorCode::kProgramLimitExceeded, "one call of a function or operator exceeds {} ms of CPU time",
                     kMaximumCpuTime.count());
 }

@@ -1,5 +1,5 @@
-// Bounds the CPU time of one function call whose cost can be quadratic in the size of its arguments. A call does not
-// yield, so it cannot be canceled and delays every connection of its event loop.
+// Bounds the CPU time of one function call whose cost can be quadratic in the size of its arguments. The same
+// checks end a call whose Computation should stop.
 #pragma once
 
 #include <chrono>
@@ -18,7 +18,7 @@ class CallBudget {
     if (untimed_bytes_ >= kBytesPerClockRead) read_clock();
     return !is_exceeded_;
   }
-  // kProgramLimitExceeded if count_bytes() has returned false.
+  // kProgramLimitExceeded, or the error of the Computation, if count_bytes() has returned false.
   Status get_status() const;
 
  private:

@@ -69,6 +69,20 @@ PlanNodePointer prefetch_subqueries(PlanNodePointer input, std::span<const Proje
                             list_correlated_subqueries(expressions));
 }
 
+// slots has those that are read after the locks, apart from the columns of the query's source.
+PlanNodePointer prefetch_locked_rows(PlanNodePointer input, const QueryBlock& query, SlotSet slots) {
+  FrameLayout layout = make_output_layout(*query.source);
+  slots.insert(layout.slots.begin(), layout.slots.end());
+  layout.slots.assign(slots.begin(), slots.end());
+  std::vector<const TableReference*> references;
+  for (const RowLockRequest& lock : query.locks) {
+    references.push_back(lock.reference);
+    const size_t row_index = lock.reference->row_index;
+    if (std::ranges::count(layout.row_indexes, row_index) == 0) layout.row_indexes.push_back(row_index);
+  }
+  return make_lock_prefetch_node(std::move(input), std::move(layout), std::move(references));
+}
+
 uint64_t estimate_limit(const QueryBlock& query) {
   if (!query.limit || query.offset) return kAllRows;
   const Value& limit = query.limit->constant;
@@ -174,6 +188,10 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
     root = describe_node(std::move(root), 1, "Sort");
   }
   if (query.is_distinct_on) remove_duplicates();
+  // A volatile predicate must not be evaluated for rows beyond a limit.
+  if (!query.locks.empty() && !rows.is_single_row && !(query.predicate && is_volatile(query.predicate))) {
+    root = prefetch_locked_rows(std::move(root), query, buffered.sort);
+  }
   if (!query.locks.empty()) root = plan_locks(std::move(root), query, recheck);
   if (!rows.is_single_row && !query.is_volatile) root = prefetch_subqueries(std::move(root), outputs);
   root = make_projection_node(std::move(root), std::move(outputs));

@@ -7,8 +7,26 @@
 #include "sql/session/cursors.h"
 #include "sql/session/plan_execution.h"
 #include "sql/session/prepared_statements.h"
+#include "sql/session/statement_size.h"
 
 namespace sidedb {
+namespace {
+
+struct ParsedText {
+  std::shared_ptr<const ParseTree> tree;
+  uint64_t size_bytes = 0;
+};
+
+Result<ParsedText> parse_text(std::string_view sql, SessionContext& connection) {
+  const DetachableSection section;
+  SIDEDB_ASSIGN(const StatementSize size, estimate_statement_size(sql));
+  MemoryCharge memory;
+  SIDEDB_TRY(memory.add_bytes(connection.get_computation_control().get_memory(), size.parsing_bytes));
+  SIDEDB_ASSIGN(std::shared_ptr<const ParseTree> tree, ParseTree::parse(sql));
+  return ParsedText{std::move(tree), size.tree_bytes};
+}
+
+}  // namespace
 
 bool is_session_statement(const ParseNode& node) {
   switch (node.node_case) {
@@ -41,7 +59,9 @@ Result<std::vector<std::string_view>> BaseSession::split_query(std::string_view 
   if (first_semicolon == std::string_view::npos || absl::StripAsciiWhitespace(sql.substr(first_semicolon)) == ";") {
     return std::vector{sql};
   }
-  SIDEDB_ASSIGN(const auto tree, ParseTree::parse(sql));
+  const DetachableSection section;
+  SIDEDB_ASSIGN(const ParsedText parsed, parse_text(sql, connection_));
+  const std::shared_ptr<const ParseTree>& tree = parsed.tree;
   std::vector<std::string_view> statements;
   statements.reserve(tree->get_statement_count());
   for (size_t i = 0; i < tree->get_statement_count(); ++i) {
@@ -53,7 +73,9 @@ Result<std::vector<std::string_view>> BaseSession::split_query(std::string_view 
 
 Status BaseSession::parse_statement(std::string_view sql, std::span<const TypeId> parameter_types,
                                     ParsedStatement& statement) const {
-  SIDEDB_ASSIGN(statement.tree, ParseTree::parse(sql));
+  SIDEDB_ASSIGN(ParsedText parsed, parse_text(sql, connection_));
+  statement.tree = std::move(parsed.tree);
+  statement.uncounted_bytes = parsed.size_bytes;
   statement.parameter_types.assign(parameter_types.begin(), parameter_types.end());
   statement.search_path_hash = connection_.get_settings().get_search_path_hash();
   statement.is_empty = statement.tree->get_statement_count() == 0;

@@ -15,6 +15,12 @@ struct CursorState : PortalState {
   int32_t options = kNoScrollOption;
   int64_t position = 0;  // the number of the current row; 0 before the first
   ValueRows rows;        // all rows, under kScrollOption
+  MemoryCharge memory;   // of rows
+
+  ~CursorState() override {
+    const DetachableSection section(memory.get_size_bytes());
+    rows.clear();
+  }
 };
 
 // What remains of a FETCH or MOVE: it jumps to start_position, and then takes step_count steps of one row.
@@ -60,7 +66,7 @@ Task<Status> move_in_buffered_rows(CursorState& cursor, const Movement& movement
     cursor.position = std::clamp<int64_t>(cursor.position + movement.step, 0, end_position);
     if (cursor.position == 0 || cursor.position == end_position) break;
     writer.write_row(cursor.rows[cursor.position - 1]);
-    if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
+    if (writer.should_flush() || is_time_slice_expired()) SIDEDB_CO_TRY(co_await writer.flush());
   }
   co_return Ok{};
 }
@@ -96,7 +102,7 @@ Task<Status> start_query(SessionHandler& session, BoundPortal& cursor, int32_t o
   auto state = std::make_unique<CursorState>();
   state->options = options;
   if ((options & kScrollOption) != 0) {
-    SIDEDB_CO_ASSIGN(state->rows, co_await collect_rows(session, cursor.portal, writer));
+    SIDEDB_CO_ASSIGN(state->rows, co_await collect_rows(session, cursor.portal, writer, state->memory));
     cursor.is_runnable = false;
   } else {
     NestedWriter starter(writer, make_cursor_encoder(cursor, writer), 0, discard_messages);

@@ -13,7 +13,9 @@ namespace {
 using PlanPointer = std::shared_ptr<const Plan>;
 
 Result<PlanPointer> plan_again(SessionState& session, const SqlStatement& statement, MapId newest_usable_index) {
-  BindOptions options{statement.time_zone, statement.plan->parameter_types, newest_usable_index};
+  const PlanPointer previous_plan = statement.plan;  // another session may replace it during the computation
+  const Computation computation(session.control);
+  BindOptions options{statement.time_zone, previous_plan->parameter_types, newest_usable_index};
   options.search_path = &session.connection.get_settings().get_search_path();
   SIDEDB_ASSIGN(PlanPointer plan, plan_statement(statement.get_node(), *session.engine.get_catalog(), options));
   if (plan->columns != statement.columns) return make_changed_result_error();
@@ -69,7 +71,10 @@ Task<Status> buffer_rows(const Plan& plan, ExecutionContext& context, Portal& po
   result->has_row_count = !plan.description;
   const auto buffer_row = [&]() -> Task<Result<Flow>> {
     const std::span<const Value> values = get_output_values(plan, context);
-    for (const Value& value : values) SIDEDB_CO_TRY(context.count_buffered_bytes(value.get_memory_bytes()));
+    const DetachableSection section;
+    uint64_t byte_count = sizeof(std::vector<Value>);
+    for (const Value& value : values) byte_count += value.get_memory_bytes();
+    SIDEDB_CO_TRY(result->memory.add_bytes(context.session->control.get_memory(), byte_count));
     result->rows.emplace_back(values.begin(), values.end());
     co_return Flow::kContinue;
   };
@@ -132,6 +137,7 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
   const auto& statement = static_cast<const SqlStatement&>(*portal.statement);
   context.parameters = portal.parameters.empty() ? statement.literal_values : portal.parameters;
   for (const ExpressionPointer& expression : plan->constant_checks) {
+    const Computation computation(session.control);
     SIDEDB_TRY(check_constant_subexpressions(*expression, context));
   }
   if (!plan->writing_command.empty()) SIDEDB_TRY(session.check_writable(plan->writing_command));
@@ -185,7 +191,8 @@ Task<Result<ExecutionResult>> BufferedResult::write_rows(ResultWriter& writer) {
   for (; !rows.empty() && writer.get_remaining_row_count() > 0; ++row_count) {
     SIDEDB_CO_TRY(write_checked_row(rows.front(), writer));
     rows.pop_front();
-    if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
+    if (rows.empty()) memory.release_bytes();
+    if (writer.should_flush() || is_time_slice_expired()) SIDEDB_CO_TRY(co_await writer.flush());
   }
   co_return ExecutionResult{command_tag, has_row_count ? std::optional(row_count) : std::nullopt,
                             writer.get_remaining_row_count() == 0};

@@ -16,7 +16,12 @@ struct BufferedResult final : PendingResult {
   std::string_view command_tag;
   bool has_row_count = true;  // in the command tag
   std::deque<std::vector<Value>> rows;
+  MemoryCharge memory;
 
+  ~BufferedResult() override {
+    const DetachableSection section(memory.get_size_bytes());
+    rows.clear();
+  }
   Task<Result<ExecutionResult>> write_rows(ResultWriter& writer) override;
 };
 

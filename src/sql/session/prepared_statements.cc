@@ -30,7 +30,8 @@ Task<Result<TypedValue>> evaluate_argument(SessionHandler& session, const ParseN
   Portal portal;
   SIDEDB_CO_ASSIGN(portal.statement, co_await session.prepare_statement(query, {}));
   if (!portal.statement->parameter_types.empty()) co_return make_unsupported_error("a parameter in EXECUTE");
-  SIDEDB_CO_ASSIGN(ValueRows rows, co_await collect_rows(session, portal, writer));
+  MemoryCharge memory;
+  SIDEDB_CO_ASSIGN(ValueRows rows, co_await collect_rows(session, portal, writer, memory));
   if (rows.size() != 1 || rows[0].size() != 1) co_return make_unsupported_error("a set as an argument of EXECUTE");
   co_return TypedValue{portal.statement->columns[0].type.id, std::move(rows[0][0])};
 }
@@ -71,7 +72,7 @@ Task<Result<ExecutionResult>> prepare_named_statement(SessionHandler& session, P
   SIDEDB_CO_ASSIGN(const std::string_view query, get_inner_query_text(statement));
   SIDEDB_CO_ASSIGN(WireStatementPointer prepared, co_await session.prepare_statement(query, parameter_types));
   SIDEDB_CO_TRY(portals.reserve_statement_name(preparation.name));
-  portals.add_statement(preparation.name, std::move(prepared));
+  SIDEDB_CO_TRY(portals.add_statement(preparation.name, std::move(prepared)));
   co_return ExecutionResult{"PREPARE"};
 }
 

@@ -12,6 +12,15 @@ struct SqlStatement : ParsedStatement {
   std::shared_ptr<const Plan> plan;
   // If the plan has parameters in place of literals, their values. The client then sees no parameters.
   std::vector<Value> literal_values;
+
+  SqlStatement() = default;
+  SqlStatement(const SqlStatement&) = default;
+  // A statement of this size is in no StatementCache, whose update must not be detached.
+  ~SqlStatement() override {
+    const DetachableSection section(tree && !is_empty ? tree->get_statement_text(0).size() : 0);
+    plan.reset();
+    tree.reset();
+  }
 };
 
 }  // namespace sidedb

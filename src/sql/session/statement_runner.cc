@@ -56,6 +56,7 @@ Status check_is_nestable(const WireStatement& statement, std::string_view comman
 }
 
 void NestedWriter::write_row(std::span<const Value> values) {
+  const Computation computation(get_computation_control());
   row_buffer_.clear();
   encoder_.append_row(row_buffer_, values);
   write_encoded_rows(row_buffer_, 1);
@@ -71,7 +72,8 @@ Task<Status> NestedWriter::flush() {
   co_return co_await client_writer_.flush();
 }
 
-Task<Result<ValueRows>> collect_rows(SessionHandler& session, Portal& portal, ResultWriter& client_writer) {
+Task<Result<ValueRows>> collect_rows(SessionHandler& session, Portal& portal, ResultWriter& client_writer,
+                                     MemoryCharge& memory) {
   const std::vector<ResultColumn>& columns = portal.statement->columns;
   std::vector<WireFormat> formats;
   formats.reserve(columns.size());
@@ -81,16 +83,19 @@ Task<Result<ValueRows>> collect_rows(SessionHandler& session, Portal& portal, Re
   ValueRows rows;
   size_t message_bytes = 0;
   Status status = Ok{};
-  NestedWriter writer(
-      client_writer, {columns, formats, client_writer.get_encoder().text_options}, kNoRowLimit,
-      [&](std::string_view messages) {
-        if (status) status = decode_rows(messages, writer.get_encoder(), rows);
-        message_bytes += messages.size();
-        if (message_bytes + rows.size() * (columns.size() + 1) * sizeof(Value) > kMaximumCollectedBytes) {
-          status = make_error(ErrorCode::kOutOfMemory, "the buffered rows exceed {} bytes", kMaximumCollectedBytes);
-        }
-        if (!status) writer.fail_statement(status.get_error());
-      });
+  NestedWriter writer(client_writer, {columns, formats, client_writer.get_encoder().text_options}, kNoRowLimit,
+                      [&](std::string_view messages) {
+                        if (status) status = decode_rows(messages, writer.get_encoder(), rows);
+                        message_bytes += messages.size();
+                        const size_t size_bytes = message_bytes + rows.size() * (columns.size() + 1) * sizeof(Value);
+                        if (status)
+                          status = memory.set_bytes(client_writer.get_computation_control().get_memory(), size_bytes);
+                        if (size_bytes > kMaximumCollectedBytes) {
+                          status = make_error(ErrorCode::kOutOfMemory, "the buffered rows exceed {} bytes",
+                                              kMaximumCollectedBytes);
+                        }
+                        if (!status) writer.fail_statement(status.get_error());
+                      });
   SIDEDB_CO_TRY(co_await session.execute_portal(portal, writer));
   SIDEDB_CO_TRY(status);
   co_return rows;

@@ -46,6 +46,7 @@ class NestedWriter final : public ResultWriter {
     return row_limit_ == kNoRowLimit ? kNoRowLimit : row_limit_ - row_count_;
   }
   const DataRowEncoder& get_encoder() const override { return encoder_; }
+  ComputationControl& get_computation_control() const override { return client_writer_.get_computation_control(); }
   void write_row(std::span<const Value> values) override;
   void write_encoded_rows(std::string_view messages, uint64_t row_count) override;
   bool should_flush() const override { return failure_ || client_writer_.should_flush(); }
@@ -65,7 +66,8 @@ class NestedWriter final : public ResultWriter {
 
 using ValueRows = std::vector<std::vector<Value>>;
 
-// Executes portal to its end and returns its rows. kOutOfMemory beyond a fixed size.
-Task<Result<ValueRows>> collect_rows(SessionHandler& session, Portal& portal, ResultWriter& client_writer);
+// Executes portal to its end and returns its rows. Their bytes are added to memory. kOutOfMemory beyond a fixed size.
+Task<Result<ValueRows>> collect_rows(SessionHandler& session, Portal& portal, ResultWriter& client_writer,
+                                     MemoryCharge& memory);
 
 }  // namespace sidedb

@@ -35,7 +35,10 @@ class SystemRelationNode : public PlanNode {
       if (status) status = rows.append_current_row();
       should_yield |= context.count_memory_row();
     };
-    if (definition.generate_rows != nullptr) definition.generate_rows(get_system_catalog(context), add_row);
+    if (definition.generate_rows != nullptr) {
+      const DetachableSection section;
+      definition.generate_rows(get_system_catalog(context), add_row);
+    }
     SIDEDB_CO_ASSIGN(const std::span<const RelationEntry> relations, select_relations(context));
     for (const RelationEntry& relation : relations) {
       definition.generate_relation_rows(get_system_catalog(context), relation, add_row);
@@ -46,6 +49,7 @@ class SystemRelationNode : public PlanNode {
 
   Result<std::span<const RelationEntry>> select_relations(ExecutionContext& context) const {
     if (scan_.relation->generate_relation_rows == nullptr) return std::span<const RelationEntry>();
+    const DetachableSection section;
     const SystemCatalog& catalog = get_system_catalog(context);
     if (!scan_.relation_oid) return catalog.list_relations();
     SIDEDB_ASSIGN(const Value oid, evaluate_synchronously(*scan_.relation_oid, context));

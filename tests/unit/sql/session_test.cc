@@ -24,23 +24,27 @@ class FakeConnection final : public SessionContext {
   SessionSettings& get_settings() override { return settings_; }
   void send_notice(Severity /*severity*/, const Error& /*notice*/) override {}
   PortalStore& get_portals() override { return portals_; }
+  ComputationControl& get_computation_control() override { return control_; }
   Task<Result<std::optional<std::string_view>>> read_copy_data() override { co_return std::nullopt; }
 
  private:
   StartupRequest request_;
   SessionSettings settings_;
-  PortalStore portals_;
+  MemoryPool memory_{UINT64_MAX};
+  ComputationControl control_{memory_};
+  PortalStore portals_{control_};
 };
 
 // Formats each row as its values, separated by commas.
 class RowCollector final : public ResultWriter {
  public:
-  RowCollector(const WireStatement& statement, uint64_t row_limit, Rows& rows)
-      : encoder_{statement.columns}, row_limit_(row_limit), rows_(rows) {}
+  RowCollector(const WireStatement& statement, uint64_t row_limit, Rows& rows, ComputationControl& control)
+      : encoder_{statement.columns}, row_limit_(row_limit), rows_(rows), control_(control) {}
 
   uint64_t get_remaining_row_count() const override {
     return row_limit_ == kNoLimit ? kNoLimit : row_limit_ - rows_.size();
   }
+  ComputationControl& get_computation_control() const override { return control_; }
   void write_row(std::span<const Value> values) override {
     Rows texts;
     for (size_t i = 0; i < values.size(); ++i) texts.push_back(format_value(encoder_.columns[i].type.id, values[i]));
@@ -57,6 +61,7 @@ class RowCollector final : public ResultWriter {
   DataRowEncoder encoder_;
   uint64_t row_limit_;
   Rows& rows_;
+  ComputationControl& control_;
 };
 
 class SqlSessionTest : public testing::Test {
@@ -80,7 +85,7 @@ class SqlSessionTest : public testing::Test {
   }
 
   Result<ExecutionResult> execute_portal(Portal& portal, Rows& rows, uint64_t row_limit = RowCollector::kNoLimit) {
-    RowCollector collector(*portal.statement, row_limit, rows);
+    RowCollector collector(*portal.statement, row_limit, rows, connection_.get_computation_control());
     return run_synchronously(loop_, [&]() -> Task<Result<ExecutionResult>> {
       SIDEDB_CO_TRY(session_->bind_portal(portal));
       co_return co_await session_->execute_portal(portal, collector);

@@ -1,0 +1,69 @@
+#include "runtime/memory_account.h"
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+// Revoked accounts need time to release their bytes. Meanwhile larger accounts may exceed the capacity by this
+// fraction of it, and smaller ones are not affected.
+constexpr uint64_t kOverdraftDivisor = 4;
+constexpr uint64_t kSmallAccountBytes = uint64_t{1} << 20;
+
+}  // namespace
+
+void MemoryAccount::report_size() { pool_.set_account_size(*this, size_bytes_ - size_bytes_ % kStepBytes); }
+
+bool MemoryAccount::confirm_revocation() {
+  if (!is_revoked()) return false;
+  const std::scoped_lock lock(pool_.mutex_);
+  pool_.end_revocation_if_resolved(*this);
+  return is_revoked();
+}
+
+Error MemoryAccount::make_revocation_error() const {
+  const std::scoped_lock lock(pool_.mutex_);
+  Error error = make_error(ErrorCode::kOutOfMemory,
+                           "the statements, cursors and buffers of all sessions exceed memory_bytes ({}); this session "
+                           "is among the largest, with {} bytes",
+                           pool_.capacity_bytes_, bytes_at_revocation_);
+  error.hint = "Retry it later, use smaller statements, or run queries of many rows on the scan endpoint.";
+  return error;
+}
+
+uint64_t MemoryPool::get_size_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return total_bytes_;
+}
+
+void MemoryPool::set_account_size(MemoryAccount& account, uint64_t size_bytes) {
+  const std::scoped_lock lock(mutex_);
+  const uint64_t previous_bytes = std::exchange(account.reported_bytes_, size_bytes);
+  total_bytes_ += size_bytes - previous_bytes;
+  if (account.is_revoked()) revoked_bytes_ += size_bytes - previous_bytes;
+  if (previous_bytes == 0) accounts_.push_back(account);
+  if (size_bytes == 0) accounts_.erase(accounts_.iterator_to(account));
+  if (size_bytes < previous_bytes) return end_revocation_if_resolved(account);
+  while (total_bytes_ - revoked_bytes_ > capacity_bytes_) {
+    revoke_account(*std::ranges::max_element(
+        accounts_, {}, [](const MemoryAccount& other) { return other.is_revoked() ? 0 : other.reported_bytes_; }));
+  }
+  const bool exceeds_overdraft =
+      total_bytes_ - std::min(total_bytes_, capacity_bytes_) > capacity_bytes_ / kOverdraftDivisor;
+  if (exceeds_overdraft && size_bytes > kSmallAccountBytes && !account.is_revoked()) revoke_account(account);
+}
+
+void MemoryPool::revoke_account(MemoryAccount& account) {
+  account.is_revoked_ = true;
+  account.bytes_at_revocation_ = account.reported_bytes_;
+  revoked_bytes_ += account.reported_bytes_;
+}
+
+void MemoryPool::end_revocation_if_resolved(MemoryAccount& account) {
+  if (!account.is_revoked()) return;
+  if (total_bytes_ > capacity_bytes_ && account.reported_bytes_ > account.bytes_at_revocation_ / 2) return;
+  account.is_revoked_ = false;
+  revoked_bytes_ -= account.reported_bytes_;
+}
+
+}  // namespace sidedb

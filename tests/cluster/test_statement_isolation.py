@@ -1,0 +1,168 @@
+"""A statement takes neither the event loop nor the memory of other sessions, and reads uncached rows in batches."""
+
+import contextlib
+import os
+import select
+
+import psycopg
+import pytest
+from support.cluster import run_cluster, wait_until
+from support.loading import run_load
+
+MEBIBYTE = 1 << 20
+MEMORY_BYTES = 64 * MEBIBYTE
+SLOW_CALL = "length(md5(repeat('x', 4000000 + g)))"
+# Each would run for minutes without returning to its loop.
+ENDLESS_STATEMENTS = {
+    "one expression": f"SELECT greatest({', '.join([SLOW_CALL] * 20_000)}) FROM generate_series(1, 1) g",
+    "constant folding": f"SELECT greatest({', '.join([SLOW_CALL.replace('g)', '1)')] * 20_000)})",
+    "one conversion": "SELECT count(('[' || repeat('1e131000,', 120) || g || ']')::jsonb) FROM generate_series(1, 99) g",
+    "slow rows": f"SELECT sum(greatest({', '.join([SLOW_CALL] * 20)})) FROM generate_series(1, 1000) g",
+}
+
+
+@pytest.fixture(scope="module")
+def single_loop_cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("single_loop"), settings=["primary.thread_count=1"]) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def small_cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("small"), settings=[f"primary.memory_bytes={MEMORY_BYTES}"]) as cluster:
+        yield cluster
+
+
+def get_primary_metric(cluster, name):
+    return cluster.get_node("primary-1")["metrics"][name]
+
+
+def has_reply(connection):
+    return bool(select.select([connection.pgconn.socket], [], [], 0)[0])
+
+
+def send_query(connection, query):
+    connection.pgconn.nonblocking = 0
+    connection.pgconn.send_query(query.encode())
+
+
+def read_sqlstates(connection):
+    results = iter(connection.pgconn.get_result, None)
+    return [result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) for result in results]
+
+
+@pytest.mark.parametrize("kind", ENDLESS_STATEMENTS)
+def test_other_sessions_and_cancel_requests_are_served_during_a_statement(single_loop_cluster, kind):
+    with single_loop_cluster.connect_primary() as heavy, single_loop_cluster.connect_primary() as light:
+        send_query(heavy, ENDLESS_STATEMENTS[kind])
+        wait_until(lambda: get_primary_metric(single_loop_cluster, "session_memory_bytes") > 0, "the statement runs")
+        for number in range(200):
+            assert light.execute("SELECT %s", [number]).fetchone() == (number,)
+        assert not has_reply(heavy)
+        heavy.cancel_safe()
+        assert read_sqlstates(heavy) == [b"57014"]
+
+
+@pytest.mark.parametrize("kind", ENDLESS_STATEMENTS)
+def test_statement_timeout_ends_a_statement_that_has_left_its_loop(single_loop_cluster, kind):
+    with single_loop_cluster.connect_primary() as connection:
+        connection.execute("SET statement_timeout = '200ms'")
+        with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+            connection.execute(ENDLESS_STATEMENTS[kind])
+
+
+def hold_cursor(connection, size_bytes):
+    connection.execute(
+        f"DECLARE held CURSOR WITH HOLD FOR SELECT repeat('x', 10000) || g FROM generate_series(1, {size_bytes // 10_000}) g"
+    )
+
+
+def hold_scroll_cursor(connection, size_bytes):
+    connection.execute(
+        "DECLARE held SCROLL CURSOR WITH HOLD FOR "
+        f"SELECT repeat('x', 10000) || g FROM generate_series(1, {size_bytes // 10_000}) g"
+    )
+
+
+def hold_prepared_statements(connection, size_bytes):
+    # Each statement has its literal in the text, the parse tree and the plan, and the estimate has some margin.
+    for number in range(size_bytes // (4 * 100_000)):
+        connection.pgconn.prepare(f"held_{number}".encode(), f"SELECT '{'x' * 100_000}'".encode())
+
+
+def hold_unread_sort(connection, size_bytes):
+    send_query(
+        connection, f"SELECT repeat('x', 10000) || g FROM generate_series(1, {size_bytes // 10_000}) g ORDER BY 1"
+    )
+
+
+def hold_incomplete_message(connection, size_bytes):
+    with open(connection.pgconn.socket, "wb", closefd=False) as stream:
+        os.set_blocking(stream.fileno(), True)
+        stream.write(b"Q" + size_bytes.to_bytes(4) + b" " * (size_bytes - 100))
+
+
+@pytest.mark.parametrize(
+    "hold_memory",
+    [hold_cursor, hold_scroll_cursor, hold_prepared_statements, hold_unread_sort, hold_incomplete_message],
+)
+def test_largest_session_loses_its_memory_to_a_smaller_one(small_cluster, hold_memory):
+    with contextlib.closing(small_cluster.connect_primary()) as largest, small_cluster.connect_primary() as smaller:
+        hold_memory(largest, 46 * MEBIBYTE)
+        wait_until(lambda: get_primary_metric(small_cluster, "session_memory_bytes") > 42 * MEBIBYTE, "memory is held")
+        hold_cursor(smaller, 24 * MEBIBYTE)
+        wait_until(lambda: get_primary_metric(small_cluster, "session_memory_bytes") < 30 * MEBIBYTE, "it is released")
+        assert smaller.execute("MOVE ALL IN held").rowcount == 24 * MEBIBYTE // 10_000
+    wait_until(lambda: get_primary_metric(small_cluster, "session_memory_bytes") == 0, "all memory is released")
+
+
+LARGE_VALUE = "repeat('x', 15000000 + g)"
+OVERSIZED_STATEMENTS = {
+    "columns": f"SELECT {', '.join([LARGE_VALUE] * 30)} FROM generate_series(1, 1) g",
+    "arguments": f"SELECT greatest({', '.join([LARGE_VALUE] * 30)}) FROM generate_series(1, 1) g",
+    "constants": f"SELECT {', '.join([LARGE_VALUE.replace('g)', '1)')] * 30)}",
+    "aggregate states": f"SELECT max({LARGE_VALUE}) FROM generate_series(1, 30) g GROUP BY g",
+    "parse tree": f"SELECT 1 IN ({'1,' * 500_000}1)",
+}
+
+
+@pytest.mark.parametrize("kind", OVERSIZED_STATEMENTS)
+def test_statement_beyond_the_memory_budget_fails_and_keeps_its_session(small_cluster, kind):
+    with small_cluster.connect_primary() as connection:
+        with pytest.raises(psycopg.errors.OutOfMemory, match="memory_bytes"):
+            connection.execute(OVERSIZED_STATEMENTS[kind])
+        assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+ROW_COUNT = 2000
+COLD_STATEMENTS = {
+    "update": "UPDATE {child} SET note = 'new'",
+    "filtered_update": "UPDATE {child} SET note = 'new' WHERE id % 2 = 0",
+    "joined_update": "UPDATE {child} c SET note = 'new' FROM {parent} p WHERE p.id = c.parent_id",
+    "delete": "DELETE FROM {child} WHERE id > 10",
+    "locking_select": "SELECT id FROM {child} ORDER BY note DESC, id FOR UPDATE",
+    "cascade": "DELETE FROM {parent}",
+}
+
+
+@pytest.mark.parametrize("kind", COLD_STATEMENTS)
+def test_writes_read_uncached_rows_in_batches(single_loop_cluster, tmp_path, kind):
+    cluster, names = single_loop_cluster, {"parent": f"parents_{kind}", "child": f"children_{kind}"}
+
+    with cluster.connect_primary() as connection:
+        connection.execute(
+            """CREATE TABLE {parent} (id int PRIMARY KEY);
+            INSERT INTO {parent} VALUES (1);
+            CREATE TABLE {child} (
+                parent_id int REFERENCES {parent} ON DELETE CASCADE, id int, note text, PRIMARY KEY (parent_id, id)
+            )""".format(**names)
+        )
+        path = tmp_path / "children.csv"
+        path.write_text("parent_id,id,note\n" + "".join(f"1,{key},old\n" for key in range(ROW_COUNT)))
+        run_load(cluster, "--table", names["child"], path)
+        before = cluster.get_node("primary-1")["metrics"]
+        connection.execute(COLD_STATEMENTS[kind].format(**names))
+        after = cluster.get_node("primary-1")["metrics"]
+    # A lock is a hit only if its row was fetched with an earlier one.
+    miss_count, hit_count = (after[name] - before[name] for name in ("cache_misses", "cache_hits"))
+    assert miss_count >= ROW_COUNT // 2 and hit_count > miss_count // 2
