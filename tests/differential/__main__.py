@@ -3,13 +3,14 @@
 import argparse
 import concurrent.futures
 import contextlib
+import functools
 import itertools
 import sys
 import tempfile
 from pathlib import Path
 
 import tomllib
-from support.cluster import run_cluster
+from support.cluster import run_cluster, run_psql
 from support.postgres import run_postgres
 
 from differential.comparison import Comparison, Verdict
@@ -20,6 +21,7 @@ from differential.statements import rewrite_for_coverage
 
 READERS = {".sql": read_psql_script}  # by file suffix; a reader returns the Statements of a path
 EXCLUSIONS_FILE = Path(__file__).parent / "exclusions.toml"
+DATABASE_NAME = "sidedb"  # as in the URLs of a cluster
 CLUSTER_SETTINGS = ["statement_row_budget=100000000"]
 CONNECTION_OPTIONS = "-c TimeZone=America/Los_Angeles -c statement_timeout=5s"
 BATCH_COUNT_PER_JOB = 32  # the files of a batch share their servers
@@ -45,9 +47,13 @@ def list_input_files(inputs):
 
 
 def read_exclusions():
-    """The reason for each "FILE_NAME DIGEST"."""
+    """The verdict and the reason for each "FILE_NAME DIGEST"."""
     entries = tomllib.loads(EXCLUSIONS_FILE.read_text()).get("exclusion", [])
-    return {statement: entry["reason"] for entry in entries for statement in entry["statements"]}
+    return {
+        statement: (Verdict(entry["verdict"]), entry["reason"])
+        for entry in entries
+        for statement in entry["statements"]
+    }
 
 
 def read_statements(path, arguments):
@@ -66,7 +72,11 @@ def compare_file(path, arguments, cluster, postgres):
     """Returns the Report, and whether the servers can run another file."""
     report = Report()
     exclusions = read_exclusions()
-    connectors = (postgres.connect, cluster.connect_primary, cluster.connect_scan)
+    connectors = (
+        functools.partial(postgres.connect, dbname=DATABASE_NAME),
+        cluster.connect_primary,
+        cluster.connect_scan,
+    )
     with contextlib.ExitStack() as stack:
         comparison = Comparison(
             *(stack.enter_context(contextlib.closing(connect(options=CONNECTION_OPTIONS))) for connect in connectors)
@@ -76,13 +86,13 @@ def compare_file(path, arguments, cluster, postgres):
                 comparison.compare_statement(statement)
         for statement in read_statements(path, arguments):
             for finding in comparison.compare_statement(statement):
-                reason = exclusions.get(f"{path.name} {statement.compute_digest()}")
-                if reason and finding.verdict in (Verdict.WRONG, Verdict.OTHER_ERROR):
-                    finding.verdict, finding.reason = Verdict.UNSPECIFIED, reason
+                exclusion = exclusions.get(f"{path.name} {statement.compute_digest()}")
+                if exclusion and finding.verdict == Verdict.WRONG:
+                    finding.verdict, finding.reason = exclusion
                 report.add_finding(path.name, finding)
             if not comparison.is_connected():
                 return report, False
-    with postgres.connect() as reference, cluster.connect_primary() as primary:
+    with connectors[0]() as reference, cluster.connect_primary() as primary:
         return report, drop_all_objects(reference) and drop_all_objects(primary)
 
 
@@ -93,6 +103,7 @@ def compare_files(paths, arguments):
         directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=arguments.output_directory))
         try:
             with run_cluster(directory, settings=CLUSTER_SETTINGS) as cluster, run_postgres() as postgres:
+                run_psql(postgres.url, "-c", f"CREATE DATABASE {DATABASE_NAME}")
                 for path in paths[len(reports) :]:
                     reports[path], is_reusable = compare_file(path, arguments, cluster, postgres)
                     if not is_reusable:

@@ -9,7 +9,7 @@ from support.sql_results import Outcome
 
 from differential.execution import is_in_transaction, roll_back_afterwards, run_recoverably, run_statement
 from differential.statements import Statement
-from differential.unspecified_results import find_unspecified_cause, has_outer_order
+from differential.unspecified_results import FIRST_USER_OID, find_unspecified_cause, has_outer_order
 
 FEATURE_NOT_SUPPORTED = "0A000"
 SETTING_COMMANDS_QUERY = (
@@ -22,6 +22,7 @@ class Verdict(enum.StrEnum):
     SAME_ERROR = "same_error"
     REFUSED = "refused"  # 0A000
     UNSPECIFIED = "unspecified"  # a rule or an exclusion explains the difference
+    DOCUMENTED = "documented"  # an exclusion for a deliberate difference, which the manual describes
     DIFFERENT_ERROR = "different_error"  # both fail, with different SQLSTATEs
     OTHER_ERROR = "other_error"  # PostgreSQL succeeds, and the SQLSTATE is not 0A000
     INTERNAL_ERROR = "internal_error"  # class XX, or a lost connection
@@ -38,6 +39,11 @@ class Finding:
     reason: str = ""
 
 
+def describe_columns(outcome):
+    """Without the OIDs of row types, which each server assigns by itself."""
+    return [(name, min(type_oid, FIRST_USER_OID), modifier) for name, type_oid, modifier in outcome.columns]
+
+
 def classify_outcome(reference, statement, expected, actual):
     """Returns the verdict and, for UNSPECIFIED, the rule."""
     if actual.sqlstate == FEATURE_NOT_SUPPORTED:
@@ -50,7 +56,7 @@ def classify_outcome(reference, statement, expected, actual):
         return Verdict.SAME_ERROR if actual.sqlstate == expected.sqlstate else Verdict.DIFFERENT_ERROR, ""
     if expected.sqlstate == "57014":
         return Verdict.UNSPECIFIED, "PostgreSQL exceeded the statement timeout"
-    if expected.sqlstate or actual.columns != expected.columns:
+    if expected.sqlstate or describe_columns(actual) != describe_columns(expected):
         return Verdict.WRONG, ""
     arrange_rows = list if has_outer_order(statement.text) else Counter
     if arrange_rows(actual.rows) == arrange_rows(expected.rows):

@@ -43,7 +43,8 @@ def roll_back_afterwards(connection):
 
 def run_recoverably(connection, statement):
     """Runs the statement so that its failure does not abort the current transaction."""
-    if not is_in_transaction(connection) or statement.is_transaction_control():
+    # COPY FREEZE fails unless its table was created or truncated after the latest savepoint.
+    if not is_in_transaction(connection) or statement.is_transaction_control() or "freeze" in statement.list_words():
         return run_statement(connection, statement.text, statement.copy_data)
     run_statement(connection, "SAVEPOINT differential_statement")
     outcome = run_statement(connection, statement.text, statement.copy_data)

@@ -15,6 +15,7 @@ VOLATILE_FUNCTIONS = {
 }
 FLOAT_AGGREGATE_PREFIXES = ("sum", "avg", "stddev", "var", "covar_", "corr", "regr_")
 RELATIVE_TOLERANCES = {700: 1e-5, 701: 1e-10}  # by the OIDs of real and double precision
+FIRST_USER_OID = 16384
 MAXIMUM_ROW_COUNT = 50_000  # of a query without its LIMIT
 ALTERNATIVE_PLANS = [
     ["hashagg", "hashjoin"],
@@ -95,7 +96,7 @@ def are_equal_within_rounding(statement, expected, actual):
 def list_alternative_results(reference, statement):
     """PostgreSQL's rows under other plans, and with other physical row orders in the tables that the query names."""
     tables = run_statement(
-        reference, "SELECT relname, oid::regclass FROM pg_class WHERE relkind = 'r' AND oid >= 16384"
+        reference, f"SELECT relname, oid::regclass FROM pg_class WHERE relkind = 'r' AND oid >= {FIRST_USER_OID}"
     ).rows
     words = set(statement.list_words())
     preparations = ["; ".join(f"SET enable_{node} = off" for node in nodes) for nodes in ALTERNATIVE_PLANS]
