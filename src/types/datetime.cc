@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "types/datetime_text.h"
 #include "types/input_error.h"
 #include "types/text_cursor.h"
 
@@ -23,26 +24,35 @@ Error make_range_error(std::string_view type_name) {
 }
 
 // [name]offset, as in the TZ variable without a daylight-saving rule.
-std::optional<TimeZone> parse_posix_time_zone(std::string_view name) {
+Result<TimeZone> parse_posix_time_zone(std::string_view name) {
+  const auto make_unknown_error = [&] {
+    return make_input_error(ErrorCode::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+  };
+  const auto make_unsupported_error = [&] {
+    return make_input_error(ErrorCode::kFeatureNotSupported, "the POSIX time zone \"{}\" is not supported", name);
+  };
   TextCursor cursor(name);
   if (cursor.consume_character('<')) {
     cursor.read_while([](char character) {
       return absl::ascii_isalnum(character) || character == '+' || character == '-' || character == ':';
     });
-    if (!cursor.consume_character('>')) return std::nullopt;
+    if (!cursor.consume_character('>')) return make_unknown_error();
   } else {
-    cursor.read_letters();
+    cursor.read_while(
+        [](char character) { return !is_decimal_digit(character) && !absl::StrContains(",+-", character); });
   }
   const bool is_east = cursor.consume_sign();
   int64_t offset_seconds = 0;
-  for (const auto& [unit_seconds, maximum] : {std::pair{3600, 23}, {60, 59}, {1, 59}}) {
+  for (const auto& [unit_seconds, maximum] : {std::pair{3600, 167}, {60, 59}, {1, 60}}) {
     const TextCursor::Digits field = cursor.read_digits();
-    if (field.count == 0 || field.value > maximum) return std::nullopt;
+    if (field.count == 0 || field.value > maximum) return make_unknown_error();
     offset_seconds += field.value * unit_seconds;
+    if (offset_seconds >= kSecondsPerDay) return make_unsupported_error();
     if (cursor.is_at_end()) return absl::FixedTimeZone(is_east ? offset_seconds : -offset_seconds);
-    if (!cursor.consume_character(':')) return std::nullopt;
+    if (!cursor.consume_character(':')) break;
   }
-  return std::nullopt;
+  // The name of the daylight saving time follows.
+  return absl::StrContains(",+-", cursor.peek_character()) ? make_unknown_error() : make_unsupported_error();
 }
 
 // Excludes paths and the other special names that absl::LoadTimeZone() interprets.
@@ -98,12 +108,17 @@ Result<Interval> scale_interval(const Interval& interval, auto scale_field) {
 
 Result<TimeZone> load_time_zone(std::string_view name) {
   if (is_iana_name(name)) {
-    for (const std::string& candidate : {std::string(name), capitalize_words(name), absl::AsciiStrToUpper(name)}) {
+    // The last two are for names such as US/Eastern and Etc/UTC.
+    const std::string capitalized = capitalize_words(name);
+    const std::string upper = absl::AsciiStrToUpper(name);
+    const size_t area_size = std::min(name.find('/'), name.size());
+    for (const std::string& candidate :
+         {std::string(name), capitalized, upper, upper.substr(0, area_size) + capitalized.substr(area_size),
+          capitalized.substr(0, area_size) + upper.substr(area_size)}) {
       if (TimeZone time_zone; absl::LoadTimeZone(candidate, &time_zone)) return time_zone;
     }
   }
-  if (const std::optional<TimeZone> time_zone = parse_posix_time_zone(name)) return *time_zone;
-  return make_input_error(ErrorCode::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+  return parse_posix_time_zone(name);
 }
 
 int64_t convert_wall_time_to_timestamp(std::chrono::system_clock::time_point time) {
@@ -203,9 +218,15 @@ Error make_infinite_interval_error() {
   return make_error(ErrorCode::kFeatureNotSupported, "infinite intervals are not supported");
 }
 
+bool is_infinite_interval(int64_t months, int32_t days, int64_t microseconds) {
+  return months == days && ((days == kDateInfinity && microseconds == kTimestampInfinity) ||
+                            (days == kDateNegativeInfinity && microseconds == kTimestampNegativeInfinity));
+}
+
 Result<Interval> make_checked_interval(Int128 months, Int128 days, Int128 microseconds) {
   const Interval interval{static_cast<int32_t>(months), static_cast<int32_t>(days), static_cast<int64_t>(microseconds)};
-  if (interval.months != months || interval.days != days || interval.microseconds != microseconds)
+  if (interval.months != months || interval.days != days || interval.microseconds != microseconds ||
+      is_infinite_interval(interval.months, interval.days, interval.microseconds))
     return make_range_error("interval");
   return interval;
 }

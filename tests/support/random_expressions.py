@@ -209,8 +209,6 @@ def generate_call(generator, signature, signatures):
 
 def generate_cast(generator):
     source, target = generator.choices(list(VALUES), k=2)
-    if VALUES[source] is STRINGS and target.startswith(("date", "timestamp")):
-        source = "date"  # SideDB refuses an ambiguous date with 22007, where PostgreSQL may report 22008
     return f'{generate_operand(generator, source)}::"{target}"'
 
 
@@ -307,7 +305,66 @@ def generate_datetime_parsing(generator):
     return f"{generator.choice(['to_date', 'to_timestamp'])}('{text}', '{template}')"
 
 
+def mutate_text(generator, text):
+    """Usually returns text unchanged, and otherwise with one character inserted, replaced or deleted."""
+    if generator.random() < 0.75:
+        return text
+    index = generator.randrange(len(text) + 1)
+    return text[:index] + generator.choice(["", *"0159 -+./:,TtzP"]) + text[index + generator.randint(0, 1) :]
+
+
+def generate_datetime_input(generator):
+    parts = [
+        "2025-05-06 1999/1/8 2024.02.29 20250506 2025-May-06 06-May-2025 May/6/2025 2025-06-May 2025.126 2025126 "
+        "J2460802 J2460802.75 May_6_2025 6_Sept_2025 2025_May_6 Tue_May_06 2025-02-30 0099-12-31 12345-01-01 "
+        "2011-03-27 2014-10-26 1991-03-31 2025-11-02 2025-03-09 250506 1/2/2025 epoch -infinity",
+        "07:08 7:8:9 01:30:00 02:30 23:59:60 24:00:00 12:00:00.5 07:08:09.1234565 08:09.5 T07:08:09 070809 T0708 "
+        "070809.25 070809-08 99:00 256199 allballs",
+        "Z UTC +05:30 -8 +0530 -01:02:03 +16 MSK IST CEST MET_DST VET LHDT Europe/Berlin america/lima us/eastern "
+        "Etc/GMT+3 UTC+2 Japan Mars/Base",
+        "AM PM BC AD at Friday 2025",
+    ]
+    type_name = generator.choice(["date", "time", "timestamp", "timestamptz", "timestamptz"])
+    probabilities = [0.3 if type_name == "time" else 0.97, 0.8, 0.6, 0.3]
+    words = [
+        generator.choice(part.split()) for part, p in zip(parts, probabilities, strict=True) if generator.random() < p
+    ]
+    if generator.random() < 0.15:
+        generator.shuffle(words)
+    return f"'{mutate_text(generator, ' '.join(words).replace('_', ' '))}'::{type_name}"
+
+
+def generate_interval_input(generator):
+    numbers = "0 1 2 15 -3 1.5 -0.25 .5 0.0000005 2147483647 -2147483648 178956971 9223372036854775807".split()
+    if generator.random() < 0.3:
+        dates = [
+            "",
+            "0001-02-03",
+            "00010203",
+            "2",
+            "1-2.5",
+            "".join(generator.choice(numbers) + unit for unit in "YMWD" if generator.random() < 0.5),
+        ]
+        times = [
+            "",
+            "T04:05:06",
+            "T040506.5",
+            "T4:5",
+            "T1e1H",
+            "T" + "".join(generator.choice(numbers) + unit for unit in "HMS" if generator.random() < 0.5),
+        ]
+        text = "P" + generator.choice(dates) + generator.choice(times)
+    else:
+        units = "us microseconds ms s seconds m min h hours d days w mon months y years dec c millenniums".split()
+        quantities = [f"{generator.choice(numbers)}{generator.choice(['', ' ', ' '])}{unit}" for unit in units]
+        fields = [*quantities, *numbers[:6], "1-2", "-1-11", "04:05", "-4:05:06.5", "+05:06.5", "100:60", "@"]
+        text = " ".join(generator.choices(fields, k=generator.randint(1, 3))) + generator.choice(["", "", "", " ago"])
+    return f"'{mutate_text(generator, text)}'::interval"
+
+
 SYNTAX_GENERATORS = [
+    generate_datetime_input,
+    generate_interval_input,
     generate_cast,
     generate_array_literal,
     generate_pattern_match,

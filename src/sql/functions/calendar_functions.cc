@@ -4,6 +4,7 @@
 #include "sql/functions/function.h"
 #include "sql/parser/parse_nodes.h"
 #include "types/datetime_text.h"
+#include "types/time_zone_names.h"
 
 namespace sidedb {
 namespace {
@@ -84,8 +85,8 @@ Result<Value> make_timestamp_from_fields(const FunctionCall& call) {
   }
   if (!TextCursor(zone_name).is_at_letter())
     return make_error(ErrorCode::kInvalidParameterValue, "time zone \"{}\" not recognized", zone_name);
-  SIDEDB_ASSIGN(const TimeZone time_zone, resolve_time_zone(zone_name));
-  return wrap_result(convert_local_to_utc(local, time_zone));
+  SIDEDB_ASSIGN(const NamedTimeZone zone, resolve_time_zone(zone_name));
+  return wrap_result(zone.convert_local_to_utc(local));
 }
 
 // The arguments are years, months, weeks, days, hours, minutes and seconds; missing ones are 0.

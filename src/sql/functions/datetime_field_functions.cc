@@ -8,6 +8,7 @@
 #include "types/calendar.h"
 #include "types/datetime_text.h"
 #include "types/input_error.h"
+#include "types/time_zone_names.h"
 
 namespace sidedb {
 namespace {
@@ -228,7 +229,8 @@ Result<Value> truncate_timestamp(const FunctionCall& call) {
   const int64_t timestamp = call.get_integer(1);
   if (!is_finite_timestamp(timestamp)) return call.arguments[1];
   if (call.arguments.size() == 3) {
-    SIDEDB_ASSIGN(time_zone, resolve_time_zone(call.get_string(2)));
+    SIDEDB_ASSIGN(const NamedTimeZone zone, resolve_time_zone(call.get_string(2)));
+    time_zone = zone.time_zone;
   }
   SIDEDB_ASSIGN(const Field field, parse_field(call, kZoneMinute));
   if (field > kMillennium) return make_unit_error(call);

@@ -3,6 +3,7 @@
 
 #include "sql/functions/function.h"
 #include "types/datetime_text.h"
+#include "types/time_zone_names.h"
 
 namespace sidedb {
 namespace {
@@ -54,9 +55,10 @@ Result<Value> compute_interval_quotient(const FunctionCall& call) {
 }
 
 Result<Value> convert_time_zone(const FunctionCall& call) {
-  SIDEDB_ASSIGN(const TimeZone time_zone, resolve_time_zone(call.get_string(0)));
-  const auto convert = call.get_result_type() == kTimestamp ? convert_utc_to_local : convert_local_to_utc;
-  return wrap_result(convert(call.get_integer(1), time_zone));
+  SIDEDB_ASSIGN(const NamedTimeZone zone, resolve_time_zone(call.get_string(0)));
+  const int64_t timestamp = call.get_integer(1);
+  return wrap_result(call.get_result_type() == kTimestamp ? zone.convert_utc_to_local(timestamp)
+                                                          : zone.convert_local_to_utc(timestamp));
 }
 
 Result<Value> convert_by_offset(const FunctionCall& call) {

@@ -20,7 +20,7 @@ using testing::HasSubstr;
 TEST(InputValidationTest, RefusesAmbiguousDates) {
   for (const char* text : {"01/02/2024", "1-2-3", "24-01-02", "Jan 2 03", "31.01.2024 10:00"}) {
     const Result<Value> value = parse_text_value(TypeId::kTimestamp, text);
-    ASSERT_EQ(get_sqlstate(value), "22007") << text;
+    ASSERT_EQ(get_sqlstate(value), "0A000") << text;
     EXPECT_THAT(value.get_error().message, HasSubstr("ambiguous"));
   }
 }
