@@ -2,10 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
 #include "common/bytes.h"
+#include "pgwire/postgres_setting_names.h"
 #include "pgwire/setting_definitions.h"
 
 namespace sidedb {
@@ -14,7 +16,22 @@ namespace {
 constexpr size_t kMaximumEntryCount = 1000;
 constexpr SettingDefinition kUserDefinition = {.validate = validate_text_setting};
 
+// Two or more identifiers, separated by dots.
+bool is_valid_user_setting_name(std::string_view name) {
+  const auto is_letter = [](char character) {
+    return absl::ascii_isalpha(character) || character == '_' || !absl::ascii_isascii(character);
+  };
+  const std::vector<std::string_view> parts = absl::StrSplit(name, '.');
+  return std::ranges::all_of(parts, [&](std::string_view part) {
+    return !part.empty() && is_letter(part[0]) && std::ranges::all_of(part, [&](char character) {
+      return is_letter(character) || absl::ascii_isdigit(character) || character == '$';
+    });
+  });
+}
+
 Error make_unknown_name_error(std::string_view name) {
+  if (is_postgres_setting(name))
+    return make_error(ErrorCode::kFeatureNotSupported, "configuration parameter \"{}\" is not supported", name);
   return make_error(ErrorCode::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
 }
 
@@ -163,6 +180,8 @@ Result<SessionSettings::Entry*> SessionSettings::find_writable_entry(std::string
   }
   if (!absl::StrContains(name, '.') || absl::StartsWithIgnoreCase(name, "sidedb."))
     return make_unknown_name_error(name);
+  if (!is_valid_user_setting_name(name))
+    return make_error(ErrorCode::kInvalidName, "invalid configuration parameter name \"{}\"", name);
   if (entries_.size() >= kMaximumEntryCount) {
     return make_error(ErrorCode::kProgramLimitExceeded, "a session cannot have more than {} parameters",
                       kMaximumEntryCount);

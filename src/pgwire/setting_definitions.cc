@@ -17,6 +17,30 @@ namespace {
 constexpr auto kMillisecondsPerUnit = std::to_array<std::pair<std::string_view, double>>(
     {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"", 1}, {"us", 0.001}});
 
+using UnitList = std::span<const std::pair<std::string_view, double>>;
+
+// A number with one of units, rounded to a multiple of step. Returns the number of steps.
+std::optional<int32_t> parse_quantity(std::string_view text, UnitList units, double step = 1) {
+  TextCursor cursor(absl::StripAsciiWhitespace(text));
+  double count = 0;
+  if (!absl::SimpleAtod(cursor.read_while([](char character) { return !absl::ascii_isalpha(character); }), &count))
+    return std::nullopt;
+  const auto unit = std::ranges::find(units, cursor.get_remaining(), &UnitList::value_type::first);
+  if (unit == units.end()) return std::nullopt;
+  const double step_count = std::rint(count * unit->second / step);
+  if (!(step_count >= 0 && step_count <= std::numeric_limits<int32_t>::max())) return std::nullopt;
+  return static_cast<int32_t>(step_count);
+}
+
+// Uses the first of units that divides quantity.
+std::string format_quantity(int64_t quantity, UnitList units) {
+  if (quantity == 0) return "0";
+  const auto amount = static_cast<double>(quantity);
+  const auto unit =
+      std::ranges::find_if(units, [&](const auto& candidate) { return std::fmod(amount, candidate.second) == 0; });
+  return fmt::format("{}{}", amount / unit->second, unit->first);
+}
+
 Error make_invalid_value_error(std::string_view name, std::string_view value) {
   return make_error(ErrorCode::kInvalidParameterValue, "invalid value for parameter \"{}\": \"{}\"", name, value);
 }
@@ -29,11 +53,7 @@ Error make_unsupported_value_error(std::string_view name, std::string_view value
 Result<std::string> validate_timeout(std::string_view name, std::string_view value) {
   const std::optional<std::chrono::milliseconds> timeout = parse_timeout(value);
   if (!timeout) return make_invalid_value_error(name, value);
-  if (timeout->count() == 0) return "0";
-  const auto milliseconds = static_cast<double>(timeout->count());
-  const auto* unit = std::ranges::find_if(
-      kMillisecondsPerUnit, [&](const auto& candidate) { return std::fmod(milliseconds, candidate.second) == 0; });
-  return fmt::format("{}{}", milliseconds / unit->second, unit->first);
+  return format_quantity(timeout->count(), kMillisecondsPerUnit);
 }
 
 Result<std::string> validate_time_zone(std::string_view name, std::string_view value) {
@@ -46,6 +66,7 @@ Result<std::string> validate_time_zone(std::string_view name, std::string_view v
     return hours < 0 ? fmt::format("<-{0}>+{0}", offset) : fmt::format("<+{0}>-{0}", offset);
   }
   const Result<TimeZone> time_zone = load_time_zone(value);
+  if (time_zone.has_error(ErrorCode::kFeatureNotSupported)) return time_zone.get_error();
   if (!time_zone) return make_invalid_value_error(name, value);
   return absl::EqualsIgnoreCase(time_zone->name(), value) ? time_zone->name() : absl::AsciiStrToUpper(value);
 }
@@ -125,6 +146,31 @@ Result<std::string> validate_synchronous_commit(std::string_view name, std::stri
   return validate_choice_setting(name, value, {"on", "off", "local", "remote_write", "remote_apply"});
 }
 
+Result<std::string> validate_plan_cache_mode(std::string_view name, std::string_view value) {
+  return validate_choice_setting(name, value, {"auto", "force_generic_plan", "force_custom_plan"});
+}
+
+Result<std::string> validate_locale(std::string_view name, std::string_view value) {
+  if (value != "C" && value != "POSIX") return make_unsupported_value_error(name, value);
+  return std::string(value);
+}
+
+Result<std::string> validate_real_setting(std::string_view name, std::string_view value) {
+  double number = 0;
+  if (!absl::SimpleAtod(value, &number) || !(number >= -1)) return make_invalid_value_error(name, value);
+  return fmt::format("{:g}", number);
+}
+
+// A number without a unit counts blocks of kBlockKilobytes. The result has the largest unit that divides it.
+template <int kBlockKilobytes>
+Result<std::string> validate_size_setting(std::string_view name, std::string_view value) {
+  constexpr auto kKilobytesPerUnit = std::to_array<std::pair<std::string_view, double>>(
+      {{"TB", 0x1p30}, {"GB", 0x1p20}, {"MB", 0x1p10}, {"kB", 1}, {"", kBlockKilobytes}, {"B", 0x1p-10}});
+  const std::optional<int32_t> block_count = parse_quantity(value, kKilobytesPerUnit, kBlockKilobytes);
+  if (!block_count) return make_invalid_value_error(name, value);
+  return format_quantity(int64_t{*block_count} * kBlockKilobytes, kKilobytesPerUnit);
+}
+
 constexpr std::string_view kWithoutEffect = "Accepted for compatibility; it has no effect.";
 
 constexpr auto kDefinitions = std::to_array<SettingDefinition>({
@@ -159,38 +205,78 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"TimeZone", "UTC", validate_time_zone, true, "The time zone of timestamptz input and output."},
     {"transaction_timeout", "0", validate_timeout, false, "The time limit of a transaction."},
 
+    {"array_nulls", "on", validate_enabled_setting, false, kWithoutEffect},
     {"backslash_quote", "safe_encoding", validate_text_setting, false, kWithoutEffect},
     {"check_function_bodies", "on", validate_boolean_setting, false, kWithoutEffect},
-    {"cursor_tuple_fraction", "0.1", validate_text_setting, false, kWithoutEffect},
+    {"cpu_index_tuple_cost", "0.005", validate_real_setting, false, kWithoutEffect},
+    {"cpu_operator_cost", "0.0025", validate_real_setting, false, kWithoutEffect},
+    {"cpu_tuple_cost", "0.01", validate_real_setting, false, kWithoutEffect},
+    {"cursor_tuple_fraction", "0.1", validate_real_setting, false, kWithoutEffect},
     {"deadlock_timeout", "1s", validate_timeout, false, kWithoutEffect},
     {"default_statistics_target", "100", validate_unsigned_setting, false, kWithoutEffect},
     {"default_table_access_method", "heap", validate_access_method, false, kWithoutEffect},
     {"default_tablespace", "", validate_empty_setting, false, kWithoutEffect},
     {"default_transaction_deferrable", "off", validate_boolean_setting, false, kWithoutEffect},
     {"default_with_oids", "off", validate_disabled_setting, false, kWithoutEffect},
-    {"effective_cache_size", "4GB", validate_text_setting, false, kWithoutEffect},
+    {"effective_cache_size", "4GB", validate_size_setting<8>, false, kWithoutEffect},
+    {"effective_io_concurrency", "1", validate_unsigned_setting, false, kWithoutEffect},
+    {"enable_async_append", "on", validate_boolean_setting, false, kWithoutEffect},
     {"enable_bitmapscan", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_gathermerge", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_group_by_reordering", "on", validate_boolean_setting, false, kWithoutEffect},
     {"enable_hashagg", "on", validate_boolean_setting, false, kWithoutEffect},
     {"enable_hashjoin", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_incremental_sort", "on", validate_boolean_setting, false, kWithoutEffect},
     {"enable_indexonlyscan", "on", validate_boolean_setting, false, kWithoutEffect},
     {"enable_indexscan", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_material", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_memoize", "on", validate_boolean_setting, false, kWithoutEffect},
     {"enable_mergejoin", "on", validate_boolean_setting, false, kWithoutEffect},
     {"enable_nestloop", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_parallel_append", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_parallel_hash", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_partition_pruning", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_partitionwise_aggregate", "off", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_partitionwise_join", "off", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_presorted_aggregate", "on", validate_boolean_setting, false, kWithoutEffect},
     {"enable_seqscan", "on", validate_boolean_setting, false, kWithoutEffect},
     {"enable_sort", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"enable_tidscan", "on", validate_boolean_setting, false, kWithoutEffect},
     {"escape_string_warning", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"from_collapse_limit", "8", validate_unsigned_setting, false, kWithoutEffect},
+    {"geqo", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"geqo_threshold", "12", validate_unsigned_setting, false, kWithoutEffect},
+    {"hash_mem_multiplier", "2", validate_real_setting, false, kWithoutEffect},
     {"jit", "off", validate_boolean_setting, false, kWithoutEffect},
+    {"jit_above_cost", "100000", validate_real_setting, false, kWithoutEffect},
+    {"jit_inline_above_cost", "500000", validate_real_setting, false, kWithoutEffect},
+    {"jit_optimize_above_cost", "500000", validate_real_setting, false, kWithoutEffect},
+    {"join_collapse_limit", "8", validate_unsigned_setting, false, kWithoutEffect},
     {"lc_messages", "C", validate_text_setting, false, kWithoutEffect},
-    {"maintenance_work_mem", "64MB", validate_text_setting, false, kWithoutEffect},
+    {"lc_monetary", "C", validate_locale, false, kWithoutEffect},
+    {"lc_numeric", "C", validate_locale, false, kWithoutEffect},
+    {"lc_time", "C", validate_locale, false, kWithoutEffect},
+    {"maintenance_work_mem", "64MB", validate_size_setting<1>, false, kWithoutEffect},
+    {"max_parallel_maintenance_workers", "2", validate_unsigned_setting, false, kWithoutEffect},
+    {"max_parallel_workers", "8", validate_unsigned_setting, false, kWithoutEffect},
     {"max_parallel_workers_per_gather", "2", validate_unsigned_setting, false, kWithoutEffect},
-    {"plan_cache_mode", "auto", validate_text_setting, false, kWithoutEffect},
-    {"random_page_cost", "4", validate_text_setting, false, kWithoutEffect},
+    {"min_parallel_index_scan_size", "512kB", validate_size_setting<8>, false, kWithoutEffect},
+    {"min_parallel_table_scan_size", "8MB", validate_size_setting<8>, false, kWithoutEffect},
+    {"parallel_leader_participation", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"parallel_setup_cost", "1000", validate_real_setting, false, kWithoutEffect},
+    {"parallel_tuple_cost", "0.1", validate_real_setting, false, kWithoutEffect},
+    {"plan_cache_mode", "auto", validate_plan_cache_mode, false, kWithoutEffect},
+    {"quote_all_identifiers", "off", validate_disabled_setting, false, kWithoutEffect},
+    {"random_page_cost", "4", validate_real_setting, false, kWithoutEffect},
     {"restrict_nonsystem_relation_kind", "", validate_text_setting, false, kWithoutEffect},
     {"row_security", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"seq_page_cost", "1", validate_real_setting, false, kWithoutEffect},
     {"session_replication_role", "origin", validate_replication_role, false, kWithoutEffect},
     {"synchronize_seqscans", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"temp_buffers", "8MB", validate_size_setting<8>, false, kWithoutEffect},
     {"transaction_deferrable", "off", validate_boolean_setting, false, kWithoutEffect},
-    {"work_mem", "4MB", validate_text_setting, false, kWithoutEffect},
+    {"transform_null_equals", "off", validate_disabled_setting, false, kWithoutEffect},
+    {"work_mem", "4MB", validate_size_setting<1>, false, kWithoutEffect},
     {"xmloption", "content", validate_xml_option, false, kWithoutEffect},
 });
 
@@ -199,17 +285,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
 std::span<const SettingDefinition> get_common_setting_definitions() { return kDefinitions; }
 
 std::optional<std::chrono::milliseconds> parse_timeout(std::string_view text) {
-  TextCursor cursor(absl::StripAsciiWhitespace(text));
-  double count = 0;
-  if (!absl::SimpleAtod(cursor.read_while([](char character) { return !absl::ascii_isalpha(character); }), &count))
-    return std::nullopt;
-  for (const auto& [unit, unit_milliseconds] : kMillisecondsPerUnit) {
-    const double milliseconds = std::rint(count * unit_milliseconds);
-    if (unit == cursor.get_remaining() && milliseconds >= 0 && milliseconds <= std::numeric_limits<int32_t>::max()) {
-      return std::chrono::milliseconds(static_cast<int64_t>(milliseconds));
-    }
-  }
-  return std::nullopt;
+  const std::optional<int32_t> milliseconds = parse_quantity(text, kMillisecondsPerUnit);
+  return milliseconds ? std::optional(std::chrono::milliseconds(*milliseconds)) : std::nullopt;
 }
 
 Result<std::string> validate_text_setting(std::string_view /*name*/, std::string_view value) {
