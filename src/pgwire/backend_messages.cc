@@ -3,6 +3,7 @@
 #include "pgwire/copy_messages.h"
 #include "pgwire/message_io.h"
 #include "types/binary_format.h"
+#include "types/record.h"
 
 namespace sidedb {
 namespace {
@@ -53,7 +54,7 @@ void append_row_description(std::string& output, std::span<const ResultColumn> c
   MessageBuilder message(output, 'T');
   message.add_integer<uint16_t>(columns.size());
   for (size_t i = 0; i < columns.size(); ++i) {
-    const SqlType type = columns[i].type;
+    const SqlType type = get_external_type(columns[i].type);
     const WireFormat format = formats.empty() ? WireFormat::kText : formats[i];
     message.add_string(columns[i].name).add_integer(columns[i].table_oid).add_integer(columns[i].column_number);
     message.add_integer(static_cast<uint32_t>(type.id)).add_integer(get_type_size(type.id)).add_integer(type.modifier);

@@ -226,6 +226,12 @@ Result<Value> cast_value(TypeId source, SqlType target, Value value, CastContext
                         format_type_name(target.id));
     }
     if (value.is_null()) return value;
+    // The cast may be that of a comparison, which PostgreSQL evaluates without one.
+    if (source == TypeId::kDate && is_timestamp_type(target.id) && context == CastContext::kImplicit &&
+        !convert_date_to_timestamp(value.get_integer())) {
+      return Error{ErrorCode::kFeatureNotSupported,
+                   "an implicit cast of a date beyond the range of timestamps is not supported"};
+    }
     SIDEDB_ASSIGN(value, convert_value(source, target.id, std::move(value), time_zone));
   }
   return apply_modifier(target, std::move(value), context);

@@ -48,7 +48,7 @@ void append_json_value(std::string& output, TypeId type, const Value& value, con
 }
 
 Status append_json_key(std::string& output, TypeId type, const Value& value, const TextOptions& options) {
-  if (is_json_type(type) || is_array_type(type))
+  if (is_json_type(type) || is_array_type(type) || type == TypeId::kRecord)
     return Error{ErrorCode::kInvalidParameterValue, "key value must be scalar, not array, composite, or json"};
   const size_t offset = output.size();
   append_json_value(output, type, value, options);

@@ -154,6 +154,15 @@ Result<std::string> decode_json_string(std::string_view literal) {
   return read_json_string(cursor);
 }
 
+Status check_unicode_escapes(std::string_view document) {
+  if (!absl::StrContains(document, "\\u")) return Ok{};
+  for (TextCursor cursor(document);;) {
+    cursor.read_while([](char character) { return character != '"'; });
+    if (cursor.is_at_end()) return Ok{};
+    SIDEDB_TRY(read_json_string(cursor));
+  }
+}
+
 bool is_json_string_equal(std::string_view document, std::string_view text) {
   if (!document.starts_with('"') || document.size() < text.size() + 2) return false;
   if (!absl::StrContains(document, '\\')) return document.substr(1, document.size() - 2) == text;

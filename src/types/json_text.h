@@ -41,6 +41,8 @@ std::optional<int32_t> parse_json_index(std::string_view step);
 Result<std::string> read_json_string(TextCursor& cursor, bool decodes_unicode = true);
 // Never fails for jsonb.
 Result<std::string> decode_json_string(std::string_view literal);
+// Type json accepts \u0000 and incomplete surrogate pairs, but a function that decodes strings refuses the document.
+Status check_unicode_escapes(std::string_view document);
 bool is_json_string_equal(std::string_view document, std::string_view text);
 void append_json_string(std::string& output, std::string_view text);
 

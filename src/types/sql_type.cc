@@ -1,5 +1,9 @@
 #include "types/sql_type.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
 #include <algorithm>
 #include <array>
 
@@ -54,12 +58,16 @@ constexpr auto kTypeDescriptors = std::to_array<TypeDescriptor>({
     {TypeId::kUnknown, "unknown", "unknown", "", -2},
 });
 
-constexpr auto kUnsupportedTypeNames = std::to_array<std::string_view>(
-    {"bit",       "box",       "cid",         "cidr",   "circle", "daterange", "inet",
-     "int4range", "int8range", "jsonpath",    "line",   "lseg",   "macaddr",   "macaddr8",
-     "money",     "numrange",  "path",        "pg_lsn", "point",  "polygon",   "regcollation",
-     "regconfig", "regoper",   "regoperator", "tid",    "timetz", "tsquery",   "tsrange",
-     "tstzrange", "tsvector",  "varbit",      "void",   "xid8",   "xml"});
+// PostgreSQL's other built-in types, separated by spaces.
+constexpr std::string_view kUnsupportedTypeNames =
+    "any anyarray anycompatible anycompatiblearray anycompatiblemultirange anycompatiblenonarray anycompatiblerange "
+    "anyelement anyenum anymultirange anynonarray anyrange bit box cid cidr circle cstring datemultirange daterange "
+    "event_trigger fdw_handler gtsvector index_am_handler inet int4multirange int4range int8multirange int8range "
+    "internal jsonpath language_handler line lseg macaddr macaddr8 money nummultirange numrange path "
+    "pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_lsn pg_mcv_list "
+    "pg_ndistinct pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper regoperator "
+    "table_am_handler tid timetz trigger tsm_handler tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector "
+    "txid_snapshot varbit void xid8 xml";
 
 // By the OID of an array or vector type.
 constexpr auto kElementTypeOids = [] {
@@ -161,7 +169,8 @@ Result<SqlType> resolve_type_name(std::string_view name, std::span<const int32_t
       return resolve_modifier(type, arguments);
     }
   }
-  if (std::ranges::find(kUnsupportedTypeNames, name) != kUnsupportedTypeNames.end()) {
+  static const absl::flat_hash_set<std::string_view> kUnsupportedNames = absl::StrSplit(kUnsupportedTypeNames, ' ');
+  if (kUnsupportedNames.contains(absl::StripPrefix(name, "_"))) {
     return make_error(ErrorCode::kFeatureNotSupported, "type {} is not supported", name);
   }
   return make_error(ErrorCode::kUndefinedObject, "type \"{}\" does not exist", name);

@@ -80,6 +80,57 @@ def test_random_syntax(connections, generate_expression):
     assert_same_results(connections, [generate_expression(generator) for _ in range(600 * SCALE)])
 
 
+def test_every_time_zone_abbreviation(connections):
+    query = "SELECT abbrev FROM pg_timezone_abbrevs"
+    expressions = [
+        f"'{day} 02:30 {name}'::timestamptz, '{day} 02:30Z'::timestamptz AT TIME ZONE '{name}'"
+        for (name,) in connections[0].execute(query)
+        for day in ("1950-01-01", "2012-07-01", "2040-01-01")
+    ]
+    assert_same_results(connections, expressions)
+
+
+@pytest.mark.parametrize(
+    ("statement", "feature"),
+    [
+        ("SELECT '01/02/2024'::date", "order of year, month and day"),
+        ("SELECT 'tomorrow 10:00'::timestamp", "tomorrow"),
+        ("SELECT now() AT TIME ZONE 'CST7CDT,M4.1.0,M10.5.0'", "POSIX time zone"),
+        ("SELECT '3000000-01-01'::date > '2025-01-01'::timestamp", "beyond the range of timestamps"),
+        ("SELECT interval '2147483647 months 2147483647 days 9223372036854775807 us'", "infinite"),
+        ("SET LOCAL TIME ZONE '-2.5'; SELECT to_char(now(), 'TZ')", "pattern TZ"),
+        ("SELECT * FROM (SELECT) e, LATERAL (VALUES (e.*)) v", "not supported"),
+        ("SELECT NULL::samples", "row type"),
+        ("SELECT NULL::int4multirange", "int4multirange"),
+        ("SELECT tsquery('a')", "tsquery"),
+        ("SELECT 'a' COLLATE \"C\" < 'b' COLLATE \"POSIX\"", "COLLATE"),
+        ("SELECT 1_000", "numeric literal"),
+        ("SELECT 'é', 0x10" + " " * 2000, "numeric literal"),
+        ("SELECT '1' IS NOT JSON", "IS JSON"),
+        ("SELECT now() AT LOCAL", "AT LOCAL"),
+        ("SELECT json_object('a': 1)", "JSON_OBJECT"),
+        ("SELECT json_value('1', '$')", "json_value"),
+        ("SELECT * FROM json_table('[]', '$' COLUMNS (a int))", "JSON_TABLE"),
+        ("SELECT system_user", "SYSTEM_USER"),
+        ("SELECT current_setting('block_size')", "block_size"),
+    ],
+    ids=lambda value: value[:40],
+)
+def test_valid_input_without_an_implementation_is_refused(connections, statement, feature):
+    for connection in connections[1:]:
+        outcome = run_simple_query(connection, statement)
+        assert outcome.sqlstate == "0A000" and feature in outcome.message, outcome
+
+
+def test_whole_row_has_the_type_of_its_table(connections):
+    row_type_query = "SELECT reltype FROM pg_class WHERE relname = 'samples'"
+    for connection in connections:
+        (row_type,) = connection.execute(row_type_query).fetchone()
+        outcome = run_simple_query(connection, "SELECT s, coalesce(s), ROW(1) FROM samples s LIMIT 1")
+        assert [column[1:] for column in outcome.columns] == [(row_type, -1), (row_type, -1), (2249, -1)]
+    assert connections[1].execute("SELECT pg_typeof(s)::text FROM samples s LIMIT 1").fetchone() == ("samples",)
+
+
 @pytest.mark.parametrize("type_name", random_expressions.VALUES)
 def test_binary_array_results_and_parameters(connections, type_name):
     def run_binary_query(connection, query, values=(), types=()):

@@ -69,8 +69,8 @@ Status ClauseBinder::bind_aggregate_order(const PgQuery__FuncCall& call, const E
                                           AggregateCall& aggregate, std::vector<Projection>& projections) {
   for (const ParseNode* node : SIDEDB_NODE_LIST(call, agg_order)) {
     SIDEDB_ASSIGN(ExpressionPointer key, bind_expression(*node->sort_by->node));
-    const auto argument =
-        std::ranges::find_if(arguments, [&](const auto& other) { return are_expressions_equal(*other, *key); });
+    const auto argument = std::ranges::find_if(
+        arguments, [&](const auto& other) { return other->type == key->type && are_expressions_equal(*other, *key); });
     if (argument != arguments.end()) {
       key = aggregate.call->arguments[argument - arguments.begin()];
     } else if (aggregate.is_distinct) {

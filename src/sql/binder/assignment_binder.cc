@@ -20,6 +20,7 @@ Result<ExpressionPointer> bind_assigned_value(ClauseBinder& binder, const ParseN
                   source.sub_link->sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK)) {
     return make_unsupported_error("a multiple-column assignment from anything but a row constructor or a subquery");
   }
+  if (is_row) SIDEDB_TRY(check_no_star(SIDEDB_NODE_LIST(*source.row_expr, args), "a row constructor"));
   if (!is_row && assignment.colno == 1) {
     SIDEDB_ASSIGN(subquery_columns, binder.bind_subquery_columns(*source.sub_link));
   }

@@ -41,6 +41,22 @@ QueryBindingState& BindContext::get_query_state() {
   return *query_state_;
 }
 
+Status BindContext::add_explicit_collation(std::string_view name) {
+  const std::string previous = std::exchange(explicit_collation_, name);
+  if (previous.empty() || previous == name || (is_column_collation(previous) && is_column_collation(name))) return Ok{};
+  return make_unsupported_error(fmt::format(R"(COLLATE "{}" together with COLLATE "{}")", name, previous));
+}
+
+Result<SqlType> BindContext::resolve_type(const PgQuery__TypeName& type_name) const {
+  Result<SqlType> type = sidedb::resolve_type(type_name);
+  if (!type.has_error(ErrorCode::kUndefinedObject)) return type;
+  SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(type_name, names)));
+  if (!find_relation(catalog_, name, get_search_path()) &&
+      find_system_relation(catalog_, name, get_search_path()) == nullptr)
+    return type;
+  return make_unsupported_error(fmt::format("the row type of \"{}\"", name));
+}
+
 Result<CatalogRelation> BindContext::resolve_relation(const QualifiedName& name) {
   Result<CatalogRelation> relation = sidedb::resolve_relation(catalog_, name, get_search_path());
   if (!relation && (name.name.starts_with("pg_") || name.schema_name == "information_schema")) {

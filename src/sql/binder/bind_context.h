@@ -5,6 +5,7 @@
 
 #include "sql/executor/plan.h"
 #include "sql/functions/function.h"
+#include "sql/parser/column_name.h"
 #include "sql/parser/parse_nodes.h"
 
 namespace sidedb {
@@ -32,6 +33,7 @@ class BindContext {
   Plan& get_plan() const { return plan_; }
   const SearchPath& get_search_path() const { return *options_.search_path; }
   QueryBindingState& get_query_state();
+  SubqueryColumnNames& get_subquery_column_names() { return subquery_column_names_; }
 
   // Until the result is destroyed, text has the meaning that it has in a view, which no session setting changes.
   [[nodiscard]] auto enter_view() {
@@ -44,8 +46,14 @@ class BindContext {
   // True if a literal would have had another value in UTC.
   bool has_local_time_literal() const { return has_local_time_literal_; }
 
+  // Like the function of this name, but the row type of a table or view is kFeatureNotSupported.
+  Result<SqlType> resolve_type(const PgQuery__TypeName& type_name) const;
   // Searches the path, and makes the plan invalid once name denotes another relation.
   Result<CatalogRelation> resolve_relation(const QualifiedName& name);
+
+  // All collations sort like C, but PostgreSQL fails if two of them meet, which the binder does not track. So this
+  // refuses a statement that names POSIX or ucs_basic together with another collation.
+  Status add_explicit_collation(std::string_view name);
 
   // Returns the first of slot_count new, consecutive slots.
   size_t allocate_slots(size_t slot_count = 1);
@@ -83,6 +91,8 @@ class BindContext {
   BindOptions options_;
   Plan& plan_;
   bool has_local_time_literal_ = false;
+  SubqueryColumnNames subquery_column_names_;
+  std::string explicit_collation_;                  // the latest one
   std::shared_ptr<QueryBindingState> query_state_;  // created on first use
 };
 

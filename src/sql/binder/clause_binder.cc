@@ -64,7 +64,9 @@ Result<std::vector<Target>> ClauseBinder::bind_target_list(ParseNodeList nodes) 
       std::ranges::move(columns, std::back_inserter(targets));
     } else {
       SIDEDB_ASSIGN(ExpressionPointer expression, bind_expression(*target.val));
-      targets.push_back({*target.name == '\0' ? choose_column_name(*target.val) : target.name, std::move(expression)});
+      std::string name =
+          *target.name == '\0' ? choose_column_name(*target.val, context_.get_subquery_column_names()) : target.name;
+      targets.push_back({std::move(name), std::move(expression)});
     }
     SIDEDB_TRY(check_result_column_count(targets.size()));
   }

@@ -11,7 +11,11 @@ struct SelectState {
   QueryBlock& query;  // receives the aggregates, windows and set-returning calls
   const PgQuery__SelectStmt& statement;
   // By their text, so that GROUP BY and DISTINCT recognize one of the select list.
-  std::map<std::string, ExpressionPointer> subqueries;
+  struct Subquery {
+    ExpressionPointer expression;
+    std::string column_name;
+  };
+  std::map<std::string, Subquery> subqueries;
 };
 
 struct Clause {

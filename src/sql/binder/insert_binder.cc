@@ -137,11 +137,14 @@ class InsertBinder {
     return make_key_prefetch_node(std::move(input), std::move(layout), make_scan_node(target_, std::move(search)));
   }
 
-  // A single row is evaluated before any other work, so its casts of parameters need no second evaluation.
+  // A single row is evaluated before any other work, so its casts of parameters need no second evaluation, unless they
+  // follow a column with a side effect, such as nextval().
   void add_constant_checks(bool is_single_row) {
     for (const ExpressionList& row : rows_) {
+      bool is_first_work = is_single_row;
       for (const ExpressionPointer& value : row) {
-        if (!is_single_row || !is_operation_on_constants(*value)) context_.add_constant_check(value);
+        if (!is_first_work || !is_operation_on_constants(*value)) context_.add_constant_check(value);
+        is_first_work &= value->volatility != Volatility::kVolatile;
       }
     }
   }

@@ -1,6 +1,7 @@
 #include "sql/binder/name_scope.h"
 
 #include <algorithm>
+#include "types/record.h"
 
 namespace sidedb {
 namespace {
@@ -115,6 +116,7 @@ RelationNames list_table_names(TableReference& reference) {
   RelationNames names;
   for (size_t i = 0; i < table.columns.size(); ++i) names.columns.push_back({table.columns[i].name, {}, &reference, i});
   names.ranges.push_back({reference.name, names.columns});
+  names.ranges[0].row_type = make_row_type(compute_oid(table.get_object_id(), OidKind::kRowType));
   if (reference.name == table.name) names.ranges[0].schema_name = table.schema_name;
   return names;
 }

@@ -3,6 +3,8 @@
 
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/named_arguments.h"
+#include "types/object_reference.h"
+#include "types/record.h"
 
 namespace sidedb {
 namespace {
@@ -29,6 +31,11 @@ Status prepend_current_date(BindContext& context, ExpressionList& arguments) {
 
 Result<const Function*> ExpressionBinder::resolve_call(std::string_view name, ExpressionList& arguments,
                                                        CallSyntax syntax) {
+  // A name is compared as text, but an untyped operand is a name too, which has a maximum length.
+  for (size_t i = 0; i < 2 && arguments.size() == 2 && is_comparison_symbol(name); ++i) {
+    if (arguments[i]->type.id != TypeId::kUnknown || arguments[1 - i]->type.id != TypeId::kName) continue;
+    SIDEDB_ASSIGN(arguments[i], context_.coerce_expression(arguments[i], {TypeId::kName}));
+  }
   const std::vector<TypeId> types = list_expression_types(arguments);
   SIDEDB_ASSIGN(const Function* function, resolve_overload(*context_.get_options().functions, name, types, syntax));
   for (size_t i = 0; i < arguments.size(); ++i) {
@@ -171,8 +178,13 @@ Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__Fu
     // PostgreSQL would look for a field of that name.
     if (arguments[0]->type.id == TypeId::kRecord && context_.get_options().functions->find_overloads(name) == nullptr)
       return make_unsupported_error(fmt::format("function {}(record)", name));
+    if (name == "pg_typeof" && is_row_type(arguments[0]->type)) {
+      const auto oid = static_cast<uint32_t>(get_external_type(arguments[0]->type).id);
+      return context_.resolve_object_reference(make_constant({TypeId::kRegtype}, make_object_reference({oid})));
+    }
     // The name of a type, as in date(x), is a cast.
     const Result<SqlType> type = resolve_type_name(name);
+    if (type.has_error(ErrorCode::kFeatureNotSupported)) return type.get_error();
     if (type && get_catalog_type_name(type->id) == name && type->id != TypeId::kUnknown &&
         is_cast_allowed(arguments[0]->type.id, type->id, CastContext::kExplicit))
       return context_.coerce_expression(arguments[0], *type, CastContext::kExplicit);

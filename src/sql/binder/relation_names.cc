@@ -105,6 +105,7 @@ Error make_missing_column_error(std::string_view name, bool has_relations) {
   if (has_relations && is_system_column_name(name)) {
     return make_unsupported_error(fmt::format("system column \"{}\"", name));
   }
+  if (name == "system_user") return make_unsupported_error("SYSTEM_USER");
   return make_error(ErrorCode::kUndefinedColumn, "column \"{}\" does not exist", name);
 }
 
@@ -112,14 +113,20 @@ ExpressionPointer make_whole_row(const RangeVariable& range,
                                  absl::FunctionRef<ExpressionPointer(const Target&)> get_value) {
   if (range.is_scalar) return get_value(range.columns[0]);
   ExpressionList arguments;
-  for (const Target& column : range.columns) {
-    if (column.name.empty()) continue;  // dropped since a view was created
+  for (const Target& column : range.row_fields ? *range.row_fields : range.columns) {
+    if (column.name.empty()) continue;  // of a join: dropped since a view was created
     arguments.push_back(make_constant({TypeId::kText}, Value::make_string(column.name)));
     arguments.push_back(get_value(column));
   }
-  ExpressionPointer row = make_builtin_call(kRowFunction, std::move(arguments));
+  const auto make_row_call = [&](std::string_view name, ExpressionList operands) {
+    return make_expression({.kind = ExpressionKind::kCall,
+                            .type = range.row_type,
+                            .arguments = std::move(operands),
+                            .function = &FunctionRegistry::get_instance().get_function(name)});
+  };
+  ExpressionPointer row = make_row_call(kRowFunction, std::move(arguments));
   if (!range.is_nullable) return row;
-  return make_builtin_call(
+  return make_row_call(
       kJoinedRowFunction,
       {std::move(row), make_constant({TypeId::kBoolean}, Value::make_boolean(range.has_required_column))});
 }

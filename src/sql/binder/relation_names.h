@@ -26,6 +26,10 @@ struct RangeVariable {
   bool is_scalar = false;            // a function with one column, which its name also denotes
   bool is_nullable = false;          // by an outer join
   bool has_required_column = false;  // a table with a NOT NULL column
+  SqlType row_type{TypeId::kRecord};
+  // The fields of the whole row, if they differ from columns: a table's row ignores column aliases, and inside a view
+  // it has the table's current columns.
+  std::optional<std::vector<Target>> row_fields;
 };
 
 // Those of one item, or of several.

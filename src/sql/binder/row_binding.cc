@@ -29,9 +29,7 @@ Result<ExpressionList> ExpressionBinder::bind_row(const ParseNode& node) {
   }
   if (node.row_expr->n_args == 0 || node.row_expr->n_args > kMaximumNestingDepth / 4)
     return make_unsupported_error("a row of this size");
-  if (std::ranges::any_of(SIDEDB_NODE_LIST(*node.row_expr, args),
-                          [](const ParseNode* column) { return is_star(*column); }))
-    return make_unsupported_error("* in a row constructor");
+  SIDEDB_TRY(check_no_star(SIDEDB_NODE_LIST(*node.row_expr, args), "a row constructor"));
   return bind_expressions(SIDEDB_NODE_LIST(*node.row_expr, args));
 }
 

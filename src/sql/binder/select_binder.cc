@@ -1,5 +1,7 @@
 #include "sql/binder/select_binder.h"
 
+#include <ranges>
+
 #include <algorithm>
 
 #include "pgwire/result_limits.h"
@@ -132,7 +134,17 @@ class SelectBinder {
     for (const SortKey& key : keys) {
       if (!has_slot(query_.sort_keys, key.slot)) query_.sort_keys.push_back(key);
     }
+    query_.postpones_set_calls = !sorted_slots.empty() && !do_keys_read_set_calls();
     return check_distinct_on_order(distinct_slots, sorted_slots);
+  }
+
+  bool do_keys_read_set_calls() const {
+    SlotSet slots;
+    collect_key_slots(query_.sort_keys, slots);
+    for (const Projection& key : query_.key_projections) collect_slots(key.expression, slots);
+    for (const Projection& key : query_.group_projections) collect_slots(key.expression, slots);
+    return std::ranges::any_of(query_.set_calls | std::views::join,
+                               [&](const SetCall& call) { return slots.contains(call.first_slot); });
   }
 
   Result<ExpressionPointer> bind_row_count(const ParseNode* node, std::string_view clause_name) {

@@ -12,6 +12,7 @@ Result<FromItem> bind_values(BindContext& context, const NameScope& scope, Parse
   SIDEDB_TRY(check_result_column_count(column_count));
   std::vector<ExpressionList> column_values(column_count);
   for (const ParseNode* row : row_nodes) {
+    SIDEDB_TRY(check_no_star(SIDEDB_NODE_LIST(*row->list, items), "VALUES"));
     if (row->list->n_items != column_count)
       return Error{ErrorCode::kSyntaxError, "VALUES lists must all be the same length"};
     for (size_t i = 0; i < column_count; ++i) {

@@ -54,8 +54,6 @@ const PgQuery__WithClause* describe_command(const ParseNode& statement, Plan& pl
 }
 
 ResultColumn describe_column(const Plan& plan, const std::string& name, const Expression& expression) {
-  // The modifier of a record is internal: see functions/function_records.h.
-  if (expression.type.id == TypeId::kRecord) return {name, {TypeId::kRecord}};
   if (expression.kind != ExpressionKind::kSlot) return {name, expression.type};
   for (const TableReference& reference : plan.table_references) {
     const auto slot = std::ranges::find(reference.column_slots, expression.index, &ColumnSlot::slot);

@@ -23,6 +23,7 @@ Result<ClauseBinder::SubqueryParts> ClauseBinder::bind_subquery_parts(const PgQu
   std::vector<Projection> parameters;
   const NameScope scope{.parent = &scope_, .parameters = &parameters};
   SIDEDB_ASSIGN(const QueryBlockPointer query, bind_query(context_, scope, *link.subselect->select_stmt));
+  if (query->targets.size() == 1) context_.get_subquery_column_names()[&link] = query->target_names[0];
   const auto function = std::make_shared<SubqueryFunction>(kind);
   context_.get_plan().subqueries.push_back(function);
   function->is_correlated = !parameters.empty();
@@ -48,10 +49,13 @@ Result<ExpressionPointer> ClauseBinder::bind_shared_subquery(const ParseNode& no
     return bind_subquery(*node.sub_link);
   }
   SIDEDB_ASSIGN(const std::string text, deparse_expression(node));
-  ExpressionPointer& subquery = select->subqueries[text];
+  auto& [subquery, column_name] = select->subqueries[text];
+  SubqueryColumnNames& column_names = context_.get_subquery_column_names();
   if (!subquery || find_subquery_function(*subquery)->has_volatile_query) {
     SIDEDB_ASSIGN(subquery, bind_subquery(*node.sub_link));
+    column_name = column_names[node.sub_link];
   }
+  column_names[node.sub_link] = column_name;
   return subquery;
 }
 

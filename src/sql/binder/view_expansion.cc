@@ -1,6 +1,7 @@
 #include "sql/binder/view_expansion.h"
 
 #include <algorithm>
+#include "types/record.h"
 
 namespace sidedb {
 
@@ -10,6 +11,8 @@ Status NamedRelation::expose_columns(RelationNames& names, const PgQuery__Alias*
     return make_error(ErrorCode::kInternalError, "the columns of view \"{}\" differ from its definition", written_name);
   }
   for (size_t i = 0; i < definitions.size(); ++i) names.columns[i].name = definitions[i].name;
+  std::optional<std::vector<Target>> row_fields;
+  if (view_binding != nullptr || (alias != nullptr && alias->n_colnames != 0)) row_fields = names.columns;
   if (view_binding != nullptr) {
     const std::vector<Target> current_columns = std::exchange(names.columns, {});
     for (const ViewColumn& column : view_binding->columns) {
@@ -21,6 +24,8 @@ Status NamedRelation::expose_columns(RelationNames& names, const PgQuery__Alias*
     }
   }
   SIDEDB_TRY(names.apply_alias(alias, written_name.name));
+  names.ranges[0].row_fields = std::move(row_fields);
+  names.ranges[0].row_type = make_row_type(compute_oid(relation.get_object_id(), OidKind::kRowType));
   names.ranges[0].has_required_column = !relation.view && std::ranges::any_of(definitions, &Column::is_not_null);
   if (alias == nullptr) {
     names.ranges[0].schema_name = (view_binding != nullptr ? written_name : relation.get_qualified_name()).schema_name;

@@ -129,6 +129,9 @@ class OptionReader {
     }
     SIDEDB_ASSIGN(const std::string error_action, read_text("on_error", "stop"));
     if (!absl::EqualsIgnoreCase(error_action, "stop")) return make_unsupported_error("COPY ON_ERROR " + error_action);
+    SIDEDB_ASSIGN(const std::string verbosity, read_text("log_verbosity", "default"));
+    if (!absl::EqualsIgnoreCase(verbosity, "default") && !absl::EqualsIgnoreCase(verbosity, "verbose"))
+      return make_invalid_option_error(fmt::format("COPY LOG_VERBOSITY \"{}\" not recognized", verbosity));
     if (arguments_.contains("default")) return make_unsupported_error("the DEFAULT option of COPY");
     SIDEDB_ASSIGN(const std::string encoding, read_text("encoding", "UTF8"));
     SIDEDB_TRY(validate_client_encoding("encoding", encoding));

@@ -172,6 +172,9 @@ Result<std::string> format_datetime(TypeId type, const Value& value, const Datet
     } else if (fields.is_interval && item.field != kMeridiem) {
       return make_error(item.field == kRomanMonth ? ErrorCode::kFeatureNotSupported : ErrorCode::kInvalidDatetimeFormat,
                         "the pattern {} is not supported for an interval", item.text);
+    } else if (item.field == kZoneName && type == TypeId::kTimestampTz && time_zone.name().starts_with("Fixed/")) {
+      // The abbreviation is part of the setting's text, which Abseil's fixed zones do not keep.
+      return make_unsupported_error(fmt::format("the pattern {} with an offset as TimeZone", item.text));
     } else {
       append_word(output, item, get_word(item, fields));
     }

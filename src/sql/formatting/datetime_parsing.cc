@@ -52,7 +52,8 @@ class FormattedInputParser {
     const int64_t offset = zone_sign_ * (get_field(kZoneHours) * 60 + get_field(kZoneMinutes)) * kMicrosecondsPerMinute;
     SIDEDB_ASSIGN(const int64_t timestamp,
                   check_timestamp_range(Int128{date} * kMicrosecondsPerDay + time_of_day - offset));
-    return zone_sign_ == 0 ? convert_local_to_utc(timestamp, time_zone) : timestamp;
+    SIDEDB_ASSIGN(const int64_t exact, zone_sign_ == 0 ? convert_local_to_utc(timestamp, time_zone) : timestamp);
+    return round_timestamp(exact, precision_);
   }
 
  private:
@@ -126,6 +127,8 @@ class FormattedInputParser {
     if (item.field == kMonthName) return read_word(item, kMonthNames);
     if (item.field == kWeekdayName) return read_word(item, kWeekdayNames);
     if (item.field == kZoneHours) read_zone_sign();
+    if (item.field == kZoneMinutes && zone_sign_ == 0) zone_sign_ = 1;
+    if (absl::StartsWithIgnoreCase(item.text, "FF")) precision_ = item.width;
     if (std::ranges::count(kNumberFields, item.field) != 0) return read_number(item, has_fixed_width);
     return make_unsupported_error(fmt::format("the pattern {} for input", item.text));
   }
@@ -181,6 +184,7 @@ class FormattedInputParser {
   TextCursor cursor_;
   std::array<int64_t, static_cast<size_t>(kZoneOffset) + 1> values_{};
   int64_t millisecond_part_ = 0;  // in microseconds; it is added to the other fraction
+  int32_t precision_ = 6;         // the fractional digits of the result, which FF1 to FF6 set
   bool is_fixed_ = false;
   bool has_12_hour_clock_ = false;
   int64_t zone_sign_ = 0;      // 0 without a time zone

@@ -11,8 +11,6 @@ namespace {
 using enum TypeId;
 using Rounding = Numeric::Rounding;
 
-constexpr int64_t kMaximumRoundingScale = 16'383;
-
 Error make_division_by_zero_error() { return {ErrorCode::kDivisionByZero, "division by zero"}; }
 
 Result<Value> make_checked_integer(TypeId type, Int128 value) {
@@ -101,8 +99,9 @@ template <Rounding kRounding>
 Result<Value> round_number(const FunctionCall& call) {
   if (call.get_result_type() == kNumeric) {
     const int64_t scale = call.arguments.size() == 2 ? call.get_integer(1) : 0;
-    const auto bounded_scale = static_cast<int32_t>(std::clamp(scale, -kMaximumRoundingScale, kMaximumRoundingScale));
-    return Value::make_numeric(call.get_numeric(0).round_to_scale(bounded_scale, kRounding));
+    // Rounding up can add a digit, and the addition checks the range.
+    return wrap_result(
+        add_numerics(call.get_numeric(0).round_to_scale(static_cast<int32_t>(scale), kRounding), Numeric()));
   }
   const double value = call.get_float(0);
   if (kRounding == Rounding::kFloor) return Value::make_float(std::floor(value));

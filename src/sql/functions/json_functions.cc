@@ -17,6 +17,10 @@ using OptionalPart = std::optional<std::string_view>;
 
 std::string_view get_document(const FunctionCall& call) { return absl::StripAsciiWhitespace(call.get_string(0)); }
 
+Status check_document_escapes(const FunctionCall& call) {
+  return call.get_argument_type(0) == kJson ? check_unicode_escapes(call.get_string(0)) : Ok{};
+}
+
 // As text, a string loses its quotes and escapes, and null is NULL.
 Result<Value> make_part_value(const FunctionCall& call, OptionalPart part) {
   const bool returns_text = call.get_result_type() == kText;
@@ -26,10 +30,12 @@ Result<Value> make_part_value(const FunctionCall& call, OptionalPart part) {
 }
 
 Result<Value> select_field(const FunctionCall& call) {
+  SIDEDB_TRY(check_document_escapes(call));
   return make_part_value(call, find_json_field(get_document(call), call.get_string(1)));
 }
 
 Result<Value> select_element(const FunctionCall& call) {
+  SIDEDB_TRY(check_document_escapes(call));
   const std::string_view document = get_document(call);
   const int64_t index = call.get_integer(1);
   // PostgreSQL treats a jsonb scalar as an array of one element.
@@ -39,10 +45,12 @@ Result<Value> select_element(const FunctionCall& call) {
 }
 
 Result<Value> follow_path(const FunctionCall& call, std::span<const Value> path) {
+  if (std::ranges::any_of(path, &Value::is_null)) return Value();
+  SIDEDB_TRY(check_document_escapes(call));
   OptionalPart part = get_document(call);
   CallBudget budget;
   for (const Value& step : path) {
-    if (!part || step.is_null()) return Value();
+    if (!part) return Value();
     if (!budget.count_bytes(part->size())) return budget.get_status().get_error();
     const std::optional<int32_t> index = part->starts_with('[') ? parse_json_index(step.get_string()) : std::nullopt;
     part = index ? find_json_element(*part, *index) : find_json_field(*part, step.get_string());
@@ -214,6 +222,7 @@ Status append_without_null_fields(std::string& output, std::string_view document
 
 Result<Value> strip_null_fields(const FunctionCall& call) {
   if (call.get_result_type() == kJson) SIDEDB_TRY(validate_json(get_document(call)));
+  SIDEDB_TRY(check_document_escapes(call));
   std::string text;
   SIDEDB_TRY(append_without_null_fields(text, get_document(call)));
   return make_document(call, std::move(text));

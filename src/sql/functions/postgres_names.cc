@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+
 namespace sidedb {
 namespace {
 
@@ -236,7 +238,11 @@ constexpr std::string_view kNames =
 
 bool is_postgres_function_or_operator(std::string_view name) {
   static const absl::flat_hash_set<std::string_view> kNameSet = absl::StrSplit(kNames, ' ');
-  return name.starts_with("pg_") || kNameSet.contains(name);
+  // These are syntax since PostgreSQL 16 or 17, but calls of functions to libpg_query.
+  constexpr std::string_view kNewerKeywords[] = {"json",           "json_array", "json_arrayagg",
+                                                 "json_exists",    "json_query", "json_scalar",
+                                                 "json_serialize", "json_value", "merge_action"};
+  return name.starts_with("pg_") || kNameSet.contains(name) || std::ranges::count(kNewerKeywords, name) != 0;
 }
 
 }  // namespace sidedb

@@ -38,7 +38,7 @@ Result<Value> get_current_value(const FunctionCall& call) {
   const SessionState& session = *call.context.session;
   const SequenceId sequence = call.arguments.empty() ? session.last_used_sequence : get_sequence_id(call);
   const auto found = session.current_sequence_values.find(sequence);
-  if (found == session.current_sequence_values.end()) {
+  if (found == session.current_sequence_values.end() || !session.engine.get_catalog()->sequences.contains(sequence)) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} is not yet defined in this session",
                       call.expression.function->name);
   }

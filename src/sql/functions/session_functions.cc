@@ -60,7 +60,8 @@ Result<Value> is_in_recovery(const FunctionCall& /*call*/) { return Value::make_
 Result<Value> get_setting_value(const FunctionCall& call) {
   const auto setting = call.context.session->get_setting(call.get_string(0));
   if (setting) return Value::make_string(setting->value);
-  if (call.arguments.size() == 2 && call.arguments[1].get_boolean()) return Value();
+  if (call.arguments.size() == 2 && call.arguments[1].get_boolean() && setting.has_error(ErrorCode::kUndefinedObject))
+    return Value();
   return setting.get_error();
 }
 

@@ -4,6 +4,7 @@
 
 #include "types/array.h"
 #include "types/json_text.h"
+#include "types/time_zone_names.h"
 
 namespace sidedb {
 namespace {
@@ -49,7 +50,11 @@ Result<RowGenerator> start_numeric_series(const FunctionCall& call) {
 
 Result<RowGenerator> start_timestamp_series(const FunctionCall& call) {
   const Interval step = call.get_interval(2);
-  const TimeZone time_zone = call.get_result_type() == kTimestampTz ? call.context.get_time_zone() : TimeZone();
+  TimeZone time_zone = call.get_result_type() == kTimestampTz ? call.context.get_time_zone() : TimeZone();
+  if (call.arguments.size() == 4) {
+    SIDEDB_ASSIGN(const NamedTimeZone zone, resolve_time_zone(call.get_string(3)));
+    time_zone = zone.time_zone;
+  }
   return make_series_generator(call, compare_intervals(step, {}), [step, time_zone](const Value& value) {
     return add_interval_to_timestamp(value.get_integer(), step, time_zone);
   });
@@ -90,6 +95,8 @@ Result<RowGenerator> start_json_parts(const FunctionCall& call) {
     return make_error(ErrorCode::kInvalidParameterValue, "cannot call {} on a non-{}", call.expression.function->name,
                       kIsObject ? "object" : "array");
   }
+  if (call.get_argument_type(0) == kJson && (kIsObject || call.get_result_type() == kText))
+    SIDEDB_TRY(check_unicode_escapes(*document));
   const JsonPartReader start(*document);
   return [document = std::move(document), reader = start,
           is_text = call.get_result_type() == kText](std::span<Value> columns) mutable -> Result<bool> {
@@ -159,6 +166,9 @@ void register_set_returning_functions(FunctionRegistry& registry) {
   for (const TypeId type : {kTimestamp, kTimestampTz}) {
     add_set_returning_function(registry, {"generate_series", {type, type, kInterval}, type}, {start_timestamp_series});
   }
+  add_set_returning_function(registry,
+                             {"generate_series", {kTimestampTz, kTimestampTz, kInterval, kText}, kTimestampTz},
+                             {start_timestamp_series});
   add_set_returning_function(registry, {"generate_subscripts", {kAnyArray, kInteger}, kInteger}, {start_subscripts});
   add_set_returning_function(registry, {"generate_subscripts", {kAnyArray, kInteger, kBoolean}, kInteger},
                              {start_subscripts});

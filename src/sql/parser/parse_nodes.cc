@@ -147,6 +147,13 @@ Status check_collation(ParseNodeList name_parts, TypeId type) {
   return make_unsupported_error(fmt::format("COLLATE \"{}\"", name));
 }
 
+Status check_column_collation(ParseNodeList name_parts, TypeId type) {
+  SIDEDB_TRY(check_collation(name_parts, type));
+  const std::string_view name = get_string(*name_parts.back());
+  if (is_column_collation(name)) return Ok{};
+  return make_unsupported_error(fmt::format("COLLATE \"{}\" for a column or an index", name));
+}
+
 Result<std::string> get_constant_text(const ParseNode& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_INTEGER) return std::to_string(node.integer->ival);
   if (node.node_case == PG_QUERY__NODE__NODE_FLOAT) return node.float_->fval;

@@ -35,6 +35,9 @@ Result<QualifiedName> read_relation_name(ParseNodeList name_parts);
 Result<SqlType> resolve_type(const PgQuery__TypeName& type_name);
 // Fails unless values of type have a collation and name_parts denotes the C collation, which is the default.
 Status check_collation(ParseNodeList name_parts, TypeId type);
+// The same for a column or an index, whose collation is not stored, so that it cannot be a synonym such as POSIX.
+Status check_column_collation(ParseNodeList name_parts, TypeId type);
+inline bool is_column_collation(std::string_view name) { return name == "C" || name == "default"; }
 
 // The text of a constant: an A_Const, Integer, Float, Boolean or String node.
 Result<std::string> get_constant_text(const ParseNode& node);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include "sql/parser/nesting_limit.h"
+#include "sql/parser/syntax_errors.h"
 #include "sql/parser/tokens.h"
 #include "types/utf8.h"
 
@@ -49,7 +50,7 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::parse(std::string_view query
     SIDEDB_TRY(insert_subquery_alias(text, result.error->cursorpos));
     return parse(text);
   }
-  if (result.error != nullptr) return Error{ErrorCode::kSyntaxError, result.error->message};
+  if (result.error != nullptr) return convert_parser_error(text, *result.error);
   PgQuery__ParseResult* root = pg_query__parse_result__unpack(nullptr, result.parse_tree.len,
                                                               reinterpret_cast<const uint8_t*>(result.parse_tree.data));
   SIDEDB_CHECK(root != nullptr);

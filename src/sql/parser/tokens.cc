@@ -2,13 +2,14 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <pg_query.h>
+#include "sql/parser/syntax_errors.h"
 
 namespace sidedb {
 
 Result<std::vector<Token>> scan_tokens(const std::string& query) {
   const PgQueryScanResult result = pg_query_scan(query.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
-  if (result.error != nullptr) return Error{ErrorCode::kSyntaxError, result.error->message};
+  if (result.error != nullptr) return convert_lexer_error(query, *result.error);
   PgQuery__ScanResult* scan =
       pg_query__scan_result__unpack(nullptr, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
   SIDEDB_CHECK(scan != nullptr);

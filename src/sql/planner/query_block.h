@@ -116,7 +116,8 @@ struct QueryBlock {
   std::vector<Projection> key_projections;
   std::vector<SortKey> sort_keys;
   std::optional<std::vector<SortKey>> distinct_keys;
-  bool is_distinct_on = false;  // otherwise sort_keys are among distinct_keys
+  bool is_distinct_on = false;       // otherwise sort_keys are among distinct_keys
+  bool postpones_set_calls = false;  // until after DISTINCT ON, as PostgreSQL does if no key of ORDER BY reads them
   std::vector<RowLockRequest> locks;
   ExpressionList targets;
   std::vector<std::string> target_names;

@@ -31,11 +31,15 @@ BufferedSlots list_buffered_slots(const QueryBlock& query, std::span<const Proje
   collect_slots(recheck, slots);
   collect_key_slots(query.sort_keys, slots);
   if (query.distinct_keys) collect_key_slots(*query.distinct_keys, slots);
+  const auto collect_set_call_inputs = [&] {
+    for (const std::vector<SetCall>& level : query.set_calls) {
+      for (const SetCall& call : level) collect_slots(call.expression, slots);
+    }
+  };
+  if (query.postpones_set_calls) collect_set_call_inputs();
   buffered.sort = slots;
   trace_projections(query.key_projections, slots);
-  for (const std::vector<SetCall>& level : query.set_calls) {
-    for (const SetCall& call : level) collect_slots(call.expression, slots);
-  }
+  if (!query.postpones_set_calls) collect_set_call_inputs();
   for (const Window& window : query.windows) window.collect_input_slots(slots);
   buffered.windows = slots;
   trace_projections(query.window_projections, slots);
@@ -178,7 +182,8 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
   for (const Window& window : query.windows) {
     root = describe_node(make_window_node(std::move(root), window, make_layout(buffered.windows)), 1, "WindowAgg");
   }
-  root = make_projection_node(plan_set_calls(std::move(root), query.set_calls), query.key_projections);
+  if (!query.postpones_set_calls) root = plan_set_calls(std::move(root), query.set_calls);
+  root = make_projection_node(std::move(root), query.key_projections);
   const auto remove_duplicates = [&] {
     root = describe_node(make_distinct_node(std::move(root), *query.distinct_keys), 1, "Unique");
   };
@@ -193,6 +198,7 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
     root = prefetch_locked_rows(std::move(root), query, buffered.sort);
   }
   if (!query.locks.empty()) root = plan_locks(std::move(root), query, recheck);
+  if (query.postpones_set_calls) root = plan_set_calls(std::move(root), query.set_calls);
   if (!rows.is_single_row && !query.is_volatile) root = prefetch_subqueries(std::move(root), outputs);
   root = make_projection_node(std::move(root), std::move(outputs));
   if (query.limit || query.offset) {

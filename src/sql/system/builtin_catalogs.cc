@@ -151,7 +151,7 @@ constexpr SettingUnit kDisplayedUnits[] = {{"ms", 1},        {"s", 1000},       
                                            {"MB", 1 << 10},  {"GB", 1 << 20},   {"TB", 1 << 30}};
 // By the end of a parameter's name.
 constexpr std::pair<std::string_view, SettingUnit> kBaseUnits[] = {
-    {"_timeout", {"ms", 1}}, {"_mem", {"kB", 1}}, {"_cache_size", {"8kB", 8}}};
+    {"_timeout", {"ms", 1}}, {"_mem", {"kB", 1}}, {"_size", {"8kB", 8}}, {"_buffers", {"8kB", 8}}};
 
 // Unlike SHOW, pg_settings has quantities in their base units.
 void add_setting_row(const SessionSettings::Setting& setting, SystemRowSink add_row) {

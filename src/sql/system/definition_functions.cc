@@ -7,6 +7,7 @@
 #include "sql/system/object_lookup.h"
 #include "sql/system/view_printer.h"
 #include "types/object_reference.h"
+#include "types/scalar_text.h"
 
 namespace sidedb {
 namespace {
@@ -128,9 +129,10 @@ Result<Value> get_encoding_name(const FunctionCall& call) {
 // Uses the smallest unit in which the rounded size is below 10240.
 Result<Value> format_byte_count(const FunctionCall& call) {
   constexpr std::string_view kUnits[] = {"bytes", "kB", "MB", "GB", "TB", "PB"};
-  SIDEDB_ASSIGN(const Value integer,
-                cast_value(call.get_argument_type(0), {kBigint}, call.arguments[0], CastContext::kExplicit));
-  const Int128 size = integer.get_integer();
+  const TypeId type = call.get_argument_type(0);
+  const Result<int64_t> integer = parse_integer(kBigint, format_value(type, call.arguments[0]));
+  if (!integer) return make_unsupported_error("pg_size_pretty of a numeric that is not a bigint");
+  const Int128 size = *integer;
   for (size_t i = 0;; ++i) {
     const Int128 unit_bytes = Int128{1} << (10 * i);
     const auto count = static_cast<int64_t>((size + (size < 0 ? -unit_bytes : unit_bytes) / 2) / unit_bytes);
@@ -189,6 +191,7 @@ void register_definition_functions(FunctionRegistry& registry) {
   // Only page servers know the sizes. NULL, unlike an error, lets clients show the rest of their listings.
   for (const std::string_view name : {"pg_table_size", "pg_indexes_size", "pg_relation_size", "pg_total_relation_size"})
     registry.add_function({name, {kRegclass}, kBigint, return_null, kStable});
+  registry.add_function({"pg_relation_size", {kRegclass, kText}, kBigint});
   for (const TypeId type : {kName, kOid})
     registry.add_function({"pg_database_size", {type}, kBigint, return_null, kStable});
   register_absent_object_functions(registry);

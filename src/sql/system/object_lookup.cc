@@ -30,11 +30,20 @@ Result<std::shared_ptr<const ParseTree>> parse_object_name(std::string_view obje
 Result<uint32_t> resolve_type_text(const SystemCatalog& catalog, std::string_view text) {
   SIDEDB_ASSIGN(const auto tree, parse_object_name("TYPE", text));
   const PgQuery__TypeName& type_name = *tree->get_statement(0).drop_stmt->objects[0]->type_name;
-  if (const Result<SqlType> type = resolve_type(type_name)) return static_cast<uint32_t>(type->id);
+  const Result<SqlType> type = resolve_type(type_name);
+  if (type) return static_cast<uint32_t>(type->id);
   SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(type_name, names)));
   const RelationEntry* relation = catalog.find_relation(name.schema_name, name.name);
-  if (relation != nullptr && relation->get_row_type_oid() != 0 && type_name.n_array_bounds == 0)
+  if (relation != nullptr && relation->get_row_type_oid() != 0) {
+    if (type_name.n_array_bounds != 0) return make_unsupported_error("an array of a row type");
     return relation->get_row_type_oid();
+  }
+  if (name.schema_name.empty() || name.schema_name == kCatalogSchemaName) {
+    for (const auto& [pseudo_type, pseudo_type_name] : kPseudoTypeNames) {
+      if (pseudo_type_name == quote_identifier(name.name)) return get_signature_type_oid(pseudo_type);
+    }
+    if (type.has_error(ErrorCode::kFeatureNotSupported)) return type.get_error();
+  }
   return make_error(ErrorCode::kUndefinedObject, "type \"{}\" does not exist", text);
 }
 

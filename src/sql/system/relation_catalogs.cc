@@ -3,6 +3,7 @@
 
 #include "sql/system/builtin_objects.h"
 #include "sql/system/object_definitions.h"
+#include "types/record.h"
 
 namespace sidedb {
 namespace {
@@ -41,8 +42,9 @@ void generate_attributes(const SystemCatalog& /*catalog*/, const RelationEntry& 
   constexpr char kIdentityCodes[] = {'\0', 'd', 'a'};
   for (const Column& column : relation.list_columns()) {
     const TypeId type = column.type.id;
+    const SqlType external_type = get_external_type(column.type);
     const TypeProperties properties = get_type_properties(type);
-    add_row({relation.oid, column.name, type, get_type_size(type), column.id.value, column.type.modifier,
+    add_row({relation.oid, column.name, external_type.id, get_type_size(type), column.id.value, external_type.modifier,
              is_array_type(type) && relation.kind != ClassKind::kView ? 1 : 0, properties.is_by_value,
              properties.alignment, properties.storage, column.is_not_null, has_default_expression(column),
              kIdentityCodes[static_cast<size_t>(column.identity)], properties.collation});
