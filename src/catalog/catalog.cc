@@ -78,8 +78,14 @@ const OpenLoad* Catalog::find_open_load(std::string_view label) const {
   return find_value_if(open_loads, [&](const OpenLoad& load) { return load.begin.label == label; });
 }
 
-const PublishedLoad* Catalog::find_published_load(const std::string& label) const {
-  return find_value(*published_loads, label);
+const PublishedLoad* Catalog::find_published_load(std::string_view label) const {
+  const PublishedLoad* load = published_loads.find_load(label);
+  return load ? load : expiring_loads.find_load(label);
+}
+
+const RecentPublish* Catalog::find_recent_publish(LoadId id) const {
+  const auto publish = std::ranges::find(recent_publishes, id, &RecentPublish::load);
+  return publish == recent_publishes.end() ? nullptr : &*publish;
 }
 
 bool Catalog::has_relation(std::string_view name) const {
@@ -91,6 +97,15 @@ size_t Catalog::count_under_replicated_shards() const {
   size_t shard_count = 0;
   for (const auto& [id, map] : maps) shard_count += map->count_under_replicated_shards();
   return shard_count;
+}
+
+CatalogPointer omit_labels(const CatalogPointer& catalog) {
+  if (catalog->omits_labels) return catalog;
+  const auto copy = std::make_shared<Catalog>(*catalog);
+  copy->published_loads.clear();
+  copy->expiring_loads.clear();
+  copy->omits_labels = true;
+  return copy;
 }
 
 }  // namespace sidedb

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "catalog/catalog_change.h"
+#include "catalog/published_loads.h"
 #include "catalog/shard_map.h"
 #include "common/result.h"
 #include "common/version.h"
@@ -24,15 +25,11 @@ struct OpenLoad {
   VersionStamp get_stamp(MapId map, Lsn publish_lsn) const;
 };
 
-struct PublishedLoad {
-  LoadId id;
+struct RecentPublish {
+  LoadId load;
   Lsn publish_lsn;
   uint64_t row_count = 0;
-  uint64_t input_fingerprint = 0;
-  std::vector<MapId> tables;
 };
-
-using PublishedLoads = std::map<std::string, PublishedLoad>;  // by label
 
 struct Catalog;
 using CatalogPointer = std::shared_ptr<const Catalog>;
@@ -51,7 +48,7 @@ struct Catalog {
   std::map<SequenceId, Sequence> sequences;
   std::map<MapId, std::shared_ptr<const ShardMap>> maps;
   std::map<LoadId, OpenLoad> open_loads;
-  std::shared_ptr<const PublishedLoads> published_loads = std::make_shared<PublishedLoads>();
+  PublishedLoads published_loads;  // those whose labels never expire; see omits_labels
   std::map<Lsn, int64_t> recorded_times;
   // Tombstones of table rows above it are kept, because a keep-newer load may still be compared with them.
   Lsn tombstone_horizon;
@@ -61,6 +58,12 @@ struct Catalog {
   // own.
   MapId last_staging_map{uint32_t{1} << 30};
   std::shared_ptr<const Members> members = std::make_shared<Members>();
+  PublishedLoads expiring_loads;   // those with a generated label
+  std::string last_expired_label;  // the greatest one that has left expiring_loads
+  // Only log nodes keep all labels, and the primary keeps those of its term. Every other catalog has this flag and no
+  // labels, so that transfers, failovers and the checkpoints of page servers do not grow with their number.
+  bool omits_labels = false;
+  std::vector<RecentPublish> recent_publishes;  // a bounded number, the newest last
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.
@@ -78,10 +81,14 @@ struct Catalog {
   const ShardMap* find_map(MapId id) const;
   const OpenLoad* find_open_load(LoadId id) const;
   const OpenLoad* find_open_load(std::string_view label) const;
-  const PublishedLoad* find_published_load(const std::string& label) const;
+  const PublishedLoad* find_published_load(std::string_view label) const;
+  const RecentPublish* find_recent_publish(LoadId id) const;
   // Tables, indexes, primary keys and sequences share one namespace.
   bool has_relation(std::string_view name) const;
   size_t count_under_replicated_shards() const;
 };
+
+// A catalog with omits_labels, which otherwise equals catalog.
+CatalogPointer omit_labels(const CatalogPointer& catalog);
 
 }  // namespace sidedb

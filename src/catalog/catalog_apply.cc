@@ -12,6 +12,7 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumOpenLoads = 128;
+constexpr size_t kMaximumRecentPublishes = 128;
 
 constexpr int64_t kTombstoneRetentionMicroseconds = std::chrono::microseconds(std::chrono::hours(48)).count();
 
@@ -206,6 +207,7 @@ class ChangeApplier {
     }
     for (const auto& [id, load] : catalog_.open_loads) horizon = std::min(horizon, load.begin.since_lsn);
     catalog_.tombstone_horizon = std::max(catalog_.tombstone_horizon, horizon);
+    expire_labels(change.unix_microseconds - std::chrono::microseconds(kGeneratedLabelRetention).count());
     return Ok{};
   }
 
@@ -217,6 +219,10 @@ class ChangeApplier {
     if (change.tables.empty() || change.tables.size() > kMaximumTablesPerLoad) {
       return make_error(ErrorCode::kProgramLimitExceeded, "a load has 1 to {} tables, not {}", kMaximumTablesPerLoad,
                         change.tables.size());
+    }
+    if (change.label_check_term && change.label_check_term != catalog_.term) {
+      return make_error(ErrorCode::kPreconditionFailed, "label \"{}\" was checked in term {}, not in term {}",
+                        change.label, change.label_check_term, catalog_.term);
     }
     if (catalog_.find_published_load(change.label)) {
       return make_error(ErrorCode::kDuplicateObject, "label \"{}\" is already published", change.label);
@@ -289,10 +295,7 @@ class ChangeApplier {
         load->begin.tables != change.tables) {
       return make_error(ErrorCode::kLoadNotSealed, "load {} has no valid seal at {}", change.load, change.seal_lsn);
     }
-    auto published_loads = std::make_shared<PublishedLoads>(*catalog_.published_loads);
-    published_loads->emplace(load->begin.label, PublishedLoad{load->id, catalog_.lsn, load->seal.row_count,
-                                                              load->seal.input_fingerprint, change.tables});
-    catalog_.published_loads = std::move(published_loads);
+    record_publish(*load);
     catalog_.open_loads.erase(change.load);
     for (const MapId table : change.tables) {
       for (const MapId map : catalog_.find_table(table)->list_maps()) edit_map(map).last_publish_lsn = catalog_.lsn;
@@ -342,6 +345,30 @@ class ChangeApplier {
       }
     }
     return Ok{};
+  }
+
+  void record_publish(const OpenLoad& load) {
+    const SealLoad& seal = load.seal;
+    std::vector<RecentPublish>& recent = catalog_.recent_publishes;
+    if (recent.size() >= kMaximumRecentPublishes) recent.erase(recent.begin());
+    recent.push_back({load.id, catalog_.lsn, seal.row_count});
+    if (catalog_.omits_labels) return;
+    // Format 1 promised to keep every label.
+    const bool expires = seal.identity && is_generated_label(load.begin.label);
+    PublishedLoads& loads = expires ? catalog_.expiring_loads : catalog_.published_loads;
+    loads.insert(loads.end(),
+                 {load.begin.label,
+                  {load.id, catalog_.lsn, seal.row_count, seal.input_fingerprint, load.begin.tables, seal.identity}});
+  }
+
+  // Erases the labels that were generated before a time.
+  void expire_labels(int64_t unix_microseconds) {
+    PublishedLoads& loads = catalog_.expiring_loads;
+    const std::string first_kept_label = format_generated_label(unix_microseconds, 0);
+    const PublishedLoads::Iterator first_kept = loads.find_lower_bound(first_kept_label);
+    if (first_kept == loads.begin()) return;
+    catalog_.last_expired_label = std::max(catalog_.last_expired_label, std::prev(first_kept)->first);
+    loads.erase_before(first_kept_label);
   }
 
   ShardId allocate_shard_id() { return ShardId(++catalog_.last_shard_id.value); }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <variant>
 
 #include "catalog/schema.h"
@@ -101,7 +102,8 @@ struct ChangeReplicas {
   Lsn ready_lsn;
 };
 
-// Associates the record's LSN with a wall-clock time, from which the tombstone horizon advances.
+// Associates the record's LSN with a wall-clock time, from which the tombstone horizon advances and generated labels
+// expire.
 struct RecordTime {
   int64_t unix_microseconds = 0;
 };
@@ -113,7 +115,7 @@ constexpr size_t kMaximumLabelBytes = 256;
 constexpr size_t kMaximumTablesPerLoad = 32;
 
 // Opens a load, whose id is the record's LSN. An open label is kObjectInUse; a published one is kDuplicateObject.
-// A table with a pending index is kLockNotAvailable.
+// A table with a pending index is kLockNotAvailable. Another term than label_check_term is kPreconditionFailed.
 struct BeginLoad {
   std::string label;
   std::vector<MapId> tables;
@@ -122,6 +124,9 @@ struct BeginLoad {
   uint64_t driver_token = 0;  // random; lets a driver whose response was lost recognize its own load
   LoadMode mode = LoadMode::kUpsert;
   uint64_t resume_window_ms = 0;  // how long the load stays open for ResumeLoad after its lease has lapsed
+  // The primary knows only the labels of its own term. A log node in this term has told the driver that no earlier term
+  // published the label. Zero in format 1, whose primaries knew all labels.
+  Term label_check_term;
 };
 
 // Passes an open load to another driver. kObjectInUse unless its driver still has previous_driver_token.
@@ -129,6 +134,15 @@ struct ResumeLoad {
   LoadId load;
   uint64_t previous_driver_token = 0;
   uint64_t driver_token = 0;
+};
+
+// Hashes of what a load writes, by which a second run under its label is recognized. See loader/driver/load_identity.h.
+struct LoadIdentity {
+  uint64_t tables_hash = 0;
+  uint64_t options_hash = 0;
+  uint64_t input_hash = 0;
+
+  bool operator==(const LoadIdentity&) const = default;
 };
 
 // States that every replica in the catalog at prepared_lsn durably holds the manifest and its part of the segments.
@@ -141,6 +155,7 @@ struct SealLoad {
   uint64_t input_fingerprint = 0;  // of the input's sizes and sampled contents
   // Optional, by table: a key that is greater than every key of the load. It spares ascending inserts a remote check.
   std::map<MapId, std::string> key_upper_bounds;
+  std::optional<LoadIdentity> identity;  // format 1 has only input_fingerprint
 };
 
 // Makes a sealed load visible. kLoadNotSealed unless seal_lsn is its current seal; kLoadAborted if it is not open.

@@ -5,7 +5,8 @@
 namespace sidedb {
 namespace {
 
-constexpr uint8_t kLogFormatVersion = 1;
+constexpr uint8_t kLogFormatVersion = 2;
+constexpr uint8_t kFirstVersionWithTime = 2;
 constexpr size_t kChecksumOffset = 4;
 constexpr size_t kVersionOffset = 8;
 
@@ -24,12 +25,14 @@ void append_mutation(std::string& output, const Mutation& mutation) {
 void begin_log_record(std::string& record, std::span<const CatalogChange> changes) {
   record.assign(kVersionOffset, '\0');
   append_fixed(record, kLogFormatVersion);
+  append_fixed(record, int64_t{0});
   append_length_prefixed(record, changes.empty() ? std::string() : serialize(changes));
 }
 
-void finish_log_record(std::string& record) {
+void finish_log_record(std::string& record, int64_t unix_microseconds) {
   SIDEDB_CHECK(record.size() <= kMaximumLogRecordBytes);
   store_fixed(record.data(), static_cast<uint32_t>(record.size()));
+  store_fixed(record.data() + kLogRecordHeaderBytes, unix_microseconds);
   store_fixed(record.data() + kChecksumOffset, compute_record_checksum(record));
 }
 
@@ -43,13 +46,15 @@ Result<LogRecord> parse_log_record(std::string_view bytes) {
     return make_error(ErrorCode::kDataCorrupted, "log record of {} bytes has a wrong checksum", size);
   }
   ByteReader reader(bytes.substr(kVersionOffset));
-  if (const auto version = reader.read_fixed<uint8_t>(); version != kLogFormatVersion) {
-    return make_error(ErrorCode::kFeatureNotSupported, "log record has format version {}; this release reads {}",
+  const auto version = reader.read_fixed<uint8_t>();
+  if (version == 0 || version > kLogFormatVersion) {
+    return make_error(ErrorCode::kFeatureNotSupported, "log record has format version {}; this release reads 1 to {}",
                       version, kLogFormatVersion);
   }
+  const int64_t unix_microseconds = version >= kFirstVersionWithTime ? reader.read_fixed<int64_t>() : 0;
   const std::string_view catalog_changes = reader.read_length_prefixed();
   if (reader.has_failed()) return make_error(ErrorCode::kDataCorrupted, "log record of {} bytes is malformed", size);
-  return LogRecord{size, catalog_changes, reader.get_remaining()};
+  return LogRecord{size, catalog_changes, reader.get_remaining(), unix_microseconds};
 }
 
 Result<std::vector<CatalogChange>> parse_catalog_changes(std::string_view catalog_changes) {

@@ -1,6 +1,7 @@
 // The format of log records. The log is their concatenation.
 //
 //   u32 size of the whole record | u32 checksum of all that follows it | u8 format version
+//   from version 2: i64 time of the commit, in microseconds since 1970 by the primary's clock
 //   length-prefixed serialized catalog changes (empty if there are none)
 //   mutations to the end: varint(map id << 2 | kind), length-prefixed key, length-prefixed row
 //
@@ -52,15 +53,17 @@ class MutationReader {
 };
 
 // Builds a record in place: begin_log_record(), append_mutation() for each mutation, then finish_log_record().
-// record is cleared first, so its capacity can be reused.
+// record is cleared first, so its capacity can be reused. unix_microseconds is a time between the request for
+// the commit and the record's append, or zero if it is unknown.
 void begin_log_record(std::string& record, std::span<const CatalogChange> changes = {});
-void finish_log_record(std::string& record);
+void finish_log_record(std::string& record, int64_t unix_microseconds = 0);
 
 // Views into the parsed bytes.
 struct LogRecord {
   size_t size = 0;
   std::string_view catalog_changes;  // serialized; empty if there are none
   std::string_view mutations;
+  int64_t unix_microseconds = 0;  // zero if it is unknown
 };
 
 // The size that the record at the start of bytes declares. bytes holds at least kLogRecordHeaderBytes.

@@ -45,6 +45,10 @@ void add_input_options(CLI::App& command, LoadArguments& arguments) {
   command.add_flag("--decimal-comma", options.value_format.has_decimal_comma, "Numbers are written as 1234,5");
   command.add_flag("--trim", options.value_format.trims_fields, "Remove the spaces around each field");
   command.add_flag("--force-null", options.value_format.has_quoted_nulls, "The null text means NULL in quotes too");
+  command.add_flag("--loose-quotes", options.has_loose_quotes, "A quote may stand anywhere in a field, as in COPY");
+  command.add_flag_callback(
+      "--skip-empty-records", [&options] { options.empty_record_policy = EmptyRecordPolicy::kSkipAll; },
+      "Skip the invalid records whose fields are all empty");
   command.add_option("--ignore-column", options.ignored_columns, "A field that is not loaded; repeatable")
       ->type_name("NAME")
       ->allow_extra_args(false);

@@ -21,9 +21,10 @@ std::vector<std::string> list_table_names(const Catalog& catalog, std::span<cons
 }
 
 // In the order in which they began. Aborted loads leave no trace.
-Json describe_loads(const Catalog& catalog, const std::optional<std::string>& selected_label) {
+Json describe_loads(const Catalog& catalog, const std::map<std::string, PublishedLoad>& published_loads,
+                    const std::optional<std::string>& selected_label) {
   std::map<LoadId, Json> loads;
-  for (const auto& [label, load] : *catalog.published_loads) {
+  for (const auto& [label, load] : published_loads) {
     loads[load.id] = {{"label", label},
                       {"state", "published"},
                       {"rows", load.row_count},
@@ -31,6 +32,7 @@ Json describe_loads(const Catalog& catalog, const std::optional<std::string>& se
                       {"tables", list_table_names(catalog, load.tables)}};
   }
   for (const auto& [id, load] : catalog.open_loads) {
+    if (loads.contains(id)) continue;  // it was published after catalog was read
     loads[id] = {{"label", load.begin.label},
                  {"state", load.seal_lsn ? "sealed" : "open"},
                  {"rows", load.seal_lsn ? Json(load.seal.row_count) : Json()},
@@ -63,7 +65,10 @@ void add_list_command(CLI::App& parent) {
   set_cluster_action(*command, [label, json](const ClusterConfig& cluster) -> Status {
     SIDEDB_ASSIGN(const CatalogPointer catalog,
                   run_synchronously(get_main_loop(), [&] { return get_load_driver(cluster).read_latest_catalog(); }));
-    const Json loads = describe_loads(*catalog, *label);
+    SIDEDB_ASSIGN(const auto published_loads, run_synchronously(get_main_loop(), [&] {
+                    return get_load_driver(cluster).list_published_loads(*label);
+                  }));
+    const Json loads = describe_loads(*catalog, published_loads, *label);
     if (*json) {
       fmt::print("{}\n", loads.dump(2, ' ', false, Json::error_handler_t::replace));
     } else {

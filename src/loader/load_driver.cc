@@ -1,7 +1,6 @@
 #include "loader/load_driver.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/time/time.h>
 
 #include "loader/driver/file_source.h"
 #include "loader/driver/load_opening.h"
@@ -9,6 +8,7 @@
 #include "loader/driver/publish_stage.h"
 #include "loader/driver/resumption.h"
 #include "loader/input/value_spelling.h"
+#include "runtime/wall_clock.h"
 
 namespace sidedb {
 namespace {
@@ -87,17 +87,50 @@ Task<Ok> release_loaders(LoadContext& context) {
   co_return Ok{};
 }
 
-// Closes a load that is not known to be published. An abort excludes a publish that is still under way.
-Task<Result<LoadResult>> abort_unless_published(LoadContext& context, Result<LoadResult> result) {
+// The load's outcome according to its label, or nullopt if it has not been published.
+Task<Result<std::optional<LoadResult>>> read_published_outcome(LoadContext& context) {
   ClusterClients& clients = context.resources.clients;
-  if (co_await clients.propose_change(AbortLoad{context.load}) || !context.has_proposed_publish) co_return result;
-  const Result<CatalogPointer> catalog = co_await clients.read_latest_catalog();
-  const auto outcome = catalog ? context.find_logged_outcome(**catalog) : std::nullopt;
-  if (outcome) co_return outcome->is_ok() ? *outcome : result;
+  SIDEDB_CO_TRY(co_await clients.read_latest_catalog());
+  SIDEDB_CO_ASSIGN(const LabelPage labels, co_await clients.read_labels(context.options.label, 1));
+  const PublishedLoad* published = labels.find_load(context.options.label);
+  if (published == nullptr || published->id != context.load) co_return std::nullopt;
+  // After a takeover two drivers have the same load, and their inputs may differ.
+  if (published->identity != context.identity) {
+    co_return make_error(ErrorCode::kOutcomeUnknown, "another run has published it");
+  }
+  co_return LoadResult{LoadState::kPublished, published->row_count, published->publish_lsn};
+}
+
+// Replaces result by what the label tells, unless that is that the load was not published.
+Task<Result<LoadResult>> confirm_outcome(LoadContext& context, Result<LoadResult> result) {
+  const Result<std::optional<LoadResult>> outcome = co_await read_published_outcome(context);
+  if (outcome && *outcome) co_return **outcome;
+  if (outcome && !context.resources.clients.get_cached_catalog()->find_open_load(context.load)) co_return result;
   Error error = make_error(ErrorCode::kOutcomeUnknown, "load \"{}\" may or may not be published: {}",
-                           context.options.label, result.get_error().message);
+                           context.options.label, outcome ? result.get_error().message : outcome.get_error().message);
   error.hint = "Run it again with the same label: it applies at most once.";
   co_return error;
+}
+
+// DDL aborts the loads of its table, and their running tasks then fail in many ways.
+Task<Result<bool>> has_changed_table(LoadContext& context) {
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await context.resources.clients.read_latest_catalog());
+  co_return std::ranges::any_of(context.plan.list_tables(), [&](MapId id) {
+    const std::shared_ptr<const Table> table = catalog->find_table(id);
+    return !table || table->schema_lsn.value > context.load.value;
+  });
+}
+
+// Closes a load that is not known to be published. An abort excludes a publish that is still under way.
+Task<Result<LoadResult>> abort_unless_published(LoadContext& context, Result<LoadResult> result) {
+  const Result<ProposalResult> abort = co_await context.resources.clients.propose_change(AbortLoad{context.load});
+  if (abort || result) co_return result;
+  if (abort.has_error(ErrorCode::kLoadAborted) && !is_retryable(result.get_error().code)) {
+    const Result<bool> is_changed = co_await has_changed_table(context);
+    if (is_changed && *is_changed) result = context.make_aborted_error();
+  }
+  if (!context.has_proposed_publish) co_return result;
+  co_return co_await confirm_outcome(context, std::move(result));
 }
 
 SpillDirectory make_spool_directory(Environment& environment, std::string path, const Settings* node_settings) {
@@ -134,11 +167,25 @@ class ClusterLoadDriver : public LoadDriver {
       co_return result;
     }
     if (context->loaders) co_await release_loaders(*context);
-    if (!context->load || (result && result->state == LoadState::kPublished)) co_return result;
-    co_return co_await abort_unless_published(*context, std::move(result));
+    if (!context->load) co_return result;
+    if (!result || result->state != LoadState::kPublished) {
+      co_return co_await abort_unless_published(*context, std::move(result));
+    }
+    // Only a load with a resume window can have had another driver.
+    if (context->options.resume_window == 0ms) co_return result;
+    co_return co_await confirm_outcome(*context, std::move(result));
   }
 
   Task<Result<CatalogPointer>> read_latest_catalog() override { return resources_.clients.read_latest_catalog(); }
+
+  Task<Result<std::map<std::string, PublishedLoad>>> list_published_loads(std::optional<std::string> label) override {
+    std::map<std::string, PublishedLoad> loads;
+    for (std::string first_label = label.value_or("");; first_label = loads.rbegin()->first + '\0') {
+      SIDEDB_CO_ASSIGN(LabelPage page, co_await resources_.clients.read_labels(first_label, label ? 1 : UINT32_MAX));
+      if (page.loads.empty() || (label && !page.find_load(*label))) co_return loads;
+      loads.merge(page.loads);
+    }
+  }
 
   Task<Status> abort_load(std::string label) override {
     SIDEDB_CO_ASSIGN(CatalogPointer catalog, co_await read_latest_catalog());
@@ -150,7 +197,8 @@ class ClusterLoadDriver : public LoadDriver {
       if (!result.has_error(ErrorCode::kLoadAborted)) co_return result.get_error();
       SIDEDB_CO_ASSIGN(catalog, co_await read_latest_catalog());
     }
-    if (const PublishedLoad* published = catalog->find_published_load(label)) {
+    SIDEDB_CO_ASSIGN(const LabelPage labels, co_await resources_.clients.read_labels(label, 1));
+    if (const PublishedLoad* published = labels.find_load(label)) {
       co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "load \"{}\" was already published at LSN {}",
                            label, published->publish_lsn);
     }
@@ -170,10 +218,7 @@ std::unique_ptr<LoadDriver> LoadDriver::create(const ClusterConfig& cluster, std
 }
 
 std::string generate_load_label() {
-  Environment& environment = get_environment();
-  const absl::Time now = absl::FromChrono(environment.get_wall_time());
-  return fmt::format("load-{}-{:016x}", absl::FormatTime("%Y%m%dT%H%M%SZ", now, absl::UTCTimeZone()),
-                     environment.draw_random());
+  return format_generated_label(get_unix_microseconds(), get_environment().draw_random());
 }
 
 }  // namespace sidedb

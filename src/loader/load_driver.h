@@ -97,12 +97,15 @@ class LoadDriver {
 
   // A catalog that includes every change acknowledged before this call.
   virtual Task<Result<CatalogPointer>> read_latest_catalog() = 0;
+  // By label: all published loads, or the one with label. Requires an earlier read_latest_catalog(), and is at least as
+  // new as its result.
+  virtual Task<Result<std::map<std::string, PublishedLoad>>> list_published_loads(std::optional<std::string> label) = 0;
   // Aborts the open load with this label. kUndefinedObject if there is none; kObjectNotInPrerequisiteState if it has
   // been published.
   virtual Task<Status> abort_load(std::string label) = 0;
 };
 
-// A unique label. Call it on an executor.
+// A unique label, which expires after kGeneratedLabelRetention. Call it on an executor.
 std::string generate_load_label();
 
 }  // namespace sidedb

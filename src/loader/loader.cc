@@ -2,6 +2,7 @@
 
 #include "loader/constraints/constraint_checker.h"
 #include "loader/driver/cluster_clients.h"
+#include "loader/formats/file_digest.h"
 #include "loader/input/file_listing.h"
 #include "loader/worker/file_tasks.h"
 #include "loader/worker/shuffle_store.h"
@@ -44,6 +45,7 @@ class Loader : public Node {
     }
     bulk_server_.add_handler<ListImportFiles>([this](auto request) { return list_files(std::move(request)); });
     bulk_server_.add_handler<DecodeImportFile>([this](auto request) { return decode_file(std::move(request)); });
+    bulk_server_.add_handler<DigestImportFile>([this](auto request) { return digest_file(std::move(request)); });
     bulk_server_.add_handler<SampleSplit>([this](auto request) { return sample_keys(std::move(request)); });
     bulk_server_.add_handler<MapSplit>([this](auto request) { return map_split(std::move(request)); });
     bulk_server_.add_handler<FetchShuffleBlocks>(
@@ -86,6 +88,13 @@ class Loader : public Node {
     const std::shared_ptr<LoadState> load = track_load(request.load);
     SIDEDB_CO_ASSIGN(const DecodedFile file, co_await load->files.open_text(request.file));
     co_return file.description;
+  }
+
+  Task<Result<uint64_t>> digest_file(DigestImportFile request) {
+    co_return co_await run_blocking(resources_.compute_pool, [&]() -> Result<uint64_t> {
+      SIDEDB_ASSIGN(const auto file, open_import_file(file_system_, *request.file, config_.import_directories));
+      return read_range_digest(*file, request.begin, request.end, request.file->get_digested_bytes());
+    });
   }
 
   // One overload of these two per alternative of SplitInput.

@@ -28,6 +28,15 @@ struct DecodeImportFile {
   std::shared_ptr<const InputFile> file;
 };
 
+// The digest (formats/file_digest.h) of a range of an imported file, as it is stored.
+struct DigestImportFile {
+  static constexpr std::string_view kMethod = "loader.digest_import_file";
+  using Response = uint64_t;
+  std::shared_ptr<const InputFile> file;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
 // The records of one map task. Each alternative has an InputSource in the driver, and overloads of sample_input() and
 // map_input() in the loader.
 using SplitInput = std::variant<FileSplit, TableSplit>;
@@ -87,6 +96,7 @@ struct MapResult {
   std::optional<RecordError> record_error;  // it may be the effect of a wrong guess; there is no output
   std::vector<PartitionSize> partition_sizes;
   uint64_t host_core_count = 0;  // zero if the loader is confined to cores of its own
+  uint64_t skipped_record_count = 0;
 };
 
 // Encodes a split's records and keeps them, by partition, until the load is no longer open.

@@ -1,4 +1,5 @@
-// How the input of a load is to be read. The defaults are those of COPY (FORMAT csv, HEADER).
+// How the input of a load is to be read. The defaults are those of COPY (FORMAT csv, HEADER), apart from stray
+// quotes and blank lines.
 #pragma once
 
 #include <cstdint>
@@ -19,6 +20,13 @@ struct ValueFormat {
   bool has_quoted_nulls = false;          // as FORCE_NULL of COPY
 };
 
+// Which records are skipped if all their fields are empty and they are not valid rows.
+enum class EmptyRecordPolicy : uint8_t {
+  kSkipNone,
+  kSkipBlankLines,  // lines without a delimiter, where a record has several fields
+  kSkipAll,
+};
+
 struct ReadOptions {
   std::optional<FileFormat> format;      // default: Parquet by its signature, JSON Lines by the file name, else CSV
   std::optional<char> delimiter;         // default: a tab in kText and in *.tsv, else a comma
@@ -29,7 +37,8 @@ struct ReadOptions {
   // The names of the fields, instead of the header's. Without either, the fields are all columns of the table.
   std::vector<std::string> columns;
   std::vector<std::string> ignored_columns;  // the names of fields that are not loaded
-  bool skips_blank_records = true;           // those whose fields are all empty, unless they are valid rows
+  EmptyRecordPolicy empty_record_policy = EmptyRecordPolicy::kSkipBlankLines;
+  bool has_loose_quotes = false;  // QuotePlacement::kAnywhere
   ValueFormat value_format;
 };
 

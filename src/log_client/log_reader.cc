@@ -65,6 +65,17 @@ class ReplicatedLogReader : public LogReader {
     return call_until_timeout(SummarizePlacement{.minimum_lsn = minimum_lsn, .servers = std::move(servers)}, timeout);
   }
 
+  Task<Result<LabelPage>> read_labels(Lsn minimum_lsn, std::string first_label, uint32_t limit,
+                                      Duration timeout) override {
+    return call_until_timeout(
+        ReadLabels{.minimum_lsn = minimum_lsn, .first_label = std::move(first_label), .limit = limit}, timeout);
+  }
+
+  Task<Result<LsnBounds>> find_lsn_at_time(Lsn minimum_lsn, int64_t unix_microseconds, Duration timeout) override {
+    return call_until_timeout(FindLsnAtTime{.minimum_lsn = minimum_lsn, .unix_microseconds = unix_microseconds},
+                              timeout);
+  }
+
   Task<Result<std::pair<Lsn, CatalogPointer>>> read_checkpoint(Duration timeout) override {
     return retry_until_timeout(timeout,
                                [this](Duration attempt_timeout) { return try_read_checkpoint(attempt_timeout); });

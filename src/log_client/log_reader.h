@@ -28,6 +28,24 @@ struct LogBatch {
   Lsn end_lsn;  // the batch covers the log up to here; it advances even when no record passes the filter
 };
 
+struct LabelPage {
+  std::map<std::string, PublishedLoad> loads;
+  Term term;  // these two are of the catalog that was read
+  std::string last_expired_label;
+
+  // Null if the page lacks label.
+  const PublishedLoad* find_load(const std::string& label) const {
+    return loads.contains(label) ? &loads.at(label) : nullptr;
+  }
+};
+
+// The records up to lower were written at or before a time, and those after upper later. Of the records between, that
+// is not known.
+struct LsnBounds {
+  Lsn lower;
+  Lsn upper;
+};
+
 // Belongs to the event loop that created it and lives as long as its node. It fails over between log nodes by itself.
 class LogReader {
  public:
@@ -39,13 +57,16 @@ class LogReader {
   virtual Task<Result<Lsn>> read_latest_lsn(Duration timeout) = 0;
 
   // A committed catalog that includes every change up to minimum_lsn. Only the changes since the previous call are
-  // transferred. It also updates the cluster's membership.
+  // transferred. It also updates the cluster's membership. The catalog omits the labels of published loads.
   virtual Task<Result<CatalogPointer>> read_catalog(Lsn minimum_lsn, Duration timeout) = 0;
-  // These two evaluate such a catalog on a log node, without transferring it.
+  // These four evaluate such a catalog on a log node, without transferring it.
   virtual Task<Status> refresh_members(Lsn minimum_lsn, Duration timeout) = 0;
   virtual Task<Result<PlacementSummary>> summarize_placement(Lsn minimum_lsn,
                                                              std::map<NodeName, IncompleteReplicas> servers,
                                                              Duration timeout) = 0;
+  virtual Task<Result<LabelPage>> read_labels(Lsn minimum_lsn, std::string first_label, uint32_t limit,
+                                              Duration timeout) = 0;
+  virtual Task<Result<LsnBounds>> find_lsn_at_time(Lsn minimum_lsn, int64_t unix_microseconds, Duration timeout) = 0;
 
   // A position from which read_batch() can start, as early as the log nodes still have, and the catalog there.
   virtual Task<Result<std::pair<Lsn, CatalogPointer>>> read_checkpoint(Duration timeout) = 0;

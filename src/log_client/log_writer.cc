@@ -5,6 +5,7 @@
 #include "catalog/log_record.h"
 #include "log_client/log_reader.h"
 #include "log_client/proposer.h"
+#include "runtime/wall_clock.h"
 
 namespace sidedb {
 namespace {
@@ -46,7 +47,7 @@ class ElectedLogWriter : public LogWriter {
     const CatalogChange change = StartTerm{election.term, config_.name};
     std::string record;
     begin_log_record(record, std::span(&change, 1));
-    finish_log_record(record);
+    finish_log_record(record, get_unix_microseconds());
     const Lsn lsn = append(record);
 
     const Duration timeout = kStartTimeoutLeases * config_.settings.primary_lease_ms * 1ms;
@@ -61,7 +62,9 @@ class ElectedLogWriter : public LogWriter {
     while (has_lease()) {
       const auto catalog = co_await reader_->read_catalog(lsn, timeout);
       if (catalog && has_lease() && (*catalog)->term == election.term) {
-        catalog_ = *catalog;
+        const auto own_catalog = std::make_shared<Catalog>(**catalog);
+        own_catalog->omits_labels = false;  // the primary keeps the labels of its term
+        catalog_ = own_catalog;
         co_return Ok{};
       }
     }

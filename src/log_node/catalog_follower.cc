@@ -1,5 +1,7 @@
 #include "log_node/catalog_follower.h"
 
+#include "runtime/wall_clock.h"
+
 namespace sidedb {
 namespace {
 
@@ -9,6 +11,21 @@ constexpr Duration kIdleInterval = 200ms;
 // A reader that is further behind gets the whole catalog.
 constexpr size_t kMaximumRecentRecords = 1024;
 constexpr size_t kMaximumRecentRecordBytes = size_t{1} << 20;
+constexpr uint32_t kMaximumLabelPageSize = 1000;
+// Of the client that has supplied a time.
+constexpr int64_t kMaximumClockErrorMicroseconds = 5'000'000;
+
+// A checkpoint rewrites all labels and record times on the log's disk. If there are many, it waits for enough new log
+// that it adds only a small part to the bytes written.
+bool is_checkpoint_due(const LogCheckpoint& previous, Lsn lsn) {
+  constexpr uint64_t kBytesPerLabel = 100;
+  constexpr uint64_t kSmallCheckpointBytes = uint64_t{1} << 20;
+  constexpr uint64_t kLogBytesPerCheckpointByte = 16;
+  const uint64_t label_count = previous.catalog->published_loads.size() + previous.catalog->expiring_loads.size();
+  const uint64_t size_bytes = label_count * kBytesPerLabel + previous.record_times->size() * sizeof(RecordInterval);
+  return size_bytes <= kSmallCheckpointBytes ||
+         lsn.value >= previous.position.lsn.value + size_bytes * kLogBytesPerCheckpointByte;
+}
 
 }  // namespace
 
@@ -32,6 +49,7 @@ Task<> CatalogFollower::follow_log() {
 Task<Status> CatalogFollower::apply_next_records() {
   if (const LogCheckpoint checkpoint = store_.get_checkpoint();
       checkpoint.position.lsn > applied_watermark_.get_lsn()) {
+    record_times_.restore_intervals(*checkpoint.record_times);
     publish_catalog(checkpoint.catalog, checkpoint.position.lsn);
   }
   CatalogPointer catalog = catalog_;
@@ -43,6 +61,7 @@ Task<Status> CatalogFollower::apply_next_records() {
     return Ok{};
   };
   const auto visit_record = [&](Lsn lsn, const LogRecord& record) {
+    record_times_.add_record(lsn, record.size, record.unix_microseconds);
     if (record.catalog_changes.empty()) return true;
     const Status applied = apply_record(lsn, record.catalog_changes);
     if (!applied) {
@@ -61,12 +80,14 @@ Task<Status> CatalogFollower::advance_checkpoint() {
       store_.find_checkpoint_position(std::min(acceptor_.get_truncation_lsn(), applied_watermark_.get_lsn()));
   if (!position) co_return Ok{};
   LogCheckpoint checkpoint = store_.get_checkpoint();
+  if (!is_checkpoint_due(checkpoint, position->lsn)) co_return Ok{};
   changes_.erase(changes_.begin(), changes_.upper_bound(checkpoint.position.lsn));
   for (const auto& [lsn, changes] : changes_) {
     if (lsn > position->lsn) break;
     SIDEDB_CO_ASSIGN(checkpoint.catalog, checkpoint.catalog->apply(changes, lsn));
   }
   checkpoint.position = *position;
+  checkpoint.record_times = record_times_.copy_stored_intervals();
   co_return co_await store_.install_checkpoint(std::move(checkpoint));
 }
 
@@ -111,10 +132,30 @@ Task<Result<CatalogUpdate>> CatalogFollower::read_catalog(ReadCatalog request) {
   const std::scoped_lock lock(mutex_);
   auto record = std::ranges::find(recent_records_, request.known_lsn, &RecentRecord::previous_catalog_lsn);
   if (!request.known_lsn || record == recent_records_.end() || recent_records_.back().lsn < catalog->lsn) {
-    co_return CatalogUpdate{catalog};
+    co_return CatalogUpdate{omit_labels(catalog)};
   }
   for (; record != recent_records_.end(); ++record) update.changes.emplace_back(record->lsn, record->changes);
   co_return update;
+}
+
+Task<Result<LabelPage>> CatalogFollower::read_labels(ReadLabels request) {
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await wait_for_catalog(request.minimum_lsn, request.timeout_ms));
+  const uint32_t limit = std::min(request.limit, kMaximumLabelPageSize);
+  LabelPage page{.term = catalog->term, .last_expired_label = catalog->last_expired_label};
+  for (const PublishedLoads* loads : {&catalog->published_loads, &catalog->expiring_loads}) {
+    const PublishedLoads::Iterator first = loads->find_lower_bound(request.first_label);
+    page.loads.insert(first, first + std::min<ptrdiff_t>(limit, loads->end() - first));
+  }
+  while (page.loads.size() > limit) page.loads.erase(std::prev(page.loads.end()));
+  co_return page;
+}
+
+Task<Result<LsnBounds>> CatalogFollower::find_lsn_at_time(FindLsnAtTime request) {
+  if (request.unix_microseconds > get_unix_microseconds() + kMaximumClockErrorMicroseconds) {
+    co_return make_error(ErrorCode::kInvalidParameterValue, "--since is in the future, by the clock of the cluster");
+  }
+  SIDEDB_CO_TRY(co_await wait_for_catalog(request.minimum_lsn, request.timeout_ms));
+  co_return record_times_.find_position(request.unix_microseconds);
 }
 
 Task<Result<Members>> CatalogFollower::read_members(ReadMembers request) {

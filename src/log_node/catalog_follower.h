@@ -5,6 +5,7 @@
 
 #include "log_node/acceptor.h"
 #include "log_node/record_scanner.h"
+#include "log_node/record_times.h"
 
 namespace sidedb {
 
@@ -18,6 +19,8 @@ class CatalogFollower {
 
   // The request handlers are thread-safe.
   Task<Result<CatalogUpdate>> read_catalog(ReadCatalog request);
+  Task<Result<LabelPage>> read_labels(ReadLabels request);
+  Task<Result<LsnBounds>> find_lsn_at_time(FindLsnAtTime request);
   Task<Result<Members>> read_members(ReadMembers request);
   Task<Result<Members>> wait_for_members(WaitForMembers request);
   Task<Result<PlacementSummary>> summarize_placement(SummarizePlacement request);
@@ -42,6 +45,7 @@ class CatalogFollower {
   std::map<Lsn, std::vector<CatalogChange>> changes_;
   LsnWatermark applied_watermark_;
   LsnWatermark membership_watermark_;  // the greatest Member::version
+  RecordTimes record_times_;
   std::mutex mutex_;
   std::deque<RecentRecord> recent_records_;  // consecutive
   size_t recent_record_bytes_ = 0;

@@ -65,6 +65,10 @@ class LogNode : public Node {
     server.add_handler<ReadCheckpoint>([this](ReadCheckpoint) { return serve_reader(read_checkpoint()); });
     server.add_handler<ReadCatalog>(
         [this](auto request) { return serve_reader(catalog_follower_.read_catalog(request)); });
+    server.add_handler<ReadLabels>(
+        [this](auto request) { return serve_reader(catalog_follower_.read_labels(std::move(request))); });
+    server.add_handler<FindLsnAtTime>(
+        [this](auto request) { return serve_reader(catalog_follower_.find_lsn_at_time(request)); });
     server.add_handler<ReadMembers>(
         [this](auto request) { return serve_reader(catalog_follower_.read_members(request)); });
     server.add_handler<WaitForMembers>(
@@ -82,7 +86,10 @@ class LogNode : public Node {
   }
 
   Task<Result<LogNodeState>> get_state() const { co_return acceptor_.get_state(); }
-  Task<Result<LogCheckpoint>> read_checkpoint() const { co_return store_.get_checkpoint(); }
+  Task<Result<LogCheckpoint>> read_checkpoint() const {
+    const LogCheckpoint checkpoint = store_.get_checkpoint();
+    co_return LogCheckpoint{checkpoint.position, omit_labels(checkpoint.catalog)};
+  }
 
   Task<Result<NodeStatus>> get_status() const {
     const LogNodeState state = acceptor_.get_state();

@@ -34,10 +34,19 @@ struct LogNodeState {
   }
 };
 
+// The records after the previous interval and up to lsn were written between two times, in microseconds since 1970.
+struct RecordInterval {
+  Lsn lsn;
+  int64_t first_time = 0;
+  int64_t last_time = 0;
+};
+using RecordIntervals = std::vector<RecordInterval>;
+
 // The start of a node's retained log. Stored on disk: see common/serialization.h before changing it.
 struct LogCheckpoint {
   LogPosition position;
   CatalogPointer catalog = std::make_shared<Catalog>();
+  std::shared_ptr<const RecordIntervals> record_times = std::make_shared<RecordIntervals>();
 };
 
 // Requests to the RPC address.
@@ -125,6 +134,25 @@ struct ReadCatalog {
   Lsn known_lsn;  // Catalog::lsn of a catalog that the caller has, or zero
 };
 
+// Up to limit published loads from first_label on, in a catalog that includes every change up to minimum_lsn.
+struct ReadLabels {
+  static constexpr std::string_view kMethod = "log.read_labels";
+  using Response = LabelPage;
+  Lsn minimum_lsn;
+  uint32_t timeout_ms = 0;
+  std::string first_label;
+  uint32_t limit = 0;
+};
+
+// Considers at least the records up to minimum_lsn. kInvalidParameterValue for a time in the future.
+struct FindLsnAtTime {
+  static constexpr std::string_view kMethod = "log.find_lsn_at_time";
+  using Response = LsnBounds;
+  Lsn minimum_lsn;
+  uint32_t timeout_ms = 0;
+  int64_t unix_microseconds = 0;
+};
+
 // The members in a catalog that includes every change up to minimum_lsn.
 struct ReadMembers {
   static constexpr std::string_view kMethod = "log.read_members";
@@ -150,6 +178,7 @@ struct SummarizePlacement {
   std::map<NodeName, IncompleteReplicas> servers;
 };
 
+// The response has neither labels nor record times.
 struct ReadCheckpoint {
   static constexpr std::string_view kMethod = "log.read_checkpoint";
   using Response = LogCheckpoint;

@@ -4,8 +4,8 @@
 
 namespace sidedb {
 
-CatalogHistory::CatalogHistory(Lsn begin_lsn, CatalogPointer catalog) {
-  versions_[begin_lsn].catalog = std::move(catalog);
+CatalogHistory::CatalogHistory(Lsn begin_lsn, const CatalogPointer& catalog) {
+  versions_[begin_lsn].catalog = omit_labels(catalog);
 }
 
 Result<CatalogHistory> CatalogHistory::restore(const StoredCatalogHistory& stored) {

@@ -19,7 +19,7 @@ struct StoredCatalogHistory {
 class CatalogHistory {
  public:
   // catalog is the one in effect at begin_lsn.
-  CatalogHistory(Lsn begin_lsn, CatalogPointer catalog);
+  CatalogHistory(Lsn begin_lsn, const CatalogPointer& catalog);
   static Result<CatalogHistory> restore(const StoredCatalogHistory& stored);
   StoredCatalogHistory make_stored_history() const;
 

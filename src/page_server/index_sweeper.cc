@@ -66,7 +66,7 @@ Task<> IndexSweeper::sweep_indexes() {
     co_return store_.get_view()->catalog;
   });
   spawn(lease_.renew_periodically(*page_client_, settings));
-  size_t load_count = 0;
+  Lsn last_publish_lsn;
   TimePoint load_time;
   TimePoint check_time;
   for (;; co_await sleep_for(kPollInterval)) {
@@ -74,7 +74,8 @@ Task<> IndexSweeper::sweep_indexes() {
     const CatalogPointer catalog = view->catalog;
     const std::set<MapId> indexes = list_unswept_indexes(*std::exchange(view, nullptr));
     const TimePoint now = get_monotonic_time();
-    if (std::exchange(load_count, catalog->published_loads->size()) != catalog->published_loads->size()) {
+    if (!catalog->recent_publishes.empty() && catalog->recent_publishes.back().publish_lsn != last_publish_lsn) {
+      last_publish_lsn = catalog->recent_publishes.back().publish_lsn;
       load_time = check_time = now;
     }
     if (indexes.empty() || now < check_time) continue;

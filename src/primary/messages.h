@@ -20,18 +20,6 @@ struct ProposeChange {
   Lsn controller_epoch;  // if set, the change is kPreconditionFailed unless this is the current epoch
 };
 
-struct TimedLsn {
-  Lsn lsn;
-  int64_t unix_microseconds = 0;  // the requested time, or the earlier one whose position is known
-};
-
-// The last position that is known to have been reached at a time. kInvalidParameterValue for a time in the future.
-struct FindLsnAtTime {
-  static constexpr std::string_view kMethod = "primary.find_lsn_at_time";
-  using Response = TimedLsn;
-  int64_t unix_microseconds = 0;
-};
-
 struct HotKey {
   MapId map;
   std::string key;

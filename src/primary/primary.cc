@@ -32,7 +32,6 @@ class Primary final : public PrimaryNode {
         [this](ProposePlacement request) { return propose_change(std::move(request)); });
     rpc_server_.add_handler<ReportBulkUsage>(
         [this](ReportBulkUsage report) { return accept_bulk_report(std::move(report)); });
-    rpc_server_.add_handler<FindLsnAtTime>([this](FindLsnAtTime request) { return find_lsn_at_time(request); });
     rpc_server_.add_handler<ListHotKeys>([this](ListHotKeys request) { return list_hot_keys(request); });
     SIDEDB_TRY(rpc_server_.listen(config_.get_rpc_address()));
     spawn(become_primary());
@@ -94,11 +93,6 @@ class Primary final : public PrimaryNode {
   Task<Result<HotKeySlice>> list_hot_keys(ListHotKeys request) const {
     if (!is_active_) co_return make_standby_error();
     co_return engine_->list_hot_keys(request);
-  }
-
-  Task<Result<TimedLsn>> find_lsn_at_time(FindLsnAtTime request) {
-    if (!is_active_) co_return make_standby_error();
-    co_return co_await engine_->find_lsn_at_time(request);
   }
 
   Error make_standby_error() const { return make_error(ErrorCode::kNotPrimary, "{} is a standby", config_.name); }

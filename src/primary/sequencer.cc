@@ -1,16 +1,9 @@
 #include "primary/sequencer.h"
 
 #include "catalog/log_record.h"
+#include "runtime/wall_clock.h"
 
 namespace sidedb {
-namespace {
-
-// Of the client that has supplied a time.
-constexpr int64_t kMaximumClockErrorMicroseconds = 5'000'000;
-
-int64_t get_unix_microseconds() { return get_environment().get_wall_time().time_since_epoch() / 1us; }
-
-}  // namespace
 namespace {
 
 constexpr size_t kMaximumConditionCommits = 32;
@@ -24,7 +17,6 @@ Sequencer::Sequencer(LogWriter& log) : log_(log), catalog_{log.get_initial_catal
   const Lsn term_start_lsn = catalog_.catalog->lsn;
   catalog_lsn_ = term_start_lsn;
   visible_lsn_ = term_start_lsn;
-  record_times_.add_record(term_start_lsn, get_unix_microseconds());
   for (const auto& [id, shard_map] : catalog_.catalog->maps) {
     maps_.emplace(id, std::make_shared<MapState>(id, shard_map->table, term_start_lsn));
   }
@@ -42,7 +34,6 @@ MapStatePointer Sequencer::find_map(MapId map) const {
 }
 
 Result<Lsn> Sequencer::append_record(AppendRequest request) {
-  const int64_t time = get_unix_microseconds();
   const std::scoped_lock lock(append_mutex_);
   const Lsn lsn(visible_lsn_.load(std::memory_order_relaxed).value + request.record.size());
   if (request.condition != nullptr) SIDEDB_TRY(check_condition(*request.condition));
@@ -52,7 +43,6 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
   }
   const Lsn appended_lsn = log_.append(request.record);
   SIDEDB_CHECK(appended_lsn == lsn, "record has LSN {} instead of {}", appended_lsn, lsn);
-  record_times_.add_record(lsn, time);
   if (request.writes) {
     request.writes->set_commit_lsn(lsn);
     request.owner->set_commit_lsn(lsn);
@@ -70,7 +60,7 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
 Result<Lsn> Sequencer::append_changes(const std::vector<CatalogChange>& changes, Lsn controller_epoch) {
   std::string record;
   begin_log_record(record, changes);
-  finish_log_record(record);
+  finish_log_record(record, get_unix_microseconds());
   return append_record({.record = record, .changes = changes, .controller_epoch = controller_epoch});
 }
 
@@ -127,18 +117,6 @@ void Sequencer::install_catalog(CatalogPointer catalog, const AppendRequest& req
   // In this order and under the mutex, whoever sees one of the catalog and the snapshot also sees the other.
   catalog_lsn_ = lsn;
   visible_lsn_ = lsn;
-}
-
-Result<TimedLsn> Sequencer::find_lsn_at_time(int64_t unix_microseconds) const {
-  if (unix_microseconds > get_unix_microseconds() + kMaximumClockErrorMicroseconds) {
-    return make_error(ErrorCode::kInvalidParameterValue, "--since is in the future, by the clock of the primary");
-  }
-  {
-    const std::scoped_lock lock(append_mutex_);
-    if (const std::optional<Lsn> lsn = record_times_.find_lsn(unix_microseconds))
-      return TimedLsn{*lsn, unix_microseconds};
-  }
-  return find_logged_lsn_at_time(*get_catalog().catalog, unix_microseconds);
 }
 
 std::vector<WriteSetPointer> Sequencer::list_commits_after(Lsn lsn, size_t limit) const {

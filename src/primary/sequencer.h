@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "log_client/log_writer.h"
-#include "primary/record_times.h"
 #include "primary/rows/write_set.h"
 
 namespace sidedb {
@@ -57,8 +56,6 @@ class Sequencer {
   Result<Lsn> append_record(AppendRequest request);
   Result<Lsn> append_changes(const std::vector<CatalogChange>& changes, Lsn controller_epoch = {});
 
-  Result<TimedLsn> find_lsn_at_time(int64_t unix_microseconds) const;
-
   // Up to limit of the commits after lsn whose versions have not been dropped, oldest first.
   std::vector<WriteSetPointer> list_commits_after(Lsn lsn, size_t limit) const;
   // Drops the versions of up to limit commits at or before lsn, which is durable, and returns the number of commits.
@@ -90,7 +87,6 @@ class Sequencer {
 
   alignas(64) mutable SpinningMutex append_mutex_;
   std::deque<WriteSetPointer> commits_;
-  RecordTimes record_times_;
   std::atomic<uint64_t> recent_version_bytes_ = 0;
 
   // Written under both mutexes, and read under either.

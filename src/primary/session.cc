@@ -3,6 +3,7 @@
 #include "catalog/log_record.h"
 #include "primary/ddl/session_bulk_ddl.h"
 #include "runtime/detachable_section.h"
+#include "runtime/wall_clock.h"
 #include "types/big_endian.h"
 
 namespace sidedb {
@@ -185,7 +186,7 @@ Status Session::append_commit_record() {
   std::string& record = loop_.record_buffer;
   const CatalogCommit catalog_commit = begin_commit_record(record);
   if (writes) writes->prepare_commit(record);
-  finish_log_record(record);
+  finish_log_record(record, get_unix_microseconds());
   const Result<Lsn> lsn =
       shared_.sequencer.append_record({record, catalog_commit.changes, catalog_commit.new_maps, writes, &owner_});
   if (record.capacity() > kMaximumRetainedBufferBytes) std::string().swap(record);
@@ -197,7 +198,7 @@ Task<Status> Session::append_commit_record_in_steps() {
   std::string record;
   const CatalogCommit catalog_commit = begin_commit_record(record);
   if (writes) co_await writes->prepare_commit_in_steps(record);
-  finish_log_record(record);
+  finish_log_record(record, get_unix_microseconds());
   const AppendRequest request{record, catalog_commit.changes, catalog_commit.new_maps, writes, &owner_};
   Result<Lsn> lsn = Lsn();
   if (reads_) {

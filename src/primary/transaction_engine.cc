@@ -117,13 +117,6 @@ Task<Result<ProposalResult>> TransactionEngine::propose_change(ProposePlacement 
   co_return co_await components_->wait_until_durable(components_->append_placement(request));
 }
 
-Task<Result<TimedLsn>> TransactionEngine::find_lsn_at_time(FindLsnAtTime request) {
-  SIDEDB_CO_ASSIGN(const TimedLsn position, components_->shared.sequencer.find_lsn_at_time(request.unix_microseconds));
-  const Status status = co_await components_->maintenance_loop.durability.wait_until_durable(position.lsn);
-  if (!status) co_return Error{ErrorCode::kUnavailable, status.get_error().message};
-  co_return position;
-}
-
 Task<> TransactionEngine::warm_cache(std::vector<HotKey> keys) {
   return sidedb::warm_cache(components_->shared, components_->maintenance_loop, std::move(keys));
 }

@@ -36,7 +36,6 @@ class TransactionEngine {
   // Thread-safe.
   HotKeySlice list_hot_keys(const ListHotKeys& request) const;
   // On the maintenance loop. The position is durable.
-  Task<Result<TimedLsn>> find_lsn_at_time(FindLsnAtTime request);
   MetricValues get_metrics() const;
   ForegroundLatencies get_latencies() const;
   CatalogPointer get_catalog() const;

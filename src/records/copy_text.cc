@@ -54,6 +54,7 @@ class CopyTextTokenizer final : public Tokenizer {
         }
         has_escape = true;
       }
+      if (fields_.size() == kMaximumFieldCount) return make_field_count_error();
       TextField& field = fields_.emplace_back(line.substr(begin, end - begin));
       field.is_null = field.text == syntax_.null_text;
       if (!has_escape || field.is_null) continue;

@@ -1,5 +1,7 @@
 #include "records/csv_tokenizer.h"
 
+#include <absl/strings/ascii.h>
+
 #include "records/character_mask.h"
 
 namespace sidedb {
@@ -28,6 +30,29 @@ std::string_view remove_quotes(std::span<char> field, char quote, char escape) {
     }
   }
   return {field.data(), size};
+}
+
+// True if a quote starts and ends field, and those between are doubled.
+bool is_enclosed_in_quotes(std::string_view field, char quote) {
+  if (!field.starts_with(quote)) return false;
+  for (size_t offset = field.find(quote, 1); offset != std::string_view::npos; offset = field.find(quote, offset + 2)) {
+    if (offset + 1 == field.size()) return true;
+    if (field[offset + 1] != quote) break;
+  }
+  return false;
+}
+
+Status check_quote_placement(std::string_view field, const TextSyntax& syntax) {
+  constexpr size_t kMaximumReportedBytes = 100;
+  if (syntax.quote_placement == QuotePlacement::kAnywhere || is_enclosed_in_quotes(field, syntax.quote)) return Ok{};
+  const bool has_only_extra_spaces = is_enclosed_in_quotes(absl::StripAsciiWhitespace(field), syntax.quote);
+  if (has_only_extra_spaces && syntax.quote_placement == QuotePlacement::kAroundTrimmedField) return Ok{};
+  Error error = make_error(ErrorCode::kBadCopyFileFormat, "stray quote in the field that starts with {:?}",
+                           field.substr(0, std::min(field.find_first_of("\r\n"), kMaximumReportedBytes)));
+  error.hint = has_only_extra_spaces ? "Pass --trim to remove the spaces around the quotes."
+                                     : "Enclose the whole field in quotes, and write each quote inside it twice. "
+                                       "--loose-quotes reads quotes as PostgreSQL's COPY does, which drops them.";
+  return error;
 }
 
 TextField make_field(std::span<char> field, size_t quote_count, std::string_view null_text, char quote, char escape) {
@@ -85,10 +110,14 @@ Result<std::span<const TextField>> CsvTokenizer::read_record() {
       }
       has_carriage_return = true;
     } else {
-      if (field_count == fields_.size()) [[unlikely]]
+      if (field_count == fields_.size()) [[unlikely]] {
+        if (field_count == kMaximumFieldCount) return make_field_count_error();
         fields_.emplace_back();
-      fields_[field_count++] = make_field(text.subspan(field_begin, position - field_begin - has_carriage_return),
-                                          quote_count, null_text, quote, escape);
+      }
+      const std::span<char> field = text.subspan(field_begin, position - field_begin - has_carriage_return);
+      if (quote_count != 0 && (quote_count != 2 || field.front() != quote || field.back() != quote)) [[unlikely]]
+        SIDEDB_TRY(check_quote_placement({field.data(), field.size()}, syntax_));
+      fields_[field_count++] = make_field(field, quote_count, null_text, quote, escape);
       field_begin = position + 1;
       quote_count = 0;
       if (character == terminator) break;

@@ -1,6 +1,6 @@
 // Divides CSV text into records and fields as PostgreSQL's COPY (FORMAT csv) does: a quote anywhere in a field starts
 // or ends a quoted section, inside one the escape makes a quote literal, and the null text without quotes is NULL. A
-// record ends with the line terminator or the end of the text.
+// record ends with the line terminator or the end of the text. TextSyntax::quote_placement may refuse some quotes.
 #pragma once
 
 #include "records/tokenizer.h"

@@ -8,8 +8,17 @@
 namespace sidedb {
 
 constexpr uint64_t kMaximumRecordBytes = uint64_t{64} << 20;
+// The width of a spreadsheet. A table has fewer columns, but a load may ignore fields.
+constexpr size_t kMaximumFieldCount = 16'384;
 
 enum class FileFormat : uint8_t { kCsv, kText /* of COPY */, kJsonLines, kParquet };
+
+// Where a field of CSV may have a quote that is not escaped.
+enum class QuotePlacement : uint8_t {
+  kAnywhere,  // as in PostgreSQL's COPY, where two stray quotes merge the records between them
+  kAroundField,
+  kAroundTrimmedField,  // spaces may surround the quotes
+};
 
 struct TextSyntax {
   FileFormat format = FileFormat::kCsv;  // never kParquet, which is decoded to kText
@@ -19,6 +28,7 @@ struct TextSyntax {
   // For kCsv. A text can be divided for parallel reading only with these defaults.
   char quote = '"';
   char escape = '"';
+  QuotePlacement quote_placement = QuotePlacement::kAnywhere;  // the others require escape to equal quote
 };
 
 // A view.

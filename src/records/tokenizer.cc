@@ -2,6 +2,11 @@
 
 namespace sidedb {
 
+Error make_field_count_error() {
+  return make_error(ErrorCode::kBadCopyFileFormat, "the record has more than {} fields, which is the limit",
+                    kMaximumFieldCount);
+}
+
 void Tokenizer::start_text(std::span<char> text) {
   text_ = text;
   record_begin_ = 0;

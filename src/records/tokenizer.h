@@ -8,6 +8,9 @@
 
 namespace sidedb {
 
+// For a record with more than kMaximumFieldCount fields.
+Error make_field_count_error();
+
 class Tokenizer {
  public:
   explicit Tokenizer(TextSyntax syntax) : syntax_(std::move(syntax)) {}

@@ -68,7 +68,8 @@ class LoadText {
     }
     read_options.skipped_line_count = format.has_header ? 1 : 0;
     read_options.has_header = false;
-    read_options.skips_blank_records = false;
+    read_options.empty_record_policy = EmptyRecordPolicy::kSkipNone;
+    read_options.has_loose_quotes = true;
     for (const ResultColumn& column : options_.columns) read_options.columns.push_back(column.name);
   }
 

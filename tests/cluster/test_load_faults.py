@@ -158,7 +158,7 @@ def test_a_second_run_reuses_the_work_of_a_killed_one_unless_the_input_changed(c
     check_rows(cluster, [(0, 0, 0, 0, None)])
     finished_work = [sum_loader_metric(cluster, name) for name in ("mapped_rows", "built_segments")]
     if is_input_edited:
-        # The size stays, and the byte is in none of the samples that a label's fingerprint covers.
+        # The size stays, and the byte is in none of the samples that select the checkpoint.
         rows = [*rows[:1000], (*rows[1000][:2], 9, *rows[1000][3:]), *rows[1001:]]
         write_csv(path, rows)
     notice = cluster.run_command("load", *arguments).stderr
@@ -166,6 +166,7 @@ def test_a_second_run_reuses_the_work_of_a_killed_one_unless_the_input_changed(c
     total_work = [sum_loader_metric(cluster, name) for name in ("mapped_rows", "built_segments")]
     assert (total_work != finished_work) == is_input_edited
     check_rows(cluster, rows)
+    assert run_load(cluster, *arguments)["state"] == "already_published"
     wait_until_collected(cluster)
 
 
@@ -179,6 +180,18 @@ def test_a_decoded_file_is_decoded_again_after_its_loader_dies(cluster, rows):
         wait_for_load(load)
     check_rows(cluster, rows)
     wait_until_collected(cluster)
+
+
+def test_a_file_that_changes_before_it_is_decoded_again_fails_the_load(cluster):
+    path = cluster.import_directory / "items.csv"
+    contents = path.read_bytes()
+    path.write_bytes(gzip.compress(contents, 0, mtime=0))
+    with start_load_until_mapped(cluster, "--on-workers") as (load, resume_load):
+        (decoder,) = [node for node in cluster.list_nodes("loader") if node["metrics"]["mapped_rows"] > 0]
+        cluster.kill_node(decoder["name"])
+        path.write_bytes(gzip.compress(contents, 0, mtime=1))
+        resume_load()
+        assert "changed during the load" in wait_for_load(load, expected_exit_code=1)
 
 
 def test_a_load_waits_until_a_dead_page_server_is_replaced(cluster, rows):
@@ -209,3 +222,20 @@ def test_a_sealed_load_is_published_by_the_next_primary(cluster, rows, signal_nu
     if signal_number == signal.SIGSTOP:
         os.kill(primary["pid"], signal.SIGCONT)
     check_rows(cluster, rows)
+
+
+def test_labels_and_commit_times_outlive_every_process(create_cluster, tmp_path):
+    cluster = create_cluster("--scan-workers=1")
+    path = write_csv(tmp_path / "a.csv", generate_items(range(2), 1))
+    with cluster.connect_primary() as primary:
+        create_items_table(primary, "items")
+        run_load(cluster, "--label=first", "--table=items", path)
+        primary.execute("UPDATE items SET generation = 7 WHERE id = 0")
+        (extract_time,) = primary.execute("SELECT clock_timestamp()::text").fetchone()
+        primary.execute("UPDATE items SET generation = 7 WHERE id = 1")
+    cluster.stop()
+    cluster.start()
+    assert run_load(cluster, "--label=first", "--table=items", path)["state"] == "already_published"
+    run_load(cluster, "--table=items", "--on-conflict=keep-newer", "--since", extract_time, path)
+    with cluster.connect_primary() as primary:
+        assert [row[:2] for row in read_rows(primary, "items")] == [(0, 1), (1, 7)]

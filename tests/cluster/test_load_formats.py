@@ -70,7 +70,9 @@ VARIANTS = {
     "crlf.csv": (CLEAN_CSV.replace("\n", "\r\n") + "\x1a", []),
     "cr.csv": (CLEAN_CSV.replace("\n", "\r"), []),
     "no_final_newline.csv": (CLEAN_CSV.strip(), []),
-    "blank_lines.csv": ("\n" + CLEAN_CSV.replace("\n", "\n\n,,,\n \n"), []),
+    "blank_lines.csv": ("\n" + CLEAN_CSV.replace("\n", "\n\n \n"), []),
+    "empty_records.csv": (CLEAN_CSV.replace("\n", "\n,,,\n"), ["--skip-empty-records"]),
+    "inner_quotes.csv": (CLEAN_CSV.replace('"Zürich,', 'Zürich",'), ["--loose-quotes"]),
     "empty_column.csv": (CLEAN_CSV.replace("\n", ",\n"), []),
     "header_spelling.csv": (" ID , Port Name,PRICE,Day\n" + RECORDS, []),
     "spaces.csv": (SEMICOLONS.replace(";", ", "), ["--trim"]),
@@ -121,6 +123,17 @@ INVALID_FILES = {
     "array.json": ('[{"id": 1}]', [], "not one JSON object"),
     "repeated_key.jsonl": ('{"id": 1, "id": 2}', [], 'key "id" occurs twice'),
     "nul.jsonl": ('{"id": 1, "port_name": "\\u0000"}', [], 'column "port_name"'),
+    "inch_marks.csv": ('id,port_name\n1,a\n2,5" pipe\n3,b\n4,7" pipe\n', [], "line 3: stray quote"),
+    "backslash_quote.csv": ('id,port_name\n1,"say \\"hi\\" now"\n', [], "line 2: stray quote"),
+    "after_quote.csv": ('id,port_name\n1,"a"b\n', ["--trim"], "line 2: stray quote"),
+    "header_quote.csv": ('id,port"_"name\n', [], "line 1: stray quote"),
+    "empty_key.csv": ("id\n1\n\n2\n", [], 'line 3: column "id", value NULL'),
+    "wide_header.csv": ("id" + "," * 20_000, [], "line 1: the record has more than 16384 fields"),
+    "wide_record.csv": ("id\n" + "," * 20_000, [], "line 2: the record has more than 16384 fields"),
+    "wide_record.txt": ("id\n" + "\t" * 20_000, ["--format=text"], "line 2: the record has more than 16384 fields"),
+    "wide_object.jsonl": (json.dumps(dict.fromkeys(range(20_000))), [], "line 1: the record has more than 16384"),
+    "long_header.csv": ("id," + "x" * 2**20 + "\n1,", [], "line 1: the header has more than 1048576 bytes"),
+    "long_key.jsonl": (json.dumps({"x" * 2**20: 1}), [], "the header has more than 1048576 bytes"),
     "day=2024-01-01/a.csv": ("id\n1", [], "directory name"),
 }
 
@@ -130,6 +143,24 @@ def test_an_invalid_file_is_named_with_its_cause(cluster, ports, tmp_path, name)
     contents, options, expected_message = INVALID_FILES[name]
     message = run_failing_load(cluster, "--table", ports, *options, write_file(tmp_path / name, contents))
     assert expected_message in message.split(name, 1)[1]
+
+
+def test_skipped_lines_are_counted(cluster, ports, tmp_path):
+    path = write_file(tmp_path / "a.csv", "id,price\n1,2\n\n,\n2,3\n")
+    assert "skipped: 2" in cluster.run_command("load", "--table", ports, "--skip-empty-records", path).stderr
+
+
+def test_the_first_stray_quote_of_a_large_file_is_named(cluster, ports, tmp_path):
+    lines = [f"{i},5{'"' * (i in (300_000, 700_000))} pipe" for i in range(2, 800_000)]
+    path = write_file(tmp_path / "a.csv", "\n".join(["id,port_name", *lines]))
+    assert "line 300000: stray quote" in run_failing_load(cluster, "--table", ports, path)
+
+
+def test_copy_on_the_scan_endpoint_reads_quotes_as_postgresql_does(cluster, primary, ports):
+    statement = f"COPY {ports} (id, port_name) FROM STDIN (FORMAT csv)"
+    with cluster.connect_scan() as scan, scan.cursor().copy(statement) as copy:
+        copy.write('1,5" pipe\n2,7" pipe\n')
+    assert read_rows(primary, ports) == [(1, "5 pipe\n2,7 pipe", None, None)]
 
 
 @pytest.mark.parametrize(

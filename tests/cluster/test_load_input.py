@@ -28,7 +28,7 @@ def test_values_equal_those_of_postgresql(cluster, primary, postgres, tmp_path):
     path = tmp_path / "typed.csv"
     path.write_text(TYPED_CSV)
     primary.execute(TYPED_TABLE)
-    run_load(cluster, "--table", "typed", path)
+    run_load(cluster, "--table", "typed", "--loose-quotes", path)
     with postgres.connect() as reference:
         reference.execute(TYPED_TABLE)
         with reference.cursor().copy("COPY typed FROM STDIN (FORMAT csv, HEADER)") as copy:

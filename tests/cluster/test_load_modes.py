@@ -127,7 +127,6 @@ def test_replace_table_waits_for_a_transaction_on_a_key_that_it_lacks(cluster, p
 @pytest.mark.parametrize("mode", ["upsert", "update", "delete"])
 def test_since_a_timestamp_keeps_exactly_the_later_writes(cluster, primary, table, tmp_path, mode):
     primary.execute(f"UPDATE {table} SET generation = 7 WHERE id = 0")
-    primary.execute("SELECT pg_sleep(0.001)")
     (extract_time,) = primary.execute("SELECT now()::text").fetchone()
     primary.execute(f"UPDATE {table} SET generation = 7 WHERE id = 1")
     primary.execute(f"DELETE FROM {table} WHERE id = 2")
@@ -162,3 +161,12 @@ def test_extract_from_before_a_rewrite_is_refused(cluster, tmp_path, rewrite):
         assert read_rows(primary, table) == []
         run_load(cluster, *options, *primary.execute("SELECT sidedb_current_lsn()").fetchone())
         assert read_rows(primary, table) == rows
+
+
+def test_a_load_beside_truncate_is_published_or_may_be_retried(cluster, primary, table, tmp_path):
+    path = write_csv(tmp_path / "a.csv", generate_items(range(3), 1))
+    for _ in range(20):
+        with start_load(cluster, "--table", table, "--on-conflict=replace", path) as load:
+            while load.poll() is None:
+                primary.execute(f"TRUNCATE {table}")
+            assert load.returncode in (0, 75), load.stderr.read()

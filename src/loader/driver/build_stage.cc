@@ -48,6 +48,12 @@ Task<Result<LoadManifest>> BuildStage::run() {
     context_.loaders->set_core_limit(false);
     SIDEDB_CO_TRY(co_await retry_limit_.end_round());
   }
+  if (!context_.identity) {
+    context_.identity = context_.source->compute_identity(context_, map_stage_.list_split_digests());
+    if (const uint64_t skipped_count = map_stage_.count_skipped_records()) {
+      context_.report_notice(fmt::format("empty lines or records that were skipped: {}", skipped_count));
+    }
+  }
   co_return make_manifest();
 }
 

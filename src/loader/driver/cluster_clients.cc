@@ -34,8 +34,13 @@ Task<Result<CatalogPointer>> ClusterClients::read_latest_catalog() {
   co_return catalog_;
 }
 
-Task<Result<TimedLsn>> ClusterClients::find_lsn_at_time(int64_t unix_microseconds) {
-  return primary_.call(FindLsnAtTime{unix_microseconds}, kProposalAttemptTimeout, kProposalTimeout);
+Task<Result<LabelPage>> ClusterClients::read_labels(std::string first_label, uint32_t limit) {
+  return log_reader_->read_labels(catalog_->lsn, std::move(first_label), limit, kCatalogTimeout);
+}
+
+Task<Result<LsnBounds>> ClusterClients::find_lsn_at_time(int64_t unix_microseconds) {
+  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await log_reader_->read_latest_lsn(kCatalogTimeout));
+  co_return co_await log_reader_->find_lsn_at_time(lsn, unix_microseconds, kCatalogTimeout);
 }
 
 Task<Result<ProposalResult>> ClusterClients::propose_change(CatalogChange change) {

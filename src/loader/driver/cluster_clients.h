@@ -23,9 +23,13 @@ class ClusterClients {
   // The newest catalog read so far. Requires an earlier successful read.
   const CatalogPointer& get_cached_catalog() const { return catalog_; }
 
+  // Up to limit published loads from first_label on. They are at least as new as get_cached_catalog().
+  Task<Result<LabelPage>> read_labels(std::string first_label, uint32_t limit);
+  // Considers every record acknowledged before this call.
+  Task<Result<LsnBounds>> find_lsn_at_time(int64_t unix_microseconds);
+
   // The change may commit more than once, and may have committed after any retryable error.
   Task<Result<ProposalResult>> propose_change(CatalogChange change);
-  Task<Result<TimedLsn>> find_lsn_at_time(int64_t unix_microseconds);
 
  private:
   const ClusterConfig& cluster_;

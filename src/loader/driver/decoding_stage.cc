@@ -1,6 +1,6 @@
 #include "loader/driver/decoding_stage.h"
 
-#include "loader/driver/retry_limit.h"
+#include "loader/driver/import_task.h"
 #include "loader/input/spooled_file.h"
 
 namespace sidedb {
@@ -51,18 +51,10 @@ Task<Status> decode_on_driver(LoadContext& context, ListedFile& listed) {
 Task<Status> decode_on_loader(LoadContext& context, ListedFile& listed) {
   const auto file = std::make_shared<InputFile>(*listed.file);
   file->driver_token = context.driver_token;
-  for (RetryLimit retry_limit;;) {
-    SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context.loaders->acquire_slot(listed.readers));
-    listed.decoder = LoaderPool::get_loader(slot);
-    DecodeImportFile request{context.load, file};
-    const auto description = co_await context.loaders->call(*listed.decoder, std::move(request));
-    if (description || !LoaderPool::is_task_retryable(description.get_error().code)) {
-      SIDEDB_CO_ASSIGN(listed.file, description);
-      co_return Ok{};
-    }
-    retry_limit.record_failure(description.get_error());
-    SIDEDB_CO_TRY(co_await retry_limit.end_round());
-  }
+  DecodeImportFile request{context.load, file};
+  SIDEDB_CO_ASSIGN(listed.file,
+                   co_await run_import_task(context, listed, std::move(request), listed.decoder.emplace()));
+  co_return Ok{};
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "catalog/name_resolution.h"
 #include "loader/driver/decoding_stage.h"
+#include "loader/driver/load_identity.h"
 #include "loader/input/check_evaluator.h"
 #include "loader/input/input_errors.h"
 #include "loader/input/key_sampler.h"
@@ -40,6 +41,15 @@ class FileSource final : public InputSource {
     SIDEDB_CO_ASSIGN(files_, co_await list_input_files(context, streams_));
     streams_.clear();
     co_return compute_input_fingerprint(files_);
+  }
+
+  Task<Status> check_published_load(LoadContext& context, const Catalog& catalog,
+                                    const PublishedLoad& published) override {
+    FileTables tables;
+    for (const ListedFile& listed : files_) {
+      SIDEDB_CO_ASSIGN(tables.emplace_back(), find_table(catalog, listed.table));
+    }
+    co_return co_await check_load_identity(context, files_, tables, published);
   }
 
   Result<Tables> bind_tables(LoadContext& context, const Catalog& catalog) override {
@@ -143,6 +153,20 @@ class FileSource final : public InputSource {
       SIDEDB_ASSIGN(const std::shared_ptr<File> file, get_file(split_index).open_on_driver());
       return sidedb::sample_split(*file, split, size);
     });
+  }
+
+  std::optional<LoadIdentity> compute_identity(const LoadContext& context,
+                                               std::span<const uint64_t> split_digests) const override {
+    FileTables tables;
+    std::vector<uint64_t> digests;
+    for (size_t i = 0; i < files_.size(); ++i) {
+      tables.push_back(bindings_[i].layout.table);
+      digests.push_back(files_[i].file->digest.value_or(0));
+    }
+    for (size_t i = 0; i < splits_.size(); ++i) {
+      if (!get_file(i).file->needs_decoding()) digests[splits_[i].file_index] += split_digests[i];
+    }
+    return compute_load_identity(context.options, files_, tables, digests);
   }
 
   std::string format_origin(size_t split_index, uint64_t line) const override {

@@ -24,7 +24,8 @@ using SpooledStreams = std::vector<std::shared_ptr<File>>;
 // fails unless every loader responds or shares its host and import directories with one that does.
 Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, const SpooledStreams& streams);
 
-// Identifies the input by its tables and its files' sizes and sampled contents, whatever their names and order.
+// A hash of the tables' names and of the files' sizes and sampled contents, whatever their names and order. It selects
+// the checkpoint that a run may resume, and it is all that the labels of format 1 have.
 uint64_t compute_input_fingerprint(std::span<const ListedFile> files);
 
 }  // namespace sidedb

@@ -10,8 +10,14 @@ class InputSource {
  public:
   virtual ~InputSource() = default;
 
-  // Finds the input and returns its fingerprint, by which a second run of a published label is checked.
+  // Finds the input and returns its fingerprint, which covers only samples of it.
   virtual Task<Result<uint64_t>> list_input(LoadContext& context) = 0;
+  // Called instead of all that follow if the label is published. kDuplicateObject unless published is this load. It may
+  // read the whole input.
+  virtual Task<Status> check_published_load(LoadContext& context, const Catalog& /*catalog*/,
+                                            const PublishedLoad& /*published*/) {
+    co_return make_error(ErrorCode::kDuplicateObject, "label \"{}\" is already published", context.options.label);
+  }
   // Checks the input against catalog, and returns the tables with the columns and indexes that the load writes. Called
   // before the load is opened, and again with a catalog in which it is open.
   virtual Result<std::vector<std::shared_ptr<const Table>>> bind_tables(LoadContext& context,
@@ -32,6 +38,12 @@ class InputSource {
                                               std::optional<bool> starts_in_quotes) = 0;
   // By default a loader does it.
   virtual Task<Result<SplitSample>> sample_split(LoadContext& context, size_t split_index, SampleSize size);
+
+  // split_digests has the SplitSummary::digest of each split. nullopt if no second run can follow.
+  virtual std::optional<LoadIdentity> compute_identity(const LoadContext& /*context*/,
+                                                       std::span<const uint64_t> /*split_digests*/) const {
+    return std::nullopt;
+  }
 
   // Names a record in messages. line counts as PlannedSplit::first_line does.
   virtual std::string format_origin(size_t split_index, uint64_t line) const = 0;

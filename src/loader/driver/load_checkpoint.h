@@ -12,6 +12,7 @@ struct MappedSplit {
   std::vector<uint64_t> partition_mask;  // a bit per partition of the table: whether it has entries of the split
   NodeName loader;
   uint32_t attempt = 0;
+  uint64_t skipped_record_count = 0;
 };
 
 struct MapProgress {

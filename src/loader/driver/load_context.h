@@ -31,6 +31,7 @@ struct LoadContext {
   uint32_t first_attempt = 0;  // above the attempts of the load's earlier drivers
   std::optional<LoadCheckpoint> earlier_checkpoint;
   LoadPlan plan;
+  std::optional<LoadIdentity> identity;         // set once every split has been mapped, if the source has one
   std::vector<const NodeConfig*> loader_nodes;  // not empty once the load is open
   std::shared_ptr<LoaderPool> loaders;          // null until use_loaders()
   bool has_proposed_publish = false;
@@ -81,14 +82,18 @@ struct LoadContext {
     report_progress();
   }
 
-  // The load's result if catalog shows it as published, kLoadAborted if as aborted, and nullopt if as open. catalog was
-  // read after the load began.
+  // The load's result if catalog shows it as recently published, nullopt if as open, and otherwise kLoadAborted.
+  // catalog was read after the load began. Only the label can tell whether a load that is not open was published long
+  // ago.
   std::optional<Result<LoadResult>> find_logged_outcome(const Catalog& catalog) const {
     if (catalog.find_open_load(load) != nullptr) return std::nullopt;
-    const PublishedLoad* published = catalog.find_published_load(options.label);
-    if (published != nullptr && published->id == load) {
-      return LoadResult{LoadState::kPublished, published->row_count, published->publish_lsn};
+    if (const RecentPublish* publish = catalog.find_recent_publish(load)) {
+      return LoadResult{LoadState::kPublished, publish->row_count, publish->publish_lsn};
     }
+    return make_aborted_error();
+  }
+
+  Error make_aborted_error() const {
     return make_error(ErrorCode::kLoadAborted,
                       "load \"{}\" was aborted: by a command, by a change of its tables, or because its lease expired",
                       options.label);

@@ -15,15 +15,15 @@ constexpr uint64_t kRenewalsPerLease = 5;
 constexpr int kAttemptBits = 24;
 constexpr uint32_t kMaximumResumeCount = UINT32_MAX >> kAttemptBits;
 
-Result<LoadResult> check_published_input(const PublishedLoad& published, const std::string& label,
-                                         uint64_t input_fingerprint) {
-  if (published.input_fingerprint == input_fingerprint) {
-    return LoadResult{LoadState::kAlreadyPublished, published.row_count, published.publish_lsn};
-  }
-  Error error = make_error(ErrorCode::kDuplicateObject,
-                           "label \"{}\" was already published at LSN {}, from different input or into other tables",
-                           label, published.publish_lsn);
-  error.hint = "A label applies only once. Give this load a new label.";
+// An expired label may have been published, and no longer tells.
+Status check_label_is_not_expired(const std::string& label, const LabelPage& labels) {
+  if (!is_generated_label(label) || label > labels.last_expired_label) return Ok{};
+  Error error =
+      make_error(ErrorCode::kDuplicateObject,
+                 "label \"{}\" was generated more than {} days ago and has expired, so it is not known whether "
+                 "it was published",
+                 label, kGeneratedLabelRetention.count());
+  error.hint = "Check the tables, and give this load a new label if it is missing.";
   return error;
 }
 
@@ -52,23 +52,29 @@ uint64_t compute_command_hash(const LoadOptions& options, uint64_t input_fingerp
 Task<Result<Lsn>> find_since_lsn(LoadContext& context) {
   const std::optional<int64_t>& time = context.options.since_unix_microseconds;
   if (!time) co_return context.options.since_lsn;
-  SIDEDB_CO_ASSIGN(const TimedLsn position, co_await context.resources.clients.find_lsn_at_time(*time));
-  if (position.unix_microseconds < *time) {
-    context.report_notice(
-        fmt::format("--since precedes the start of the primary, so the rows written up to {} s before it are kept too",
-                    std::chrono::ceil<std::chrono::seconds>((*time - position.unix_microseconds) * 1us).count()));
-  }
-  co_return position.lsn;
+  SIDEDB_CO_ASSIGN(const LsnBounds bounds, co_await context.resources.clients.find_lsn_at_time(*time));
+  // To a load, position zero means its begin.
+  const Lsn lower = std::max(bounds.lower, Lsn(1));
+  if (bounds.upper <= lower) co_return lower;
+  Error error =
+      make_error(ErrorCode::kInvalidParameterValue,
+                 "it is not known which of the commits between LSN {} and LSN {} precede --since", lower, bounds.upper);
+  error.hint = fmt::format(
+      "Pass --since {} to keep their rows, or --since {} to overwrite them. A whole second of the last 48 hours has an "
+      "exact position.",
+      lower, bounds.upper);
+  co_return error;
 }
 
-Task<Result<ProposalResult>> propose_begin(LoadContext& context) {
+Task<Result<ProposalResult>> propose_begin(LoadContext& context, Term label_check_term) {
   const LoadOptions& options = context.options;
   BeginLoad begin{.label = options.label,
                   .tables = context.plan.list_tables(),
                   .policy = options.policy,
                   .driver_token = context.driver_token,
                   .mode = options.mode,
-                  .resume_window_ms = static_cast<uint64_t>(options.resume_window.count())};
+                  .resume_window_ms = static_cast<uint64_t>(options.resume_window.count()),
+                  .label_check_term = label_check_term};
   SIDEDB_CO_ASSIGN(begin.since_lsn, co_await find_since_lsn(context));
   co_return co_await context.resources.clients.propose_change(std::move(begin));
 }
@@ -104,18 +110,22 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
 
   while (true) {
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await clients.read_latest_catalog());
-    if (const PublishedLoad* published = catalog->find_published_load(options.label)) {
-      SIDEDB_CO_ASSIGN(const LoadResult result,
-                       check_published_input(*published, options.label, context.plan.input_fingerprint));
-      co_return result;
-    }
-    SIDEDB_CO_TRY(context.check_is_running());
+    context.loader_nodes = context.source->list_usable_loaders(clients.get_cluster());
     const OpenLoad* open = catalog->find_open_load(options.label);
+    LabelPage labels;
+    if (open == nullptr) {
+      SIDEDB_CO_ASSIGN(labels, co_await clients.read_labels(options.label, 1));
+    }
+    if (const PublishedLoad* published = labels.find_load(options.label)) {
+      SIDEDB_CO_TRY(co_await context.source->check_published_load(context, *catalog, *published));
+      co_return LoadResult{LoadState::kAlreadyPublished, published->row_count, published->publish_lsn};
+    }
+    SIDEDB_CO_TRY(check_label_is_not_expired(options.label, labels));
+    SIDEDB_CO_TRY(context.check_is_running());
     const bool is_own_load = open != nullptr && open->begin.driver_token == context.driver_token;
     if (is_own_load) context.load = open->id;
     // A change of a table aborts its open loads, so a catalog that has the load has its final schemas.
     SIDEDB_CO_TRY(bind_tables(context, *catalog));
-    context.loader_nodes = context.source->list_usable_loaders(clients.get_cluster());
     if (context.loader_nodes.empty())
       co_return make_error(ErrorCode::kConfigFileError, "the cluster has no active loader");
 
@@ -133,14 +143,17 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
       co_await sleep_for(kLabelPollInterval);
       continue;
     }
-    const Result<ProposalResult> result = co_await propose_begin(context);
+    const Result<ProposalResult> result = co_await propose_begin(context, labels.term);
     if (result.has_error(ErrorCode::kInsufficientResources) && get_monotonic_time() < admission_deadline) {
       context.progress.delay_reason = result.get_error().message;
       co_await sleep_for(kLabelPollInterval);
       continue;
     }
-    // After these two errors the catalog shows whose label it is; a repeated proposal may have met its own first.
-    if (!result.has_error(ErrorCode::kObjectInUse) && !result.has_error(ErrorCode::kDuplicateObject)) {
+    // A TRUNCATE or other DDL has replaced a table since it was bound.
+    if (result.has_error(ErrorCode::kUndefinedTable)) co_return context.make_aborted_error();
+    // After these errors the catalog shows whose label it is; a repeated proposal may have met its own first.
+    if (!result.has_error(ErrorCode::kObjectInUse) && !result.has_error(ErrorCode::kDuplicateObject) &&
+        !result.has_error(ErrorCode::kPreconditionFailed)) {
       SIDEDB_CO_TRY(result);
     }
   }

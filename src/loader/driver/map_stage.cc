@@ -39,8 +39,9 @@ MapProgress MapStage::get_progress() const {
   for (uint32_t i = 0; i < splits_.size(); ++i) {
     const SplitState& split = splits_[i];
     if (!split.input_checksum) continue;
-    progress.splits[i] = {*split.input_checksum, split.record_count, split.partition_mask,
-                          context_.loaders->get_name(split.loader), split.attempt};
+    progress.splits[i] = {*split.input_checksum, split.record_count,
+                          split.partition_mask,  context_.loaders->get_name(split.loader),
+                          split.attempt,         split.skipped_record_count};
   }
   return progress;
 }
@@ -61,6 +62,8 @@ Task<Result<bool>> MapStage::restore_progress(const MapProgress& progress) {
     SplitState& split = splits_[index];
     split.input_checksum = mapped.input_checksum;
     split.record_count = mapped.record_count;
+    split.skipped_record_count = mapped.skipped_record_count;
+    split.digest = verification.splits_[index].digest;
     split.partition_mask = mapped.partition_mask;
     split.loader = context_.loaders->adopt_loader(mapped.loader);
     split.attempt = mapped.attempt;
@@ -68,6 +71,18 @@ Task<Result<bool>> MapStage::restore_progress(const MapProgress& progress) {
   }
   partition_sizes_ = progress.partition_sizes;
   co_return true;
+}
+
+std::vector<uint64_t> MapStage::list_split_digests() const {
+  std::vector<uint64_t> digests(splits_.size());
+  std::ranges::transform(splits_, digests.begin(), &SplitState::digest);
+  return digests;
+}
+
+uint64_t MapStage::count_skipped_records() const {
+  uint64_t record_count = 0;
+  for (const SplitState& split : splits_) record_count += split.skipped_record_count;
+  return record_count;
 }
 
 std::optional<std::vector<LocatedSource>> MapStage::locate_sources(size_t partition_index) const {
@@ -172,6 +187,8 @@ Status MapStage::accept_attempt(size_t split_index, const Attempt& attempt) {
   if (std::exchange(split.input_checksum, result.input_checksum)) return Ok{};
 
   split.record_count = result.record_count;
+  split.skipped_record_count = result.skipped_record_count;
+  split.digest = result.summary.digest;
   if (mode_ == Mode::kCountRecords) return Ok{};
   context_.progress.mapped_row_count += result.record_count;
   const size_t table_index = get_table_index(split_index);

@@ -29,6 +29,8 @@ class MapStage {
   // The following require a successful run().
   uint64_t get_record_count(size_t split_index) const { return splits_[split_index].record_count; }
   const PartitionSize& get_partition_size(size_t partition_index) const { return partition_sizes_[partition_index]; }
+  std::vector<uint64_t> list_split_digests() const;
+  uint64_t count_skipped_records() const;
   // nullopt if an output has been lost since.
   std::optional<std::vector<LocatedSource>> locate_sources(size_t partition_index) const;
   std::string format_origin(const RecordOrigin& origin) const;
@@ -50,6 +52,8 @@ class MapStage {
     // Set by the first accepted attempt; later ones must agree.
     std::optional<uint64_t> input_checksum;
     uint64_t record_count = 0;
+    uint64_t skipped_record_count = 0;
+    uint64_t digest = 0;
     std::vector<uint64_t> partition_mask;  // as in MappedSplit
     // The last accepted attempt.
     LoaderHandle loader;

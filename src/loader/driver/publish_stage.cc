@@ -53,8 +53,8 @@ class PublishStage {
     if (!checked_seal_lsn_ || catalog->find_open_load(context_.load)->seal_lsn != checked_seal_lsn_) {
       context_.enter_phase(LoadPhase::kSealing);
       SIDEDB_CO_TRY(end_load_if_blocked_by_seal(co_await prepare_replicas(*catalog), *catalog, manifest_hash));
-      SealLoad seal{context_.load,          manifest_hash, catalog->lsn, row_count, context_.plan.input_fingerprint,
-                    list_key_upper_bounds()};
+      SealLoad seal{context_.load,           manifest_hash,    catalog->lsn, row_count, context_.plan.input_fingerprint,
+                    list_key_upper_bounds(), context_.identity};
       SIDEDB_CO_ASSIGN(const ProposalResult sealed, track_availability(co_await clients_.propose_change(seal), true));
       // A server that has lost its disk since it was prepared reports the missing load only from the seal on, so it
       // may have been taken for a complete copy.

@@ -144,7 +144,9 @@ Result<std::vector<std::string>> list_json_keys(std::string_view text, char line
     const size_t valid_key_count = keys.size();
     const Status status =
         parser.visit_members(line, [&](std::string_view key, const TextField&, std::string_view) -> Status {
-          if (!known_keys.contains(key)) known_keys.insert(keys.emplace_back(key));
+          if (known_keys.contains(key)) return Ok{};
+          if (keys.size() == kMaximumFieldCount) return make_field_count_error();
+          known_keys.insert(keys.emplace_back(key));
           return Ok{};
         });
     if (status) continue;

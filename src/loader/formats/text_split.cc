@@ -2,12 +2,14 @@
 
 #include <absl/strings/resize_and_overwrite.h>
 
+#include "loader/formats/file_digest.h"
 #include "records/character_mask.h"
 
 namespace sidedb {
 namespace {
 
 constexpr uint64_t kInitialLookaheadBytes = 4096;
+static_assert(kInitialLookaheadBytes >= kDigestBlockBytes, "the digest of a range includes all of its last block");
 
 // CSV writers put quotes only around whole fields, so content next to a quote is inside quotes.
 bool guess_starts_in_quotes(std::string_view text, char delimiter) {
@@ -78,6 +80,7 @@ Result<SplitText> read_split(File& file, const TextSyntax& syntax, const SplitRa
   SIDEDB_TRY(append_file_bytes(text.bytes, file, range.begin, read_end - range.begin));
 
   const std::string_view range_text = std::string_view(text.bytes).substr(0, range.end - range.begin);
+  text.summary.digest = compute_range_digest(text.bytes, range.begin, range.end);
   text.summary.line_count = count_occurrences(range_text, syntax.line_terminator);
   if (syntax.format == FileFormat::kCsv) {
     text.summary.starts_in_quotes =

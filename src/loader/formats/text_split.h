@@ -22,9 +22,10 @@ struct SplitRange {
 
 struct SplitSummary {
   bool starts_in_quotes = false;  // what the reader assumed
-  // These two describe the range itself, so they are right even after a wrong guess.
+  // These describe the range itself, so they are right even after a wrong guess.
   bool has_odd_quote_count = false;
   uint64_t line_count = 0;
+  uint64_t digest = 0;  // see file_digest.h
 };
 
 struct SplitText {

@@ -5,7 +5,9 @@
 #include <filesystem>
 
 #include "common/bytes.h"
+#include "common/serialization.h"
 #include "duckdb_adapter/parquet_reader.h"
+#include "loader/formats/file_digest.h"
 #include "loader/formats/json_lines.h"
 #include "loader/formats/text_split.h"
 #include "loader/formats/tokenizer_factory.h"
@@ -23,6 +25,7 @@ constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr uint64_t kSignatureBytes = 4;
 // Holds the longest header: 1,600 names of 63 bytes.
 constexpr uint64_t kHeadBytes = uint64_t{128} << 10;
+constexpr uint64_t kMaximumHeaderBytes = uint64_t{1} << 20;
 constexpr uint64_t kJsonHeadBytes = uint64_t{1} << 20;
 // Fingerprints of published loads are kept for good, so these three constants are a stored format.
 constexpr uint64_t kMaximumFullyHashedBytes = uint64_t{4} << 20;
@@ -69,6 +72,11 @@ std::string choose_encoding(std::string_view signature, const ReadOptions& optio
   return is_utf8_encoding(options.encoding) ? "" : options.encoding;
 }
 
+QuotePlacement choose_quote_placement(const ReadOptions& options) {
+  if (options.has_loose_quotes) return QuotePlacement::kAnywhere;
+  return options.value_format.trims_fields ? QuotePlacement::kAroundTrimmedField : QuotePlacement::kAroundField;
+}
+
 TextSyntax choose_syntax(const std::string& path, const ReadOptions& options) {
   std::filesystem::path name = absl::AsciiStrToLower(path);
   if (name.extension() == ".gz" || name.extension() == ".zst" || name.extension() == ".zstd") name = name.stem();
@@ -78,7 +86,8 @@ TextSyntax choose_syntax(const std::string& path, const ReadOptions& options) {
   const bool is_copy_text = format == FileFormat::kText;
   return {.format = format,
           .delimiter = options.delimiter.value_or(is_copy_text || extension == ".tsv" ? '\t' : ','),
-          .null_text = options.null_text.value_or(std::string(is_copy_text ? kCopyTextNull : ""))};
+          .null_text = options.null_text.value_or(std::string(is_copy_text ? kCopyTextNull : "")),
+          .quote_placement = choose_quote_placement(options)};
 }
 
 // As in PostgreSQL, the first line's terminator is that of all lines.
@@ -104,11 +113,17 @@ bool has_space_after_delimiters(std::span<const TextField> fields) {
          std::ranges::all_of(fields.subspan(1), [](const TextField& field) { return field.text.starts_with(' '); });
 }
 
+Error make_header_size_error() {
+  return make_error(ErrorCode::kProgramLimitExceeded, "the header has more than {} bytes, which is the limit",
+                    kMaximumHeaderBytes);
+}
+
 // Sets input's header, and moves its data_begin past it.
 Status read_header(std::string& head, InputFile& input, const ReadOptions& options) {
   const size_t content_begin =
       head.find_first_not_of(std::string(" \t\r\n") + input.syntax.delimiter, input.data_begin);
-  while (options.skips_blank_records && head.find(input.syntax.line_terminator, input.data_begin) < content_begin) {
+  while (options.empty_record_policy != EmptyRecordPolicy::kSkipNone &&
+         head.find(input.syntax.line_terminator, input.data_begin) < content_begin) {
     skip_line(head, input);
   }
   input.header_line = input.first_line;
@@ -125,10 +140,11 @@ Status read_header(std::string& head, InputFile& input, const ReadOptions& optio
     return Error{ErrorCode::kBadCopyFileFormat, "the header starts with \"{\"", "",
                  "For JSON Lines, pass --format jsonl."};
   }
-  std::string header_text(rest);
+  std::string header_text(rest.substr(0, kMaximumHeaderBytes + 1));
   const std::unique_ptr<Tokenizer> tokenizer = create_tokenizer(input.syntax);
   tokenizer->start_text(header_text);
   SIDEDB_ASSIGN(const auto fields, tokenizer->read_record());
+  if (tokenizer->get_record_offset() > kMaximumHeaderBytes) return make_header_size_error();
   for (const TextField& field : fields) input.header.emplace_back(field.text);
   for (uint64_t i = 0; i < tokenizer->get_line_offset(); ++i) skip_line(head, input);
   if (tokenizer->is_at_end()) {
@@ -160,9 +176,14 @@ Status describe_text(File& file, InputFile& input, const ReadOptions& options) {
   for (uint64_t i = 0; i < options.skipped_line_count && input.data_begin < head.size(); ++i) skip_line(head, input);
 
   if (is_json) {
+    if (head.size() == kMaximumRecordBytes && head.find(input.syntax.line_terminator) == std::string::npos) {
+      input.header_line = input.first_line;
+      return make_record_size_error();
+    }
     const auto keys = list_json_keys(std::string_view(head).substr(input.data_begin), input.syntax.line_terminator);
     if (!keys) input.header_line = input.first_line;
     SIDEDB_ASSIGN(input.header, keys);
+    if (serialize(input.header).size() > kMaximumHeaderBytes) return make_header_size_error();
   } else if (options.has_header) {
     SIDEDB_TRY(read_header(head, input, options));
   }
@@ -170,7 +191,10 @@ Status describe_text(File& file, InputFile& input, const ReadOptions& options) {
     return make_error(ErrorCode::kProgramLimitExceeded, "the header and the lines before it exceed {} bytes",
                       head_bytes);
   }
-  return input.needs_decoding() ? Ok{} : measure_text(file, input);
+  if (input.needs_decoding()) return Ok{};
+  SIDEDB_TRY(measure_text(file, input));
+  SIDEDB_ASSIGN(input.digest, read_range_digest(file, 0, input.data_begin, input.data_end));
+  return Ok{};
 }
 
 Result<std::vector<InputFile>> describe_parquet_ranges(File& file, InputFile input) {
@@ -187,6 +211,10 @@ Result<std::vector<InputFile>> describe_parquet_ranges(File& file, InputFile inp
     ranges.back().parquet_rows->row_count += row_count;
     input.parquet_rows->first_row += row_count;
     input.first_line += row_count;
+  }
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    ranges[i].parquet_rows->digest_begin = input.size_bytes * i / ranges.size();
+    ranges[i].parquet_rows->digest_end = input.size_bytes * (i + 1) / ranges.size();
   }
   return ranges;
 }

@@ -8,6 +8,10 @@ namespace sidedb {
 constexpr std::string_view kEncodingHint =
     "If the input has another encoding, name it, as in --encoding windows-1252 or --encoding utf-16le.";
 
+inline Error make_record_size_error() {
+  return make_error(ErrorCode::kProgramLimitExceeded, "the record is longer than {} bytes", kMaximumRecordBytes);
+}
+
 inline Error add_location(Error error, std::string_view location) {
   error.message = fmt::format("{}: {}", location, error.message);
   return error;

@@ -10,6 +10,9 @@ namespace sidedb {
 struct ParquetRows {
   uint64_t first_row = 0;
   uint64_t row_count = 0;
+  // The bytes whose digest is computed with these rows. The ranges of a file divide it without gaps.
+  uint64_t digest_begin = 0;
+  uint64_t digest_end = 0;
 };
 
 // Tasks read a file's text: the file itself, or a temporary file that it is decoded to. A Parquet file is listed as one
@@ -19,6 +22,9 @@ struct InputFile {
   std::string relative_path;  // imported files: below the import directory
   uint64_t size_bytes = 0;
   uint64_t content_hash = 0;  // of a small file's bytes, or of a sample of a large file's
+  // The part of the file's digest (formats/file_digest.h) that map tasks do not supply. For a plain text, that of the
+  // bytes before data_begin. Otherwise all of it, which is known once the file has been decoded.
+  std::optional<uint64_t> digest;
 
   Compression compression = Compression::kNone;
   std::string encoding;  // empty for UTF-8
@@ -36,6 +42,8 @@ struct InputFile {
   std::vector<uint32_t> binary_fields;  // those that hold bytes instead of a text form
 
   bool needs_decoding() const { return compression != Compression::kNone || !encoding.empty() || parquet_rows; }
+  // The digest of a plain text leaves out a final marker, which content_hash covers.
+  uint64_t get_digested_bytes() const { return needs_decoding() ? size_bytes : data_end; }
   uint64_t get_first_row() const { return parquet_rows ? parquet_rows->first_row : 0; }
 };
 

@@ -4,6 +4,7 @@
 
 #include "loader/formats/json_lines.h"
 #include "loader/formats/tokenizer_factory.h"
+#include "loader/input/input_errors.h"
 #include "records/character_mask.h"
 #include "types/big_endian.h"
 #include "types/utf8.h"
@@ -154,17 +155,30 @@ std::span<const TextField> RecordEncoder::normalize_fields(std::span<const TextF
   return normalized_fields_;
 }
 
+Status RecordEncoder::skip_empty_record(std::span<const TextField> fields, Error error) {
+  // A blank line of JSON Lines has no fields.
+  if (!fields.empty()) {
+    const EmptyRecordPolicy policy = layout_.empty_record_policy;
+    if (policy == EmptyRecordPolicy::kSkipNone || !std::ranges::all_of(fields, is_blank_field)) return error;
+    const bool is_blank_line = fields.size() == 1 && layout_.field_names.size() > 1;
+    if (policy == EmptyRecordPolicy::kSkipBlankLines && !is_blank_line) {
+      error.hint = "All fields of the record are empty. To skip such records, pass --skip-empty-records.";
+      return error;
+    }
+  }
+  ++skipped_record_count_;
+  return Ok{};
+}
+
 Result<bool> RecordEncoder::read_record(std::span<Cell> cells) {
   Result<std::span<const TextField>> fields = tokenizer_->read_record();
-  if (is_truncated_ && tokenizer_->is_at_end()) {
-    return make_error(ErrorCode::kProgramLimitExceeded, "the record is longer than {} bytes", kMaximumRecordBytes);
-  }
+  if (is_truncated_ && tokenizer_->is_at_end()) return make_record_size_error();
   SIDEDB_TRY(fields);
   if (layout_.value_format.trims_fields || layout_.value_format.has_quoted_nulls) *fields = normalize_fields(*fields);
   const bool is_valid_utf8 = is_valid_utf8_ && tokenizer_->preserves_validity();
   if (const Status status = converter_.convert_fields(*fields, is_valid_utf8, record_index_, cells, arena_); !status) {
-    if (fields->empty() || (layout_.skips_blank_records && std::ranges::all_of(*fields, is_blank_field))) return false;
-    return status.get_error();
+    SIDEDB_TRY(skip_empty_record(*fields, status.get_error()));
+    return false;
   }
   SIDEDB_TRY(encode_keys(cells));
   ++record_index_;

@@ -38,6 +38,8 @@ class RecordEncoder {
   // start_text() may follow an error.
   Status encode_next_record();
 
+  uint64_t get_skipped_record_count() const { return skipped_record_count_; }
+
   // These describe the last record. The line offset counts from the line in which the split's range begins.
   uint64_t get_line_offset() const { return line_offset_; }
   std::string_view get_row() const { return row_; }
@@ -61,6 +63,8 @@ class RecordEncoder {
   void encode_column(CodedValues& coded);
   // Applies ValueFormat::trims_fields and has_quoted_nulls.
   std::span<const TextField> normalize_fields(std::span<const TextField> fields);
+  // For a record that is not a valid row: skips it if it is empty and the policy allows that, or else returns error.
+  Status skip_empty_record(std::span<const TextField> fields, Error error);
   // Returns false for a blank record that is skipped.
   Result<bool> read_record(std::span<Cell> cells);
 
@@ -75,6 +79,7 @@ class RecordEncoder {
   std::string null_text_;
   std::vector<TextField> normalized_fields_;
   uint64_t record_index_ = 0;
+  uint64_t skipped_record_count_ = 0;
   uint64_t line_offset_ = 0;
 
   // The batch: its valid records, and the error that ended it, if any.

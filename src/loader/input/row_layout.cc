@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 
 #include <ranges>
+#include <set>
 
 #include "loader/input/default_evaluator.h"
 #include "loader/input/input_errors.h"
@@ -27,10 +28,9 @@ Error make_unknown_column_error(const InputFile& file, const Table& table, std::
                            table.name);
   error.detail =
       fmt::format("The columns are: {}.", fmt::join(table.columns | std::views::transform(&Column::name), ", "));
-  const auto names_column = [&](std::string_view field) {
-    return std::ranges::count(table.columns | std::views::transform(&Column::name), normalize_name(field),
-                              normalize_name) > 0;
-  };
+  std::set<std::string> column_names;
+  for (const Column& column : table.columns) column_names.insert(normalize_name(column.name));
+  const auto names_column = [&](std::string_view field) { return column_names.contains(normalize_name(field)); };
   if (file.header_line == 0 || std::ranges::any_of(file.header, names_column)) {
     error.hint = "To skip the field, pass its name to --ignore-column.";
     return error;
@@ -169,7 +169,8 @@ Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const
   const bool is_json = file.syntax.format == FileFormat::kJsonLines;
   RowLayout layout{.table = table,
                    .value_format = read_options.value_format,
-                   .skips_blank_records = read_options.skips_blank_records && !is_json && !file.parquet_rows,
+                   .empty_record_policy =
+                       is_json || file.parquet_rows ? EmptyRecordPolicy::kSkipNone : read_options.empty_record_policy,
                    .requires_all_fields = options.mode == LoadMode::kUpdate};
   SIDEDB_ASSIGN(layout.field_names, list_field_names(file, *table, read_options));
   SIDEDB_ASSIGN(const FieldIndexes fields, match_field_names(file, *table, layout.field_names, read_options));

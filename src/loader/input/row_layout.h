@@ -43,7 +43,7 @@ struct RowLayout {
   std::vector<uint32_t> unnamed_fields;  // they must be empty
   std::vector<ColumnSource> sources;     // one per column of table
   ValueFormat value_format;
-  bool skips_blank_records = false;
+  EmptyRecordPolicy empty_record_policy = EmptyRecordPolicy::kSkipNone;
   bool requires_all_fields = false;  // otherwise a key that a JSON record lacks is NULL
   GenerationSeed seed;
 };

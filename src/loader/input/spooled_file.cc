@@ -1,6 +1,7 @@
 #include "loader/input/spooled_file.h"
 
 #include "duckdb_adapter/parquet_reader.h"
+#include "loader/formats/file_digest.h"
 #include "loader/input/file_description.h"
 #include "loader/input/input_errors.h"
 #include "records/copy_text.h"
@@ -60,6 +61,13 @@ Result<DecodedFile> spool_text(File& file, InputFile input, SpillDirectory& dire
                                 : decode_text(file, input.compression, input.encoding, append_text));
   SIDEDB_ASSIGN(const std::shared_ptr<File> text, std::move(writer).finish());
   SIDEDB_TRY(measure_text(*text, input));
+  const ParquetRows part = input.parquet_rows.value_or(ParquetRows{.digest_end = input.size_bytes});
+  SIDEDB_ASSIGN(const uint64_t digest, read_range_digest(file, part.digest_begin, part.digest_end, input.size_bytes));
+  // After a loader has failed, another one decodes the file for the remaining tasks.
+  if (input.digest.value_or(digest) != digest) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "the file changed during the load");
+  }
+  input.digest = digest;
   return DecodedFile{text, std::make_shared<InputFile>(std::move(input))};
 }
 

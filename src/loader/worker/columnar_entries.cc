@@ -10,7 +10,7 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumGroupEntries = 256;
-constexpr size_t kMaximumFieldCount = 2048;
+constexpr size_t kMaximumPackedFieldCount = 2048;
 constexpr size_t kKeyWordCount = 3;
 constexpr size_t kKeyWordBytes = kKeyWordCount * sizeof(uint64_t);
 // The fields that precede those of the columns.
@@ -101,7 +101,7 @@ void read_strings(ByteReader& reader, std::string& strings) {
     if (column <= std::exchange(previous_column, column) || reader.get_cell().kind == CellKind::kAbsent) return false;
     while (next < fields.size() && fields[next].column < column) ++next;
     if (next == fields.size() || fields[next].column != column) [[unlikely]] {
-      if (fields.size() == kMaximumFieldCount) return false;
+      if (fields.size() == kMaximumPackedFieldCount) return false;
       fields.insert(fields.begin() + next, Field{column});
     }
     fields[next].append_cell(index, reader.get_cell());
@@ -198,7 +198,7 @@ std::optional<std::string> decode_columnar_entries(std::string_view bytes, size_
     const uint64_t entry_count = reader.read_varint();
     const uint64_t field_count = reader.read_varint();
     if (entry_count == 0 || entry_count > kMaximumGroupEntries || field_count < kFirstColumn ||
-        field_count > kMaximumFieldCount || output.size() >= entry_bytes) {
+        field_count > kMaximumPackedFieldCount || output.size() >= entry_bytes) {
       return std::nullopt;
     }
     fields.resize(field_count);

@@ -24,7 +24,7 @@ class MapTask {
   void add_text(SplitText text) {
     SplitSummary& summary = result_.summary;
     if (!std::exchange(has_text_, true)) summary.starts_in_quotes = text.summary.starts_in_quotes;
-    result_.input_checksum = compute_checksum(text.bytes, result_.input_checksum);
+    result_.input_checksum = compute_checksum(text.bytes, result_.input_checksum + text.summary.digest);
     if (!partitioner_) {
       result_.record_count += encoder_.count_records(text);
     } else if (!result_.record_error) {
@@ -32,9 +32,11 @@ class MapTask {
     }
     summary.has_odd_quote_count ^= text.summary.has_odd_quote_count;
     summary.line_count += text.summary.line_count;
+    summary.digest += text.summary.digest;
   }
 
   MapOutput take_output() {
+    result_.skipped_record_count = encoder_.get_skipped_record_count();
     return partitioner_ ? partitioner_->take_output(std::move(result_)) : MapOutput{std::move(result_)};
   }
 

@@ -16,11 +16,8 @@ constexpr Duration kLastCheckTimeout = 500ms;
 TimePoint get_deadline(uint64_t timeout_ms) { return get_monotonic_time() + std::chrono::milliseconds(timeout_ms); }
 
 std::optional<Lsn> find_publish_lsn(const Catalog& catalog, LoadId load) {
-  if (catalog.find_open_load(load) != nullptr) return std::nullopt;
-  for (const auto& [label, published] : *catalog.published_loads) {
-    if (published.id == load) return published.publish_lsn;
-  }
-  return std::nullopt;
+  const RecentPublish* publish = catalog.find_recent_publish(load);
+  return publish ? std::optional(publish->publish_lsn) : std::nullopt;
 }
 
 Error make_slow_check_error(const OpenLoad& load) {

@@ -102,6 +102,46 @@ TEST_F(CatalogTest, OpenLoadsAreLimited) {
   EXPECT_TRUE(apply(next));
 }
 
+TEST_F(CatalogTest, OnlyGeneratedLabelsWithAnIdentityExpire) {
+  constexpr int64_t kDay = int64_t{24} * 3600 * 1'000'000;
+  const auto publish_load = [&](const std::string& label, std::optional<LoadIdentity> identity) {
+    const LoadId load = begin_load(label);
+    ASSERT_TRUE(apply(SealLoad{.load = load, .prepared_lsn = catalog_->lsn, .identity = identity}));
+    ASSERT_TRUE(apply(PublishLoad{load, {kTable}, 0, catalog_->lsn}));
+  };
+  const std::string old_label = format_generated_label(kDay, 1);
+  const std::string format_1_label = format_generated_label(kDay, 2);
+  const std::string recent_label = format_generated_label(3 * kDay, 3);
+  for (const std::string& label : {old_label, recent_label, std::string("load-1")}) publish_load(label, LoadIdentity());
+  publish_load(format_1_label, std::nullopt);
+  ASSERT_TRUE(apply(RecordTime{9 * kDay}));
+  EXPECT_EQ(catalog_->find_published_load(old_label), nullptr);
+  EXPECT_EQ(catalog_->last_expired_label, old_label);
+  for (const std::string& label : {format_1_label, recent_label, std::string("load-1")}) {
+    EXPECT_NE(catalog_->find_published_load(label), nullptr) << label;
+  }
+}
+
+TEST_F(CatalogTest, ACatalogThatOmitsLabelsDoesNotGrowWithThem) {
+  const auto publish_loads = [&](const std::string& prefix) {
+    for (int i = 0; i < 1000; ++i) ASSERT_TRUE(apply(seal_load(begin_load(prefix + std::to_string(i)))));
+  };
+  publish_loads("a");
+  catalog_ = omit_labels(catalog_);
+  const size_t size_bytes = serialize(catalog_).size();
+  EXPECT_LT(size_bytes, 2000);
+  publish_loads("b");
+  EXPECT_EQ(serialize(catalog_).size(), size_bytes);
+}
+
+TEST_F(CatalogTest, ALabelThatWasCheckedInAnEarlierTermIsRefused) {
+  ASSERT_TRUE(apply(StartTerm{Term(2), "primary"}));
+  BeginLoad begin{.label = "night", .tables = {kTable}, .label_check_term = Term(1)};
+  EXPECT_TRUE(apply(begin).has_error(ErrorCode::kPreconditionFailed));
+  begin.label_check_term = Term(2);
+  EXPECT_TRUE(apply(begin));
+}
+
 TEST_F(CatalogTest, ASchemaChangeAbortsOpenLoads) {
   const PublishLoad publish = seal_load(begin_load("night"));
   ASSERT_TRUE(apply(PutTable{{.id = kTable, .name = "rates"}}));

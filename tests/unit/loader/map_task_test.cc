@@ -104,7 +104,7 @@ TEST_F(MapTaskTest, NamesTheLineColumnAndValueOfAnError) {
   EXPECT_THAT(get_record_error("id,name\n1,caf\xe9\n"), AllOf(HasSubstr("\"caf\\xe9\""), HasSubstr("UTF8")));
   EXPECT_THAT(get_record_error("id,name\n1\n"), HasSubstr("missing data for column \"name\""));
   EXPECT_THAT(get_record_error("id,name\n1,a,b\n"), HasSubstr("extra data"));
-  EXPECT_THAT(get_record_error("id,name\n1,a\n\n,\nx,b\n"), HasSubstr("4: column \"id\""));
+  EXPECT_THAT(get_record_error("id,name\n1,a\n\n \nx,b\n"), HasSubstr("4: column \"id\""));
   EXPECT_THAT(get_record_error("id,name\n1,\"a\n2,b\n"), HasSubstr("1: unterminated"));
   EXPECT_EQ(get_record_error("id,name\n1,\"\"\n\n\n"), "");
 }

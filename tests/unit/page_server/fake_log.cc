@@ -20,6 +20,16 @@ class FakeLog::Reader : public LogReader {
     co_return sidedb::summarize_placement(*log_.records_.rbegin()->second.catalog, servers);
   }
 
+  Task<Result<LabelPage>> read_labels(Lsn /*minimum_lsn*/, std::string /*first_label*/, uint32_t /*limit*/,
+                                      Duration /*timeout*/) override {
+    co_return Error{ErrorCode::kInternalError, "page servers read no labels"};
+  }
+
+  Task<Result<LsnBounds>> find_lsn_at_time(Lsn /*minimum_lsn*/, int64_t /*unix_microseconds*/,
+                                           Duration /*timeout*/) override {
+    co_return Error{ErrorCode::kInternalError, "page servers read no record times"};
+  }
+
   Task<Result<std::pair<Lsn, CatalogPointer>>> read_checkpoint(Duration /*timeout*/) override {
     co_return std::pair(log_.begin_lsn_, log_.records_.at(log_.begin_lsn_).catalog);
   }

@@ -1,0 +1,32 @@
+// When the committed log records were written, for loads that name their extract by a time. Times are in microseconds
+// since 1970. See journal/extract-times.md.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <mutex>
+
+#include "log_node/messages.h"
+
+namespace sidedb {
+
+// It has a bounded size: recent records are kept one by one, older ones by millisecond, and those of 48 hours by
+// second. So a whole second always has an exact position. Thread-safe.
+class RecordTimes {
+ public:
+  // Adds the committed record of record_bytes that ends at lsn, unless it is known. A time of zero is unknown.
+  void add_record(Lsn lsn, uint64_t record_bytes, int64_t time);
+  LsnBounds find_position(int64_t time) const;
+
+  // The intervals by second, which may reach beyond the checkpoint that stores them.
+  std::shared_ptr<const RecordIntervals> copy_stored_intervals() const;
+  // Has no effect unless intervals reach beyond the known records.
+  void restore_intervals(const RecordIntervals& intervals);
+
+ private:
+  mutable std::mutex mutex_;
+  // Each level covers the log up to the last record. The first has the shortest intervals.
+  std::array<std::deque<RecordInterval>, 3> levels_;
+};
+
+}  // namespace sidedb
