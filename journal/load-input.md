@@ -14,7 +14,8 @@ lose data without an error:
 | The first half of a zstd file of 200,000 records | 97,310 rows | libzstd |
 | JSON `12345678901234567890.123456789` and `1.50`, read as VARCHAR | `1.2345678901234567e+19` and `1.5` | simdjson, which returns a number's text |
 
-With `--mode replace-table`, an interrupted download would have deleted half a table. Parquet goes through DuckDB.
+With `--mode replace-table`, an interrupted download would have deleted half a table. DuckDB decodes only the pages
+of Parquet: see [Parquet types](parquet-types.md).
 
 ## Decoding to temporary files
 

@@ -13,12 +13,12 @@ namespace sidedb {
 namespace {
 
 constexpr const char* kInputPath = "sidedb://input";
-constexpr uint64_t kMetadataMemoryBytes = uint64_t{256} << 20;
 
-// Serves one open File under kInputPath.
+// Serves one file under kInputPath.
 class SingleFileSystem final : public duckdb::FileSystem {
  public:
-  explicit SingleFileSystem(File& file) : file_(file), size_bytes_(get_or_throw(file.get_size())) {}
+  explicit SingleFileSystem(const PhysicalParquetFile& input)
+      : input_(input), size_bytes_(input.footer_offset + input.footer.size()) {}
 
   duckdb::unique_ptr<duckdb::FileHandle> OpenFile(const std::string& path, duckdb::FileOpenFlags flags,
                                                   duckdb::optional_ptr<duckdb::FileOpener> /*opener*/) override {
@@ -27,8 +27,14 @@ class SingleFileSystem final : public duckdb::FileSystem {
   using FileSystem::Read;
   void Read(duckdb::FileHandle& /*handle*/, void* buffer, int64_t size, idx_t offset) override {
     const std::span bytes(static_cast<char*>(buffer), size);
-    if (offset > size_bytes_ || get_or_throw(file_.read(offset, bytes)) != bytes.size()) {
+    const std::span data =
+        bytes.first(std::min(bytes.size(), input_.footer_offset - std::min(offset, input_.footer_offset)));
+    if (offset > size_bytes_ || bytes.size() > size_bytes_ - offset ||
+        get_or_throw(input_.file.read(offset, data)) != data.size()) {
       throw_error(make_error(ErrorCode::kBadCopyFileFormat, "the file ends before offset {}", offset + size));
+    }
+    if (const std::span rest = bytes.subspan(data.size()); !rest.empty()) {
+      input_.footer.copy(rest.data(), rest.size(), offset + data.size() - input_.footer_offset);
     }
   }
   int64_t GetFileSize(duckdb::FileHandle& /*handle*/) override { return static_cast<int64_t>(size_bytes_); }
@@ -47,14 +53,14 @@ class SingleFileSystem final : public duckdb::FileSystem {
     void Close() override {}
   };
 
-  File& file_;
+  const PhysicalParquetFile& input_;
   const uint64_t size_bytes_;
 };
 
 // Its methods throw.
 class ParquetDatabase {
  public:
-  ParquetDatabase(File& file, uint64_t memory_bytes) {
+  ParquetDatabase(const PhysicalParquetFile& input, uint64_t memory_bytes) {
     get_or_throw(check_duckdb_version());
     duckdb::DBConfig config;
     config.options.maximum_threads = 1;
@@ -65,24 +71,21 @@ class ParquetDatabase {
     config.options.autoload_known_extensions = false;
     config.options.autoinstall_known_extensions = false;
     duckdb::DuckDB& database = database_.emplace(nullptr, &config);
-    for (const char* extension : {"core_functions", "json", "parquet"}) {
+    for (const char* extension : {"core_functions", "parquet"}) {
       if (duckdb::ExtensionHelper::LoadExtension(database, extension) != duckdb::ExtensionLoadResult::LOADED_EXTENSION)
         throw_error(make_error(ErrorCode::kConfigFileError, "libduckdb lacks the built-in extension {}", extension));
     }
-    database.GetFileSystem().RegisterSubSystem(duckdb::make_uniq<SingleFileSystem>(file));
+    database.GetFileSystem().RegisterSubSystem(duckdb::make_uniq<SingleFileSystem>(input));
     connection_.emplace(database);
     run_query("SET disabled_filesystems = 'LocalFileSystem'");
+    // The statistics are ordered by the logical types that the footer no longer has.
+    run_query("SET disabled_optimizers = 'statistics_propagation'");
   }
 
   duckdb::unique_ptr<duckdb::QueryResult> run_query(const std::string& query) {
     duckdb::unique_ptr<duckdb::QueryResult> result = connection_->SendQuery(query);
     if (result->HasError()) result->ThrowError();
     return result;
-  }
-
-  // A result without rows.
-  duckdb::unique_ptr<duckdb::QueryResult> read_columns() {
-    return run_query(fmt::format("SELECT * FROM read_parquet('{}') LIMIT 0", kInputPath));
   }
 
  private:
@@ -97,29 +100,20 @@ duckdb::unique_ptr<duckdb::DataChunk> fetch_chunk(duckdb::QueryResult& result) {
   return chunk;
 }
 
-std::string write_text_conversion(size_t column_index, const duckdb::LogicalType& type) {
-  using enum duckdb::LogicalTypeId;
-  std::string column = fmt::format("#{}", column_index + 1);
-  if (type.id() == BLOB) return column;
-  if (type.IsNested()) return fmt::format("to_json({})::VARCHAR", column);
-  if (type.id() == DATE || type.id() == TIMESTAMP || type.id() == TIMESTAMP_TZ) {
-    return fmt::format("replace({}::VARCHAR, '(BC)', 'BC')", column);
-  }
-  return column + "::VARCHAR";
-}
-
-Status visit_chunk_rows(duckdb::DataChunk& chunk, absl::FunctionRef<Status(ParquetRow)> visit) {
-  std::vector<std::optional<std::string_view>> values(chunk.ColumnCount());
-  for (idx_t row = 0; row < chunk.size(); ++row) {
-    for (size_t i = 0; i < values.size(); ++i) {
-      values[i].reset();
-      if (duckdb::FlatVector::IsNull(chunk.data[i], row)) continue;
-      const duckdb::string_t& text = reinterpret_cast<const duckdb::string_t*>(chunk.data[i].GetData())[row];
-      values[i].emplace(text.GetData(), text.GetSize());
+ParquetVector view_vector(duckdb::Vector& vector, idx_t row_count) {
+  vector.Flatten(row_count);
+  ParquetVector view{duckdb::FlatVector::Validity(vector).GetData(), reinterpret_cast<const char*>(vector.GetData())};
+  const duckdb::PhysicalType type = vector.GetType().InternalType();
+  if (type == duckdb::PhysicalType::LIST) {
+    view.children.push_back(view_vector(duckdb::ListVector::GetEntry(vector), duckdb::ListVector::GetListSize(vector)));
+  } else if (type == duckdb::PhysicalType::STRUCT) {
+    for (const auto& child : duckdb::StructVector::GetEntries(vector)) {
+      view.children.push_back(view_vector(*child, row_count));
     }
-    SIDEDB_TRY(visit(values));
+  } else if (type != duckdb::PhysicalType::VARCHAR) {
+    view.value_bytes = duckdb::GetTypeIdSize(type);
   }
-  return Ok{};
+  return view;
 }
 
 // Like catch_errors(). The queries are fixed, so DuckDB's own errors are due to the file.
@@ -137,45 +131,29 @@ std::invoke_result_t<Function> catch_file_errors(Function function) {
 
 }  // namespace
 
-Result<ParquetDescription> describe_parquet_file(File& file) {
-  return catch_file_errors([&]() -> Result<ParquetDescription> {
-    ParquetDatabase database(file, kMetadataMemoryBytes);
-    ParquetDescription description;
-    const auto columns = database.read_columns();
-    for (size_t i = 0; i < columns->names.size(); ++i) {
-      description.columns.push_back({columns->names[i], columns->types[i].id() == duckdb::LogicalTypeId::BLOB});
-    }
-    const auto groups = database.run_query(fmt::format(
-        "SELECT row_group_num_rows FROM parquet_metadata('{}') WHERE column_id = 0 ORDER BY row_group_id", kInputPath));
-    while (const auto chunk = fetch_chunk(*groups)) {
-      for (idx_t row = 0; row < chunk->size(); ++row) {
-        description.group_row_counts.push_back(chunk->GetValue(0, row).GetValue<uint64_t>());
-      }
-    }
-    return description;
-  });
+std::string_view ParquetVector::get_bytes(size_t row) const {
+  if (value_bytes != 0) return {data + row * value_bytes, value_bytes};
+  const duckdb::string_t& bytes = reinterpret_cast<const duckdb::string_t*>(data)[row];
+  return {bytes.GetData(), bytes.GetSize()};
 }
 
-Status read_parquet_rows(File& file, uint64_t first_row, uint64_t row_count, uint64_t memory_bytes,
-                         absl::FunctionRef<Status(ParquetRow)> visit) {
+std::ranges::iota_view<size_t, size_t> ParquetVector::list_elements(size_t row) const {
+  if (is_null(row)) return {};
+  const duckdb::list_entry_t& entry = reinterpret_cast<const duckdb::list_entry_t*>(data)[row];
+  return std::views::iota(entry.offset, entry.offset + entry.length);
+}
+
+Status read_parquet_vectors(const PhysicalParquetFile& input, uint64_t memory_bytes, ParquetVisitor visit) {
   return catch_file_errors([&]() -> Status {
-    ParquetDatabase database(file, memory_bytes);
-    std::vector<std::string> conversions;
-    for (const auto columns = database.read_columns(); const duckdb::LogicalType& type : columns->types) {
-      conversions.push_back(write_text_conversion(conversions.size(), type));
-    }
-    const auto rows =
-        database.run_query(fmt::format("SELECT {} FROM read_parquet('{}', file_row_number = true) WHERE "
-                                       "file_row_number >= {} AND file_row_number < {}",
-                                       fmt::join(conversions, ", "), kInputPath, first_row, first_row + row_count));
-    uint64_t visited_count = 0;
+    ParquetDatabase database(input, memory_bytes);
+    const auto rows = database.run_query(
+        fmt::format("SELECT {} FROM read_parquet('{}')", fmt::join(input.column_names, ", "), kInputPath));
     while (const auto chunk = fetch_chunk(*rows)) {
-      SIDEDB_TRY(visit_chunk_rows(*chunk, visit));
-      visited_count += chunk->size();
+      std::vector<ParquetVector> columns;
+      for (duckdb::Vector& vector : chunk->data) columns.push_back(view_vector(vector, chunk->size()));
+      SIDEDB_TRY(visit(columns, chunk->size()));
     }
-    if (visited_count == row_count) return Ok{};
-    return make_error(ErrorCode::kBadCopyFileFormat, "invalid Parquet data: {} rows where the metadata lists {}",
-                      visited_count, row_count);
+    return Ok{};
   });
 }
 

@@ -1,33 +1,41 @@
-// Reads a Parquet file with DuckDB, which is given access to nothing but that file. The functions block, use only the
-// calling thread, and report a malformed file as kBadCopyFileFormat.
+// Decodes the pages of a Parquet file with DuckDB, which is given access to nothing but that file.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
-#include <optional>
+#include <ranges>
 
 #include "runtime/file_system.h"
 
 namespace sidedb {
 
-struct ParquetColumn {
-  std::string name;
-  bool is_binary = false;
+// Views the physical values of one field in consecutive rows. A group is a struct, and a repeated field is a list. The
+// elements of a repeated group with one child are the values of that child.
+struct ParquetVector {
+  const uint64_t* validity = nullptr;  // a bit per row, or null if no value is NULL
+  const char* data = nullptr;
+  size_t value_bytes = 0;               // zero for values of variable size
+  std::vector<ParquetVector> children;  // the fields of a struct, or the elements of a list
+
+  bool is_null(size_t row) const { return validity != nullptr && (validity[row / 64] >> row % 64 & 1) == 0; }
+  // For a scalar. Numbers are little-endian.
+  std::string_view get_bytes(size_t row) const;
+  // For a list: the rows of its child.
+  std::ranges::iota_view<size_t, size_t> list_elements(size_t row) const;
 };
 
-struct ParquetDescription {
-  std::vector<ParquetColumn> columns;
-  std::vector<uint64_t> group_row_counts;  // per row group
+// A file whose footer is replaced. The footer must have no logical types, and must not have the type INT96.
+struct PhysicalParquetFile {
+  File& file;
+  uint64_t footer_offset = 0;
+  std::string footer;                     // with the trailer
+  std::vector<std::string> column_names;  // those to read; plain identifiers
 };
 
-Result<ParquetDescription> describe_parquet_file(File& file);
+using ParquetVisitor = absl::FunctionRef<Status(std::span<const ParquetVector> columns, size_t row_count)>;
 
-// One element per column: the bytes of a binary value, the JSON of a list, struct or map, or else text in a form that
-// PostgreSQL's input functions read without loss.
-using ParquetRow = std::span<const std::optional<std::string_view>>;
-
-// Visits exactly row_count rows from index first_row, in the file's order.
-Status read_parquet_rows(File& file, uint64_t first_row, uint64_t row_count, uint64_t memory_bytes,
-                         absl::FunctionRef<Status(ParquetRow)> visit);
+// Visits all rows in the file's order. Blocks, uses only the calling thread, and reports a malformed file as
+// kBadCopyFileFormat.
+Status read_parquet_vectors(const PhysicalParquetFile& input, uint64_t memory_bytes, ParquetVisitor visit);
 
 }  // namespace sidedb

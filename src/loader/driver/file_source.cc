@@ -77,6 +77,12 @@ class FileSource final : public InputSource {
   }
 
   Task<Status> plan_splits(LoadContext& context) override {
+    for (size_t i = 0; i < files_.size(); ++i) {
+      if (!files_[i].file->parquet_rows) continue;
+      const auto file = std::make_shared<InputFile>(*files_[i].file);
+      file->parquet_rows->column_types = list_field_types(*file, bindings_[i].layout);
+      files_[i].file = file;
+    }
     SIDEDB_CO_TRY(co_await decode_files(context, files_));
     LoadPlan& plan = context.plan;
     for (size_t i = 0; i < files_.size(); ++i)

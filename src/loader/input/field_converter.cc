@@ -35,9 +35,6 @@ Result<FieldConverter> FieldConverter::create(const RowLayout& layout, const Inp
     Conversion conversion{layout.sources[i].field_index.value_or(kNoField), column.type,
                           get_maximum_text_bytes(column.type)};
     if (has_declared_spelling(layout.value_format, column.type.id)) conversion.spelling = Spelling::kDeclared;
-    if (column.type.id == TypeId::kBytea && std::ranges::count(file.binary_fields, conversion.field_index) > 0) {
-      conversion.spelling = Spelling::kRawBytes;
-    }
     if (is_array_type(column.type.id) && (file.parquet_rows || file.syntax.format == FileFormat::kJsonLines)) {
       conversion.spelling = Spelling::kJsonArray;
     }
@@ -103,10 +100,6 @@ Status FieldConverter::check_fields(std::span<const TextField> fields) const {
 
 Result<Cell> FieldConverter::parse_other_spelling(const Conversion& conversion, std::string_view text,
                                                   CellArena& arena) const {
-  if (conversion.spelling == Spelling::kRawBytes) {
-    SIDEDB_TRY(check_value_size(text.size()));
-    return Cell::make_bytes(text);
-  }
   std::string& standard_text = arena.allocate_string();
   if (conversion.spelling == Spelling::kJsonArray) {
     append_array_literal(standard_text, conversion.type.id, text);

@@ -19,7 +19,7 @@ class FieldConverter {
 
  private:
   static constexpr uint32_t kNoField = UINT32_MAX;
-  enum class Spelling : uint8_t { kStandard, kDeclared, kRawBytes, kJsonArray };
+  enum class Spelling : uint8_t { kStandard, kDeclared, kJsonArray };
   // A copy of what convert_fields() needs for most fields, in few cache lines.
   struct Conversion {
     uint32_t field_index = kNoField;

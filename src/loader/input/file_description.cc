@@ -6,9 +6,9 @@
 
 #include "common/bytes.h"
 #include "common/serialization.h"
-#include "duckdb_adapter/parquet_reader.h"
 #include "loader/formats/file_digest.h"
 #include "loader/formats/json_lines.h"
+#include "loader/formats/parquet/parquet_file.h"
 #include "loader/formats/text_split.h"
 #include "loader/formats/tokenizer_factory.h"
 #include "loader/input/input_errors.h"
@@ -200,10 +200,8 @@ Status describe_text(File& file, InputFile& input, const ReadOptions& options) {
 Result<std::vector<InputFile>> describe_parquet_ranges(File& file, InputFile input) {
   SIDEDB_ASSIGN(const ParquetDescription description, describe_parquet_file(file));
   input.syntax = {FileFormat::kText, kCopyTextDelimiter, '\n', std::string(kCopyTextNull)};
-  for (const ParquetColumn& column : description.columns) {
-    if (column.is_binary) input.binary_fields.push_back(input.header.size());
-    input.header.push_back(column.name);
-  }
+  input.header = description.column_names;
+  if (serialize(input.header).size() > kMaximumHeaderBytes) return make_header_size_error();
   input.parquet_rows.emplace();
   std::vector<InputFile> ranges = {input};
   for (const uint64_t row_count : description.group_row_counts) {
@@ -224,7 +222,7 @@ Result<std::vector<InputFile>> read_description(File& file, InputFile& input, co
   SIDEDB_ASSIGN(input.content_hash, compute_content_hash(file, input.size_bytes));
   std::string signature;
   SIDEDB_TRY(append_file_bytes(signature, file, 0, std::min(input.size_bytes, kSignatureBytes)));
-  if (options.format ? options.format == FileFormat::kParquet : signature == "PAR1") {
+  if (options.format ? options.format == FileFormat::kParquet : signature == "PAR1" || signature == "PARE") {
     return describe_parquet_ranges(file, input);
   }
   input.compression = identify_compression(signature);

@@ -4,6 +4,7 @@
 #include "loader/formats/text_decoding.h"
 #include "loader/read_options.h"
 #include "records/text_syntax.h"
+#include "types/sql_type.h"
 
 namespace sidedb {
 
@@ -13,6 +14,7 @@ struct ParquetRows {
   // The bytes whose digest is computed with these rows. The ranges of a file divide it without gaps.
   uint64_t digest_begin = 0;
   uint64_t digest_end = 0;
+  std::vector<TypeId> column_types;  // as in ParquetSelection; set when the file is bound to its table
 };
 
 // Tasks read a file's text: the file itself, or a temporary file that it is decoded to. A Parquet file is listed as one
@@ -37,9 +39,8 @@ struct InputFile {
   uint64_t data_end = 0;    // unknown until the file has been decoded
   uint64_t first_line = 1;  // the number of the line, or the Parquet row, at data_begin
   uint64_t estimated_record_bytes = 0;
-  std::vector<std::string> header;      // the names of the fields, if the file has them
-  uint64_t header_line = 0;             // zero if no line holds them
-  std::vector<uint32_t> binary_fields;  // those that hold bytes instead of a text form
+  std::vector<std::string> header;  // the names of the fields, if the file has them
+  uint64_t header_line = 0;         // zero if no line holds them
 
   bool needs_decoding() const { return compression != Compression::kNone || !encoding.empty() || parquet_rows; }
   // The digest of a plain text leaves out a final marker, which content_hash covers.

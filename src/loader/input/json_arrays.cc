@@ -24,12 +24,15 @@ void append_element(std::string& output, std::string_view document, bool has_jso
     output += '}';
   } else {
     const bool is_decoded = kind == JsonKind::kString && !has_json_elements;
-    const std::string text = is_decoded ? *decode_json_string(document) : std::string(document);
-    absl::StrAppend(&output, "\"", absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}}), "\"");
+    append_quoted_element(output, is_decoded ? *decode_json_string(document) : std::string(document));
   }
 }
 
 }  // namespace
+
+void append_quoted_element(std::string& output, std::string_view text) {
+  absl::StrAppend(&output, "\"", absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}}), "\"");
+}
 
 void append_array_literal(std::string& output, TypeId array_type, std::string_view text) {
   if (text.starts_with('[')) {

@@ -206,4 +206,16 @@ Result<RowLayout> bind_header(const InputFile& file, const std::shared_ptr<const
   return layout;
 }
 
+std::vector<TypeId> list_field_types(const InputFile& file, const RowLayout& layout) {
+  std::vector<TypeId> types(layout.field_names.size());
+  for (const uint32_t index : layout.unnamed_fields) types[index] = TypeId::kText;
+  for (size_t i = 0; i < layout.sources.size(); ++i) {
+    if (const std::optional<uint32_t>& index = layout.sources[i].field_index) {
+      types[*index] = layout.table->columns[i].type.id;
+    }
+  }
+  types.resize(file.header.size());
+  return types;
+}
+
 }  // namespace sidedb

@@ -59,4 +59,7 @@ struct BindingOptions {
 Result<RowLayout> bind_header(const InputFile& file, const std::shared_ptr<const Table>& table,
                               const BindingOptions& options);
 
+// Per element of file's header, the type that reads the field, or kUnspecified if none does.
+std::vector<TypeId> list_field_types(const InputFile& file, const RowLayout& layout);
+
 }  // namespace sidedb

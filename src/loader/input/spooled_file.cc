@@ -1,10 +1,9 @@
 #include "loader/input/spooled_file.h"
 
-#include "duckdb_adapter/parquet_reader.h"
 #include "loader/formats/file_digest.h"
+#include "loader/formats/parquet/parquet_file.h"
 #include "loader/input/file_description.h"
 #include "loader/input/input_errors.h"
-#include "records/copy_text.h"
 
 namespace sidedb {
 namespace {
@@ -34,22 +33,6 @@ class SpooledFile final : public File {
   const uint64_t size_bytes_;
 };
 
-Status decode_parquet_rows(File& file, const ParquetRows& rows, TextSink sink) {
-  std::string line;
-  return read_parquet_rows(file, rows.first_row, rows.row_count, kDecodingMemoryBytes, [&](ParquetRow row) {
-    line.clear();
-    for (const std::optional<std::string_view>& value : row) {
-      if (&value != row.data()) line += kCopyTextDelimiter;
-      if (value) {
-        append_copy_text_field(line, *value);
-      } else {
-        line += kCopyTextNull;
-      }
-    }
-    return sink(line += '\n');
-  });
-}
-
 Result<DecodedFile> spool_text(File& file, InputFile input, SpillDirectory& directory,
                                const std::atomic<bool>& is_canceled) {
   SIDEDB_ASSIGN(SpoolWriter writer, SpoolWriter::create(directory));
@@ -57,8 +40,12 @@ Result<DecodedFile> spool_text(File& file, InputFile input, SpillDirectory& dire
     if (is_canceled) return make_error(ErrorCode::kQueryCanceled, "the load has ended");
     return writer.append(text);
   };
-  SIDEDB_TRY(input.parquet_rows ? decode_parquet_rows(file, *input.parquet_rows, append_text)
-                                : decode_text(file, input.compression, input.encoding, append_text));
+  if (const std::optional<ParquetRows>& rows = input.parquet_rows) {
+    SIDEDB_TRY(decode_parquet_rows(file, {rows->first_row, rows->row_count, rows->column_types}, kDecodingMemoryBytes,
+                                   append_text));
+  } else {
+    SIDEDB_TRY(decode_text(file, input.compression, input.encoding, append_text));
+  }
   SIDEDB_ASSIGN(const std::shared_ptr<File> text, std::move(writer).finish());
   SIDEDB_TRY(measure_text(*text, input));
   const ParquetRows part = input.parquet_rows.value_or(ParquetRows{.digest_end = input.size_bytes});

@@ -1,5 +1,6 @@
 #include "loader/worker/file_tasks.h"
 
+#include "common/serialization.h"
 #include "loader/input/file_listing.h"
 #include "loader/input/key_sampler.h"
 #include "loader/request_checks.h"
@@ -15,7 +16,7 @@ Task<Result<DecodedFile>> FileTasks::open_text(std::shared_ptr<const InputFile> 
     return file->needs_decoding() ? decode_file(*opened, *file, directory, is_canceled_) : DecodedFile{opened, file};
   };
   if (!file->needs_decoding()) co_return co_await run_blocking(resources_.compute_pool, open_or_decode);
-  CacheEntry& entry = decoded_files_[{file->driver_token, file->path, file->get_first_row()}];
+  CacheEntry& entry = decoded_files_[{file->driver_token, file->path, serialize(file->parquet_rows)}];
   const Semaphore::Permit lock = co_await entry.mutex.acquire();
   if (!entry.decoded.text) {
     const Semaphore::Permit memory = co_await resources_.working_memory.acquire(resources_.budget.task_bytes);

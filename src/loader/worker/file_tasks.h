@@ -31,7 +31,8 @@ class FileTasks {
 
   TaskResources& resources_;
   const std::span<const std::string> import_directories_;
-  std::map<std::tuple<uint64_t, std::string, uint64_t>, CacheEntry> decoded_files_;  // by driver, path and first row
+  // By driver, path and serialized ParquetRows.
+  std::map<std::tuple<uint64_t, std::string, std::string>, CacheEntry> decoded_files_;
   std::atomic<bool> is_canceled_ = false;
 };
 
