@@ -40,7 +40,10 @@ Result<std::unique_ptr<File>> MonitoredFileSystem::open_file(const std::string& 
 }
 
 Status MonitoredFileSystem::check_sync(Status status) {
-  if (!status) environment_.terminate_node(fmt::format("sync failed: {}", status.get_error()));
+  // Without a descriptor, the sync has not been attempted.
+  if (!status && !status.has_error(ErrorCode::kInsufficientResources)) {
+    environment_.terminate_node(fmt::format("sync failed: {}", status.get_error()));
+  }
   return status;
 }
 

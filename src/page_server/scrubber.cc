@@ -23,7 +23,9 @@ std::map<std::string, std::weak_ptr<const Segment>> list_segments(const ServerVi
 
 Task<bool> scrub_segment(ReplicaStore& store, Executor& pool, const Segment& segment) {
   const Status status = co_await run_blocking(pool, [&] { return segment.verify_contents(); });
-  if (!status) store.report_damaged_file(get_file_name(segment), status.get_error().message);
+  if (!status && !status.has_error(ErrorCode::kInsufficientResources)) {
+    store.report_damaged_file(get_file_name(segment), status.get_error().message);
+  }
   co_return status.is_ok();
 }
 

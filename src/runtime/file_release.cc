@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "runtime/disk_schedule.h"
+#include "runtime/open_file_limit.h"
 
 namespace sidedb {
 namespace {
@@ -44,6 +45,8 @@ class FileReleaser {
 
   void add_file(RemovedFile file) {
     const std::scoped_lock lock(mutex_);
+    if (file_count_ >= get_released_descriptor_limit()) return;
+    ++file_count_;
     new_files_.push_back(std::move(file));
     file_added_.notify_one();
   }
@@ -63,12 +66,15 @@ class FileReleaser {
       for (auto file = open_files.begin(); file != open_files.end();) {
         const auto current = file++;
         const FileUse use = find_other_use(*current);
-        if (use == FileUse::kUnknown) open_files.erase(current);  // its last reader frees it
+        if (use == FileUse::kUnknown) {
+          open_files.erase(current);  // its last reader frees it
+          --file_count_;
+        }
         if (use != FileUse::kNone) continue;
         backlog_bytes += current->attributes.st_size;
         closed_files.splice(closed_files.end(), open_files, current);
       }
-      for (; !closed_files.empty(); closed_files.pop_front()) {
+      for (; !closed_files.empty(); closed_files.pop_front(), --file_count_) {
         truncate_file(closed_files.front(), kMinimumShare + backlog_bytes / kBacklogBytes);
       }
     }
@@ -87,6 +93,7 @@ class FileReleaser {
   std::mutex mutex_;
   std::condition_variable file_added_;
   std::list<RemovedFile> new_files_;
+  std::atomic<int> file_count_ = 0;  // added, and not yet closed
 };
 
 }  // namespace

@@ -7,7 +7,7 @@
 namespace sidedb {
 
 // file is open for writing, and its name has been removed. Once it is open nowhere else, a background thread truncates
-// it in steps on its disk's schedule. Thread-safe.
+// it in steps on its disk's schedule. If too many files wait for that, it is freed at once. Thread-safe.
 void release_file_gradually(FileDescriptor file);
 
 }  // namespace sidedb

@@ -11,6 +11,7 @@
 #include <atomic>
 
 #include "runtime/future.h"
+#include "runtime/open_file_limit.h"
 #include "runtime/watched_descriptor.h"
 
 namespace sidedb {
@@ -184,6 +185,11 @@ class SocketListener final : public Listener {
         continue;
       }
       FileDescriptor accepted(accept4(event.data.fd, nullptr, nullptr, kSocketFlags));
+      if (accepted.get_number() >= get_accepted_descriptor_limit()) {
+        co_return make_error(ErrorCode::kInsufficientResources,
+                             "closed a connection, because the rest of the limit of {} open files is reserved",
+                             get_open_file_limit());
+      }
       if (accepted.is_open()) co_return std::make_unique<SocketStream>(std::move(accepted));
       if (errno != EAGAIN && errno != ECONNABORTED) co_return make_network_error();
     }

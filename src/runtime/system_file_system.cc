@@ -8,10 +8,12 @@
 #include <filesystem>
 
 #include "runtime/bulk_pacing.h"
+#include "runtime/descriptor_cache.h"
 #include "runtime/disk_schedule.h"
 #include "runtime/epoll_event_loop.h"
 #include "runtime/file_release.h"
 #include "runtime/file_system.h"
+#include "runtime/open_file_limit.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {
@@ -22,6 +24,7 @@ Status check_file_operation(std::error_code error, std::string_view operation, c
   ErrorCode code = ErrorCode::kIoError;
   if (error.value() == ENOENT || error.value() == ENOTDIR) code = ErrorCode::kUndefinedFile;
   if (error.value() == ENOSPC || error.value() == EDQUOT) code = ErrorCode::kDiskFull;
+  if (error.value() == EMFILE || error.value() == ENFILE) code = ErrorCode::kInsufficientResources;
   return make_error(code, "cannot {} {}: {}", operation, path, error.message());
 }
 
@@ -185,8 +188,9 @@ class SystemFileSystem final : public FileSystem {
 }  // namespace
 
 FileSystem& get_system_file_system() {
-  static SystemFileSystem file_system;
-  return file_system;
+  // Never destroyed, because static objects may have open files.
+  static auto* const file_system = new DescriptorCache(*new SystemFileSystem(), get_cached_descriptor_limit());
+  return *file_system;
 }
 
 }  // namespace sidedb

@@ -8,13 +8,25 @@
 namespace sidedb {
 namespace {
 
+// A larger spill file is not shared further, which bounds the space that a later load keeps in use.
+constexpr uint64_t kMaximumSharedBytes = uint64_t{1} << 30;
+
+// Null if there is none.
+std::shared_ptr<SpillFile> take_appendable_file(SpillDirectory& directory) {
+  const std::scoped_lock lock(directory.mutex);
+  std::shared_ptr<SpillFile> file;
+  for (auto& files = directory.appendable_files; !file && !files.empty(); files.pop_back()) file = files.back().lock();
+  return file;
+}
+
 class SpooledFile final : public File {
  public:
-  SpooledFile(std::unique_ptr<SpillFile> file, uint64_t size_bytes) : file_(std::move(file)), size_bytes_(size_bytes) {}
+  SpooledFile(std::shared_ptr<SpillFile> file, uint64_t offset, uint64_t size_bytes)
+      : file_(std::move(file)), offset_(offset), size_bytes_(size_bytes) {}
 
   Result<size_t> read(uint64_t offset, std::span<char> buffer) override {
     buffer = buffer.first(std::min<uint64_t>(buffer.size(), size_bytes_ - std::min(offset, size_bytes_)));
-    SIDEDB_TRY(file_->read_bytes(offset, buffer));
+    SIDEDB_TRY(file_->read_bytes(offset_ + offset, buffer));
     return buffer.size();
   }
   Result<uint64_t> get_size() override { return size_bytes_; }
@@ -29,7 +41,8 @@ class SpooledFile final : public File {
  private:
   static Error make_usage_error() { return {ErrorCode::kInternalError, "a spooled file supports only blocking reads"}; }
 
-  const std::unique_ptr<SpillFile> file_;
+  const std::shared_ptr<SpillFile> file_;
+  const uint64_t offset_;  // in file_
   const uint64_t size_bytes_;
 };
 
@@ -62,7 +75,12 @@ Result<DecodedFile> spool_text(File& file, InputFile input, SpillDirectory& dire
 
 Result<SpoolWriter> SpoolWriter::create(SpillDirectory& directory) {
   SpoolWriter writer;
-  SIDEDB_ASSIGN(writer.file_, SpillFile::create(directory));
+  writer.directory_ = &directory;
+  writer.file_ = take_appendable_file(directory);
+  if (!writer.file_) {
+    SIDEDB_ASSIGN(writer.file_, SpillFile::create(directory));
+  }
+  writer.offset_ = writer.file_->get_flushed_bytes();
   return writer;
 }
 
@@ -74,7 +92,11 @@ Status SpoolWriter::append(std::string_view bytes) {
 
 Result<std::shared_ptr<File>> SpoolWriter::finish() && {
   SIDEDB_TRY(file_->close_for_writing());
-  return std::make_shared<SpooledFile>(std::move(file_), size_bytes_);
+  if (file_->get_flushed_bytes() < kMaximumSharedBytes) {
+    const std::scoped_lock lock(directory_->mutex);
+    directory_->appendable_files.push_back(file_);
+  }
+  return std::make_shared<SpooledFile>(std::move(file_), offset_, size_bytes_);
 }
 
 Result<DecodedFile> decode_file(File& file, const InputFile& input, SpillDirectory& directory,

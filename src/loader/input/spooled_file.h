@@ -6,7 +6,8 @@
 
 namespace sidedb {
 
-// All methods block.
+// All methods block. A writer appends to the spill file of a finished one if it can, so a load of many files needs few
+// descriptors. The space of a spill file is freed with its last user.
 class SpoolWriter {
  public:
   static Result<SpoolWriter> create(SpillDirectory& directory);
@@ -16,7 +17,9 @@ class SpoolWriter {
   Result<std::shared_ptr<File>> finish() &&;
 
  private:
-  std::unique_ptr<SpillFile> file_;
+  SpillDirectory* directory_ = nullptr;
+  std::shared_ptr<SpillFile> file_;
+  uint64_t offset_ = 0;  // in file_
   uint64_t size_bytes_ = 0;
 };
 

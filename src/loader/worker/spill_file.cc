@@ -21,12 +21,13 @@ Result<std::unique_ptr<SpillFile>> SpillFile::create(SpillDirectory& directory) 
 }
 
 SpillFile::SpillFile(SpillDirectory& directory, std::unique_ptr<File> file)
-    : directory_(directory), file_(std::move(file)), buffer_(kWriteBytes) {}
+    : directory_(directory), file_(std::move(file)) {}
 
 SpillFile::~SpillFile() { directory_.used_bytes -= flushed_bytes_; }
 
 Result<FileExtent> SpillFile::append(std::string_view bytes) {
   const FileExtent extent{flushed_bytes_ + buffered_bytes_, bytes.size()};
+  if (buffer_.get_view().empty()) buffer_ = AlignedBuffer(kWriteBytes);
   while (!bytes.empty()) {
     const size_t copied_bytes = bytes.copy(buffer_.get_span().data() + buffered_bytes_, kWriteBytes - buffered_bytes_);
     bytes.remove_prefix(copied_bytes);
@@ -42,6 +43,7 @@ Status SpillFile::flush() {
     return make_error(ErrorCode::kDiskFull, "spill directory {} has {} bytes free; reserved_disk_bytes is {}",
                       directory_.path, free_bytes, directory_.reserved_disk_bytes);
   }
+  if (buffered_bytes_ == 0) return Ok{};
   const size_t padded_bytes = round_up_to_block(buffered_bytes_);
   std::memset(buffer_.get_span().data() + buffered_bytes_, 0, padded_bytes - buffered_bytes_);
   SIDEDB_TRY(file_->write(flushed_bytes_, buffer_.get_view().substr(0, padded_bytes)));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "runtime/file_system.h"
 
@@ -11,6 +12,8 @@ struct FileExtent {
   uint64_t offset = 0;
   uint64_t size = 0;
 };
+
+class SpillFile;
 
 // Where spill files are created. Thread-safe; it outlives them.
 struct SpillDirectory {
@@ -22,6 +25,8 @@ struct SpillDirectory {
   std::atomic<uint64_t> file_count = 0;     // created so far
   std::atomic<uint64_t> written_bytes = 0;  // so far
   std::atomic<uint64_t> used_bytes = 0;     // by the open files
+  std::mutex mutex;
+  std::vector<std::weak_ptr<SpillFile>> appendable_files;  // under mutex: see SpoolWriter
 };
 
 // All methods block. One thread at a time may append and flush, while any number read flushed extents.
@@ -35,8 +40,9 @@ class SpillFile {
   // kDiskFull once the disk has less than reserved_disk_bytes free.
   Result<FileExtent> append(std::string_view bytes);
   Status flush();
-  // Flushes, and frees the write buffer. No append() may follow.
+  // Flushes, and frees the write buffer until the next append().
   Status close_for_writing();
+  uint64_t get_flushed_bytes() const { return flushed_bytes_; }
 
   // The bytes of each extent. Neighbouring extents share one read.
   Result<std::vector<std::string>> read_extents(std::span<const FileExtent> extents) const;
