@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 1s;
+constexpr size_t kReplicasPerSearch = 1024;
 constexpr CompactionPolicy kUrgentPolicy{.maximum_run_count = 2 * CompactionPolicy{}.maximum_run_count,
                                          .maximum_obsolete_percent = UINT32_MAX};
 // Merges the overlay of a refresh, which replaces about a fifth of the rows.
@@ -43,10 +44,14 @@ std::vector<RunPointer> pick_runs(const ShardView& view, const RetentionHorizons
 }  // namespace
 
 Task<> Compactor::run_worker(CompactionClass compaction_class, Executor& pool) {
+  Search& search = searches_[compaction_class];
   for (ShardId previous_shard;;) {
-    std::optional<Compaction> compaction = pick_next_compaction(compaction_class, previous_shard);
+    std::optional<Compaction> compaction =
+        pick_next_compaction(take_next_replicas(search), compaction_class, previous_shard);
     if (!compaction) {
-      co_await sleep_for(kPollInterval);
+      // One idle worker polls for all.
+      search.last_failure_time = get_monotonic_time();
+      while (get_monotonic_time() < search.last_failure_time + kPollInterval) co_await sleep_for(kPollInterval);
       continue;
     }
     previous_shard = compaction->shard;
@@ -122,11 +127,21 @@ std::vector<RunPointer> Compactor::pick_urgent_runs(const Replica& replica) cons
   return pick_runs(candidates, {}, kUrgentPolicy);
 }
 
-std::optional<Compactor::Compaction> Compactor::pick_next_compaction(CompactionClass compaction_class,
+std::vector<ReplicaPointer> Compactor::take_next_replicas(Search& search) const {
+  const ServerViewPointer view = store_.get_view();
+  std::vector<ReplicaPointer> replicas;
+  for (size_t i = 0; i < view->replicas.size() && replicas.size() < kReplicasPerSearch; ++i) {
+    const ReplicaPointer& replica = view->replicas[search.next_replica_index++ % view->replicas.size()];
+    if (!replica->contents.runs.empty()) replicas.push_back(replica);
+  }
+  return replicas;
+}
+
+std::optional<Compactor::Compaction> Compactor::pick_next_compaction(std::vector<ReplicaPointer> replicas,
+                                                                     CompactionClass compaction_class,
                                                                      ShardId previous_shard) const {
   const Lsn history_horizon = store_.get_retention().get_collection_horizon();
   const LsnSet gaps = store_.get_retention().compute_collection_gaps();
-  std::vector<ReplicaPointer> replicas = store_.get_view()->replicas;
   std::ranges::sort(replicas, {}, [&](const ReplicaPointer& replica) {
     // Scans are slow while a replica has a deferred run.
     return std::tuple(!pick_deferred_run(*replica), replica->shard <= previous_shard, replica->shard);

@@ -36,6 +36,12 @@ class Compactor {
     RetentionHorizons horizons;
   };
 
+  // Shared by the workers of a class.
+  struct Search {
+    size_t next_replica_index = 0;
+    TimePoint last_failure_time;  // of a search that found nothing
+  };
+
   RetentionHorizons compute_horizons(const Replica& replica, Lsn history_horizon, LsnSet gaps) const;
   // The inputs of the running compactions of shard.
   std::vector<RunPointer> list_busy_runs(ShardId shard) const;
@@ -44,14 +50,18 @@ class Compactor {
   std::vector<RunPointer> pick_bulk_runs(const Replica& replica, const RetentionHorizons& horizons,
                                          bool is_postponed) const;
   std::vector<RunPointer> pick_urgent_runs(const Replica& replica) const;
+  // The next few replicas, so that one search does not hold up the log on a server with many thousands.
+  std::vector<ReplicaPointer> take_next_replicas(Search& search) const;
   // Takes the replicas in turn, starting after previous_shard.
-  std::optional<Compaction> pick_next_compaction(CompactionClass compaction_class, ShardId previous_shard) const;
+  std::optional<Compaction> pick_next_compaction(std::vector<ReplicaPointer> replicas, CompactionClass compaction_class,
+                                                 ShardId previous_shard) const;
   Task<Status> run_compaction(const Compaction& compaction, Executor& pool);
 
   ReplicaStore& store_;
   DataDirectory& directory_;
   Checkpointer& checkpointer_;
   std::vector<const Compaction*> running_compactions_;
+  std::map<CompactionClass, Search> searches_;
   uint64_t finished_count_ = 0;
 };
 

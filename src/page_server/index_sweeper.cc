@@ -94,13 +94,14 @@ Task<> IndexSweeper::sweep_indexes() {
 }
 
 std::set<MapId> IndexSweeper::list_unswept_indexes(const ServerView& view) {
-  std::erase_if(swept_publish_lsns_, [&](const auto& swept) { return view.find_replica(swept.first) == nullptr; });
+  auto previous_lsns = std::exchange(swept_publish_lsns_, {});  // forgets the shards that are gone
   std::set<MapId> indexes;
   for (const ReplicaPointer& replica : view.replicas) {
+    const auto swept = swept_publish_lsns_.insert(previous_lsns.extract(replica->shard)).position;
     if (!replica->is_index || replica->drop_lsn || replica->state != ReplicaState::kComplete) continue;
     const ShardMap& map = *view.catalog->find_map(replica->map);
     // A load replaces no row of a table with a hidden key.
-    if (map.last_publish_lsn > swept_publish_lsns_[replica->shard] &&
+    if (map.last_publish_lsn > (swept == swept_publish_lsns_.end() ? Lsn() : swept->second) &&
         !view.catalog->find_table(map.table)->primary_key.empty()) {
       indexes.insert(replica->map);
     }
