@@ -96,3 +96,19 @@ raises the disk share for the next phase. `latency-tail.md` tests separate budge
 
 At 100,000 transactions/s (10 million rows, 1,024 connections, 6 s) the rate was sustained with p99 of 18-26 ms: the 7 SQL
 loops were saturated at 71 µs a transaction, and the client took 7.4 cores.
+
+## A floor for repair
+
+Beside four writers, an emptied page server with 10 MB in 30 shards sometimes took 25 s instead of 0.4 s to recover, or
+did not recover in 120 s. It did not recur on a quiet machine, where the budget stayed large. It recurred at once with
+`latency_target_percent=100` and three seconds of writes beforehand, which put the budget at its minimum. There were
+three causes:
+
+- The weights applied only to CPU time. On the disk, repair's two threads waited in one queue with every compaction
+  thread of the machine.
+- The floor of 16 MiB/s holds only for requests of 256 KiB. At the smallest share the whole machine gets about 60 requests
+  a second, and the copy of one small file takes about seven. Starved compaction leaves many small files.
+- The controller split shards during their repair, and the children started their copies again.
+
+Repair now has a queue of its own with at least a quarter of the disk, and at least one thread. A split waits for the
+repair of its shard, unless the shard reaches twice `maximum_shard_bytes`.

@@ -73,6 +73,14 @@ class PlacementPlanner {
 
   // A hot shard is split only if moves alone cannot even out the rates.
   bool needs_split(const ShardModel& shard) {
+    // A split restarts a running repair, so it waits for it, unless the shard has grown far too large meanwhile.
+    const auto is_copying = [&](const ServerModel* server) {
+      return server->is_responsive() && !shard.is_complete_on(*server);
+    };
+    if (std::ranges::any_of(shard.replicas, is_copying) &&
+        shard.report->size_bytes / 2 <= input_.settings.maximum_shard_bytes) {
+      return false;
+    }
     const std::string& middle_key = shard.report->middle_key;
     const double even_rate = model_.get_total_rate() / static_cast<double>(model_.get_servers().size());
     const bool is_hot = !shard.is_small && shard.rate > std::max(hot_rate_, even_rate);

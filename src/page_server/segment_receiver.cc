@@ -93,8 +93,11 @@ Status check_object_summary(const Segment& segment, const LoadObject& object) {
 }
 
 Result<std::string> read_file_part(File& file, uint32_t part_index) {
-  const AlignedBuffer buffer(kUploadPartBytes);
-  SIDEDB_ASSIGN(const size_t size, file.read(uint64_t{part_index} * kUploadPartBytes, buffer.get_span()));
+  // A request's turn on the disk is as long as its size asks for, however few bytes the file has.
+  const uint64_t offset = uint64_t{part_index} * kUploadPartBytes;
+  SIDEDB_ASSIGN(const uint64_t file_bytes, file.get_size());
+  const AlignedBuffer buffer(std::min<uint64_t>(kUploadPartBytes, file_bytes - std::min(file_bytes, offset)));
+  SIDEDB_ASSIGN(const size_t size, file.read(offset, buffer.get_span()));
   return std::string(buffer.get_view().substr(0, size));
 }
 

@@ -9,6 +9,8 @@ namespace {
 
 // Repair restores durability, and reads get slower until compaction has run.
 constexpr BulkClassValues kClassWeights = {4, 2, 1, 1};
+// Repair gets this many threads on a machine even if the budget is smaller: until it ends, a failure may lose data.
+constexpr double kMinimumRepairThreadCount = 1;
 constexpr Duration kReportLifetime = 1s;
 constexpr double kQueueDelayDecay = 0.9;
 constexpr double kMaximumDemand = 1e6;
@@ -33,6 +35,9 @@ BulkClassValues compute_duty_cycles(const BulkClassValues& demands, double threa
     thread_count -= granted;
     remaining_weight -= kClassWeights[index];
   }
+  constexpr auto kRepair = static_cast<size_t>(BulkClass::kRepair);
+  duty_cycles[kRepair] =
+      std::max(duty_cycles[kRepair], 1 / std::max(demands[kRepair] / kMinimumRepairThreadCount, 1.0));
   return duty_cycles;
 }
 

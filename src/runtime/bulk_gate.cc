@@ -25,6 +25,7 @@ bool has_demand(const std::vector<BulkUsage>& usage) {
 BulkGate::BulkGate(Environment& environment, const Settings& settings)
     : environment_(environment), is_enabled_(settings.disable_isolation == 0) {
   for (BulkClassState& state : classes_) state.report_surge = [this] { surge_notifier_.notify(); };
+  classes_[static_cast<size_t>(BulkClass::kRepair)].is_repair = true;
 }
 
 std::shared_ptr<BulkGate> BulkGate::start_gate(const ClusterConfig& cluster, const NodeConfig& config) {

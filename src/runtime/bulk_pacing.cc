@@ -89,9 +89,10 @@ BulkDiskRequest::BulkDiskRequest(DiskSchedule& schedule, size_t size_bytes)
     const TimePoint now = get_monotonic_time();
     if (share == INFINITY) break;
     is_reserved = share > 0;
+    const auto reserve =
+        current_job->state.is_repair ? &DiskSchedule::reserve_repair_interval : &DiskSchedule::reserve_interval;
     get_environment().sleep_thread(
-        is_reserved ? schedule.reserve_interval(schedule.estimate_duration(size_bytes), share, now) - now
-                    : kMaximumSleep);
+        is_reserved ? (schedule.*reserve)(schedule.estimate_duration(size_bytes), share, now) - now : kMaximumSleep);
     add_disk_time(now);
   }
   start_time_ = get_monotonic_time();

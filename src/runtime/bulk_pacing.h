@@ -45,6 +45,7 @@ class BulkDiskRequest {
 
 // Shared by the threads of one class and the gate's loop, which resets the totals at each report.
 struct BulkClassState {
+  bool is_repair = false;
   std::atomic<double> duty_cycle = 1;
   std::atomic<double> disk_share = INFINITY;  // see DiskSchedule::reserve_interval(); zero suspends disk requests
   // The running and disk time that the last report announced for the next interval. Far more than that is a surge.

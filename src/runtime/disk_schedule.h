@@ -17,8 +17,16 @@ class DiskSchedule {
   // Larger requests must be split.
   static constexpr size_t kMaximumRequestBytes = size_t{256} << 10;
 
-  // next_free_nanoseconds is on the monotonic clock, and shared with the other processes that use the disk.
-  explicit DiskSchedule(std::atomic<int64_t>& next_free_nanoseconds) : next_free_nanoseconds_(next_free_nanoseconds) {}
+  // Repair keeps this share of the disk's time, however small the share of all bulk work is.
+  static constexpr double kMinimumRepairShare = 0.25;
+
+  // The ends of the reserved intervals, on the monotonic clock. Shared with the other processes that use the disk.
+  struct FreeTimes {
+    std::atomic<int64_t> bulk_nanoseconds = 0;
+    std::atomic<int64_t> repair_nanoseconds = 0;
+  };
+
+  explicit DiskSchedule(FreeTimes& free_times) : free_times_(free_times) {}
 
   // The schedule of this user's processes for a device. It is never destroyed.
   static DiskSchedule& get_schedule(dev_t device);
@@ -26,6 +34,9 @@ class DiskSchedule {
   // Reserves an interval of duration / share, and returns its start. share is the fraction of the time in which the
   // disk may have a bulk request; above 1, requests overlap.
   TimePoint reserve_interval(Duration duration, double share, TimePoint now);
+  // The same for repair, which waits only for other repair requests. It gets half of share, or kMinimumRepairShare, and
+  // takes up to half of the time of the other requests.
+  TimePoint reserve_repair_interval(Duration duration, double share, TimePoint now);
 
   // From this process's recent requests, including their time in the disk's queue. So a slower or busier disk gets
   // fewer bulk requests at the same share.
@@ -33,7 +44,7 @@ class DiskSchedule {
   void record_duration(size_t request_bytes, Duration duration);
 
  private:
-  std::atomic<int64_t>& next_free_nanoseconds_;
+  FreeTimes& free_times_;
   std::atomic<double> nanoseconds_per_byte_ = 1;
 };
 

@@ -144,6 +144,17 @@ TEST_F(PlacementPlannerTest, SplitsAnOversizedShardAtItsMiddleKey) {
   EXPECT_EQ(get_shards().front().range.end, "m");
 }
 
+TEST_F(PlacementPlannerTest, PostponesASplitWhileAReplicaIsBeingRepaired) {
+  create_cluster(2);
+  ReplicaReport& report = servers_.at("page-00").replicas.begin()->second;
+  report.size_bytes = settings_.maximum_shard_bytes + 1;
+  report.middle_key = "m";
+  servers_.at("page-01").replicas.begin()->second.is_complete = false;
+  EXPECT_TRUE(plan_placement_changes(get_input()).empty());
+  report.size_bytes = 3 * settings_.maximum_shard_bytes;
+  EXPECT_EQ(plan_placement_changes(get_input()).size(), 1);
+}
+
 TEST_F(PlacementPlannerTest, SpreadsThreeTerabytesWithFewerRecordsThanShards) {
   create_cluster(100);
   apply_changes({BeginLoad{"night", {kTable}}});

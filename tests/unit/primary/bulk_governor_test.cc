@@ -102,6 +102,7 @@ TEST(BulkGovernorTest, DividesTheBudgetByWeightAndPassesOnUnusedShares) {
   EXPECT_EQ(compute_duty_cycles({1, 2, 3, 4}, INFINITY), (BulkClassValues{1, 1, 1, 1}));
   EXPECT_EQ(compute_duty_cycles({0, 2, 3, 4}, 0), BulkClassValues{});
   EXPECT_EQ(compute_duty_cycles({0, 0, 0, 1000}, 1)[3], kMinimumDutyCycle);
+  EXPECT_EQ(compute_duty_cycles({4, 48, 0, 0}, BulkBudget::kMinimumThreadCount)[0], 0.25);  // repair keeps one thread
 }
 
 TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNodes) {

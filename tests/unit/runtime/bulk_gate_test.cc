@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "runtime/disk_schedule.h"
@@ -108,26 +109,26 @@ TEST_F(BulkGateTest, PausesInProportionToTheRunningTimeWithoutWaits) {
 
 TEST_F(BulkGateTest, DiskRequestWaitsForItsTurnAndCountsAsDiskTime) {
   BulkClassState state{.disk_share = 0.5, .report_surge = [] {}};
-  std::atomic<int64_t> next_free_nanoseconds = 0;
-  DiskSchedule schedule(next_free_nanoseconds);
+  DiskSchedule::FreeTimes free_times;
+  DiskSchedule schedule(free_times);
   run_synchronously(loop_, [&]() -> Task<> {
     const TimePoint free_time = get_monotonic_time() + 50ms;
-    next_free_nanoseconds = free_time.time_since_epoch().count();
+    free_times.bulk_nanoseconds = free_time.time_since_epoch().count();
     run_paced_job(state, free_time, [&] {
       const BulkDiskRequest request(schedule, 4096);
       EXPECT_GE(get_monotonic_time(), free_time);
       std::this_thread::sleep_for(10ms);
     });
-    EXPECT_GT(next_free_nanoseconds, free_time.time_since_epoch().count());
+    EXPECT_GT(free_times.bulk_nanoseconds, free_time.time_since_epoch().count());
     co_return;
   });
   EXPECT_GE(Duration(state.disk_nanoseconds), 10ms);
 }
 
 TEST(DiskScheduleTest, SpacesTheRequestsOfAllProcessesByDurationOverShare) {
-  std::atomic<int64_t> next_free_nanoseconds = 0;
-  DiskSchedule first(next_free_nanoseconds);
-  DiskSchedule second(next_free_nanoseconds);
+  DiskSchedule::FreeTimes free_times;
+  DiskSchedule first(free_times);
+  DiskSchedule second(free_times);
   const TimePoint now(1h);
   EXPECT_EQ(first.reserve_interval(1ms, 0.25, now), now);
   EXPECT_EQ(second.reserve_interval(1ms, 2, now), now + 4ms);
@@ -138,9 +139,33 @@ TEST(DiskScheduleTest, SpacesTheRequestsOfAllProcessesByDurationOverShare) {
   EXPECT_EQ(first.reserve_interval(1ms, 1, now), now);
 }
 
+TEST(DiskScheduleTest, RepairKeepsItsShareBehindABacklogOfOtherRequests) {
+  DiskSchedule::FreeTimes free_times;
+  DiskSchedule schedule(free_times);
+  const TimePoint now(1h);
+  for (int i = 0; i < 10; ++i) schedule.reserve_interval(1ms, 0.01, now);
+  EXPECT_EQ(schedule.reserve_repair_interval(1ms, 0.01, now), now);
+  EXPECT_EQ(schedule.reserve_repair_interval(1ms, 1, now), now + 4ms);
+  EXPECT_EQ(schedule.reserve_repair_interval(1ms, 1, now), now + 6ms);
+  // The other requests give up half of repair's 8 ms.
+  EXPECT_EQ(schedule.reserve_interval(1ms, 0.01, now), now + 160ms + 4ms);
+}
+
+TEST(DiskScheduleTest, WorksWithoutSharedMemory) {
+  const dev_t device = dev_t{1} << 60 | getpid();
+  // shm_open() fails on a directory, as on a read-only or missing /dev/shm.
+  const std::string path = fmt::format("/dev/shm/sidedb-disk-{}-{}", geteuid(), device);
+  std::filesystem::create_directory(path);
+  DiskSchedule& schedule = DiskSchedule::get_schedule(device);
+  std::filesystem::remove(path);
+  const TimePoint now(1h);
+  EXPECT_EQ(schedule.reserve_interval(1ms, 0.5, now), now);
+  EXPECT_EQ(schedule.reserve_interval(1ms, 0.5, now), now + 2ms);
+}
+
 TEST(DiskScheduleTest, EstimateFollowsASlowerDisk) {
-  std::atomic<int64_t> next_free_nanoseconds = 0;
-  DiskSchedule schedule(next_free_nanoseconds);
+  DiskSchedule::FreeTimes free_times;
+  DiskSchedule schedule(free_times);
   for (const Duration duration : {Duration(200us), Duration(2ms)}) {
     for (int i = 0; i < 50; ++i) schedule.record_duration(DiskSchedule::kMaximumRequestBytes, duration);
     EXPECT_NEAR(schedule.estimate_duration(DiskSchedule::kMaximumRequestBytes) / (1.0 * duration), 1, 0.01);
