@@ -1,6 +1,5 @@
 #include "controller/cluster_observer.h"
 
-#include "page_server/messages.h"
 #include "runtime/rpc.h"
 
 namespace sidedb {
@@ -27,18 +26,23 @@ Task<std::map<NodeName, Response>> call_nodes(const std::vector<NodeConfig>& nod
   co_return responses_by_node;
 }
 
-// Omits the page servers that do not answer or have not applied minimum_lsn.
-Task<std::map<NodeName, IncompleteReplicas>> poll_incomplete_replicas(const ClusterSummary& summary, Lsn minimum_lsn) {
+// Omits the nodes that do not answer or that refuse.
+template <typename Request, typename Response = typename Request::Response>
+Task<std::map<NodeName, Response>> collect_answers(const std::vector<NodeConfig>& nodes, Request request) {
+  auto responses = co_await call_nodes(nodes, request);
+  std::map<NodeName, Response> answers;
+  for (auto& [name, response] : responses) {
+    if (response) answers.emplace(name, *std::move(response));
+  }
+  co_return answers;
+}
+
+std::vector<NodeConfig> list_responsive_page_servers(const ClusterSummary& summary) {
   std::vector<NodeConfig> servers;
   std::ranges::copy_if(summary.nodes, std::back_inserter(servers), [&](const NodeConfig& node) {
     return node.role == Role::kPageServer && summary.statuses.at(node.name);
   });
-  auto responses = co_await call_nodes(servers, ListIncompleteReplicas{minimum_lsn});
-  std::map<NodeName, IncompleteReplicas> replicas;
-  for (auto& [server, response] : responses) {
-    if (response) replicas.emplace(server, *std::move(response));
-  }
-  co_return replicas;
+  return servers;
 }
 
 // A shard that is split or moved between the reports and their evaluation can seem to lack a replica, so it then counts
@@ -46,14 +50,18 @@ Task<std::map<NodeName, IncompleteReplicas>> poll_incomplete_replicas(const Clus
 Task<Result<PlacementSummary>> count_shards(const ClusterSummary& summary, LogReader& log_reader) {
   SIDEDB_CO_ASSIGN(PlacementSummary placement,
                    co_await log_reader.summarize_placement(summary.commit_lsn, {}, kLogTimeout));
+  const std::vector<NodeConfig> page_servers = list_responsive_page_servers(summary);
   for (size_t attempt = 0; attempt < kMaximumCountAttempts; ++attempt) {
     const Lsn catalog_lsn = placement.catalog_lsn;
-    auto servers = co_await poll_incomplete_replicas(summary, catalog_lsn);
+    auto servers = co_await collect_answers(page_servers, ListIncompleteReplicas{catalog_lsn});
     Lsn report_lsn = catalog_lsn;
     for (const auto& [name, server] : servers) report_lsn = std::max(report_lsn, server.applied_lsn);
     SIDEDB_CO_ASSIGN(placement, co_await log_reader.summarize_placement(report_lsn, std::move(servers), kLogTimeout));
     if (placement.under_replicated_shard_count == 0 || placement.catalog_lsn == catalog_lsn) break;
   }
+  const DroppedReplicasByServer dropped_replicas = co_await poll_dropped_replicas(page_servers, placement.catalog_lsn);
+  placement.under_replicated_shard_count +=
+      count_under_replicated_dropped_shards(dropped_replicas, placement.catalog_lsn);
   co_return placement;
 }
 
@@ -77,12 +85,11 @@ Task<NodeStatuses> poll_node_statuses(const std::vector<NodeConfig>& nodes) {
 }
 
 Task<std::map<NodeName, ProcessUsage>> poll_process_usage(const std::vector<NodeConfig>& nodes) {
-  const auto responses = co_await call_nodes(nodes, GetProcessUsage{});
-  std::map<NodeName, ProcessUsage> usage;
-  for (const auto& [name, response] : responses) {
-    if (response) usage.emplace(name, *response);
-  }
-  co_return usage;
+  return collect_answers(nodes, GetProcessUsage{});
+}
+
+Task<DroppedReplicasByServer> poll_dropped_replicas(const std::vector<NodeConfig>& servers, Lsn minimum_lsn) {
+  return collect_answers(servers, ListDroppedReplicas{minimum_lsn});
 }
 
 Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& log_reader) {

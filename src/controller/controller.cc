@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "controller/dropped_shards.h"
 #include "controller/load_leases.h"
 #include "controller/load_splits.h"
 #include "controller/page_server_monitor.h"
@@ -149,6 +150,7 @@ class Controller final : public Node {
       plan_time_record(changes);
       ++round_count_;
       co_await monitor_.poll_servers(catalog_->lsn);
+      request_dropped_shard_copies();
       co_await propose_changes(std::move(changes), plan_shard_changes());
     }
   }
@@ -179,6 +181,16 @@ class Controller final : public Node {
     const auto& times = catalog_->recorded_times;
     if (times.empty() || std::abs(now - times.rbegin()->second) > kTimeRecordInterval.count()) {
       changes.emplace_back(RecordTime{now});
+    }
+  }
+
+  // A request that fails is repeated in the next round.
+  void request_dropped_shard_copies() {
+    for (auto& [name, replicas] : plan_dropped_shard_copies(monitor_.get_views(), catalog_->lsn)) {
+      const NodeConfig* server = cluster_.find_node(name);
+      if (!server) continue;
+      RpcChannel& channel = page_server_channels_.get_channel(server->get_rpc_address());
+      start_task(channel.call(CopyDroppedReplicas{std::move(replicas)}, kRequestTimeout));
     }
   }
 
@@ -237,6 +249,7 @@ class Controller final : public Node {
   std::unique_ptr<LogReader> log_reader_;
   FailoverChannel primary_;
   PageServerMonitor monitor_;
+  RpcChannelPool page_server_channels_;
   RpcServer server_;
   Notifier work_available_;
   CatalogPointer catalog_ = std::make_shared<Catalog>();

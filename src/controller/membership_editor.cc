@@ -5,6 +5,7 @@
 #include <set>
 
 #include "catalog/placement_summary.h"
+#include "controller/cluster_observer.h"
 #include "primary/messages.h"
 #include "runtime/node.h"
 
@@ -157,10 +158,23 @@ Task<std::string> MembershipEditor::describe_running_work(const NodeConfig& node
   if (const uint64_t connection_count = status->get_metric("connections")) {
     co_return fmt::format("has {} open sessions", connection_count);
   }
-  if (status->get_metric("replica_count") > 0) co_return "holds rows that open snapshots may read";
+  if (const uint64_t replica_count = status->get_metric("replica_count")) {
+    const size_t redundant_count = co_await count_redundant_replicas(node);
+    if (replica_count > redundant_count) co_return "holds rows that open snapshots may read";
+  }
   const uint64_t load_bytes = status->get_metric("staged_bytes") + status->get_metric("shuffle_memory_bytes") +
                               status->get_metric("spill_file_bytes");
   co_return load_bytes == 0 ? "" : fmt::format("holds {} bytes of an open load", load_bytes);
+}
+
+Task<size_t> MembershipEditor::count_redundant_replicas(const NodeConfig& node) {
+  std::vector<NodeConfig> servers = {node};
+  for (const NodeConfig* other : cluster_.list_active_nodes(Role::kPageServer)) {
+    if (other != &node) servers.push_back(*other);
+  }
+  DroppedReplicasByServer replicas = co_await poll_dropped_replicas(servers, catalog_->lsn);
+  const std::vector<DroppedReplica> own_replicas = std::exchange(replicas[node.name], {});
+  co_return count_redundant_dropped_replicas(own_replicas, replicas);
 }
 
 Task<Status> MembershipEditor::propose_state(const NodeConfig& node, MemberState state) {

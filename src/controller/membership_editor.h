@@ -30,6 +30,8 @@ class MembershipEditor {
   Status check_node_is_dispensable(const NodeConfig& node) const;
   std::string describe_replicas(const NodeConfig& node) const;
   Task<std::string> describe_running_work(const NodeConfig& node);
+  // Counts the node's replicas of dropped maps that have all their copies on other active servers.
+  Task<size_t> count_redundant_replicas(const NodeConfig& node);
   Task<Status> propose_state(const NodeConfig& node, MemberState state);
 
   const ClusterConfig& cluster_;

@@ -68,7 +68,9 @@ Task<Status> PageServerMonitor::fetch_changes(Connection& connection, PageServer
     const auto [applied_lsn, flushed_lsn] = changes.progress;
     view.applied_lsn = applied_lsn;
     view.unflushed_log_bytes = std::max(applied_lsn, flushed_lsn).value - flushed_lsn.value;
-    if (!changes.has_more) co_return Ok{};
+    if (changes.has_more) continue;
+    view.dropped_replicas = std::move(changes.dropped_replicas);
+    co_return Ok{};
   }
 }
 

@@ -24,6 +24,7 @@ struct PageServerView {
   uint64_t unflushed_log_bytes = 0;
   Location location;
   bool is_draining = false;
+  std::vector<DroppedReplica> dropped_replicas;
 
   // Null unless the server is responsive and its replica of shard is complete.
   const ReplicaReport* find_complete_report(ShardId shard) const;

@@ -26,6 +26,14 @@ bool is_transient(const Error& error) {
          error.code == ErrorCode::kIoError || error.code == ErrorCode::kInsufficientResources;
 }
 
+bool is_history_missing(const Error& error) { return error.detail == kMissingHistoryDetail; }
+
+// Of the errors of several servers, the one with the greatest rank tells the most.
+int rank_error(const Error& error) {
+  if (!is_transient(error)) return error.code == ErrorCode::kLoadNotSealed ? 3 : 2;
+  return is_history_missing(error) ? 1 : 0;
+}
+
 // Selects the replica that is asked first, so that one cache serves all of a shard's requests of one kind.
 uint64_t get_affinity(const Shard& shard, const auto& /*request*/) { return shard.id.value; }
 uint64_t get_affinity(const Shard& /*shard*/, const ScanRange& scan) { return scan.replica_index; }
@@ -200,6 +208,7 @@ class RoutingPageClient final : public PageClient {
   struct Attempts {
     Notifier attempt_ended;
     size_t pending_count = 0;
+    size_t missing_history_count = 0;  // of answers with kMissingHistoryDetail
     std::optional<ResultOf<Request>> best_result;
 
     // A load that one replica has discarded is closed, so no other needs to be asked.
@@ -225,14 +234,16 @@ class RoutingPageClient final : public PageClient {
     request_class.selector.record_end(server, start, get_monotonic_time(),
                                       !*result && is_server_failure(result->get_error()));
     --attempts->pending_count;
-    if (!attempts->is_decided() && (!attempts->best_result || *result || !is_transient(result->get_error()))) {
+    attempts->missing_history_count += !*result && is_history_missing(result->get_error());
+    if (!attempts->is_decided() && (!attempts->best_result || *result ||
+                                    rank_error(result->get_error()) > rank_error(attempts->best_result->get_error()))) {
       attempts->best_result = std::move(result);
     }
     attempts->attempt_ended.notify();
   }
 
   // Asks each server at most once, moving on after a failure or the hedge delay. Returns the first success; otherwise
-  // a permanent error in preference to a transient one.
+  // the error of the greatest rank, or kSnapshotTooOld if all servers of the cluster lack the history.
   template <typename Request>
   Task<ResultOf<Request>> call_hedged(RequestClass& request_class, std::vector<NodeName> servers, uint64_t affinity,
                                       std::shared_ptr<const Request> request) {
@@ -246,6 +257,10 @@ class RoutingPageClient final : public PageClient {
       } else {
         co_await attempts->attempt_ended.wait_for(request_class.attempt_timeout);
       }
+    }
+    if (attempts->missing_history_count == servers.size() && servers.size() == get_page_servers().size()) {
+      co_return make_error(ErrorCode::kSnapshotTooOld, "no page server has the history of the snapshot: {}",
+                           attempts->best_result->get_error().message);
     }
     // An error is copied, because attempts that end later still examine it.
     if (!*attempts->best_result) co_return *attempts->best_result;
@@ -277,8 +292,10 @@ class RoutingPageClient final : public PageClient {
       if (!map) co_return make_error(ErrorCode::kUndefinedTable, "table or index with id {} was dropped", request.map);
       const auto attempt = std::make_shared<Request>(request);
       const Shard* shard = find_shard(*map, *attempt);
-      // No later catalog has a dropped map, so only the servers know where its shards were moved before the drop.
-      asks_all_servers |= previous_error && previous_error->detail == kDroppedMapDetail;
+      // No later catalog has a dropped map, so only the servers know where its shards are now. The servers that a
+      // scan's old catalog names may all be gone.
+      asks_all_servers |= previous_error && (is_history_missing(*previous_error) ||
+                                             (std::same_as<Request, ScanRange> && is_server_failure(*previous_error)));
       std::vector<NodeName> servers = asks_all_servers ? list_servers() : shard->replicas;
       co_return co_await call_hedged<Request>(request_class, std::move(servers),
                                               get_affinity(*shard, request) + affinity_offset, attempt);

@@ -29,6 +29,7 @@ class HistoryRetention {
   Lsn get_horizon() const { return horizon_; }
   // Versions that only positions before it see may be collected now. At most get_horizon().
   Lsn get_collection_horizon() const { return std::min(horizon_, get_oldest_lease_lsn()); }
+  bool has_lease_before(Lsn lsn) const { return get_oldest_lease_lsn() < lsn; }
   // The positions above the horizon that a new lease cannot keep. A position never leaves them before the horizon
   // passes.
   const LsnSet& get_gaps() const { return gaps_; }

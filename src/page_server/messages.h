@@ -21,8 +21,9 @@ struct ReadPosition {
   Lsn not_modified_since;
 };
 
-// The detail of kWrongServer if the map was dropped, but another server may still have the shard's history.
-constexpr std::string_view kDroppedMapDetail = "The table or index was dropped.";
+// The detail of kWrongServer for history that no shard map locates: a dropped map, or an earlier catalog. Any other
+// server may have it. If every server gives this answer, it is gone.
+constexpr std::string_view kMissingHistoryDetail = "The page server does not have this part of the history.";
 
 // ---- On the RPC address ----
 
@@ -52,6 +53,7 @@ struct RangeReadResult {
   std::vector<KeyedVersion> rows;  // existing rows only, in the requested direction
   // The part of the range that was not read, because of the limit, the response size or a shard boundary.
   std::optional<KeyRange> remaining;
+  std::vector<std::string> tombstone_marks;  // see RangeRows
 };
 
 // Reads from the shard at the range's first key in the given direction.
@@ -127,6 +129,33 @@ struct GetServerReport {
   bool needs_only_totals = false;         // the report then has map_totals instead of replicas
 };
 
+// A replica of a map that was dropped, truncated or rewritten. A server keeps it while a snapshot may read it.
+struct DroppedReplica {
+  MapId map;
+  ShardId shard;
+  KeyRange range;
+  bool is_index = false;
+  Lsn drop_lsn;
+  uint32_t replica_count = 0;  // of the map
+  bool is_pinned = false;      // the server has a read lease before drop_lsn
+  bool is_complete = false;    // as in ReplicaReport
+};
+
+// kReplicaBehind if minimum_lsn is not applied after a short wait.
+struct ListDroppedReplicas {
+  static constexpr std::string_view kMethod = "page_server.list_dropped_replicas";
+  using Response = std::vector<DroppedReplica>;
+  Lsn minimum_lsn;
+};
+
+// Starts to copy these replicas from peers. The server ignores those that it has, whose drop it has not applied, or
+// that none of its read leases needs.
+struct CopyDroppedReplicas {
+  static constexpr std::string_view kMethod = "page_server.copy_dropped_replicas";
+  using Response = Ok;
+  std::vector<DroppedReplica> replicas;
+};
+
 constexpr size_t kMaximumReplicaChanges = 256;
 
 struct ReplicaChanges {
@@ -136,6 +165,7 @@ struct ReplicaChanges {
   bool has_more = false;  // otherwise the caller now knows the replicas at progress.applied_lsn
   std::vector<ReplicaReport> changed;
   std::vector<ShardId> removed;
+  std::vector<DroppedReplica> dropped_replicas;  // all of them, unless has_more is set
 };
 
 // The controller's heartbeat: up to kMaximumReplicaChanges replicas that have changed since the response that had

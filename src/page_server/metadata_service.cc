@@ -19,8 +19,9 @@ Task<Result<CatalogUpdate>> MetadataService::get_catalog_at(GetCatalogAt request
   Result<CatalogUpdate> update = store_.get_catalog_history().make_update(request.known_lsn, request.lsn);
   if (update || request.lsn < store_.get_history_horizon()) co_return update;
   // The catalog was not collected: this server skipped that part of the log, and another may still have it.
-  co_return make_error(ErrorCode::kWrongServer, "page server {} has no catalog at LSN {}", store_.get_config().name,
-                       request.lsn);
+  co_return Error{ErrorCode::kWrongServer,
+                  fmt::format("page server {} has no catalog at LSN {}", store_.get_config().name, request.lsn),
+                  std::string(kMissingHistoryDetail)};
 }
 
 Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport request) {
@@ -49,8 +50,27 @@ Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport re
 
 Task<Result<ReplicaChanges>> MetadataService::poll_replica_changes(PollReplicaChanges request) {
   SIDEDB_CO_ASSIGN(ServerReport report, co_await get_server_report({request.minimum_lsn}));
-  co_return report_tracker_.extract_changes(std::move(report), request.previous_token,
-                                            get_environment().draw_random() | 1);
+  ReplicaChanges changes =
+      report_tracker_.extract_changes(std::move(report), request.previous_token, get_environment().draw_random() | 1);
+  if (!changes.has_more) changes.dropped_replicas = describe_dropped_replicas();
+  co_return changes;
+}
+
+Task<Result<ListDroppedReplicas::Response>> MetadataService::list_dropped_replicas(ListDroppedReplicas request) {
+  SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.minimum_lsn, kApplyTimeout));
+  co_return describe_dropped_replicas();
+}
+
+std::vector<DroppedReplica> MetadataService::describe_dropped_replicas() const {
+  std::vector<DroppedReplica> replicas;
+  const ServerViewPointer view = store_.get_view();
+  for (const ReplicaPointer& replica : view->replicas) {
+    if (!replica->drop_lsn) continue;
+    replicas.push_back({replica->map, replica->shard, replica->contents.range, replica->is_index, replica->drop_lsn,
+                        replica->dropped_replica_count, store_.get_retention().has_lease_before(replica->drop_lsn),
+                        is_complete_copy(*view->catalog, *replica)});
+  }
+  return replicas;
 }
 
 Task<Result<IncompleteReplicas>> MetadataService::list_incomplete_replicas(ListIncompleteReplicas request) {
@@ -94,6 +114,7 @@ bool MetadataService::is_joining(const Catalog& catalog, const Replica& replica)
 }
 
 bool MetadataService::lacks_sealed_load(const Catalog& catalog, const Replica& replica) const {
+  if (replica.drop_lsn) return false;
   const ShardMap& map = *catalog.find_map(replica.map);
   // No seal counts on a joining replica: its promotion invalidates the seal.
   if (catalog.open_loads.empty() || is_joining(catalog, replica)) return false;

@@ -25,9 +25,11 @@ class MetadataService {
   Task<Result<ServerReport>> get_server_report(GetServerReport request);
   Task<Result<ReplicaChanges>> poll_replica_changes(PollReplicaChanges request);
   Task<Result<IncompleteReplicas>> list_incomplete_replicas(ListIncompleteReplicas request);
+  Task<Result<ListDroppedReplicas::Response>> list_dropped_replicas(ListDroppedReplicas request);
   Task<Result<GetSharedSymbols::Response>> get_shared_symbols(GetSharedSymbols request);
 
  private:
+  std::vector<DroppedReplica> describe_dropped_replicas() const;
   static constexpr uint64_t kRateResolutionDivisor = 64;
 
   ServerProgress get_progress() const { return {store_.get_applied_lsn(), checkpointer_.get_flushed_lsn()}; }

@@ -187,6 +187,8 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_server_report);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::poll_replica_changes);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::list_incomplete_replicas);
+    add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::list_dropped_replicas);
+    add_method(foreground_server_, apply_loop, copier_, &ReplicaCopier::copy_dropped_replicas);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_shared_symbols);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::export_replica);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::release_export);
@@ -241,6 +243,9 @@ class PageServer : public Node {
     const PendingCompactions pending = compactor_.count_pending_compactions();
     const PageCache& cache = directory_->get_page_cache();
     const MonitoredFileSystem& file_system = directory_->get_file_system();
+    const auto is_pinned = [&](const ReplicaPointer& replica) {
+      return store_.get_retention().has_lease_before(replica->drop_lsn);
+    };
     NodeStatus status{.is_recovering = checkpointer_.is_recovering()};
     status.metrics = {
         {"applied_lsn", store_.get_applied_lsn().value},
@@ -251,6 +256,7 @@ class PageServer : public Node {
         {"stored_bytes", compute_stored_bytes(*view)},
         {"replica_count", view->replicas.size()},
         {"incomplete_replicas", view->count_incomplete_replicas()},
+        {"pinned_dropped_replicas", std::ranges::count_if(view->replicas, is_pinned)},
         {"range_repairs", copier_.get_range_repair_count()},
         {"compactions", compactor_.get_finished_count()},
         {"pending_compactions", pending.total_count},

@@ -18,7 +18,7 @@ Result<const ShardView*> ReadSnapshot::check_replica(const Replica* replica, Map
     }
     Error error =
         make_error(ErrorCode::kWrongServer, "page server {} has no complete replica of the key in map {}", server, map);
-    if (is_dropped) error.detail = kDroppedMapDetail;
+    if (is_dropped) error.detail = kMissingHistoryDetail;
     return error;
   }
   if (replica->drop_lsn && lsn >= replica->drop_lsn) {

@@ -27,7 +27,8 @@ struct ReplicaMetadata {
   Lsn missing_publish_lsn;  // the last load that the replica could not adopt
   Lsn drop_lsn;             // the record that dropped the map, if any
   std::string damaged_file_name;
-  LsnSet history_gaps;  // the positions above history_horizon at which reads may lack collected versions
+  LsnSet history_gaps;                 // the positions above history_horizon at which reads may lack collected versions
+  uint32_t dropped_replica_count = 0;  // ShardMap::replica_count at drop_lsn
 
   bool has_history_at(Lsn lsn) const { return lsn >= history_horizon && !history_gaps.contains(lsn); }
   // Must accompany the addition of runs that may lack the versions for reads before horizon or in gaps.

@@ -15,8 +15,6 @@ constexpr uint64_t kMaximumAttemptsPerRepair = 32;
 constexpr Duration kMinimumRetryDelay = 5ms;
 constexpr Duration kMaximumRetryDelay = 1s;
 
-bool needs_copy(const Replica& replica) { return replica.state != ReplicaState::kComplete && !replica.drop_lsn; }
-
 // The state and runs of replica. Its memtables must be freed when they are flushed.
 Replica copy_without_memtables(const Replica& replica) {
   return {replica, {replica.contents.range, {}, replica.contents.runs}};
@@ -50,14 +48,49 @@ Task<> ReplicaCopier::restore_replicas() {
   }
 }
 
+Task<Status> ReplicaCopier::copy_dropped_replicas(CopyDroppedReplicas request) {
+  const ServerViewPointer view = store_.get_view();
+  const Lsn lsn = store_.get_catalog_position();
+  std::vector<ReplicaPointer> replicas = view->replicas;
+  for (DroppedReplica& dropped : request.replicas) {
+    if (dropped.drop_lsn > lsn || view->catalog->find_map(dropped.map) ||
+        view->find_replica_of_key(dropped.map, dropped.range.begin) ||
+        !store_.get_retention().has_lease_before(dropped.drop_lsn)) {
+      continue;
+    }
+    const ReplicaMetadata metadata{.map = dropped.map,
+                                   .shard = dropped.shard,
+                                   .state = ReplicaState::kIncomplete,
+                                   .is_index = dropped.is_index,
+                                   .start_lsn = lsn,
+                                   .flushed_lsn = lsn,
+                                   .drop_lsn = dropped.drop_lsn,
+                                   .dropped_replica_count = dropped.replica_count};
+    replicas.push_back(std::make_shared<Replica>(make_replica(metadata, std::move(dropped.range))));
+  }
+  if (replicas.size() == view->replicas.size()) co_return Ok{};
+  std::ranges::sort(replicas, {}, [](const ReplicaPointer& replica) {
+    return std::tie(replica->map, replica->contents.range.begin);
+  });
+  store_.replace_replicas(std::move(replicas));
+  co_return Ok{};
+}
+
+bool ReplicaCopier::needs_copy(const Replica& replica) const {
+  return replica.state != ReplicaState::kComplete &&
+         (!replica.drop_lsn || store_.get_retention().has_lease_before(replica.drop_lsn));
+}
+
 Task<> ReplicaCopier::restore_replica(ShardId shard) {
   FetchedSegments fetched;
   Duration retry_delay = kMinimumRetryDelay;
   for (uint64_t attempt = 1; const ReplicaPointer replica = find_incomplete_replica(shard); ++attempt) {
     const std::vector<const NodeConfig*> peers = list_peers(*replica);
     Status status = make_error(ErrorCode::kUnavailable, "no other page server has the shard");
-    if (!peers.empty()) {
-      status = co_await copy_replica(*replica, *peers[(shard.value + attempt) % peers.size()], fetched);
+    // Most peers lack the shard of a dropped map, so an attempt asks them all.
+    const size_t peer_count = replica->drop_lsn ? peers.size() : std::min<size_t>(peers.size(), 1);
+    for (size_t i = 0; i < peer_count && !status; ++i) {
+      status = co_await copy_replica(*replica, *peers[(shard.value + attempt + i) % peers.size()], fetched);
     }
     if (status) break;
     if (std::has_single_bit(attempt) || attempt % kMaximumAttemptsPerRepair == 0) {
@@ -80,13 +113,13 @@ ReplicaPointer ReplicaCopier::find_incomplete_replica(ShardId shard) const {
 
 std::vector<const NodeConfig*> ReplicaCopier::list_peers(const Replica& replica) const {
   const ServerViewPointer view = store_.get_view();
-  const Shard& shard = *view->catalog->find_map(replica.map)->find_shard(replica.shard);
+  const Shard* shard = replica.drop_lsn ? nullptr : view->catalog->find_map(replica.map)->find_shard(replica.shard);
   const NodeName& own_name = store_.get_config().name;
   std::vector<const NodeConfig*> peers = cluster_.list_nodes(Role::kPageServer);
   std::erase_if(peers, [&](const NodeConfig* peer) {
     // A joining replica may be complete already, and then the last good copy of a replica that lost its data.
-    const bool is_source =
-        shard.has_replica(peer->name) || (shard.has_joining_replica(peer->name) && shard.has_replica(own_name));
+    const bool is_source = !shard || shard->has_replica(peer->name) ||
+                           (shard->has_joining_replica(peer->name) && shard->has_replica(own_name));
     return peer->name == own_name || !is_source;
   });
   return peers;
@@ -179,7 +212,8 @@ Lsn ReplicaCopier::find_collected_publish_lsn(const Replica& replica, const Repl
   const ShardMap* map = catalog->find_map(replica.map);
   const RetentionHorizons horizons =
       replica.make_horizons(source.history_horizon, source.history_gaps, catalog->tombstone_horizon);
-  return std::min(horizons.tombstone, map != nullptr ? map->last_publish_lsn : Lsn());
+  // The last publish into a dropped map is no longer known.
+  return std::min(horizons.tombstone, map != nullptr ? map->last_publish_lsn : source.lsn);
 }
 
 Task<Status> ReplicaCopier::fetch_runs(const NodeConfig& peer, const ReplicaExport& source, FetchedSegments& fetched) {

@@ -13,6 +13,7 @@
 #include "page_server/checkpointer.h"
 #include "page_server/file_transfer.h"
 #include "page_server/flusher.h"
+#include "page_server/messages.h"
 #include "page_server/run_salvage.h"
 
 namespace sidedb {
@@ -25,6 +26,7 @@ class ReplicaCopier {
 
   // Never returns.
   Task<> restore_replicas();
+  Task<Status> copy_dropped_replicas(CopyDroppedReplicas request);
   // The repairs that took only the corrupt key ranges from a peer.
   uint64_t get_range_repair_count() const { return range_repair_count_; }
 
@@ -32,6 +34,8 @@ class ReplicaCopier {
   // The verified local copies, by the file name on the peer. They outlast a failed attempt, so the next one resumes.
   using FetchedSegments = std::map<std::string, SegmentPointer>;
 
+  // A replica of a dropped map is copied only while a read lease needs it.
+  bool needs_copy(const Replica& replica) const;
   // Retries until the replica is complete or gone.
   Task<> restore_replica(ShardId shard);
   // The replica without its memtables. Null if the shard needs no copy.

@@ -58,7 +58,10 @@ std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const Ser
   for (const ReplicaPointer& replica : view.replicas) {
     if (transition.new_catalog.find_map(replica->map)) continue;
     Replica dropped = *replica;
-    if (!dropped.drop_lsn) dropped.drop_lsn = transition.record_lsn;
+    if (!dropped.drop_lsn) {
+      dropped.drop_lsn = transition.record_lsn;
+      dropped.dropped_replica_count = transition.old_catalog.find_map(replica->map)->replica_count;
+    }
     add_replica(std::move(dropped));
   }
   std::ranges::stable_sort(replicas, {}, [](const ReplicaPointer& replica) { return replica->map; });

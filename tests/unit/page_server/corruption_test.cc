@@ -139,6 +139,68 @@ TEST_F(PageServerCorruptionTest, CorruptFooterOfAnOpenFileIsRepairedWithoutAPeer
   expect_model_contents(kServerA);
 }
 
+TEST_F(PageServerCorruptionTest, UnreadableSectorOfAnyFileAtTheStartIsRepaired) {
+  fill_table_and_truncate_log();
+  const TestLoad load = begin_load(2000, 100);
+  stage_load(load);
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  for (const auto& [path, contents] : disk.copy_image()) {
+    SCOPED_TRACE(path);
+    disk.make_unreadable(path, contents.size() - 1);
+    restart_server(kServerA);
+    ASSERT_TRUE(wait_until_complete(kServerA));
+    expect_model_contents(kServerA);
+  }
+  publish_load(load);
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  expect_model_contents(kServerA);
+}
+
+TEST_F(PageServerCorruptionTest, ReadOfAnUnreadableSectorStartsARepair) {
+  fill_table_and_truncate_log();
+  get_machine(kServerA).get_disk().make_unreadable(list_files(kServerA, "-0-0-0.segment").at(0), 0);
+  EXPECT_TRUE(read_row(kServerA, 1200, log.get_end_lsn()).has_error(ErrorCode::kWrongServer));
+  ASSERT_TRUE(wait_until([&] { return list_files(kServerA, "-0-0-0.segment").empty(); }));
+  expect_model_contents(kServerA);
+}
+
+TEST_F(PageServerCorruptionTest, UnreadableSectorThatACopyFindsOnItsSourceIsRepairedToo) {
+  fill_table_and_truncate_log();
+  get_machine(kServerA).get_disk().make_unreadable(list_files(kServerA, "-0-0-0.segment").at(0), 0);
+  get_machine(kServerB).get_disk().make_unreadable(list_files(kServerB, "-1-0-0.segment").at(0), 0);
+  EXPECT_TRUE(read_row(kServerA, 1200, log.get_end_lsn()).has_error(ErrorCode::kWrongServer));
+  ASSERT_TRUE(wait_until_verified(kServerA) && wait_until_verified(kServerB));
+  expect_model_contents(kServerA);
+  expect_model_contents(kServerB);
+}
+
+TEST_F(PageServerCorruptionTest, PinnedReplicaOfADroppedTableIsRepairedAndCopied) {
+  fill_table_and_truncate_log();
+  const Lsn pinned_lsn = write_rows(0, 10);
+  const auto wait_while_pinned = [&](const std::function<bool()>& is_done) {
+    return wait_until([&] {
+      for (const NodeName& server : {kServerA, kServerB, kServerC}) {
+        std::ignore = call(server, RenewReadLease{1, pinned_lsn});
+      }
+      return is_done();
+    });
+  };
+  const Lsn drop_lsn = append_change(DropTable{kTable});
+  get_machine(kServerA).get_disk().make_unreadable(list_files(kServerA, "-0-0-0.segment").at(0), 0);
+  EXPECT_TRUE(read_row(kServerA, 1200, pinned_lsn).has_error(ErrorCode::kWrongServer));
+  ASSERT_TRUE(wait_while_pinned([&] { return list_files(kServerA, "-0-0-0.segment").empty(); }));
+  EXPECT_TRUE(check_range(kServerA, kTable, {}, pinned_lsn));
+
+  ASSERT_TRUE(call(kServerC, CopyDroppedReplicas{*call(kServerB, ListDroppedReplicas{drop_lsn})}));
+  ASSERT_TRUE(wait_while_pinned([&] {
+    return std::ranges::count_if(*call(kServerC, ListDroppedReplicas{}), &DroppedReplica::is_complete) == 2;
+  }));
+  restart_server(kServerC);
+  ASSERT_TRUE(wait_while_pinned([&] { return read_row(kServerC, 0, pinned_lsn).is_ok(); }));
+  for (const MapId map : {kTable, kIndex}) EXPECT_TRUE(check_range(kServerC, map, {}, pinned_lsn));
+  EXPECT_TRUE(wait_until([&] { return list_files(kServerC, "").empty(); }));
+}
+
 class PageServerScrubTest : public PageServerCorruptionTest {
  protected:
   PageServerScrubTest() : PageServerCorruptionTest(make_settings()) {}
