@@ -109,7 +109,7 @@ Task<Result<RangeReadResult>> RowService::read_range(ReadRange request) {
       is_short ? page_fetcher_.run_read(read_rows) : run_blocking(pool_, [&] { return read_rows(read_segment_page); });
   Result<RangeRows> rows = co_await read;
   if (!rows) co_return store_.report_read_error(rows.get_error());
-  co_return RangeReadResult{std::move(rows->rows), std::move(rows->remaining)};
+  co_return RangeReadResult{std::move(rows->rows), std::move(rows->remaining), std::move(rows->tombstone_marks)};
 }
 
 Status RowService::check_queue_length() const {

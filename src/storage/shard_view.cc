@@ -8,6 +8,9 @@
 namespace sidedb {
 namespace {
 
+// Passing this many keys takes about as long as a request.
+constexpr uint64_t kAbsentKeysPerMark = 1024;
+
 // Finds the winning version of one key.
 class KeyLookup {
  public:
@@ -202,6 +205,7 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
   RangeRows result;
   uint64_t size_bytes = 0;
   uint64_t examined_key_count = 0;
+  uint64_t absent_key_count = 0;  // since the last row or mark
   while (cursor->has_next_key() && result.rows.size() < limits.row_count && size_bytes < limits.size_bytes &&
          examined_key_count < limits.examined_key_count) {
     SIDEDB_TRY(cursor->read_next_key());
@@ -211,6 +215,10 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
       SIDEDB_ASSIGN(RowVersion version, decoder.read_version(*winner, expected_row_count));
       size_bytes += cursor->get_key().size() + version.row.size();
       result.rows.push_back({cursor->get_key(), std::move(version)});
+      absent_key_count = 0;
+    } else if (++absent_key_count == std::min(limits.examined_key_count, kAbsentKeysPerMark)) {
+      result.tombstone_marks.push_back(cursor->get_key());
+      absent_key_count = 0;
     }
   }
 

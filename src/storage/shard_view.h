@@ -79,6 +79,8 @@ struct RangeRows {
   std::vector<KeyedVersion> rows;  // existing rows only, in the requested direction
   // The part of the requested range that was not read, because of a limit or because it is beyond the view's range.
   std::optional<KeyRange> remaining;
+  // One key for each long sequence of keys without a row: 1,024 of them, or RangeLimits::examined_key_count if fewer.
+  std::vector<std::string> tombstone_marks;
 };
 
 // The view's range must contain the start of range in the given direction.

@@ -1,5 +1,7 @@
 #include "primary/rows/range_reader.h"
 
+#include <set>
+
 #include "primary/rows/range_traversal.h"
 #include "runtime/future.h"
 
@@ -28,13 +30,26 @@ struct RangeReader::PendingRange {
   Direction direction;
   size_t row_limit;
   KeyRange covered = range;
+  std::optional<KeyRange> unknown_keys;  // the part of covered that is not known to be empty
+  bool follows_empty_range = false;
+  bool precedes_empty_range = false;
+  std::optional<std::string> first_written_key;  // the transaction's own, in unknown_keys
+  std::vector<std::string> tombstone_marks;
   VersionsByKey versions;
   RowBatch batch;
+
+  bool is_forward() const { return direction == Direction::kForward; }
+
+  // Ends covered where the read of part ends.
+  void limit_coverage(const KeyRange& part) {
+    (is_forward() ? covered.end : covered.begin) = is_forward() ? part.end : part.begin;
+  }
 
   // Adds the stored rows, except where versions has the key already.
   void merge_stored_rows(RangeReadResult stored) {
     if (stored.remaining && direction == Direction::kForward) covered.end = std::move(stored.remaining->begin);
     if (stored.remaining && direction == Direction::kBackward) covered.begin = std::move(stored.remaining->end);
+    tombstone_marks = std::move(stored.tombstone_marks);
     if (versions.empty()) {
       batch.rows.reserve(stored.rows.size());
       for (auto& [key, version] : stored.rows) batch.rows.push_back({std::move(key), RowPointer(version.row)});
@@ -46,31 +61,82 @@ struct RangeReader::PendingRange {
     }
   }
 
-  RowBatch build_batch(TransactionState& transaction) {
+  RowBatch build_batch(TransactionState& transaction, RecentVersions& recent_versions, Lsn snapshot) {
     batch.rows.reserve(std::min(row_limit, versions.size()));
-    visit_range(versions, covered, direction, row_limit, [&](const std::string& key, const VisibleVersion& version) {
-      transaction.observe_lsn(version.stamp.visibility);
+    Lsn observed_lsn;
+    const std::string* last_key = nullptr;
+    visit_range(versions, covered, direction, SIZE_MAX, [&](const std::string& key, const VisibleVersion& version) {
+      if (batch.rows.size() == row_limit) return truncate_range(covered, direction, key);
+      observed_lsn = std::max(observed_lsn, version.stamp.visibility);
+      last_key = &key;
       if (version.row) batch.rows.push_back({key, version.row});
     });
+    transaction.observe_lsn(observed_lsn);
     batch.remaining = get_remaining_range(range, covered, direction);
+    // Recent tombstones have used up a whole batch.
+    if (batch.rows.empty() && batch.remaining && last_key != nullptr) tombstone_marks.push_back(*last_key);
+    if (unknown_keys && (!tombstone_marks.empty() || follows_empty_range || precedes_empty_range)) {
+      record_empty_ranges(recent_versions, snapshot, observed_lsn);
+    }
     return std::move(batch);
+  }
+
+  // Offers the gaps between the rows that have a mark, or may extend a stored range.
+  void record_empty_ranges(RecentVersions& recent_versions, Lsn snapshot, Lsn deletion_lsn) const {
+    KeyRange keys = intersect_ranges(covered, *unknown_keys);
+    if (first_written_key && keys.contains(*first_written_key)) truncate_range(keys, direction, *first_written_key);
+    // Gap i precedes row i in the read's direction.
+    std::set<size_t> gap_indexes;
+    if (follows_empty_range) gap_indexes.insert(0);
+    if (precedes_empty_range) gap_indexes.insert(batch.rows.size());
+    for (const std::string& mark : tombstone_marks) {
+      const auto is_before_mark = [&](const auto& row) { return is_forward() ? row.key < mark : row.key > mark; };
+      gap_indexes.insert(std::ranges::partition_point(batch.rows, is_before_mark) - batch.rows.begin());
+    }
+    for (const size_t index : gap_indexes) {
+      KeyRange gap;
+      if (index > 0)
+        truncate_range(gap, is_forward() ? Direction::kBackward : Direction::kForward, batch.rows[index - 1].key);
+      if (index < batch.rows.size()) truncate_range(gap, direction, batch.rows[index].key);
+      gap = intersect_ranges(gap, keys);
+      if (gap.is_empty()) continue;
+      recent_versions.add_empty_range({std::move(gap), snapshot, deletion_lsn}, direction, tombstone_marks);
+    }
   }
 };
 
 std::optional<Task<Result<RangeReadResult>>> RangeReader::begin_read(TransactionState& transaction, MapState& map,
                                                                      PendingRange& read, Lsn snapshot) {
   const size_t visit_limit = std::clamp(read.row_limit, kMinimumVisitLimit, kMaximumVisitLimit);
-  const Lsn base_lsn =
-      map.get_recent_versions().collect_versions(read.covered, read.direction, visit_limit, snapshot, read.versions);
+  RecentVersions& recent_versions = map.get_recent_versions();
+  auto [keys, deletion_lsn] = recent_versions.skip_empty_ranges(read.range, read.direction, snapshot);
+  transaction.observe_lsn(deletion_lsn);
+  Lsn base_lsn;
+  if (keys) {
+    read.follows_empty_range = read.is_forward() ? keys->begin != read.range.begin : keys->end != read.range.end;
+    read.precedes_empty_range = read.is_forward() ? keys->end != read.range.end : keys->begin != read.range.begin;
+    base_lsn = recent_versions.collect_versions(*keys, read.direction, visit_limit, snapshot, read.versions);
+    read.limit_coverage(*keys);
+  }
   if (const auto* writes = transaction.writes ? transaction.writes->find_map_writes(map.get_id()) : nullptr) {
     visit_range(*writes, read.covered, read.direction, std::max(read.row_limit, visit_limit),
-                [&](const std::string& key, const RecentVersion& write) { read.versions[key] = {write.row}; });
+                [&](const std::string& key, const RecentVersion& write) {
+                  read.versions[key] = {write.row};
+                  if (!read.first_written_key && keys && keys->contains(key)) read.first_written_key = key;
+                });
   }
-  if (base_lsn < map.get_created_lsn()) return std::nullopt;
+  if (!keys) return std::nullopt;
+  read.unknown_keys = intersect_ranges(*keys, read.covered);
+  if (read.unknown_keys->is_empty() || base_lsn < map.get_created_lsn()) return std::nullopt;
   transaction.has_read_pages = true;
   metrics_.range_page_reads.add();
-  const auto stored_limit = static_cast<uint32_t>(std::min(read.row_limit, kMaximumStoredRows));
-  return page_client_.read_range({map.get_id(), read.covered, {snapshot, base_lsn}, read.direction, stored_limit});
+  // The page server may not have applied the tombstones yet, and then returns the rows that they hide.
+  const size_t tombstone_count =
+      std::ranges::count_if(read.versions, [](const auto& entry) { return !entry.second.row; });
+  const auto stored_limit =
+      static_cast<uint32_t>(std::min(read.row_limit, kMaximumStoredRows) + std::min(tombstone_count, visit_limit));
+  return page_client_.read_range(
+      {map.get_id(), *read.unknown_keys, {snapshot, base_lsn}, read.direction, stored_limit});
 }
 
 Task<Result<RowBatch>> RangeReader::read_range(TransactionState& transaction, MapState& map, KeyRange range,
@@ -82,7 +148,7 @@ Task<Result<RowBatch>> RangeReader::read_range(TransactionState& transaction, Ma
     SIDEDB_CO_ASSIGN(RangeReadResult stored, co_await await_interruptibly(transaction.owner, *std::move(page_read)));
     read.merge_stored_rows(std::move(stored));
   }
-  co_return read.build_batch(transaction);
+  co_return read.build_batch(transaction, map.get_recent_versions(), snapshot);
 }
 
 Task<Result<std::vector<RowBatch>>> RangeReader::read_ranges(TransactionState& transaction, MapState& map,
@@ -105,7 +171,8 @@ Task<Result<std::vector<RowBatch>>> RangeReader::read_ranges(TransactionState& t
   }
   std::vector<RowBatch> batches;
   batches.reserve(reads.size());
-  for (PendingRange& read : reads) batches.push_back(read.build_batch(transaction));
+  for (PendingRange& read : reads)
+    batches.push_back(read.build_batch(transaction, map.get_recent_versions(), snapshot));
   co_return batches;
 }
 

@@ -1,5 +1,5 @@
 // Reads a key range as a merge of three sources, of which the first wins: the transaction's own writes, recent
-// versions, and a page server. Ranges are not cached.
+// versions, and a page server. Rows are not cached, but long ranges of deleted rows are remembered and skipped.
 #pragma once
 
 #include "page_client/page_client.h"

@@ -20,6 +20,16 @@ std::optional<VisibleVersion> find_visible_version(const RecentVersion* newest, 
   return std::nullopt;
 }
 
+// True if a version that snapshot does not see has a row.
+bool has_later_row(const RecentVersion* newest, Lsn snapshot) {
+  for (const RecentVersion* version = newest; version != nullptr; version = version->older) {
+    const Lsn commit_lsn = version->commit_lsn->load(std::memory_order_acquire);
+    if (commit_lsn && commit_lsn <= snapshot) break;
+    if (version->row) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 RecentVersion* RecentVersions::Partition::find_newest(std::string_view key) const {
@@ -60,9 +70,15 @@ size_t RecentVersions::get_partition_index(std::string_view key) { return comput
 
 void RecentVersions::insert_version(std::string_view key, RecentVersion& version) {
   Partition& partition = partitions_[get_partition_index(key)];
-  const std::scoped_lock lock(partition.mutex);
-  version.older = partition.exchange_newest(key, &version);
-  if (version.older != nullptr) version.older->newer = &version;
+  {
+    const std::scoped_lock lock(partition.mutex);
+    version.older = partition.exchange_newest(key, &version);
+    if (version.older != nullptr) version.older->newer = &version;
+  }
+  if (!may_have_empty_ranges_ || !version.row) return;
+  const std::scoped_lock lock(empty_ranges_mutex_);
+  empty_ranges_.remove_key(key);
+  if (empty_ranges_.is_empty()) may_have_empty_ranges_ = false;
 }
 
 void RecentVersions::order_keys() {
@@ -146,6 +162,28 @@ Lsn RecentVersions::get_base_lsn(Lsn snapshot) const {
   return std::min(base_lsn, snapshot);
 }
 
+RangeSkip RecentVersions::skip_empty_ranges(const KeyRange& range, Direction direction, Lsn snapshot) const {
+  if (!may_have_empty_ranges_) return {range};
+  const std::scoped_lock lock(empty_ranges_mutex_);
+  return empty_ranges_.skip_ranges(range, direction, snapshot);
+}
+
+void RecentVersions::add_empty_range(EmptyRange range, Direction direction, std::span<const std::string> marks) {
+  const std::scoped_lock lock(empty_ranges_mutex_);
+  may_have_empty_ranges_ = true;
+  for (Partition& partition : partitions_) {
+    const std::scoped_lock partition_lock(partition.mutex);
+    if (partition.base_lsn > range.snapshot) return;
+    const std::string* first_written_key = nullptr;
+    visit_range(partition.order_versions(), range.keys, direction, kKeysPerChangeCheck,
+                [&](const std::string& key, const RecentVersion* newest) {
+                  if (first_written_key == nullptr && has_later_row(newest, range.snapshot)) first_written_key = &key;
+                });
+    if (first_written_key != nullptr) truncate_range(range.keys, direction, *first_written_key);
+  }
+  empty_ranges_.add_range(range, marks);
+}
+
 void RecentVersions::set_greatest_key(std::string_view key, Lsn lsn) {
   for (Partition& partition : partitions_) {
     const std::scoped_lock lock(partition.mutex);
@@ -166,6 +204,9 @@ void RecentVersions::apply_publish(Lsn publish_lsn, const std::string* key_upper
       partition.greatest_key_lsn = kUnknownGreatestKey;
     }
   }
+  EmptyRanges obsolete_ranges;  // destroyed outside the lock
+  const std::scoped_lock lock(empty_ranges_mutex_);
+  std::swap(empty_ranges_, obsolete_ranges);
 }
 
 }  // namespace sidedb

@@ -10,6 +10,7 @@
 #include <atomic>
 
 #include "primary/locks/spinning_mutex.h"
+#include "primary/rows/empty_ranges.h"
 #include "sql/engine.h"
 
 namespace sidedb {
@@ -64,6 +65,11 @@ class RecentVersions {
   // The base LSN of the whole map.
   Lsn get_base_lsn(Lsn snapshot) const;
 
+  // See EmptyRanges. Inserted rows and loads keep the stored ranges true.
+  RangeSkip skip_empty_ranges(const KeyRange& range, Direction direction, Lsn snapshot) const;
+  // Stores as much of range, from its start in direction, as no commit or load after its snapshot can have written.
+  void add_empty_range(EmptyRange range, Direction direction, std::span<const std::string> marks);
+
   // Records that page servers have no row above key at lsn. Ignored if a load was published after lsn.
   void set_greatest_key(std::string_view key, Lsn lsn);
   // Makes page servers the only source for everything up to publish_lsn. No loaded key is above key_upper_bound, which
@@ -100,6 +106,13 @@ class RecentVersions {
   static size_t get_partition_index(std::string_view key);
 
   std::array<Partition, kPartitionCount> partitions_;
+
+  // Locked before a partition's mutex.
+  alignas(64) mutable SpinningMutex empty_ranges_mutex_;
+  EmptyRanges empty_ranges_;
+  // Set before a range is checked against the partitions, so each inserted row is either seen by the check or sees
+  // this.
+  std::atomic<bool> may_have_empty_ranges_ = false;
 };
 
 }  // namespace sidedb

@@ -69,7 +69,9 @@ class FakeCluster::Client final : public PageClient {
             is_forward ? KeyRange{version.key, read.range.end} : KeyRange{read.range.begin, make_next_key(version.key)};
         break;
       }
-      if (version.version.kind == VersionKind::kRow) result.rows.push_back(std::move(version));
+      if (version.version.kind == VersionKind::kRow) result.rows.push_back(version);
+      if (version.version.kind == VersionKind::kTombstone && draw_below(2) == 0)
+        result.tombstone_marks.push_back(version.key);
     }
     co_await delay_response();
     co_return result;
