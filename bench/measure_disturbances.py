@@ -1,6 +1,6 @@
 """Runs disturbances one at a time beside bookings at a fixed rate, and prints each p99 over the idle one.
 
-Each disturbance is repeated for the whole measurement. The idle p99 is the mean of the measurements before and after it.
+Each disturbance is repeated for the whole measurement. The idle p99 is the mean of those before and after it.
 """
 
 import argparse
@@ -20,7 +20,7 @@ COPY_CHUNK_BYTES = 1 << 16
 STATEMENTS = {
     "cheap rows": "SELECT count(*) FROM generate_series(1, 9000000)",
     "slow calls": "SELECT count(md5(repeat('x', 1000000) || g)) FROM generate_series(1, 1000) g",
-    "one long call": "SELECT repeat('a', 1000000) || g LIKE '%' || repeat('a_', 200) || 'b%' FROM generate_series(1, 1) g",
+    "one long call": "SELECT repeat('a', 200000) LIKE '%' || repeat('a_', 200) || g || '%' FROM generate_series(1, 1) g",
     "sort": "SELECT count(*) FROM (SELECT md5(g::text) FROM generate_series(1, 1000000) g ORDER BY 1 OFFSET 0) s",
     "hash join": "SELECT count(*) FROM generate_series(1, 500000) a JOIN generate_series(1, 500000) b ON a = b",
     "large result": "SELECT repeat('x', 15000000) || g FROM generate_series(1, 4) g",
@@ -43,7 +43,7 @@ def list_disturbances() -> dict[str, Disturbance]:
     data = "".join(f"{key}\t0\t\n" for key in range(COPY_ROW_COUNT)).encode()
     disturbances: dict[str, Disturbance] = {"large commit": lambda connection: copy_rows(connection, data)}
     for name, statement in STATEMENTS.items():
-        disturbances[name] = lambda connection, text=statement.encode(): connection.execute(text, prepare=False)
+        disturbances[name] = lambda connection, text=statement: connection.execute(text, prepare=False)
     return disturbances
 
 

@@ -36,4 +36,4 @@ Two causes were found by reading the code, and removed:
 ## What remains
 
 Later commits queue behind a record of 100 MB, which is also copied under the sequencer's mutex. Pacing cannot remove that;
-a transaction that spans several records could. The peak of 890 MiB of resident memory was not addressed.
+a transaction that spans several records could, and [later did](large-commits.md). The peak of 890 MiB of resident memory was not addressed.

@@ -6,6 +6,7 @@
 //   mutations to the end: varint(map id << 2 | kind), length-prefixed key, length-prefixed row
 //
 // A record is atomic. Its catalog changes apply before its mutations, and it has at most one mutation per key.
+// A large transaction has several records; see transaction_part.h.
 #pragma once
 
 #include <span>

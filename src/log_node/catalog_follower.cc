@@ -34,6 +34,7 @@ Task<> CatalogFollower::follow_log() {
   for (;;) {
     Status status = co_await apply_next_records();
     if (status) status = co_await advance_checkpoint();
+    if (status) status = update_first_readable_checkpoint();
     if (!status) {
       // A full disk, a damaged entry or a checkpoint from a peer.
       co_await sleep_for(kIdleInterval);
@@ -50,11 +51,13 @@ Task<Status> CatalogFollower::apply_next_records() {
   if (const LogCheckpoint checkpoint = store_.get_checkpoint();
       checkpoint.position.lsn > applied_watermark_.get_lsn()) {
     record_times_.restore_intervals(*checkpoint.record_times);
+    spans_.discard_open_transactions();
     publish_catalog(checkpoint.catalog, checkpoint.position.lsn);
   }
   CatalogPointer catalog = catalog_;
   const auto apply_record = [&](Lsn lsn, std::string_view catalog_changes) -> Status {
     SIDEDB_ASSIGN(changes_[lsn], parse_catalog_changes(catalog_changes));
+    if (std::holds_alternative<StartTerm>(changes_[lsn].front())) spans_.discard_open_transactions();
     const Lsn previous_catalog_lsn = catalog->lsn;
     SIDEDB_ASSIGN(catalog, catalog->apply(changes_[lsn], lsn));
     remember_record({previous_catalog_lsn, lsn, std::string(catalog_changes)});
@@ -62,6 +65,7 @@ Task<Status> CatalogFollower::apply_next_records() {
   };
   const auto visit_record = [&](Lsn lsn, const LogRecord& record) {
     record_times_.add_record(lsn, record.size, record.unix_microseconds);
+    if (const std::optional<TransactionPart> part = parse_transaction_part(record, lsn)) spans_.add_part(*part, lsn);
     if (record.catalog_changes.empty()) return true;
     const Status applied = apply_record(lsn, record.catalog_changes);
     if (!applied) {
@@ -76,19 +80,43 @@ Task<Status> CatalogFollower::apply_next_records() {
 }
 
 Task<Status> CatalogFollower::advance_checkpoint() {
-  const std::optional<LogPosition> position =
-      store_.find_checkpoint_position(std::min(acceptor_.get_truncation_lsn(), applied_watermark_.get_lsn()));
+  const Lsn read_lsn = std::min(acceptor_.get_truncation_lsn(), applied_watermark_.get_lsn());
+  const std::optional<LogPosition> position = store_.find_checkpoint_position(spans_.limit_truncation(read_lsn));
   if (!position) co_return Ok{};
   LogCheckpoint checkpoint = store_.get_checkpoint();
   if (!is_checkpoint_due(checkpoint, position->lsn)) co_return Ok{};
   changes_.erase(changes_.begin(), changes_.upper_bound(checkpoint.position.lsn));
-  for (const auto& [lsn, changes] : changes_) {
-    if (lsn > position->lsn) break;
-    SIDEDB_CO_ASSIGN(checkpoint.catalog, checkpoint.catalog->apply(changes, lsn));
-  }
+  SIDEDB_CO_ASSIGN(checkpoint.catalog, compute_catalog(checkpoint, position->lsn));
   checkpoint.position = *position;
   checkpoint.record_times = record_times_.copy_stored_intervals();
   co_return co_await store_.install_checkpoint(std::move(checkpoint));
+}
+
+Result<CatalogPointer> CatalogFollower::compute_catalog(const LogCheckpoint& checkpoint, Lsn lsn) const {
+  CatalogPointer catalog = checkpoint.catalog;
+  for (auto record = changes_.upper_bound(checkpoint.position.lsn); record != changes_.end() && record->first <= lsn;
+       ++record) {
+    SIDEDB_ASSIGN(catalog, catalog->apply(record->second, record->first));
+  }
+  return catalog;
+}
+
+Status CatalogFollower::update_first_readable_checkpoint() {
+  const LogCheckpoint checkpoint = store_.get_checkpoint();
+  spans_.remove_spans_until(checkpoint.position.lsn);
+  const Lsn lsn = spans_.find_first_readable_lsn(checkpoint.position.lsn);
+  if (lsn <= first_readable_checkpoint_.position.lsn) return Ok{};
+  SIDEDB_ASSIGN(CatalogPointer catalog, compute_catalog(checkpoint, lsn));
+  const std::scoped_lock lock(mutex_);
+  first_readable_checkpoint_.position.lsn = lsn;
+  first_readable_checkpoint_.catalog = std::move(catalog);
+  return Ok{};
+}
+
+LogCheckpoint CatalogFollower::get_first_readable_checkpoint() {
+  LogCheckpoint checkpoint = store_.get_checkpoint();
+  const std::scoped_lock lock(mutex_);
+  return first_readable_checkpoint_.position.lsn > checkpoint.position.lsn ? first_readable_checkpoint_ : checkpoint;
 }
 
 void CatalogFollower::remember_record(RecentRecord record) {

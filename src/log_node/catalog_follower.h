@@ -6,6 +6,7 @@
 #include "log_node/acceptor.h"
 #include "log_node/record_scanner.h"
 #include "log_node/record_times.h"
+#include "log_node/transaction_spans.h"
 
 namespace sidedb {
 
@@ -18,6 +19,8 @@ class CatalogFollower {
   Task<> follow_log();
 
   // The request handlers are thread-safe.
+  // The log's checkpoint, or a later position if the log has lost the first parts of a transaction after it.
+  LogCheckpoint get_first_readable_checkpoint();
   Task<Result<CatalogUpdate>> read_catalog(ReadCatalog request);
   Task<Result<LabelPage>> read_labels(ReadLabels request);
   Task<Result<LsnBounds>> find_lsn_at_time(FindLsnAtTime request);
@@ -36,6 +39,9 @@ class CatalogFollower {
   void remember_record(RecentRecord record);
   Task<Status> apply_next_records();
   Task<Status> advance_checkpoint();
+  // The catalog at lsn, which is between checkpoint and the applied position.
+  Result<CatalogPointer> compute_catalog(const LogCheckpoint& checkpoint, Lsn lsn) const;
+  Status update_first_readable_checkpoint();
   void publish_catalog(CatalogPointer catalog, Lsn applied_lsn);
 
   LogStore& store_;
@@ -43,10 +49,12 @@ class CatalogFollower {
   const Acceptor& acceptor_;
   // The applied changes after the checkpoint, by record, from which the catalog of the next checkpoint is computed.
   std::map<Lsn, std::vector<CatalogChange>> changes_;
+  TransactionSpans spans_;
   LsnWatermark applied_watermark_;
   LsnWatermark membership_watermark_;  // the greatest Member::version
   RecordTimes record_times_;
   std::mutex mutex_;
+  LogCheckpoint first_readable_checkpoint_;  // changed only by follow_log(); its term is not set
   std::deque<RecentRecord> recent_records_;  // consecutive
   size_t recent_record_bytes_ = 0;
   CatalogPointer catalog_ = std::make_shared<Catalog>();  // changed only by follow_log()

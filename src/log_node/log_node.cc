@@ -86,8 +86,8 @@ class LogNode : public Node {
   }
 
   Task<Result<LogNodeState>> get_state() const { co_return acceptor_.get_state(); }
-  Task<Result<LogCheckpoint>> read_checkpoint() const {
-    const LogCheckpoint checkpoint = store_.get_checkpoint();
+  Task<Result<LogCheckpoint>> read_checkpoint() {
+    const LogCheckpoint checkpoint = catalog_follower_.get_first_readable_checkpoint();
     co_return LogCheckpoint{checkpoint.position, omit_labels(checkpoint.catalog)};
   }
 

@@ -18,14 +18,31 @@ bool passes_filter(const std::vector<MapRange>& filter, const Mutation& mutation
          std::prev(next)->range.is_before_end(mutation.key);
 }
 
+// Reads up to limit mutations. Returns false if there are no more.
+bool select_mutations(const std::vector<MapRange>& filter, MutationReader& reader, size_t limit,
+                      std::string& selected) {
+  for (Mutation mutation; limit > 0 && reader.read_next(mutation); --limit) {
+    if (passes_filter(filter, mutation)) append_mutation(selected, mutation);
+  }
+  return limit == 0;
+}
+
 std::string filter_mutations(const std::vector<MapRange>& filter, std::string_view mutations) {
   std::string selected;
   MutationReader reader(mutations);
-  for (Mutation mutation; reader.read_next(mutation);) {
-    if (passes_filter(filter, mutation)) append_mutation(selected, mutation);
-  }
+  select_mutations(filter, reader, SIZE_MAX, selected);
   // The reader must see malformed bytes, not a record without them.
   return reader.has_failed() ? std::string(mutations) : selected;
+}
+
+Task<std::string> filter_mutations_in_steps(const std::vector<MapRange>& filter, std::string_view mutations) {
+  constexpr size_t kMutationsPerStep = 4096;
+  std::string selected;
+  selected.reserve(mutations.size());
+  MutationReader reader(mutations);
+  while (select_mutations(filter, reader, kMutationsPerStep, selected)) co_await yield_to_loop();
+  if (reader.has_failed()) selected = mutations;
+  co_return selected;
 }
 
 }  // namespace
@@ -70,14 +87,36 @@ Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
 
   const Lsn commit_lsn = commit_watermark.get_lsn();
   LogBatch batch;
+  std::optional<TransactionPart> final_part;
+  Lsn final_record_start_lsn;
   const auto add_record = [&](Lsn lsn, const LogRecord& record) {
     batch.catalog_changes = record.catalog_changes;
+    if (const std::optional<TransactionPart> part = parse_transaction_part(record, lsn)) {
+      if (!part->is_final || part->offset == 0) return true;
+      final_part = part;
+      final_record_start_lsn = Lsn(lsn.value - record.size);
+      return false;
+    }
     std::string mutations = record.catalog_changes.empty() ? filter_mutations(*subscription.filter, record.mutations)
                                                            : std::string(record.mutations);
     if (!mutations.empty()) batch.records.push_back({lsn, std::move(mutations)});
     return record.catalog_changes.empty();
   };
   SIDEDB_CO_ASSIGN(batch.end_lsn, co_await scanner_.scan_records(request.from_lsn, add_record));
+  if (final_part && final_record_start_lsn > request.from_lsn) {
+    // A large transaction gets a batch of its own, so that the records before it are applied without waiting for it.
+    batch.end_lsn = final_record_start_lsn;
+    batch.catalog_changes.clear();
+  } else if (final_part) {
+    SIDEDB_CO_ASSIGN(const auto mutations, co_await assembler_.assemble_mutations(*final_part, batch.end_lsn));
+    std::string selected;
+    if (batch.catalog_changes.empty()) {
+      selected = co_await filter_mutations_in_steps(*subscription.filter, *mutations);
+    } else {
+      selected = *mutations;
+    }
+    if (!selected.empty()) batch.records.push_back({batch.end_lsn, std::move(selected)});
+  }
   if (batch.end_lsn >= commit_lsn && batch.end_lsn > request.from_lsn) delay_next_batch(request.reader_id);
   co_return batch;
 }

@@ -1,13 +1,13 @@
 // Serves the long polls of log readers: remembers each reader's filter, and paces its batches. Thread-safe.
 #pragma once
 
-#include "log_node/record_scanner.h"
+#include "log_node/transaction_assembler.h"
 
 namespace sidedb {
 
 class SubscriptionTable {
  public:
-  SubscriptionTable(LogStore& store, RecordScanner& scanner) : store_(store), scanner_(scanner) {}
+  SubscriptionTable(LogStore& store, RecordScanner& scanner) : store_(store), scanner_(scanner), assembler_(scanner) {}
 
   Task<Result<LogBatch>> read_batch(ReadLogBatch request);
 
@@ -26,6 +26,7 @@ class SubscriptionTable {
 
   LogStore& store_;
   RecordScanner& scanner_;
+  TransactionAssembler assembler_;
   std::mutex mutex_;
   std::map<uint64_t, Subscription> subscriptions_;  // by reader id
   TimePoint next_expiration_time_ = TimePoint::min();

@@ -34,6 +34,7 @@ struct SharedState {
   RowCache cache;
   RowRelocations relocations;
   MemoryQuota transaction_memory{settings.memory_bytes};  // the writes and row locks of large open transactions
+  Semaphore part_permits{1};                              // for PartWriter
   SequenceAllocator sequences{sequencer};
   PageServerHealth page_servers;
   BulkDdlClient* bulk_ddl_client = nullptr;  // set before the first session, if at all

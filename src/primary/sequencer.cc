@@ -7,9 +7,8 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumConditionCommits = 32;
-// A larger commit leaves recent_version_bytes_ before its versions are removed, so that other commits do not wait for
-// the removal. The count therefore omits at most one commit.
-constexpr uint64_t kMaximumUnreportedDropBytes = uint64_t{1} << 20;
+
+bool is_large_commit(const WriteSet& writes) { return writes.estimate_memory_bytes() > uint64_t{1} << 20; }
 
 }  // namespace
 
@@ -46,7 +45,8 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
   if (request.writes) {
     request.writes->set_commit_lsn(lsn);
     request.owner->set_commit_lsn(lsn);
-    recent_version_bytes_.fetch_add(request.writes->estimate_memory_bytes(), std::memory_order_relaxed);
+    (is_large_commit(*request.writes) ? large_commit_bytes_ : small_commit_bytes_)
+        .fetch_add(request.writes->estimate_memory_bytes(), std::memory_order_relaxed);
     commits_.push_back(std::move(request.writes));
   }
   if (catalog) {
@@ -159,18 +159,22 @@ size_t Sequencer::drop_commits_until(Lsn lsn, size_t limit) {
     while (dropped.size() < limit && !commits_.empty() && commits_.front()->get_commit_lsn() <= lsn) {
       dropped.push_back(std::move(commits_.front()));
       commits_.pop_front();
+      if (is_large_commit(*dropped.back())) break;
     }
     // Under the mutex, so that whoever lists the commits and then reads it notices a gap.
     if (!dropped.empty()) dropped_lsn_ = dropped.back()->get_commit_lsn();
   }
-  uint64_t dropped_bytes = 0;
-  for (WriteSetPointer& commit : dropped) {
-    dropped_bytes += commit->estimate_memory_bytes();
-    if (dropped_bytes > kMaximumUnreportedDropBytes) recent_version_bytes_ -= std::exchange(dropped_bytes, 0);
-    commit->remove_recent_versions();
-    commit = nullptr;
+  // The bytes leave the counts first, so that other commits do not wait for the removal.
+  uint64_t small_bytes = 0;
+  for (const WriteSetPointer& commit : dropped) {
+    if (is_large_commit(*commit)) {
+      large_commit_bytes_ -= commit->estimate_memory_bytes();
+    } else {
+      small_bytes += commit->estimate_memory_bytes();
+    }
   }
-  recent_version_bytes_ -= dropped_bytes;
+  small_commit_bytes_ -= small_bytes;
+  for (WriteSetPointer& commit : dropped) std::exchange(commit, nullptr)->remove_recent_versions();
   return dropped.size();
 }
 

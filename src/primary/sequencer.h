@@ -59,7 +59,7 @@ class Sequencer {
   // Up to limit of the commits after lsn whose versions have not been dropped, oldest first.
   std::vector<WriteSetPointer> list_commits_after(Lsn lsn, size_t limit) const;
   // Drops the versions of up to limit commits at or before lsn, which is durable, and returns the number of commits.
-  // For one thread only.
+  // It stops after a large commit, which may have been the only reason to drop any. For one thread only.
   size_t drop_commits_until(Lsn lsn, size_t limit);
   // Until the result is destroyed, the commits after the current position are kept while memory allows.
   CommitPin pin_commits();
@@ -67,7 +67,11 @@ class Sequencer {
   Lsn get_pinned_lsn() const;
   // The last commit that was dropped.
   Lsn get_dropped_lsn() const { return dropped_lsn_.load(); }
-  uint64_t get_recent_version_bytes() const { return recent_version_bytes_.load(std::memory_order_relaxed); }
+  uint64_t get_recent_version_bytes() const {
+    return get_small_commit_bytes() + large_commit_bytes_.load(std::memory_order_relaxed);
+  }
+  // The part of those bytes that belongs to commits of up to 1 MiB.
+  uint64_t get_small_commit_bytes() const { return small_commit_bytes_.load(std::memory_order_relaxed); }
   uint64_t get_last_publish_record_bytes() const { return last_publish_record_bytes_.load(); }
 
  private:
@@ -87,7 +91,8 @@ class Sequencer {
 
   alignas(64) mutable SpinningMutex append_mutex_;
   std::deque<WriteSetPointer> commits_;
-  std::atomic<uint64_t> recent_version_bytes_ = 0;
+  std::atomic<uint64_t> small_commit_bytes_ = 0;
+  std::atomic<uint64_t> large_commit_bytes_ = 0;
 
   // Written under both mutexes, and read under either.
   alignas(64) mutable SpinningMutex catalog_mutex_;

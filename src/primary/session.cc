@@ -2,6 +2,7 @@
 
 #include "catalog/log_record.h"
 #include "primary/ddl/session_bulk_ddl.h"
+#include "primary/part_writer.h"
 #include "runtime/detachable_section.h"
 #include "runtime/wall_clock.h"
 #include "types/big_endian.h"
@@ -93,7 +94,7 @@ Task<Status> Session::commit() {
   if (transaction_.writes || catalog_.has_changes()) {
     const TimePoint start_time = get_monotonic_time();
     if (is_log_backlogged()) status = co_await wait_for_log_backlog();
-    if (status && (reads_ || reserved_bytes_ > kLargeTransactionBytes)) {
+    if (status && (reads_ || reserved_bytes_ > kLargeTransactionBytes || needs_parts())) {
       status = co_await append_commit_record_in_steps();
     } else if (status) {
       status = append_commit_record();
@@ -169,8 +170,16 @@ Status Session::reserve_transaction_memory() {
 
 bool Session::is_log_backlogged() const {
   const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
+  // The versions of large commits delay only other large ones.
+  const uint64_t version_bytes = reserved_bytes_ > kLargeTransactionBytes ? shared_.sequencer.get_recent_version_bytes()
+                                                                          : shared_.sequencer.get_small_commit_bytes();
   return shared_.sequencer.get_visible_lsn().value > commit_lsn.value + kMaximumUndurableBytes ||
-         shared_.sequencer.get_recent_version_bytes() > shared_.settings.memory_bytes / 2;
+         version_bytes > shared_.settings.memory_bytes / 2;
+}
+
+bool Session::needs_parts() const {
+  return transaction_.writes &&
+         transaction_.writes->get_payload_bytes() > PartWriter::compute_part_bytes(shared_.settings);
 }
 
 Task<Status> Session::wait_for_log_backlog() {
@@ -197,7 +206,15 @@ Task<Status> Session::append_commit_record_in_steps() {
   const WriteSetPointer& writes = transaction_.writes;
   std::string record;
   const CatalogCommit catalog_commit = begin_commit_record(record);
-  if (writes) co_await writes->prepare_commit_in_steps(record);
+  PartWriter parts(shared_, loop_);
+  const bool has_parts = needs_parts();
+  if (has_parts) {
+    const Status status = co_await parts.write_parts(*writes);
+    if (!status) parts.discard_parts();
+    SIDEDB_CO_TRY(status);
+    parts.append_final_part(record);
+  }
+  if (writes) co_await writes->prepare_commit_in_steps(has_parts ? nullptr : &record);
   finish_log_record(record, get_unix_microseconds());
   const AppendRequest request{record, catalog_commit.changes, catalog_commit.new_maps, writes, &owner_};
   Result<Lsn> lsn = Lsn();
@@ -207,6 +224,7 @@ Task<Status> Session::append_commit_record_in_steps() {
   } else {
     lsn = shared_.sequencer.append_record(request);
   }
+  if (!lsn) parts.discard_parts();
   SIDEDB_CO_TRY(finish_commit(lsn, catalog_commit));
   while (transaction_.row_locks.size() > kLocksPerStep) {
     loop_.rows.release_locks_after(transaction_, transaction_.row_locks.size() - kLocksPerStep);

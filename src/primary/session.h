@@ -104,6 +104,8 @@ class Session final : public EngineSession {
   Status reserve_transaction_memory();
   bool is_log_backlogged() const;
   Task<Status> wait_for_log_backlog();
+  // Whether the transaction's writes are too large for one log record.
+  bool needs_parts() const;
   Status append_commit_record();
   // The same for a transaction that is large or kSerializable.
   Task<Status> append_commit_record_in_steps();

@@ -16,7 +16,7 @@ SLOW_CALL = "length(md5(repeat('x', 4000000 + g)))"
 ENDLESS_STATEMENTS = {
     "one expression": f"SELECT greatest({', '.join([SLOW_CALL] * 20_000)}) FROM generate_series(1, 1) g",
     "constant folding": f"SELECT greatest({', '.join([SLOW_CALL.replace('g)', '1)')] * 20_000)})",
-    "one conversion": "SELECT count(('[' || repeat('1e131000,', 120) || g || ']')::jsonb) FROM generate_series(1, 99) g",
+    "one conversion": "SELECT count(('[' || repeat('1e131000,', 120) || g || ']')::jsonb) FROM generate_series(1, 9) g",
     "slow rows": f"SELECT sum(greatest({', '.join([SLOW_CALL] * 20)})) FROM generate_series(1, 1000) g",
 }
 
@@ -71,17 +71,16 @@ def test_statement_timeout_ends_a_statement_that_has_left_its_loop(single_loop_c
             connection.execute(ENDLESS_STATEMENTS[kind])
 
 
+def build_rows_query(size_bytes):
+    return f"SELECT repeat('x', 10000) || g FROM generate_series(1, {size_bytes // 10_000}) g"
+
+
 def hold_cursor(connection, size_bytes):
-    connection.execute(
-        f"DECLARE held CURSOR WITH HOLD FOR SELECT repeat('x', 10000) || g FROM generate_series(1, {size_bytes // 10_000}) g"
-    )
+    connection.execute(f"DECLARE held CURSOR WITH HOLD FOR {build_rows_query(size_bytes)}")
 
 
 def hold_scroll_cursor(connection, size_bytes):
-    connection.execute(
-        "DECLARE held SCROLL CURSOR WITH HOLD FOR "
-        f"SELECT repeat('x', 10000) || g FROM generate_series(1, {size_bytes // 10_000}) g"
-    )
+    connection.execute(f"DECLARE held SCROLL CURSOR WITH HOLD FOR {build_rows_query(size_bytes)}")
 
 
 def hold_prepared_statements(connection, size_bytes):
@@ -91,9 +90,7 @@ def hold_prepared_statements(connection, size_bytes):
 
 
 def hold_unread_sort(connection, size_bytes):
-    send_query(
-        connection, f"SELECT repeat('x', 10000) || g FROM generate_series(1, {size_bytes // 10_000}) g ORDER BY 1"
-    )
+    send_query(connection, f"{build_rows_query(size_bytes)} ORDER BY 1")
 
 
 def hold_incomplete_message(connection, size_bytes):

@@ -1,6 +1,6 @@
 #include "primary/rows/write_set.h"
 
-#include "catalog/log_record.h"
+#include "runtime/detachable_section.h"
 
 namespace sidedb {
 namespace {
@@ -15,8 +15,8 @@ constexpr size_t kMaximumHashedWrites = 32768;
 
 size_t get_row_size(const RowPointer& row) { return (*row).size(); }
 
-void prepare_write(MapState& map, std::string_view key, RecentVersion& version, std::string& record) {
-  append_mutation(record, {map.get_id(), version.row ? VersionKind::kRow : VersionKind::kTombstone, key, *version.row});
+void prepare_write(MapState& map, std::string_view key, RecentVersion& version, std::string* record) {
+  if (record != nullptr) append_mutation(*record, make_mutation(map, key, version));
   map.get_recent_versions().insert_version(key, version);
 }
 
@@ -85,15 +85,17 @@ uint64_t WriteSet::estimate_memory_bytes() const {
 
 void WriteSet::prepare_commit(std::string& record) {
   for (auto& [map, versions] : maps_) {
-    for (auto& [key, version] : versions) prepare_write(*map, key, version, record);
+    for (auto& [key, version] : versions) prepare_write(*map, key, version, &record);
   }
 }
 
-Task<> WriteSet::prepare_commit_in_steps(std::string& record) {
-  record.reserve(record.size() + payload_bytes_ + write_count_ * kMaximumMutationHeaderBytes);
+Task<> WriteSet::prepare_commit_in_steps(std::string* record) {
   size_t prepared_count = 0;
   for (MapWrites& writes : maps_) {
-    if (writes.versions.size() > kMaximumHashedWrites) writes.map->get_recent_versions().order_keys();
+    if (writes.versions.size() > kMaximumHashedWrites) {
+      const DetachableSection section;
+      writes.map->get_recent_versions().order_keys();
+    }
     for (auto& [key, version] : writes.versions) {
       prepare_write(*writes.map, key, version, record);
       if (++prepared_count % kWritesPerStep == 0) co_await yield_to_foreground();

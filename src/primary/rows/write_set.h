@@ -6,6 +6,7 @@
 #include <map>
 #include <memory_resource>
 
+#include "catalog/log_record.h"
 #include "primary/rows/map_state.h"
 
 namespace sidedb {
@@ -30,11 +31,13 @@ class WriteSet {
   RecentVersion* find_write(MapId map, std::string_view key);
   std::span<const MapWrites> get_maps() const { return maps_; }
   uint64_t estimate_memory_bytes() const;
+  // Of the keys and rows.
+  uint64_t get_payload_bytes() const { return payload_bytes_; }
 
   // Appends the mutations to record, and adds the writes to their maps' RecentVersions, where they are not yet visible.
   void prepare_commit(std::string& record);
-  // The same, but it yields to the loop at short intervals.
-  Task<> prepare_commit_in_steps(std::string& record);
+  // The same, but it yields to the loop at short intervals. record is null if the mutations are in the log already.
+  Task<> prepare_commit_in_steps(std::string* record);
   void remove_recent_versions();
 
   // Zero until the commit record is appended.
@@ -50,6 +53,10 @@ class WriteSet {
   uint64_t write_count_ = 0;  // includes removed writes, whose nodes stay in arena_
   uint64_t payload_bytes_ = 0;
 };
+
+inline Mutation make_mutation(const MapState& map, std::string_view key, const RecentVersion& version) {
+  return {map.get_id(), version.row ? VersionKind::kRow : VersionKind::kTombstone, key, *version.row};
+}
 
 using WriteSetPointer = std::shared_ptr<WriteSet>;
 

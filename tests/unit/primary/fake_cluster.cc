@@ -1,6 +1,6 @@
 #include "unit/primary/fake_cluster.h"
 
-#include "catalog/log_record.h"
+#include "catalog/transaction_part.h"
 
 namespace sidedb {
 namespace {
@@ -175,7 +175,13 @@ Lsn FakeCluster::append(std::string_view record) {
   state_.record_lsns.push_back(lsn);
   const LogRecord parsed = *parse_log_record(record);
   if (!parsed.catalog_changes.empty()) apply_changes(*parse_catalog_changes(parsed.catalog_changes), lsn);
-  MutationReader reader(parsed.mutations);
+  std::string mutations(parsed.mutations);
+  if (const std::optional<TransactionPart> part = parse_transaction_part(parsed, lsn)) {
+    std::string& earlier_parts = state_.transaction_parts[part->start_lsn];
+    earlier_parts += part->bytes;
+    mutations = part->is_final ? earlier_parts.substr(0, part->offset) : "";
+  }
+  MutationReader reader(mutations);
   for (Mutation mutation; reader.read_next(mutation);) {
     SIDEDB_CHECK(state_.catalog->find_map(mutation.map) != nullptr);
     state_.versions[mutation.map][std::string(mutation.key)].push_back(

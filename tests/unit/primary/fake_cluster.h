@@ -51,6 +51,7 @@ class FakeCluster final : public LogWriter {
   class Client;
   struct State {
     CatalogPointer catalog = std::make_shared<Catalog>();
+    std::map<Lsn, std::string> transaction_parts;  // by TransactionPart::start_lsn
     std::vector<Lsn> record_lsns = {Lsn()};
     std::map<MapId, std::map<std::string, std::vector<RowVersion>>> versions;
     std::map<LoadId, LoadRows> staged_loads;

@@ -1,0 +1,33 @@
+// Writes the mutations of a large transaction to the log in parts (catalog/transaction_part.h). Only one part at
+// a time awaits its durability, so another transaction's commit waits for at most one part.
+#pragma once
+
+#include "primary/engine_state.h"
+
+namespace sidedb {
+
+// For one commit, on its session's event loop. The constructor's arguments outlive it.
+class PartWriter {
+ public:
+  // A transaction whose keys and rows are larger is written in parts.
+  static size_t compute_part_bytes(const Settings& settings);
+
+  PartWriter(SharedState& shared, LoopState& loop) : shared_(shared), loop_(loop) {}
+
+  // Returns once all parts are durable. They have no effect yet.
+  Task<Status> write_parts(const WriteSet& writes);
+  // Adds what commits the parts to record, in place of its mutations.
+  void append_final_part(std::string& record) const;
+  // If the commit fails. It lets the log nodes truncate the parts.
+  void discard_parts();
+
+ private:
+  Task<Status> write_part(std::string_view bytes);
+
+  SharedState& shared_;
+  LoopState& loop_;
+  Lsn start_lsn_;  // zero before the first part
+  uint64_t size_bytes_ = 0;
+};
+
+}  // namespace sidedb

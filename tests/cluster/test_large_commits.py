@@ -1,0 +1,72 @@
+"""A large transaction is written to the log in parts, between which others commit, and stays atomic."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from support.cluster import wait_until
+
+ROW_COUNT = 4000
+ROW_BYTES = 2000
+# Parts of 2 KiB, so that the commit takes 4,000 round trips, and log files that it outgrows.
+SETTINGS = ["log_file_bytes=262144", "flush_interval_ms=200"]
+
+
+def open_large_transaction(cluster):
+    connection = cluster.connect_primary()
+    connection.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)")
+    connection.execute("CREATE TABLE counters (id int PRIMARY KEY, total int)")
+    connection.execute("INSERT INTO counters VALUES (1, 0)")
+    connection.execute("BEGIN")
+    connection.execute(f"INSERT INTO notes SELECT g, rpad(g::text, {ROW_BYTES}) FROM generate_series(1, {ROW_COUNT}) g")
+    return connection
+
+
+def get_lsn(connection):
+    return connection.execute("SELECT sidedb_current_lsn()").fetchone()[0]
+
+
+def count_notes(connect):
+    with connect() as connection:
+        return connection.execute("SELECT count(*) FROM notes WHERE body = rpad(id::text, %s)", [ROW_BYTES]).fetchone()[
+            0
+        ]
+
+
+def test_other_transactions_commit_between_the_parts(create_cluster):
+    cluster = create_cluster(settings=SETTINGS)
+    with open_large_transaction(cluster) as large, cluster.connect_primary() as small, ThreadPoolExecutor() as executor:
+        start_lsn = get_lsn(small)
+        commit = executor.submit(large.execute, "COMMIT")
+        lsns = []
+        while not commit.done():
+            small.execute("UPDATE counters SET total = total + 1")
+            lsns.append(get_lsn(small))
+        commit.result()
+    assert any(0.25 < (lsn - start_lsn) / (ROW_COUNT * ROW_BYTES) < 0.75 for lsn in lsns)
+    assert count_notes(cluster.connect_scan) == ROW_COUNT
+    cluster.stop()
+    cluster.start()
+    assert count_notes(cluster.connect_primary) == ROW_COUNT
+
+
+def test_parts_without_a_commit_have_no_effect_and_are_truncated(create_cluster):
+    cluster = create_cluster(settings=SETTINGS)
+    large = open_large_transaction(cluster)
+    primary = cluster.list_nodes("primary")[0]
+    with cluster.connect_primary() as small, ThreadPoolExecutor() as executor:
+        start_lsn = get_lsn(small)
+        commit = executor.submit(large.execute, "COMMIT")
+        while (part_lsn := get_lsn(small)) < start_lsn + 1_000_000:
+            assert not commit.done()
+        os.kill(primary["pid"], signal.SIGKILL)
+        with pytest.raises(psycopg.OperationalError):
+            commit.result()
+    assert count_notes(cluster.connect_scan) == 0
+
+    def is_truncated():
+        return all(node["metrics"]["start_lsn"] > part_lsn // 2 for node in cluster.list_nodes("log_node"))
+
+    wait_until(is_truncated, "the log nodes have truncated the parts")
