@@ -65,7 +65,7 @@ Result<BaseTotals> run_task(const ClusterConfig&, const NodeConfig&, const Compu
 
 // Lists all scan workers, and those on the loader's host first, because the rows are several times larger as text.
 Result<std::string> format_nearest_scan_url(const ClusterConfig& cluster, const NodeConfig& loader) {
-  ClusterConfig workers;
+  ClusterConfig workers{.credentials_directory = cluster.credentials_directory};
   for (const NodeConfig* worker : cluster.list_nodes(Role::kScanWorker)) workers.nodes.push_back(*worker);
   if (workers.nodes.empty()) return make_error(ErrorCode::kConfigFileError, "the cluster has no scan worker");
   std::ranges::shuffle(workers.nodes, std::mt19937_64(get_environment().draw_random()));

@@ -64,6 +64,7 @@ struct Catalog {
   // labels, so that transfers, failovers and the checkpoints of page servers do not grow with their number.
   bool omits_labels = false;
   std::vector<RecentPublish> recent_publishes;  // a bounded number, the newest last
+  AccessPointer access = get_initial_access();
 
   // The catalog after the record at record_lsn, or the error of the first change whose precondition fails. The primary
   // appends only records that apply, so an error while following the log is a broken invariant.

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <set>
 
+#include "catalog/access_change.h"
 #include "catalog/placement_summary.h"
 #include "catalog/sequence_change.h"
 #include "common/cluster_config.h"
@@ -123,6 +124,11 @@ class ChangeApplier {
   Status apply(const DropView& change) {
     catalog_.views.erase(change.view);
     ++catalog_.schema_version;
+    return Ok{};
+  }
+
+  Status apply(const ChangeAccess& change) {
+    catalog_.access = apply_access_change(catalog_, change);
     return Ok{};
   }
 

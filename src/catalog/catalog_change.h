@@ -6,6 +6,7 @@
 #include <optional>
 #include <variant>
 
+#include "catalog/access_control.h"
 #include "catalog/schema.h"
 #include "common/member.h"
 
@@ -176,6 +177,6 @@ struct AbortLoad {
 using CatalogChange =
     std::variant<StartTerm, PutTable, DropTable, PutSequence, DropSequence, ReserveSequenceValues, ClaimController,
                  SplitShard, ChangeReplicas, RecordTime, BeginLoad, SealLoad, PublishLoad, AbortLoad, PutSchema,
-                 DropSchema, PutView, DropView, PutMember, ResumeLoad>;
+                 DropSchema, PutView, DropView, PutMember, ResumeLoad, ChangeAccess>;
 
 }  // namespace sidedb

@@ -5,6 +5,7 @@ target_compile_definitions(sidedb PRIVATE SIDEDB_VERSION="${PROJECT_VERSION}")
 target_link_libraries(sidedb PRIVATE
   sidedb_allocator
   sidedb_runtime
+  sidedb_pgwire
   sidedb_bench
   sidedb_controller
   sidedb_primary

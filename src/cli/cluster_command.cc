@@ -1,6 +1,7 @@
 #include "cli/cluster_command.h"
 
 #include "cli/cluster_directory.h"
+#include "cli/credentials_command.h"
 #include "cli/local_cluster_layout.h"
 #include "cli/node_process.h"
 #include "runtime/file_system.h"
@@ -9,9 +10,14 @@ namespace sidedb {
 namespace {
 
 Status create_cluster_directory(const ClusterDirectory& directory, const LocalClusterOptions& options) {
-  SIDEDB_ASSIGN(const ClusterConfig cluster, plan_local_cluster(options));
+  SIDEDB_ASSIGN(ClusterConfig cluster, plan_local_cluster(options));
   FileSystem& file_system = get_system_file_system();
   SIDEDB_TRY(file_system.create_directories(directory.path + "/import"));
+  cluster.credentials_directory = kDefaultCredentialsDirectory;
+  const Status status =
+      create_credentials(std::filesystem::absolute(directory.path) / kDefaultCredentialsDirectory, cluster);
+  // An interrupted command, or the user, may have put them there.
+  if (!status.has_error(ErrorCode::kDuplicateObject)) SIDEDB_TRY(status);
   return replace_file(file_system, directory.get_cluster_path(), format_cluster_config(cluster));
 }
 
@@ -23,7 +29,13 @@ Status start_cluster(const ClusterDirectory& directory, const LocalClusterOption
                "warning: {} exists and decides the nodes, ports and settings; the other options have no effect\n",
                directory.get_cluster_path());
   }
-  SIDEDB_ASSIGN(const ClusterConfig cluster, read_cluster_config(directory.get_cluster_path()));
+  SIDEDB_ASSIGN(const ClusterConfig cluster, open_cluster(directory.get_cluster_path()));
+  if (cluster.credentials_directory.empty()) {
+    fmt::print(stderr,
+               "warning: this cluster has no credentials, so every local user has full access; stop it and run "
+               "\"sidedb credentials create --cluster {}\"\n",
+               directory.get_cluster_path());
+  }
   SIDEDB_TRY(start_nodes(directory, cluster.nodes, true));
   fmt::print("{} nodes are up; the cluster file is {}\n  transactions: psql '{}'\n  scans:        psql '{}'\n",
              cluster.nodes.size(), directory.get_cluster_path(), cluster.format_primary_url(),
@@ -32,7 +44,7 @@ Status start_cluster(const ClusterDirectory& directory, const LocalClusterOption
 }
 
 Status start_single_node(const ClusterDirectory& directory, const NodeName& name) {
-  SIDEDB_ASSIGN(const ClusterConfig cluster, read_cluster_config(directory.get_cluster_path()));
+  SIDEDB_ASSIGN(const ClusterConfig cluster, open_cluster(directory.get_cluster_path()));
   SIDEDB_ASSIGN(const NodeConfig* node, cluster.get_node(name));
   return start_nodes(directory, {*node}, false);
 }

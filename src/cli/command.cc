@@ -2,6 +2,8 @@
 
 #include <sysexits.h>
 
+#include "runtime/socket_network.h"
+
 namespace sidedb {
 namespace {
 
@@ -24,11 +26,17 @@ void set_command_action(CLI::App& command, std::function<Status()> action) {
   });
 }
 
+Result<ClusterConfig> open_cluster(const std::string& path) {
+  SIDEDB_ASSIGN(ClusterConfig cluster, read_cluster_config(path));
+  SIDEDB_TRY(set_node_credentials(cluster.credentials_directory));
+  return cluster;
+}
+
 void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action) {
   const CLI::Option* path = command.add_option("--cluster", "The cluster file")->type_name("FILE")->required();
   set_command_action(command, [path, action = std::move(action)]() -> Status {
     // Static because coroutines on the main loop may refer to it until the process exits.
-    static const Result<ClusterConfig> cluster = read_cluster_config(path->as<std::string>());
+    static const Result<ClusterConfig> cluster = open_cluster(path->as<std::string>());
     SIDEDB_TRY(cluster);
     return action(*cluster);
   });

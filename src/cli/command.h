@@ -13,6 +13,9 @@ namespace sidedb {
 // otherwise, after printing the error, with 75 if a retry may succeed or 1 if it cannot.
 void set_command_action(CLI::App& command, std::function<Status()> action);
 
+// Reads the cluster file, and makes this process authenticate its connections with the file's credentials.
+Result<ClusterConfig> open_cluster(const std::string& path);
+
 // Adds the required option --cluster, and an action that receives the parsed file.
 void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action);
 

@@ -5,6 +5,7 @@
 
 #include "cli/bench_command.h"
 #include "cli/cluster_command.h"
+#include "cli/credentials_command.h"
 #include "cli/load_command.h"
 #include "cli/loads_command.h"
 #include "cli/node_command.h"
@@ -33,6 +34,7 @@ int main(int argc, char** argv) {
   application.require_subcommand(1);
   sidedb::add_bench_command(application);
   sidedb::add_cluster_command(application);
+  sidedb::add_credentials_command(application);
   sidedb::add_load_command(application);
   sidedb::add_loads_command(application);
   sidedb::add_node_command(application);

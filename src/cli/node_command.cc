@@ -147,7 +147,7 @@ CLI::App& add_node_subcommand(CLI::App& parent, const std::string& name, const s
   set_command_action(command, [=]() -> Status {
     if (arguments->is_local() && action != drain_node) SIDEDB_TRY(lock_cluster_directory(arguments->directory.path));
     // Static because coroutines on the main loop may refer to them until the process exits.
-    static const Result<ClusterConfig> cluster = read_cluster_config(arguments->get_cluster_path());
+    static const Result<ClusterConfig> cluster = open_cluster(arguments->get_cluster_path());
     SIDEDB_TRY(cluster);
     static const auto editor = run_synchronously(get_main_loop(), []() -> Task<std::unique_ptr<MembershipEditor>> {
       co_return std::make_unique<MembershipEditor>(*cluster);

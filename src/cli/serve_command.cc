@@ -53,7 +53,7 @@ Task<Status> wait_for_free_ports(const NodeConfig& config) {
   const TimePoint deadline = get_monotonic_time() + 10s;
   for (;; co_await sleep_for(20ms)) {
     const Status status = check_ports_free(config.host, config.port, NodeConfig::kPortsPerNode);
-    if (status || get_monotonic_time() > deadline) co_return status;
+    if (!status.has_error(ErrorCode::kUnavailable) || get_monotonic_time() > deadline) co_return status;
   }
 }
 

@@ -11,6 +11,8 @@
 #include <set>
 #include <sstream>
 
+#include "common/connection_url.h"
+
 namespace sidedb {
 namespace {
 
@@ -75,18 +77,30 @@ Result<NodeConfig> parse_node(const toml::table& table, const std::filesystem::p
   return config;
 }
 
+Result<std::string> parse_credentials_directory(const toml::node& security,
+                                                const std::filesystem::path& base_directory) {
+  const std::string directory = security.at_path("credentials_directory").value_exact<std::string>().value_or("");
+  if (directory.empty() || security.as_table()->size() != 1) {
+    return make_config_error(security, "[security] must have credentials_directory, and no other key");
+  }
+  return (base_directory / directory / "").lexically_normal().parent_path().string();
+}
+
 Result<ClusterConfig> parse_cluster(const toml::table& document, const std::filesystem::path& base_directory) {
+  ClusterConfig cluster;
   Settings defaults;
   for (const auto& [key, value] : document) {
     if (key == "settings") {
       SIDEDB_TRY(parse_settings(value, defaults));
+    } else if (key == "security") {
+      SIDEDB_ASSIGN(cluster.credentials_directory, parse_credentials_directory(value, base_directory));
     } else if (key != "node" || !value.is_array_of_tables()) {
-      return make_config_error(value, fmt::format("expected [settings] or [[node]], found \"{}\"", key.str()));
+      return make_config_error(value,
+                               fmt::format("expected [settings], [security] or [[node]], found \"{}\"", key.str()));
     }
   }
   if (!document.contains("node")) return make_config_error(document, "the file has no [[node]]");
 
-  ClusterConfig cluster;
   std::set<std::pair<std::string, std::string>> directories;
   for (const toml::node& node : *document["node"].as_array()) {
     SIDEDB_ASSIGN(NodeConfig config, parse_node(*node.as_table(), base_directory, defaults));
@@ -101,13 +115,6 @@ Result<ClusterConfig> parse_cluster(const toml::table& document, const std::file
     }
   }
   return cluster;
-}
-
-std::string format_url(const std::vector<const NodeConfig*>& nodes, std::string_view query) {
-  std::vector<Address> addresses;
-  addresses.reserve(nodes.size());
-  for (const NodeConfig* node : nodes) addresses.push_back(node->get_sql_address());
-  return fmt::format("postgresql://sidedb@{}/sidedb{}", fmt::join(addresses, ","), query);
 }
 
 Result<toml::table> parse_cluster_file(const std::string& path) {
@@ -263,19 +270,13 @@ std::vector<const NodeConfig*> ClusterConfig::list_primary_candidates() const {
   return candidates;
 }
 
-std::string ClusterConfig::format_primary_url() const {
-  return format_url(list_primary_candidates(), "?target_session_attrs=read-write");
-}
+std::string ClusterConfig::format_primary_url() const { return format_connection_url(*this, SqlEndpoint::kPrimary); }
 
 std::string ClusterConfig::format_stable_primary_url() const {
-  const std::vector<const NodeConfig*> gateways = list_nodes(Role::kGateway);
-  return gateways.empty() ? "" : fmt::format("postgresql://sidedb@{}/sidedb", gateways.front()->get_bulk_address());
+  return format_connection_url(*this, SqlEndpoint::kStablePrimary);
 }
 
-std::string ClusterConfig::format_scan_url() const {
-  const std::vector<const NodeConfig*> gateways = list_nodes(Role::kGateway);
-  return format_url(gateways.empty() ? list_nodes(Role::kScanWorker) : gateways, "");
-}
+std::string ClusterConfig::format_scan_url() const { return format_connection_url(*this, SqlEndpoint::kScan); }
 
 Result<ClusterConfig> read_cluster_config(const std::string& path) {
   SIDEDB_ASSIGN(const toml::table document, parse_cluster_file(path));
@@ -313,9 +314,12 @@ std::string format_cluster_config(const ClusterConfig& config) {
     if (!settings.empty()) table.insert("settings", std::move(settings));
     nodes.push_back(std::move(table));
   }
-  std::ostringstream output;
-  output << toml::table{{"node", std::move(nodes)}} << '\n';
-  return output.str();
+  toml::table document;
+  if (!nodes.empty()) document.insert("node", std::move(nodes));
+  if (!config.credentials_directory.empty()) {
+    document.insert("security", toml::table{{"credentials_directory", config.credentials_directory}});
+  }
+  return (std::ostringstream() << document << '\n').str();
 }
 
 }  // namespace sidedb

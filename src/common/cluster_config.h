@@ -75,11 +75,16 @@ class MemberRegistry {
   std::atomic<Lsn> version_;
 };
 
+// The files of the credentials directory that libpq reads: the administrator's password, and the trusted certificates.
+constexpr std::string_view kPasswordFile = "pgpass";
+constexpr std::string_view kRootCertificateFile = "root.crt";
+
 // The log decides whether a node is a member. Its address and settings come from the file if that has the node, and
 // otherwise from the log. The const functions are thread-safe, and their pointers live as long as the ClusterConfig.
 struct ClusterConfig {
   std::vector<NodeConfig> nodes;  // those of the file; immutable once parsed
   mutable MemberRegistry members;
+  std::string credentials_directory;  // empty: nothing is authenticated, and nodes listen only on loopback addresses
 
   MemberState get_state(std::string_view name) const;
   // Also finds a removed node.
@@ -92,8 +97,9 @@ struct ClusterConfig {
   std::vector<const NodeConfig*> list_active_nodes(Role role) const;
   // The nodes that can be the primary: kPrimary, then kStandby.
   std::vector<const NodeConfig*> list_primary_candidates() const;
+  // The administrator's URLs; see common/connection_url.h.
   std::string format_primary_url() const;
-  // The gateway's single address that follows the primary; empty without a gateway.
+  // The gateways' addresses that follow the primary; empty without a gateway.
   std::string format_stable_primary_url() const;
   std::string format_scan_url() const;
 };

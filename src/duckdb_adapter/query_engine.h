@@ -9,6 +9,7 @@
 
 #include <functional>
 #include "catalog/name_resolution.h"
+#include "catalog/privileges.h"
 #include "duckdb_adapter/table_source.h"
 #include "pgwire/backend_messages.h"
 #include "sql/parser/parse_tree.h"
@@ -27,6 +28,8 @@ struct QueryRequest {
   SearchPath search_path = get_default_search_path();
   // For current_setting(). Only describe() and start() call it.
   std::function<Result<std::string>(std::string_view name)> get_setting;
+  // start() calls it, if it is set, before it reads anything.
+  std::function<Status(std::span<const PrivilegeRequirement> requirements)> check_privileges;
 };
 
 struct QueryDescription {

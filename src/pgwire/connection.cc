@@ -9,16 +9,7 @@ constexpr Duration kClientCheckInterval = 200ms;
 
 constexpr char kAuthentication = 'R';
 constexpr char kBackendKeyData = 'K';
-constexpr char kNegotiateProtocolVersion = 'v';
 constexpr uint32_t kAuthenticationOk = 0;
-constexpr uint32_t kProtocolVersion = 3 << 16;
-
-void append_protocol_negotiation(std::string& output, const StartupRequest& request) {
-  if (request.minor_version == 0 && request.protocol_options.empty()) return;
-  MessageBuilder message(output, kNegotiateProtocolVersion);
-  message.add_integer(kProtocolVersion).add_integer<uint32_t>(request.protocol_options.size());
-  for (const std::string& option : request.protocol_options) message.add_string(option);
-}
 
 }  // namespace
 
@@ -48,10 +39,8 @@ Task<> Connection::serve_client(Result<CancelKey> key) {
 Task<Status> Connection::start_session(Result<CancelKey> key) {
   SIDEDB_CO_TRY(key);
   process_id_ = key->process_id;
-  SIDEDB_CO_TRY(settings_.set_startup_value("session_authorization", request_.user));
   for (const auto& [name, value] : request_.settings) SIDEDB_CO_TRY(settings_.set_startup_value(name, value));
   std::string& output = channel_.get_output();
-  append_protocol_negotiation(output, request_);
   MessageBuilder(output, kAuthentication).add_integer(kAuthenticationOk);
   MessageBuilder(output, kBackendKeyData).add_integer(key->process_id).add_integer(key->secret);
   SIDEDB_CO_ASSIGN(handler_, co_await options_.create_handler(*this));

@@ -63,9 +63,15 @@ SessionSettings::SessionSettings(std::span<const SettingDefinition> endpoint_def
   update_parsed_values();
 }
 
+void SessionSettings::set_login(Login login) {
+  (*find_writable_entry(kSessionUserSetting))->set_initial_value(login.user_name);
+  authorization_ = SessionAuthorization(std::move(login));
+  update_parsed_values();
+}
+
 Status SessionSettings::set_startup_value(std::string_view name, std::string_view value) {
   SIDEDB_ASSIGN(Entry* const entry, find_writable_entry(name));
-  SIDEDB_ASSIGN(const std::string canonical_value, entry->definition.validate(entry->name, value));
+  SIDEDB_ASSIGN(const std::string canonical_value, validate_value(*entry, value));
   entry->set_initial_value(canonical_value);
   update_parsed_values();
   return Ok{};
@@ -73,12 +79,7 @@ Status SessionSettings::set_startup_value(std::string_view name, std::string_vie
 
 Status SessionSettings::set_value(std::string_view name, std::string_view value, SettingScope scope) {
   SIDEDB_ASSIGN(Entry* const entry, find_writable_entry(name));
-  SIDEDB_ASSIGN(const std::string canonical_value, entry->definition.validate(entry->name, value));
-  // There are no privileges, so a client must not believe that it has given up any.
-  const bool sets_user = entry->name == "session_authorization" || (entry->name == "role" && value != "none");
-  if (sets_user && value != get_value("session_authorization")) {
-    return make_error(ErrorCode::kFeatureNotSupported, "setting {} to another user is not supported", entry->name);
-  }
+  SIDEDB_ASSIGN(const std::string canonical_value, validate_value(*entry, value));
   assign_value(*entry, canonical_value, scope);
   return Ok{};
 }
@@ -90,7 +91,9 @@ Status SessionSettings::reset_value(std::string_view name, SettingScope scope) {
 }
 
 void SessionSettings::reset_all_values() {
-  for (Entry& entry : entries_) entry.value = entry.commit_value = entry.reset_value;
+  for (Entry& entry : entries_) {
+    if (!is_role_setting(entry.name)) entry.value = entry.commit_value = entry.reset_value;
+  }
   has_provisional_changes_ = true;
   update_parsed_values();
 }
@@ -189,10 +192,20 @@ Result<SessionSettings::Entry*> SessionSettings::find_writable_entry(std::string
   return &entries_.emplace_back(std::string(name), kUserDefinition);
 }
 
+Result<std::string> SessionSettings::validate_value(const Entry& entry, std::string_view value) const {
+  if (entry.name == kSessionUserSetting) SIDEDB_TRY(authorization_.resolve_session_user(value));
+  if (entry.name == kRoleSetting) SIDEDB_TRY(authorization_.resolve_current_user(value));
+  return entry.definition.validate(entry.name, value);
+}
+
 void SessionSettings::assign_value(Entry& entry, const std::string& value, SettingScope scope) {
   entry.value = value;
   if (scope == SettingScope::kSession) entry.commit_value = value;
   has_provisional_changes_ = true;
+  if (entry.name == kSessionUserSetting) {
+    Entry& role = **find_writable_entry(kRoleSetting);
+    return assign_value(role, std::string(role.definition.default_value), scope);
+  }
   update_parsed_values();
 }
 
@@ -211,7 +224,10 @@ void SessionSettings::update_parsed_values() {
   idle_session_timeout_ = *parse_timeout(get_value("idle_session_timeout"));
   transaction_timeout_ = *parse_timeout(get_value("transaction_timeout"));
   row_budget_ = std::stoull(std::string(get_value("sidedb.statement_row_budget")));
-  search_path_ = *parse_search_path(get_value("search_path"), get_value("session_authorization"));
+  authorization_.select_roles(get_value(kSessionUserSetting), get_value(kRoleSetting));
+  std::ranges::find(entries_, "is_superuser", &Entry::name)
+      ->set_initial_value(authorization_.get_current_roles().is_superuser ? "on" : "off");
+  search_path_ = *parse_search_path(get_value("search_path"), authorization_.get_current_user_name());
   search_path_hash_ = 0;
   for (const std::string& schema_name : search_path_)
     search_path_hash_ = compute_checksum(schema_name, search_path_hash_);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/name_resolution.h"
+#include "catalog/session_authorization.h"
 #include "runtime/environment.h"
 #include "types/text_format.h"
 
@@ -53,10 +54,13 @@ class SessionSettings {
   // endpoint_definitions add to the common parameters, or replace those of the same name.
   explicit SessionSettings(std::span<const SettingDefinition> endpoint_definitions = {});
 
+  // Before any other change. Without it, the session is the administrator's.
+  void set_login(Login login);
   // Sets the value that RESET restores. Not provisional.
   Status set_startup_value(std::string_view name, std::string_view value);
   Status set_value(std::string_view name, std::string_view value, SettingScope scope = SettingScope::kSession);
   Status reset_value(std::string_view name, SettingScope scope = SettingScope::kSession);
+  // As RESET ALL, which leaves role and session_authorization as they are.
   void reset_all_values();
   void commit_changes();
   void roll_back_changes();
@@ -85,6 +89,9 @@ class SessionSettings {
   // In lower case, such as "read committed".
   const std::string& get_default_isolation() const { return default_isolation_; }
   bool is_default_read_only() const { return is_default_read_only_; }
+  // It follows the parameters role and session_authorization.
+  SessionAuthorization& get_authorization() { return authorization_; }
+  const SessionAuthorization& get_authorization() const { return authorization_; }
 
  private:
   struct Entry {
@@ -105,6 +112,8 @@ class SessionSettings {
   const Entry* find_entry(std::string_view name) const;
   Entry& add_entry(const SettingDefinition& definition);
   Result<Entry*> find_writable_entry(std::string_view name);
+  // Returns the canonical form of value.
+  Result<std::string> validate_value(const Entry& entry, std::string_view value) const;
   // name is defined.
   std::string_view get_value(std::string_view name) const;
   void assign_value(Entry& entry, const std::string& value, SettingScope scope);
@@ -127,6 +136,7 @@ class SessionSettings {
   uint64_t search_path_hash_ = 0;
   std::string default_isolation_;
   bool is_default_read_only_ = false;
+  SessionAuthorization authorization_;
 };
 
 }  // namespace sidedb

@@ -56,6 +56,12 @@ Result<std::string> validate_timeout(std::string_view name, std::string_view val
   return format_quantity(timeout->count(), kMillisecondsPerUnit);
 }
 
+// For a timeout whose unit need not be milliseconds.
+Result<std::string> validate_timeout_text(std::string_view name, std::string_view value) {
+  SIDEDB_TRY(validate_timeout(name, value));
+  return std::string(value);
+}
+
 Result<std::string> validate_time_zone(std::string_view name, std::string_view value) {
   // A plain number counts hours east of Greenwich, unlike a POSIX offset.
   if (double hours = 0; absl::SimpleAtod(value, &hours)) {
@@ -113,6 +119,10 @@ Result<std::string> validate_search_path(std::string_view /*name*/, std::string_
 
 Result<std::string> validate_replication_role(std::string_view name, std::string_view value) {
   return validate_choice_setting(name, value, {"origin", "local"}, {"replica"});
+}
+
+Result<std::string> validate_password_encryption(std::string_view name, std::string_view value) {
+  return validate_choice_setting(name, value, {"scram-sha-256"}, {"md5"});
 }
 
 Result<std::string> validate_access_method(std::string_view name, std::string_view value) {
@@ -192,7 +202,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"max_identifier_length", "63", nullptr, false, "The maximum size of an identifier."},
     {"max_index_keys", "32", nullptr, false, "The maximum number of columns of an index."},
     {"max_prepared_transactions", "0", nullptr, false, "Two-phase commit is not supported."},
-    {"role", "none", validate_text_setting, false, "Only the session's own user is accepted."},
+    {"password_encryption", "scram-sha-256", validate_password_encryption, false, "The hash of new passwords."},
+    {"role", "none", validate_text_setting, false, "The current user, unless it is the session's."},
     {"search_path", "\"$user\", public", validate_search_path, false, "The schemas of unqualified names."},
     {"server_encoding", "UTF8", nullptr, true, "The encoding of stored strings."},
     {"server_version", "17.0 (SideDB)", nullptr, true, "The compatible PostgreSQL version."},
@@ -273,6 +284,10 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"seq_page_cost", "1", validate_real_setting, false, kWithoutEffect},
     {"session_replication_role", "origin", validate_replication_role, false, kWithoutEffect},
     {"synchronize_seqscans", "on", validate_boolean_setting, false, kWithoutEffect},
+    {"tcp_keepalives_count", "0", validate_unsigned_setting, false, kWithoutEffect},
+    {"tcp_keepalives_idle", "0", validate_timeout_text, false, kWithoutEffect},
+    {"tcp_keepalives_interval", "0", validate_timeout_text, false, kWithoutEffect},
+    {"tcp_user_timeout", "0", validate_timeout_text, false, kWithoutEffect},
     {"temp_buffers", "8MB", validate_size_setting<8>, false, kWithoutEffect},
     {"transaction_deferrable", "off", validate_boolean_setting, false, kWithoutEffect},
     {"transform_null_equals", "off", validate_disabled_setting, false, kWithoutEffect},

@@ -4,7 +4,7 @@
 
 #include "pgwire/backend_messages.h"
 #include "pgwire/message_io.h"
-#include "pgwire/scoped_timer.h"
+#include "types/scalar_text.h"
 #include "types/text_cursor.h"
 #include "types/utf8.h"
 
@@ -12,21 +12,12 @@ namespace sidedb {
 namespace {
 
 constexpr uint32_t kCancelRequestCode = 80'877'102;
-constexpr uint32_t kSslRequestCode = 80'877'103;
-constexpr uint32_t kGssRequestCode = 80'877'104;
 constexpr uint32_t kMajorVersion = 3;
-constexpr size_t kHeaderBytes = 8;  // the length and the code
-constexpr size_t kMaximumPacketBytes = 10'000;
+// libpq's own parameters in the printed URLs. Drivers that do not know them, such as asyncpg and pgx, send them on.
+constexpr std::string_view kClientParameters[] = {"connect_timeout", "keepalives_count", "keepalives_idle",
+                                                  "keepalives_interval", "passfile"};
 
 Error make_layout_error() { return make_error(ErrorCode::kProtocolViolation, "invalid startup packet layout"); }
-
-Task<Status> read_exactly(Stream& stream, std::span<char> buffer) {
-  while (!buffer.empty()) {
-    SIDEDB_CO_ASSIGN(const size_t size, co_await stream.read_some(buffer));
-    buffer = buffer.subspan(size);
-  }
-  co_return Ok{};
-}
 
 // Words are separated by whitespace; a backslash makes the next character literal.
 std::string read_option_word(TextCursor& cursor) {
@@ -74,10 +65,11 @@ Result<StartupRequest> parse_startup_request(uint32_t version, ByteReader reader
     } else if (name == "options") {
       SIDEDB_TRY(parse_options(value, request));
     } else if (name == "replication") {
+      if (const Result<bool> is_replication = parse_boolean(value); is_replication && !*is_replication) continue;
       return make_error(ErrorCode::kFeatureNotSupported, "replication connections are not supported");
     } else if (name.starts_with("_pq_.")) {
       request.protocol_options.emplace_back(name);
-    } else {
+    } else if (std::ranges::count(kClientParameters, name) == 0) {
       direct_settings.emplace_back(name, value);
     }
   }
@@ -89,8 +81,11 @@ Result<StartupRequest> parse_startup_request(uint32_t version, ByteReader reader
   return request;
 }
 
-Result<StartupPacket> parse_startup_packet(uint32_t code, const std::string& bytes) {
-  ByteReader reader(std::string_view{bytes}.substr(kHeaderBytes));
+}  // namespace
+
+Result<StartupPacket> parse_startup_packet(const std::string& bytes) {
+  ByteReader reader(std::string_view{bytes}.substr(sizeof(uint32_t)));
+  const auto code = read_big_endian<uint32_t>(reader);
   if (code != kCancelRequestCode) {
     SIDEDB_ASSIGN(StartupRequest request, parse_startup_request(code, reader));
     return StartupPacket{std::move(request), bytes};
@@ -98,26 +93,6 @@ Result<StartupPacket> parse_startup_packet(uint32_t code, const std::string& byt
   const CancelKey key{read_big_endian<uint32_t>(reader), read_big_endian<uint32_t>(reader)};
   if (reader.has_failed() || !reader.is_at_end()) return make_layout_error();
   return StartupPacket{key, bytes};
-}
-
-}  // namespace
-
-Task<Result<StartupPacket>> read_startup_packet(Stream& stream, Duration timeout) {
-  ScopedTimer timer;
-  timer.start_timer(timeout, [&stream] { stream.close(); });
-  while (true) {
-    std::string bytes(kHeaderBytes, '\0');
-    SIDEDB_CO_TRY(co_await read_exactly(stream, bytes));
-    const auto size = load_big_endian<uint32_t>(bytes.data());
-    const auto code = load_big_endian<uint32_t>(&bytes[sizeof size]);
-    if (size < kHeaderBytes || size > kMaximumPacketBytes) {
-      co_return make_error(ErrorCode::kProtocolViolation, "invalid length of startup packet: {}", size);
-    }
-    bytes.resize(size);
-    SIDEDB_CO_TRY(co_await read_exactly(stream, std::span(bytes).subspan(kHeaderBytes)));
-    if (code != kSslRequestCode && code != kGssRequestCode) co_return parse_startup_packet(code, bytes);
-    SIDEDB_CO_TRY(co_await stream.write("N"));
-  }
 }
 
 Task<> send_fatal_error(Stream& stream, Error error) {

@@ -29,9 +29,11 @@ struct StartupPacket {
   std::string bytes;  // the whole packet, for a proxy to forward
 };
 
-// Declines requests for SSL and GSS encryption, then reads one packet and no byte beyond it. It closes stream if the
-// packet is not complete within timeout. After an error other than kUnavailable, call send_fatal_error().
-Task<Result<StartupPacket>> read_startup_packet(Stream& stream, Duration timeout = 60s);
+// The length and the request code.
+constexpr size_t kStartupHeaderBytes = 8;
+
+// bytes is a whole StartupMessage or CancelRequest, of at least kStartupHeaderBytes.
+Result<StartupPacket> parse_startup_packet(const std::string& bytes);
 
 // Writes an ErrorResponse of severity FATAL, ignoring a failure. The caller then closes stream.
 Task<> send_fatal_error(Stream& stream, Error error);

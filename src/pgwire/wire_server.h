@@ -1,4 +1,4 @@
-// The server side of PostgreSQL protocol 3.0, with trust authentication and without encryption.
+// The server side of PostgreSQL protocol 3.0.
 #pragma once
 
 #include <functional>
@@ -8,6 +8,7 @@
 namespace sidedb {
 
 class ConnectionRegistry;
+struct EndpointCredentials;
 
 struct WireServerOptions {
   // Called on the connection's loop, after the startup parameters are applied. An error refuses the connection.
@@ -21,6 +22,10 @@ struct WireServerOptions {
   size_t maximum_message_bytes = size_t{128} << 20;
   // For the buffers, prepared statements, portals and computations of all connections.
   uint64_t memory_bytes = uint64_t{256} << 20;
+  // The newest roles, for a login. Called on the connection's loop. If it is empty, only the built-in roles exist.
+  std::function<Task<Result<AccessPointer>>()> read_access;
+  // Null: there is no TLS, and no password is asked for.
+  std::shared_ptr<const EndpointCredentials> credentials;
 };
 
 // Thread-safe. It must outlive its connections.
@@ -37,6 +42,8 @@ class WireServer {
   void terminate_connections(const Error& error);
 
  private:
+  Task<> serve_session(std::unique_ptr<Stream> stream, StartupRequest request, Login login);
+
   WireServerOptions options_;
   MemoryPool memory_{options_.memory_bytes};
   std::unique_ptr<ConnectionRegistry> registry_;

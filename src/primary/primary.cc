@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "page_client/read_coalescer.h"
+#include "pgwire/endpoint_credentials.h"
 #include "pgwire/wire_server.h"
 #include "primary/bulk_governor.h"
 #include "primary/ddl/bulk_ddl_client.h"
@@ -17,12 +18,16 @@ namespace {
 // The loop that starts it serves the RPCs and is the engine's maintenance loop. SQL runs on loops of its own.
 class Primary final : public PrimaryNode {
  public:
-  Primary(const ClusterConfig& cluster, const NodeConfig& config)
+  Primary(const ClusterConfig& cluster, const NodeConfig& config,
+          std::shared_ptr<const EndpointCredentials> credentials)
       : cluster_(cluster),
         config_(config),
         governor_(cluster, config.settings),
-        wire_server_({.create_handler = [this](SessionContext& connection) { return create_handler(connection); },
-                      .memory_bytes = config.settings.memory_bytes}) {}
+        wire_server_(
+            {.create_handler = [this](SessionContext& connection) { return create_handler(connection); },
+             .memory_bytes = config.settings.memory_bytes,
+             .read_access = [this]() -> Task<Result<AccessPointer>> { co_return engine_->get_catalog()->access; },
+             .credentials = std::move(credentials)}) {}
 
   Status start() {
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
@@ -130,7 +135,8 @@ class Primary final : public PrimaryNode {
 }  // namespace
 
 Task<Result<std::unique_ptr<Node>>> start_primary(const ClusterConfig& cluster, const NodeConfig& config) {
-  auto primary = std::make_unique<Primary>(cluster, config);
+  SIDEDB_CO_ASSIGN(auto credentials, read_endpoint_credentials(cluster));
+  auto primary = std::make_unique<Primary>(cluster, config, std::move(credentials));
   SIDEDB_CO_TRY(primary->start());
   co_return std::move(primary);
 }

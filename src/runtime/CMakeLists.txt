@@ -1,1 +1,1 @@
-sidedb_add_library(runtime sidedb_common absl::random_random lz4 mimalloc rt)
+sidedb_add_library(runtime sidedb_common absl::random_random lz4 mimalloc rt ssl crypto)

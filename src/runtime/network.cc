@@ -4,6 +4,14 @@
 
 namespace sidedb {
 
+Task<Status> read_exactly(Stream& stream, std::span<char> buffer) {
+  while (!buffer.empty()) {
+    SIDEDB_CO_ASSIGN(const size_t size, co_await stream.read_some(buffer));
+    buffer = buffer.subspan(size);
+  }
+  co_return Ok{};
+}
+
 Task<> accept_connections(std::unique_ptr<Listener> listener, std::vector<EventLoop*> loops,
                           std::function<Task<>(std::unique_ptr<Stream>)> serve_connection) {
   for (size_t connection_index = 0;; ++connection_index) {

@@ -23,9 +23,16 @@ class Stream {
 
   // True if the peer is known to be on this machine.
   virtual bool is_local() const { return false; }
+  // True if the peer is a process of this user on this machine, so that nobody else can read or change the bytes.
+  virtual bool is_private() const { return false; }
+  // True if the peer's machine has long acknowledged nothing that was sent to it. A connection on which nothing is
+  // being sent fails by itself after about the same time. It may make a system call.
+  virtual bool is_peer_lost() const { return false; }
   // From now on, the peer can send only about size_bytes beyond what has been read.
   virtual void limit_receive_buffer(size_t /*size_bytes*/) {}
 };
+
+Task<Status> read_exactly(Stream& stream, std::span<char> buffer);
 
 class Listener {
  public:
@@ -37,6 +44,8 @@ class Listener {
   virtual uint16_t get_port() const = 0;
 };
 
+enum class ConnectionSide : uint8_t { kClient, kServer };
+
 // The results belong to the calling loop.
 class Network {
  public:
@@ -44,6 +53,14 @@ class Network {
 
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
   virtual Task<Result<std::unique_ptr<Stream>>> connect(Address address, Duration timeout) = 0;
+  // Both ends of a new connection between nodes call it, and then use the returned stream, which is encrypted unless
+  // stream is private. kInvalidAuthorization unless both have the cluster's credentials. Closing stream ends the call.
+  // handshake_pool computes the handshake, unless it is null. A network without credentials returns stream.
+  virtual Task<Result<std::unique_ptr<Stream>>> authenticate_node(std::unique_ptr<Stream> stream,
+                                                                  ConnectionSide /*side*/,
+                                                                  Executor* /*handshake_pool*/) {
+    co_return stream;
+  }
 };
 
 // Accepts connections forever and runs serve_connection for each, on loops in turn.

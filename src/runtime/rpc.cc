@@ -48,6 +48,12 @@ struct RpcChannel::Session {
   std::map<uint64_t, Response> pending_calls;
   uint64_t last_call_id = 0;
   std::optional<TimePoint> first_timeout_since_receive;
+  Stream* handshake_stream = nullptr;  // set until it is attached to connection
+
+  void close() const {
+    connection->close();
+    if (handshake_stream != nullptr) handshake_stream->close();
+  }
 
   static Task<> run(std::shared_ptr<Session> session) {
     const Error cause = (co_await session->receive_responses()).get_error();
@@ -59,8 +65,14 @@ struct RpcChannel::Session {
 
   // Returns only with an error.
   Task<Status> receive_responses() {
-    SIDEDB_CO_ASSIGN(auto stream, co_await get_environment().get_network().connect(address, kConnectTimeout));
-    connection->attach_stream(std::move(stream));
+    Network& network = get_environment().get_network();
+    SIDEDB_CO_ASSIGN(auto transport, co_await network.connect(address, kConnectTimeout));
+    if (connection->is_closed()) transport->close();
+    handshake_stream = transport.get();
+    auto stream = co_await network.authenticate_node(std::move(transport), ConnectionSide::kClient, nullptr);
+    handshake_stream = nullptr;
+    SIDEDB_CO_TRY(stream);
+    connection->attach_stream(*std::move(stream));
     for (;;) {
       SIDEDB_CO_ASSIGN(Frame frame, co_await connection->read_frame());
       first_timeout_since_receive.reset();
@@ -83,7 +95,7 @@ struct RpcChannel::Session {
     session->pending_calls.erase(call_id);
     const TimePoint now = get_monotonic_time();
     if (!session->first_timeout_since_receive) session->first_timeout_since_receive = now;
-    if (now - *session->first_timeout_since_receive >= kSilenceLimit) session->connection->close();
+    if (now - *session->first_timeout_since_receive >= kSilenceLimit) session->close();
     co_return make_error(ErrorCode::kTimeout, "{}: no response within {} ms", session->address, timeout / 1ms);
   }
 };
@@ -91,7 +103,7 @@ struct RpcChannel::Session {
 RpcChannel::RpcChannel(Address address) : address_(std::move(address)) {}
 
 RpcChannel::~RpcChannel() {
-  if (session_) session_->connection->close();
+  if (session_) session_->close();
 }
 
 Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::string payload, bool is_compressible,
@@ -130,9 +142,12 @@ Status RpcServer::listen(const Address& address, std::vector<EventLoop*> loops) 
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) const {
+  Result<std::unique_ptr<Stream>> authenticated =
+      co_await get_environment().get_network().authenticate_node(std::move(stream), ConnectionSide::kServer, nullptr);
+  if (!authenticated) co_return;
   const auto connection = std::make_shared<FrameConnection>();
   const auto running_count = std::make_shared<size_t>();
-  connection->attach_stream(wrap_stream_(std::move(stream)));
+  connection->attach_stream(wrap_stream_(*std::move(authenticated)));
   while (const Result<Frame> request = co_await connection->read_frame()) {
     const auto handler = handlers_.find(request->method_id);
     spawn(send_response(connection, request->call_id,

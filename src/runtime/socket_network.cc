@@ -3,21 +3,33 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
 
 #include "runtime/future.h"
 #include "runtime/open_file_limit.h"
+#include "runtime/tls_stream.h"
 #include "runtime/watched_descriptor.h"
 
 namespace sidedb {
 namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+// A peer whose machine has been silent for about this long is gone.
+constexpr int kPeerTimeoutSeconds = 20;
+constexpr int kKeepaliveIntervalSeconds = 2;
+constexpr int kKeepaliveProbeCount = 5;
+// TCP_RTO_MAX_MS of Linux 6.15, which the build's headers lack. Older kernels probe a full peer up to 2 minutes apart.
+constexpr int kMaximumRetransmissionTimeoutOption = 44;
+constexpr int kMaximumRetransmissionTimeoutMilliseconds = 5000;
+// Generous, because a bulk thread at idle priority may perform the handshake.
+constexpr Duration kHandshakeTimeout = 30s;
 
 // Threads use different counters, so that a write does not wait for a cache line of another core.
 struct alignas(64) SentByteCounter {
@@ -37,8 +49,7 @@ Error make_network_error(int error_number = errno) {
 }
 
 // It fails only if the option does not apply to a Unix socket, or the peer has already reset the connection.
-void enable_option(int socket, int level, int option) {
-  const int value = 1;
+void set_option(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof value);
 }
 
@@ -52,11 +63,20 @@ struct SocketAddress {
   }
 };
 
-// The numeric host of the end of socket that get_address returns; empty for a Unix socket.
+bool is_loopback(const SocketAddress& address) {
+  if (address.storage.ss_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(address.storage).sin6_addr);
+  }
+  const auto& internet = reinterpret_cast<const sockaddr_in&>(address.storage);
+  return internet.sin_family == AF_INET && ntohl(internet.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
+// The numeric host of the end of socket that get_address returns; empty for a Unix socket or a loopback address.
 std::string format_host(int socket, decltype(&getsockname) get_address) {
   SocketAddress address;
   std::array<char, NI_MAXHOST> host{};
-  if (get_address(socket, address.get_pointer(), &address.size) == 0 && address.storage.ss_family != AF_UNIX) {
+  if (get_address(socket, address.get_pointer(), &address.size) == 0 && address.storage.ss_family != AF_UNIX &&
+      !is_loopback(address)) {
     getnameinfo(address.get_pointer(), address.size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
   }
   return host.data();
@@ -79,7 +99,7 @@ Result<SocketAddress> resolve_address(const Address& address, int flags) {
 std::optional<SocketAddress> find_local_alias(const SocketAddress& address) {
   const auto& internet = reinterpret_cast<const sockaddr_in&>(address.storage);
   const uint32_t host = ntohl(internet.sin_addr.s_addr);
-  if (internet.sin_family != AF_INET || host >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) return std::nullopt;
+  if (internet.sin_family != AF_INET || !is_loopback(address)) return std::nullopt;
   SocketAddress alias{{.ss_family = AF_UNIX}};
   char* const path = reinterpret_cast<sockaddr_un&>(alias.storage).sun_path;
   const char* const end = fmt::format_to(path + 1, "sidedb/{:08x}:{}", host, ntohs(internet.sin_port));
@@ -96,8 +116,14 @@ Task<Result<SocketAddress>> resolve_without_blocking(const Address& address) {
 class SocketStream final : public Stream {
  public:
   explicit SocketStream(FileDescriptor socket) : socket_(std::move(socket)) {
-    enable_option(socket_.get_number(), IPPROTO_TCP, TCP_NODELAY);
-    enable_option(socket_.get_number(), SOL_SOCKET, SO_KEEPALIVE);
+    const int number = socket_.get_number();
+    set_option(number, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(number, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(number, IPPROTO_TCP, TCP_KEEPIDLE,
+               kPeerTimeoutSeconds - kKeepaliveProbeCount * kKeepaliveIntervalSeconds);
+    set_option(number, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+    set_option(number, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+    set_option(number, IPPROTO_TCP, kMaximumRetransmissionTimeoutOption, kMaximumRetransmissionTimeoutMilliseconds);
   }
 
   Task<Status> connect(SocketAddress address, Duration timeout) {
@@ -142,9 +168,24 @@ class SocketStream final : public Stream {
     return format_host(socket_.get_number(), getsockname) == format_host(socket_.get_number(), getpeername);
   }
 
+  // Another user's process could have taken the socket's name and be relaying the bytes.
+  bool is_private() const override {
+    ucred peer{};
+    socklen_t size = sizeof peer;
+    return getsockopt(socket_.get_number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == geteuid();
+  }
+
+  // TCP_USER_TIMEOUT would also end the connection of a live peer that pauses its reading.
+  bool is_peer_lost() const override {
+    tcp_info state{};
+    socklen_t size = sizeof state;
+    return getsockopt(socket_.get_number(), IPPROTO_TCP, TCP_INFO, &state, &size) == 0 &&
+           (state.tcpi_retransmits > 1 || state.tcpi_probes > 1) &&
+           std::min(state.tcpi_last_ack_recv, state.tcpi_last_data_recv) > kPeerTimeoutSeconds * 1000;
+  }
+
   void limit_receive_buffer(size_t size_bytes) override {
-    const int value = static_cast<int>(size_bytes);
-    setsockopt(socket_.get_number(), SOL_SOCKET, SO_RCVBUF, &value, sizeof value);
+    set_option(socket_.get_number(), SOL_SOCKET, SO_RCVBUF, static_cast<int>(size_bytes));
   }
 
  private:
@@ -155,7 +196,7 @@ class SocketStream final : public Stream {
 Result<FileDescriptor> open_listening_socket(SocketAddress& address) {
   FileDescriptor socket = address.create_socket();
   if (!socket.is_open()) return make_network_error();
-  enable_option(socket.get_number(), SOL_SOCKET, SO_REUSEADDR);
+  set_option(socket.get_number(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (bind(socket.get_number(), address.get_pointer(), address.size) != 0 ||
       getsockname(socket.get_number(), address.get_pointer(), &address.size) != 0 ||
       listen(socket.get_number(), SOMAXCONN) != 0) {
@@ -166,8 +207,7 @@ Result<FileDescriptor> open_listening_socket(SocketAddress& address) {
 
 class SocketListener final : public Listener {
  public:
-  Status listen(const Address& address) {
-    SIDEDB_ASSIGN(SocketAddress bound, resolve_address(address, AI_ADDRCONFIG));
+  Status listen(SocketAddress bound) {
     SIDEDB_TRY(add_socket(bound));
     port_ = ntohs(reinterpret_cast<const sockaddr_in&>(bound.storage).sin_port);  // IPv6 has it at the same offset
     std::optional<SocketAddress> alias = find_local_alias(bound);
@@ -222,8 +262,14 @@ Task<Result<std::unique_ptr<Stream>>> connect_stream(SocketAddress address, Dura
 class SocketNetwork final : public Network {
  public:
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
+    const Result<SocketAddress> resolved = resolve_address(address, AI_ADDRCONFIG);
+    if (resolved && !is_loopback(*resolved) && !tls_context_) {
+      return Error{ErrorCode::kConfigFileError,
+                   fmt::format("refusing to listen on {} without credentials: it is not a loopback address", address),
+                   "", "Run \"sidedb credentials create --cluster FILE\"."};
+    }
     auto listener = std::make_unique<SocketListener>();
-    const Status status = listener->listen(address);
+    const Status status = resolved ? listener->listen(*resolved) : resolved.get_error();
     if (status) return listener;
     return make_error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, status.get_error().message);
   }
@@ -236,7 +282,38 @@ class SocketNetwork final : public Network {
     }
     co_return co_await connect_stream(resolved, timeout);
   }
+
+  Task<Result<std::unique_ptr<Stream>>> authenticate_node(std::unique_ptr<Stream> stream, ConnectionSide side,
+                                                          Executor* handshake_pool) override {
+    if (!tls_context_) co_return stream;
+    const TlsOptions options{side, stream->is_private() ? TlsUsage::kHandshakeOnly : TlsUsage::kEncryption,
+                             handshake_pool};
+    const EventLoop::TimerId timer = get_current_loop().start_timer(get_monotonic_time() + kHandshakeTimeout,
+                                                                    [transport = stream.get()] { transport->close(); });
+    Result<std::unique_ptr<Stream>> result = co_await start_tls(std::move(stream), *tls_context_, options);
+    get_current_loop().cancel_timer(timer);
+    if (result.has_error(ErrorCode::kInvalidAuthorization)) report_refusal(result.get_error());
+    co_return result;
+  }
+
+  void set_tls_context(std::unique_ptr<TlsContext> context) { tls_context_ = std::move(context); }
+
+ private:
+  // Peers retry many times a second, so only the first refusal of each minute is logged.
+  void report_refusal(const Error& error) {
+    const int64_t minute = get_monotonic_time().time_since_epoch() / 1min;
+    if (reported_minute_.exchange(minute) == minute) return;
+    spdlog::warn("a peer does not have the same cluster secret as this process: {}", error.message);
+  }
+
+  std::unique_ptr<TlsContext> tls_context_;
+  std::atomic<int64_t> reported_minute_ = -1;
 };
+
+SocketNetwork& get_network_instance() {
+  static SocketNetwork network;
+  return network;
+}
 
 }  // namespace
 
@@ -246,9 +323,15 @@ uint64_t count_sent_bytes() {
   return byte_count;
 }
 
-Network& get_socket_network() {
-  static SocketNetwork network;
-  return network;
+Network& get_socket_network() { return get_network_instance(); }
+
+Status set_node_credentials(const std::string& directory) {
+  std::unique_ptr<TlsContext> context;
+  if (!directory.empty()) {
+    SIDEDB_ASSIGN(context, TlsContext::create_for_nodes(directory));
+  }
+  get_network_instance().set_tls_context(std::move(context));
+  return Ok{};
 }
 
 }  // namespace sidedb

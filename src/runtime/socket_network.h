@@ -1,5 +1,5 @@
 // The network of SystemEnvironment: TCP, and between nodes on a loopback address Unix sockets, which cost far less CPU
-// per message. Internal to this library.
+// per message.
 #pragma once
 
 #include "runtime/network.h"
@@ -8,6 +8,9 @@ namespace sidedb {
 
 // Works on EpollEventLoops.
 Network& get_socket_network();
+// Makes this process authenticate itself and its peers with the cluster secret in directory, and lets it listen on
+// addresses other than loopback. Call it before the process uses the network. An empty directory means no credentials.
+Status set_node_credentials(const std::string& directory);
 // The bytes that this process has written to its streams.
 uint64_t count_sent_bytes();
 

@@ -1,5 +1,6 @@
 #include "scan/copy_load.h"
 
+#include "catalog/relation_privileges.h"
 #include "records/copy_text.h"
 #include "sql/copy/copy_reader.h"
 #include "sql/parser/quoting.h"
@@ -40,6 +41,13 @@ LoadOptions read_load_settings(const SessionSettings& settings) {
   options.since_lsn = Lsn(std::stoull(get_value(kSinceSetting)));
   options.read_options.value_format.time_zone = get_value("TimeZone");
   return options;
+}
+
+PrivilegeSet get_required_privileges(const LoadOptions& options) {
+  if (options.mode == LoadMode::kUpdate) return kUpdatePrivilege;
+  if (options.mode == LoadMode::kDelete) return kDeletePrivilege;
+  if (options.mode == LoadMode::kReplaceTable) return kInsertPrivilege | kTruncatePrivilege;
+  return options.policy == ConflictPolicy::kFail ? kInsertPrivilege : kInsertPrivilege | kUpdatePrivilege;
 }
 
 Error replace_command_line_hint(Error error) {
@@ -141,6 +149,10 @@ Task<Result<ExecutionResult>> load_from_client(LoadDriver& driver, const PgQuery
   SIDEDB_CO_ASSIGN(const CopyOptions copy_options, read_input_options(statement, *table));
   LoadText text(copy_options, connection, writer);
   LoadOptions options = read_load_settings(settings);
+  SessionAuthorization& authorization = connection.get_settings().get_authorization();
+  authorization.update_access(catalog->access);
+  SIDEDB_CO_TRY(authorization.check_requirements(
+      list_requirements(*catalog, {RelationKind::kTable, table}, get_required_privileges(options))));
   text.describe_text(options.read_options);
   options.inputs.push_back({.table = quote_identifier(table->schema_name) + "." + quote_identifier(table->name),
                             .read_stream = [&] { return text.read_chunk(); },

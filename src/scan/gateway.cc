@@ -1,6 +1,8 @@
 #include "scan/gateway.h"
 
-#include "pgwire/startup.h"
+#include "pgwire/client_startup.h"
+#include "pgwire/endpoint_credentials.h"
+#include "pgwire/peer_monitor.h"
 #include "scan/backend_pool.h"
 
 namespace sidedb {
@@ -27,16 +29,17 @@ Task<Ok> copy_stream(Stream& source, Stream& destination) {
 }
 
 // Returns a connection on which startup_packet has been sent.
-Task<Result<std::unique_ptr<Stream>>> open_connection(Address address, std::string startup_packet) {
+Task<Result<std::unique_ptr<Stream>>> open_connection(Address address, std::string startup_packet,
+                                                      std::string certificate_hash) {
   SIDEDB_CO_ASSIGN(std::unique_ptr<Stream> stream,
-                   co_await get_environment().get_network().connect(address, kConnectTimeout));
+                   co_await connect_as_gateway(address, std::move(certificate_hash), kConnectTimeout));
   SIDEDB_CO_TRY(co_await stream->write(startup_packet));
   co_return stream;
 }
 
 // Returns when the server has closed the connection, or is too slow to.
 Task<Status> deliver_cancel_request(Address address, std::string packet) {
-  SIDEDB_CO_ASSIGN(const std::unique_ptr<Stream> stream, co_await open_connection(address, packet));
+  SIDEDB_CO_ASSIGN(const std::unique_ptr<Stream> stream, co_await open_connection(address, packet, ""));
   const EventLoop::TimerId timer =
       get_current_loop().start_timer(get_monotonic_time() + kCancelTimeout, [&stream] { stream->close(); });
   char byte = 0;
@@ -45,10 +48,13 @@ Task<Status> deliver_cancel_request(Address address, std::string packet) {
   co_return Ok{};
 }
 
+using CredentialsPointer = std::shared_ptr<const EndpointCredentials>;
+
 // One listening address and the nodes behind it.
 class Proxy {
  public:
-  Proxy(const ClusterConfig& cluster, bool is_primary) : pool_(cluster, is_primary), is_primary_(is_primary) {}
+  Proxy(const ClusterConfig& cluster, CredentialsPointer credentials, bool is_primary)
+      : pool_(cluster, is_primary), credentials_(std::move(credentials)), is_primary_(is_primary) {}
 
   void start_serving(std::unique_ptr<Listener> listener) {
     spawn(pool_.probe_members());
@@ -63,43 +69,46 @@ class Proxy {
   }
 
  private:
-  Task<> serve_client(std::unique_ptr<Stream> client) {
-    const Result<StartupPacket> packet = co_await read_startup_packet(*client);
-    if (packet.has_error(ErrorCode::kUnavailable)) co_return;
-    Status status = Ok{};
-    if (!packet) {
-      status = packet.get_error();
-    } else if (std::holds_alternative<CancelKey>(packet->request)) {
-      co_await broadcast_cancel_request(packet->bytes);
-    } else {
-      status = co_await forward_connection(*client, packet->bytes);
-    }
-    if (!status) co_await send_fatal_error(*client, status.get_error());
+  Task<> serve_client(std::unique_ptr<Stream> stream) {
+    ClientStartup client(std::move(stream), credentials_.get());
+    const Result<StartupPacket> packet = co_await client.read_packet();
+    if (!packet) co_return co_await client.refuse_connection(packet.get_error());
+    if (std::holds_alternative<CancelKey>(packet->request)) co_return co_await broadcast_cancel_request(packet->bytes);
+    const Status status = co_await forward_connection(client, packet->bytes);
+    if (!status) co_await client.refuse_connection(status.get_error());
   }
 
   // A client takes the end of its cancel connection to mean that the request has been processed.
   Task<> broadcast_cancel_request(std::string packet) const {
-    std::vector<Task<Status>> deliveries;
+    std::vector<Future<Status>> deliveries;
     for (const Backend& backend : pool_.get_backends()) {
-      if (backend.connection_count == 0) continue;
-      deliveries.push_back(deliver_cancel_request(backend.config.get_sql_address(), packet));
+      // Behind a load balancer, the session may belong to another gateway.
+      if (backend.connection_count == 0 && !(backend.is_serving && (is_primary_ || backend.active_query_count > 0)))
+        continue;
+      deliveries.push_back(start_task(deliver_cancel_request(backend.config.get_sql_address(), packet)));
     }
-    co_await wait_for_all(std::move(deliveries));
+    // A stopped node does not complete the handshake.
+    const TimePoint deadline = get_monotonic_time() + kCancelTimeout;
+    for (const Future<Status>& delivery : deliveries) co_await delivery.wait_for(deadline - get_monotonic_time());
   }
 
   // Fails only before the first byte of a reply.
-  Task<Status> forward_connection(Stream& client, std::string startup_packet) {
+  Task<Status> forward_connection(ClientStartup& startup, std::string startup_packet) {
     const BackendPool::Reservation backend = co_await pool_.reserve_backend(kBackendTimeout);
     if (!backend) co_return make_unavailable_error({});
     const Result<std::unique_ptr<Stream>> server =
-        co_await open_connection(backend->config.get_sql_address(), startup_packet);
+        co_await open_connection(backend->config.get_sql_address(), startup_packet, startup.get_certificate_hash());
     if (!server) co_return make_unavailable_error(server.get_error().message);
-    const Future<> replies = start_task(copy_stream(**server, client));
-    const Future<> requests = start_task(copy_stream(client, **server));
+    // From here on, the server limits the time of the authentication.
+    const std::unique_ptr<Stream> client = startup.release_stream();
+    PeerMonitor client_monitor(*client);
+    PeerMonitor server_monitor(**server);
+    const Future<> replies = start_task(copy_stream(**server, *client));
+    const Future<> requests = start_task(copy_stream(*client, **server));
     while (!co_await requests.wait_for(kReplacementCheckInterval)) {
       // A stopped primary never closes its connections.
       if (!is_primary_ || !pool_.is_replaced(*backend)) continue;
-      client.close();
+      client->close();
       (*server)->close();
     }
     co_await replies;
@@ -112,13 +121,15 @@ class Proxy {
   }
 
   BackendPool pool_;
+  CredentialsPointer credentials_;
   bool is_primary_;
 };
 
 class Gateway final : public Node {
  public:
-  explicit Gateway(const ClusterConfig& cluster)
-      : scan_proxy_(cluster, /*is_primary=*/false), primary_proxy_(cluster, /*is_primary=*/true) {}
+  Gateway(const ClusterConfig& cluster, const CredentialsPointer& credentials)
+      : scan_proxy_(cluster, credentials, /*is_primary=*/false),
+        primary_proxy_(cluster, credentials, /*is_primary=*/true) {}
 
   Status start_serving(const NodeConfig& config) {
     Network& network = get_environment().get_network();
@@ -143,7 +154,8 @@ class Gateway final : public Node {
 }  // namespace
 
 Task<Result<std::unique_ptr<Node>>> start_gateway(const ClusterConfig& cluster, const NodeConfig& config) {
-  auto gateway = std::make_unique<Gateway>(cluster);
+  SIDEDB_CO_ASSIGN(const CredentialsPointer credentials, read_endpoint_credentials(cluster));
+  auto gateway = std::make_unique<Gateway>(cluster, credentials);
   SIDEDB_CO_TRY(gateway->start_serving(config));
   co_return gateway;
 }

@@ -1,4 +1,5 @@
-// The gateway: a stateless byte proxy in front of the scan workers and the primary.
+// The gateway: a stateless proxy in front of the scan workers and the primary. It ends a client's TLS and connects to
+// the server as a node. The server checks the client's password.
 //
 // Its SQL address hands each connection to the least busy live scan worker. Its bulk address hands each connection to
 // the active primary, and closes it when another node takes over. Cancel requests go to every node of the role: only

@@ -132,8 +132,12 @@ class ScanSession final : public BaseSession {
     }
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
     for (const ParseNode* node : SIDEDB_NODE_LIST(statement, relations)) {
-      SIDEDB_CO_TRY(resolve_relation(snapshot->get_catalog(), {node->range_var->schemaname, node->range_var->relname},
-                                     get_connection().get_settings().get_search_path()));
+      SIDEDB_CO_ASSIGN(
+          const CatalogRelation relation,
+          resolve_relation(snapshot->get_catalog(), {node->range_var->schemaname, node->range_var->relname},
+                           get_connection().get_settings().get_search_path()));
+      SIDEDB_CO_TRY(
+          check_may_lock(get_authorization(), snapshot->get_catalog(), relation, TableLockMode::kAccessShare));
     }
     co_return ExecutionResult{"LOCK TABLE"};
   }
@@ -199,6 +203,7 @@ class ScanSession final : public BaseSession {
                                         {get_transaction().isolation_level, get_transaction().is_read_only}, name));
       return std::move(setting.value);
     };
+    request.check_privileges = std::bind_front(&SessionAuthorization::check_requirements, &get_authorization());
     request.search_path = get_connection().get_settings().get_search_path();
     return std::make_unique<RunningQuery>(services_.engine.create_query(std::move(request)), services_.query_pool,
                                           services_.metrics);
@@ -215,15 +220,38 @@ class ScanSession final : public BaseSession {
         {"transaction_timestamp", transaction_time},
         {"statement_timestamp", Value::make_integer(get_current_timestamp())},
         {"version", Value::make_string(fmt::format("PostgreSQL {} compatible, SideDB scan worker", server_version))},
-        {"current_user", Value::make_string(connection.get_startup_request().user)},
+        {"current_user", Value::make_string(get_authorization().get_current_user_name())},
+        {"session_user", Value::make_string(get_authorization().get_session_user_name())},
         {"current_database", Value::make_string(connection.get_startup_request().database)},
         {"current_schema", schema == nullptr ? Value() : Value::make_string(schema->name)},
         {"pg_backend_pid", Value::make_integer(connection.get_process_id())},
         {"pg_is_in_recovery", Value::make_boolean(true)}};
   }
 
-  // The position of the next statement: the one that the session set, the transaction's, or the latest.
+  SessionAuthorization& get_authorization() const { return get_connection().get_settings().get_authorization(); }
+
+  Task<Status> refresh_authorization() override {
+    SIDEDB_CO_ASSIGN(const CatalogPointer catalog,
+                     co_await run_interruptibly(services_.load_driver.read_latest_catalog()));
+    get_authorization().update_access(catalog->access);
+    co_return Ok{};
+  }
+
+  // Also gives the session the newest grants, because an older position must not restore a revoked privilege.
   Task<Result<SnapshotPointer>> acquire_snapshot() {
+    const bool is_latest =
+        !transaction_snapshot_ && get_connection().get_settings().get_setting(kSnapshotSetting)->value == "0";
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await pin_position());
+    if (is_latest || get_authorization().is_administrator()) {
+      get_authorization().update_access(snapshot->get_catalog().access);
+    } else {
+      SIDEDB_CO_TRY(co_await refresh_authorization());
+    }
+    co_return snapshot;
+  }
+
+  // The position of the next statement: the one that the session set, the transaction's, or the latest.
+  Task<Result<SnapshotPointer>> pin_position() {
     begin_implicit_transaction();
     Lsn lsn;
     std::ignore = absl::SimpleAtoi(get_connection().get_settings().get_setting(kSnapshotSetting)->value, &lsn.value);

@@ -1,5 +1,6 @@
 #include "scan/scan_worker.h"
 
+#include "pgwire/endpoint_credentials.h"
 #include "pgwire/wire_server.h"
 #include "runtime/bulk_gate.h"
 #include "runtime/file_system.h"
@@ -17,7 +18,8 @@ constexpr uint32_t kMaximumConnections = 1000;
 // Sessions, scans and DuckDB run on bulk threads. The creating loop keeps status and lease renewal.
 class ScanWorker final : public Node {
  public:
-  ScanWorker(const ClusterConfig& cluster, const NodeConfig& config)
+  ScanWorker(const ClusterConfig& cluster, const NodeConfig& config,
+             std::shared_ptr<const EndpointCredentials> credentials)
       : cluster_(cluster),
         config_(config),
         gate_(BulkGate::start_gate(cluster, config)),
@@ -25,7 +27,7 @@ class ScanWorker final : public Node {
         query_pool_(
             gate_->create_thread_pool("scan-query", kMaximumRunningQueries, gate_->get_priority(), BulkClass::kScan)),
         lease_client_(PageClient::create(cluster, /*catalog_source=*/nullptr)),
-        wire_server_(make_server_options()) {}
+        wire_server_(make_server_options(std::move(credentials))) {}
 
   Task<Status> start_serving() {
     SIDEDB_CO_ASSIGN(std::unique_ptr<Listener> listener,
@@ -67,7 +69,7 @@ class ScanWorker final : public Node {
             metrics_,    *load_driver_, config_.settings};
   }
 
-  WireServerOptions make_server_options() {
+  WireServerOptions make_server_options(std::shared_ptr<const EndpointCredentials> credentials) {
     const std::vector<const NodeConfig*> workers = cluster_.list_nodes(Role::kScanWorker);
     const auto worker_index = std::ranges::find(workers, config_.name, &NodeConfig::name) - workers.begin();
     return {.create_handler = [this](SessionContext& context) -> Task<Result<std::unique_ptr<SessionHandler>>> {
@@ -76,7 +78,12 @@ class ScanWorker final : public Node {
             .setting_definitions = list_scan_settings(),
             .first_process_id = static_cast<uint32_t>(1 + worker_index * kMaximumConnections),
             .process_id_count = kMaximumConnections,
-            .memory_bytes = config_.settings.memory_bytes};
+            .memory_bytes = config_.settings.memory_bytes,
+            .read_access = [this]() -> Task<Result<AccessPointer>> {
+              SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await load_driver_->read_latest_catalog());
+              co_return catalog->access;
+            },
+            .credentials = std::move(credentials)};
   }
 
   const ClusterConfig& cluster_;
@@ -99,7 +106,8 @@ class ScanWorker final : public Node {
 }  // namespace
 
 Task<Result<std::unique_ptr<Node>>> start_scan_worker(const ClusterConfig& cluster, const NodeConfig& config) {
-  auto worker = std::make_unique<ScanWorker>(cluster, config);
+  SIDEDB_CO_ASSIGN(auto credentials, read_endpoint_credentials(cluster));
+  auto worker = std::make_unique<ScanWorker>(cluster, config, std::move(credentials));
   SIDEDB_CO_TRY(co_await worker->start_serving());
   co_return worker;
 }

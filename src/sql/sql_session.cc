@@ -1,5 +1,6 @@
 #include "sql/sql_session.h"
 
+#include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/copy/copy_from.h"
@@ -182,6 +183,11 @@ class SqlSession final : public BaseSession {
   }
 
   Task<Status> start_portal(Portal& portal) override { return start_plan(state_, portal); }
+
+  Task<Status> refresh_authorization() override {
+    get_authorization(state_);
+    co_return Ok{};
+  }
 
   void begin_transaction() override { engine_->begin_transaction(); }
   Task<Status> commit_transaction() override {

@@ -34,7 +34,15 @@ def test_sysbench_prepares_runs_and_cleans_up(cluster):
     with cluster.connect_primary() as primary:
         command = [root / "bin/sysbench", root / "share/sysbench/oltp_read_write.lua", "--db-driver=pgsql"]
         command += [f"--pgsql-host={primary.info.host}", f"--pgsql-port={primary.info.port}"]
-        command += ["--pgsql-user=sidedb", "--pgsql-db=sidedb", "--tables=2", "--threads=4", "--events=200", "--time=0"]
+        command += [
+            "--pgsql-user=sidedb",
+            f"--pgsql-password={cluster.read_password()}",
+            "--pgsql-db=sidedb",
+            "--tables=2",
+            "--threads=4",
+            "--events=200",
+            "--time=0",
+        ]
         run_program(*command, "prepare", env=environment)
         assert re.search(r"transactions: +200 ", run_program(*command, "run", env=environment).stdout)
         for table in ("sbtest1", "sbtest2"):

@@ -23,19 +23,23 @@ def get_server_address(url):
         return f"{connection.info.host}:{connection.info.port}"
 
 
-def run_jdbc_client(url, mode):
+def run_jdbc_client(url, mode, cluster=None):
+    """With cluster, the driver verifies its certificate and sends its password."""
     driver = DEPENDENCY_DIRECTORY / "debian/usr/share/java/postgresql.jar"
     options = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Duser.timezone=Europe/Berlin", "-cp", driver]
     jdbc_url = f"jdbc:postgresql://{get_server_address(url)}/sidedb?user=sidedb"
+    if cluster:
+        root_certificate = cluster.credentials_directory / "root.crt"
+        jdbc_url += f"&password={cluster.read_password()}&sslmode=verify-full&sslrootcert={root_certificate}"
     return run_program("java", *options, DIRECTORY / "JdbcClient.java", jdbc_url, mode).stdout.splitlines()
 
 
-def test_jdbc_metadata(reference, endpoint_url):
-    assert run_jdbc_client(endpoint_url, "metadata") == run_jdbc_client(reference.url, "metadata")
+def test_jdbc_metadata(cluster, reference, endpoint_url):
+    assert run_jdbc_client(endpoint_url, "metadata", cluster) == run_jdbc_client(reference.url, "metadata")
 
 
 def test_jdbc_batches_generated_keys_and_fetch_size(cluster, reference):
-    lines = run_jdbc_client(cluster.primary_url, "rows")
+    lines = run_jdbc_client(cluster.primary_url, "rows", cluster)
     assert lines == run_jdbc_client(reference.url, "rows")
     assert {"batch: 300", "violation: 23505"} <= set(lines)
 
@@ -43,10 +47,12 @@ def test_jdbc_batches_generated_keys_and_fetch_size(cluster, reference):
 def test_node_postgres(cluster, reference):
     def run_client(url):
         environment = {**os.environ, "NODE_PATH": str(DEPENDENCY_DIRECTORY / "node/node_modules")}
-        node_url = f"postgresql://sidedb@{get_server_address(url)}/sidedb"
-        return run_program("node", DIRECTORY / "node_client.js", node_url, env=environment).stdout.splitlines()
+        return run_program("node", DIRECTORY / "node_client.js", url, env=environment).stdout.splitlines()
 
-    lines = run_client(cluster.primary_url)
+    url = cluster.run_command("url", "stable-primary", "--with-password").stdout.strip()
+    tls_parameters = f"sslmode=verify-full&sslrootcert={cluster.credentials_directory}/root.crt"
+    lines = run_client(url.replace("sslmode=disable", tls_parameters))
+    assert lines == run_client(url)
     assert lines == run_client(reference.url)
     assert len(lines) == 8
 

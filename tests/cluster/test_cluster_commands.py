@@ -50,7 +50,8 @@ def test_a_node_cannot_run_twice(cluster):
         ("cache_bytes", "cache_size", 'unknown setting "cache_size"'),
         ("'gateway'", "'gatewy'", 'node key "role"'),
         ("'log-2'", "'log-1'", "log-1 repeats"),
-        ("[[node]]", "[[node]", "cluster.toml:1:"),
+        ("[security]", "[security", "cluster.toml:1:"),
+        ("credentials_directory", "directory", "[security] must have credentials_directory"),
     ],
 )
 def test_a_bad_cluster_file_names_the_cause(cluster, tmp_path, old, new, message):

@@ -6,14 +6,12 @@ import signal
 
 import psycopg
 import pytest
-from psycopg import conninfo, errors
+from psycopg import errors
 from support.cluster import wait_until
 
 
 def connect_stable_primary(cluster):
-    """The gateway's address for the primary is the port before that of the scan endpoint."""
-    port = int(conninfo.conninfo_to_dict(cluster.scan_url)["port"]) - 1
-    return psycopg.connect(cluster.scan_url, port=port, autocommit=True)
+    return psycopg.connect(cluster.get_status()["stable_primary_url"], autocommit=True)
 
 
 def list_connection_counts(cluster):

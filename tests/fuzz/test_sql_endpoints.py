@@ -11,6 +11,7 @@ import re
 import socket
 import struct
 
+import psycopg
 import pytest
 from psycopg import pq
 from support.cluster import REPOSITORY
@@ -180,16 +181,28 @@ def test_mutated_message_sequences(connection, seed):
         (b"E", b"p\0" + struct.pack("!i", 0)),
         (b"S", b""),
     ]
+    login_messages = [
+        (b"", b"\0\3\0\0user\0sidedb\0TimeZone\0UTC\0\0"),
+        (b"p", b"SCRAM-SHA-256\0" + struct.pack("!i", 9) + b"n,,n=,r=a"),
+    ]
     generator = random.Random(seed)
     for _ in range(INPUT_COUNT // 10):
-        session = [(b"", b"\0\3\0\0user\0sidedb\0TimeZone\0UTC\0\0"), *messages]
+        session = [*login_messages, *messages]
         for _ in range(generator.randint(1, 3)):
             position = generator.randrange(len(session))
             kind, body = session[position]
             session[position : position + 1] = generator.choice(
                 [[], [(kind, mutate_bytes(generator, body))], [(kind, body), generator.choice(messages)]]
             )
-        with socket.create_connection((connection.info.host, connection.info.port), timeout=120) as client:
+        with contextlib.ExitStack() as stack:
+            if session[: len(login_messages)] == login_messages:
+                # libpq logs in, so that the other messages reach a session.
+                del session[: len(login_messages)]
+                logged_in = stack.enter_context(contextlib.closing(psycopg.connect(connection.info.dsn)))
+                client = stack.enter_context(socket.fromfd(logged_in.fileno(), socket.AF_INET, socket.SOCK_STREAM))
+            else:
+                client = stack.enter_context(socket.create_connection((connection.info.host, connection.info.port)))
+            client.settimeout(120)
             # The server may refuse the session, and close the socket, at any message.
             with contextlib.suppress(ConnectionError):
                 client.sendall(b"".join(encode_message(*message) for message in [*session, (b"X", b"")]))

@@ -5,7 +5,6 @@ from support.sql_results import run_simple_query
 
 UNSUPPORTED_STATEMENTS = {
     "PREPARE TRANSACTION 'x'": "two-phase commit",
-    "SET ROLE other": "role",
     "COPY t FROM STDIN WHERE a > 1": "WHERE",
     "DECLARE c BINARY CURSOR FOR SELECT 1": "BINARY",
     "CREATE VIEW v AS TABLE t WITH CHECK OPTION": "WITH CHECK OPTION",

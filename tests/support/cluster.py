@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -49,6 +50,7 @@ class Cluster:
         self.directory = Path(directory)
         self.cluster_file = self.directory / "cluster.toml"
         self.import_directory = self.directory / "import"
+        self.credentials_directory = self.directory / "credentials"
 
     def start(self, *options, settings=()):
         """Creates the cluster with `cluster up` options and [ROLE.]NAME=VALUE settings, or restarts it."""
@@ -89,6 +91,13 @@ class Cluster:
 
     def start_node(self, name):
         run_program(self.executable, "cluster", "start", "--dir", self.directory, name)
+
+    def read_password(self):
+        """The administrator's, for drivers that do not read the password file that the URLs name."""
+        return (self.credentials_directory / "pgpass").read_text().strip().split(":", 4)[4]
+
+    def format_file_without_credentials(self):
+        return re.sub(r"\[security\]\n.*\n", "", self.cluster_file.read_text())
 
     def connect_primary(self, **options):
         return psycopg.connect(self.primary_url, **{"autocommit": True, **options})

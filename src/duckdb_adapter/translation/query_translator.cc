@@ -50,6 +50,8 @@ TranslatedQuery translate_query(const QueryRequest& request, std::span<const Typ
   context.outermost_select = (result.is_explain ? *statement.explain_stmt->query : statement).select_stmt;
   Subquery query = translate_select(context, nullptr, *context.outermost_select);
   get_or_throw(context.binding.check_parameter_types());
+  if (parameter_values && request.check_privileges)
+    get_or_throw(request.check_privileges(context.plan.privilege_requirements));
   ExecutionContext execution;
   for (const ExpressionPointer& expression : context.plan.constant_checks) {
     if (parameter_values) get_or_throw(check_constant_subexpressions(*expression, execution));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/relation_privileges.h"
 #include "sql/binder/name_scope.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/system_relation.h"
@@ -64,6 +65,9 @@ Result<CatalogRelation> BindContext::resolve_relation(const QualifiedName& name)
   }
   if (relation && name.schema_name.empty())
     plan_.add_shadowing_names(relation->get_qualified_name(), get_search_path());
+  if (!relation) return relation;
+  for (PrivilegeRequirement& requirement : list_requirements(catalog_, *relation, 0))
+    plan_.add_privilege_requirement(std::move(requirement));
   return relation;
 }
 

@@ -30,7 +30,7 @@ constexpr ValueFunction kValueFunctions[] = {
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_ROLE, "current_user", TypeId::kName},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_USER, "current_user", TypeId::kName},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_USER, "current_user", TypeId::kName},
-    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_SESSION_USER, "current_user", TypeId::kName},
+    {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_SESSION_USER, "session_user", TypeId::kName},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_CATALOG, "current_database", TypeId::kName},
     {PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_SCHEMA, "current_schema", TypeId::kName},
 };

@@ -1,6 +1,7 @@
 // Binds FOR UPDATE and FOR SHARE.
 #include <algorithm>
 
+#include "catalog/relation_privileges.h"
 #include "sql/binder/select_binder.h"
 
 namespace sidedb {
@@ -55,6 +56,7 @@ class LockingBinder {
 
   Status lock_table(TableReference& reference) {
     reference.lock_mode = TableLockMode::kRowShare;
+    context_.get_plan().add_privilege_requirement({describe_object(*reference.table), kUpdatePrivilege});
     query_.is_volatile = true;
     std::string_view& writing_command = context_.get_plan().writing_command;
     if (writing_command.empty()) writing_command = "SELECT FOR UPDATE";

@@ -1,5 +1,6 @@
 #include "sql/binder/modification_binder.h"
 
+#include "catalog/relation_privileges.h"
 #include "sql/binder/assignment_binder.h"
 #include "sql/binder/clause_binder.h"
 #include "sql/binder/insert_binder.h"
@@ -19,6 +20,11 @@ class ModificationBinder {
     SIDEDB_TRY(bind_target(statement, "INSERT"));
     SIDEDB_ASSIGN(PlanNodePointer root, bind_insert(context_, with_scope_, statement, *target_));
     SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
+    require_privileges(kInsertPrivilege);
+    if (const PgQuery__OnConflictClause* clause = statement.on_conflict_clause) {
+      if (clause->infer != nullptr) require_privileges(kSelectPrivilege);
+      if (clause->action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE) require_privileges(kUpdatePrivilege);
+    }
     return finish_statement(std::move(root), "Insert");
   }
 
@@ -28,6 +34,7 @@ class ModificationBinder {
     SIDEDB_ASSIGN(RowAssignments assignments,
                   bind_assignments(context_, scope_, *target_->table, SIDEDB_NODE_LIST(statement, target_list)));
     SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
+    require_privileges(kUpdatePrivilege);
     SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(RowLockMode::kNoKeyUpdate));
     return finish_statement(make_update_node(std::move(input), *target_, std::move(assignments)), "Update");
   }
@@ -36,6 +43,7 @@ class ModificationBinder {
     SIDEDB_TRY(bind_target(statement, "DELETE"));
     SIDEDB_TRY(bind_input(SIDEDB_NODE_LIST(statement, using_clause), statement.where_clause));
     SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
+    require_privileges(kDeletePrivilege);
     SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(RowLockMode::kUpdate));
     return finish_statement(make_delete_node(std::move(input), *target_), "Delete");
   }
@@ -49,6 +57,12 @@ class ModificationBinder {
     context_.get_plan().must_run_to_completion = true;
     input_ = {make_row_source(BaseTableSource{target_}), list_table_names(*target_)};
     return Ok{};
+  }
+
+  // Call it once all clauses are bound. It adds SELECT if any of them reads a column of the target.
+  void require_privileges(PrivilegeSet privileges) const {
+    if (!target_->column_slots.empty()) privileges |= kSelectPrivilege;
+    context_.get_plan().add_privilege_requirement({describe_object(*target_->table), privileges});
   }
 
   Status bind_input(ParseNodeList from_items, const ParseNode* where_clause) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include "types/record.h"
 
+#include "catalog/relation_privileges.h"
+
 namespace sidedb {
 
 Status NamedRelation::expose_columns(RelationNames& names, const PgQuery__Alias* alias) const {
@@ -38,12 +40,15 @@ Result<NamedRelation> resolve_named_relation(BindContext& context, const View* v
     for (const ViewRelation& binding : view->relations) {
       if (binding.written_name != name.name || binding.written_schema_name != name.schema_name) continue;
       const CatalogRelation relation = find_relation(context.get_catalog(), binding.object_id);
-      if (relation) return NamedRelation{name, relation, &binding};
+      if (!relation) continue;
+      context.get_plan().add_privilege_requirement({describe_object(relation), kSelectPrivilege, view->id});
+      return NamedRelation{name, relation, &binding};
     }
     return make_error(ErrorCode::kUndefinedTable, R"(relation "{}" of view "{}" does not exist)", name, view->name);
   }
   SIDEDB_ASSIGN(const CatalogRelation relation, context.resolve_relation(name));
   if (relation.kind == RelationKind::kSequence) return make_unsupported_error("a sequence in FROM");
+  context.get_plan().add_privilege_requirement({describe_object(relation), kSelectPrivilege});
   if (relation.kind == RelationKind::kTable || relation.view) return NamedRelation{name, relation};
   return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name);
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/copy/copy_reader.h"
 #include "sql/parser/quoting.h"
@@ -141,6 +142,7 @@ Task<Result<ExecutionResult>> copy_from_client(SessionState& session, const PgQu
   ExecutionContext context{.session = &session, .statement_timestamp = get_current_timestamp()};
   SIDEDB_CO_ASSIGN(const auto table,
                    co_await lock_table_by_name(session, *statement.relation, TableLockMode::kRowExclusive));
+  SIDEDB_CO_TRY(check_relation_privileges(session, {RelationKind::kTable, table}, kInsertPrivilege));
   SIDEDB_CO_TRY(session.check_writable("COPY FROM"));
   SIDEDB_CO_ASSIGN(const CopyOptions options, read_input_options(statement, *table));
   CopySource source(options, session, writer);

@@ -1,6 +1,7 @@
 // ALTER TABLE with a list of subcommands.
 #include <algorithm>
 
+#include "sql/access/access_statements.h"
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/object_dropper.h"
@@ -204,6 +205,10 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
   if (const RelationKind kind = *find_relation_kind(statement.objtype); kind != RelationKind::kTable)
     SIDEDB_CO_TRY(check_relation_kind(relation, kind));
   if (relation.table) SIDEDB_CO_TRY(context.check_table_not_in_use(*relation.table));
+  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, cmds)) {
+    if (const PgQuery__RoleSpec* owner = node->alter_table_cmd->newowner)
+      SIDEDB_CO_TRY(change_relation_owner(context, relation, *owner));
+  }
   if (passes.empty()) co_return Ok{};
   if (relation.view && passes.begin()->second.front()->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault) {
     co_return make_unsupported_error("a default for a column of a view");

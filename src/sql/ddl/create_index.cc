@@ -1,3 +1,4 @@
+#include "sql/access/access_checks.h"
 #include "sql/ddl/constraint_definition.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/staged_building.h"
@@ -51,6 +52,7 @@ Task<Result<std::shared_ptr<const Table>>> find_online_table(DdlContext& context
   for (MapId locked_map;;) {
     const auto table = resolve_table(*context.get_catalog(), name, context.get_search_path());
     if (!table) co_return nullptr;
+    SIDEDB_CO_TRY(check_relation_owner(session, {RelationKind::kTable, *table}));
     if (std::exchange(locked_map, (*table)->id) == (*table)->id) {
       session.begin_statement();
       SIDEDB_CO_ASSIGN(const bool is_large, co_await is_large_table(context, **table));

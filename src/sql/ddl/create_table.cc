@@ -1,6 +1,7 @@
 // CREATE TABLE, with LIKE too.
 #include <algorithm>
 
+#include "sql/access/access_checks.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/sequence_definition.h"
@@ -73,6 +74,7 @@ class TableCreator {
     if (!relation.view && relation.kind != RelationKind::kTable) {
       return make_error(ErrorCode::kWrongObjectType, "relation \"{}\" is invalid in LIKE clause", name.name);
     }
+    SIDEDB_TRY(check_relation_privileges(context_.get_session(), relation, kSelectPrivilege));
     const LikeClause like{relation.table, clause.options};
     for (Column column : relation.view ? relation.view->columns : relation.table->columns) {
       SIDEDB_TRY(check_column_type(column.type.id));

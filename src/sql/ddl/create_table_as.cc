@@ -1,4 +1,5 @@
 // CREATE TABLE AS.
+#include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
@@ -71,6 +72,7 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
     options.newest_usable_index = MapId(*transaction.snapshot_object_id);
   }
   SIDEDB_CO_ASSIGN(const auto query, plan_statement(*statement.query, *context.get_catalog(), options));
+  SIDEDB_CO_TRY(get_authorization(context.get_session()).check_requirements(query->privilege_requirements));
   SIDEDB_CO_ASSIGN(const Table table, build_definition(context, *name, *query, SIDEDB_NODE_LIST(target, col_names)));
   SIDEDB_CO_TRY(context.change_catalog(PutTable{table}));
   if (target.skip_data != 0) co_return ExecutionResult{kCommand};

@@ -1,6 +1,7 @@
 // CREATE [OR REPLACE] VIEW. A view is stored as the text of its query, and the objects that its names denote.
 #include <algorithm>
 
+#include "sql/access/access_checks.h"
 #include "sql/binder/select_binder.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
@@ -93,10 +94,16 @@ Task<Status> create_view(DdlContext& context, const PgQuery__ViewStmt& statement
   if (existing) {
     SIDEDB_CO_TRY(statement.replace != 0 ? check_relation_kind(existing, RelationKind::kView)
                                          : context.check_relation_name_unused(name));
+    SIDEDB_CO_TRY(check_relation_owner(context.get_session(), existing));
   }
   View view{existing ? existing.view->id : ObjectId(context.get_next_id()), name.schema_name, name.name};
   SIDEDB_CO_ASSIGN(view.definition, extract_query_text(statement_text));
   SIDEDB_CO_TRY(bind_definition(context, statement, view));
+  // Its relations are later found by id, so this is the only check of USAGE on their schemas.
+  for (const ViewRelation& relation : view.relations) {
+    const CatalogPointer catalog = context.get_catalog();
+    SIDEDB_CO_TRY(check_relation_privileges(context.get_session(), find_relation(*catalog, relation.object_id), 0));
+  }
   if (existing) {
     SIDEDB_CO_TRY(keep_old_columns(*existing.view, view));
     view.comment = existing.view->comment;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "pgwire/portal_store.h"
+#include "sql/access/access_statements.h"
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/session/sql_statement.h"
 #include "types/utf8.h"
@@ -73,30 +74,42 @@ Task<Status> DdlContext::lock_map(MapId map, TableLockMode mode) {
 }
 
 // The table comes first, so that waiting for its users does not block the DDL of other tables.
-Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, TableLockMode mode) {
+Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, TableLockMode mode,
+                                                        PrivilegeSet privileges) {
+  const auto find_permitted_relation = [&]() -> Result<CatalogRelation> {
+    relation_catalog_ = get_catalog();
+    CatalogRelation relation = find_relation(*relation_catalog_, name, get_search_path());
+    if (!relation) return relation;
+    if (privileges != 0) SIDEDB_TRY(check_relation_kind(relation, RelationKind::kTable));
+    SIDEDB_TRY(privileges == 0 ? check_relation_owner(session_, relation)
+                               : check_relation_privileges(session_, relation, privileges));
+    return relation;
+  };
   const auto get_lock_id = [](const CatalogRelation& relation) {
     return relation.table ? relation.table->id : relation.view ? relation.view->get_lock_id() : MapId();
   };
   while (true) {
-    const MapId locked_map = get_lock_id(find_relation(*get_catalog(), name, get_search_path()));
+    // This first check keeps other users from queuing for the lock, which would block the table's transactions.
+    SIDEDB_CO_ASSIGN(CatalogRelation relation, find_permitted_relation());
+    const MapId locked_map = get_lock_id(relation);
     if (locked_map) SIDEDB_CO_TRY(co_await lock_map(locked_map, mode));
     SIDEDB_CO_TRY(co_await lock_schema());
-    relation_catalog_ = get_catalog();
-    CatalogRelation relation = find_relation(*relation_catalog_, name, get_search_path());
+    SIDEDB_CO_ASSIGN(relation, find_permitted_relation());
     if (!get_lock_id(relation) || get_lock_id(relation) == locked_map) co_return relation;
   }
 }
 
 Task<Result<CatalogRelation>> DdlContext::lock_existing_relation(const PgQuery__RangeVar& name, bool is_optional,
-                                                                 TableLockMode mode) {
+                                                                 TableLockMode mode, PrivilegeSet privileges) {
   SIDEDB_CO_ASSIGN(const QualifiedName qualified_name, read_relation_name(name));
-  SIDEDB_CO_ASSIGN(CatalogRelation relation, co_await lock_relation(qualified_name, mode));
+  SIDEDB_CO_ASSIGN(CatalogRelation relation, co_await lock_relation(qualified_name, mode, privileges));
   if (!relation) SIDEDB_CO_TRY(fail_unless_skipped(make_missing_error(qualified_name), is_optional));
   co_return relation;
 }
 
-Task<Result<ObjectId>> DdlContext::lock_table(const PgQuery__RangeVar& name, TableLockMode mode) {
-  SIDEDB_CO_ASSIGN(const CatalogRelation relation, co_await lock_existing_relation(name, false, mode));
+Task<Result<ObjectId>> DdlContext::lock_table(const PgQuery__RangeVar& name, TableLockMode mode,
+                                              PrivilegeSet privileges) {
+  SIDEDB_CO_ASSIGN(const CatalogRelation relation, co_await lock_existing_relation(name, false, mode, privileges));
   SIDEDB_CO_TRY(check_relation_kind(relation, RelationKind::kTable));
   co_return relation.get_object_id();
 }
@@ -128,7 +141,10 @@ Status DdlContext::change_catalog(CatalogChange change) const {
     const std::shared_ptr<const Table> previous = get_table(table.get_object_id());
     std::erase_if(table.pending_indexes, [&](const Index& index) { return !does_index_fit(index, *previous, table); });
   }
-  return session_.engine.change_catalog(std::move(change));
+  std::optional<ChangeAccess> access =
+      define_new_relation_access(*get_catalog(), change, get_authorization(session_).get_current_roles().role);
+  SIDEDB_TRY(session_.engine.change_catalog(std::move(change)));
+  return access ? session_.engine.change_catalog(*std::move(access)) : Ok{};
 }
 
 Status DdlContext::edit_table(ObjectId table, absl::FunctionRef<void(Table&)> edit) const {
@@ -151,6 +167,7 @@ Result<QualifiedName> DdlContext::qualify_new_name(const PgQuery__RangeVar& name
     result.schema_name = schema->name;
   }
   if (catalog->find_schema(result.schema_name) == nullptr) return make_missing_schema_error(result.schema_name);
+  SIDEDB_TRY(check_may_create_in(session_, result.schema_name));
   return result;
 }
 

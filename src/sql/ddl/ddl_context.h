@@ -27,14 +27,17 @@ class DdlContext {
 
   Task<Status> lock_schema();
   // Locks the relation's table or view, if it has one, and then the schema. Returns the relation under those locks, or
-  // kNone. It stays valid until the next call.
-  Task<Result<CatalogRelation>> lock_relation(QualifiedName name, TableLockMode mode = TableLockMode::kAccessExclusive);
+  // kNone. It stays valid until the next call. The current user must own it, unless privileges is set: it must then
+  // be a table on which the user has those.
+  Task<Result<CatalogRelation>> lock_relation(QualifiedName name, TableLockMode mode = TableLockMode::kAccessExclusive,
+                                              PrivilegeSet privileges = 0);
   // The same, but a missing relation is an error unless is_optional.
   Task<Result<CatalogRelation>> lock_existing_relation(const PgQuery__RangeVar& name, bool is_optional = false,
-                                                       TableLockMode mode = TableLockMode::kAccessExclusive);
+                                                       TableLockMode mode = TableLockMode::kAccessExclusive,
+                                                       PrivilegeSet privileges = 0);
   // The same for a table, which must exist.
-  Task<Result<ObjectId>> lock_table(const PgQuery__RangeVar& name,
-                                    TableLockMode mode = TableLockMode::kAccessExclusive);
+  Task<Result<ObjectId>> lock_table(const PgQuery__RangeVar& name, TableLockMode mode = TableLockMode::kAccessExclusive,
+                                    PrivilegeSet privileges = 0);
   // The schema is locked already.
   Task<Status> lock_table(ObjectId table);
   Task<Status> lock_view(const View& view);
@@ -49,12 +52,13 @@ class DdlContext {
   uint32_t get_next_id() const { return get_catalog()->last_object_id + 1; }
   // The table exists.
   std::shared_ptr<const Table> get_table(ObjectId table) const;
-  // A PutTable loses the pending indexes that no longer fit the table, whose builds then fail.
+  // A PutTable loses the pending indexes that no longer fit the table, whose builds then fail. A new relation gets
+  // the current user as its owner.
   Status change_catalog(CatalogChange change) const;
   Status edit_table(ObjectId table, absl::FunctionRef<void(Table&)> edit) const;
   Status edit_column(ObjectId table, ColumnId column, absl::FunctionRef<void(Column&)> edit) const;
 
-  // The qualified name of a relation to be created.
+  // The qualified name of a relation to be created, in a schema in which the current user may do that.
   Result<QualifiedName> qualify_new_name(const PgQuery__RangeVar& name) const;
   // The same for an unused name. nullopt, after a notice, if it is taken and if_not_exists is set.
   Result<std::optional<QualifiedName>> choose_relation_name(const PgQuery__RangeVar& name, bool if_not_exists) const;

@@ -1,6 +1,6 @@
 #include "sql/ddl/ddl_statements.h"
 
-#include "sql/ddl/ddl_context.h"
+#include "sql/access/access_statements.h"
 
 namespace sidedb {
 namespace {
@@ -35,6 +35,31 @@ Result<Command> make_object_command(std::string_view verb, PgQuery__ObjectType t
   return make_unsupported_error(fmt::format("{} {}", verb, format_object_type(type)));
 }
 
+Result<Command> make_access_command(DdlContext& context, const ParseNode& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:
+      return Command{"CREATE ROLE", create_role(context, *node.create_role_stmt)};
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
+      return Command{"ALTER ROLE", alter_role(context, *node.alter_role_stmt)};
+    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
+      return Command{"DROP ROLE", drop_roles(context, *node.drop_role_stmt)};
+    case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
+      return Command{node.grant_role_stmt->is_grant != 0 ? "GRANT ROLE" : "REVOKE ROLE",
+                     change_memberships(context, *node.grant_role_stmt)};
+    case PG_QUERY__NODE__NODE_GRANT_STMT:
+      return Command{node.grant_stmt->is_grant != 0 ? "GRANT" : "REVOKE", change_privileges(context, *node.grant_stmt)};
+    case PG_QUERY__NODE__NODE_ALTER_DEFAULT_PRIVILEGES_STMT:
+      return Command{"ALTER DEFAULT PRIVILEGES",
+                     change_default_privileges(context, *node.alter_default_privileges_stmt)};
+    case PG_QUERY__NODE__NODE_REASSIGN_OWNED_STMT:
+      return Command{"REASSIGN OWNED", reassign_owned(context, *node.reassign_owned_stmt)};
+    case PG_QUERY__NODE__NODE_DROP_OWNED_STMT:
+      return Command{"DROP OWNED", drop_owned(context, *node.drop_owned_stmt)};
+    default:
+      return make_unsupported_error(node);
+  }
+}
+
 Result<Command> make_command(DdlContext& context, const ParseNode& node, std::string_view text) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
@@ -53,6 +78,8 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node, std::st
       return make_object_command("ALTER", node.alter_table_stmt->objtype, alter_table(context, *node.alter_table_stmt));
     case PG_QUERY__NODE__NODE_RENAME_STMT: {
       const PgQuery__RenameStmt& statement = *node.rename_stmt;
+      if (statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_ROLE)
+        return Command{"ALTER ROLE", rename_role(context, statement)};
       const bool is_column = statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN;
       return make_object_command("ALTER", is_column ? statement.relation_type : statement.rename_type,
                                  rename_object(context, statement));
@@ -62,7 +89,7 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node, std::st
                                  move_relation(context, *node.alter_object_schema_stmt));
     case PG_QUERY__NODE__NODE_ALTER_OWNER_STMT:
       return make_object_command("ALTER", node.alter_owner_stmt->object_type,
-                                 change_owner(context, *node.alter_owner_stmt));
+                                 change_schema_owner(context, *node.alter_owner_stmt));
     case PG_QUERY__NODE__NODE_DROP_STMT:
       return make_object_command("DROP", node.drop_stmt->remove_type, drop_objects(context, *node.drop_stmt));
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
@@ -75,7 +102,7 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node, std::st
       return Command{node.vacuum_stmt->is_vacuumcmd != 0 ? "VACUUM" : "ANALYZE",
                      vacuum_tables(context, *node.vacuum_stmt), false};
     default:
-      return make_unsupported_error(node);
+      return make_access_command(context, node);
   }
 }
 

@@ -26,8 +26,7 @@ Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statemen
 Task<Status> truncate_tables(DdlContext& context, const PgQuery__TruncateStmt& statement);
 Task<Status> set_comment(DdlContext& context, const PgQuery__CommentStmt& statement);
 Task<Status> set_constraint_timing(DdlContext& context, const PgQuery__ConstraintsSetStmt& statement);
-// These only check their names: there are no owners, dead rows or planner statistics to change.
-Task<Status> change_owner(DdlContext& context, const PgQuery__AlterOwnerStmt& statement);
+// It only checks its names: there are no dead rows or planner statistics to change.
 Task<Status> vacuum_tables(DdlContext& context, const PgQuery__VacuumStmt& statement);
 
 }  // namespace sidedb

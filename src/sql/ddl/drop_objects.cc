@@ -1,6 +1,7 @@
 // DROP and TRUNCATE.
 #include <algorithm>
 
+#include "sql/access/access_checks.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/schema_statements.h"
@@ -14,6 +15,7 @@ Status truncate_table(DdlContext& context, ObjectId table, bool restarts_sequenc
   SIDEDB_TRY(replace_maps(context, *context.get_table(table)));
   if (!restarts_sequences) return Ok{};
   for (Sequence& sequence : list_owned_sequences(*context.get_catalog(), *context.get_table(table))) {
+    SIDEDB_TRY(check_owner(context.get_session(), {ObjectKind::kSequence, sequence.get_object_id(), sequence.name}));
     sequence.start = sequence.declared_start;
     sequence.reserved_count = 0;
     SIDEDB_TRY(context.change_catalog(PutSequence{std::move(sequence)}));
@@ -56,7 +58,8 @@ Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statemen
 Task<Status> truncate_tables(DdlContext& context, const PgQuery__TruncateStmt& statement) {
   std::vector<ObjectId> tables;
   for (const ParseNode* name : SIDEDB_NODE_LIST(statement, relations)) {
-    SIDEDB_CO_ASSIGN(const ObjectId table, co_await context.lock_table(*name->range_var));
+    SIDEDB_CO_ASSIGN(const ObjectId table, co_await context.lock_table(
+                                               *name->range_var, TableLockMode::kAccessExclusive, kTruncatePrivilege));
     if (std::ranges::count(tables, table) == 0) tables.push_back(table);
   }
   for (size_t i = 0; i < tables.size(); ++i) {
@@ -70,6 +73,8 @@ Task<Status> truncate_tables(DdlContext& context, const PgQuery__TruncateStmt& s
             fmt::format(R"(Table "{}" references "{}".)", child_name, table->name),
             fmt::format(R"(Truncate table "{}" at the same time, or use TRUNCATE ... CASCADE.)", child_name)};
       }
+      SIDEDB_CO_TRY(check_relation_privileges(context.get_session(), {RelationKind::kTable, context.get_table(child)},
+                                              kTruncatePrivilege));
       context.send_notice(fmt::format("truncate cascades to table \"{}\"", child_name));
       SIDEDB_CO_TRY(co_await context.lock_table(child));
       tables.push_back(child);

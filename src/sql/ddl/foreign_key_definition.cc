@@ -97,8 +97,9 @@ Status check_foreign_key_types(const Table& child, const ForeignKey& foreign_key
 }
 
 Task<Status> add_foreign_key(DdlContext& context, ObjectId table, const ConstraintDeclaration& declaration) {
-  SIDEDB_CO_ASSIGN(const ObjectId parent,
-                   co_await context.lock_table(*declaration.node->pktable, TableLockMode::kShareRowExclusive));
+  SIDEDB_CO_ASSIGN(
+      const ObjectId parent,
+      co_await context.lock_table(*declaration.node->pktable, TableLockMode::kShareRowExclusive, kReferencesPrivilege));
   SIDEDB_CO_ASSIGN(const ForeignKey foreign_key,
                    build_foreign_key(context, *context.get_table(table), *context.get_table(parent), declaration));
   SIDEDB_CO_TRY(context.edit_table(table, [&](Table& child) { child.foreign_keys.push_back(foreign_key); }));

@@ -1,6 +1,7 @@
 // ALTER ... RENAME and COMMENT ON.
 #include <algorithm>
 
+#include "sql/access/access_checks.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/schema_statements.h"
@@ -102,6 +103,7 @@ Task<Status> set_schema_comment(DdlContext& context, std::string name, std::stri
   const CatalogPointer catalog = context.get_catalog();
   const Schema* schema = catalog->find_schema(name);
   if (schema == nullptr) co_return context.make_missing_error({name});
+  SIDEDB_CO_TRY(check_owner(context.get_session(), describe_object(*schema)));
   co_return context.change_catalog(PutSchema{{schema->id, std::move(name), std::move(comment)}});
 }
 

@@ -1,5 +1,6 @@
 #include "sql/ddl/schema_statements.h"
 
+#include "sql/access/access_statements.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/object_dropper.h"
@@ -61,15 +62,22 @@ Task<Status> set_sequence_name(DdlContext& context, Sequence sequence, const Qua
 
 Task<Status> create_schema(DdlContext& context, const PgQuery__CreateSchemaStmt& statement) {
   if (statement.n_schema_elts > 0) co_return make_unsupported_error("CREATE SCHEMA with the definitions of objects");
-  std::string name = statement.schemaname;
-  if (name.empty()) name = statement.authrole->rolename;
-  if (name.empty()) name = context.get_session().connection.get_startup_request().user;
   SIDEDB_CO_TRY(co_await context.lock_schema());
+  const AccessPointer access = context.get_catalog()->access;
+  RoleId owner = get_authorization(context.get_session()).get_current_roles().role;
+  if (statement.authrole != nullptr) {
+    SIDEDB_CO_ASSIGN(owner, resolve_role(context, *statement.authrole));
+  }
+  SIDEDB_CO_TRY(check_may_create_schema(context, owner));
+  std::string name = *statement.schemaname == '\0' ? get_role_name(*access, owner) : statement.schemaname;
   if (const Status status = check_schema_name_unused(*context.get_catalog(), name); !status) {
     co_return context.fail_unless_skipped(
         status.get_error(), statement.if_not_exists != 0 && status.has_error(ErrorCode::kDuplicateSchema));
   }
-  co_return context.change_catalog(PutSchema{{ObjectId(context.get_next_id()), std::move(name)}});
+  const ObjectId id(context.get_next_id());
+  SIDEDB_CO_TRY(context.change_catalog(PutSchema{{id, std::move(name)}}));
+  co_return context.change_catalog(
+      ChangeAccess{.objects = {{id, define_new_object_access(*access, {owner, ObjectKind::kSchema})}}});
 }
 
 Task<Status> drop_schemas(DdlContext& context, const PgQuery__DropStmt& statement) {
@@ -83,6 +91,7 @@ Task<Status> drop_schemas(DdlContext& context, const PgQuery__DropStmt& statemen
       SIDEDB_CO_TRY(context.fail_unless_skipped(context.make_missing_error({name}), statement.missing_ok != 0));
       continue;
     }
+    SIDEDB_CO_TRY(check_owner(context.get_session(), describe_object(*catalog->find_schema(name))));
     for (const ObjectId id : list_relations(*catalog, name)) {
       const CatalogRelation relation = find_relation(*catalog, id);
       SIDEDB_CO_TRY(dropper.require_cascade(
@@ -101,6 +110,8 @@ Task<Status> rename_schema(DdlContext& context, std::string old_name, std::strin
   const Schema* schema = catalog->find_schema(old_name);
   if (schema == nullptr) co_return context.make_missing_error({old_name});
   SIDEDB_CO_TRY(check_schema_name_unused(*catalog, new_name));
+  SIDEDB_CO_TRY(check_owner(context.get_session(), describe_object(*schema)));
+  SIDEDB_CO_TRY(check_may_create_schema(context, get_authorization(context.get_session()).get_current_roles().role));
   SIDEDB_CO_TRY(context.change_catalog(PutSchema{{schema->id, new_name, schema->comment}}));
   for (const ObjectId id : list_relations(*catalog, old_name)) {
     QualifiedName name{new_name, find_relation(*catalog, id).get_qualified_name().name};
@@ -144,6 +155,7 @@ Task<Status> move_relation(DdlContext& context, const PgQuery__AlterObjectSchema
   QualifiedName name = relation.get_qualified_name();
   if (std::exchange(name.schema_name, statement.newschema) == statement.newschema) co_return Ok{};
   if (context.get_catalog()->find_schema(name.schema_name) == nullptr) co_return context.make_missing_error(name);
+  SIDEDB_CO_TRY(check_may_create_in(context.get_session(), name.schema_name));
   SIDEDB_CO_TRY(co_await set_relation_name(context, relation.get_object_id(), name));
   if (!relation.table) co_return Ok{};
   for (const Sequence& sequence : list_owned_sequences(*context.get_catalog(), *relation.table)) {

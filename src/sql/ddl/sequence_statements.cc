@@ -1,4 +1,5 @@
 // CREATE SEQUENCE and ALTER SEQUENCE.
+#include "sql/access/access_checks.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/sequence_definition.h"
 
@@ -21,6 +22,11 @@ Status apply_owner_option(const DdlContext& context, const SequenceOptions& opti
   SIDEDB_ASSIGN(const auto table, resolve_table(*catalog, name, context.get_search_path()));
   if (table->schema_name != sequence.schema_name) {
     return Error{ErrorCode::kObjectNotInPrerequisiteState, "sequence must be in same schema as table it is linked to"};
+  }
+  const RoleId owner = sequence.id ? get_object_access(*catalog->access, sequence.get_object_id()).owner
+                                   : get_authorization(context.get_session()).get_current_roles().role;
+  if (owner != get_object_access(*catalog->access, table->get_object_id()).owner) {
+    return Error{ErrorCode::kObjectNotInPrerequisiteState, "sequence must have same owner as table it is linked to"};
   }
   SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(*table, get_string(*name_parts.back())));
   sequence.owner_table = table->id;

@@ -41,12 +41,6 @@ Task<Status> set_constraint_timing(DdlContext& context, const PgQuery__Constrain
   co_return co_await get_foreign_key_queue(session).set_deferred(session, constraints, statement.deferred != 0);
 }
 
-Task<Status> change_owner(DdlContext& context, const PgQuery__AlterOwnerStmt& statement) {
-  const std::string schema_name = statement.object->string->sval;
-  if (context.get_catalog()->find_schema(schema_name) == nullptr) co_return context.make_missing_error({schema_name});
-  co_return Ok{};
-}
-
 Task<Status> vacuum_tables(DdlContext& context, const PgQuery__VacuumStmt& statement) {
   if (statement.is_vacuumcmd != 0) SIDEDB_CO_TRY(context.check_outside_block("VACUUM"));
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, rels)) {

@@ -41,6 +41,15 @@ bool Plan::reads_table(MapId table) const {
   return std::ranges::any_of(table_references, [&](const TableReference& other) { return other.table->id == table; });
 }
 
+void Plan::add_privilege_requirement(PrivilegeRequirement requirement) {
+  for (PrivilegeRequirement& existing : privilege_requirements) {
+    if (existing.object.id != requirement.object.id || existing.view != requirement.view) continue;
+    existing.privileges |= requirement.privileges;
+    return;
+  }
+  privilege_requirements.push_back(std::move(requirement));
+}
+
 void Plan::add_shadowing_names(const QualifiedName& relation, std::span<const std::string> search_path) {
   for (const std::string& schema_name : search_path) {
     if (schema_name == relation.schema_name) break;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalog/name_resolution.h"
+#include "catalog/privileges.h"
 #include "sql/executor/plan_node.h"
 
 namespace sidedb {
@@ -20,6 +21,7 @@ struct Plan {
   std::vector<std::shared_ptr<const View>> views;
   std::vector<QualifiedName> shadowing_names;  // the search path would prefer these to a relation that the plan uses
   MapId newest_scanned_index;
+  std::vector<PrivilegeRequirement> privilege_requirements;  // sessions share a plan, so each execution checks them
 
   PlanNodePointer root;
   std::vector<std::shared_ptr<const Function>> subqueries;  // those that its expressions call
@@ -42,6 +44,7 @@ struct Plan {
   // identity, which also tells a transaction's uncommitted definition from any later one.
   bool is_valid_for(const Catalog& catalog) const;
   bool reads_table(MapId table) const;
+  void add_privilege_requirement(PrivilegeRequirement requirement);
   // For a relation that search_path has led to.
   void add_shadowing_names(const QualifiedName& relation, std::span<const std::string> search_path);
   // Adds a prefetch if the equalities need no session, row or volatile function, and the plan's limit is not reached.

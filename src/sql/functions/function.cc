@@ -33,6 +33,7 @@ const FunctionRegistry& FunctionRegistry::get_instance() {
     register_collecting_aggregates(registry);
     register_definition_functions(registry);
     register_lookup_functions(registry);
+    register_privilege_functions(registry);
     register_scalar_functions(registry);
     register_sequence_functions(registry);
     register_session_functions(registry);

@@ -1,4 +1,5 @@
 // nextval, currval, setval and lastval. The binder replaces the sequence's name with its id.
+#include "sql/access/access_checks.h"
 #include "sql/functions/function.h"
 
 namespace sidedb {
@@ -19,6 +20,7 @@ Task<Result<Value>> advance_sequence(FunctionCall call) {
   SessionState& session = *call.context.session;
   SIDEDB_CO_TRY(session.check_writable("nextval()"));
   const SequenceId sequence = get_sequence_id(call);
+  SIDEDB_CO_TRY(check_sequence_privileges(session, sequence, kUsagePrivilege | kUpdatePrivilege));
   SIDEDB_CO_ASSIGN(const int64_t value, co_await session.engine.get_next_sequence_value(sequence));
   session.current_sequence_values[sequence] = value;
   session.last_used_sequence = sequence;
@@ -28,6 +30,7 @@ Task<Result<Value>> advance_sequence(FunctionCall call) {
 Task<Result<Value>> assign_sequence_value(FunctionCall call) {
   SessionState& session = *call.context.session;
   SIDEDB_CO_TRY(session.check_writable("setval()"));
+  SIDEDB_CO_TRY(check_sequence_privileges(session, get_sequence_id(call), kUpdatePrivilege));
   const bool is_called = call.arguments.size() == 2 || call.arguments[2].get_boolean();
   SIDEDB_CO_TRY(co_await session.engine.set_sequence_value(get_sequence_id(call), call.get_integer(1), is_called));
   if (is_called) session.current_sequence_values[get_sequence_id(call)] = call.get_integer(1);
@@ -37,6 +40,7 @@ Task<Result<Value>> assign_sequence_value(FunctionCall call) {
 Result<Value> get_current_value(const FunctionCall& call) {
   const SessionState& session = *call.context.session;
   const SequenceId sequence = call.arguments.empty() ? session.last_used_sequence : get_sequence_id(call);
+  if (sequence) SIDEDB_TRY(check_sequence_privileges(session, sequence, kUsagePrivilege | kSelectPrivilege));
   const auto found = session.current_sequence_values.find(sequence);
   if (found == session.current_sequence_values.end() || !session.engine.get_catalog()->sequences.contains(sequence)) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} is not yet defined in this session",

@@ -42,8 +42,12 @@ Result<Value> get_current_lsn(const FunctionCall& call) {
   return Value::make_integer(static_cast<int64_t>(call.context.get_engine().get_current_lsn().value));
 }
 
-Result<Value> get_user_name(const FunctionCall& call) {
-  return Value::make_string(get_connection(call).get_startup_request().user);
+Result<Value> get_current_user(const FunctionCall& call) {
+  return Value::make_string(get_connection(call).get_settings().get_authorization().get_current_user_name());
+}
+
+Result<Value> get_session_user(const FunctionCall& call) {
+  return Value::make_string(get_connection(call).get_settings().get_authorization().get_session_user_name());
 }
 
 Result<Value> get_database_name(const FunctionCall& call) {
@@ -103,7 +107,8 @@ void register_session_functions(FunctionRegistry& registry) {
   registry.add_function({"gen_random_uuid", {}, kUuid, generate_random_uuid, kVolatile});
   registry.add_function({"version", {}, kText, get_version, kStable});
   registry.add_function({"sidedb_current_lsn", {}, kBigint, get_current_lsn, kVolatile});
-  registry.add_function({"current_user", {}, kName, get_user_name, kStable});
+  registry.add_function({"current_user", {}, kName, get_current_user, kStable});
+  registry.add_function({"session_user", {}, kName, get_session_user, kStable});
   registry.add_function({"current_database", {}, kName, get_database_name, kStable});
   registry.add_function({"pg_backend_pid", {}, kInteger, get_process_id, kStable});
   registry.add_function({"pg_is_in_recovery", {}, kBoolean, is_in_recovery, kStable});

@@ -12,6 +12,13 @@
 namespace sidedb {
 namespace {
 
+bool selects_role(const ParseNode& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_VARIABLE_SET_STMT && is_role_setting(node.variable_set_stmt->name);
+}
+
+}  // namespace
+namespace {
+
 struct ParsedText {
   std::shared_ptr<const ParseTree> tree;
   uint64_t size_bytes = 0;
@@ -168,6 +175,7 @@ Task<Result<ExecutionResult>> BaseSession::execute_session_statement(Portal& por
       }
       co_return co_await static_cast<BufferedResult&>(*portal.state).write_rows(writer);
     default:
+      if (selects_role(statement.get_node())) SIDEDB_CO_TRY(co_await refresh_authorization());
       SIDEDB_CO_ASSIGN(const std::string_view command_tag, execute_command(statement.get_node()));
       co_return ExecutionResult{command_tag};
   }
@@ -236,6 +244,7 @@ Result<std::string_view> BaseSession::execute_discard(PgQuery__DiscardMode targe
   connection_.get_portals().close_portals_after(0);
   release_advisory_locks();
   connection_.get_settings().reset_all_values();
+  SIDEDB_TRY(connection_.get_settings().reset_value(kSessionUserSetting));
   return "DISCARD ALL";
 }
 

@@ -44,6 +44,8 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   virtual Task<Result<ExecutionResult>> execute_statement(Portal& portal, ResultWriter& writer) = 0;
   // Takes the snapshot of a portal that is bound and has not run. It may leave portal as it is.
   virtual Task<Status> start_portal(Portal& /*portal*/) { co_return Ok{}; }
+  // Gives the session's SessionAuthorization the newest roles.
+  virtual Task<Status> refresh_authorization() = 0;
   virtual void discard_sequence_values() {}
   virtual void release_advisory_locks() {}
 

@@ -1,8 +1,19 @@
 #include "sql/session/lock_statement.h"
 
-#include "catalog/name_resolution.h"
+#include "sql/access/access_checks.h"
 
 namespace sidedb {
+
+Status check_may_lock(const SessionAuthorization& authorization, const Catalog& catalog,
+                      const CatalogRelation& relation, TableLockMode mode) {
+  SIDEDB_TRY(authorization.check_requirements(list_requirements(catalog, relation, 0)));
+  PrivilegeSet privileges = kMaintainPrivilege | kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
+  if (mode <= TableLockMode::kRowExclusive) privileges |= kInsertPrivilege;
+  if (mode == TableLockMode::kAccessShare) privileges |= kSelectPrivilege;
+  const NamedObject object = describe_object(relation);
+  if (authorization.has_any_privilege(object.kind, object.id, privileges)) return Ok{};
+  return make_permission_error(object);
+}
 
 Task<Result<std::shared_ptr<const Table>>> lock_table_by_name(SessionState& session, const PgQuery__RangeVar& relation,
                                                               TableLockMode mode, LockWaitPolicy policy) {
@@ -15,6 +26,7 @@ Task<Result<std::shared_ptr<const Table>>> lock_table_by_name(SessionState& sess
     if (find_relation(*catalog, name, search_path).view)
       co_return make_unsupported_error("LOCK or COPY FROM on a view");
     SIDEDB_CO_ASSIGN(auto table, resolve_table(*catalog, name, search_path));
+    SIDEDB_CO_TRY(check_may_lock(get_authorization(session), *catalog, {RelationKind::kTable, table}, mode));
     if (std::exchange(locked_table, table->id) == table->id) co_return table;
     const Status status = co_await session.engine.lock_table(table->id, mode, policy);
     if (policy == LockWaitPolicy::kFail && status.has_error(ErrorCode::kLockNotAvailable)) {

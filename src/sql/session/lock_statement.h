@@ -6,6 +6,10 @@
 
 namespace sidedb {
 
+// Succeeds if the current user has a privilege on relation that allows a lock in mode.
+Status check_may_lock(const SessionAuthorization& authorization, const Catalog& catalog,
+                      const CatalogRelation& relation, TableLockMode mode);
+
 // Returns the definition that the table has once it is locked.
 Task<Result<std::shared_ptr<const Table>>> lock_table_by_name(SessionState& session, const PgQuery__RangeVar& relation,
                                                               TableLockMode mode,

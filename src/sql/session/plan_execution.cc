@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "pgwire/result_limits.h"
+#include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/executor/plan_iterator.h"
 #include "sql/expression/constant_folding.h"
@@ -22,7 +23,8 @@ Result<PlanPointer> plan_again(SessionState& session, const SqlStatement& statem
   return plan;
 }
 
-// Returns a plan that stays valid until the transaction ends or changes the schema itself.
+// Returns a plan that stays valid until the transaction ends or changes the schema itself, and that the current
+// user may execute.
 Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& statement) {
   const LockTimeoutScope timeout(session);
   const uint64_t search_path_hash = session.connection.get_settings().get_search_path_hash();
@@ -39,7 +41,9 @@ Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& state
     for (const std::shared_ptr<const View>& view : plan->views) {
       SIDEDB_CO_TRY(co_await session.engine.lock_table(view->get_lock_id(), TableLockMode::kAccessShare));
     }
-    if (plan->is_valid_for(*session.engine.get_catalog())) co_return plan;
+    if (!plan->is_valid_for(*session.engine.get_catalog())) continue;
+    SIDEDB_CO_TRY(get_authorization(session).check_requirements(plan->privilege_requirements));
+    co_return plan;
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/builtin_objects.h"
+#include "sql/system/role_catalogs.h"
 #include "sql/system/system_catalog.h"
 #include "types/object_reference.h"
 
@@ -10,7 +11,10 @@ namespace sidedb {
 namespace {
 
 void generate_schemas(const SystemCatalog& catalog, SystemRowSink add_row) {
-  for (const SchemaEntry& schema : catalog.list_schemas()) add_row({schema.oid, schema.name});
+  for (const SchemaEntry& schema : catalog.list_schemas()) {
+    const std::optional<NamedObject> object = find_secured_object(catalog, schema);
+    add_row({schema.oid, schema.name, get_owner_oid(catalog, object), make_access_list(catalog, object)});
+  }
 }
 
 constexpr std::string_view kTypeColumns = R"(
@@ -129,13 +133,6 @@ void generate_database(const SystemCatalog& catalog, SystemRowSink add_row) {
   add_row({catalog.get_session().connection.get_startup_request().database});
 }
 
-constexpr std::string_view kRoleColumns = R"(
-    rolname name, rolsuper bool t, rolinherit bool t, rolcreaterole bool t, rolcreatedb bool t, rolcanlogin bool t,
-    rolreplication bool t, rolconnlimit int4 -1, rolpassword text ********, rolvaliduntil timestamptz NULL,
-    rolbypassrls bool t, rolconfig _text NULL, oid oid 10)";
-
-void generate_role(const SystemCatalog& catalog, SystemRowSink add_row) { add_row({catalog.get_user_name()}); }
-
 constexpr std::string_view kSettingColumns = R"(
     name text, setting text, unit text, category text NULL, short_desc text, extra_desc text NULL,
     context text NULL, vartype text NULL, source text NULL, min_val text NULL, max_val text NULL, enumvals _text NULL,
@@ -179,8 +176,7 @@ void generate_settings(const SystemCatalog& catalog, SystemRowSink add_row) {
 
 std::vector<SystemRelation> define_builtin_catalogs() {
   return {
-      {kPgNamespaceOid, "pg_namespace", "oid oid, nspname name, nspowner oid 10, nspacl _aclitem NULL",
-       generate_schemas},
+      {kPgNamespaceOid, "pg_namespace", "oid oid, nspname name, nspowner oid, nspacl _aclitem", generate_schemas},
       {1247, "pg_type", kTypeColumns, generate_builtin_types, generate_row_type},
       {1255, "pg_proc", kProcedureColumns, generate_procedures},
       {2616, "pg_opclass", kOperatorClassColumns, generate_operator_classes},
@@ -189,7 +185,6 @@ std::vector<SystemRelation> define_builtin_catalogs() {
       {1213, "pg_tablespace", kTablespaceColumns, generate_constant_row},
       {2612, "pg_language", kLanguageColumns, generate_constant_row},
       {1262, "pg_database", kDatabaseColumns, generate_database},
-      {0, "pg_roles", kRoleColumns, generate_role},
       {0, "pg_settings", kSettingColumns, generate_settings},
   };
 }

@@ -5,8 +5,10 @@
 
 namespace sidedb {
 
-// Names, OIDs, visibility and privileges.
+// Names, OIDs and visibility.
 void register_lookup_functions(FunctionRegistry& registry);
+// Roles and privileges.
+void register_privilege_functions(FunctionRegistry& registry);
 // Definitions, comments and sizes.
 void register_definition_functions(FunctionRegistry& registry);
 

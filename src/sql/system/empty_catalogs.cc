@@ -5,10 +5,7 @@ namespace sidedb {
 
 std::vector<SystemRelation> define_empty_catalogs() {
   return {
-      {1261, "pg_auth_members",
-       "oid oid, roleid oid, member oid, grantor oid, admin_option bool, inherit_option bool, set_option bool"},
       {2964, "pg_db_role_setting", "setdatabase oid, setrole oid, setconfig _text"},
-      {826, "pg_default_acl", "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem"},
       {3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},
       {3466, "pg_event_trigger",
        "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, evttags _text"},

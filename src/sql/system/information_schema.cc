@@ -7,10 +7,10 @@ namespace {
 constexpr std::pair<std::string_view, std::string_view> kViews[] = {
     {"information_schema_catalog_name", "SELECT current_database() AS catalog_name"},
     {"schemata", R"(
-SELECT current_database() AS catalog_name, nspname AS schema_name, current_user AS schema_owner,
+SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner,
        NULL::name AS default_character_set_catalog, NULL::name AS default_character_set_schema,
        NULL::name AS default_character_set_name, NULL::varchar AS sql_path
-FROM pg_namespace)"},
+FROM pg_namespace WHERE pg_has_role(nspowner, 'USAGE') OR has_schema_privilege(oid, 'CREATE, USAGE'))"},
     {"tables", R"(
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
        CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
@@ -19,7 +19,9 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
        NULL::name AS user_defined_type_name,
        CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END::varchar(3) AS is_insertable_into, 'NO'::varchar(3) AS is_typed,
        NULL::varchar AS commit_action
-FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind IN ('r', 'v'))"},
+FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind IN ('r', 'v')
+      AND (pg_has_role(relowner, 'USAGE')
+           OR has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"columns", R"(
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
        attnum::int AS ordinal_position, pg_get_expr(adbin, adrelid)::varchar AS column_default,
@@ -54,7 +56,9 @@ FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace JOIN pg_attri
      JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
      LEFT JOIN (pg_sequence JOIN pg_depend ON objid = seqrelid AND deptype = 'i')
             ON refobjid = attrelid AND refobjsubid = attnum
-WHERE relkind IN ('r', 'v'))"},
+WHERE relkind IN ('r', 'v')
+      AND (pg_has_role(relowner, 'USAGE')
+           OR has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"views", R"(
 SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
        definition::varchar AS view_definition, 'NONE'::varchar AS check_option, 'NO'::varchar(3) AS is_updatable,

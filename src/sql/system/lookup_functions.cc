@@ -1,4 +1,3 @@
-#include "sql/parser/quoting.h"
 #include "sql/system/builtin_objects.h"
 #include "sql/system/catalog_functions.h"
 #include "sql/system/object_lookup.h"
@@ -72,34 +71,6 @@ Result<Value> is_function_visible(const FunctionCall& call) {
 
 Result<Value> return_true(const FunctionCall& /*call*/) { return Value::make_boolean(true); }
 
-// There is no access control, so the result is true for every object that exists. The object precedes
-// kTrailingArgumentCount other arguments.
-template <TypeId kReferenceType, size_t kTrailingArgumentCount = 1>
-Result<Value> has_privilege(const FunctionCall& call) {
-  const size_t index = call.arguments.size() - kTrailingArgumentCount - 1;
-  if (call.get_argument_type(index) == kOid) return test_existence(call, kReferenceType, call.get_integer(index));
-  const bool is_identifier = kReferenceType == kRegnamespace || kReferenceType == kRegrole;
-  const std::string name =
-      is_identifier ? quote_identifier(call.get_string(index)) : std::string(call.get_string(index));
-  SIDEDB_TRY(resolve_object_name(get_system_catalog(call.context), kReferenceType, name));
-  return Value::make_boolean(true);
-}
-
-// The parameters are an optional role, the object, and trailing_types.
-void add_privilege_function(FunctionRegistry& registry, std::string_view name, decltype(Function::compute) compute,
-                            const std::vector<TypeId>& trailing_types = {kText}) {
-  for (std::vector<TypeId> types :
-       {std::vector{kText}, {kOid}, {kName, kText}, {kName, kOid}, {kOid, kText}, {kOid, kOid}}) {
-    types.insert(types.end(), trailing_types.begin(), trailing_types.end());
-    registry.add_function({name, std::move(types), kBoolean, compute, kStable});
-  }
-}
-
-Result<Value> get_role_name(const FunctionCall& call) {
-  return Value::make_string(call.get_integer(0) == kRoleOid ? get_system_catalog(call.context).get_user_name()
-                                                            : fmt::format("unknown (OID={})", call.get_integer(0)));
-}
-
 Result<Value> get_current_schema(const FunctionCall& call) {
   const auto names = get_system_catalog(call.context).list_searched_schemas(/*includes_implicit=*/false);
   return names.empty() ? Value() : Value::make_string(std::string(names.front()));
@@ -124,7 +95,6 @@ void register_lookup_functions(FunctionRegistry& registry) {
                                    {"to_regrole", kRegrole}})
     registry.add_function({name, {kText}, type, find_named_object, kStable});
   registry.add_function({"format_type", {kOid, kInteger}, kText, format_type, kStable | Function::kAcceptsNull});
-  registry.add_function({"pg_get_userbyid", {kOid}, kName, get_role_name, kStable});
   registry.add_function({"current_schema", {}, kName, get_current_schema, kStable});
   registry.add_function({"current_schemas", {kBoolean}, get_array_type(kName), list_current_schemas, kStable});
   registry.add_function({"pg_table_is_visible", {kOid}, kBoolean, is_table_visible, kStable});
@@ -133,16 +103,6 @@ void register_lookup_functions(FunctionRegistry& registry) {
   // All collations and operator classes are in pg_catalog.
   for (const std::string_view name : {"pg_collation_is_visible", "pg_opclass_is_visible"})
     registry.add_function({name, {kOid}, kBoolean, return_true, kStable});
-  for (const std::string_view name : {"has_table_privilege", "has_sequence_privilege", "has_any_column_privilege"})
-    add_privilege_function(registry, name, has_privilege<kRegclass>);
-  for (const TypeId column_type : {kText, kSmallint})
-    add_privilege_function(registry, "has_column_privilege", has_privilege<kRegclass, 2>, {column_type, kText});
-  add_privilege_function(registry, "has_schema_privilege", has_privilege<kRegnamespace>);
-  add_privilege_function(registry, "has_type_privilege", has_privilege<kRegtype>);
-  add_privilege_function(registry, "has_function_privilege", has_privilege<kRegprocedure>);
-  add_privilege_function(registry, "pg_has_role", has_privilege<kRegrole>);
-  // Every database name denotes the one database.
-  add_privilege_function(registry, "has_database_privilege", return_true);
 }
 
 }  // namespace sidedb

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/privileges.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
 #include "sql/system/builtin_objects.h"
@@ -97,13 +98,16 @@ Result<uint32_t> resolve_object_name(const SystemCatalog& catalog, TypeId refere
   }
   if (!parsed.schema_name.empty()) return make_error(ErrorCode::kInvalidName, "invalid name syntax: \"{}\"", name);
   if (reference_type == kRegnamespace) return resolve_schema(catalog, parsed.name);
-  if (parsed.name == catalog.get_user_name()) return kRoleOid;
-  return make_error(ErrorCode::kUndefinedObject, "role \"{}\" does not exist", parsed);
+  SIDEDB_ASSIGN(const RoleId role, resolve_role(*catalog.get_catalog().access, parsed.name));
+  return role.value;
 }
 
 std::string format_object_name(const SystemCatalog& catalog, TypeId reference_type, int64_t oid) {
   if (reference_type == kRegtype) return format_type_oid(catalog, oid);
-  if (reference_type == kRegrole) return oid == kRoleOid ? quote_identifier(catalog.get_user_name()) : "";
+  if (reference_type == kRegrole) {
+    const AccessControl& access = *catalog.get_catalog().access;
+    return access.roles.contains(RoleId(oid)) ? quote_identifier(get_role_name(access, RoleId(oid))) : "";
+  }
   if (reference_type == kRegclass) {
     const RelationEntry* relation = catalog.find_relation(oid);
     return relation == nullptr ? "" : catalog.format_relation_name(*relation);

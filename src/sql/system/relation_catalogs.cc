@@ -3,18 +3,19 @@
 
 #include "sql/system/builtin_objects.h"
 #include "sql/system/object_definitions.h"
+#include "sql/system/role_catalogs.h"
 #include "types/record.h"
 
 namespace sidedb {
 namespace {
 
 constexpr std::string_view kClassColumns = R"(
-    oid oid, relname name, relnamespace oid, reltype oid, reloftype oid 0, relowner oid 10, relam oid,
+    oid oid, relname name, relnamespace oid, reltype oid, reloftype oid 0, relowner oid, relam oid,
     relfilenode oid 0, reltablespace oid 0, relpages int4 0, reltuples float4 -1, relallvisible int4 0,
     reltoastrelid oid 0, relhasindex bool, relisshared bool f, relpersistence char p, relkind char, relnatts int2,
     relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool f, relrowsecurity bool f,
     relforcerowsecurity bool f, relispopulated bool t, relreplident char, relispartition bool f, relrewrite oid 0,
-    relfrozenxid xid 0, relminmxid xid 0, relacl _aclitem NULL, reloptions _text NULL, relpartbound pg_node_tree NULL)";
+    relfrozenxid xid 0, relminmxid xid 0, relacl _aclitem, reloptions _text NULL, relpartbound pg_node_tree NULL)";
 
 void generate_class(const SystemCatalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
   static const Table empty_table;
@@ -25,10 +26,12 @@ void generate_class(const SystemCatalog& catalog, const RelationEntry& relation,
                                                                       : 0;
   // PostgreSQL implements foreign keys as triggers, and psql looks for them only if relhastriggers is set.
   const bool has_triggers = !table.foreign_keys.empty() || !table.referencing_tables.empty();
+  const std::optional<NamedObject> object = find_secured_object(relation);
   add_row({relation.oid, relation.name, catalog.find_schema(relation.schema_name)->oid, relation.get_row_type_oid(),
-           access_method, !table.primary_key.empty() || !table.indexes.empty(), static_cast<char>(relation.kind),
-           is_table ? table.last_column_id.value : relation.list_columns().size(), table.checks.size(),
-           relation.kind == ClassKind::kView, has_triggers, is_table ? 'd' : 'n'});
+           get_owner_oid(catalog, object), access_method, !table.primary_key.empty() || !table.indexes.empty(),
+           static_cast<char>(relation.kind), is_table ? table.last_column_id.value : relation.list_columns().size(),
+           table.checks.size(), relation.kind == ClassKind::kView, has_triggers, is_table ? 'd' : 'n',
+           make_access_list(catalog, relation.kind == ClassKind::kIndex ? std::nullopt : object)});
 }
 
 constexpr std::string_view kAttributeColumns = R"(

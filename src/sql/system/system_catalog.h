@@ -6,8 +6,6 @@
 namespace sidedb {
 
 constexpr uint32_t kCatalogSchemaOid = 11;
-// The only role. It has the name of the session's user, and owns everything.
-constexpr uint32_t kRoleOid = 10;
 constexpr uint32_t kHeapMethodOid = 2;
 constexpr uint32_t kBtreeMethodOid = 403;
 
@@ -98,7 +96,6 @@ class SystemCatalog {
 
   const Catalog& get_catalog() const { return *catalog_; }
   const SessionState& get_session() const { return session_; }
-  const std::string& get_user_name() const { return session_.connection.get_startup_request().user; }
   // The schemas of the search path that exist, after pg_catalog if that is implicit and includes_implicit is set.
   std::vector<std::string_view> list_searched_schemas(bool includes_implicit) const;
 

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include "sql/system/role_catalogs.h"
+
 namespace sidedb {
 namespace {
 
@@ -21,8 +23,8 @@ void parse_column_declarations(SystemRelation& relation) {
 std::span<const SystemRelation> list_system_relations() {
   static const std::vector<SystemRelation> relations = [] {
     std::vector<SystemRelation> result;
-    for (const auto define_relations : {define_builtin_catalogs, define_relation_catalogs, define_empty_catalogs,
-                                        define_system_views, define_information_schema_views})
+    for (const auto define_relations : {define_builtin_catalogs, define_relation_catalogs, define_role_catalogs,
+                                        define_empty_catalogs, define_system_views, define_information_schema_views})
       std::ranges::move(define_relations(), std::back_inserter(result));
     uint32_t next_oid = 12000;  // in the range from which PostgreSQL numbers its views
     for (SystemRelation& relation : result) {

@@ -6,11 +6,13 @@ namespace {
 
 constexpr std::pair<std::string_view, std::string_view> kViews[] = {
     {"pg_tables", R"(
-SELECT nspname AS schemaname, relname AS tablename, current_user AS tableowner, NULL::name AS tablespace,
+SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner,
+       NULL::name AS tablespace,
        relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS hastriggers, false AS rowsecurity
 FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind = 'r')"},
     {"pg_views", R"(
-SELECT nspname AS schemaname, relname AS viewname, current_user AS viewowner, pg_get_viewdef(pg_class.oid) AS definition
+SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
+       pg_get_viewdef(pg_class.oid) AS definition
 FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind = 'v')"},
     {"pg_indexes", R"(
 SELECT nspname AS schemaname, tables.relname AS tablename, indexes.relname AS indexname, NULL::name AS tablespace,
@@ -18,14 +20,16 @@ SELECT nspname AS schemaname, tables.relname AS tablename, indexes.relname AS in
 FROM pg_index, pg_class tables, pg_class indexes, pg_namespace
 WHERE tables.oid = indrelid AND indexes.oid = indexrelid AND pg_namespace.oid = tables.relnamespace)"},
     {"pg_sequences", R"(
-SELECT nspname AS schemaname, relname AS sequencename, current_user AS sequenceowner, seqtypid::regtype AS data_type,
+SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner,
+       seqtypid::regtype AS data_type,
        seqstart AS start_value, seqmin AS min_value, seqmax AS max_value, seqincrement AS increment_by,
        seqcycle AS cycle, seqcache AS cache_size, NULL::bigint AS last_value
 FROM pg_sequence, pg_class, pg_namespace WHERE pg_class.oid = seqrelid AND pg_namespace.oid = relnamespace)"},
     {"pg_user", R"(
-SELECT rolname AS usename, oid AS usesysid, true AS usecreatedb, true AS usesuper, true AS userepl,
-       true AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
-FROM pg_roles)"},
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
+       rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd,
+       rolvaliduntil AS valuntil, rolconfig AS useconfig
+FROM pg_roles WHERE rolcanlogin)"},
 };
 
 }  // namespace

@@ -90,7 +90,7 @@ class MessageFlowTest : public testing::Test {
 
 TEST_F(MessageFlowTest, NegotiatesEncryptionAndProtocolVersion) {
   EXPECT_THAT(serve_chunks({"\0\0\0\x08\x04\xd2\x16\x2f"s, encode_startup(2)}),
-              ElementsAre("N", testing::MatchesRegex("vRKS+Z")));
+              ElementsAre("N", "v", testing::MatchesRegex("RKS+Z")));
   EXPECT_THAT(serve_chunks({encode_startup(0, "")}), ElementsAre("E(28000)"));
   EXPECT_THAT(serve_chunks({"GET / HTTP/1.1\r\n"}), ElementsAre("E(08P01)"));
 }

@@ -1,4 +1,6 @@
 #include "runtime/system_environment.h"
+#include "runtime/socket_network.h"
+#include "unit/runtime/secret_directory.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -117,6 +119,7 @@ Task<StreamPair> connect_streams(std::string listening_host = "127.0.0.1") {
 }
 
 TEST_F(SystemEnvironmentTest, ReportsAnEndOfStreamThatArrivedWithTheLastBytes) {
+  ASSERT_TRUE(set_node_credentials(SecretDirectory('a').get_path()));
   // Only the first listener has a Unix socket, so the second connection falls back to TCP.
   for (const char* host : {"127.0.0.1", "0.0.0.0"})
     run_synchronously(loop_, [&]() -> Task<> {
@@ -127,6 +130,7 @@ TEST_F(SystemEnvironmentTest, ReportsAnEndOfStreamThatArrivedWithTheLastBytes) {
       EXPECT_EQ(*co_await streams.server->read_some(buffer), 4);
       EXPECT_TRUE((co_await streams.server->read_some(buffer)).has_error(ErrorCode::kUnavailable));
     });
+  EXPECT_TRUE(set_node_credentials(""));
 }
 
 TEST_F(SystemEnvironmentTest, ClosingAStreamFailsItsPendingReadAndWrite) {

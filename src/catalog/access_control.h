@@ -1,0 +1,91 @@
+// Roles, owners and grants. These types are stored in the log: see common/serialization.h before changing them.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+
+namespace sidedb {
+
+// The role's OID in pg_roles. It is never reused.
+using RoleId = StrongInteger<struct RoleIdTag, uint32_t>;
+
+// Every catalog has these roles, and they cannot be changed. PUBLIC stands for all roles and is not in `roles`.
+constexpr RoleId kPublicRole{0};
+constexpr RoleId kAdministratorRole{10};
+constexpr RoleId kReadAllDataRole{6181};
+constexpr RoleId kWriteAllDataRole{6182};
+constexpr RoleId kLastBuiltInRole{16383};
+constexpr std::string_view kAdministratorName = "sidedb";
+
+// The object under which the privileges on the database are stored.
+constexpr ObjectId kDatabaseObject = ObjectId::get_maximum();
+
+using PrivilegeSet = uint32_t;
+constexpr PrivilegeSet kInsertPrivilege = 1 << 0;
+constexpr PrivilegeSet kSelectPrivilege = 1 << 1;
+constexpr PrivilegeSet kUpdatePrivilege = 1 << 2;
+constexpr PrivilegeSet kDeletePrivilege = 1 << 3;
+constexpr PrivilegeSet kTruncatePrivilege = 1 << 4;
+constexpr PrivilegeSet kReferencesPrivilege = 1 << 5;
+constexpr PrivilegeSet kTriggerPrivilege = 1 << 6;
+constexpr PrivilegeSet kUsagePrivilege = 1 << 7;
+constexpr PrivilegeSet kCreatePrivilege = 1 << 8;
+constexpr PrivilegeSet kTemporaryPrivilege = 1 << 9;
+constexpr PrivilegeSet kConnectPrivilege = 1 << 10;
+constexpr PrivilegeSet kMaintainPrivilege = 1 << 11;
+
+// No value is zero.
+using Grants = std::map<RoleId, PrivilegeSet>;
+
+// The kinds of objects that have an owner and privileges.
+enum class ObjectKind : uint8_t { kTable, kView, kSequence, kSchema, kDatabase };
+
+struct DatabaseRole {
+  std::string name;
+  bool is_superuser = false;
+  bool can_login = false;
+  bool inherits = true;           // the default of its new memberships
+  std::string password_verifier;  // SCRAM-SHA-256, in PostgreSQL's format; empty if the role has no password
+  // The roles that it is a direct member of, and whether it has their privileges without SET ROLE.
+  std::map<RoleId, bool> memberships;
+};
+
+struct ObjectAccess {
+  RoleId owner = kAdministratorRole;
+  std::optional<Grants> grants;  // nullopt: the owner has all privileges, and no other role has any
+};
+
+// Selects the new objects that ALTER DEFAULT PRIVILEGES applies to.
+struct DefaultPrivilegeKey {
+  RoleId creator;
+  ObjectKind kind = ObjectKind::kTable;  // never kView, which counts as kTable
+  std::optional<ObjectId> schema;        // nullopt: all schemas
+
+  auto operator<=>(const DefaultPrivilegeKey&) const = default;
+};
+
+struct AccessControl {
+  std::map<RoleId, DatabaseRole> roles;
+  RoleId last_role = kLastBuiltInRole;
+  // An object without an entry has the default ObjectAccess. Entries of dropped objects stay until the next change.
+  std::map<ObjectId, ObjectAccess> objects;
+  std::map<DefaultPrivilegeKey, Grants> default_privileges;  // in addition to the owner's
+};
+using AccessPointer = std::shared_ptr<const AccessControl>;
+
+// The built-in roles, and what PUBLIC may do in a new database.
+const AccessPointer& get_initial_access();
+
+// A catalog change that replaces the listed entries of AccessControl. Its transaction holds the schema lock.
+struct ChangeAccess {
+  std::map<RoleId, std::optional<DatabaseRole>> roles;  // nullopt drops the role and the memberships in it
+  std::map<ObjectId, ObjectAccess> objects;
+  std::map<DefaultPrivilegeKey, Grants> default_privileges;  // empty grants remove the entry
+};
+
+}  // namespace sidedb

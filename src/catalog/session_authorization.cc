@@ -1,0 +1,83 @@
+#include "catalog/session_authorization.h"
+
+#include <absl/strings/match.h>
+
+namespace sidedb {
+namespace {
+
+// The value of the parameter role while the session user is the current user.
+constexpr std::string_view kNoRoleName = "none";
+// No role has this id, so it has no privileges.
+constexpr RoleId kInvalidRole = RoleId::get_maximum();
+
+Result<RoleId> resolve_parameter_value(const AccessControl& access, std::string_view name) {
+  Result<RoleId> role = resolve_role(access, name);
+  if (!role) return Error{ErrorCode::kInvalidParameterValue, role.get_error().message};
+  return role;
+}
+
+}  // namespace
+
+bool is_role_setting(std::string_view name) {
+  return absl::EqualsIgnoreCase(name, kSessionUserSetting) || absl::EqualsIgnoreCase(name, kRoleSetting);
+}
+
+SessionAuthorization::SessionAuthorization(Login login)
+    : access_(std::move(login.access)),
+      login_role_(login.role),
+      login_name_(std::move(login.user_name)),
+      session_user_name_(login_name_),
+      role_name_(kNoRoleName) {
+  resolve_roles();
+}
+
+void SessionAuthorization::select_roles(std::string_view session_user_name, std::string_view role_name) {
+  if (session_user_name == session_user_name_ && role_name == role_name_) return;
+  session_user_name_ = session_user_name;
+  role_name_ = role_name;
+  resolve_roles();
+}
+
+Result<RoleId> SessionAuthorization::resolve_session_user(std::string_view session_user_name) const {
+  if (session_user_name == login_name_) return login_role_;
+  SIDEDB_ASSIGN(const RoleId role, resolve_parameter_value(*access_, session_user_name));
+  if (get_effective_roles(*access_, login_role_).is_superuser) return role;
+  return make_error(ErrorCode::kInsufficientPrivilege, "permission denied to set session authorization \"{}\"",
+                    session_user_name);
+}
+
+Result<RoleId> SessionAuthorization::resolve_current_user(std::string_view role_name) const {
+  if (role_name == kNoRoleName || role_name == session_user_name_) return session_role_;
+  SIDEDB_ASSIGN(const RoleId role, resolve_parameter_value(*access_, role_name));
+  if (can_set_role(*access_, session_role_, role)) return role;
+  return make_error(ErrorCode::kInsufficientPrivilege, "permission denied to set role \"{}\"", role_name);
+}
+
+const std::string& SessionAuthorization::get_current_user_name() const {
+  return role_name_ == kNoRoleName ? session_user_name_ : role_name_;
+}
+
+Status SessionAuthorization::check_requirements(std::span<const PrivilegeRequirement> requirements) const {
+  for (const PrivilegeRequirement& requirement : requirements) {
+    SIDEDB_TRY(check_privileges(*access_, current_roles_, requirement));
+  }
+  return Ok{};
+}
+
+bool SessionAuthorization::has_any_privilege(ObjectKind kind, ObjectId object, PrivilegeSet privileges) const {
+  return (get_privileges(*access_, current_roles_, kind, object) & privileges) != 0;
+}
+
+void SessionAuthorization::replace_access(const AccessPointer& access) {
+  access_ = access;
+  resolve_roles();
+}
+
+void SessionAuthorization::resolve_roles() {
+  const Result<RoleId> session_role = resolve_session_user(session_user_name_);
+  session_role_ = session_role ? *session_role : kInvalidRole;
+  const Result<RoleId> current_role = resolve_current_user(role_name_);
+  current_roles_ = get_effective_roles(*access_, current_role ? *current_role : kInvalidRole);
+}
+
+}  // namespace sidedb

@@ -1,0 +1,65 @@
+// The roles of one SQL session: the one that logged in, the session user and the current user.
+#pragma once
+
+#include <span>
+
+#include "catalog/privileges.h"
+
+namespace sidedb {
+
+// The run-time parameters that select the session user and the current user.
+constexpr std::string_view kSessionUserSetting = "session_authorization";
+constexpr std::string_view kRoleSetting = "role";
+bool is_role_setting(std::string_view name);
+
+struct Login {
+  RoleId role = kAdministratorRole;
+  std::string user_name;
+  AccessPointer access = get_initial_access();  // under which the client was authenticated
+};
+
+// Not thread-safe. The roles are resolved again whenever the AccessControl or the selection changes, so a session whose
+// role was dropped, or that has lost the right to its selected role, has no privileges.
+class SessionAuthorization {
+ public:
+  explicit SessionAuthorization(Login login = {});
+
+  // Call it with the newest AccessControl before a statement is checked.
+  void update_access(const AccessPointer& access) {
+    if (access != access_) [[unlikely]]
+      replace_access(access);
+  }
+  // The arguments are the values of the parameters session_authorization and role.
+  void select_roles(std::string_view session_user_name, std::string_view role_name);
+  // The roles that those two parameters would select, or the error for setting them.
+  Result<RoleId> resolve_session_user(std::string_view session_user_name) const;
+  Result<RoleId> resolve_current_user(std::string_view role_name) const;
+
+  const AccessControl& get_access() const { return *access_; }
+  const EffectiveRoles& get_current_roles() const { return current_roles_; }
+  RoleId get_session_role() const { return session_role_; }
+  // True if the administrator has logged in and selected no other role, which no change of the catalog affects.
+  bool is_administrator() const {
+    return login_role_ == kAdministratorRole && current_roles_.role == kAdministratorRole;
+  }
+  const std::string& get_session_user_name() const { return session_user_name_; }
+  const std::string& get_current_user_name() const;
+
+  Status check_requirements(std::span<const PrivilegeRequirement> requirements) const;
+  // True if the current user has at least one of privileges.
+  bool has_any_privilege(ObjectKind kind, ObjectId object, PrivilegeSet privileges) const;
+
+ private:
+  void replace_access(const AccessPointer& access);
+  void resolve_roles();
+
+  AccessPointer access_;
+  EffectiveRoles current_roles_;
+  RoleId session_role_;
+  RoleId login_role_;
+  std::string login_name_;
+  std::string session_user_name_;
+  std::string role_name_;
+};
+
+}  // namespace sidedb

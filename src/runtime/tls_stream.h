@@ -1,0 +1,25 @@
+// TLS on top of another Stream.
+#pragma once
+
+#include "runtime/network.h"
+#include "runtime/tls_context.h"
+
+namespace sidedb {
+
+enum class TlsUsage : uint8_t {
+  kEncryption,
+  kHandshakeOnly,  // both sides continue without TLS once they have authenticated each other
+};
+
+struct TlsOptions {
+  ConnectionSide side = ConnectionSide::kServer;
+  TlsUsage usage = TlsUsage::kEncryption;
+  Executor* handshake_pool = nullptr;  // computes the handshake; null for the calling loop
+};
+
+// Performs the handshake, and reads no byte beyond it. Closing transport ends it. kInvalidAuthorization if either side
+// refuses the other.
+Task<Result<std::unique_ptr<Stream>>> start_tls(std::unique_ptr<Stream> transport, const TlsContext& context,
+                                                TlsOptions options);
+
+}  // namespace sidedb

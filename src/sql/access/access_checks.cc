@@ -1,0 +1,52 @@
+#include "sql/access/access_checks.h"
+
+#include "sql/ddl/sequence_definition.h"
+
+namespace sidedb {
+
+const SessionAuthorization& get_authorization(const SessionState& session) {
+  SessionAuthorization& authorization = session.connection.get_settings().get_authorization();
+  authorization.update_access(session.engine.get_catalog()->access);
+  return authorization;
+}
+
+Status check_relation_privileges(const SessionState& session, const CatalogRelation& relation,
+                                 PrivilegeSet privileges) {
+  const CatalogPointer catalog = session.engine.get_catalog();
+  return get_authorization(session).check_requirements(list_requirements(*catalog, relation, privileges));
+}
+
+Status check_relation_owner(const SessionState& session, const CatalogRelation& relation) {
+  SIDEDB_TRY(check_relation_privileges(session, relation, 0));
+  return check_owner(session, describe_object(relation));
+}
+
+Status check_owner(const SessionState& session, const NamedObject& object) {
+  const SessionAuthorization& authorization = get_authorization(session);
+  return check_ownership(authorization.get_access(), authorization.get_current_roles(), object);
+}
+
+Status check_may_create_in(const SessionState& session, std::string_view schema_name) {
+  const PrivilegeRequirement requirement{describe_object(*session.engine.get_catalog()->find_schema(schema_name)),
+                                         kCreatePrivilege};
+  return get_authorization(session).check_requirements({&requirement, 1});
+}
+
+Status check_sequence_privileges(const SessionState& session, SequenceId sequence, PrivilegeSet privileges) {
+  const SessionAuthorization& authorization = get_authorization(session);
+  if (authorization.has_any_privilege(ObjectKind::kSequence, ObjectId(sequence.value), privileges)) return Ok{};
+  const Catalog& catalog = *session.engine.get_catalog();
+  const auto entry = catalog.sequences.find(sequence);
+  if (entry == catalog.sequences.end()) {
+    return make_error(ErrorCode::kUndefinedTable, "sequence with id {} does not exist", sequence);
+  }
+  const Sequence& definition = entry->second;
+  if ((privileges & kUsagePrivilege) != 0 && is_identity_sequence(catalog, definition) &&
+      authorization.has_any_privilege(ObjectKind::kTable, catalog.tables.at(definition.owner_table)->get_object_id(),
+                                      kInsertPrivilege | kUpdatePrivilege)) {
+    return Ok{};
+  }
+  return make_permission_error({ObjectKind::kSequence, definition.get_object_id(), definition.name});
+}
+
+}  // namespace sidedb

@@ -1,0 +1,37 @@
+// The statements that change roles, owners and privileges. Like other DDL, they are part of the open transaction.
+#pragma once
+
+#include "sql/access/access_checks.h"
+#include "sql/ddl/ddl_context.h"
+
+namespace sidedb {
+
+Task<Status> create_role(DdlContext& context, const PgQuery__CreateRoleStmt& statement);
+Task<Status> alter_role(DdlContext& context, const PgQuery__AlterRoleStmt& statement);
+Task<Status> rename_role(DdlContext& context, const PgQuery__RenameStmt& statement);
+Task<Status> drop_roles(DdlContext& context, const PgQuery__DropRoleStmt& statement);
+// GRANT and REVOKE of roles, and of privileges.
+Task<Status> change_memberships(DdlContext& context, const PgQuery__GrantRoleStmt& statement);
+Task<Status> change_privileges(DdlContext& context, const PgQuery__GrantStmt& statement);
+Task<Status> change_default_privileges(DdlContext& context, const PgQuery__AlterDefaultPrivilegesStmt& statement);
+Task<Status> change_schema_owner(DdlContext& context, const PgQuery__AlterOwnerStmt& statement);
+Task<Status> reassign_owned(DdlContext& context, const PgQuery__ReassignOwnedStmt& statement);
+Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& statement);
+
+// ---- For other DDL. The schema lock is held. ----
+
+// kUndefinedObject for PUBLIC too.
+Result<RoleId> resolve_role(const DdlContext& context, const PgQuery__RoleSpec& role);
+Result<std::vector<RoleId>> resolve_roles(const DdlContext& context, ParseNodeList role_nodes);
+// The current user owns relation.
+Status change_relation_owner(const DdlContext& context, const CatalogRelation& relation,
+                             const PgQuery__RoleSpec& new_owner);
+// Checks that the current user may create schemas, and may give one to owner.
+Status check_may_create_schema(const DdlContext& context, RoleId owner);
+// The owner and the default privileges of the table, view or sequence that change creates. nullopt if it creates none,
+// or if the object has the default ObjectAccess. catalog is the one before change.
+std::optional<ChangeAccess> define_new_relation_access(const Catalog& catalog, const CatalogChange& change,
+                                                       RoleId creator);
+ObjectAccess define_new_object_access(const AccessControl& access, const DefaultPrivilegeKey& key);
+
+}  // namespace sidedb

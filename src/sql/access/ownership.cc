@@ -1,0 +1,170 @@
+// The owners of new objects, OWNER TO, REASSIGN OWNED and DROP OWNED.
+#include "catalog/access_change.h"
+#include "sql/access/access_statements.h"
+#include "sql/ddl/sequence_definition.h"
+
+namespace sidedb {
+namespace {
+
+// The new owner takes over the grants of the old one.
+ObjectAccess transfer_ownership(ObjectAccess object, RoleId new_owner) {
+  const RoleId old_owner = std::exchange(object.owner, new_owner);
+  if (!object.grants) return object;
+  if (const auto grant = object.grants->extract(old_owner)) (*object.grants)[new_owner] |= grant.mapped();
+  return object;
+}
+
+Status check_may_act_as(const DdlContext& context, RoleId role) {
+  const SessionAuthorization& authorization = get_authorization(context.get_session());
+  if (can_set_role(authorization.get_access(), authorization.get_current_roles().role, role)) return Ok{};
+  return make_error(ErrorCode::kInsufficientPrivilege, "must be able to SET ROLE \"{}\"",
+                    get_role_name(authorization.get_access(), role));
+}
+
+// The roles of REASSIGN OWNED or DROP OWNED.
+Result<std::vector<RoleId>> resolve_old_owners(const DdlContext& context, ParseNodeList role_nodes) {
+  SIDEDB_ASSIGN(std::vector<RoleId> roles, resolve_roles(context, role_nodes));
+  for (const RoleId role : roles) {
+    if (!get_authorization(context.get_session()).get_current_roles().has_privileges_of(role)) {
+      return Error{ErrorCode::kInsufficientPrivilege, "permission denied to reassign or drop objects"};
+    }
+    if (role <= kLastBuiltInRole) {
+      return Error{ErrorCode::kDependentObjectsStillExist, "the objects of a built-in role are required by the system"};
+    }
+  }
+  return roles;
+}
+
+}  // namespace
+
+ObjectAccess define_new_object_access(const AccessControl& access, const DefaultPrivilegeKey& key) {
+  ObjectAccess object{key.creator};
+  for (const DefaultPrivilegeKey& matching_key : {key, {key.creator, key.kind}}) {
+    const auto defaults = access.default_privileges.find(matching_key);
+    if (defaults == access.default_privileges.end()) continue;
+    object.grants = get_grants(object, key.kind);
+    for (const auto& [grantee, privileges] : defaults->second) (*object.grants)[grantee] |= privileges;
+  }
+  return object;
+}
+
+std::optional<ChangeAccess> define_new_relation_access(const Catalog& catalog, const CatalogChange& change,
+                                                       RoleId creator) {
+  const auto define_access = [&](ObjectId id, ObjectKind kind,
+                                 std::string_view schema_name) -> std::optional<ChangeAccess> {
+    if (id.value <= catalog.last_object_id) return std::nullopt;
+    ObjectAccess object =
+        define_new_object_access(*catalog.access, {creator, kind, catalog.find_schema(schema_name)->id});
+    if (object.owner == kAdministratorRole && !object.grants) return std::nullopt;
+    return ChangeAccess{.objects = {{id, std::move(object)}}};
+  };
+  if (const auto* put = std::get_if<PutTable>(&change); put != nullptr && !put->table.is_staging) {
+    return define_access(put->table.get_object_id(), ObjectKind::kTable, put->table.schema_name);
+  }
+  if (const auto* put = std::get_if<PutView>(&change)) {
+    return define_access(put->view.id, ObjectKind::kTable, put->view.schema_name);
+  }
+  const auto* put = std::get_if<PutSequence>(&change);
+  if (put == nullptr) return std::nullopt;
+  if (const auto table = catalog.find_table(put->sequence.owner_table)) {
+    creator = get_object_access(*catalog.access, table->get_object_id()).owner;
+  }
+  return define_access(put->sequence.get_object_id(), ObjectKind::kSequence, put->sequence.schema_name);
+}
+
+Status check_may_create_schema(const DdlContext& context, RoleId owner) {
+  const SessionState& session = context.get_session();
+  const PrivilegeRequirement requirement{
+      {ObjectKind::kDatabase, kDatabaseObject, session.connection.get_startup_request().database}, kCreatePrivilege};
+  SIDEDB_TRY(get_authorization(session).check_requirements({&requirement, 1}));
+  return check_may_act_as(context, owner);
+}
+
+Status change_relation_owner(const DdlContext& context, const CatalogRelation& relation,
+                             const PgQuery__RoleSpec& new_owner) {
+  SIDEDB_ASSIGN(const RoleId owner, resolve_role(context, new_owner));
+  const CatalogPointer catalog = context.get_catalog();
+  const AccessControl& access = *catalog->access;
+  const NamedObject object = describe_object(relation);
+  const bool is_index = relation.table && relation.kind != RelationKind::kTable;
+  if (is_index || get_object_access(access, object.id).owner == owner) return Ok{};
+  if (relation.sequence != nullptr && relation.sequence->owner_table) {
+    return make_error(ErrorCode::kFeatureNotSupported, "cannot change owner of sequence \"{}\"", object.name);
+  }
+  SIDEDB_TRY(check_may_act_as(context, owner));
+  if (!get_authorization(context.get_session()).get_current_roles().is_superuser) {
+    const Schema& schema = *catalog->find_schema(relation.get_qualified_name().schema_name);
+    SIDEDB_TRY(
+        check_privileges(access, get_effective_roles(access, owner), {describe_object(schema), kCreatePrivilege}));
+  }
+  ChangeAccess change;
+  const auto add_object = [&](ObjectId id) {
+    change.objects[id] = transfer_ownership(get_object_access(access, id), owner);
+  };
+  add_object(object.id);
+  if (relation.table) {
+    for (const Sequence& sequence : list_owned_sequences(*catalog, *relation.table))
+      add_object(sequence.get_object_id());
+  }
+  return context.change_catalog(std::move(change));
+}
+
+Task<Status> change_schema_owner(DdlContext& context, const PgQuery__AlterOwnerStmt& statement) {
+  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_ASSIGN(const RoleId owner, resolve_role(context, *statement.newowner));
+  const CatalogPointer catalog = context.get_catalog();
+  const std::string name(get_string(*statement.object));
+  const Schema* schema = catalog->find_schema(name);
+  if (schema == nullptr) co_return context.make_missing_error({name});
+  const ObjectAccess& previous = get_object_access(*catalog->access, schema->id);
+  if (previous.owner == owner) co_return Ok{};
+  SIDEDB_CO_TRY(check_owner(context.get_session(), describe_object(*schema)));
+  SIDEDB_CO_TRY(check_may_create_schema(context, owner));
+  co_return context.change_catalog(ChangeAccess{.objects = {{schema->id, transfer_ownership(previous, owner)}}});
+}
+
+Task<Status> reassign_owned(DdlContext& context, const PgQuery__ReassignOwnedStmt& statement) {
+  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_ASSIGN(const std::vector<RoleId> roles, resolve_old_owners(context, SIDEDB_NODE_LIST(statement, roles)));
+  SIDEDB_CO_ASSIGN(const RoleId owner, resolve_role(context, *statement.newrole));
+  SIDEDB_CO_TRY(check_may_act_as(context, owner));
+  const AccessPointer access = context.get_catalog()->access;
+  ChangeAccess change;
+  for (const auto& [id, object] : access->objects) {
+    if (std::ranges::count(roles, object.owner) > 0) change.objects[id] = transfer_ownership(object, owner);
+  }
+  co_return context.change_catalog(std::move(change));
+}
+
+Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& statement) {
+  SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_ASSIGN(const std::vector<RoleId> roles, resolve_old_owners(context, SIDEDB_NODE_LIST(statement, roles)));
+  const auto is_listed = [&](RoleId role) { return std::ranges::count(roles, role) > 0; };
+  const auto remove_grants = [&](Grants& grants) {
+    return std::erase_if(grants, [&](const auto& grant) { return is_listed(grant.first); }) > 0;
+  };
+  const EffectiveRoles current_roles = get_authorization(context.get_session()).get_current_roles();
+  // Without the entries of dropped objects.
+  const AccessPointer access = apply_access_change(*context.get_catalog(), {});
+  ChangeAccess change;
+  for (auto [id, object] : access->objects) {
+    if (is_listed(object.owner)) {
+      Error error = make_unsupported_error("DROP OWNED for a role that owns objects");
+      error.hint = "Drop them by name, or run REASSIGN OWNED first.";
+      co_return error;
+    }
+    if (object.grants && current_roles.has_privileges_of(object.owner) && remove_grants(*object.grants)) {
+      change.objects[id] = std::move(object);
+    }
+  }
+  for (auto [key, grants] : access->default_privileges) {
+    if (is_listed(key.creator)) {
+      change.default_privileges[key] = {};
+    } else if (current_roles.has_privileges_of(key.creator) && remove_grants(grants)) {
+      change.default_privileges[key] = std::move(grants);
+    }
+  }
+  co_return context.change_catalog(std::move(change));
+}
+
+}  // namespace sidedb

@@ -1,0 +1,103 @@
+#include "sql/system/role_catalogs.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include "catalog/relation_privileges.h"
+#include "types/array.h"
+
+namespace sidedb {
+namespace {
+
+const AccessControl& get_access(const SystemCatalog& catalog) { return *catalog.get_catalog().access; }
+
+std::string format_grant_role(const AccessControl& access, RoleId role) {
+  std::string name = role == kPublicRole ? "" : get_role_name(access, role);
+  const auto is_plain = [](char character) { return absl::ascii_isalnum(character) || character == '_'; };
+  if (std::ranges::all_of(name, is_plain)) return name;
+  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
+}
+
+// An array of aclitem, with the grantor's own item first.
+Value format_grants(const AccessControl& access, const Grants& grants, RoleId grantor) {
+  std::vector<std::pair<RoleId, PrivilegeSet>> items(grants.begin(), grants.end());
+  std::ranges::stable_partition(items, [&](const auto& item) { return item.first == grantor; });
+  ArrayBuilder builder;
+  for (const auto& [grantee, privileges] : items) {
+    const std::string item = fmt::format("{}={}/{}", format_grant_role(access, grantee),
+                                         format_privilege_letters(privileges), format_grant_role(access, grantor));
+    builder.append_cell({.kind = CellKind::kBytes, .bytes = item});
+  }
+  return *builder.build_array();
+}
+
+constexpr std::string_view kRoleColumns = R"(
+    rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool,
+    rolreplication bool, rolconnlimit int4 -1, rolpassword text ********, rolvaliduntil timestamptz NULL,
+    rolbypassrls bool, rolconfig _text NULL, oid oid)";
+
+void generate_roles(const SystemCatalog& catalog, SystemRowSink add_row) {
+  for (const auto& [id, role] : get_access(catalog).roles) {
+    // PostgreSQL's first superuser has every attribute.
+    const bool is_first = id == kAdministratorRole;
+    add_row({role.name, role.is_superuser, role.inherits, is_first, is_first, role.can_login, is_first, is_first,
+             id.value});
+  }
+}
+
+constexpr std::string_view kMembershipColumns =
+    "oid oid, roleid oid, member oid, grantor oid 10, admin_option bool f, inherit_option bool, set_option bool t";
+
+void generate_memberships(const SystemCatalog& catalog, SystemRowSink add_row) {
+  uint32_t oid = 0;
+  for (const auto& [id, role] : get_access(catalog).roles) {
+    for (const auto& [parent, is_inherited] : role.memberships) add_row({++oid, parent.value, id.value, is_inherited});
+  }
+}
+
+void generate_default_privileges(const SystemCatalog& catalog, SystemRowSink add_row) {
+  const std::vector<Schema>& schemas = catalog.get_catalog().schemas;
+  uint32_t oid = 0;
+  for (auto [key, grants] : get_access(catalog).default_privileges) {
+    const auto schema = std::ranges::find(schemas, key.schema, &Schema::id);
+    if (key.schema && schema == schemas.end()) continue;
+    if (!key.schema) grants[key.creator] = get_all_privileges(key.kind);
+    const char type = key.kind == ObjectKind::kTable ? 'r' : key.kind == ObjectKind::kSequence ? 'S' : 'n';
+    add_row({++oid, key.creator.value, key.schema ? catalog.find_schema(schema->name)->oid : 0, type,
+             format_grants(get_access(catalog), grants, key.creator)});
+  }
+}
+
+}  // namespace
+
+std::optional<NamedObject> find_secured_object(const RelationEntry& relation) {
+  if (relation.table != nullptr) return describe_object(*relation.table);
+  if (relation.view != nullptr) return NamedObject{ObjectKind::kView, relation.view->id};
+  if (relation.sequence != nullptr) return NamedObject{ObjectKind::kSequence, relation.sequence->get_object_id()};
+  return std::nullopt;
+}
+
+std::optional<NamedObject> find_secured_object(const SystemCatalog& catalog, const SchemaEntry& schema) {
+  const Schema* definition = catalog.get_catalog().find_schema(schema.name);
+  return definition == nullptr ? std::nullopt : std::optional(describe_object(*definition));
+}
+
+uint32_t get_owner_oid(const SystemCatalog& catalog, const std::optional<NamedObject>& object) {
+  return (object ? get_object_access(get_access(catalog), object->id).owner : kAdministratorRole).value;
+}
+
+Value make_access_list(const SystemCatalog& catalog, const std::optional<NamedObject>& object) {
+  if (!object) return {};
+  const auto& [owner, grants] = get_object_access(get_access(catalog), object->id);
+  return grants ? format_grants(get_access(catalog), *grants, owner) : Value();
+}
+
+std::vector<SystemRelation> define_role_catalogs() {
+  return {
+      {0, "pg_roles", kRoleColumns, generate_roles},
+      {1261, "pg_auth_members", kMembershipColumns, generate_memberships},
+      {826, "pg_default_acl", "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem",
+       generate_default_privileges}};
+}
+
+}  // namespace sidedb
