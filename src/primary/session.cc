@@ -330,7 +330,16 @@ bool Session::release_advisory_lock(AdvisoryLock lock) {
   return locks_.release_session_lock(lock.key, get_lock_mode(lock));
 }
 
+// Unlike lock_table(), it keeps the statement's snapshot.
+Task<Status> Session::lock_sequence(SequenceId sequence) {
+  SIDEDB_CO_TRY(co_await locks_.acquire_lock(get_lock_id(sequence), TableLockMode::kRowExclusive,
+                                             LockScope::kTransaction, LockWaitPolicy::kWait));
+  co_return Ok{};
+}
+
 Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {
+  if (!shared_.table_locks.try_acquire_weak(owner_, get_lock_id(sequence), TableLockMode::kRowExclusive))
+    SIDEDB_CO_TRY(co_await lock_sequence(sequence));
   if (Sequence* state = catalog_.find_private_sequence(sequence)) {
     SIDEDB_CO_ASSIGN(const int64_t value, get_first_unreserved_value(*state, 1));
     ++state->reserved_count;
@@ -345,6 +354,7 @@ Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {
 }
 
 Task<Status> Session::set_sequence_value(SequenceId sequence, int64_t value, bool is_called) {
+  SIDEDB_CO_TRY(co_await lock_sequence(sequence));
   if (Sequence* state = catalog_.find_private_sequence(sequence)) {
     SIDEDB_CO_ASSIGN(*state, restart_sequence(*state, value, is_called));
     co_return Ok{};

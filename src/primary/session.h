@@ -102,6 +102,7 @@ class Session final : public EngineSession {
                                                      RowLockMode mode);
   // kOutOfMemory if the writes and row locks of the transaction do not fit beside those of the others.
   Status reserve_transaction_memory();
+  Task<Status> lock_sequence(SequenceId sequence);
   bool is_log_backlogged() const;
   Task<Status> wait_for_log_backlog();
   // Whether the transaction's writes are too large for one log record.

@@ -28,6 +28,9 @@ constexpr bool has_transaction_snapshot(IsolationLevel level) {
   return level == IsolationLevel::kRepeatableRead || level == IsolationLevel::kSerializable;
 }
 
+// A sequence is locked as a table is. No map has this id, because maps and sequences share one counter.
+constexpr MapId get_lock_id(SequenceId sequence) { return MapId(sequence.value); }
+
 struct RowKey {
   MapId map;
   std::string key;

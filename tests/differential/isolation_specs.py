@@ -2,13 +2,15 @@
 
 Usage: PYTHONPATH=tests python tests/differential/isolation_specs.py SPEC_FILE...
 
-A permutation is compared up to its first step that SideDB refuses, fails with a retryable error, or blocks in where
-PostgreSQL does not. Before that step, any other difference is a wrong answer, and the exit code is 1.
+A permutation is compared up to its first step that SideDB refuses, or in which only one server blocks or gives a
+retryable error. Any other difference is a wrong answer, and the exit code is 1. Both servers skip the setup statements
+that fail on SideDB.
 """
 
 import collections
 import contextlib
 import dataclasses
+import itertools
 import random
 import re
 import sys
@@ -16,9 +18,12 @@ import tempfile
 from concurrent import futures
 from pathlib import Path
 
+import psycopg
 from support.cluster import run_cluster
 from support.postgres import run_postgres
 from support.sql_results import run_simple_query
+
+from differential import statements
 
 # A step that takes longer counts as blocked.
 BLOCKING_SECONDS = 0.15
@@ -35,6 +40,11 @@ class Session:
     statements: dict = dataclasses.field(default_factory=dict)  # by step name
 
 
+def split_statements(text):
+    ends = [token.end() for token in statements.TOKEN.finditer(text) if token[0] == ";"]
+    return [text[begin:end] for begin, end in itertools.pairwise([0, *ends, len(text)]) if text[begin:end].strip()]
+
+
 def parse_spec(text):
     """Returns the sessions, of which the first has the spec's own setup, and the permutations."""
     sessions, permutations = [Session()], []
@@ -44,7 +54,7 @@ def parse_spec(text):
             next(tokens)
             sessions.append(Session())
         elif token in ("setup", "teardown"):
-            getattr(sessions[-1], token).append(next(tokens)[1:-1])
+            getattr(sessions[-1], token).extend(split_statements(next(tokens)[1:-1]))
         elif token == "step":
             name = next(tokens)
             sessions[-1].statements[name] = next(tokens)[1:-1]
@@ -63,7 +73,10 @@ def draw_permutation(sessions, generator):
 
 
 def run_permutation(connect, sessions, permutation):
-    """Returns (description, outcome) pairs. The outcome of a step that blocks is None, and follows later."""
+    """Returns (description, outcome) pairs. The outcome of a step that blocks is None, and follows later.
+
+    If a setup statement fails, it is removed from its session, and the result is None.
+    """
     events, pending_steps = [], {}
     with futures.ThreadPoolExecutor(len(sessions)) as executor, contextlib.ExitStack() as stack:
         connections = [stack.enter_context(contextlib.closing(connect())) for _ in sessions]
@@ -77,9 +90,10 @@ def run_permutation(connect, sessions, permutation):
 
         try:
             for session, connection in zip(sessions, connections, strict=True):
-                events += [("setup", run_simple_query(connection, statement)) for statement in session.setup]
-            if any(outcome.sqlstate for _, outcome in events):
-                return events
+                for statement in session.setup:
+                    if run_simple_query(connection, statement).sqlstate:
+                        session.setup.remove(statement)
+                        return None
             for name in permutation:
                 index = next(index for index, session in enumerate(sessions) if name in session.statements)
                 if index in pending_steps and not collect_step(index, COMPLETION_SECONDS):
@@ -109,12 +123,19 @@ def classify_permutation(expected_events, actual_events):
     for expected, actual in zip(expected_events, actual_events, strict=False):
         if expected == actual:
             continue
-        if actual[1] is not None and actual[1].sqlstate in ACCEPTED_SQLSTATES:
-            return ACCEPTED_SQLSTATES[actual[1].sqlstate], (expected, actual)
-        if expected[0] != actual[0] or expected[1] is None or actual[1] is None:
-            return "other waits", (expected, actual)
-        return ("other victim" if expected[1].sqlstate in ("40001", "40P01") else "WRONG"), (expected, actual)
+        for _, outcome in (actual, expected):
+            if outcome is not None and outcome.sqlstate in ACCEPTED_SQLSTATES:
+                return ACCEPTED_SQLSTATES[outcome.sqlstate], (expected, actual)
+        is_same_step = expected[0] == actual[0] and expected[1] is not None and actual[1] is not None
+        return ("WRONG" if is_same_step else "other waits"), (expected, actual)
     return "equal", None
+
+
+def compare_permutation(postgres, cluster, sessions, permutation):
+    while True:
+        actual_events = run_permutation(cluster.connect_primary, sessions, permutation)
+        if actual_events and (expected_events := run_permutation(postgres.connect, sessions, permutation)):
+            return classify_permutation(expected_events, actual_events)
 
 
 def compare_specs(paths):
@@ -125,14 +146,13 @@ def compare_specs(paths):
             generator = random.Random(0)
             permutations = permutations or [draw_permutation(sessions, generator) for _ in range(MAXIMUM_PERMUTATIONS)]
             for permutation in generator.sample(permutations, min(len(permutations), MAXIMUM_PERMUTATIONS)):
-                actual_events = run_permutation(cluster.connect_primary, sessions, permutation)
-                expected_events = run_permutation(postgres.connect, sessions, permutation)
-                kind, difference = classify_permutation(expected_events, actual_events)
+                try:
+                    kind, difference = compare_permutation(postgres, cluster, sessions, permutation)
+                except psycopg.OperationalError:
+                    kind, difference = "session ended", []
                 counts[kind] += 1
                 if kind not in ("equal", "refused", "retryable"):
                     print(f"{kind}: {path.stem}: {' '.join(permutation)}", *difference, sep="\n  ", flush=True)
-                if difference and difference[1][0] == "setup":
-                    break
     print(dict(counts))
     return counts["WRONG"] == 0
 

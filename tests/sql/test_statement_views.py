@@ -131,6 +131,17 @@ def test_change_of_a_view_waits_for_its_readers(connect, statement):
         changer.execute(statement)
 
 
+def test_next_value_waits_for_a_restart_of_its_sequence(connect):
+    changer, taker = connect(), connect()
+    changer.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers")
+    changer.execute("BEGIN; ALTER SEQUENCE numbers RESTART WITH 50")
+    taker.execute("SET statement_timeout = '200ms'")
+    with pytest.raises(errors.QueryCanceled):
+        taker.execute("SELECT nextval('numbers')")
+    changer.execute("COMMIT")
+    assert connect().execute("SELECT nextval('numbers')").fetchone() == (50,)
+
+
 @pytest.mark.parametrize("statement", ["INSERT INTO reused VALUES (2)", "UPDATE reused SET id = 2 WHERE id = 1"])
 def test_repeatable_read_cannot_reuse_a_key_that_its_snapshot_has(cluster, statement):
     with cluster.connect_primary() as session, cluster.connect_primary() as deleter:

@@ -86,6 +86,7 @@ Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, Tabl
     return relation;
   };
   const auto get_lock_id = [](const CatalogRelation& relation) {
+    if (relation.sequence != nullptr) return sidedb::get_lock_id(relation.sequence->id);
     return relation.table ? relation.table->id : relation.view ? relation.view->get_lock_id() : MapId();
   };
   while (true) {
