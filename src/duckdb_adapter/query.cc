@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/planning_guard.h"
+#include "duckdb_adapter/query_resources.h"
 #include "duckdb_adapter/query_state.h"
 #include "duckdb_adapter/translation/query_translator.h"
 #include "duckdb_adapter/type_mapping.h"
@@ -33,13 +35,14 @@ class DuckdbQuery final : public Query {
   }
 
   Result<QueryDescription> describe(std::vector<TypeId> parameter_types) override {
-    return run_call(
-        [&]() -> Result<QueryDescription> { return translate_query(request_, parameter_types).description; });
+    return run_call([&]() -> Result<QueryDescription> {
+      return run_planning([&] { return translate_query(request_, parameter_types).description; });
+    });
   }
 
   Status start(std::vector<TypeId> parameter_types, std::span<const Value> parameters) override {
     return run_call([&]() -> Status {
-      translation_ = translate_query(request_, parameter_types, parameters);
+      translation_ = run_planning([&] { return translate_query(request_, parameter_types, parameters); });
       execute_statement();
       if (translation_.is_explain) split_plan_into_lines();
       return Ok{};
@@ -77,6 +80,13 @@ class DuckdbQuery final : public Query {
     return result;
   }
 
+  template <typename Function>
+  std::invoke_result_t<Function> run_planning(Function function) {
+    const auto check = [this] { return check_interruption(); };
+    const PlanningGuard guard(database_.instance->config.options.maximum_memory, check);
+    return function();
+  }
+
   Status check_interruption() {
     const std::scoped_lock lock(mutex_);
     if (interruption_) return *interruption_;
@@ -87,6 +97,7 @@ class DuckdbQuery final : public Query {
     if (!connection_) {
       auto connection = std::make_unique<duckdb::Connection>(database_);
       QueryState::attach_request(*connection->context, request_, translation_.routines);
+      track_query_resources(*connection->context);
       const std::scoped_lock lock(mutex_);
       connection_ = std::move(connection);
     }
@@ -108,7 +119,9 @@ class DuckdbQuery final : public Query {
   }
 
   void execute_statement() {
-    const auto pending = get_context().PendingQuery(translation_.sql, /*allow_stream_result=*/true);
+    duckdb::ClientContext& context = get_context();
+    const auto pending =
+        run_planning([&] { return context.PendingQuery(translation_.sql, /*allow_stream_result=*/true); });
     run_tasks([&] { return pending->HasError() || duckdb::PendingQueryResult::IsResultReady(pending->ExecuteTask()); });
     if (pending->HasError()) pending->ThrowError();
     result_ = pending->Execute();

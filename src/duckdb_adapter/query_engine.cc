@@ -7,6 +7,7 @@
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
 #include "duckdb_adapter/query.h"
+#include "duckdb_adapter/query_resources.h"
 #include "duckdb_adapter/table_scan.h"
 
 namespace sidedb {
@@ -16,6 +17,7 @@ void configure_database(duckdb::DBConfig& config, const QueryEngineOptions& opti
   config.options.maximum_threads = std::max<uint64_t>(options.thread_count, 1);
   config.options.maximum_memory = options.memory_bytes;
   config.options.temporary_directory = options.spill_directory;
+  limit_query_resources(config, options);
   config.options.load_extensions = false;
   config.options.autoload_known_extensions = false;
   config.options.autoinstall_known_extensions = false;

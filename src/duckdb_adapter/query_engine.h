@@ -63,6 +63,7 @@ struct QueryEngineOptions {
   uint64_t thread_count = 1;  // per query, counting the caller's; the others inherit the priority of create()'s thread
   uint64_t memory_bytes = 0;
   std::string spill_directory;
+  uint64_t reserved_disk_bytes = 0;  // a query fails instead of spilling into them
 };
 
 // Thread-safe.

@@ -18,14 +18,16 @@ namespace {
 constexpr size_t kMaximumGeneratedRows = size_t{1} << 24;
 
 struct RoutineBinding : duckdb::FunctionData {
-  RoutineBinding(const Routine& bound_routine, TextOptions options) : routine(bound_routine), text_options(options) {}
+  RoutineBinding(const Routine& bound_routine, TextOptions options, const std::atomic<bool>& interrupt_flag)
+      : routine(bound_routine), text_options(options), is_interrupted(interrupt_flag) {}
   duckdb::unique_ptr<FunctionData> Copy() const override {
-    return duckdb::make_uniq<RoutineBinding>(routine, text_options);
+    return duckdb::make_uniq<RoutineBinding>(routine, text_options, is_interrupted);
   }
   bool Equals(const FunctionData& other) const override { return &routine == &other.Cast<RoutineBinding>().routine; }
 
   const Routine& routine;
   TextOptions text_options;
+  const std::atomic<bool>& is_interrupted;  // of the query's connection
 };
 
 duckdb::unique_ptr<duckdb::FunctionData> bind_routine(
@@ -37,7 +39,7 @@ duckdb::unique_ptr<duckdb::FunctionData> bind_routine(
     check_vector_type(arguments[i]->return_type, routine.argument_types.at(i - 1));
   function.return_type = routine.result_type;
   if (routine.can_fail) duckdb::BaseScalarFunction::SetReturnsError(function);
-  return duckdb::make_uniq<RoutineBinding>(routine, QueryState::get_request(context).text_options);
+  return duckdb::make_uniq<RoutineBinding>(routine, QueryState::get_request(context).text_options, context.interrupted);
 }
 
 // The state of one thread.
@@ -46,6 +48,7 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
   explicit RoutineEvaluator(const RoutineBinding& binding)
       : expression_(*binding.routine.expression),
         is_distinct_(binding.routine.is_distinct),
+        is_interrupted_(binding.is_interrupted),
         context_{.sessionless_text_options = binding.text_options} {
     for (const ExpressionPointer& argument : expression_.arguments) arguments_.push_back(argument->constant);
   }
@@ -58,6 +61,7 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
     context_.frame.slots.resize(readers_.size());
     if (is_set_returning_call(expression_)) return generate_lists(row_count, result);
     for (size_t row = 0; row < row_count; ++row) {
+      check_interrupt();
       const Result<Value> value = evaluate_row(row);
       if (!value) throw_error(value.get_error());
       write_value(result, row, *value);
@@ -65,6 +69,11 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
   }
 
  private:
+  // DuckDB checks only between vectors, and one vector of long values can take minutes.
+  void check_interrupt() const {
+    if (is_interrupted_.load(std::memory_order_relaxed)) throw duckdb::InterruptException();
+  }
+
   // False if the function is strict and an argument is NULL.
   bool read_arguments(size_t row) {
     for (size_t i = 0; i < arguments_.size(); ++i) {
@@ -93,6 +102,7 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
               ? get_or_throw(expression_.function->set_returning->start({arguments_, expression_, context_}))
               : make_list_generator({});
       for (; get_or_throw(generate_row(std::span(columns).first(columns.size() - 1))); ++size) {
+        check_interrupt();
         if (size == kMaximumGeneratedRows) {
           throw_error(make_error(ErrorCode::kProgramLimitExceeded, "{} returns more than {} rows for {} input rows",
                                  expression_.function->name, size, row + 1));
@@ -132,6 +142,7 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
     for (size_t i = 0; i < argument_count; ++i)
       readers_.emplace_back(argument_count == 1 ? entries : *duckdb::StructVector::GetEntries(entries)[i], entry_count);
     for (size_t row = 0; row < row_count; ++row) {
+      check_interrupt();
       Value value;
       if (!duckdb::FlatVector::IsNull(lists, row)) {
         read_entries(duckdb::FlatVector::GetData<duckdb::list_entry_t>(lists)[row]);
@@ -143,6 +154,7 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
 
   const Expression& expression_;
   const bool is_distinct_;
+  const std::atomic<bool>& is_interrupted_;
   ExecutionContext context_;
   std::deque<ValueReader> readers_;
   std::vector<Value> arguments_;

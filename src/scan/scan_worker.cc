@@ -61,7 +61,8 @@ class ScanWorker final : public Node {
     FileSystem& file_system = get_environment().get_file_system();
     SIDEDB_TRY(file_system.remove_path(spill_directory));
     SIDEDB_TRY(file_system.create_directories(spill_directory));
-    return QueryEngine::create({config_.settings.thread_count, config_.settings.memory_bytes, spill_directory});
+    return QueryEngine::create({config_.settings.thread_count, config_.settings.memory_bytes, spill_directory,
+                                config_.settings.reserved_disk_bytes});
   }
 
   ScanServices get_services() {

@@ -57,6 +57,9 @@ OptionalFragment write_string_operator(const Expression& call, std::span<const F
   // DuckDB's LIKE has no default escape character.
   const std::string* pattern = name == "~~" || name == "!~~" ? find_constant_text(*call.arguments[1]) : nullptr;
   if (pattern == nullptr || pattern->find('\\') != std::string::npos) return std::nullopt;
+  // If the pattern has a _, DuckDB backtracks at each %, which takes exponential time and cannot be interrupted.
+  if (pattern->find('_') != std::string::npos && std::ranges::count(*pattern, '%') - pattern->ends_with('%') > 1)
+    return std::nullopt;
   return Fragment{fmt::format("({} {} {})", arguments[0].sql, name, arguments[1].sql), {kBoolean}};
 }
 

@@ -11,10 +11,14 @@ constexpr std::chrono::milliseconds kMaximumCpuTime{1000};
 
 }  // namespace
 
-void CallBudget::read_clock() {
+std::chrono::nanoseconds get_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  const auto cpu_time = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+void CallBudget::read_clock() {
+  const std::chrono::nanoseconds cpu_time = get_thread_cpu_time();
   if (!start_cpu_time_) start_cpu_time_ = cpu_time;
   is_exceeded_ = cpu_time - *start_cpu_time_ > kMaximumCpuTime || Computation::should_stop();
   untimed_bytes_ = 0;

@@ -1,0 +1,165 @@
+#include "duckdb_adapter/query_resources.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <duckdb/common/local_file_system.hpp>
+#include <duckdb/common/virtual_file_system.hpp>
+#include <duckdb/main/client_context_state.hpp>
+
+#include "duckdb_adapter/errors.h"
+#include "runtime/environment.h"
+#include "runtime/file_system.h"
+
+namespace sidedb {
+namespace {
+
+// Smaller blocks are not counted: a vector's strings are in blocks that double in size.
+constexpr size_t kLargeBlockBytes = size_t{256} << 10;
+// A query that has spilled less is not the one that filled the disk.
+constexpr uint64_t kSmallSpillBytes = uint64_t{16} << 20;
+// The other queries may exceed a limit by this much.
+constexpr uint64_t kOverdraftBytes = uint64_t{128} << 20;
+
+struct QueryUsage {
+  std::atomic<uint64_t> spilled_bytes = 0;  // written by its tasks, which may evict the blocks of other queries
+};
+using UsagePointer = std::shared_ptr<QueryUsage>;
+
+// Of the tasks that run on this thread, the innermost last.
+thread_local std::vector<UsagePointer> running_tasks;
+
+UsagePointer get_current_usage() { return running_tasks.empty() ? nullptr : running_tasks.back(); }
+
+class TaskObserver final : public duckdb::ClientContextState {
+ public:
+  void OnTaskStart(duckdb::ClientContext& /*context*/) override { running_tasks.push_back(usage_); }
+  void OnTaskStop(duckdb::ClientContext& /*context*/) override { running_tasks.pop_back(); }
+
+ private:
+  const UsagePointer usage_ = std::make_shared<QueryUsage>();
+};
+
+// The large blocks of the buffer manager and of vectors.
+class BlockLedger {
+ public:
+  explicit BlockLedger(uint64_t memory_bytes) : memory_bytes_(memory_bytes) {}
+
+  duckdb::data_ptr_t allocate_block(uint64_t size_bytes) {
+    if (size_bytes < kLargeBlockBytes) return duckdb::Allocator::DefaultAllocate(nullptr, size_bytes);
+    UsagePointer owner = get_current_usage();
+    const std::scoped_lock lock(mutex_);
+    check_limit(owner.get(), size_bytes);
+    duckdb::data_ptr_t block = duckdb::Allocator::DefaultAllocate(nullptr, size_bytes);
+    used_bytes_ += size_bytes;
+    bytes_by_owner_[owner.get()] += size_bytes;
+    blocks_.emplace(block, Block{std::move(owner), size_bytes});
+    return block;
+  }
+
+  void free_block(duckdb::data_ptr_t block, uint64_t size_bytes) {
+    if (size_bytes >= kLargeBlockBytes) {
+      const std::scoped_lock lock(mutex_);
+      if (const auto entry = blocks_.extract(block)) {
+        const auto& [owner, counted_bytes] = entry.mapped();
+        used_bytes_ -= counted_bytes;
+        if ((bytes_by_owner_[owner.get()] -= counted_bytes) == 0) bytes_by_owner_.erase(owner.get());
+      }
+    }
+    duckdb::Allocator::DefaultFree(nullptr, block, size_bytes);
+  }
+
+ private:
+  struct Block {
+    UsagePointer owner;  // null outside a task
+    uint64_t size_bytes = 0;
+  };
+
+  // The buffer manager keeps its blocks within memory_bytes, and vectors get as much again.
+  void check_limit(const QueryUsage* owner, uint64_t size_bytes) const {
+    if (used_bytes_ + size_bytes <= 2 * memory_bytes_) return;
+    const auto largest = std::ranges::max_element(bytes_by_owner_, {}, [](const auto& entry) { return entry.second; });
+    const bool is_largest = largest == bytes_by_owner_.end() || largest->first == owner;
+    if (!is_largest && used_bytes_ + size_bytes <= 2 * memory_bytes_ + kOverdraftBytes) return;
+    Error error =
+        make_error(ErrorCode::kOutOfMemory,
+                   "the values of the rows in progress exceed memory_bytes ({}) of the scan worker", memory_bytes_);
+    error.hint = "Each thread holds the results of an expression for 2,048 rows. Compute shorter values.";
+    throw_error(error);
+  }
+
+  const uint64_t memory_bytes_;
+  std::mutex mutex_;
+  uint64_t used_bytes_ = 0;
+  absl::flat_hash_map<const QueryUsage*, uint64_t> bytes_by_owner_;
+  absl::flat_hash_map<duckdb::data_ptr_t, Block> blocks_;
+};
+
+// Connects a duckdb::Allocator to a ledger.
+struct LedgerAllocation final : duckdb::PrivateAllocatorData {
+  explicit LedgerAllocation(std::shared_ptr<BlockLedger> shared_ledger) : ledger(std::move(shared_ledger)) {}
+
+  static duckdb::unique_ptr<duckdb::Allocator> create_allocator(std::shared_ptr<BlockLedger> ledger) {
+    return duckdb::make_uniq<duckdb::Allocator>(allocate_block, free_block, reallocate_block,
+                                                duckdb::make_uniq<LedgerAllocation>(std::move(ledger)));
+  }
+  static duckdb::data_ptr_t allocate_block(PrivateAllocatorData* data, duckdb::idx_t size) {
+    return static_cast<LedgerAllocation*>(data)->ledger->allocate_block(size);
+  }
+  static void free_block(PrivateAllocatorData* data, duckdb::data_ptr_t block, duckdb::idx_t size) {
+    static_cast<LedgerAllocation*>(data)->ledger->free_block(block, size);
+  }
+  static duckdb::data_ptr_t reallocate_block(PrivateAllocatorData* data, duckdb::data_ptr_t block,
+                                             duckdb::idx_t old_size, duckdb::idx_t size) {
+    duckdb::data_ptr_t new_block = allocate_block(data, size);
+    std::memcpy(new_block, block, std::min(old_size, size));
+    free_block(data, block, old_size);
+    return new_block;
+  }
+
+  const std::shared_ptr<BlockLedger> ledger;
+};
+
+// DuckDB writes only spill files. The free space is that of the disk, so all nodes on it share one reserve.
+class SpillFileSystem final : public duckdb::LocalFileSystem {
+ public:
+  explicit SpillFileSystem(const QueryEngineOptions& options)
+      : directory_(options.spill_directory), reserved_disk_bytes_(options.reserved_disk_bytes) {}
+
+  using LocalFileSystem::Write;
+  void Write(duckdb::FileHandle& file, void* buffer, int64_t size_bytes, duckdb::idx_t offset) override {
+    const UsagePointer usage = get_current_usage();
+    const bool is_small_query = usage && (usage->spilled_bytes += size_bytes) < kSmallSpillBytes;
+    const uint64_t overdraft_bytes = is_small_query ? std::min(kOverdraftBytes, reserved_disk_bytes_ / 8) : 0;
+    const uint64_t free_bytes = get_or_throw(file_system_.get_free_bytes(directory_));
+    if (free_bytes + overdraft_bytes < reserved_disk_bytes_ + size_bytes) {
+      throw_error(make_error(ErrorCode::kDiskFull,
+                             "the query cannot spill: directory {} has {} bytes free; reserved_disk_bytes is {}",
+                             directory_, free_bytes, reserved_disk_bytes_));
+    }
+    LocalFileSystem::Write(file, buffer, size_bytes, offset);
+  }
+
+ private:
+  sidedb::FileSystem& file_system_ = get_environment().get_file_system();
+  const std::string directory_;
+  const uint64_t reserved_disk_bytes_;
+};
+
+}  // namespace
+
+void limit_query_resources(duckdb::DBConfig& config, const QueryEngineOptions& options) {
+  const auto ledger = std::make_shared<BlockLedger>(options.memory_bytes);
+  config.allocator = LedgerAllocation::create_allocator(ledger);
+  // Vectors outside a chunk refer to the allocator of the process, which therefore is replaced only once.
+  [[maybe_unused]] static const auto kAllocator = duckdb::Allocator::DefaultAllocatorReference() =
+      LedgerAllocation::create_allocator(ledger);
+  config.file_system = duckdb::make_uniq<duckdb::VirtualFileSystem>(duckdb::make_uniq<SpillFileSystem>(options));
+  // DuckDB's own limit would be the free space at the first spill, for the life of the process.
+  config.options.maximum_swap_space = std::numeric_limits<int64_t>::max();
+}
+
+void track_query_resources(duckdb::ClientContext& context) {
+  context.registered_state->Insert("sidedb_resources", duckdb::make_shared_ptr<TaskObserver>());
+}
+
+}  // namespace sidedb

@@ -1,0 +1,18 @@
+// Bounds what DuckDB's memory limit does not count: the bytes of vectors, and spill files. Both are attributed to the
+// query whose task runs on the calling thread, so that the query which exhausts one fails alone. Thread-safe. See
+// journal/scan-resources.md.
+#pragma once
+
+#include <duckdb/main/client_context.hpp>
+#include <duckdb/main/config.hpp>
+
+#include "duckdb_adapter/query_engine.h"
+
+namespace sidedb {
+
+// It replaces the allocator of the whole process, so call it before any other use of DuckDB.
+void limit_query_resources(duckdb::DBConfig& config, const QueryEngineOptions& options);
+// Call it for each connection that runs a query.
+void track_query_resources(duckdb::ClientContext& context);
+
+}  // namespace sidedb
