@@ -28,7 +28,7 @@ of committed entries. Letting the reader finish the commit would have put protoc
 announces a new incarnation to its peers and copies their best log. Responses carry all known incarnations, and a quorum
 drops a member of which another knows a later one; that covers votes and acknowledgments still in flight from before
 the loss. A live primary counts as a source of evidence but does not shorten the grace period, because it cannot know
-of a vote that the node has forgotten.
+of a vote that the node has forgotten. The grace period lost commits and was [replaced](log-recovery.md).
 
 **A scrubber, and repair by restart.** Retained entries may go unread for as long as a page server is down, which is
 when they matter most. A node therefore rereads its extents, one per 64 ms. Rewriting a damaged entry in place would break

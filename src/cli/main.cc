@@ -8,6 +8,7 @@
 #include "cli/credentials_command.h"
 #include "cli/load_command.h"
 #include "cli/loads_command.h"
+#include "cli/log_command.h"
 #include "cli/node_command.h"
 #include "cli/serve_command.h"
 #include "cli/status_command.h"
@@ -37,6 +38,7 @@ int main(int argc, char** argv) {
   sidedb::add_credentials_command(application);
   sidedb::add_load_command(application);
   sidedb::add_loads_command(application);
+  sidedb::add_log_command(application);
   sidedb::add_node_command(application);
   sidedb::add_serve_command(application);
   sidedb::add_status_command(application);

@@ -1,8 +1,11 @@
 #include "cli/status_command.h"
 
+#include <fmt/ranges.h>
+
 #include <boost/pfr/core.hpp>
 #include <boost/pfr/core_name.hpp>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cli/node_process.h"
 #include "controller/cluster_observer.h"
@@ -44,6 +47,20 @@ Json describe_replica_count(const NodeConfig& node, const ClusterSummary& summar
   return summary.replica_counts.contains(node.name) ? summary.replica_counts.at(node.name) : 0;
 }
 
+Json describe_wait(const Result<NodeStatus>& status) {
+  if (!status || !status->wait) return {};
+  return {{"reason", status->wait->reason}, {"waiting_for", status->wait->awaited_nodes}};
+}
+
+// The nodes without which others cannot finish their recovery.
+std::set<NodeName> list_awaited_nodes(const ClusterSummary& summary) {
+  std::set<NodeName> names;
+  for (const auto& [node, status] : summary.statuses) {
+    if (status && status->wait) names.insert(status->wait->awaited_nodes.begin(), status->wait->awaited_nodes.end());
+  }
+  return names;
+}
+
 Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summary) {
   Json nodes = Json::array();
   for (const NodeConfig& node : summary.nodes) {
@@ -54,6 +71,7 @@ Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summar
     nodes.push_back({{"name", node.name},
                      {"role", format_role(get_current_role(node, status, summary))},
                      {"state", state},
+                     {"blocked", describe_wait(status)},
                      {"draining", cluster.get_state(node.name) == MemberState::kDraining},
                      {"zone", node.zone.empty() ? Json() : Json(node.zone)},
                      {"replicas", describe_replica_count(node, summary)},
@@ -71,6 +89,7 @@ Json describe_cluster(const ClusterConfig& cluster, const ClusterSummary& summar
           {"staged_bytes", summary.staged_bytes},
           {"shards", summary.shard_count ? Json(*summary.shard_count) : Json()},
           {"under_replicated_shards", summary.shard_count ? Json(summary.under_replicated_shard_count) : Json()},
+          {"waiting_for", list_awaited_nodes(summary)},
           {"bulk_classes", describe_bulk_classes(summary)},
           {"nodes", std::move(nodes)}};
 }
@@ -94,6 +113,22 @@ std::string format_value(const Json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
+void print_blocked_nodes(const Json& description) {
+  bool has_blocked_log_node = false;
+  for (const Json& node : description["nodes"]) {
+    if (node["blocked"].is_null()) continue;
+    const auto awaited_nodes = node["blocked"]["waiting_for"].get<std::vector<std::string>>();
+    fmt::print("\n{} is waiting for {}: {}.\n", format_value(node["name"]),
+               awaited_nodes.empty() ? "an operator" : fmt::format("{}", fmt::join(awaited_nodes, ", ")),
+               format_value(node["blocked"]["reason"]));
+    has_blocked_log_node = has_blocked_log_node || node["role"] == format_role(Role::kLogNode);
+  }
+  if (!has_blocked_log_node) return;
+  fmt::print(
+      "\nIf no majority of log nodes can recover, `sidedb log accept-data-loss` continues with the best log "
+      "that is available. It may lose acknowledged commits.\n");
+}
+
 void print_table(const Json& description) {
   for (const auto& [name, value] : description.items()) {
     if (!value.is_array()) fmt::print("{:<25}{}\n", name, format_value(value));
@@ -115,6 +150,7 @@ void print_table(const Json& description) {
                format_value(node["pid"]), format_value(node["replicas"]), format_value(node["zone"]),
                format_value(node["address"]));
   }
+  print_blocked_nodes(description);
 }
 
 }  // namespace

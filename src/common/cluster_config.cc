@@ -178,6 +178,8 @@ Member make_member(const NodeConfig& node) {
 }
 
 Status assign_setting(Settings& settings, std::string_view name, int64_t value) {
+  // In release 0.1.0, a grace period above the default was the way to wait for all peers.
+  if (name == "log_recovery_grace_ms") return assign_setting(settings, "log_disks_can_roll_back", value > 3000 ? 1 : 0);
   const size_t setting_index = std::ranges::find(kSettingNames, name) - kSettingNames.begin();
   if (setting_index == kSettingNames.size()) {
     return make_error(ErrorCode::kConfigFileError, "unknown setting \"{}\"; the settings are {}", name,

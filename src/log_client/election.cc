@@ -1,6 +1,6 @@
 #include "log_client/election.h"
 
-#include "runtime/node.h"
+#include "log_client/cluster_identity.h"
 
 namespace sidedb {
 namespace {
@@ -40,7 +40,10 @@ Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote r
 
 Task<ElectionResult> Candidate::win_votes() {
   for (;;) {
-    if (const auto pre_votes = co_await collect_votes({}, lease_duration_ / kPreVoteTimeoutDivisor)) {
+    const Duration timeout = lease_duration_ / kPreVoteTimeoutDivisor;
+    std::optional<VoteCount> pre_votes;
+    if (co_await learn_cluster_id(channels_, timeout)) pre_votes = co_await collect_votes({}, timeout);
+    if (pre_votes) {
       if (std::exchange(defers_to_primary_, false)) {
         co_await sleep_for(lease_duration_);
         continue;
@@ -56,8 +59,9 @@ Task<ElectionResult> Candidate::win_votes() {
   }
 }
 
-Task<Status> Candidate::check_page_servers(Lsn end_lsn) {
+Task<Status> Candidate::check_page_servers(LogPosition end) {
   const std::vector<const NodeConfig*> page_servers = cluster_.list_nodes(Role::kPageServer);
+  const ClusterId cluster_id = get_environment().log_identity.get_identity().cluster_id;
   ConcurrentCalls<NodeStatus> calls;
   for (size_t index = 0; index < page_servers.size(); ++index) {
     RpcChannel& channel = page_server_channels_.get_channel(page_servers[index]->get_rpc_address());
@@ -65,10 +69,11 @@ Task<Status> Candidate::check_page_servers(Lsn end_lsn) {
   }
   while (auto response = co_await calls.wait_for_response()) {
     if (!response->result) continue;
-    if (const Lsn applied_lsn(response->result->metrics["applied_lsn"]); applied_lsn > end_lsn) {
+    const FollowerState server = FollowerState::read_from_status(*response->result);
+    if (server.position > end && (!end.lsn || server.may_belong_to_cluster(cluster_id))) {
       co_return make_error(ErrorCode::kDataCorrupted,
                            "page server {} has applied LSN {}, but the log of the voting log nodes ends at LSN {}",
-                           page_servers[response->node_index]->name, applied_lsn, end_lsn);
+                           page_servers[response->node_index]->name, server.position.lsn, end.lsn);
     }
   }
   co_return Ok{};

@@ -18,8 +18,9 @@ class Candidate {
   // Waits until a majority grants a pre-vote, which changes nothing on the log nodes, and then its votes.
   Task<ElectionResult> win_votes();
 
-  // Fails if a reachable page server has applied more than end_lsn, which means that the log nodes have lost records.
-  Task<Status> check_page_servers(Lsn end_lsn);
+  // Fails if a reachable page server has applied the log beyond end, which means that the log nodes have lost records.
+  // A page server of another cluster counts only if the log is empty.
+  Task<Status> check_page_servers(LogPosition end);
 
  private:
   struct VoteCount {

@@ -1,6 +1,6 @@
 #include "log_client/log_reader.h"
 
-#include "log_client/quorum.h"
+#include "log_client/cluster_identity.h"
 
 namespace sidedb {
 namespace {
@@ -22,7 +22,9 @@ std::invoke_result_t<Function, Duration> retry_until_timeout(Duration timeout, F
   const TimePoint deadline = get_monotonic_time() + timeout;
   for (;;) {
     auto result = co_await make_attempt(std::clamp(deadline - get_monotonic_time(), kRetryInterval, kAttemptTimeout));
-    if (result || get_monotonic_time() >= deadline) co_return result;
+    if (result || result.has_error(ErrorCode::kObjectNotInPrerequisiteState) || get_monotonic_time() >= deadline) {
+      co_return result;
+    }
     co_await sleep_for(kRetryInterval);
   }
 }
@@ -81,6 +83,19 @@ class ReplicatedLogReader : public LogReader {
                                [this](Duration attempt_timeout) { return try_read_checkpoint(attempt_timeout); });
   }
 
+  Task<Result<ClusterId>> confirm_follower(FollowerState follower, Duration timeout) override {
+    SIDEDB_CO_ASSIGN(const ClusterId cluster_id, co_await learn_cluster_id(state_channels_, timeout));
+    if (!follower.may_belong_to_cluster(cluster_id)) {
+      co_return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                           "its directory belongs to {}, but the log nodes belong to cluster {}",
+                           follower.cluster_id ? fmt::format("cluster {}", follower.cluster_id) : "an older cluster",
+                           cluster_id);
+    }
+    SIDEDB_CO_TRY(co_await call_until_timeout(ConfirmPosition{follower.position}, timeout));
+    position_ = follower.position;
+    co_return cluster_id;
+  }
+
   void set_filter(std::vector<MapRange> ranges) override {
     if (ranges == filter_) return;
     filter_ = std::move(ranges);
@@ -88,12 +103,16 @@ class ReplicatedLogReader : public LogReader {
   }
 
   Task<Result<LogBatch>> read_batch(Lsn from_lsn) override {
+    if (!co_await learn_cluster_id(state_channels_, kAttemptTimeout)) {
+      co_await sleep_for(kRetryInterval);
+      co_return LogBatch{.end_lsn = from_lsn};
+    }
     probe_other_nodes(from_lsn);
     const size_t first_index = current_index_;
     ConcurrentCalls<LogBatch> calls;
     size_t started_count = 0;
     size_t idle_count = 0;
-    std::vector<Error> truncation_errors;
+    std::map<ErrorCode, std::vector<Error>> permanent_errors;
     for (;;) {
       if (started_count < node_count_) request_batch(calls, (first_index + started_count++) % node_count_, from_lsn);
       auto response = co_await calls.wait_for_response(started_count < node_count_ ? kHedgeDelay : kAttemptTimeout);
@@ -104,11 +123,13 @@ class ReplicatedLogReader : public LogReader {
       }
       if (response && response->result && response->result->end_lsn > from_lsn) {
         current_index_ = response->node_index;
+        position_ = std::max(position_, LogPosition{response->result->end_term, response->result->end_lsn});
         co_return std::move(response->result);
       }
       if (response && response->result) ++idle_count;
-      if (response && response->result.has_error(ErrorCode::kLogTruncated)) {
-        truncation_errors.push_back(response->result.get_error());
+      for (const ErrorCode code : {ErrorCode::kLogTruncated, ErrorCode::kObjectNotInPrerequisiteState}) {
+        if (response && response->result.has_error(code))
+          permanent_errors[code].push_back(response->result.get_error());
       }
       // A minority may be paused, so its responses are awaited only briefly. A majority without a response may be
       // transferring a large record.
@@ -120,7 +141,9 @@ class ReplicatedLogReader : public LogReader {
         break;
       }
     }
-    if (truncation_errors.size() >= get_majority(node_count_)) co_return truncation_errors.front();
+    for (const auto& [code, errors] : permanent_errors) {
+      if (errors.size() >= get_majority(node_count_)) co_return errors.front();
+    }
     if (idle_count == 0) co_await sleep_for(kRetryInterval);
     co_return LogBatch{.end_lsn = from_lsn};
   }
@@ -130,6 +153,7 @@ class ReplicatedLogReader : public LogReader {
   // acknowledgments.
   Task<Result<Lsn>> try_read_latest_lsn(Duration timeout) {
     ConcurrentCalls<LogNodeState> calls(state_channels_, GetLogNodeState{}, timeout);
+    LogIdentityHolder& identity = get_environment().log_identity;
     LogPosition flushed;
     LogPosition committed;
     for (size_t active_count = 0; active_count < get_majority(node_count_);) {
@@ -139,15 +163,22 @@ class ReplicatedLogReader : public LogReader {
                              node_count_);
       }
       if (!response->result || response->result->is_recovering) continue;
+      identity.adopt_cluster_id(response->result->cluster_id);
+      SIDEDB_CO_TRY(check_cluster_id(response->result->cluster_id, identity.get_identity().cluster_id));
       ++active_count;
       flushed = std::max(flushed, response->result->flushed);
       committed = std::max(committed, response->result->committed);
     }
-    if (committed >= flushed) co_return committed.lsn;
-    co_return co_await call_with_hedging(WaitForCommit{flushed, convert_to_milliseconds(timeout)}, timeout);
+    if (committed < flushed) {
+      const WaitForCommit request{flushed, convert_to_milliseconds(timeout)};
+      SIDEDB_CO_ASSIGN(committed, co_await call_with_hedging(request, timeout));
+    }
+    identity.record_commit(committed.term, committed.lsn);
+    co_return committed.lsn;
   }
 
   Task<Result<std::pair<Lsn, CatalogPointer>>> try_read_checkpoint(Duration timeout) {
+    SIDEDB_CO_TRY(co_await learn_cluster_id(state_channels_, timeout));
     ConcurrentCalls<LogCheckpoint> calls(read_channels_, ReadCheckpoint{}, timeout);
     Result<std::pair<Lsn, CatalogPointer>> earliest = make_error(ErrorCode::kUnavailable, "no log node is available");
     while (const auto response = co_await calls.wait_for_response(earliest ? kHedgeDelay : timeout)) {
@@ -166,9 +197,10 @@ class ReplicatedLogReader : public LogReader {
     });
   }
 
-  // The first successful response, or the last error.
+  // The first response that is successful or that no other node can change, or else the last error.
   template <typename Request>
   Task<Result<typename Request::Response>> call_with_hedging(Request request, Duration timeout) {
+    SIDEDB_CO_TRY(co_await learn_cluster_id(state_channels_, timeout));
     const size_t first_index = current_index_;
     ConcurrentCalls<typename Request::Response> calls;
     for (size_t started_count = 0;;) {
@@ -179,7 +211,8 @@ class ReplicatedLogReader : public LogReader {
       auto response = co_await calls.wait_for_response(started_count < node_count_ ? kHedgeDelay : timeout);
       if (!response) continue;
       if (response->result) current_index_ = response->node_index;
-      if (response->result || (started_count == node_count_ && calls.get_pending_count() == 0)) {
+      if (response->result || response->result.has_error(ErrorCode::kObjectNotInPrerequisiteState) ||
+          (started_count == node_count_ && calls.get_pending_count() == 0)) {
         co_return std::move(response->result);
       }
     }
@@ -192,7 +225,8 @@ class ReplicatedLogReader : public LogReader {
   }
 
   void request_batch(ConcurrentCalls<LogBatch>& calls, size_t node_index, Lsn from_lsn) {
-    ReadLogBatch request{.reader_id = reader_id_, .filter_version = filter_version_, .from_lsn = from_lsn};
+    ReadLogBatch request{
+        .reader_id = reader_id_, .filter_version = filter_version_, .from_lsn = from_lsn, .position = position_};
     if (std::exchange(sent_filter_versions_[node_index], filter_version_) != filter_version_) request.filter = filter_;
     calls.add_call(node_index, read_channels_[node_index].call(request, kBatchTimeout));
   }
@@ -203,8 +237,8 @@ class ReplicatedLogReader : public LogReader {
   void probe_other_nodes(Lsn from_lsn) {
     const TimePoint now = get_monotonic_time();
     if (const auto response = probes_.take_response(); response && response->result) {
-      if (response->node_index == home_index_ && *response->result >= probe_lsn_) current_index_ = home_index_;
-      alternative_ = {response->node_index, *response->result, now + kHedgeDelay};
+      if (response->node_index == home_index_ && response->result->lsn >= probe_lsn_) current_index_ = home_index_;
+      alternative_ = {response->node_index, response->result->lsn, now + kHedgeDelay};
     }
     if (alternative_ && now >= alternative_->deadline) {
       if (from_lsn < alternative_->commit_lsn) current_index_ = alternative_->node_index;
@@ -231,10 +265,11 @@ class ReplicatedLogReader : public LogReader {
   const uint64_t reader_id_;
   const size_t home_index_;
   size_t current_index_;  // the node that is asked first
+  LogPosition position_;  // the furthest that was returned or confirmed
   std::vector<MapRange> filter_;
   uint64_t filter_version_ = 1;
   std::vector<uint64_t> sent_filter_versions_;  // by node
-  ConcurrentCalls<Lsn> probes_;
+  ConcurrentCalls<LogPosition> probes_;
   size_t probe_count_ = 0;
   Lsn probe_lsn_;  // the reader's position when the last probe was sent
   TimePoint next_probe_time_ = TimePoint::min();

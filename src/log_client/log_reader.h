@@ -3,6 +3,7 @@
 
 #include "catalog/placement_summary.h"
 #include "common/cluster_config.h"
+#include "log_client/follower_state.h"
 #include "runtime/task.h"
 
 namespace sidedb {
@@ -25,7 +26,8 @@ struct LogBatch {
   // If not empty, the serialized changes of the record at end_lsn. A batch ends at a record with catalog changes, and
   // that record's mutations are not filtered, because the changes may alter the reader's ranges.
   std::string catalog_changes;
-  Lsn end_lsn;  // the batch covers the log up to here; it advances even when no record passes the filter
+  Lsn end_lsn;    // the batch covers the log up to here; it advances even when no record passes the filter
+  Term end_term;  // of the record at end_lsn, unless the batch is empty
 };
 
 struct LabelPage {
@@ -71,11 +73,16 @@ class LogReader {
   // A position from which read_batch() can start, as early as the log nodes still have, and the catalog there.
   virtual Task<Result<std::pair<Lsn, CatalogPointer>>> read_checkpoint(Duration timeout) = 0;
 
+  // Succeeds if the log is the one from which follower was built, and returns its cluster id. Later batches continue
+  // that history. kObjectNotInPrerequisiteState if the log is of another cluster, or lacks the follower's position.
+  virtual Task<Result<ClusterId>> confirm_follower(FollowerState follower, Duration timeout) = 0;
+
   // Selects the mutations of later read_batch() calls. ranges are disjoint and sorted by map and key.
   virtual void set_filter(std::vector<MapRange> ranges) = 0;
 
   // The next committed records after from_lsn, which is a record boundary. Returns an empty batch if nothing commits
-  // for a while, and kLogTruncated if no log node has from_lsn any more. One call at a time.
+  // for a while, and kLogTruncated if no log node has from_lsn any more. kObjectNotInPrerequisiteState if the log has
+  // lost records that this reader has returned or confirmed. One call at a time.
   virtual Task<Result<LogBatch>> read_batch(Lsn from_lsn) = 0;
 };
 

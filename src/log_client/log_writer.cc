@@ -39,11 +39,13 @@ class ElectedLogWriter : public LogWriter {
   Lsn get_end_lsn() const override { return proposer_->get_end_lsn(); }
   LsnWatermark& get_commit_watermark() override { return proposer_->get_commit_watermark(); }
   bool has_lease() const override { return proposer_->has_lease(); }
+  Lsn request_confirmation(Lsn awaited_lsn) override { return proposer_->request_confirmation(awaited_lsn); }
+  LsnWatermark& get_confirmation_watermark() override { return proposer_->get_confirmation_watermark(); }
   void set_truncation_lsn(Lsn lsn) override { proposer_->set_truncation_lsn(lsn); }
 
  private:
   Task<Status> start_term(ElectionResult election) {
-    SIDEDB_CO_TRY(co_await candidate_.check_page_servers(election.start.lsn));
+    SIDEDB_CO_TRY(co_await candidate_.check_page_servers(election.start));
     const CatalogChange change = StartTerm{election.term, config_.name};
     std::string record;
     begin_log_record(record, std::span(&change, 1));
@@ -65,6 +67,7 @@ class ElectedLogWriter : public LogWriter {
         const auto own_catalog = std::make_shared<Catalog>(**catalog);
         own_catalog->omits_labels = false;  // the primary keeps the labels of its term
         catalog_ = own_catalog;
+        get_environment().log_identity.record_commit(election.term, lsn);
         co_return Ok{};
       }
     }

@@ -29,6 +29,11 @@ class LogWriter {
   // True if no other primary can have committed anything yet. Check it after reading and before replying.
   virtual bool has_lease() const = 0;
 
+  // Proves the same without a clock, which a frozen virtual machine may stop. Call it after reading, and reply once the
+  // commit watermark has reached awaited_lsn and the confirmation watermark the returned round number.
+  virtual Lsn request_confirmation(Lsn awaited_lsn) = 0;
+  virtual LsnWatermark& get_confirmation_watermark() = 0;
+
   // Allows log nodes to drop records up to lsn.
   virtual void set_truncation_lsn(Lsn lsn) = 0;
 };

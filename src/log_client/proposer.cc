@@ -1,5 +1,7 @@
 #include "log_client/proposer.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace sidedb {
 namespace {
 
@@ -36,7 +38,16 @@ Proposer::Proposer(const ClusterConfig& cluster, const Settings& settings, Elect
       flush_lsns_(followers_.size()),
       append_buffer_(election.term, election.start),
       retained_end_lsn_(election.start.lsn),
-      send_interval_(kMinimumSendInterval) {}
+      send_interval_(kMinimumSendInterval),
+      confirms_reads_(settings.disable_read_confirmation == 0) {}
+
+template <typename T>
+T Proposer::find_majority_value(T Follower::* member) const {
+  absl::InlinedVector<T, 5> values;
+  for (const Follower& follower : followers_) values.push_back(follower.*member);
+  std::ranges::sort(values, std::greater());
+  return values[get_majority(values.size()) - 1];
+}
 
 void Proposer::start_heartbeats() {
   for (size_t index = 0; index < followers_.size(); ++index) spawn(send_heartbeats(shared_from_this(), index));
@@ -54,13 +65,35 @@ Lsn Proposer::append_record(std::string_view record) {
   return appended.lsn;
 }
 
+Lsn Proposer::request_confirmation(Lsn awaited_lsn) {
+  // The commit of a record that has not been sent yet proves as much as a round.
+  if (!confirms_reads_ || awaited_lsn > retained_end_lsn_.load()) return {};
+  const Lsn round(started_round_ + 1);
+  if (!is_round_requested_ && !is_round_requested_.exchange(true)) {
+    loop_.post([self = shared_from_this()] { self->schedule_round(); });
+  }
+  return round;
+}
+
+void Proposer::schedule_round() {
+  if (is_stopped_ || !is_round_requested_ || confirmation_watermark_.get_lsn().value < started_round_) return;
+  if (get_end_lsn() == retained_end_lsn_.load()) send_retained_entries();
+}
+
+void Proposer::record_confirmation(Follower& follower, uint64_t round, const LogNodeState& state) {
+  if (is_stopped_ || state.term != election_.term || state.is_recovering || round <= follower.confirmed_round) return;
+  follower.confirmed_round = round;
+  confirmation_watermark_.advance_to(Lsn(find_majority_value(&Follower::confirmed_round)));
+}
+
 Lsn Proposer::get_first_retained_lsn() const {
-  return retained_entries_.get_entry_count() > 0 ? retained_entries_.get_first_entry().start_lsn : retained_end_lsn_;
+  if (retained_entries_.get_entry_count() == 0) return retained_end_lsn_;
+  return retained_entries_.get_first_entry().start_lsn;
 }
 
 void Proposer::schedule_send() {
   if (is_stopped_) return;
-  if (commit_watermark_.get_lsn() >= retained_end_lsn_ && take_new_entries()) return send_retained_entries();
+  if (commit_watermark_.get_lsn() >= retained_end_lsn_.load() && take_new_entries()) return send_retained_entries();
   const bool has_unsent_entries = std::ranges::any_of(followers_, [this](const Follower& follower) {
     return follower.is_streaming && follower.next_lsn < get_end_lsn();
   });
@@ -102,6 +135,7 @@ bool Proposer::take_new_entries() {
 }
 
 void Proposer::send_retained_entries() {
+  if (is_round_requested_.exchange(false)) ++started_round_;
   for (size_t index = 0; index < followers_.size(); ++index) send_entries(index);
   while (retained_entries_.get_memory_bytes() > retention_bytes_ &&
          retained_entries_.get_first_entry().get_end().lsn <= commit_watermark_.get_lsn()) {
@@ -117,9 +151,11 @@ void Proposer::send_entries(size_t node_index) {
                           retained_entries_.list_entries(follower.next_lsn, kRequestBytes)};
     if (!request.entries.empty()) {
       follower.next_lsn = request.entries.back()->get_end().lsn;
-    } else if (follower.pending_request_count > 0 || follower.sent_commit_lsn == request.commit_lsn) {
+    } else if (follower.sent_round == started_round_ &&
+               (follower.pending_request_count > 0 || follower.sent_commit_lsn == request.commit_lsn)) {
       return;  // a request only for commit_lsn is sent when the stream is idle
     }
+    follower.sent_round = started_round_;
     follower.sent_commit_lsn = request.commit_lsn;
     ++follower.pending_request_count;
     spawn(send_request(shared_from_this(), node_index, std::move(request)));
@@ -130,14 +166,20 @@ Task<> Proposer::send_request([[maybe_unused]] std::shared_ptr<Proposer> self, s
                               AppendEntries request) {
   Follower& follower = followers_[node_index];
   auto call = append_channels_[node_index].call(request, 2 * lease_duration_);
+  const bool has_entries = !request.entries.empty();
   request = {};
+  const uint64_t round = started_round_;
   const TimePoint send_time = get_monotonic_time();
   auto result = co_await call;
-  record_latency(follower, get_monotonic_time() - send_time);
+  if (has_entries) record_latency(follower, get_monotonic_time() - send_time);
   --follower.pending_request_count;
   if (!result || !result->is_accepted) follower.is_streaming = false;
-  if (result) record_state(node_index, std::move(result->state));
+  if (result) {
+    record_confirmation(follower, round, result->state);
+    record_state(node_index, std::move(result->state));
+  }
   schedule_send();
+  schedule_round();
 }
 
 void Proposer::record_latency(Follower& follower, Duration latency) {
@@ -155,9 +197,10 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
   while (!is_stopped_) {
     const TimePoint send_time = get_monotonic_time();
     // Holding a minority's leases without reaching a majority would only block a standby that can reach one.
-    const bool requests_lease = send_time - find_majority_time(&Follower::response_time) < lease_duration_;
+    const bool requests_lease = send_time - find_majority_value(&Follower::response_time) < lease_duration_;
     const SendHeartbeat request{election_.term, requests_lease ? static_cast<uint64_t>(lease_duration_ / 1ms) : 0,
                                 commit_watermark_.get_lsn(), truncation_lsn_, flush_lsns_};
+    const uint64_t round = started_round_;
     auto state = co_await heartbeat_channels_[node_index].call(request, lease_duration_);
     if (is_stopped_) break;
     if (state.has_error(ErrorCode::kInvalidParameterValue)) environment_.terminate_node(state.get_error().message);
@@ -166,12 +209,14 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
       if (state->term == election_.term && !state->is_recovering) {
         follower.response_time = get_monotonic_time();
         if (requests_lease) follower.lease_start_time = send_time;
-        lease_expiration_time_ =
-            find_majority_time(&Follower::lease_start_time) + (lease_duration_ - lease_duration_ / kDriftMarginDivisor);
+        lease_expiration_time_ = find_majority_value(&Follower::lease_start_time) +
+                                 (lease_duration_ - lease_duration_ / kDriftMarginDivisor);
       }
+      record_confirmation(follower, round, *state);
       resume_stream(node_index, state->end);
       record_state(node_index, *std::move(state));
       send_to_all_followers();
+      schedule_round();
     }
     const bool awaits_catch_up = has_responded && !follower.is_streaming;
     co_await sleep_for(lease_duration_ / (awaits_catch_up ? kResumeIntervalDivisor : kHeartbeatIntervalDivisor));
@@ -209,14 +254,6 @@ void Proposer::record_state(size_t node_index, LogNodeState state) {
   if (!state.is_recovering && state.flushed.term == election_.term) flush_lsns_[node_index] = state.flushed.lsn;
   recorded = std::move(state);
   commit_watermark_.advance_to(compute_commit_lsn(states_, election_.term));
-}
-
-TimePoint Proposer::find_majority_time(TimePoint Follower::* member) const {
-  std::vector<TimePoint> times;
-  times.reserve(followers_.size());
-  for (const Follower& follower : followers_) times.push_back(follower.*member);
-  std::ranges::sort(times, std::greater());
-  return times[get_majority(times.size()) - 1];
 }
 
 }  // namespace sidedb

@@ -23,6 +23,8 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   Lsn get_end_lsn() const { return append_buffer_.get_end_lsn(); }
   LsnWatermark& get_commit_watermark() { return commit_watermark_; }
   bool has_lease() const { return environment_.get_monotonic_time() < lease_expiration_time_.load(); }
+  Lsn request_confirmation(Lsn awaited_lsn);
+  LsnWatermark& get_confirmation_watermark() { return confirmation_watermark_; }
   void set_truncation_lsn(Lsn lsn) { truncation_lsn_ = lsn; }
 
  private:
@@ -32,6 +34,8 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
     bool is_streaming = true;
     Lsn next_lsn;
     Lsn sent_commit_lsn;
+    uint64_t sent_round = 0;
+    uint64_t confirmed_round = 0;
     Duration mean_latency{};  // of appends
     size_t pending_request_count = 0;
     TimePoint response_time;                        // of the last heartbeat
@@ -40,6 +44,9 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
 
   Lsn get_first_retained_lsn() const;
   void schedule_send();
+  // Starts the requested round now, unless an append or the end of the previous round will.
+  void schedule_round();
+  void record_confirmation(Follower& follower, uint64_t round, const LogNodeState& state);
   void record_latency(Follower& follower, Duration latency);
   void start_send_timer(TimePoint send_time);
   void cancel_send_timer();
@@ -52,8 +59,9 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   Task<> send_heartbeats(std::shared_ptr<Proposer> self, size_t node_index);
   void resume_stream(size_t node_index, LogPosition follower_end);
   void record_state(size_t node_index, LogNodeState state);
-  // The latest time that a majority of followers has reached in member.
-  TimePoint find_majority_time(TimePoint Follower::* member) const;
+  // The greatest value that a majority of followers has reached in member.
+  template <typename T>
+  T find_majority_value(T Follower::* member) const;
 
   Environment& environment_;
   EventLoop& loop_;
@@ -68,11 +76,17 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   AppendBuffer append_buffer_;
   // All uncommitted entries, and committed ones up to retention_bytes_ in total.
   LogEntryBuffer retained_entries_;
-  Lsn retained_end_lsn_;
+  std::atomic<Lsn> retained_end_lsn_;             // no later byte has been sent
   TimePoint last_entry_time_ = TimePoint::min();  // when entries were last taken from append_buffer_
   Duration send_interval_;
   std::optional<EventLoop::TimerId> send_timer_;
   LsnWatermark commit_watermark_;
+  // Requests belong to the latest round that has started. A round is confirmed once a majority has answered one of its
+  // requests in this term, which proves that no later term had committed anything when the round started.
+  const bool confirms_reads_;
+  std::atomic<bool> is_round_requested_ = false;
+  std::atomic<uint64_t> started_round_ = 0;
+  LsnWatermark confirmation_watermark_;
   std::atomic<TimePoint> lease_expiration_time_ = TimePoint::min();
   std::atomic<Lsn> truncation_lsn_;
   bool is_stopped_ = false;

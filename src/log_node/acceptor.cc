@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log_client/cluster_identity.h"
+
 namespace sidedb {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr Duration kStreamingTimeout = 50ms;
 constexpr Duration kAcknowledgmentWriteInterval = 1s;
 // After a vote, the candidate has this fraction of a lease to send its first heartbeat before another can depose it.
 constexpr int kVoteHoldDivisor = 10;
+constexpr uint64_t kSkippedTermCount = 1'000'000;
 
 Error make_flush_error() { return make_error(ErrorCode::kUnavailable, "the log's disk is full or stalled"); }
 
@@ -31,11 +34,43 @@ Task<Status> Acceptor::recover_state() {
   record_.incarnations.resize(node_count_);
   // Only votes are written to the control file at once: stored entries prove their own term.
   record_.term = std::max(record_.term, recovered.highest_term);
-  if (recovered.lost_position <= record_.lost_position) co_return Ok{};
-  spdlog::error("the log is damaged after LSN {}; it will be repaired from peers", store_.get_positions().end.lsn);
-  record_.lost_position = recovered.lost_position;
-  co_return co_await write_record();
+  if (!record_.cluster_id && recovered.mark) record_.cluster_id = recovered.mark->record.cluster_id;
+  cluster_id_ = record_.cluster_id;
+  proposed_cluster_id_ = 1 + get_environment().draw_random() % (kUpgradedClusterFlag - 1);
+  // Later writes replace the evidence, so the control file must have its result first.
+  if (record_lost_entries(recovered)) SIDEDB_CO_TRY(co_await write_record());
+  if (!recovered.mark || recovered.mark->record.position <= recovered.highest_boundary) co_return Ok{};
+  co_return co_await directory_.update_mark([](FlushRecord& mark) { mark.position = {}; });
 }
+
+bool Acceptor::record_lost_entries(const LogStore::RecoveryResult& recovered) {
+  const std::string previous_record = serialize(record_);
+  const Lsn end_lsn = store_.get_positions().end.lsn;
+  if (recovered.lost_position > record_.lost_position) {
+    spdlog::error("the log is damaged after LSN {}; it will be repaired from peers", end_lsn);
+    record_.lost_position = recovered.lost_position;
+  } else if (recovered.uncertain_position.lsn) {
+    spdlog::warn("a write after LSN {} is torn or damaged; peers will show which", end_lsn);
+  }
+  record_.uncertain_position = std::max(record_.uncertain_position, recovered.uncertain_position);
+  if (record_.has_continuous_mark && !recovered.mark) record_.uncertain_position = kUnknownPosition;
+  if (!recovered.mark || recovered.mark->is_copy) record_.has_continuous_mark = false;
+  return serialize(record_) != previous_record;
+}
+
+Task<Status> Acceptor::adopt_cluster_id(ClusterId cluster_id) {
+  record_.cluster_id = cluster_id;
+  SIDEDB_CO_TRY(co_await write_record());
+  cluster_id_ = cluster_id;
+  co_return Ok{};
+}
+
+Status Acceptor::check_sender(ClusterId sender_cluster_id) const {
+  if (!get_cluster_id()) return make_error(ErrorCode::kUnavailable, "the log node has not joined a cluster yet");
+  return check_cluster_id(get_cluster_id(), sender_cluster_id);
+}
+
+void Acceptor::skip_forgotten_terms() { record_.term.value += kSkippedTermCount; }
 
 Task<Status> Acceptor::write_record() {
   const Semaphore::Permit permit = co_await record_mutex_.acquire();
@@ -56,8 +91,16 @@ void Acceptor::merge_peer_state(const LogNodeState& peer) {
 
 Task<Status> Acceptor::finish_recovery() {
   if (!co_await store_.wait_for_flush(kFlushTimeout)) co_return make_flush_error();
+  // A log that consists of a peer's checkpoint has had no write that advanced the mark.
+  const LogPosition start = store_.get_positions().start;
+  SIDEDB_CO_TRY(co_await directory_.update_mark([this, start](FlushRecord& mark) {
+    mark.cluster_id = get_cluster_id();
+    mark.position = std::max(mark.position, start);
+  }));
   record_.is_state_lost = false;
   record_.lost_position = {};
+  record_.uncertain_position = {};
+  record_.has_continuous_mark = true;
   SIDEDB_CO_TRY(co_await write_record());
   // No lease can exist before the first term.
   if (!record_.term) next_vote_time_ = get_monotonic_time();
@@ -67,16 +110,22 @@ Task<Status> Acceptor::finish_recovery() {
 
 LogNodeState Acceptor::get_state() const {
   const LogPositions positions = store_.get_positions();
+  const bool is_intact = !record_.is_state_lost && positions.flushed >= record_.lost_position;
+  const bool has_uncertain_tail = positions.flushed < record_.uncertain_position;
   return {.term = record_.term,
           .is_recovering = is_recovering_,
-          .is_intact = !record_.is_state_lost && positions.flushed >= record_.lost_position,
+          .is_intact = is_intact,
           .has_lease_holder = get_monotonic_time() < lease_expiration_time_,
           .end = positions.end,
           .flushed = positions.flushed,
           .committed = positions.committed,
           .incarnations = record_.incarnations,
           .acknowledgments = record_.acknowledgments,
-          .has_damaged_entry = store_.has_damaged_entry()};
+          .has_damaged_entry = store_.has_damaged_entry(),
+          .has_uncertain_tail = has_uncertain_tail,
+          .is_proven = is_intact && !has_uncertain_tail && record_.has_continuous_mark && !can_disk_roll_back_,
+          .cluster_id = cluster_id_,
+          .proposed_cluster_id = get_cluster_id() ? 0 : proposed_cluster_id_};
 }
 
 bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_expiration_time_; }
@@ -143,6 +192,7 @@ Task<> Acceptor::write_acknowledgments() {
 }
 
 Task<Result<LogNodeState>> Acceptor::handle_announcement(AnnounceIncarnation request) {
+  SIDEDB_CO_TRY(check_sender(request.cluster_id));
   if (request.node_index >= node_count_) {
     co_return make_error(ErrorCode::kProtocolViolation, "node_index is {}, but the cluster has {} log nodes",
                          request.node_index, node_count_);
@@ -163,6 +213,12 @@ Task<Result<LogNodeState>> Acceptor::handle_announcement(AnnounceIncarnation req
 Task<bool> Acceptor::apply_fetched_entries(FetchedEntries fetched) {
   const LogPositions previous = store_.get_positions();
   if (fetched.boundary <= previous.boundary) co_return false;
+  // This follows only from accept-data-loss while this node was unreachable. A restart forgets the commit position.
+  if (previous.committed > previous.start && fetched.committed.term > previous.committed.term &&
+      !fetched.entries.empty() && fetched.entries.front()->start_lsn < previous.committed.lsn &&
+      fetched.entries.front()->term > previous.committed.term) {
+    get_environment().restart_node("the peers have continued without entries that were committed");
+  }
   record_.term = std::max(record_.term, fetched.boundary.term);
   if (fetched.checkpoint) {
     record_.term = std::max(record_.term, fetched.checkpoint->position.term);

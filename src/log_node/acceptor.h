@@ -14,6 +14,10 @@ struct AcceptorRecord {
   LogPosition lost_position;  // see LogStore::RecoveryResult
   std::vector<uint64_t> incarnations;
   LogAcknowledgments acknowledgments;
+  ClusterId cluster_id;
+  LogPosition uncertain_position;  // see LogStore::RecoveryResult
+  // The flush mark has been in place, in this very directory, since the node last finished a recovery.
+  bool has_continuous_mark = false;
 };
 
 class Acceptor {
@@ -22,19 +26,28 @@ class Acceptor {
       : directory_(directory),
         store_(store),
         lease_duration_(settings.primary_lease_ms * 1ms),
+        can_disk_roll_back_(settings.log_disks_can_roll_back != 0),
         node_count_(node_count) {}
 
   // Reads the control file and recovers the store. The node is then recovering until finish_recovery().
   Task<Status> recover_state();
   // Durably records that the node has lost state.
   Task<Status> mark_state_lost();
+  // The node stores no entry and no vote before it has a cluster id.
+  void propose_cluster_id(uint64_t proposal) { proposed_cluster_id_ = proposal; }
+  Task<Status> adopt_cluster_id(ClusterId cluster_id);
+  // Moves far beyond any term in which the node may have voted, so that no such term gets a second primary.
+  void skip_forgotten_terms();
   // Takes over the peer's term and what it knows of incarnations, in case this node has forgotten them.
   void merge_peer_state(const LogNodeState& peer);
   // Makes the current state and log durable, after which the node votes and acknowledges.
   Task<Status> finish_recovery();
 
   LogNodeState get_state() const;
-  // These two are thread-safe.
+  // These four are thread-safe.
+  ClusterId get_cluster_id() const { return cluster_id_; }
+  // Fails if the node has no cluster id yet, or another one than the sender of a request.
+  Status check_sender(ClusterId sender_cluster_id) const;
   bool is_recovering() const { return is_recovering_; }
   Lsn get_truncation_lsn() const { return truncation_lsn_; }
   // True if the primary's stream has recently extended the log.
@@ -51,15 +64,20 @@ class Acceptor {
   std::function<void()> notify_gap;
 
  private:
+  // Adds to record_ the signs of lost entries that the store has found. Returns true if that changes it.
+  bool record_lost_entries(const LogStore::RecoveryResult& recovered);
   Task<Status> write_record();
   Task<> write_acknowledgments();
 
   LogDirectory& directory_;
   LogStore& store_;
   const Duration lease_duration_;
+  const bool can_disk_roll_back_;
   const size_t node_count_;
   AcceptorRecord record_;
   Semaphore record_mutex_{1};
+  std::atomic<ClusterId> cluster_id_;  // that of record_, once it is durable
+  uint64_t proposed_cluster_id_ = 0;
   std::atomic<bool> is_recovering_ = true;
   std::atomic<Lsn> truncation_lsn_;
   TimePoint lease_expiration_time_ = TimePoint::min();

@@ -1,5 +1,7 @@
 #include "log_node/log_directory.h"
 
+#include <spdlog/spdlog.h>
+
 namespace sidedb {
 namespace {
 
@@ -17,7 +19,9 @@ constexpr uint64_t kExtensionReserve = 8;
 }  // namespace
 
 Status terminate_on_io_error(Status status) {
-  if (!status && !status.has_error(ErrorCode::kDiskFull)) get_environment().terminate_node(status.get_error().message);
+  if (!status && !status.has_error(ErrorCode::kDiskFull) && !status.has_error(ErrorCode::kInsufficientResources)) {
+    get_environment().terminate_node(status.get_error().message);
+  }
   return status;
 }
 
@@ -34,25 +38,64 @@ Result<std::shared_ptr<const LogFile>> LogDirectory::open_file(LogFileName name,
   return std::make_shared<const LogFile>(LogFile{name, std::move(file)});
 }
 
-Status LogDirectory::open_files(
+Result<LogDirectory::WriteEvidence> LogDirectory::open_files(
     absl::FunctionRef<void(ScannedEntry, const std::shared_ptr<const LogFile>&)> visit_entry) {
   SIDEDB_TRY(file_system_.create_directories(path_));
   SIDEDB_TRY(file_system_.sync_directory(path_));
+  WriteEvidence evidence;
+  SIDEDB_ASSIGN(evidence.mark, mark_.recover_record());
+  std::map<uint64_t, uint64_t> file_sizes;  // by sequence number
   SIDEDB_ASSIGN(const auto file_names, file_system_.list_directory(path_));
   for (const std::string& file_name : file_names) {
     const std::optional<LogFileName> name = parse_log_file_name(file_name);
     if (!name) continue;
     next_sequence_ = name->sequence + 1;
-    SIDEDB_ASSIGN(const auto file, open_file(*name, OpenMode::kReadWrite));
-    SIDEDB_ASSIGN(const uint64_t size, file->file->get_size());
+    const auto file = open_file(*name, OpenMode::kReadWrite);
+    if (file.has_error(ErrorCode::kDataCorrupted)) {
+      spdlog::error("ignoring a log file: {}", file.get_error());
+      evidence.tail.has_unreadable_tail = true;
+      continue;
+    }
+    SIDEDB_TRY(file);
+    SIDEDB_ASSIGN(const uint64_t size, (*file)->file->get_size());
     bool has_entries = false;
-    SIDEDB_TRY(scan_log_file(*file, 0, size, [&](ScannedEntry scanned) {
-      has_entries = true;
-      visit_entry(std::move(scanned), file);
-    }));
-    (has_entries ? full_files_ : obsolete_files_).push_back({file, size});
+    SIDEDB_ASSIGN(const ScanSummary summary, scan_log_file(**file, 0, size, [&](ScannedEntry scanned) {
+                    has_entries = true;
+                    visit_entry(std::move(scanned), *file);
+                  }));
+    evidence.tail.append_summary(summary);
+    file_sizes[name->sequence] = size;
+    (has_entries ? full_files_ : obsolete_files_).push_back({*file, size});
   }
-  return Ok{};
+  if (!evidence.mark) return evidence;
+  for (const auto& [sequence, size] : evidence.mark->record.file_sizes) {
+    evidence.lacks_file = evidence.lacks_file || file_sizes[sequence] < size;
+  }
+  return evidence;
+}
+
+Task<Status> LogDirectory::update_mark(std::function<void(FlushRecord&)> change_record) {
+  co_return terminate_on_io_error(co_await run_blocking(maintenance_pool_, [&]() -> Status {
+    SIDEDB_TRY(mark_.update_record(change_record));
+    return mark_.sync_record();
+  }));
+}
+
+Status LogDirectory::mark_files(std::optional<AllocatedFile> new_spare) {
+  std::vector<std::pair<uint64_t, uint64_t>> file_sizes;
+  const auto add_file = [&](const AllocatedFile& file) {
+    file_sizes.emplace_back(file.file->name.sequence, file.size);
+  };
+  {
+    const std::scoped_lock lock(mutex_);
+    if (current_file_.file) add_file(current_file_);
+    // Its size may include a write that was never durable.
+    if (!full_files_.empty()) add_file({full_files_.back().file, kBlockSize});
+    std::ranges::for_each(spare_files_, add_file);
+  }
+  if (new_spare) add_file(*new_spare);
+  SIDEDB_TRY(mark_.update_record([&](FlushRecord& record) { record.file_sizes = std::move(file_sizes); }));
+  return mark_.sync_record();
 }
 
 Status LogDirectory::check_free_space(uint64_t required_bytes) {
@@ -62,8 +105,7 @@ Status LogDirectory::check_free_space(uint64_t required_bytes) {
 }
 
 Result<LogDirectory::WriteLocation> LogDirectory::write_entries(const LogEntries& entries) {
-  uint64_t write_bytes = 0;
-  for (const LogEntryPointer& entry : entries) write_bytes += get_stored_size(*entry);
+  const uint64_t write_bytes = compute_write_size(entries);
   if (write_offset_ + write_bytes > current_file_.size) {
     const std::scoped_lock lock(mutex_);
     if (!spare_files_.empty()) {
@@ -87,6 +129,8 @@ Result<LogDirectory::WriteLocation> LogDirectory::write_entries(const LogEntries
     get_environment().terminate_node(synced.get_error().message);
     return synced.get_error();
   }
+  SIDEDB_TRY(terminate_on_io_error(
+      mark_.update_record([&](FlushRecord& record) { record.position = entries.back()->get_boundary(); })));
   write_offset_ += bytes.size();
   const std::scoped_lock lock(mutex_);
   current_file_.size = std::max(current_file_.size, write_offset_);
@@ -102,6 +146,7 @@ Task<Status> LogDirectory::maintain_files(uint64_t first_needed_sequence) {
       obsolete_files_.push_back(full_files_.front());
     }
   }
+  SIDEDB_CO_TRY(co_await run_blocking(maintenance_pool_, [this] { return mark_files(); }));
   for (; !obsolete_files_.empty(); obsolete_files_.pop_front()) {
     SIDEDB_CO_TRY(co_await run_blocking(maintenance_pool_, [&] { return release_file(obsolete_files_.front()); }));
   }
@@ -155,6 +200,7 @@ Task<Status> LogDirectory::preallocate_file(LogFileName name, uint64_t size) {
 
 Status LogDirectory::add_spare_file(AllocatedFile spare) {
   SIDEDB_TRY(file_system_.sync_directory(path_));
+  SIDEDB_TRY(mark_files(spare));
   const std::scoped_lock lock(mutex_);
   spare_files_.push_back(std::move(spare));
   return Ok{};

@@ -5,13 +5,14 @@
 
 #include "common/cluster_config.h"
 #include "common/serialization.h"
+#include "log_node/flush_mark.h"
 #include "log_node/log_file.h"
 #include "runtime/synchronization.h"
 
 namespace sidedb {
 
-// Terminates the node if status is an error other than kDiskFull: after a failed write or fsync, the contents of the
-// file are unknown. Returns status.
+// Terminates the node if status is an error other than a lack of disk space or descriptors: after a failed write or
+// fsync, the contents of the file are unknown. Returns status.
 Status terminate_on_io_error(Status status);
 
 class LogDirectory {
@@ -21,17 +22,29 @@ class LogDirectory {
     uint64_t offset = 0;
   };
 
+  // What the directory shows of earlier writes, apart from their entries.
+  struct WriteEvidence {
+    std::optional<FlushMark::Recovered> mark;
+    ScanSummary tail;
+    bool lacks_file = false;  // a file that may hold the last write is missing, truncated or cannot be opened
+  };
+
   explicit LogDirectory(const NodeConfig& config);
 
   // Calls visit_entry for every intact entry, in the order of writing. Files that exist now
   // are not appended to, because a torn write may have left entries after their end. Call it once, first. It blocks.
-  Status open_files(absl::FunctionRef<void(ScannedEntry, const std::shared_ptr<const LogFile>&)> visit_entry);
+  Result<WriteEvidence> open_files(
+      absl::FunctionRef<void(ScannedEntry, const std::shared_ptr<const LogFile>&)> visit_entry);
 
-  // Appends entries durably. After kDiskFull, the next call must have the same entries. One call at a time; it blocks.
+  // Durably changes the flush mark.
+  Task<Status> update_mark(std::function<void(FlushRecord&)> change_record);
+
+  // Appends entries durably, and advances the flush mark. After kDiskFull, the next call must have the same entries.
+  // One call at a time; it blocks.
   Result<WriteLocation> write_entries(const LogEntries& entries);
 
   // Recycles or removes the files before first_needed_sequence, and preallocates a spare file if there is none.
-  // The file being written is always kept. One call at a time.
+  // The file being written is always kept. It also syncs the flush mark. One call at a time.
   Task<Status> maintain_files(uint64_t first_needed_sequence);
   // Returns after timeout, or earlier if a spare file was taken.
   Task<bool> wait_for_file_switch(Duration timeout) { return file_switch_.wait_for(timeout); }
@@ -68,6 +81,8 @@ class LogDirectory {
   std::string get_path(LogFileName name) const { return get_path(format_log_file_name(name)); }
   LogFileName allocate_name() { return {next_sequence_++, get_environment().draw_random()}; }
   Result<std::shared_ptr<const LogFile>> open_file(LogFileName name, OpenMode mode);
+  // Durably lists, in the flush mark, the files that must exist after a restart.
+  Status mark_files(std::optional<AllocatedFile> new_spare = std::nullopt);
   Status check_free_space(uint64_t required_bytes);
   Status release_file(const AllocatedFile& obsolete);
   Task<Status> preallocate_file(LogFileName name, uint64_t size);
@@ -79,6 +94,7 @@ class LogDirectory {
   FileSystem& file_system_;
   Executor& maintenance_pool_;
   Notifier file_switch_;
+  FlushMark mark_{file_system_, path_};
 
   // Used by maintain_files().
   uint64_t next_sequence_ = 1;

@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <set>
+
 #include "common/bytes.h"
 
 namespace sidedb {
@@ -23,6 +25,12 @@ struct EntryHeader {
 };
 static_assert(sizeof(EntryHeader) == 48);
 
+struct WriteTrailer {
+  uint64_t checksum;  // as that of an entry
+  uint64_t term;
+  uint64_t boundary_lsn;
+};
+
 uint64_t compute_entry_checksum(std::string_view stored_entry, uint64_t salt, uint64_t offset) {
   return compute_checksum(stored_entry.substr(sizeof(EntryHeader::checksum)), salt + offset);
 }
@@ -37,6 +45,34 @@ std::optional<EntryHeader> parse_entry_header(std::string_view bytes, uint64_t s
     return std::nullopt;
   }
   return header;
+}
+
+// The position in the trailer at the end of bytes, which end at end_offset, if that trailer is intact.
+std::optional<LogPosition> parse_trailer(std::string_view bytes, uint64_t salt, uint64_t end_offset) {
+  if (bytes.size() < sizeof(WriteTrailer)) return std::nullopt;
+  bytes.remove_prefix(bytes.size() - sizeof(WriteTrailer));
+  const auto trailer = load_fixed<WriteTrailer>(bytes.data());
+  if (trailer.checksum != compute_entry_checksum(bytes, salt, end_offset - sizeof trailer)) return std::nullopt;
+  return LogPosition{Term(trailer.term), Lsn(trailer.boundary_lsn)};
+}
+
+// As File::read(), but an unreadable block is filled with zeros, and its offset is added to unreadable_offsets.
+Result<size_t> read_readable_blocks(File& file, uint64_t offset, std::span<char> buffer,
+                                    std::set<uint64_t>& unreadable_offsets) {
+  Result<size_t> read_bytes = file.read(offset, buffer);
+  if (!read_bytes.has_error(ErrorCode::kDataCorrupted)) return read_bytes;
+  if (buffer.size() == kBlockSize) {
+    std::ranges::fill(buffer, '\0');
+    unreadable_offsets.insert(offset);
+    return kBlockSize;
+  }
+  const size_t half_size = round_up_to_block(buffer.size() / 2);
+  SIDEDB_ASSIGN(const size_t first_bytes,
+                read_readable_blocks(file, offset, buffer.first(half_size), unreadable_offsets));
+  if (first_bytes < half_size) return first_bytes;
+  SIDEDB_ASSIGN(const size_t second_bytes,
+                read_readable_blocks(file, offset + half_size, buffer.subspan(half_size), unreadable_offsets));
+  return first_bytes + second_bytes;
 }
 
 }  // namespace
@@ -57,9 +93,14 @@ std::optional<LogFileName> parse_log_file_name(std::string_view text) {
 
 size_t get_stored_size(const LogEntry& entry) { return sizeof(EntryHeader) + entry.bytes.size(); }
 
+size_t compute_write_size(const LogEntries& entries) {
+  size_t size = sizeof(WriteTrailer);
+  for (const LogEntryPointer& entry : entries) size += get_stored_size(*entry);
+  return round_up_to_block(size);
+}
+
 std::string_view encode_log_write(const LogEntries& entries, uint64_t salt, uint64_t offset, AlignedBuffer& buffer) {
-  size_t total_bytes = 0;
-  for (const LogEntryPointer& entry : entries) total_bytes += get_stored_size(*entry);
+  const size_t total_bytes = compute_write_size(entries);
   if (buffer.get_span().size() < total_bytes) buffer = AlignedBuffer(2 * total_bytes);
 
   char* const output = buffer.get_span().data();
@@ -72,19 +113,26 @@ std::string_view encode_log_write(const LogEntries& entries, uint64_t salt, uint
     store_fixed(output + size, compute_entry_checksum({output + size, get_stored_size(*entry)}, salt, offset + size));
     size += get_stored_size(*entry);
   }
-  std::fill(output + size, output + round_up_to_block(size), '\0');
-  return {output, round_up_to_block(size)};
+  const size_t trailer_offset = total_bytes - sizeof(WriteTrailer);
+  char* const trailer = output + trailer_offset;
+  std::fill(output + size, trailer, '\0');
+  store_fixed(trailer, WriteTrailer{0, entries.back()->term.value, entries.back()->boundary_lsn.value});
+  store_fixed(trailer, compute_entry_checksum({trailer, sizeof(WriteTrailer)}, salt, offset + trailer_offset));
+  return {output, total_bytes};
 }
 
-Status scan_log_file(const LogFile& file, uint64_t begin_offset, uint64_t end_offset,
-                     absl::FunctionRef<void(ScannedEntry)> visit_entry) {
+Result<ScanSummary> scan_log_file(const LogFile& file, uint64_t begin_offset, uint64_t end_offset,
+                                  absl::FunctionRef<void(ScannedEntry)> visit_entry) {
   // The buffer extends past the window by the largest entry that can start inside it.
   const AlignedBuffer buffer(std::min(end_offset - round_down_to_block(begin_offset),
                                       kScanWindowBytes + sizeof(EntryHeader) + kMaximumLogEntryBytes));
+  ScanSummary summary;
+  std::set<uint64_t> unreadable_offsets;
   bool expects_write_start = false;
   for (uint64_t offset = begin_offset; offset < end_offset;) {
     const uint64_t window_offset = round_down_to_block(offset);
-    SIDEDB_ASSIGN(const size_t read_bytes, file.file->read(window_offset, buffer.get_span()));
+    SIDEDB_ASSIGN(const size_t read_bytes,
+                  read_readable_blocks(*file.file, window_offset, buffer.get_span(), unreadable_offsets));
     const std::string_view window = buffer.get_view().substr(0, read_bytes);
     while (offset < std::min(end_offset, window_offset + kScanWindowBytes)) {
       const std::string_view bytes = window.substr(std::min(offset - window_offset, window.size()));
@@ -92,7 +140,10 @@ Status scan_log_file(const LogFile& file, uint64_t begin_offset, uint64_t end_of
       // An entry in the middle of a write does not prove that the earlier part of that write was ever durable.
       expects_write_start = !header || (expects_write_start && header->starts_write == 0);
       if (expects_write_start) {
-        offset = round_up_to_block(offset + 1);
+        const uint64_t block_end = round_up_to_block(offset + 1);
+        summary.append_summary({parse_trailer(bytes.substr(0, block_end - offset), file.name.salt, block_end),
+                                unreadable_offsets.contains(block_end - kBlockSize)});
+        offset = block_end;
         continue;
       }
       if (header->format_version != kFileFormatVersion) {
@@ -105,7 +156,7 @@ Status scan_log_file(const LogFile& file, uint64_t begin_offset, uint64_t end_of
       offset += sizeof(EntryHeader) + header->payload_bytes;
     }
   }
-  return Ok{};
+  return summary;
 }
 
 }  // namespace sidedb

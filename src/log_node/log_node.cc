@@ -30,15 +30,19 @@ class LogNode : public Node {
 
   Task<Status> start_services() {
     SIDEDB_CO_TRY(co_await acceptor_.recover_state());
+    validator_.emplace(cluster_, node_index_, acceptor_);
     acceptor_.notify_gap = [this] { synchronizer_.request_poll(); };
     std::vector<EventLoop*> read_loops(std::max<uint64_t>(config_.settings.thread_count, 1));
     for (EventLoop*& loop : read_loops) loop = &get_environment().create_event_loop("log-read", Priority::kForeground);
+    for (RpcServer* server : {&protocol_server_, &read_server_}) {
+      server->set_sender_check([this](const LogIdentity& sender) { return acceptor_.check_sender(sender.cluster_id); });
+    }
     add_protocol_handlers();
     add_read_handlers();
     SIDEDB_CO_TRY(protocol_server_.listen(config_.get_rpc_address()));
     SIDEDB_CO_TRY(read_server_.listen(config_.get_bulk_address(), read_loops));
 
-    spawn(validate_disk(cluster_, config_, node_index_, acceptor_));
+    spawn(validator_->validate_disk());
     // Until a damaged log is repaired, its files may hold the only copy of the entries after the damage.
     spawn(store_.run_maintenance([this] { return acceptor_.get_state().is_intact; }));
     synchronizer_.start_polling();
@@ -52,6 +56,7 @@ class LogNode : public Node {
     RpcServer& server = protocol_server_;
     server.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
     server.add_handler<GetLogNodeState>([this](GetLogNodeState) { return get_state(); });
+    server.add_handler<AcceptDataLoss>([this](AcceptDataLoss) { return accept_data_loss(); });
     server.add_handler<AnnounceIncarnation>([this](auto request) { return acceptor_.handle_announcement(request); });
     server.add_handler<RequestVote>([this](auto request) { return acceptor_.handle_vote(request); });
     server.add_handler<AppendEntries>([this](auto request) { return acceptor_.handle_append(std::move(request)); });
@@ -62,6 +67,7 @@ class LogNode : public Node {
     RpcServer& server = read_server_;
     server.add_handler<FetchEntries>([this](auto request) { return fetch_entries(std::move(request)); });
     server.add_handler<WaitForCommit>([this](auto request) { return serve_reader(wait_for_commit(request)); });
+    server.add_handler<ConfirmPosition>([this](auto request) { return serve_reader(confirm_position(request)); });
     server.add_handler<ReadCheckpoint>([this](ReadCheckpoint) { return serve_reader(read_checkpoint()); });
     server.add_handler<ReadCatalog>(
         [this](auto request) { return serve_reader(catalog_follower_.read_catalog(request)); });
@@ -91,10 +97,16 @@ class LogNode : public Node {
     co_return LogCheckpoint{checkpoint.position, omit_labels(checkpoint.catalog)};
   }
 
+  Task<Result<Ok>> accept_data_loss() {
+    validator_->accept_data_loss();
+    co_return Ok{};
+  }
+
   Task<Result<NodeStatus>> get_status() const {
     const LogNodeState state = acceptor_.get_state();
-    NodeStatus status{.is_recovering = state.is_recovering};
-    status.metrics = {{"term", state.term.value},
+    NodeStatus status{.is_recovering = state.is_recovering, .wait = validator_->get_wait()};
+    status.metrics = {{"cluster_id", state.cluster_id.value},
+                      {"term", state.term.value},
                       {"commit_lsn", state.committed.lsn.value},
                       {"flush_lsn", state.flushed.lsn.value},
                       {"start_lsn", store_.get_positions().start.lsn.value},
@@ -103,6 +115,7 @@ class LogNode : public Node {
   }
 
   Task<Result<FetchedEntries>> fetch_entries(FetchEntries request) {
+    SIDEDB_CO_TRY(acceptor_.check_sender(request.cluster_id));
     const LogPositions positions = store_.get_positions();
     FetchedEntries fetched{positions.boundary, positions.committed};
     if (const std::optional<Lsn> common_lsn = store_.get_history().find_common_lsn(request.term_ends)) {
@@ -113,11 +126,17 @@ class LogNode : public Node {
     co_return fetched;
   }
 
-  Task<Result<Lsn>> wait_for_commit(WaitForCommit request) {
+  Task<Result<Ok>> confirm_position(ConfirmPosition request) {
+    SIDEDB_CO_TRY(co_await wait_for_commit({request.position, request.timeout_ms}));
+    SIDEDB_CO_TRY(store_.has_committed(request.position));
+    co_return Ok{};
+  }
+
+  Task<Result<LogPosition>> wait_for_commit(WaitForCommit request) {
     const TimePoint deadline = get_monotonic_time() + request.timeout_ms * 1ms;
     for (;;) {
       const LogPosition committed = store_.get_positions().committed;
-      if (committed >= request.position) co_return committed.lsn;
+      if (committed >= request.position) co_return committed;
       if (get_monotonic_time() >= deadline) {
         co_return make_error(ErrorCode::kTimeout, "LSN {} of term {} is not committed; {} has committed LSN {}",
                              request.position.lsn, request.position.term, config_.name, committed.lsn);
@@ -135,6 +154,7 @@ class LogNode : public Node {
   LogDirectory directory_;
   LogStore store_;
   Acceptor acceptor_;
+  std::optional<DiskValidator> validator_;
   PeerSynchronizer synchronizer_;
   RecordScanner scanner_;
   CatalogFollower catalog_follower_;

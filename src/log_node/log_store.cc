@@ -39,15 +39,21 @@ Task<Result<LogStore::RecoveryResult>> LogStore::recover_log() {
   const LogPosition start = checkpoint_.position;
   history_ = TermHistory(start);
   boundary_ = start;
-  RecoveryResult result{start.term};
-  SIDEDB_CO_TRY(co_await run_blocking(write_thread_, [&] {
-    return directory_.open_files(
-        [&](ScannedEntry scanned, const auto& file) { replay_entry(std::move(scanned), file, result); });
-  }));
-  if (checkpoint.has_error(ErrorCode::kDataCorrupted) && !result.lost_position.lsn && !boundary_.lsn) {
-    // No entry shows how far the log reached.
-    result.lost_position = {Term::get_maximum(), Lsn::get_maximum()};
+  RecoveryResult result{.highest_term = start.term, .highest_boundary = start};
+  SIDEDB_CO_ASSIGN(const LogDirectory::WriteEvidence evidence, co_await run_blocking(write_thread_, [&] {
+                     return directory_.open_files([&](ScannedEntry scanned, const auto& file) {
+                       replay_entry(std::move(scanned), file, result);
+                     });
+                   }));
+  result.mark = evidence.mark;
+  if (evidence.mark && evidence.mark->record.position > result.highest_boundary) {
+    result.lost_position = std::max(result.lost_position, evidence.mark->record.position);
   }
+  if (checkpoint.has_error(ErrorCode::kDataCorrupted) && !result.lost_position.lsn && !boundary_.lsn) {
+    result.lost_position = kUnknownPosition;
+  }
+  if (evidence.tail.last_write_end > result.highest_boundary) result.uncertain_position = *evidence.tail.last_write_end;
+  if (evidence.tail.has_unreadable_tail || evidence.lacks_file) result.uncertain_position = kUnknownPosition;
   flushed_ = boundary_;
   advance_commit(start);
 
@@ -75,6 +81,7 @@ void LogStore::replay_entry(ScannedEntry scanned, const std::shared_ptr<const Lo
   } else if (!history_.contains(entry.get_end())) {
     history_.add_entry(entry);
     boundary_ = entry.get_boundary();
+    result.highest_boundary = std::max(result.highest_boundary, boundary_);
     extents_.add_entry(entry, file, scanned.offset);
     if (scanned.starts_write) cache_ = {};
     cache_.add_entry(std::make_shared<LogEntry>(std::move(scanned.entry)));
@@ -114,6 +121,24 @@ TermHistory LogStore::get_history() const {
 LogCheckpoint LogStore::get_checkpoint() const {
   const std::scoped_lock lock(mutex_);
   return checkpoint_;
+}
+
+Result<LogPosition> LogStore::find_position(Lsn lsn) const {
+  const std::scoped_lock lock(mutex_);
+  if (lsn < checkpoint_.position.lsn) return make_truncation_error(lsn, checkpoint_.position.lsn);
+  return LogPosition{history_.find_term(lsn), lsn};
+}
+
+Result<bool> LogStore::has_committed(LogPosition position) const {
+  const std::scoped_lock lock(mutex_);
+  const LogPosition start = checkpoint_.position;
+  const LogPosition committed = std::max(committed_, start);
+  if (position.lsn > committed.lsn && position.term >= committed.term) return false;
+  if (position.lsn < start.lsn && position.term <= start.term) return true;
+  if (position.lsn <= committed.lsn && history_.contains(position)) return true;
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "the log, committed up to LSN {} of term {}, does not contain LSN {} of term {}", committed.lsn,
+                    committed.term, position.lsn, position.term);
 }
 
 bool LogStore::append_entries(const LogEntries& entries) {

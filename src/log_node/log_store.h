@@ -18,12 +18,21 @@ struct LogPositions {
   LogPosition end;
 };
 
+// A lost position about which nothing is known. No log reaches it.
+constexpr LogPosition kUnknownPosition{Term::get_maximum(), Lsn::get_maximum()};
+
 class LogStore {
  public:
   struct RecoveryResult {
     Term highest_term;
-    // Entries up to here were found after a damaged part, so the node held them and now lacks them. Otherwise zero.
+    // The node held the log up to here and now lacks a part of it: the flush mark says so, or entries follow a damaged
+    // part. Otherwise zero.
     LogPosition lost_position;
+    // As lost_position, but the missing write may have been torn before it was acknowledged.
+    LogPosition uncertain_position;
+    // The greatest boundary that the log had during the replay.
+    LogPosition highest_boundary;
+    std::optional<FlushMark::Recovered> mark;
   };
 
   LogStore(LogDirectory& directory, const Settings& settings);
@@ -37,6 +46,11 @@ class LogStore {
   LogPositions get_positions() const;
   TermHistory get_history() const;
   LogCheckpoint get_checkpoint() const;
+  // The position at lsn, which is committed. kLogTruncated before the log's start.
+  Result<LogPosition> find_position(Lsn lsn) const;
+  // Whether the committed log has reached position, which a reader has taken from some log node's committed log.
+  // kObjectNotInPrerequisiteState if it never will, because its history is another one.
+  Result<bool> has_committed(LogPosition position) const;
   LsnWatermark& get_commit_watermark() { return commit_watermark_; }
   // True once a read or verify_extent() has found a damaged entry.
   bool has_damaged_entry() const { return has_damaged_entry_; }

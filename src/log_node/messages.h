@@ -7,6 +7,7 @@
 #include "catalog/placement_summary.h"
 #include "log_client/log_reader.h"
 #include "log_node/log_entry.h"
+#include "runtime/log_identity.h"
 
 namespace sidedb {
 
@@ -27,7 +28,11 @@ struct LogNodeState {
   // The latest known incarnation of each node, by index. A node takes a greater one every time it starts.
   std::vector<uint64_t> incarnations;
   LogAcknowledgments acknowledgments;
-  bool has_damaged_entry = false;  // the node will restart to repair it
+  bool has_damaged_entry = false;   // the node will restart to repair it
+  bool has_uncertain_tail = false;  // a write is missing that was either torn, or acknowledged and then damaged
+  bool is_proven = false;           // the node's own disk shows that it holds all that it has acknowledged
+  ClusterId cluster_id;
+  uint64_t proposed_cluster_id = 0;  // until there is a cluster_id
 
   uint64_t get_incarnation(size_t node_index) const {
     return node_index < incarnations.size() ? incarnations[node_index] : 0;
@@ -53,15 +58,25 @@ struct LogCheckpoint {
 
 struct GetLogNodeState {
   static constexpr std::string_view kMethod = "log.get_state";
+  static constexpr bool kIsForAnyCluster = true;
   using Response = LogNodeState;
+};
+
+// Lets a recovering node proceed with any majority. See accept_data_loss().
+struct AcceptDataLoss {
+  static constexpr std::string_view kMethod = "log.accept_data_loss";
+  static constexpr bool kIsForAnyCluster = true;
+  using Response = Ok;
 };
 
 // The response follows the durable write of incarnation.
 struct AnnounceIncarnation {
   static constexpr std::string_view kMethod = "log.announce_incarnation";
+  static constexpr bool kIsForAnyCluster = true;  // the handler checks cluster_id, which is from the sender's disk
   using Response = LogNodeState;
   uint32_t node_index = 0;
   uint64_t incarnation = 0;
+  ClusterId cluster_id;
 };
 
 struct LogVote {
@@ -114,14 +129,24 @@ struct FetchedEntries {
 // Returns the entries after the last position that the caller's log and the source's log have in common.
 struct FetchEntries {
   static constexpr std::string_view kMethod = "log.fetch_entries";
+  static constexpr bool kIsForAnyCluster = true;  // as AnnounceIncarnation
   using Response = FetchedEntries;
   std::vector<LogPosition> term_ends;
+  ClusterId cluster_id;
 };
 
-// Returns the node's commit LSN once its committed position is at least position.
+// Returns the node's committed position once it is at least position.
 struct WaitForCommit {
   static constexpr std::string_view kMethod = "log.wait_for_commit";
-  using Response = Lsn;
+  using Response = LogPosition;
+  LogPosition position;
+  uint32_t timeout_ms = 0;
+};
+
+// Succeeds once the committed log contains position. See LogStore::has_committed() for the error if it never will.
+struct ConfirmPosition {
+  static constexpr std::string_view kMethod = "log.confirm_position";
+  using Response = Ok;
   LogPosition position;
   uint32_t timeout_ms = 0;
 };
@@ -192,6 +217,7 @@ struct ReadLogBatch {
   uint64_t filter_version = 0;
   std::optional<std::vector<MapRange>> filter;
   Lsn from_lsn;
+  LogPosition position;  // the furthest that the reader has applied; it is checked as by ConfirmPosition
 };
 
 }  // namespace sidedb

@@ -35,7 +35,8 @@ Task<> PeerSynchronizer::poll_peer(size_t peer_index) {
   for (;; co_await poll_requests_[peer_index].wait_for(kPollInterval)) {
     if (peer_index != node_index_) {
       auto state = co_await state_channels_[peer_index].call(GetLogNodeState{}, kStateTimeout);
-      states_[peer_index] = state ? std::optional(*std::move(state)) : std::nullopt;
+      const bool is_peer = state && state->cluster_id && state->cluster_id == acceptor_.get_cluster_id();
+      states_[peer_index] = is_peer ? std::optional(*std::move(state)) : std::nullopt;
       while (co_await fetch_entries(peer_index)) co_await store_.wait_for_flush(kFlushTimeout);
       restart_if_damaged();
     }
@@ -52,8 +53,8 @@ Task<bool> PeerSynchronizer::fetch_entries(size_t peer_index) {
   if (!is_peer_ahead()) co_return false;
   const Semaphore::Permit permit = co_await fetch_mutex_.acquire();
   if (!is_peer_ahead()) co_return false;
-  auto fetched =
-      co_await fetch_channels_[peer_index].call(FetchEntries{store_.get_history().get_term_ends()}, kFetchTimeout);
+  const FetchEntries request{store_.get_history().get_term_ends(), acceptor_.get_cluster_id()};
+  auto fetched = co_await fetch_channels_[peer_index].call(request, kFetchTimeout);
   if (!fetched) co_return false;
   co_return co_await acceptor_.apply_fetched_entries(*std::move(fetched));
 }

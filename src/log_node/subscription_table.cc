@@ -83,7 +83,9 @@ Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
     co_await sleep_for(subscription.next_batch_time - now);
   }
   LsnWatermark& commit_watermark = store_.get_commit_watermark();
-  co_await commit_watermark.wait_until(Lsn(request.from_lsn.value + 1), kPollTimeout);
+  co_await commit_watermark.wait_until(std::max(Lsn(request.from_lsn.value + 1), request.position.lsn), kPollTimeout);
+  SIDEDB_CO_ASSIGN(const bool has_position, store_.has_committed(request.position));
+  if (!has_position) co_return LogBatch{.end_lsn = request.from_lsn};
 
   const Lsn commit_lsn = commit_watermark.get_lsn();
   LogBatch batch;
@@ -117,7 +119,10 @@ Task<Result<LogBatch>> SubscriptionTable::read_batch(ReadLogBatch request) {
     }
     if (!selected.empty()) batch.records.push_back({batch.end_lsn, std::move(selected)});
   }
-  if (batch.end_lsn >= commit_lsn && batch.end_lsn > request.from_lsn) delay_next_batch(request.reader_id);
+  if (batch.end_lsn == request.from_lsn) co_return batch;
+  SIDEDB_CO_ASSIGN(const LogPosition end, store_.find_position(batch.end_lsn));
+  batch.end_term = end.term;
+  if (batch.end_lsn >= commit_lsn) delay_next_batch(request.reader_id);
   co_return batch;
 }
 

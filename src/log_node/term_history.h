@@ -20,6 +20,8 @@ class TermHistory {
 
   // False for positions before the start.
   bool contains(LogPosition position) const;
+  // The term of the byte before lsn, which is between the start and the end.
+  Term find_term(Lsn lsn) const { return find_term_end(lsn)->term; }
   // The last position that this log shares with the log whose get_term_ends() is other_term_ends, unless it is before
   // this log's start.
   std::optional<Lsn> find_common_lsn(std::span<const LogPosition> other_term_ends) const;

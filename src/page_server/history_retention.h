@@ -19,6 +19,8 @@ class HistoryRetention {
   // start_time.
   HistoryRetention(const Settings& settings, Lsn initial_horizon, TimePoint start_time, LsnSet initial_gaps = {});
 
+  // Keeps them until one lease length after now.
+  void pause_collection(TimePoint now) { collection_start_time_ = now + lease_duration_; }
   // See RenewReadLease. A lease that is kSnapshotTooOld still suspends the collection of all its positions: a replica
   // may have them yet.
   Status renew_lease(uint64_t holder, Lsn lsn, const LsnSet& gaps, TimePoint now);

@@ -24,6 +24,9 @@ Task<> LogApplier::follow_log() {
       continue;
     }
     Status status = batch.get_error();
+    // The checkpoint may precede the lost records. If not, the log nodes do not confirm it.
+    if (batch.has_error(ErrorCode::kObjectNotInPrerequisiteState))
+      get_environment().restart_node(batch.get_error().message);
     if (batch.has_error(ErrorCode::kLogTruncated)) status = co_await skip_truncated_log();
     if (!status) {
       spdlog::debug("cannot read the log after LSN {}: {}", store_.get_applied_lsn(), status.get_error());
@@ -63,6 +66,7 @@ uint64_t LogApplier::apply_batch(LogBatch& batch) {
     mutation_bytes += record.mutations.size();
   }
   apply_pending_changes();
+  binding_.update_position(batch.end_lsn);
   store_.advance_applied_lsn(batch.end_lsn);
   return mutation_bytes;
 }
@@ -112,6 +116,7 @@ Task<Status> LogApplier::skip_truncated_log() {
   checkpointer_.orphan_all_files();
   store_.reset_catalog(lsn, catalog);
   store_.replace_replicas(make_incomplete_replicas(store_.get_config().name, *catalog, lsn));
+  binding_.update_position(lsn);
   store_.advance_applied_lsn(lsn);
   update_filter();
   spawn(detect_catch_up());

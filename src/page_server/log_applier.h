@@ -1,8 +1,8 @@
 // Follows the committed log and applies it to the replicas.
 #pragma once
 
-#include "log_client/log_reader.h"
 #include "page_server/flusher.h"
+#include "page_server/log_binding.h"
 #include "page_server/prepared_loads.h"
 
 namespace sidedb {
@@ -12,13 +12,16 @@ namespace sidedb {
 class LogApplier {
  public:
   LogApplier(ReplicaStore& store, Checkpointer& checkpointer, Flusher& flusher, PreparedLoads& prepared_loads,
-             std::unique_ptr<LogReader> log_reader)
+             LogBinding& binding, std::unique_ptr<LogReader> log_reader)
       : store_(store),
         checkpointer_(checkpointer),
         flusher_(flusher),
         prepared_loads_(prepared_loads),
+        binding_(binding),
         log_reader_(std::move(log_reader)) {}
 
+  // Must have returned before any other task of the server starts.
+  Task<> wait_for_confirmation() { return binding_.wait_for_confirmation(*log_reader_); }
   // Never returns.
   Task<> follow_log();
 
@@ -37,6 +40,7 @@ class LogApplier {
   Checkpointer& checkpointer_;
   Flusher& flusher_;
   PreparedLoads& prepared_loads_;
+  LogBinding& binding_;
   std::unique_ptr<LogReader> log_reader_;
   std::optional<std::vector<MapRange>> filter_;
   uint64_t catch_up_count_ = 0;  // only the latest detect_catch_up() reports

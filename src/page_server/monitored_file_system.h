@@ -26,6 +26,7 @@ class MonitoredFileSystem : public FileSystem {
   Status remove_path(const std::string& path) override { return base_.remove_path(path); }
   Status sync_directory(const std::string& path) override { return check_sync(base_.sync_directory(path)); }
   Result<uint64_t> get_free_bytes(const std::string& path) override { return base_.get_free_bytes(path); }
+  Result<FileStamp> get_file_stamp(const std::string& path) override { return base_.get_file_stamp(path); }
 
   uint64_t get_read_bytes() const { return read_bytes_; }
   uint64_t get_written_bytes() const { return written_bytes_; }

@@ -142,11 +142,13 @@ void add_method(RpcServer& server, EventLoop& loop, Service& service, Task<Respo
 class PageServer : public Node {
  public:
   PageServer(const ClusterConfig& cluster, const NodeConfig& config, const Executors& executors,
-             std::unique_ptr<DataDirectory> directory, RecoveredState state, FileNameSet orphan_files)
+             std::unique_ptr<DataDirectory> directory, ClusterId cluster_id, RecoveredState state,
+             FileNameSet orphan_files)
       : config_(config),
         executors_(executors),
         directory_(std::move(directory)),
         store_(config, executors.apply_loop, std::move(state)),
+        binding_(store_, *directory_, executors.checkpoint_pool, cluster_id),
         checkpointer_(store_, *directory_, executors.checkpoint_pool, std::move(orphan_files)),
         flusher_(store_, *directory_, checkpointer_, executors.flush_pool),
         compactor_(store_, *directory_, checkpointer_),
@@ -164,16 +166,17 @@ class PageServer : public Node {
 
   Status start_serving(LogReaderFactory create_log_reader) {
     add_handlers();
+    for (RpcServer* server : {&foreground_server_, &bulk_server_, &repair_server_}) {
+      server->set_sender_check([this](const LogIdentity& sender) { return binding_.check_sender(sender); });
+    }
     SIDEDB_TRY(foreground_server_.listen(config_.get_rpc_address(), executors_.read_loops));
     bulk_server_.set_stream_wrapper(executors_.gate->make_stream_pacer(/*is_repair=*/false));
     repair_server_.set_stream_wrapper(executors_.gate->make_stream_pacer(/*is_repair=*/true));
     SIDEDB_TRY(bulk_server_.listen(config_.get_bulk_address(), {&executors_.bulk_loop}));
     SIDEDB_TRY(repair_server_.listen(config_.get_repair_address(), {&executors_.repair_loop}));
     executors_.apply_loop.post(
-        [this, create_log_reader = std::move(create_log_reader)] { start_apply_tasks(create_log_reader()); });
+        [this, create_log_reader = std::move(create_log_reader)] { spawn(start_tasks(create_log_reader())); });
     spawn_on(executors_.bulk_loop, [this] { return resize_cache(); });
-    spawn_on(executors_.bulk_loop, [this] { return staging_.collect_closed_loads(); });
-    spawn_on(executors_.repair_loop, [this] { return sweeper_.sweep_indexes(); });
     return Ok{};
   }
 
@@ -192,6 +195,7 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_shared_symbols);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::export_replica);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::release_export);
+    add_method(foreground_server_, apply_loop, binding_, &LogBinding::discard_lost_commits);
     add_method(foreground_server_, apply_loop, *this, &PageServer::get_node_status);
     add_method(bulk_server_, scan_service_, &ScanService::scan_range);
     add_method(bulk_server_, scan_service_, &ScanService::find_load_conflict);
@@ -206,8 +210,11 @@ class PageServer : public Node {
     add_method(repair_server_, transfer_, &FileTransfer::serve_file_part);
   }
 
-  void start_apply_tasks(std::unique_ptr<LogReader> log_reader) {
-    applier_.emplace(store_, checkpointer_, flusher_, prepared_loads_, std::move(log_reader));
+  Task<> start_tasks(std::unique_ptr<LogReader> log_reader) {
+    applier_.emplace(store_, checkpointer_, flusher_, prepared_loads_, binding_, std::move(log_reader));
+    co_await applier_->wait_for_confirmation();
+    spawn_on(executors_.bulk_loop, [this] { return staging_.collect_closed_loads(); });
+    spawn_on(executors_.repair_loop, [this] { return sweeper_.sweep_indexes(); });
     spawn(applier_->follow_log());
     spawn(store_.collect_history());
     spawn(balance_cache());
@@ -275,6 +282,7 @@ class PageServer : public Node {
         {"scan_read_bytes", cache.scan_read_bytes},
         {"scan_sent_bytes", scan_service_.get_sent_bytes()},
     };
+    binding_.add_to_status(status);
     co_return status;
   }
 
@@ -283,6 +291,7 @@ class PageServer : public Node {
   std::unique_ptr<DataDirectory> directory_;
   PreparedLoads prepared_loads_;
   ReplicaStore store_;
+  LogBinding binding_;
   Checkpointer checkpointer_;
   Flusher flusher_;
   Compactor compactor_;
@@ -307,8 +316,9 @@ Result<std::unique_ptr<PageServer>> recover_page_server(const ClusterConfig& clu
   SIDEDB_ASSIGN(const std::vector<std::string> file_names, directory->open_directory());
   SIDEDB_ASSIGN(RecoveredState state, recover_state(*directory));
   UnusedFiles unused = classify_unused_files(file_names, state);
-  auto server = std::make_unique<PageServer>(cluster, config, executors, std::move(directory), std::move(state),
-                                             std::move(unused.orphan_files));
+  const ClusterId cluster_id = state.cluster_id;
+  auto server = std::make_unique<PageServer>(cluster, config, executors, std::move(directory), cluster_id,
+                                             std::move(state), std::move(unused.orphan_files));
   SIDEDB_TRY(server->recover_staged_files(unused.staged_files));
   return server;
 }

@@ -15,6 +15,7 @@ struct RecoveredState {
   CatalogHistory catalog_history{Lsn(), std::make_shared<Catalog>()};
   std::vector<ReplicaPointer> replicas;
   LsnSet history_gaps;
+  ClusterId cluster_id;
 };
 
 class ReplicaStore {

@@ -58,6 +58,7 @@ ServerCheckpoint make_checkpoint(ReplicaStore& store) {
     checkpoint.replicas.push_back({*replica, replica->contents.range, make_stored_runs(*replica)});
   }
   checkpoint.history_gaps = store.get_retention().get_gaps();
+  checkpoint.cluster_id = get_environment().log_identity.get_identity().cluster_id;
   return checkpoint;
 }
 
@@ -80,6 +81,7 @@ Result<RecoveredState> recover_state(DataDirectory& directory) {
   SIDEDB_TRY(directory.check_owner(checkpoint.server));
   RecoveredState state{checkpoint.catalog_position, checkpoint.history_horizon};
   state.history_gaps = checkpoint.history_gaps;
+  state.cluster_id = checkpoint.cluster_id;
   SIDEDB_ASSIGN(state.catalog_history, CatalogHistory::restore(checkpoint.catalog_history));
   std::map<std::string, Result<SegmentPointer>> open_segments;
   for (const StoredReplica& stored : checkpoint.replicas) {

@@ -34,6 +34,7 @@ struct ServerCheckpoint {
   StoredCatalogHistory catalog_history;
   std::vector<StoredReplica> replicas;
   LsnSet history_gaps;
+  ClusterId cluster_id;  // zero in a checkpoint of release 0.1.0
 };
 
 using FileNameSet = std::set<std::string, std::less<>>;

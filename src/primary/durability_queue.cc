@@ -8,49 +8,57 @@ constexpr Duration kLeasePollInterval = 10ms;
 
 }  // namespace
 
-Task<Status> DurabilityQueue::wait_until_durable(Lsn lsn) {
-  if (log_.get_commit_watermark().get_lsn() >= lsn && log_.has_lease()) co_return Ok{};
-  Waiter waiter{{}, *this, lsn};
-  co_await waiter;
-  if (waiter.is_durable) co_return Ok{};
+Task<Status> DurabilityQueue::wait_until_durable(Lsn lsn, PrimaryProof proof) {
+  const Lsn round = proof == PrimaryProof::kQuorum ? log_.request_confirmation(lsn) : Lsn();
+  Waiter commit{commits_, lsn};
+  bool is_confirmed = co_await commit;
+  if (is_confirmed && round) {
+    Waiter confirmation{confirmations_, round};
+    is_confirmed = co_await confirmation;
+  }
+  if (is_confirmed) co_return Ok{};
   co_return make_error(ErrorCode::kOutcomeUnknown, "no majority of log nodes confirmed LSN {} within {} s", lsn,
                        kProgressTimeout.count());
 }
 
-void DurabilityQueue::Waiter::await_suspend(std::coroutine_handle<> suspended) {
-  handle = suspended;
-  queue.waiters_.push_back(this);
-  if (std::exchange(queue.is_watching_, true)) return;
-  spawn_on(get_current_loop(), [watched = &queue] { return watched->resume_waiters(); });
+bool DurabilityQueue::Waiter::await_ready() {
+  is_reached = list.watermark.get_lsn() >= lsn && list.log.has_lease();
+  return is_reached;
 }
 
-Task<> DurabilityQueue::resume_waiters() {
-  LsnWatermark& watermark = log_.get_commit_watermark();
+void DurabilityQueue::Waiter::await_suspend(std::coroutine_handle<> suspended) {
+  handle = suspended;
+  list.waiters.push_back(this);
+  if (std::exchange(list.is_watching, true)) return;
+  spawn_on(get_current_loop(), [watched = &list] { return watched->resume_waiters(); });
+}
+
+Task<> DurabilityQueue::WaiterList::resume_waiters() {
   TimePoint deadline = get_monotonic_time() + kProgressTimeout;
   std::vector<Waiter*> examined;
   for (;;) {
-    const Lsn commit_lsn = watermark.get_lsn();
-    const bool has_lease = log_.has_lease();
+    const Lsn reached_lsn = watermark.get_lsn();
+    const bool has_lease = log.has_lease();
     const TimePoint now = get_monotonic_time();
     const bool has_timed_out = now >= deadline;
     examined.clear();
-    examined.swap(waiters_);
+    examined.swap(waiters);
     for (Waiter* waiter : examined) {
-      waiter->is_durable = has_lease && waiter->lsn <= commit_lsn;
-      if (waiter->is_durable || has_timed_out) {
+      waiter->is_reached = has_lease && waiter->lsn <= reached_lsn;
+      if (waiter->is_reached || has_timed_out) {
         deadline = now + kProgressTimeout;
         // If it were resumed here, a session that is detached from the loop would take this coroutine with it.
         get_current_loop().post(waiter->handle);
       } else {
-        waiters_.push_back(waiter);
+        waiters.push_back(waiter);
       }
     }
-    if (waiters_.empty()) break;
+    if (waiters.empty()) break;
     // Under load the watermark may always have advanced by now; the loop must still serve its sockets.
-    if (watermark.get_lsn() > commit_lsn) co_await yield_to_loop();
-    co_await watermark.wait_until(Lsn(commit_lsn.value + 1), kLeasePollInterval);
+    if (watermark.get_lsn() > reached_lsn) co_await yield_to_loop();
+    co_await watermark.wait_until(Lsn(reached_lsn.value + 1), kLeasePollInterval);
   }
-  is_watching_ = false;
+  is_watching = false;
 }
 
 }  // namespace sidedb

@@ -6,29 +6,48 @@
 
 namespace sidedb {
 
+// What shows that no other primary had committed anything when a reply was computed.
+enum class PrimaryProof : uint8_t {
+  kLease,  // relies on the primary's clock
+  kQuorum  // the lease, and a round trip to a majority of log nodes
+};
+
 // Belongs to one event loop and lives as long as its node.
 class DurabilityQueue {
  public:
-  explicit DurabilityQueue(LogWriter& log) : log_(log) {}
+  explicit DurabilityQueue(LogWriter& log)
+      : log_(log), commits_{log, log.get_commit_watermark()}, confirmations_{log, log.get_confirmation_watermark()} {}
 
-  // Waits until lsn is durable and the primary has its lease. kOutcomeUnknown if the log makes no progress for 30 s.
-  Task<Status> wait_until_durable(Lsn lsn);
+  // Waits until lsn is durable and proof holds. kOutcomeUnknown if the log makes no progress for 30 s.
+  Task<Status> wait_until_durable(Lsn lsn, PrimaryProof proof = PrimaryProof::kQuorum);
 
  private:
-  struct Waiter : std::suspend_always {
-    DurabilityQueue& queue;
-    Lsn lsn;
-    std::coroutine_handle<> handle;
-    bool is_durable = false;
+  struct Waiter;
 
-    void await_suspend(std::coroutine_handle<> suspended);
+  // The coroutines that wait for one watermark and for the lease.
+  struct WaiterList {
+    LogWriter& log;
+    LsnWatermark& watermark;
+    std::vector<Waiter*> waiters;
+    bool is_watching = false;
+
+    Task<> resume_waiters();
   };
 
-  Task<> resume_waiters();
+  struct Waiter {
+    WaiterList& list;
+    Lsn lsn;
+    std::coroutine_handle<> handle;
+    bool is_reached = false;
+
+    bool await_ready();
+    void await_suspend(std::coroutine_handle<> suspended);
+    bool await_resume() const { return is_reached; }
+  };
 
   LogWriter& log_;
-  std::vector<Waiter*> waiters_;
-  bool is_watching_ = false;
+  WaiterList commits_;
+  WaiterList confirmations_;
 };
 
 }  // namespace sidedb

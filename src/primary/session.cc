@@ -64,6 +64,7 @@ void Session::set_isolation_level(IsolationLevel level) {
 
 void Session::begin_statement() {
   if (!request_start_time_) request_start_time_ = get_monotonic_time();
+  has_unconfirmed_statement_ = true;
   if (snapshot_ && has_transaction_snapshot(isolation_level_)) return;
   if (views_ && views_->has_open_view()) {
     // The announced snapshot stays that of the oldest view.
@@ -287,7 +288,11 @@ void Session::end_transaction() {
 
 Task<Status> Session::wait_until_durable() {
   transaction_.observe_lsn(catalog_.get_schema_lsn());
-  SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(transaction_.observed_lsn));
+  // A round trip would prolong the row locks, so a transaction that has some is confirmed when it ends.
+  const bool needs_quorum = has_unconfirmed_statement_ && transaction_.row_locks.empty();
+  SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(
+      transaction_.observed_lsn, needs_quorum ? PrimaryProof::kQuorum : PrimaryProof::kLease));
+  if (needs_quorum) has_unconfirmed_statement_ = false;
   const TimePoint now = get_monotonic_time();
   if (request_start_time_) loop_.metrics.request_latency.record_latency(now - *request_start_time_);
   request_start_time_.reset();

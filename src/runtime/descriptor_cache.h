@@ -29,6 +29,7 @@ class DescriptorCache final : public FileSystem {
   Status remove_path(const std::string& path) override;
   Status sync_directory(const std::string& path) override { return base_.sync_directory(path); }
   Result<uint64_t> get_free_bytes(const std::string& path) override { return base_.get_free_bytes(path); }
+  Result<FileStamp> get_file_stamp(const std::string& path) override { return base_.get_file_stamp(path); }
   Result<std::string> resolve_path(const std::string& path) override { return base_.resolve_path(path); }
 
  private:

@@ -12,6 +12,8 @@
 #include <span>
 #include <string_view>
 
+#include "runtime/log_identity.h"
+
 namespace sidedb {
 
 class Environment;
@@ -117,6 +119,8 @@ class Environment {
   virtual void terminate_node(std::string_view reason) = 0;
   // Like terminate_node(), but the node starts again at once, under the same process id.
   virtual void restart_node(std::string_view reason) = 0;
+
+  LogIdentityHolder log_identity;
 };
 
 // Valid on any executor.

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "common/check.h"
+#include "runtime/system_clock.h"
 
 namespace sidedb {
 namespace {
@@ -24,7 +25,7 @@ EpollEventLoop::EpollEventLoop(Environment& environment, std::string_view name, 
     : EventLoop(environment),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wakeup_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      kernel_timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
+      kernel_timer_(timerfd_create(kSystemClockId, TFD_CLOEXEC)),
       threads_(*this, std::string(name), priority, [this] { run_until_handover(); }),
       start_monitor_(std::move(start_monitor)) {
   // Each write and each expiry is an edge, so neither descriptor is ever read.
@@ -46,7 +47,7 @@ void EpollEventLoop::run_until_handover() {
     const bool polls = ready_callbacks_.empty() || now >= next_poll_time;
     if (polls) {
       poll_descriptors();
-      now = std::chrono::steady_clock::now();
+      now = read_system_clock();
       next_poll_time = now + kPollInterval;
     }
     take_remote_callbacks();
@@ -59,7 +60,7 @@ void EpollEventLoop::run_until_handover() {
     run_taken_callbacks();
     // After the callbacks, so that a response that has arrived cancels its timeout.
     if (polls) run_expired_timers(now);
-    if (!ready_callbacks_.empty()) now = std::chrono::steady_clock::now();
+    if (!ready_callbacks_.empty()) now = read_system_clock();
   }
 }
 
@@ -79,7 +80,7 @@ void EpollEventLoop::run_background_callback() {
   Callback callback = std::move(background_callbacks_.front());
   background_callbacks_.pop_front();
   background_callback_count_ = activity_.callback_count.load(std::memory_order_relaxed) + 1;
-  background_deadline_ = std::chrono::steady_clock::now() + kBackgroundInterval;
+  background_deadline_ = read_system_clock() + kBackgroundInterval;
   run_callback(std::move(callback));
 }
 
@@ -88,7 +89,7 @@ void EpollEventLoop::post_background(Callback callback) {
   const bool continues_background_work =
       background_callback_count_ == activity_.callback_count.load(std::memory_order_relaxed);
   if (monitor_ != nullptr && (continues_background_work || is_time_slice_expired())) monitor_->report_long_work();
-  if (background_callbacks_.empty()) background_deadline_ = std::chrono::steady_clock::now() + kBackgroundInterval;
+  if (background_callbacks_.empty()) background_deadline_ = read_system_clock() + kBackgroundInterval;
   background_callbacks_.push_back(std::move(callback));
 }
 
@@ -143,13 +144,13 @@ void EpollEventLoop::poll_descriptors() {
 bool EpollEventLoop::prepare_to_sleep() {
   if (!timers_.empty()) {
     const TimePoint deadline = timers_.begin()->first.first;
-    const TimePoint now = std::chrono::steady_clock::now();
+    const TimePoint now = read_system_clock();
     if (deadline <= now) return false;
     if (deadline < armed_deadline_ || armed_deadline_ <= now) {
       armed_deadline_ = deadline;
-      const Duration time = deadline.time_since_epoch();
+      const Duration time = deadline - now;
       const itimerspec expiry{.it_value = {time / 1s, (time % 1s).count()}};
-      timerfd_settime(kernel_timer_.get_number(), TFD_TIMER_ABSTIME, &expiry, nullptr);
+      timerfd_settime(kernel_timer_.get_number(), 0, &expiry, nullptr);
     }
   }
   // post() stores and loads the same two flags in the opposite order, so one of the threads sees the other's store.

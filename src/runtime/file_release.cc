@@ -11,6 +11,7 @@
 
 #include "runtime/disk_schedule.h"
 #include "runtime/open_file_limit.h"
+#include "runtime/system_clock.h"
 
 namespace sidedb {
 namespace {
@@ -83,10 +84,10 @@ class FileReleaser {
   static void truncate_file(const RemovedFile& file, double share) {
     DiskSchedule& schedule = DiskSchedule::get_schedule(file.attributes.st_dev);
     for (off_t size = file.attributes.st_size - kStepBytes; size > 0; size -= kStepBytes) {
-      const TimePoint start_time = std::chrono::steady_clock::now();
+      const TimePoint start_time = read_system_clock();
       if (ftruncate(file.descriptor.get_number(), size) != 0) return;  // closing it frees the rest
-      const TimePoint now = std::chrono::steady_clock::now();
-      std::this_thread::sleep_until(schedule.reserve_interval(now - start_time, share, now));
+      const TimePoint now = read_system_clock();
+      std::this_thread::sleep_for(schedule.reserve_interval(now - start_time, share, now) - now);
     }
   }
 

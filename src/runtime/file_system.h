@@ -67,6 +67,13 @@ enum class OpenMode : uint8_t {
 // Bulk writes use kDirect: flushing a large page cache stalls the log's fsync on a shared disk.
 enum class Caching : uint8_t { kBuffered, kDirect };
 
+// Attributes of a file that no copy of it shares.
+struct FileStamp {
+  uint64_t inode_number = 0;
+  uint64_t birth_time_ns = 0;  // zero if the file system has none
+  uint64_t change_time_ns = 0;
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -81,6 +88,7 @@ class FileSystem {
   virtual Status remove_path(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;
   virtual Result<uint64_t> get_free_bytes(const std::string& path) = 0;
+  virtual Result<FileStamp> get_file_stamp(const std::string& path) = 0;
   // The absolute path of an existing file or directory, without ".", ".." or symbolic links. The default suits a file
   // system without links and does not check that the path exists.
   virtual Result<std::string> resolve_path(const std::string& path);

@@ -10,7 +10,7 @@ namespace sidedb {
 namespace {
 
 constexpr uint16_t kFrameMagic = 0xdb51;
-constexpr uint8_t kRpcFormatVersion = 1;
+constexpr uint8_t kRpcFormatVersion = 2;
 constexpr size_t kCongestionBytes = size_t{64} << 20;
 constexpr size_t kMaximumCopiedPayloadBytes = size_t{128} << 10;
 // A payload's buffer grows with the bytes received, not with the size that its header declares.
@@ -30,12 +30,14 @@ struct FrameHeader {
   uint64_t call_id = 0;
   uint32_t method_id = 0;
   uint32_t checksum = 0;
+  LogIdentity sender;
 };
-static_assert(sizeof(FrameHeader) == 24);
+static_assert(sizeof(FrameHeader) == 48);
 
 uint32_t compute_frame_checksum(const Frame& frame) {
   const uint64_t seed = (frame.call_id << 1 | frame.is_error) ^ uint64_t { frame.method_id } << 32;
-  return static_cast<uint32_t>(compute_checksum(frame.payload, seed));
+  const std::string_view sender(reinterpret_cast<const char*>(&frame.sender), sizeof frame.sender);
+  return static_cast<uint32_t>(compute_checksum(frame.payload, compute_checksum(sender, seed)));
 }
 
 // Returns false, and leaves payload unchanged, if that gains nothing.
@@ -84,7 +86,8 @@ void FrameConnection::queue_frame(Frame frame, bool is_compressible) {
                                            .payload_size = static_cast<uint32_t>(frame.payload.size()),
                                            .call_id = frame.call_id,
                                            .method_id = frame.method_id,
-                                           .checksum = checksum});
+                                           .checksum = checksum,
+                                           .sender = frame.sender});
   if (frame.payload.size() <= kMaximumCopiedPayloadBytes) {
     queued_output_ += frame.payload;
   } else {
@@ -156,7 +159,7 @@ Task<Result<Frame>> FrameConnection::read_frame() {
     co_return make_error(ErrorCode::kProtocolViolation, "the peer does not speak version {} of the RPC protocol",
                          kRpcFormatVersion);
   }
-  Frame frame{header.call_id, header.method_id, header.kind == FrameKind::kError};
+  Frame frame{header.call_id, header.method_id, header.kind == FrameKind::kError, {}, header.sender};
   while (frame.payload.size() < header.payload_size) {
     const size_t received_size = frame.payload.size();
     const size_t maximum_size = std::max(kInitialPayloadBytes, received_size * kPayloadGrowthFactor);

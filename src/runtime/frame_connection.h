@@ -13,6 +13,7 @@ struct Frame {
   uint32_t method_id = 0;  // requests only
   bool is_error = false;   // responses only: payload describes an error
   std::string payload;
+  LogIdentity sender;  // requests only
 };
 
 // Belongs to one event loop. Frames queued during one loop iteration leave in one write.

@@ -6,7 +6,9 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
+#include <vector>
 
 namespace sidedb {
 
@@ -16,10 +18,17 @@ class Node {
   virtual ~Node() = default;
 };
 
+// Why a node cannot finish its recovery by itself.
+struct RecoveryWait {
+  std::string reason;
+  std::vector<std::string> awaited_nodes;  // empty if only an operator can help
+};
+
 struct NodeStatus {
   bool is_recovering = false;
   bool is_active = false;                   // primaries and controllers: this node currently holds the role
   std::map<std::string, uint64_t> metrics;  // counters and gauges, named with their unit
+  std::optional<RecoveryWait> wait;
 
   // Zero if the node has no such metric.
   uint64_t get_metric(const std::string& name) const { return metrics.contains(name) ? metrics.at(name) : 0; }
@@ -28,6 +37,7 @@ struct NodeStatus {
 // Every node answers this on its RPC address, at once and in any state.
 struct GetNodeStatus {
   static constexpr std::string_view kMethod = "node.get_status";
+  static constexpr bool kIsForAnyCluster = true;
   using Response = NodeStatus;
 };
 
@@ -43,6 +53,7 @@ struct ProcessUsage {
 // Every RpcServer answers this.
 struct GetProcessUsage {
   static constexpr std::string_view kMethod = "node.get_process_usage";
+  static constexpr bool kIsForAnyCluster = true;
   using Response = ProcessUsage;
 };
 
@@ -56,6 +67,7 @@ struct EchoResponse {
 // Every RpcServer answers this without any work, so it measures the network.
 struct Echo {
   static constexpr std::string_view kMethod = "node.echo";
+  static constexpr bool kIsForAnyCluster = true;
   using Response = EchoResponse;
 
   std::string filler;

@@ -116,12 +116,22 @@ Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::stri
   }
   const uint64_t call_id = ++session_->last_call_id;
   const Session::Response& response = session_->pending_calls[call_id];
-  session_->connection->queue_frame({call_id, method_id, false, std::move(payload)}, is_compressible);
+  session_->connection->queue_frame(
+      {call_id, method_id, false, std::move(payload), get_environment().log_identity.get_identity()}, is_compressible);
   if (needs_session) spawn(Session::run(session_));
   return Session::wait_for_response(session_, call_id, response, timeout);
 }
 
+Status check_cluster_id(ClusterId receiver, ClusterId sender) {
+  if (!receiver || !sender || receiver == sender) return Ok{};
+  return make_error(ErrorCode::kUnavailable, "the node belongs to cluster {}, but the request is from cluster {}",
+                    receiver, sender);
+}
+
 RpcServer::RpcServer() {
+  set_sender_check([](const LogIdentity& sender) {
+    return check_cluster_id(get_environment().log_identity.get_identity().cluster_id, sender.cluster_id);
+  });
   add_handler<GetProcessUsage>(
       [](GetProcessUsage) -> Task<Result<ProcessUsage>> { co_return get_environment().get_process_usage(); });
   add_handler<Echo>([](Echo request) -> Task<Result<EchoResponse>> {
@@ -152,7 +162,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) const {
     const auto handler = handlers_.find(request->method_id);
     spawn(send_response(connection, request->call_id,
                         handler != handlers_.end()
-                            ? handler->second(request->payload)
+                            ? handler->second(request->payload, request->sender)
                             : fail_call(make_error(ErrorCode::kProtocolViolation,
                                                    "this address serves no RPC method with id {}", request->method_id)),
                         running_count));

@@ -4,6 +4,7 @@
 //   static constexpr std::string_view kMethod = "role.verb_noun";
 //   using Response = ...;
 // With `static constexpr bool kIsCompressible = true`, it is compressed on its way to another machine.
+// A server refuses the requests of another cluster, except those with `static constexpr bool kIsForAnyCluster = true`.
 // A call is sent at most once. After kUnavailable or kTimeout its outcome is unknown. The handlers of calls made on one
 // channel start in the order of the calls, unless the connection broke between them.
 #pragma once
@@ -29,6 +30,12 @@ consteval uint32_t compute_method_id(std::string_view method) {
 
 template <typename Request>
 concept CompressibleRequest = Request::kIsCompressible;
+
+template <typename Request>
+concept RequestForAnyCluster = Request::kIsForAnyCluster;
+
+// kUnavailable if both ids are known and differ.
+Status check_cluster_id(ClusterId receiver, ClusterId sender);
 
 // A response may name one large string, as `static constexpr auto kBulkField = &Response::field`. That string's buffer
 // becomes the message's, and the other fields and their size follow it, so neither side copies it.
@@ -114,7 +121,11 @@ class RpcServer {
   // handler is called as Task<Result<Request::Response>>(Request), on the loop of the request's connection.
   template <typename Request, typename Handler>
   void add_handler(Handler handler) {
-    add_raw_handler(compute_method_id(Request::kMethod), [handler = std::move(handler)](std::string_view payload) {
+    add_raw_handler(compute_method_id(Request::kMethod), [this, handler = std::move(handler)](
+                                                             std::string_view payload, const LogIdentity& sender) {
+      if (const Status status = RequestForAnyCluster<Request> ? Status(Ok{}) : check_sender_(sender); !status) {
+        return run_handler<Request>(handler, status.get_error());
+      }
       return run_handler<Request>(handler, deserialize<Request>(payload));
     });
   }
@@ -123,11 +134,15 @@ class RpcServer {
   using StreamWrapper = std::function<std::unique_ptr<Stream>(std::unique_ptr<Stream>)>;
   void set_stream_wrapper(StreamWrapper wrapper) { wrap_stream_ = std::move(wrapper); }
 
+  // Replaces the comparison with the process's cluster id. check must be thread-safe. Call it before listen().
+  using SenderCheck = std::function<Status(const LogIdentity& sender)>;
+  void set_sender_check(SenderCheck check) { check_sender_ = std::move(check); }
+
   // Connections are spread over loops; by default all use the calling loop.
   Status listen(const Address& address, std::vector<EventLoop*> loops = {});
 
  private:
-  using RawHandler = std::function<Task<Result<std::string>>(std::string_view payload)>;
+  using RawHandler = std::function<Task<Result<std::string>>(std::string_view payload, const LogIdentity& sender)>;
 
   template <typename Request, typename Handler>
   static Task<Result<std::string>> run_handler(const Handler& handler, Result<Request> request) {
@@ -140,6 +155,7 @@ class RpcServer {
   Task<> serve_connection(std::unique_ptr<Stream> stream) const;
 
   std::map<uint32_t, RawHandler> handlers_;
+  SenderCheck check_sender_;
   StreamWrapper wrap_stream_ = std::identity();
 };
 

@@ -17,6 +17,7 @@
 #include "runtime/memory_pressure.h"
 #include "runtime/node.h"
 #include "runtime/socket_network.h"
+#include "runtime/system_clock.h"
 #include "runtime/thread_priority.h"
 
 namespace sidedb {
@@ -134,7 +135,7 @@ class LinuxEnvironment final : public SystemEnvironment {
 
   uint32_t count_machine_cores() override { return sysconf(_SC_NPROCESSORS_ONLN); }
 
-  TimePoint get_monotonic_time() override { return std::chrono::steady_clock::now(); }
+  TimePoint get_monotonic_time() override { return read_system_clock(); }
   std::chrono::system_clock::time_point get_wall_time() override { return std::chrono::system_clock::now(); }
 
   void sleep_thread(Duration duration) override { std::this_thread::sleep_for(duration); }

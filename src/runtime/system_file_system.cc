@@ -177,6 +177,18 @@ class SystemFileSystem final : public FileSystem {
     return space.available;
   }
 
+  Result<FileStamp> get_file_stamp(const std::string& path) override {
+    struct statx attributes{};
+    SIDEDB_TRY(check_system_call(statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &attributes),
+                                 "read the attributes of", path));
+    const auto count_nanoseconds = [](statx_timestamp time) -> uint64_t {
+      return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+    };
+    const bool has_birth_time = (attributes.stx_mask & STATX_BTIME) != 0;
+    return FileStamp{attributes.stx_ino, has_birth_time ? count_nanoseconds(attributes.stx_btime) : 0,
+                     count_nanoseconds(attributes.stx_ctime)};
+  }
+
   Result<std::string> resolve_path(const std::string& path) override {
     std::error_code error;
     std::string resolved_path = std::filesystem::canonical(path, error);

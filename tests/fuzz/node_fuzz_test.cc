@@ -142,6 +142,7 @@ class NodeFuzzTest : public testing::Test, public FuzzTest {
     });
     if (entries.empty()) return 0;
     if (mutator.draw_integer(2) == 0) mutator.mutate_value(entries);
+    if (entries.empty()) return 0;
     AlignedBuffer buffer(kBlockSize);
     *file.file->write(0, encode_log_write(entries, name.salt, 0, buffer));
     return entries.size();

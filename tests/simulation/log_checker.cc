@@ -62,8 +62,8 @@ void LogChecker::add_catalog(Lsn lsn, const Catalog& catalog, bool is_exact) {
 
 void LogChecker::check_leases() const {
   size_t holder_count = 0;
-  for (const LogWriter* writer : writers) {
-    if (!writer->has_lease()) continue;
+  for (const auto& [writer, machine] : writers) {
+    if (!writer->has_lease() || machine->has_been_frozen()) continue;
     ASSERT_EQ(++holder_count, 1);
     ASSERT_GE(writer->get_initial_catalog()->term, term_);
   }

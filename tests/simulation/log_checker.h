@@ -6,6 +6,7 @@
 
 #include "log_client/log_reader.h"
 #include "log_client/log_writer.h"
+#include "simulator/simulation.h"
 
 namespace sidedb {
 
@@ -19,7 +20,8 @@ class LogChecker {
   // A reader was given catalog as the state at lsn, or, unless is_exact, at a later LSN.
   void add_catalog(Lsn lsn, const Catalog& catalog, bool is_exact);
 
-  // Fails if a writer holds a lease although another does, or although a later term has started.
+  // Fails if a writer holds a lease although another does, or although a later term has started. A writer whose
+  // clock has stopped is exempt.
   void check_leases() const;
   // Once an unfiltered reader has passed every observed LSN: checks that the log has no gap and explains all filtered
   // batches and catalogs.
@@ -30,7 +32,7 @@ class LogChecker {
   Lsn get_observed_lsn() const { return observed_lsn_; }
   Term get_term() const { return term_; }
 
-  std::set<const LogWriter*> writers;
+  std::map<const LogWriter*, const SimulatedMachine*> writers;
 
  private:
   struct FilteredBatch {

@@ -39,7 +39,8 @@ class LogCluster::WriterNode : public Node {
     EXPECT_EQ(catalog->primary, config_.name);
     EXPECT_EQ(catalog->lsn, writer_->get_end_lsn());
     if (catalog->term >= cluster_.checker.get_term()) cluster_.primary_name_ = config_.name;
-    cluster_.checker.writers.insert(writer_.get());
+    cluster_.checker.writers.emplace(writer_.get(), &cluster_.simulation.get_machine(config_.name));
+    spawn(confirm_reads());
     EventQueue& events = cluster_.simulation.get_events();
     for (;; co_await sleep_for(events.draw_duration(0ms, cluster_.workload.maximum_append_interval))) {
       if (cluster_.workload.is_truncating) writer_->set_truncation_lsn(std::ranges::min(cluster_.reader_lsns_));
@@ -50,6 +51,17 @@ class LogCluster::WriterNode : public Node {
   }
 
  private:
+  // As a session that reads the latest commit and replies.
+  Task<> confirm_reads() {
+    for (;; co_await sleep_for(cluster_.simulation.get_events().draw_duration(0ms, 50ms))) {
+      const Term latest_term = cluster_.checker.get_term();
+      const Lsn round = writer_->request_confirmation(writer_->get_commit_watermark().get_lsn());
+      if (!co_await writer_->get_confirmation_watermark().wait_until(round, 1s) || !writer_->has_lease()) continue;
+      EXPECT_GE(writer_->get_initial_catalog()->term, latest_term) << config_.name << " answers a stale read";
+      ++cluster_.confirmed_read_count;
+    }
+  }
+
   Task<> commit_record(std::string record) {
     const Duration append_time = cluster_.simulation.get_events().get_time();
     const Lsn lsn = writer_->append(record);
@@ -134,7 +146,7 @@ class LogCluster::PageServerNode : public Node {
  private:
   Task<Result<NodeStatus>> get_status() const {
     NodeStatus status;
-    status.metrics["applied_lsn"] = cluster_.page_server_lsn.value;
+    cluster_.page_server_state.add_to_status(status);
     co_return status;
   }
 
@@ -157,7 +169,7 @@ LogCluster::LogCluster(uint64_t seed, const LogClusterOptions& options)
   const auto add_config = [&](const std::string& name, Role role) {
     config.nodes.push_back({.name = name, .role = role, .host = name, .port = 1000, .data_directory = "/data"});
     config.nodes.back().settings.log_file_bytes = options.log_file_bytes;
-    config.nodes.back().settings.log_recovery_grace_ms = options.log_recovery_grace_ms;
+    config.nodes.back().settings.log_disks_can_roll_back = options.can_disks_roll_back ? 1 : 0;
     config.nodes.back().settings.scrub_interval_ms = options.scrub_interval_ms;
   };
   for (size_t index = 0; index < options.log_node_count; ++index)
@@ -206,6 +218,7 @@ bool LogCluster::wait_for_commit(Duration timeout) {
 bool LogCluster::wait_until_active(size_t log_node_index, Duration timeout) {
   for (const Duration deadline = simulation.get_events().get_time() + timeout;
        simulation.get_events().get_time() < deadline; run_for(20ms)) {
+    if (is_healed_) accept_uncertain_tail_of_single_node();
     if (const auto status = call_log_node(log_node_index, GetNodeStatus{}); status && !status->is_recovering)
       return true;
   }
@@ -242,6 +255,12 @@ void LogCluster::verify_retained_records(size_t log_node_index) {
     status = simulation.run_task(*observer_, read_retained_records);
   }
   EXPECT_TRUE(status) << "log node " << log_node_index << ": " << status.get_error().message;
+}
+
+void LogCluster::accept_uncertain_tail_of_single_node() {
+  if (log_nodes_.size() > 1) return;
+  const std::optional<LogNodeState> state = get_state(0);
+  if (state && state->is_intact && state->has_uncertain_tail) std::ignore = call_log_node(0, AcceptDataLoss{});
 }
 
 void LogCluster::heal_and_verify() {

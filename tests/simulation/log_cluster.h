@@ -14,7 +14,7 @@ struct LogClusterOptions {
   bool has_standby = true;
   size_t reader_count = 2;  // the first selects everything; the others select one key range each
   uint64_t log_file_bytes = uint64_t{128} << 10;
-  uint64_t log_recovery_grace_ms = Settings().log_recovery_grace_ms;
+  bool can_disks_roll_back = false;
   uint64_t scrub_interval_ms = Settings().scrub_interval_ms;
 };
 
@@ -68,6 +68,9 @@ class LogCluster {
     });
   }
 
+  // A node without peers cannot tell a write that a power loss has torn from a damaged one. This is its operator.
+  void accept_uncertain_tail_of_single_node();
+
   // Ends every fault, and then checks that the cluster commits, that all nodes and readers converge, that every log
   // node's retained records are the committed ones, and that the history is correct.
   void heal_and_verify();
@@ -75,7 +78,8 @@ class LogCluster {
   ClusterConfig config;
   LogWorkload workload;
   LogChecker checker;
-  Lsn page_server_lsn;  // what the machine "page-server" reports as applied_lsn
+  FollowerState page_server_state;  // what the machine "page-server" reports
+  size_t confirmed_read_count = 0;
 
  private:
   class WriterNode;

@@ -46,12 +46,43 @@ TEST_P(LogElectionTest, PausedPrimaryLosesItsLeaseAndRestartsAsAStandby) {
   EXPECT_EQ(cluster.get_primary().get_name(), "standby");
 }
 
+TEST_P(LogElectionTest, FrozenPrimaryConfirmsNoReadAlthoughItsLeaseSeemsValid) {
+  LogCluster& cluster = start_cluster();
+  const LogWriter& old_writer = *cluster.checker.writers.begin()->first;
+  get_machine("primary").freeze();
+  cluster.simulation.isolate_machine("primary");
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.checker.writers.size() == 2; }));
+  get_machine("standby").pause();
+  const size_t read_count = cluster.confirmed_read_count;
+  get_machine("primary").resume();
+  cluster.run_for(300ms);
+  ASSERT_TRUE(old_writer.has_lease());
+  EXPECT_LE(cluster.confirmed_read_count, read_count + 1);  // one may have been confirmed before the freeze
+}
+
+TEST_P(LogElectionTest, ReadsAreConfirmedWithoutAppendsAndWithoutAMinority) {
+  LogCluster& cluster = start_cluster();
+  cluster.workload.is_appending = false;
+  cluster.get_log_node(0).pause();
+  const size_t read_count = cluster.confirmed_read_count;
+  cluster.run_for(5s);
+  // The reads are 25 ms apart on average. Heartbeats alone would confirm at most 100.
+  EXPECT_GT(cluster.confirmed_read_count, read_count + 150);
+}
+
+TEST_P(LogElectionTest, PageServerOfAnotherClusterBlocksNoFailover) {
+  LogCluster& cluster = start_cluster();
+  cluster.page_server_state = {ClusterId(7), {Term(9), Lsn(uint64_t{1} << 40)}};
+  get_machine("primary").kill();
+  EXPECT_TRUE(cluster.wait_for_commit(2s));
+}
+
 TEST_P(LogElectionTest, PrimaryWithoutAMajorityKeepsItsTerm) {
   LogCluster& cluster = start_cluster({.has_standby = false});
   isolate_log_node(0);
   isolate_log_node(1);
   EXPECT_FALSE(cluster.wait_for_commit(5s));
-  EXPECT_FALSE((*cluster.checker.writers.begin())->has_lease());
+  EXPECT_FALSE(cluster.checker.writers.begin()->first->has_lease());
   heal_network();
   EXPECT_TRUE(cluster.wait_for_commit());
   EXPECT_EQ(cluster.checker.get_term(), Term(1));
@@ -71,17 +102,17 @@ TEST_P(LogElectionTest, RestartedLogNodesRefuseVotesForOneLease) {
   for (size_t index = 0; index < 3; ++index)
     restart_with_disk(index, cluster.get_log_node(index).get_disk().copy_image());
   ASSERT_TRUE(cluster.wait_until_active(0));
-  ASSERT_TRUE((*cluster.checker.writers.begin())->has_lease());
+  ASSERT_TRUE(cluster.checker.writers.begin()->first->has_lease());
   EXPECT_FALSE(cluster.call_log_node(0, RequestVote{Term(2)})->is_granted);
   EXPECT_TRUE(cluster.wait_for_commit());
 }
 
 TEST_P(LogElectionTest, NoTermStartsWhileAPageServerIsAheadOfTheLog) {
   LogCluster& cluster = start_cluster();
-  cluster.page_server_lsn = Lsn(uint64_t{1} << 40);
+  cluster.page_server_state = {cluster.get_state(0)->cluster_id, {Term(1), Lsn(uint64_t{1} << 40)}};
   get_machine("primary").kill();
   EXPECT_FALSE(cluster.wait_for_commit(5s));
-  cluster.page_server_lsn = cluster.get_reader_lsn(0);
+  cluster.page_server_state.position.lsn = cluster.get_reader_lsn(0);
   EXPECT_TRUE(cluster.wait_for_commit());
 }
 

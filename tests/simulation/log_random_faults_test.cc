@@ -2,12 +2,22 @@
 #include <gtest/gtest.h>
 
 #include "simulation/log_cluster.h"
+#include "simulation/log_damage.h"
 
 namespace sidedb {
 namespace {
 
 // The way in which a minority of the log nodes loses data in one run.
-enum class DataLoss : uint8_t { kNone, kEmptyDisk, kOldDisk, kCorruption };
+enum class DataLoss : uint8_t {
+  kNone,
+  kEmptyDisk,
+  kOldCopy,
+  kOldSnapshot,
+  kCorruption,
+  kUnreadableBlock,
+  kDamagedTail
+};
+constexpr uint64_t kDataLossCount = 7;
 
 class FaultInjector {
  public:
@@ -23,7 +33,7 @@ class FaultInjector {
     const size_t node_index = events_.draw_integer(cluster_.get_log_node_count());
     SimulatedMachine& log_node = cluster_.get_log_node(node_index);
     SimulatedMachine& machine = events_.draw_chance(0.3) ? cluster_.get_primary() : draw_machine();
-    switch (events_.draw_integer(14)) {
+    switch (events_.draw_integer(16)) {
       case 0:
         return machine.kill();
       case 1:
@@ -48,21 +58,29 @@ class FaultInjector {
       case 11:
         old_images_[node_index] = log_node.get_disk().copy_image();
         return;
+      case 12:
+        return machine.freeze();
+      case 13:
+        return lose_data_with_late_peers();
       default:
         return cluster_.simulation.get_network().heal();
     }
   }
 
   void end_some_faults() {
+    cluster_.accept_uncertain_tail_of_single_node();
     for (SimulatedMachine* machine : cluster_.list_machines()) {
-      if (!events_.draw_chance(0.4)) continue;
-      machine->start();
-      machine->resume();
-      machine->get_disk().set_capacity(std::numeric_limits<int64_t>::max());
+      if (events_.draw_chance(0.4)) end_faults(*machine);
     }
   }
 
  private:
+  static void end_faults(SimulatedMachine& machine) {
+    machine.start();
+    machine.resume();
+    machine.get_disk().set_capacity(std::numeric_limits<int64_t>::max());
+  }
+
   SimulatedMachine& draw_machine() {
     return *cluster_.list_machines()[events_.draw_integer(cluster_.list_machines().size())];
   }
@@ -83,37 +101,74 @@ class FaultInjector {
     }
   }
 
+  // Only a bare majority gets the last commits. Then node 0 loses data, and the others of that majority start late.
+  void lose_data_with_late_peers() {
+    const size_t node_count = cluster_.get_log_node_count();
+    if (data_loss_ == DataLoss::kNone || !events_.draw_chance(0.5)) return;
+    cluster_.simulation.get_network().heal();
+    for (SimulatedMachine* machine : cluster_.list_machines()) end_faults(*machine);
+    if (!cluster_.wait_for_commit(5s)) return;
+    const bool may_lose_data = check_redundancy();
+    old_images_[0] = cluster_.get_log_node(0).get_disk().copy_image();
+    for (size_t index = node_count / 2 + 1; index < node_count; ++index) cluster_.get_log_node(index).kill();
+    cluster_.run_for(events_.draw_duration(0ms, 100ms));
+    if (!cluster_.wait_for_commit(5s)) return;
+    for (const NodeConfig* writer : cluster_.config.list_primary_candidates()) {
+      cluster_.simulation.get_machine(writer->name).kill();
+    }
+    for (size_t index = 1; index <= node_count / 2; ++index) cluster_.get_log_node(index).kill();
+    if (may_lose_data) damage_disk(0);
+    cluster_.get_log_node(0).start();
+    for (size_t index = node_count / 2 + 1; index < node_count; ++index) cluster_.get_log_node(index).start();
+    cluster_.simulation.get_machine("primary").start();
+    cluster_.run_for(events_.draw_duration(0s, 8s));
+  }
+
   void lose_data(size_t node_index) {
-    if (data_loss_ == DataLoss::kCorruption) return corrupt_file();
-    for (size_t index = 0; index < cluster_.get_log_node_count(); ++index) {
+    // Damage can stay undetected for long, so it is confined to one node.
+    if (data_loss_ >= DataLoss::kCorruption) node_index = 0;
+    if (!check_redundancy()) return;
+    damage_disk(node_index);
+    if (data_loss_ >= DataLoss::kCorruption || events_.draw_chance(0.7)) cluster_.get_log_node(node_index).start();
+  }
+
+  // Returns true if another node may lose data.
+  bool check_redundancy() {
+    const bool is_damage = data_loss_ >= DataLoss::kCorruption;
+    bool are_peers_intact = true;
+    for (size_t index = is_damage ? 1 : 0; index < cluster_.get_log_node_count(); ++index) {
       const std::optional<LogNodeState> state = cluster_.get_state(index);
+      are_peers_intact = are_peers_intact && state && state->is_intact;
       if (!state) continue;
       if (!state->is_recovering) unbuilt_nodes_.erase(index);
       EXPECT_TRUE(state->is_intact || unbuilt_nodes_.contains(index)) << "log node " << index << " distrusts its disk";
     }
-    if (data_loss_ == DataLoss::kNone || unbuilt_nodes_.size() >= cluster_.get_log_node_count() / 2) return;
-    unbuilt_nodes_.insert(node_index);
-    SimulatedMachine& log_node = cluster_.get_log_node(node_index);
-    log_node.cut_power();
-    log_node.get_disk().restore_image(data_loss_ == DataLoss::kOldDisk ? old_images_[node_index]
-                                                                       : SimulatedDisk::Image());
-    if (events_.draw_chance(0.7)) log_node.start();
+    if (is_damage) return are_peers_intact;
+    return data_loss_ != DataLoss::kNone && unbuilt_nodes_.size() < cluster_.get_log_node_count() / 2;
   }
 
-  // Damage can stay undetected for long, so it is confined to one node.
-  void corrupt_file() {
-    for (size_t index = 1; index < cluster_.get_log_node_count(); ++index) {
-      const std::optional<LogNodeState> state = cluster_.get_state(index);
-      if (!state || !state->is_intact) return;
+  void damage_disk(size_t node_index) {
+    unbuilt_nodes_.insert(node_index);
+    SimulatedMachine& log_node = cluster_.get_log_node(node_index);
+    SimulatedDisk& disk = log_node.get_disk();
+    if (data_loss_ == DataLoss::kDamagedTail) {
+      const auto damage = static_cast<TailDamage>(events_.draw_integer(static_cast<int>(TailDamage::kZeroedWrite) + 1));
+      if (damage == TailDamage::kZeroedWrite && !log_node.is_running()) return;
+      if (damage != TailDamage::kZeroedWrite && events_.draw_chance(0.5)) log_node.cut_power();
+      log_node.kill();
+      damage_last_write(disk, "/data", damage);
+      return;
     }
-    SimulatedMachine& log_node = cluster_.get_log_node(0);
     log_node.cut_power();
-    const SimulatedDisk::Image image = log_node.get_disk().copy_image();
+    if (data_loss_ == DataLoss::kEmptyDisk) return disk.restore_image({});
+    if (data_loss_ == DataLoss::kOldCopy) return disk.restore_image(old_images_[node_index]);
+    if (data_loss_ == DataLoss::kOldSnapshot) return disk.restore_snapshot(old_images_[node_index]);
+    const SimulatedDisk::Image image = disk.copy_image();
     if (image.empty()) return;
     const auto& [path, contents] = *std::next(image.begin(), events_.draw_integer(image.size()));
     const uint64_t block_offset = round_down_to_block(events_.draw_integer(contents.size() + 1));
-    log_node.get_disk().corrupt_byte(path, block_offset + events_.draw_integer(60));
-    log_node.start();
+    if (data_loss_ == DataLoss::kUnreadableBlock) return disk.make_unreadable(path, block_offset);
+    disk.corrupt_byte(path, block_offset + events_.draw_integer(60));
   }
 
   LogCluster& cluster_;
@@ -129,10 +184,9 @@ TEST_P(LogRandomFaultsTest, KeepsAcknowledgedRecordsAndRecovers) {
   const uint64_t seed = GetParam();
   constexpr std::array<size_t, 5> kNodeCounts{3, 3, 3, 5, 1};
   LogClusterOptions options{.log_node_count = kNodeCounts[seed % kNodeCounts.size()]};
-  const DataLoss data_loss = options.log_node_count == 1 ? DataLoss::kNone : static_cast<DataLoss>(seed % 4);
-  // An old disk, or damage to the last write, is certain to be detected only if the node waits for enough peers.
-  if (data_loss == DataLoss::kOldDisk || data_loss == DataLoss::kCorruption) options.log_recovery_grace_ms = 3'600'000;
-  if (data_loss == DataLoss::kEmptyDisk) options.log_recovery_grace_ms = 100;
+  const DataLoss data_loss =
+      options.log_node_count == 1 ? DataLoss::kNone : static_cast<DataLoss>(seed % kDataLossCount);
+  options.can_disks_roll_back = data_loss == DataLoss::kOldSnapshot;
   LogCluster cluster(seed, options);
 
   EventQueue& events = cluster.simulation.get_events();
@@ -159,7 +213,7 @@ TEST_P(LogRandomFaultsTest, KeepsAcknowledgedRecordsAndRecovers) {
   cluster.heal_and_verify();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LogRandomFaultsTest, testing::ValuesIn(list_simulation_seeds(40)),
+INSTANTIATE_TEST_SUITE_P(Seeds, LogRandomFaultsTest, testing::ValuesIn(list_simulation_seeds(70)),
                          testing::PrintToStringParamName());
 
 }  // namespace

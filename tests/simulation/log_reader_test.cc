@@ -45,7 +45,7 @@ TEST_P(LogReaderTest, ReceivesTheLastCommitWhenTheLogGoesIdle) {
   ASSERT_TRUE(cluster.wait_for_commit());
   cluster.workload.is_appending = false;
   cluster.run_for(10ms);
-  EXPECT_EQ(cluster.get_reader_lsn(0), (*cluster.checker.writers.begin())->get_end_lsn());
+  EXPECT_EQ(cluster.get_reader_lsn(0), cluster.checker.writers.begin()->first->get_end_lsn());
 }
 
 TEST_P(LogReaderTest, MovesAwayFromAPausedOrStaleNode) {

@@ -69,7 +69,7 @@ TEST_P(LogRecoveryTest, TwoOfThreeRestartAfterAPowerLoss) {
   EXPECT_TRUE(cluster.wait_for_commit(10s));
 }
 
-TEST_P(LogRecoveryTest, GracePeriodDoesNotApplyIfAPeerRemembersALaterAcknowledgment) {
+TEST_P(LogRecoveryTest, SnapshotIsNotTrustedIfAPeerRemembersALaterAcknowledgment) {
   LogCluster& cluster = start_cluster();
   const SimulatedDisk::Image old_image = cluster.get_log_node(0).get_disk().copy_image();
   // Node 2 hears heartbeats but stores no more entries, so only node 1 shares node 0's acknowledged records.
@@ -79,20 +79,20 @@ TEST_P(LogRecoveryTest, GracePeriodDoesNotApplyIfAPeerRemembersALaterAcknowledgm
   ASSERT_LT(cluster.get_metric(2, "flush_lsn"), cluster.checker.get_acknowledged_lsn().value);
   kill_writers();
   cluster.get_log_node(1).kill();
-  restart_with_disk(0, old_image);
+  restart_with_snapshot(0, old_image);
   EXPECT_FALSE(cluster.wait_until_active(0, 10s));
   EXPECT_FALSE(cluster.get_state(0)->is_intact);
 }
 
-TEST_P(LogRecoveryTest, GracePeriodDoesNotApplyIfAPeerRemembersALaterIncarnation) {
+TEST_P(LogRecoveryTest, SnapshotIsNotTrustedIfAPeerRemembersALaterIncarnation) {
   LogCluster& cluster = start_cluster();
   kill_writers();
   cluster.run_for(1s);
   const SimulatedDisk::Image old_image = cluster.get_log_node(0).get_disk().copy_image();
-  restart_with_disk(0, old_image);
+  restart_with_snapshot(0, old_image);
   ASSERT_TRUE(cluster.wait_until_active(0));
   cluster.get_log_node(1).kill();
-  restart_with_disk(0, old_image);
+  restart_with_snapshot(0, old_image);
   EXPECT_FALSE(cluster.wait_until_active(0, 10s));
 }
 

@@ -48,6 +48,14 @@ class LogScenarioTest : public testing::TestWithParam<uint64_t> {
     log_node.start();
   }
 
+  // As a rollback of the volume, which leaves no trace in the directory.
+  void restart_with_snapshot(size_t index, const SimulatedDisk::Image& image) {
+    SimulatedMachine& log_node = cluster_->get_log_node(index);
+    log_node.cut_power();
+    log_node.get_disk().restore_snapshot(image);
+    log_node.start();
+  }
+
  private:
   std::optional<LogCluster> cluster_;
 };

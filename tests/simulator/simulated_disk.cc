@@ -180,6 +180,11 @@ class SimulatedDisk::SimulatedFileSystem final : public FileSystem {
     return Ok{};
   }
 
+  Result<FileStamp> get_file_stamp(const std::string& path) override {
+    if (!disk_.names_.contains(path)) return make_missing_file_error(path);
+    return FileStamp{.inode_number = disk_.restore_count_};
+  }
+
   Result<uint64_t> get_free_bytes(const std::string&) override {
     return disk_.capacity_bytes_ - std::min(disk_.capacity_bytes_, disk_.get_used_bytes());
   }
@@ -226,7 +231,7 @@ void SimulatedDisk::lose_unsynced_writes() {
   }
   const std::set<std::string> directories = directories_;
   const Names old_inodes = durable_names_;
-  restore_image(copy_image());
+  restore_snapshot(copy_image());
   for (const auto& [name, inode] : old_inodes) {
     for (const uint64_t block : inode->unreadable_blocks) make_unreadable(name, block * kBlockSize);
   }
@@ -240,6 +245,11 @@ SimulatedDisk::Image SimulatedDisk::copy_image() const {
 }
 
 void SimulatedDisk::restore_image(const Image& image) {
+  ++restore_count_;
+  restore_snapshot(image);
+}
+
+void SimulatedDisk::restore_snapshot(const Image& image) {
   names_.clear();
   directories_.clear();
   unsynced_name_changes_.clear();

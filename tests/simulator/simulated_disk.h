@@ -25,6 +25,8 @@ class SimulatedDisk {
   Image copy_image() const;
   // Replaces all contents, while no process runs. An empty image is a new disk.
   void restore_image(const Image& image);
+  // As restore_image(), but below the file system: the files keep their FileStamp.
+  void restore_snapshot(const Image& image);
   // Inverts the byte at offset, in memory and on the medium.
   void corrupt_byte(const std::string& path, uint64_t offset);
   // Makes the blocks that overlap size bytes at offset unreadable, as bad sectors are: a read that covers one fails
@@ -63,6 +65,7 @@ class SimulatedDisk {
   std::vector<Names> unsynced_name_changes_;
   std::set<std::string> directories_;
   uint64_t capacity_bytes_ = uint64_t{1} << 40;
+  uint64_t restore_count_ = 0;  // the FileStamp of every file
   bool fails_next_sync_ = false;
 };
 

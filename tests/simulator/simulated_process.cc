@@ -103,7 +103,7 @@ Executor& SimulatedProcess::create_thread_pool(std::string_view, size_t thread_c
 }
 
 TimePoint SimulatedProcess::get_monotonic_time() {
-  const Duration time = events_.get_time();
+  const Duration time = freeze_time_.value_or(events_.get_time()) - frozen_duration_;
   const auto drift = static_cast<int64_t>(__int128{time.count()} * clock_drift_per_million_ / 1'000'000);
   return TimePoint(clock_offset_ + time + Duration(drift));
 }
@@ -146,9 +146,15 @@ void SimulatedProcess::run_callback(Executor& executor, Callback callback) {
   Executor::current = previous;
 }
 
+void SimulatedProcess::freeze() {
+  is_paused_ = true;
+  if (!freeze_time_) freeze_time_ = events_.get_time();
+}
+
 void SimulatedProcess::set_paused(bool is_paused) {
   is_paused_ = is_paused;
   if (is_paused) return;
+  if (freeze_time_) frozen_duration_ += events_.get_time() - *std::exchange(freeze_time_, std::nullopt);
   // The executors wake in a random order, but each keeps the order of its own callbacks.
   std::map<Executor*, Duration> wake_delays;
   for (auto& [executor, callback] : std::exchange(paused_callbacks_, {})) {

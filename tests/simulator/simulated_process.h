@@ -42,6 +42,10 @@ class SimulatedProcess final : public Environment {
   const std::string& get_host() const { return host_; }
   bool is_running() const { return is_running_; }
   void set_paused(bool is_paused);
+  // Pauses the process and stops its clock, until set_paused(false).
+  void freeze();
+  // True once the clock has stopped, after which the process overestimates its leases.
+  bool has_been_frozen() const { return freeze_time_ || frozen_duration_ > Duration(); }
   // The power fails just before the operation_count-th modifying disk operation from now.
   void set_power_loss_countdown(uint64_t operation_count) { power_loss_countdown_ = operation_count; }
 
@@ -68,6 +72,8 @@ class SimulatedProcess final : public Environment {
   Duration clock_offset_ = events_.draw_duration(1h, 1000h);
   int64_t clock_drift_per_million_ = std::clamp(static_cast<int64_t>(events_.draw_integer(200'001)) - 100'000,
                                                 -kMaximumClockDriftPerMillion, kMaximumClockDriftPerMillion);
+  std::optional<Duration> freeze_time_;
+  Duration frozen_duration_{};
   bool is_running_ = true;
   bool can_send_ = true;
   bool is_paused_ = false;

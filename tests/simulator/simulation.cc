@@ -64,6 +64,10 @@ void SimulatedMachine::pause() {
   if (process_) process_->set_paused(true);
 }
 
+void SimulatedMachine::freeze() {
+  if (process_) process_->freeze();
+}
+
 void SimulatedMachine::resume() {
   if (process_) process_->set_paused(false);
 }

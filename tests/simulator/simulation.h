@@ -28,12 +28,14 @@ class SimulatedMachine {
   void kill();       // unsynced writes survive, as after SIGKILL
   void cut_power();  // unsynced writes may be lost, and peers see no close
   void pause();
+  void freeze();  // a pause during which the clock stops, as in a frozen virtual machine
   void resume();
   // Cuts the power just before the operation_count-th modifying disk operation from now.
   void cut_power_after_disk_operations(uint64_t operation_count);
 
   const std::string& get_name() const { return name_; }
   bool is_running() const { return process_ && process_->is_running(); }
+  bool has_been_frozen() const { return process_ && process_->has_been_frozen(); }
   SimulatedDisk& get_disk() { return disk_; }
   // Of the current process. The node is null until its boot has finished.
   EventLoop& get_main_loop() const { return *main_loop_; }

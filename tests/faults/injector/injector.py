@@ -11,6 +11,7 @@ import time
 from support.cluster import wait_until
 
 from faults.history import Fault
+from faults.injector.log_files import LOG_TAIL_FAULT_KINDS, damage_log_tail
 from faults.injector.namespaces import keep_disk_full
 from faults.injector.nodes import RECOVERY_TIMEOUT, flip_byte, has_byte
 
@@ -37,26 +38,24 @@ class Injector:
         self.active_faults = None
         self.free_names = []
         self.primary = None
-        # Nothing can reveal an old log directory while the only other node that knew better is down.
-        self.has_old_log_directory = False
 
     def run_rounds(self):
         """Runs every kind of round, in random order."""
         rounds = [self.inject_outages] * 4 + [self.inject_data_loss] * 4 + [self.lose_longest_log, self.kill_everything]
+        rounds.append(self.damage_last_log_write)
         if self.nodes.network:
             rounds += [self.inject_partition] * 3 + [self.inject_full_disks]
         for inject_faults in self.generator.sample(rounds, len(rounds)):
             self.run_round(inject_faults)
 
     def run_round(self, inject_faults):
-        has_data_loss = inject_faults in (self.inject_data_loss, self.lose_longest_log)
+        has_data_loss = inject_faults in (self.inject_data_loss, self.lose_longest_log, self.damage_last_log_write)
         needs_recovery = self.generator.random() < 0.7 or has_data_loss
         status = self.nodes.wait_for_recovery() if needs_recovery else self.nodes.cluster.get_status()
         self.primary = next((node["name"] for node in status["nodes"] if node["role"] == "primary"), None)
-        self.has_old_log_directory = False
         self.hold_faults(inject_faults, maximum_delay=1)
         if has_data_loss:
-            if self.generator.random() < 0.5 and not self.has_old_log_directory:
+            if self.generator.random() < 0.5:
                 # These interrupt the repair.
                 self.hold_faults(self.generator.choice([self.inject_outages, self.kill_everything]), maximum_delay=0.3)
             self.nodes.wait_for_recovery()
@@ -144,8 +143,7 @@ class Injector:
                 with self.record_fault("kill", name), self.nodes.keep_killed([name]):
                     self.nodes.back_up_directory(name)
                 time.sleep(1.5)
-            self.has_old_log_directory |= (role, kind) == ("log_node", "old directory")
-            if self.generator.random() < 0.5 and not (role == "log_node" and self.has_old_log_directory):
+            if self.generator.random() < 0.5:
                 self.inject_outage(role)
                 self.sleep_randomly(1.5)
             if kind == "flipped byte" and role == "page_server" and self.generator.random() < 0.5:
@@ -169,6 +167,19 @@ class Injector:
         killed_names = [self.take_node("primary"), lost_name, *other_names]
         self.start_fault("empty directory", lost_name, self.nodes.keep_killed(killed_names))
         self.nodes.replace_directory(lost_name)
+
+    def damage_last_log_write(self):
+        """Only a bare majority receives the last commits. Then all nodes die, one node of that majority loses its last
+        write, and the others of it start late."""
+        damaged_name, *other_names = (self.take_node("log_node") for _ in self.nodes.list_names("log_node"))
+        late_names, lagging_names = other_names[: len(other_names) // 2], other_names[len(other_names) // 2 :]
+        kind = self.generator.choice(LOG_TAIL_FAULT_KINDS)
+        with self.record_fault(kind, damaged_name), self.nodes.keep_killed(lagging_names):
+            self.recorder.wait_for_commits(20)
+            self.active_faults.enter_context(self.nodes.keep_killed(late_names))
+            with self.nodes.keep_killed([damaged_name, *self.free_names]):
+                damage_log_tail(self.nodes.directories[damaged_name], kind)
+        self.sleep_randomly(4)
 
     def damage_directory(self, name, kind):
         if kind == "flipped byte":

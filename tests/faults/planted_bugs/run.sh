@@ -2,6 +2,7 @@
 # Checks that the history checker finds planted bugs. Each patch is applied to a clone of HEAD, which is built and run
 # with one seed after another until a run violates the rule that the patch names. It needs root and iproute2.
 # With --simulation it checks the cluster simulation instead, whose default seeds must find a violation of any kind.
+# A patch that names no rule is for the simulation only.
 #
 # Usage: run.sh [--simulation] OUTPUT_DIRECTORY [PATCH...]
 set -euo pipefail
@@ -41,13 +42,14 @@ find_violation_in_simulation() {
   make -C "$output_directory/clone" compile TARGETS=cluster_simulation_test >"$output_directory/$1.build.log" || return
   ! "$output_directory/clone/build/release/bin/cluster_simulation_test" --gtest_filter='Seed/*' --gtest_fail_fast \
     >"$log" 2>&1 || return
-  echo "seed $(($(grep --count '^\[ *OK' "$log") + 1)): $(grep --max-count=1 --extended-regexp 'Actual:|critical' "$log")"
+  echo "$(grep '^\[ RUN' "$log" | tail -n 1 | cut -c 14-): $(grep --max-count=1 --extended-regexp 'Actual:|critical' "$log")"
 }
 
 git clone --quiet "$repository" "$output_directory/clone"
 exit_code=0
 for patch in "$@"; do
   name=$(basename "$patch" .patch)
+  [[ $find_violation == find_violation_in_simulation ]] || grep --quiet '^Expected rule: ' "$patch" || continue
   git -C "$output_directory/clone" reset --quiet --hard
   git -C "$output_directory/clone" apply "$(realpath "$patch")"
   if violation=$($find_violation "$name" "$patch"); then

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "simulation/cluster/stored_pages.h"
+#include "simulation/log_damage.h"
 
 namespace sidedb {
 namespace {
@@ -41,6 +42,10 @@ class FaultInjector {
         lose_machine();
       } else if (events_.draw_chance(0.1)) {
         corrupt_pages();
+      } else if (events_.draw_chance(0.06)) {
+        damage_log_tail();
+      } else if (events_.draw_chance(0.06)) {
+        freeze_primary();
       } else {
         wait_for_sensitive_moment();
         inject_transient_fault(draw_element(cluster_.list_machines()));
@@ -107,6 +112,9 @@ class FaultInjector {
       machine.get_disk().fail_next_sync();
     } else if (kind == 11) {
       cut_all_power();
+    } else if (kind == 12) {
+      count_fault("stopped clock of", name);
+      machine.freeze();
     } else if (kind < 16) {
       count_fault("pause", name);
       machine.pause();
@@ -114,6 +122,47 @@ class FaultInjector {
       partition_machine(name);
     }
     restore_later(machine);
+  }
+
+  // Long enough for a failover, of which the primary's clock shows nothing.
+  void freeze_primary() {
+    const std::string name = workload_.catalog->term ? workload_.catalog->primary : draw_node(Role::kPrimary);
+    count_fault("stopped clock of", name);
+    simulation_.get_machine(name).freeze();
+    simulation_.isolate_machine(name);
+    events_.schedule(events_.draw_duration(1500ms, 4s), [this, name] { cluster_.restore_machine(name); }, this);
+    heal_later();
+  }
+
+  // Only a bare majority gets the last commits. All machines stop, one node of that majority loses its last write, and
+  // the others of it start late.
+  void damage_log_tail() {
+    check_repairs();
+    if (!may_lose_data(Role::kLogNode)) return;
+    std::vector<std::string> names;
+    for (const NodeConfig* node : cluster_.get_config().list_nodes(Role::kLogNode)) names.push_back(node->name);
+    const std::string damaged_name = corrupted_nodes_.try_emplace(Role::kLogNode, draw_element(names)).first->second;
+    std::ranges::rotate(names, std::ranges::find(names, damaged_name));
+    const size_t majority = names.size() / 2 + 1;
+    end_transient_faults();
+    for (const std::string& name : std::span(names).subspan(majority)) simulation_.get_machine(name).kill();
+    for (int i = 0; i < 2; ++i) cluster_.wait_for_event(ProtocolEvent::kAcknowledgment, kEventTimeout);
+
+    const auto damage = static_cast<TailDamage>(events_.draw_integer(static_cast<int>(TailDamage::kZeroedWrite) + 1));
+    SimulatedMachine& damaged_node = simulation_.get_machine(damaged_name);
+    const bool loses_power = damage != TailDamage::kZeroedWrite && events_.draw_chance(0.5);
+    const bool may_damage = damage != TailDamage::kZeroedWrite || damaged_node.is_running();
+    count_fault("damaged last write of", damaged_name);
+    for (const std::string& name : cluster_.list_machines()) {
+      SimulatedMachine& machine = simulation_.get_machine(name);
+      loses_power ? machine.cut_power() : machine.kill();
+      const bool is_late = std::ranges::count(std::span(names).subspan(1, majority - 1), name) > 0;
+      const Duration delay = is_late ? events_.draw_duration(2s, 8s) : events_.draw_duration(0ms, 500ms);
+      events_.schedule(delay, [this, name] { cluster_.restore_machine(name); }, this);
+    }
+    if (may_damage) damage_last_write(damaged_node.get_disk(), "/data", damage);
+    unrepaired_roles_.insert(Role::kLogNode);
+    simulation_.run_for(4s);
   }
 
   // Long enough for its replacement or eviction.
@@ -283,14 +332,19 @@ class FaultInjector {
     count_fault(fmt::format("corrupt byte {} of {} on", offset, path), machine.get_name());
     corrupted_nodes_[role] = machine.get_name();
     if (events_.draw_chance(0.5)) machine.kill();
-    machine.get_disk().corrupt_byte(path, offset);
+    if (events_.draw_chance(0.5)) {
+      machine.get_disk().make_unreadable(path, offset);
+    } else {
+      machine.get_disk().corrupt_byte(path, offset);
+    }
     restore_later(machine);
   }
 
-  void replace_disk(SimulatedMachine& machine, Role role, const SimulatedDisk::Image& image) {
+  void replace_disk(SimulatedMachine& machine, Role role, const SimulatedDisk::Image& image,
+                    void (SimulatedDisk::*restore)(const SimulatedDisk::Image&) = &SimulatedDisk::restore_image) {
     count_fault(image.empty() ? "empty disk of" : "old disk of", machine.get_name());
     machine.cut_power();
-    machine.get_disk().restore_image(image);
+    (machine.get_disk().*restore)(image);
     restore_later(machine);
     unrepaired_roles_.insert(role);
     workload_.event_counts.add_event(role == Role::kLogNode ? ProtocolEvent::kLogNodeRebuild
@@ -300,15 +354,17 @@ class FaultInjector {
   void roll_back_disk(SimulatedMachine& machine, Role role) {
     const SimulatedDisk::Image image = machine.get_disk().copy_image();
     simulation_.run_for(events_.draw_duration(100ms, 4s));
-    if (role == Role::kLogNode) {
-      // Only its peers or the primary can notice that a log node's disk is old, so they must be reachable.
+    const bool is_log_snapshot = role == Role::kLogNode && events_.draw_chance(0.5);
+    if (is_log_snapshot) {
+      // Only its peers or the primary can notice that a log node's volume is a snapshot, so they must be reachable.
       end_transient_faults();
       if (!cluster_.find_degradation().empty()) return;
     }
     wait_for_sensitive_moment();
     if (!may_lose_data(role)) return;
-    replace_disk(machine, role, image);
-    for (int attempt = 0; role == Role::kLogNode && attempt < 60 && !cluster_.find_degradation().empty(); ++attempt) {
+    replace_disk(machine, role, image,
+                 is_log_snapshot ? &SimulatedDisk::restore_snapshot : &SimulatedDisk::restore_image);
+    for (int attempt = 0; is_log_snapshot && attempt < 60 && !cluster_.find_degradation().empty(); ++attempt) {
       simulation_.run_for(500ms);
     }
   }

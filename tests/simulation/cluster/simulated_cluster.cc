@@ -1,8 +1,10 @@
 #include "simulation/cluster/simulated_cluster.h"
 
 #include "controller/controller.h"
+#include "controller/loss_acceptance.h"
 #include "loader/loader.h"
 #include "log_client/membership_follower.h"
+#include "log_client/quorum.h"
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
 #include "simulation/cluster/clients.h"
@@ -242,6 +244,20 @@ std::string SimulatedCluster::find_garbage() {
   return "";
 }
 
+void SimulatedCluster::accept_uncertain_tail_beside_lost_node() {
+  const auto is_lost = [this](const NodeConfig* node) { return workload_.lost_machines.contains(node->name); };
+  if (std::ranges::none_of(config_.list_nodes(Role::kLogNode), is_lost)) return;
+  std::ignore = simulation_->run_task(simulation_->get_machine("observer"), [this]() -> Task<Status> {
+    LogNodeChannels channels = create_log_node_channels(config_, &NodeConfig::get_rpc_address);
+    ConcurrentCalls<LogNodeState> calls(channels, GetLogNodeState{}, 200ms);
+    while (const auto response = co_await calls.wait_for_response()) {
+      const Result<LogNodeState>& state = response->result;
+      if (state && state->is_intact && state->has_uncertain_tail) SIDEDB_CO_TRY(co_await accept_data_loss(config_));
+    }
+    co_return Ok{};
+  });
+}
+
 bool SimulatedCluster::wait_for_recovery(const std::function<std::string()>& find_obstacle) {
   const Duration deadline = workload_.events.get_time() + kRecoveryTimeout;
   for (std::string obstacle = find_obstacle(); !obstacle.empty(); obstacle = find_obstacle()) {
@@ -252,6 +268,7 @@ bool SimulatedCluster::wait_for_recovery(const std::function<std::string()>& fin
     }
     // A fault that was injected earlier, such as a failing sync, may end a node only now.
     for (const std::string& name : machine_names_) restore_machine(name);
+    if (workload_.events.get_time() > deadline - kRecoveryTimeout * 3 / 4) accept_uncertain_tail_beside_lost_node();
     simulation_->run_for(500ms);
   }
   return true;

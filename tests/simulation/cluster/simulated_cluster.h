@@ -60,6 +60,8 @@ class SimulatedCluster {
   std::string find_colocated_replicas() const;
   // What the nodes keep on disk although an idle cluster does not need it, or nothing.
   std::string find_garbage();
+  // A write that a power loss has torn may look damaged, and only the lost log node could tell. This is the operator.
+  void accept_uncertain_tail_beside_lost_node();
   // Adds a violation if find_obstacle still returns text after the recovery timeout.
   bool wait_for_recovery(const std::function<std::string()>& find_obstacle);
 

@@ -20,6 +20,9 @@ class MemoryFile : public File {
 
   Result<size_t> read(uint64_t offset, std::span<char> buffer) override {
     EXPECT_EQ(offset % kBlockSize + buffer.size() % kBlockSize, 0);
+    if (offset <= unreadable_offset && unreadable_offset - offset < buffer.size()) {
+      return make_error(ErrorCode::kDataCorrupted, "Input/output error");
+    }
     return contents_.copy(buffer.data(), buffer.size(), offset);
   }
   Task<Result<size_t>> read_async(uint64_t offset, std::span<char> buffer) override { co_return read(offset, buffer); }
@@ -33,6 +36,8 @@ class MemoryFile : public File {
     return Ok{};
   }
   Result<uint64_t> get_size() override { return contents_.size(); }
+
+  uint64_t unreadable_offset = std::numeric_limits<uint64_t>::max();
 
  private:
   std::string& contents_;
@@ -63,6 +68,10 @@ class LogFileTest : public testing::Test {
       lsns.push_back(entry.get_end().lsn.value);
     }));
     return lsns;
+  }
+
+  ScanSummary summarize_file() const {
+    return *scan_log_file(*file, 0, contents.size(), [](const ScannedEntry&) {});
   }
 
   ExtentIndex build_index() const {
@@ -130,6 +139,33 @@ TEST_F(LogFileTest, ContinuesAtTheWriteAfterADamagedEntry) {
     EXPECT_THAT(scan_end_lsns(), ElementsAre(10, 30)) << "offset " << offset;
     contents[offset] ^= 1;
   }
+}
+
+TEST_F(LogFileTest, ShowsTheLastWriteWhicheverByteIsDamaged) {
+  const size_t header_size = get_stored_size({});
+  // The trailer shares a block with the entry, barely fits, and needs a block of its own.
+  for (const uint64_t size :
+       {size_t{10}, kBlockSize - header_size - 24, kBlockSize - header_size - 23, kBlockSize - header_size}) {
+    const size_t begin_offset = contents.size();
+    write_entries({end.lsn.value + size});
+    for (size_t offset = begin_offset; offset < contents.size(); ++offset) {
+      contents[offset] ^= 1;
+      const std::vector<uint64_t> lsns = scan_end_lsns();
+      ASSERT_TRUE(std::ranges::count(lsns, end.lsn.value) > 0 || summarize_file().last_write_end == end) << offset;
+      contents[offset] ^= 1;
+    }
+  }
+}
+
+TEST_F(LogFileTest, SkipsAnUnreadableBlockAndReportsItAfterTheLastWrite) {
+  for (const uint64_t lsn : {10, 20, 30}) write_entries({lsn});
+  uint64_t& unreadable_offset = dynamic_cast<MemoryFile&>(*file->file).unreadable_offset;
+  unreadable_offset = kBlockSize;
+  EXPECT_THAT(scan_end_lsns(), ElementsAre(10, 30));
+  EXPECT_FALSE(summarize_file().has_unreadable_tail);
+  unreadable_offset = 2 * kBlockSize;
+  EXPECT_THAT(scan_end_lsns(), ElementsAre(10, 20));
+  EXPECT_TRUE(summarize_file().has_unreadable_tail);
 }
 
 TEST_F(LogFileTest, ReturnsOnlyWrittenEntriesAfterRandomDamage) {

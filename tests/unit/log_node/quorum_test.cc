@@ -1,8 +1,10 @@
 #include "log_client/quorum.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "entry_builder.h"
+#include "log_client/cluster_identity.h"
 #include "log_node/disk_validator.h"
 
 namespace sidedb {
@@ -50,25 +52,58 @@ TEST(ComputeCommitLsn, IgnoresAnAcknowledgmentOfAnEarlierIncarnation) {
 }
 
 TEST(MayFinishRecovery, BootstrapsOnlyIfAllNodesRespondWithoutATerm) {
-  EXPECT_TRUE(may_finish_recovery({make_empty()}, 0, false));
-  EXPECT_TRUE(may_finish_recovery({make_empty(), make_empty(), make_active(0)}, 0, false));
-  EXPECT_FALSE(may_finish_recovery({make_empty(), make_empty(), kSilent}, 0, true));
-  EXPECT_FALSE(may_finish_recovery({make_empty(), make_empty(), make_active()}, 0, true));
+  EXPECT_TRUE(may_finish_recovery({make_empty()}, 0));
+  EXPECT_TRUE(may_finish_recovery({make_empty(), make_empty(), make_active(0)}, 0));
+  EXPECT_FALSE(may_finish_recovery({make_empty(), make_empty(), kSilent}, 0));
+  EXPECT_FALSE(may_finish_recovery({make_empty(), make_empty(), make_active()}, 0));
 }
 
 TEST(MayFinishRecovery, RebuildsAnEmptyNodeFromEnoughPeers) {
-  EXPECT_TRUE(may_finish_recovery({make_empty(), make_active(), make_restarted()}, 0, false));
-  EXPECT_FALSE(may_finish_recovery({make_empty(), make_active(), kSilent}, 0, true));
-  EXPECT_TRUE(may_finish_recovery({make_empty(), make_active(), make_active(), make_active(), kSilent}, 0, false));
-  EXPECT_FALSE(may_finish_recovery({make_empty(), make_active(), make_active(), make_restarted(), kSilent}, 0, true));
+  EXPECT_TRUE(may_finish_recovery({make_empty(), make_active(), make_restarted()}, 0));
+  EXPECT_FALSE(may_finish_recovery({make_empty(), make_active(), kSilent}, 0));
+  EXPECT_TRUE(may_finish_recovery({make_empty(), make_active(), make_active(), make_active(), kSilent}, 0));
+  EXPECT_FALSE(may_finish_recovery({make_empty(), make_active(), make_active(), make_restarted(), kSilent}, 0));
 }
 
-TEST(MayFinishRecovery, TrustsAnIntactDiskWithoutAllPeersOnlyAfterTheGracePeriod) {
-  EXPECT_TRUE(may_finish_recovery({make_restarted(), make_restarted(), make_empty()}, 0, false));
-  EXPECT_FALSE(may_finish_recovery({make_restarted(), make_restarted(), kSilent}, 0, false));
-  EXPECT_TRUE(may_finish_recovery({make_restarted(), make_restarted(), kSilent}, 0, true));
-  EXPECT_FALSE(may_finish_recovery({make_restarted(), make_empty(), kSilent}, 0, true));
-  EXPECT_FALSE(may_finish_recovery({make_restarted(), kSilent, kSilent}, 0, true));
+TEST(MayFinishRecovery, TrustsADiskWithoutAllPeersOnlyIfItIsProven) {
+  LogNodeState proven = make_restarted();
+  proven.is_proven = true;
+  EXPECT_TRUE(may_finish_recovery({make_restarted(), make_restarted(), make_empty()}, 0));
+  EXPECT_FALSE(may_finish_recovery({make_restarted(), make_active(), kSilent}, 0));
+  EXPECT_TRUE(may_finish_recovery({proven, make_restarted(), kSilent}, 0));
+  EXPECT_FALSE(may_finish_recovery({proven, make_empty(), kSilent}, 0));
+  EXPECT_FALSE(may_finish_recovery({proven, kSilent, kSilent}, 0));
+}
+
+TEST(MayFinishRecovery, ResolvesAnUncertainTailOnlyWithPeers) {
+  LogNodeState uncertain = make_restarted();
+  uncertain.has_uncertain_tail = true;
+  EXPECT_TRUE(may_finish_recovery({uncertain, uncertain, uncertain}, 0));
+  EXPECT_FALSE(may_finish_recovery({uncertain}, 0));
+  EXPECT_TRUE(may_finish_recovery({make_restarted()}, 0));
+}
+
+TEST(RemoveForeignStates, KeepsTheDirectoriesThatMayBelongToTheCluster) {
+  const auto make_member = [](uint64_t cluster_id) {
+    LogNodeState state = make_restarted();
+    state.cluster_id = ClusterId(cluster_id);
+    return state;
+  };
+  const LogNodeState format_1 = make_restarted();
+  const uint64_t upgraded_id = kUpgradedClusterFlag + 5;
+  // Returns the id, and which states remain.
+  const auto filter_states = [](LogNodeStates states) {
+    std::pair result(remove_foreign_states(states, get_stored_identity(*states[0])).value, std::string());
+    for (const auto& state : states) result.second += state ? 'y' : 'n';
+    return result;
+  };
+  using testing::Pair;
+  EXPECT_THAT(filter_states({make_member(1), make_member(2), make_member(2)}), Pair(1, "ynn"));
+  EXPECT_THAT(filter_states({make_member(1), make_empty(), format_1}), Pair(1, "yyn"));
+  EXPECT_THAT(filter_states({make_empty(), make_member(1), make_member(2), make_member(2), kSilent}), Pair(2, "ynyyn"));
+  EXPECT_THAT(filter_states({format_1, make_member(1), make_member(1)}), Pair(0, "ynn"));
+  EXPECT_THAT(filter_states({format_1, make_member(upgraded_id), format_1}), Pair(upgraded_id, "yyy"));
+  EXPECT_THAT(filter_states({make_empty(), format_1, format_1}), Pair(0, "yyy"));
 }
 
 TEST(HasRollbackEvidence, ComparesIncarnationsAndAcknowledgments) {

@@ -34,6 +34,10 @@ class FakeLog::Reader : public LogReader {
     co_return std::pair(log_.begin_lsn_, log_.records_.at(log_.begin_lsn_).catalog);
   }
 
+  Task<Result<ClusterId>> confirm_follower(FollowerState follower, Duration /*timeout*/) override {
+    co_return follower.cluster_id;
+  }
+
   void set_filter(std::vector<MapRange> ranges) override { filter_ = std::move(ranges); }
 
   Task<Result<LogBatch>> read_batch(Lsn from_lsn) override {

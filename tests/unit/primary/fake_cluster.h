@@ -22,6 +22,8 @@ class FakeCluster final : public LogWriter {
   Lsn get_end_lsn() const override;
   LsnWatermark& get_commit_watermark() override { return commit_watermark_; }
   bool has_lease() const override { return is_lease_valid; }
+  Lsn request_confirmation(Lsn /*awaited_lsn*/) override { return {}; }
+  LsnWatermark& get_confirmation_watermark() override { return get_commit_watermark(); }
   void set_truncation_lsn(Lsn lsn) override { truncation_lsn = lsn; }
 
   std::unique_ptr<PageClient> create_page_client();

@@ -1,0 +1,57 @@
+#include "log_client/cluster_identity.h"
+
+namespace sidedb {
+
+bool may_belong_to_cluster(StoredIdentity stored, ClusterId cluster_id) {
+  if (stored.cluster_id) return stored.cluster_id == cluster_id;
+  return !stored.has_data || (cluster_id.value & kUpgradedClusterFlag) != 0;
+}
+
+// A node that has lost its id together with its other state is rebuilt by any cluster.
+StoredIdentity get_stored_identity(const LogNodeState& state) {
+  return {state.cluster_id, state.is_intact && state.term};
+}
+
+ClusterId remove_foreign_states(LogNodeStates& states, StoredIdentity own) {
+  std::map<ClusterId, size_t> node_counts;
+  for (const std::optional<LogNodeState>& state : states) {
+    if (state && state->cluster_id && may_belong_to_cluster(own, state->cluster_id)) ++node_counts[state->cluster_id];
+  }
+  const auto most_frequent = std::ranges::max_element(node_counts, {}, [](const auto& entry) { return entry.second; });
+  const ClusterId cluster_id = node_counts.empty() ? ClusterId() : most_frequent->first;
+  for (std::optional<LogNodeState>& state : states) {
+    if (!state || (!cluster_id && !state->cluster_id)) continue;
+    if (!may_belong_to_cluster(get_stored_identity(*state), cluster_id)) state.reset();
+  }
+  return cluster_id;
+}
+
+Task<Result<ClusterId>> learn_cluster_id(LogNodeChannels& state_channels, Duration timeout) {
+  LogIdentityHolder& holder = get_environment().log_identity;
+  if (!holder.get_identity().cluster_id) {
+    ConcurrentCalls<LogNodeState> calls(state_channels, GetLogNodeState{}, timeout);
+    while (const auto response = co_await calls.wait_for_response()) {
+      if (!response->result || response->result->is_recovering) continue;
+      holder.adopt_cluster_id(response->result->cluster_id);
+      break;
+    }
+  }
+  if (const ClusterId cluster_id = holder.get_identity().cluster_id) co_return cluster_id;
+  co_return make_error(ErrorCode::kUnavailable, "none of {} log nodes is available", state_channels.size());
+}
+
+Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Duration timeout) {
+  const ClusterId own_id = get_environment().log_identity.get_identity().cluster_id;
+  if (!own_id) co_return;
+  ConcurrentCalls<LogNodeState> calls(state_channels, GetLogNodeState{}, timeout);
+  size_t foreign_count = 0;
+  while (const auto response = co_await calls.wait_for_response()) {
+    const Result<LogNodeState>& state = response->result;
+    if (!state || state->is_recovering || state->cluster_id == own_id) continue;
+    if (++foreign_count < get_majority(state_channels.size())) continue;
+    co_return get_environment().restart_node(
+        fmt::format("the log nodes now belong to cluster {}, not to cluster {}", state->cluster_id, own_id));
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,33 @@
+// How a process learns its cluster's id from the log nodes, and which stored data belongs to that cluster.
+#pragma once
+
+#include "log_client/follower_state.h"
+#include "log_client/quorum.h"
+
+namespace sidedb {
+
+// Set in the id of a cluster whose log is older than cluster ids. Ids stay below 2^53, so JSON numbers are exact.
+constexpr uint64_t kUpgradedClusterFlag = uint64_t{1} << 52;
+
+// The id that a data directory has stored.
+struct StoredIdentity {
+  ClusterId cluster_id;
+  bool has_data = false;  // without a cluster_id, that data is in format 1
+};
+
+// True for the cluster's own directories, for empty ones, and for those in format 1 if the cluster was upgraded.
+bool may_belong_to_cluster(StoredIdentity stored, ClusterId cluster_id);
+
+StoredIdentity get_stored_identity(const LogNodeState& state);
+// Returns the most frequent cluster id among states that own may belong to, or zero if there is none, and removes the
+// states of all other clusters.
+ClusterId remove_foreign_states(LogNodeStates& states, StoredIdentity own);
+
+// Returns the process's cluster id. If it has none, it adopts that of the first active log node to respond on
+// state_channels, which a majority has confirmed.
+Task<Result<ClusterId>> learn_cluster_id(LogNodeChannels& state_channels, Duration timeout);
+
+// Restarts the node if a majority of log nodes is active under another id than the process has learned.
+Task<> restart_if_cluster_was_replaced(LogNodeChannels& state_channels, Duration timeout);
+
+}  // namespace sidedb

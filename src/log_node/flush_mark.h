@@ -1,0 +1,64 @@
+// Evidence, outside the log files, of what a log node has made durable. Without it, a damaged last write or a deleted
+// file looks like a write that a crash interrupted before it was acknowledged.
+//
+// The file `flush-mark` is overwritten in the page cache after each sync of the log and before the acknowledgment, and
+// is synced in the background. So it is exact after the process is killed, and a lower bound after a power loss.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <mutex>
+#include <optional>
+
+#include "log_node/log_entry.h"
+#include "runtime/file_system.h"
+
+namespace sidedb {
+
+// Stored: see common/serialization.h before changing it.
+struct FlushRecord {
+  ClusterId cluster_id;  // a second copy of the control file's
+  LogPosition position;
+  // The size of each file that may receive the next writes or hold the last one, by sequence number.
+  std::vector<std::pair<uint64_t, uint64_t>> file_sizes;
+  // Derived from file attributes that a copy does not preserve. A copy of the directory may be an old one.
+  uint64_t directory_stamp = 0;
+};
+
+// Thread-safe. Every call blocks.
+class FlushMark {
+ public:
+  struct Recovered {
+    FlushRecord record;
+    bool is_copy = false;
+  };
+
+  FlushMark(FileSystem& file_system, std::string directory);
+
+  // Returns nullopt if the file is missing or damaged. Call it once, first.
+  Result<std::optional<Recovered>> recover_record();
+  // Changes the record, which survives the end of the process from then on. The first call replaces a file that is
+  // missing, damaged or copied.
+  Status update_record(absl::FunctionRef<void(FlushRecord&)> change_record);
+  // Makes the earlier updates survive a power loss.
+  Status sync_record();
+
+ private:
+  Result<uint64_t> compute_directory_stamp() const;
+  Result<Recovered> read_record();
+  Status create_files();  // requires mutex_
+
+  FileSystem& file_system_;
+  const std::string directory_;
+  const std::string mark_path_;
+  const std::string anchor_path_;
+
+  std::mutex sync_mutex_;  // an update does not wait for a sync
+  std::mutex mutex_;
+  std::shared_ptr<File> file_;
+  FlushRecord record_;
+  std::string written_payload_;
+  bool needs_sync_ = true;
+};
+
+}  // namespace sidedb

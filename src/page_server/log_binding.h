@@ -1,0 +1,51 @@
+// Binds a page server's data to the log that it came from. The server serves nothing and changes no file until the log
+// nodes have confirmed its cluster id and its position. Otherwise it could return the rows of another cluster, or
+// those of commits that the log has lost.
+#pragma once
+
+#include "log_client/cluster_identity.h"
+#include "log_client/log_reader.h"
+#include "page_server/server_checkpoint.h"
+
+namespace sidedb {
+
+// For `sidedb log accept-data-loss`: makes the server forget the commits after position, which is in its last term.
+// The server restarts to do so, and success is kUnavailable. kObjectNotInPrerequisiteState if its files have them.
+struct DiscardLostCommits {
+  static constexpr std::string_view kMethod = "page.discard_lost_commits";
+  static constexpr bool kIsForAnyCluster = true;
+  using Response = Ok;
+  LogPosition position;
+};
+
+// Belongs to the apply loop, except where noted.
+class LogBinding {
+ public:
+  LogBinding(ReplicaStore& store, DataDirectory& directory, Executor& checkpoint_pool, ClusterId stored_cluster_id);
+
+  // Returns once the log nodes confirm the recovered state.
+  Task<> wait_for_confirmation(LogReader& log_reader);
+  // Must precede each advance of the store's applied position, and follow the catalog changes up to it.
+  void update_position(Lsn applied_lsn);
+
+  // Thread-safe. Fails unless the server may answer a request of sender.
+  Status check_sender(const LogIdentity& sender) const;
+  void add_to_status(NodeStatus& status) const;
+  Task<Result<Ok>> discard_lost_commits(DiscardLostCommits request);
+
+ private:
+  FollowerState get_state() const { return {cluster_id_, {term_, lsn_}}; }
+  Status check_files_end_at(Lsn lsn) const;
+
+  ReplicaStore& store_;
+  DataDirectory& directory_;
+  Executor& checkpoint_pool_;
+  std::atomic<ClusterId> cluster_id_;
+  std::atomic<Term> term_;
+  std::atomic<Lsn> lsn_;
+  std::atomic<bool> is_confirmed_ = false;
+  bool is_discarding_ = false;
+  std::optional<RecoveryWait> wait_;
+};
+
+}  // namespace sidedb

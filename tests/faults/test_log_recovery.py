@@ -1,0 +1,185 @@
+"""Log nodes that cannot prove that they hold every commit, directories of other clusters, and stopped clocks."""
+
+import contextlib
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+import psycopg
+import pytest
+from support.cluster import run_program, wait_until
+
+from faults.injector.log_files import damage_log_tail
+from faults.scenario import get_data_directory, pause_node, wait_for_recovery
+
+SMALL_CLUSTER = ("--page-servers=2", "--loaders=1", "--scan-workers=1")
+
+
+def start_nodes(cluster, excluded_names=()):
+    for node in cluster.get_status()["nodes"]:
+        if node["pid"] is None and node["name"] not in excluded_names:
+            cluster.start_node(node["name"])
+
+
+def kill_nodes(cluster, *roles):
+    """Faster than Cluster.kill_node(), because `sidedb status` waits for a log that has no majority."""
+
+    def list_process_ids():
+        return [node["pid"] for node in cluster.get_status()["nodes"] if node["role"] in roles and node["pid"]]
+
+    for process_id in list_process_ids():
+        os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: not list_process_ids(), "the nodes have exited")
+
+
+def query_rows(connect, query):
+    """Retries until the endpoint answers."""
+
+    def try_query():
+        with contextlib.suppress(psycopg.OperationalError), connect(connect_timeout=2) as connection:
+            return [connection.execute(query).fetchall()]
+
+    return wait_until(try_query, f"{query} succeeds")[0]
+
+
+def wait_until_blocked(cluster, name):
+    return wait_until(lambda: cluster.get_node(name)["blocked"], f"{name} is blocked")
+
+
+def start_cluster_with_row(create_cluster, *options, settings=()):
+    cluster = create_cluster(*SMALL_CLUSTER, *options, settings=settings)
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    return cluster
+
+
+def wait_for_page_servers(cluster, metric):
+    """Returns once the LSN in metric has reached the last commit on every page server."""
+    commit_lsn = cluster.get_status()["commit_lsn"]
+    wait_until(
+        lambda: all(server["metrics"][metric] >= commit_lsn for server in cluster.list_nodes("page_server")),
+        f"{metric} reaches {commit_lsn}",
+    )
+
+
+def commit_until_checkpointed(cluster):
+    """Returns once the checkpoints of the page servers are likely to be after the previous commit."""
+    wait_for_page_servers(cluster, "applied_lsn")
+    applied_time = time.time()
+    with cluster.connect_primary() as connection:
+        connection.execute("INSERT INTO t VALUES (4)")
+    paths = [Path(server["data_directory"]) / "checkpoint" for server in cluster.list_nodes("page_server")]
+    wait_until(lambda: all(path.exists() and path.stat().st_mtime > applied_time for path in paths), "checkpoints")
+
+
+def commit_without_log_3(cluster):
+    wait_until(
+        lambda: len({node["metrics"]["flush_lsn"] for node in cluster.list_nodes("log_node")}) == 1, "logs are equal"
+    )
+    cluster.kill_node("log-3")
+    with cluster.connect_primary() as connection:
+        connection.execute("INSERT INTO t VALUES (2)")
+
+
+@pytest.mark.parametrize("fault", ["flipped last write", "zeroed last write", "restored copy"])
+def test_a_log_node_that_may_lack_a_commit_waits_for_the_node_that_has_it(create_cluster, tmp_path, fault):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    directory = get_data_directory(cluster, "log-1")
+    with pause_node(cluster, "log-1"):
+        shutil.copytree(directory, tmp_path / "backup")
+    commit_without_log_3(cluster)
+    cluster.stop()
+    if fault == "restored copy":
+        shutil.copytree(tmp_path / "backup", directory, dirs_exist_ok=True)
+    else:
+        damage_log_tail(directory, fault)
+    start_nodes(cluster, excluded_names=["log-2"])
+
+    assert wait_until_blocked(cluster, "log-1")["waiting_for"] == ["log-2"]
+    wait_until(lambda: cluster.get_status()["waiting_for"] == ["log-2"], "only log-2 is awaited")
+    assert "log-1 is waiting for log-2" in cluster.run_command("status").stdout
+    cluster.start_node("log-2")
+    for connect in (cluster.connect_primary, cluster.connect_scan):
+        assert query_rows(connect, "SELECT k FROM t ORDER BY k") == [(1,), (2,)]
+    wait_for_recovery(cluster)
+    assert cluster.get_status()["waiting_for"] == []
+
+
+def test_an_operator_accepts_the_loss_of_a_commit(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["flush_interval_ms=3600000"])
+    assert "nothing was changed" in cluster.run_command("log accept-data-loss").stdout
+    commit_without_log_3(cluster)
+    commit_until_checkpointed(cluster)
+    cluster.stop()
+    damage_log_tail(get_data_directory(cluster, "log-1"), "deleted log files")
+    cluster.start_node("log-1")
+    assert "a majority is required" in cluster.run_command("log accept-data-loss", check=False).stderr
+    start_nodes(cluster, excluded_names=["log-2"])
+
+    assert "is lost" in cluster.run_command("log accept-data-loss").stdout
+    assert query_rows(cluster.connect_primary, "INSERT INTO t VALUES (3) RETURNING k") == [(3,)]
+    cluster.start_node("log-2")
+    wait_for_recovery(cluster)
+    cluster.kill_node("log-1")
+    for connect in (cluster.connect_primary, cluster.connect_scan):
+        assert query_rows(connect, "SELECT k FROM t ORDER BY k") == [(1,), (3,)]
+
+
+def test_page_servers_refuse_a_log_that_was_started_anew(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["flush_interval_ms=100"])
+    assert query_rows(cluster.connect_scan, "SELECT k FROM t") == [(1,)]
+    wait_for_page_servers(cluster, "flushed_lsn")
+    log_directories = [Path(node["data_directory"]) for node in cluster.list_nodes("log_node")]
+    # The primary and the scan worker keep running, with their caches.
+    kill_nodes(cluster, "log_node", "page_server")
+    for directory in log_directories:
+        directory.rename(directory.with_suffix(".old"))
+    start_nodes(cluster, excluded_names=["page-1", "page-2"])
+    wait_until(lambda: cluster.get_status()["commit_lsn"] > 0, "a new cluster has formed")
+    start_nodes(cluster)
+    for name in ("page-1", "page-2"):
+        assert "belongs to cluster" in wait_until_blocked(cluster, name)["reason"]
+    for connect in (cluster.connect_primary, cluster.connect_scan):
+        with pytest.raises(psycopg.Error), connect(options="-c statement_timeout=1000") as connection:
+            connection.execute("SELECT k FROM t")
+
+    kill_nodes(cluster, "log_node")
+    for directory in log_directories:
+        shutil.rmtree(directory)
+        directory.with_suffix(".old").rename(directory)
+    start_nodes(cluster)
+    for connect in (cluster.connect_primary, cluster.connect_scan):
+        assert query_rows(connect, "SELECT k FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("stops_boot_time", "settings"), [(False, ["disable_read_confirmation=1"]), (True, [])], ids=["suspend", "freeze"]
+)
+def test_a_primary_whose_clock_has_stopped_returns_no_stale_row(create_cluster, tmp_path, stops_boot_time, settings):
+    cluster = start_cluster_with_row(create_cluster, settings=settings)
+    library, clock_file = tmp_path / "stopped_clock.so", tmp_path / "clock"
+    run_program("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("stopped_clock.c"))
+    clock_file.write_bytes(bytes(16))
+    for name in ("standby-1", "primary-1"):
+        cluster.kill_node(name)
+    environment = {**os.environ, "LD_PRELOAD": str(library), "STOPPED_CLOCK_FILE": str(clock_file)}
+    with subprocess.Popen(cluster.build_command("serve", "--node", "primary-1"), env=environment) as primary:
+        try:
+            assert query_rows(cluster.connect_primary, "SELECT k FROM t") == [(1,)]
+            cluster.start_node("standby-1")
+            with contextlib.closing(cluster.connect_primary()) as reader:
+                reader.execute("SELECT k FROM t WHERE k = 1")
+                with pause_node(cluster, "primary-1"):
+                    pause_time = time.monotonic_ns()
+                    query_rows(cluster.connect_primary, "DELETE FROM t WHERE k = 1 RETURNING k")
+                    reader.pgconn.send_query(b"SELECT k FROM t WHERE k = 1")
+                    missed_time = time.monotonic_ns() - pause_time
+                    with open(clock_file, "r+b") as file:
+                        file.write(struct.pack("qq", missed_time, missed_time if stops_boot_time else 0))
+                assert reader.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
+        finally:
+            primary.kill()

@@ -1,0 +1,219 @@
+// What a restarted log node can prove about its disk, and what it does when it cannot. Durations are virtual time.
+#include <gmock/gmock.h>
+
+#include "simulation/log_damage.h"
+#include "simulation/log_test_fixture.h"
+
+namespace sidedb {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::array kTailDamages{TailDamage::kFlippedByte,  TailDamage::kUnreadableBlock, TailDamage::kDeletedFile,
+                                  TailDamage::kDeletedFiles, TailDamage::kTruncatedFile,   TailDamage::kZeroedWrite};
+
+// Returns just after a commit that only the first majority of log nodes has, with every machine stopped by stop.
+void commit_on_bare_majority(LogCluster& cluster, void (SimulatedMachine::*stop)()) {
+  const size_t node_count = cluster.get_log_node_count();
+  for (size_t index = node_count / 2 + 1; index < node_count; ++index) cluster.get_log_node(index).kill();
+  cluster.workload.is_appending = true;
+  ASSERT_TRUE(cluster.wait_for_commit());
+  for (SimulatedMachine* machine : cluster.list_machines()) (machine->*stop)();
+}
+
+// Starts everything except the peers with which node 0 formed that majority.
+void start_without_late_peers(LogCluster& cluster) {
+  std::set<const SimulatedMachine*> late_peers;
+  for (size_t index = 1; index <= cluster.get_log_node_count() / 2; ++index) {
+    late_peers.insert(&cluster.get_log_node(index));
+  }
+  for (SimulatedMachine* machine : cluster.list_machines()) {
+    if (!late_peers.contains(machine)) machine->start();
+  }
+}
+
+RecoveryWait get_wait(LogCluster& cluster, size_t node_index) {
+  return cluster.call_log_node(node_index, GetNodeStatus{})->wait.value_or(RecoveryWait());
+}
+
+void expect_wait_for_late_peers(LogCluster& cluster) {
+  start_without_late_peers(cluster);
+  EXPECT_FALSE(cluster.wait_for_commit(20s));
+  EXPECT_THAT(get_wait(cluster, 0).awaited_nodes, testing::Contains("log-1"));
+  // The verdict outlasts the evidence, which the node has overwritten by now.
+  cluster.get_log_node(0).cut_power();
+  cluster.get_log_node(0).start();
+  EXPECT_FALSE(cluster.wait_for_commit(5s));
+  cluster.heal_and_verify();
+}
+
+TEST(LogProofTest, NodeWithADamagedLastWriteWaitsForThePeersThatHaveIt) {
+  uint64_t seed = 0;
+  for (const size_t node_count : {3, 5}) {
+    for (const TailDamage damage : kTailDamages) {
+      for (const auto stop : {&SimulatedMachine::kill, &SimulatedMachine::cut_power}) {
+        if (damage == TailDamage::kZeroedWrite && stop == &SimulatedMachine::cut_power) continue;
+        LogCluster cluster(++seed, {.log_node_count = node_count});
+        SCOPED_TRACE(seed);
+        cluster.run_for(2s);
+        commit_on_bare_majority(cluster, stop);
+        damage_last_write(cluster.get_log_node(0).get_disk(), "/data", damage);
+        expect_wait_for_late_peers(cluster);
+      }
+    }
+  }
+}
+
+TEST(LogProofTest, RestoredCopyOfADirectoryWaitsForThePeers) {
+  LogCluster cluster(1);
+  cluster.run_for(2s);
+  for (SimulatedMachine* machine : cluster.list_machines()) machine->cut_power();
+  const SimulatedDisk::Image old_image = cluster.get_log_node(0).get_disk().copy_image();
+  for (SimulatedMachine* machine : cluster.list_machines()) {
+    if (machine != &cluster.get_log_node(2)) machine->start();
+  }
+  commit_on_bare_majority(cluster, &SimulatedMachine::kill);
+  cluster.get_log_node(0).get_disk().restore_image(old_image);
+  expect_wait_for_late_peers(cluster);
+}
+
+TEST(LogProofTest, NoDiskIsTrustedIfDisksCanRollBack) {
+  LogCluster cluster(1, {.can_disks_roll_back = true});
+  cluster.run_for(2s);
+  commit_on_bare_majority(cluster, &SimulatedMachine::kill);
+  expect_wait_for_late_peers(cluster);
+}
+
+TEST(LogProofTest, IntactMajorityRestartsAtOnce) {
+  for (const size_t node_count : {1, 3, 5}) {
+    LogCluster cluster(node_count, {.log_node_count = node_count});
+    cluster.run_for(2s);
+    commit_on_bare_majority(cluster, &SimulatedMachine::kill);
+    start_without_late_peers(cluster);
+    EXPECT_TRUE(cluster.wait_for_commit(2s));
+    cluster.heal_and_verify();
+  }
+}
+
+TEST(LogProofTest, DamagedLastWriteThatThePresentPeerHasNeedsNoOtherPeer) {
+  LogCluster cluster(1);
+  cluster.run_for(2s);
+  commit_on_bare_majority(cluster, &SimulatedMachine::kill);
+  cluster.workload.is_appending = false;
+  for (size_t index = 0; index < 2; ++index) cluster.get_log_node(index).start();
+  ASSERT_TRUE(cluster.wait_until_active(0) && cluster.wait_until_active(1));
+  cluster.get_log_node(0).kill();
+  damage_last_write(cluster.get_log_node(0).get_disk(), "/data", TailDamage::kFlippedByte);
+  cluster.get_log_node(0).start();
+  EXPECT_TRUE(cluster.wait_until_active(0, 2s));
+  cluster.heal_and_verify();
+}
+
+TEST(LogProofTest, UnreadableBlockInAnyFileIsRepairedFromPeers) {
+  LogCluster cluster(1);
+  cluster.run_for(5s);
+  SimulatedMachine& log_node = cluster.get_log_node(0);
+  for (const std::string prefix : {"/data/checkpoint", "/data/control", "/data/flush-mark", "/data/log-"}) {
+    log_node.cut_power();
+    const std::string path = log_node.get_disk().copy_image().lower_bound(prefix)->first;
+    ASSERT_TRUE(path.starts_with(prefix));
+    log_node.get_disk().make_unreadable(path, 0);
+    log_node.start();
+    ASSERT_TRUE(cluster.wait_until_active(0, 5s)) << path;
+  }
+  cluster.heal_and_verify();
+}
+
+TEST(LogProofTest, NodeWithoutPeersWaitsForAnOperatorAfterAnyDamage) {
+  for (const TailDamage damage : kTailDamages) {
+    LogCluster cluster(1, {.log_node_count = 1});
+    cluster.run_for(2s);
+    commit_on_bare_majority(cluster, &SimulatedMachine::kill);
+    damage_last_write(cluster.get_log_node(0).get_disk(), "/data", damage);
+    cluster.get_log_node(0).start();
+    EXPECT_FALSE(cluster.wait_until_active(0, 10s));
+    EXPECT_THAT(get_wait(cluster, 0).reason, HasSubstr("damaged"));
+    ASSERT_TRUE(cluster.call_log_node(0, AcceptDataLoss{}));
+    EXPECT_TRUE(cluster.wait_until_active(0, 1s));
+    EXPECT_GT(cluster.get_metric(0, "term"), 1'000'000);
+  }
+}
+
+TEST(LogIdentityTest, DirectoryOfAnotherClusterNeitherVotesNorSpreads) {
+  SimulatedDisk::Image foreign_image;
+  {
+    LogCluster other(2);
+    other.run_for(10s);
+    foreign_image = other.get_log_node(0).get_disk().copy_image();
+  }
+  LogCluster cluster(1);
+  cluster.run_for(2s);
+  SimulatedMachine& log_node = cluster.get_log_node(0);
+  log_node.cut_power();
+  log_node.get_disk().restore_image(foreign_image);
+  log_node.start();
+  cluster.run_for(100ms);
+  const LogPosition foreign_end = cluster.get_state(0)->end;
+  ASSERT_GT(foreign_end, cluster.get_state(1)->end);
+  EXPECT_FALSE(cluster.wait_until_active(0, 20s));
+  EXPECT_THAT(get_wait(cluster, 0).reason, HasSubstr("another cluster"));
+  EXPECT_EQ(cluster.get_state(0)->end, foreign_end);
+  EXPECT_TRUE(cluster.wait_for_commit(100ms));
+
+  // An empty node must not take the foreign log either.
+  cluster.get_log_node(1).kill();
+  const SimulatedDisk::Image image = cluster.get_log_node(1).get_disk().copy_image();
+  cluster.get_log_node(1).get_disk().restore_image({});
+  cluster.get_log_node(1).start();
+  EXPECT_FALSE(cluster.wait_until_active(1, 5s));
+  EXPECT_FALSE(cluster.get_state(1)->cluster_id);
+
+  for (const size_t index : {0, 1}) cluster.get_log_node(index).kill();
+  cluster.get_log_node(1).get_disk().restore_image(image);
+  log_node.get_disk().restore_image({});
+  cluster.heal_and_verify();
+}
+
+TEST(LogIdentityTest, SurvivingPrimaryAndReadersCannotUseANewLog) {
+  LogCluster cluster(1);
+  cluster.run_for(2s);
+  const ClusterId old_id = cluster.get_state(0)->cluster_id;
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.get_log_node(index).kill();
+    cluster.get_log_node(index).get_disk().restore_image({});
+  }
+  for (size_t index = 0; index < 3; ++index) cluster.get_log_node(index).start();
+  cluster.run_for(10s);
+  for (size_t index = 0; index < 3; ++index) {
+    const LogNodeState state = *cluster.get_state(index);
+    EXPECT_FALSE(state.is_recovering);
+    EXPECT_NE(state.cluster_id, old_id);
+    EXPECT_EQ(state.cluster_id, cluster.get_state(0)->cluster_id);
+    EXPECT_EQ(state.term, Term());
+  }
+}
+
+TEST(LogIdentityTest, FollowerIsConfirmedOnlyAtAPositionOfThisLog) {
+  LogCluster cluster(1);
+  cluster.workload.is_truncating = false;
+  cluster.run_for(2s);
+  const LogNodeState first = *cluster.get_state(0);
+  cluster.get_primary().kill();
+  cluster.run_for(4s);
+  const LogPosition latest = cluster.get_state(0)->committed;
+  ASSERT_GT(latest.term, first.committed.term);
+  const auto confirm = [&](ClusterId cluster_id, LogPosition position) {
+    return cluster.run_reader([&](LogReader& reader) { return reader.confirm_follower({cluster_id, position}, 1s); });
+  };
+  constexpr ErrorCode kMismatch = ErrorCode::kObjectNotInPrerequisiteState;
+  EXPECT_TRUE(confirm(first.cluster_id, first.committed));
+  EXPECT_TRUE(confirm({}, {}));
+  EXPECT_TRUE(confirm(ClusterId(7), first.committed).has_error(kMismatch));
+  EXPECT_TRUE(confirm({}, first.committed).has_error(kMismatch));  // format 1, under a log that is newer
+  EXPECT_TRUE(confirm(first.cluster_id, {first.committed.term, latest.lsn}).has_error(kMismatch));
+  EXPECT_TRUE(confirm(first.cluster_id, {first.committed.term, Lsn(1 << 30)}).has_error(kMismatch));
+  EXPECT_FALSE(confirm(first.cluster_id, {latest.term, Lsn(1 << 30)}));
+}
+
+}  // namespace
+}  // namespace sidedb
