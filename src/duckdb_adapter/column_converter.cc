@@ -5,6 +5,7 @@
 #include <duckdb/common/vector_operations/vector_operations.hpp>
 
 #include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/nan_handling.h"
 #include "duckdb_adapter/type_mapping.h"
 #include "storage/vectorization.h"
 
@@ -87,9 +88,9 @@ void copy_dictionary_rows(ConvertedDictionary& dictionary, const uint32_t* codes
 
 }  // namespace
 
-ColumnConverter::ColumnConverter(SqlType type)
+ColumnConverter::ColumnConverter(SqlType type, duckdb::LogicalType logical_type)
     : type_(type),
-      logical_type_(get_logical_type(type)),
+      logical_type_(std::move(logical_type)),
       is_plain_string_(logical_type_.InternalType() == PhysicalType::VARCHAR && !logical_type_.HasAlias()) {}
 
 void ColumnConverter::convert_cells(DecodedColumn& cells, size_t row_count, duckdb::Vector& vector, size_t offset,
@@ -112,10 +113,14 @@ void ColumnConverter::convert_cells(DecodedColumn& cells, size_t row_count, duck
 }
 
 void ColumnConverter::convert_integers(std::span<const int64_t> integers, duckdb::Vector& vector, size_t offset) const {
+  if (logical_type_.InternalType() == PhysicalType::VARCHAR) {
+    for (size_t row = offset; const int64_t scaled : integers)
+      write_value(vector, row++, convert_cell_to_value(type_, Cell::make_integer(scaled)));
+    return;
+  }
   if (type_.id == TypeId::kNumeric &&
       contains_integer(integers, [](int64_t scaled) { return scaled == kScaledNumericNan; })) {
-    throw_error(make_error(ErrorCode::kFeatureNotSupported, "NaN in a column of type {} is not supported in scans",
-                           format_type_name(type_)));
+    throw_error(make_error(kNanInDecimal, "a column of type {} has a NaN", format_type_name(type_)));
   }
   if (type_.id == TypeId::kDate) {
     return transform_integers<int32_t>(integers, vector, offset,

@@ -23,7 +23,8 @@ enum class StringOwnership : uint8_t { kCopy, kView /* valid as long as the Deco
 
 class ColumnConverter {
  public:
-  explicit ColumnConverter(SqlType type);
+  // logical_type is that of type, or the exact numeric type for any numeric.
+  ColumnConverter(SqlType type, duckdb::LogicalType logical_type);
 
   const duckdb::LogicalType& get_type() const { return logical_type_; }
   // Writes row_count cells to the flat vector, from offset on, where it has no NULLs yet. cells has no dictionary.
@@ -49,7 +50,7 @@ inline bool has_dictionary(const DecodedColumn& cells) {
 // Fills one output vector from several blocks. It is a dictionary vector if they all share one dictionary.
 class VectorBuilder {
  public:
-  explicit VectorBuilder(SqlType type) : converter_(type) {}
+  VectorBuilder(SqlType type, duckdb::LogicalType logical_type) : converter_(type, std::move(logical_type)) {}
 
   // vector is flat and empty when offset is 0.
   void append_cells(DecodedColumn& cells, size_t row_count, duckdb::Vector& vector, size_t offset);

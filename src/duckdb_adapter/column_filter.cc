@@ -4,10 +4,11 @@
 
 namespace sidedb {
 
-ColumnFilter::ColumnFilter(duckdb::ClientContext& context, const Column& column, const duckdb::TableFilter& filter)
+ColumnFilter::ColumnFilter(duckdb::ClientContext& context, const Column& column, duckdb::LogicalType type,
+                           const duckdb::TableFilter& filter)
     : filter_(&filter),
       state_(duckdb::TableFilterState::Initialize(context, filter)),
-      converter_(column.type),
+      converter_(column.type, std::move(type)),
       vector_memory_(duckdb::Allocator::Get(context), converter_.get_type()) {
   if (auto [bounds, is_exact] = compute_filter_bounds(column, filter); is_exact)
     exact_filter_.emplace(std::move(bounds));

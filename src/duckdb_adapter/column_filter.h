@@ -12,8 +12,9 @@ namespace sidedb {
 
 class ColumnFilter {
  public:
-  // filter must outlive this object.
-  ColumnFilter(duckdb::ClientContext& context, const Column& column, const duckdb::TableFilter& filter);
+  // type is as for ColumnConverter. filter must outlive this object.
+  ColumnFilter(duckdb::ClientContext& context, const Column& column, duckdb::LogicalType type,
+               const duckdb::TableFilter& filter);
 
   // cells has one cell per element of rows. Removes the rows whose cell fails the filter.
   void filter_rows(DecodedColumn& cells, std::vector<uint32_t>& rows);

@@ -1,9 +1,13 @@
 #include "duckdb_adapter/duckdb_library.h"
 
+#include <algorithm>
 #include <atomic>
 #include <duckdb/common/radix_partitioning.hpp>
 #include <duckdb/execution/join_hashtable.hpp>
 #include <duckdb/main/database.hpp>
+#include <duckdb/planner/expression/bound_window_expression.hpp>
+#include <duckdb/planner/subquery/flatten_dependent_join.hpp>
+#include <duckdb/planner/subquery/has_correlated_expressions.hpp>
 
 namespace sidedb {
 
@@ -32,6 +36,25 @@ void duckdb::RadixPartitionedTupleData::ComputePartitionIndices(PartitionedTuple
   const idx_t shift = RadixPartitioning::Shift(radix_bits);
   for (idx_t i = 0; i < append_count; ++i)
     indexes[i] = (hashes[format.sel->get_index(append_sel.get_index(i))] & mask) >> shift;
+}
+
+// The original tests only that each of its own keys is among the other's, so (a, a) passes for (a, b), and both windows
+// get the same partitions. The optimizer creates such duplicates too, from the equalities of joins.
+bool duckdb::BoundWindowExpression::PartitionsAreEquivalent(const BoundWindowExpression& other) const {
+  return std::ranges::is_permutation(partitions, other.partitions,
+                                     [](const auto& left, const auto& right) { return left->Equals(*right); });
+}
+
+// The original takes every operator above a reference to an outer WITH query for correlated, and so rewrites outer
+// joins and aggregates that it cannot handle. The translator allows neither a correlated WITH query nor one correlated
+// subquery inside another (correlation_check.h), which leaves only the expressions to examine.
+bool duckdb::FlattenDependentJoins::DetectCorrelatedExpressions(LogicalOperator& op, bool lateral, idx_t lateral_depth,
+                                                                bool /*parent_is_dependent_join*/) {
+  HasCorrelatedExpressions expressions(correlated_columns, lateral, lateral_depth);
+  expressions.VisitOperator(op);
+  bool is_correlated = expressions.has_correlated_expressions;
+  for (const auto& input : op.children) is_correlated |= DetectCorrelatedExpressions(*input, lateral, lateral_depth);
+  return has_correlated_expressions[op] = is_correlated;
 }
 
 // On a match, the original marks every build row with the same equality keys, even those that fail an inequality of the

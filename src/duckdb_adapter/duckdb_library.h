@@ -1,4 +1,4 @@
-// What depends on the exact release of libduckdb: its C++ interface has no stable ABI, and two methods are patched.
+// What depends on the exact release of libduckdb: its C++ interface has no stable ABI, and some methods are patched.
 #pragma once
 
 #include "common/result.h"

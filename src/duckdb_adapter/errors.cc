@@ -15,14 +15,10 @@ struct ErrorRule {
   ErrorCode code;
 };
 
-// The first match applies.
+// The first match applies. The translator has checked the statement, so any other error is an internal one.
 constexpr ErrorRule kErrorRules[] = {
     {ExceptionType::PARSER, "expression depth", ErrorCode::kStatementTooComplex},
     {ExceptionType::BINDER, "recursion depth", ErrorCode::kStatementTooComplex},
-    // The translator has checked the statement, so these are DuckDB's limitations.
-    {ExceptionType::PARSER, "", ErrorCode::kFeatureNotSupported},
-    {ExceptionType::BINDER, "", ErrorCode::kFeatureNotSupported},
-    {ExceptionType::NOT_IMPLEMENTED, "", ErrorCode::kFeatureNotSupported},
     {ExceptionType::CONVERSION, "out of range", ErrorCode::kNumericValueOutOfRange},
     {ExceptionType::OUT_OF_RANGE, "", ErrorCode::kNumericValueOutOfRange},
     {ExceptionType::INVALID_INPUT, "More than one row", ErrorCode::kCardinalityViolation},

@@ -6,6 +6,8 @@
 #include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "duckdb_adapter/nan_handling.h"
+#include "duckdb_adapter/optimizer_rules.h"
 #include "duckdb_adapter/query.h"
 #include "duckdb_adapter/query_resources.h"
 #include "duckdb_adapter/table_scan.h"
@@ -23,8 +25,6 @@ void configure_database(duckdb::DBConfig& config, const QueryEngineOptions& opti
   config.options.autoinstall_known_extensions = false;
   // An in-memory database without tables has no state that a failed query could have damaged.
   config.options.disable_database_invalidation = true;
-  // It assumes DuckDB's own sum().
-  config.options.disabled_optimizers.insert(duckdb::OptimizerType::SUM_REWRITER);
   // Tables have no order, and keeping one would make results stream from a single thread.
   config.SetOptionByName("preserve_insertion_order", duckdb::Value::BOOLEAN(false));
 }
@@ -37,6 +37,7 @@ void prepare_database(duckdb::DuckDB& database) {
     throw_error({ErrorCode::kConfigFileError, "libduckdb lacks the built-in extension core_functions"});
   }
 
+  restrict_optimizer(duckdb::DBConfig::GetConfig(*database.instance));
   register_key_functions(loader);
   register_routine_function(loader);
   register_number_functions(loader);
@@ -56,7 +57,7 @@ class DuckdbEngine final : public QueryEngine {
   explicit DuckdbEngine(duckdb::DBConfig& config) : database_(nullptr, &config) { prepare_database(database_); }
 
   std::unique_ptr<Query> create_query(QueryRequest request) override {
-    return create_duckdb_query(database_, std::move(request));
+    return create_nan_aware_query(std::move(request), std::bind_front(create_duckdb_query, std::ref(database_)));
   }
 
  private:

@@ -18,6 +18,9 @@ namespace sidedb {
 
 // Anything but SELECT and EXPLAIN SELECT is kReadOnlySqlTransaction if it writes, and kFeatureNotSupported otherwise.
 Status check_is_query(const ParseNode& statement);
+Error make_read_only_error(std::string_view operation);
+
+struct DecimalScan;
 
 struct QueryRequest {
   std::shared_ptr<const ParseTree> tree;  // of one statement, which passes check_is_query()
@@ -26,10 +29,13 @@ struct QueryRequest {
   // The results of functions without arguments that depend on the session, such as now().
   std::map<std::string_view, Value> session_functions;
   SearchPath search_path = get_default_search_path();
-  // For current_setting(). Only describe() and start() call it.
+  // For current_setting(). Only describe(), start() and the first fetch_rows() call it.
   std::function<Result<std::string>(std::string_view name)> get_setting;
   // start() calls it, if it is set, before it reads anything.
   std::function<Status(std::span<const PrivilegeRequirement> requirements)> check_privileges;
+  // The engine sets these two: see nan_handling.h.
+  bool reads_exact_numerics = false;
+  std::function<void(std::shared_ptr<DecimalScan>)> add_decimal_scan;
 };
 
 struct QueryDescription {

@@ -1,10 +1,13 @@
 #include "duckdb_adapter/table_scan.h"
 
+#include <duckdb/main/config.hpp>
+#include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <numeric>
 
 #include "duckdb_adapter/column_filter.h"
 #include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/nan_handling.h"
 #include "duckdb_adapter/query_state.h"
 #include "duckdb_adapter/type_mapping.h"
 #include "runtime/bulk_pacing.h"
@@ -28,6 +31,7 @@ constexpr auto kAllRows = [] {
 struct TableBinding : duckdb::TableFunctionData {
   std::shared_ptr<const Table> table;
   uint64_t estimated_row_count = 0;
+  std::shared_ptr<DecimalScan> progress = std::make_shared<DecimalScan>();
 };
 
 // One scan, shared by its threads. A column index is a position in `columns`, and in ScanRequest::columns.
@@ -39,6 +43,7 @@ struct SharedScan : duckdb::GlobalTableFunctionState {
   std::vector<std::optional<size_t>> outputs;
   std::vector<std::pair<size_t, const duckdb::TableFilter*>> filters;
   std::unique_ptr<BatchStream> batches;
+  DecimalScan* progress = nullptr;
 };
 
 // One thread's part of a scan. It filters block by block, and decodes the output columns only for the remaining rows.
@@ -46,12 +51,18 @@ class ScanThread : public duckdb::LocalTableFunctionState {
  public:
   ScanThread(ClientContext& context, const SharedScan& scan)
       : context_(context), scan_(scan), cells_(scan.columns.size()) {
+    ++scan.progress->unfinished_thread_count;
+    scan.progress->has_started = true;
+    const auto get_type = [&](size_t column) {
+      return get_logical_type(get_scanned_type(QueryState::get_request(context), *scan.columns[column]));
+    };
     for (const auto& [column, filter] : scan.filters) {
-      filters_.push_back({column, std::make_unique<ColumnFilter>(context, *scan.columns[column], *filter)});
+      filters_.push_back(
+          {column, std::make_unique<ColumnFilter>(context, *scan.columns[column], get_type(column), *filter)});
     }
     for (size_t i = 0; i < scan.outputs.size(); ++i) {
       if (const auto column = scan.outputs[i])
-        outputs_.push_back({*column, i, VectorBuilder(scan.columns[*column]->type)});
+        outputs_.push_back({*column, i, VectorBuilder(scan.columns[*column]->type, get_type(*column))});
     }
   }
 
@@ -76,6 +87,7 @@ class ScanThread : public duckdb::LocalTableFunctionState {
     }
     for (Output& output : outputs_) output.builder.finish_vector(chunk.data[output.vector_index], row_count);
     chunk.SetCardinality(row_count);
+    if (row_count == 0) --scan_.progress->unfinished_thread_count;
   }
 
  private:
@@ -160,13 +172,13 @@ class ScanThread : public duckdb::LocalTableFunctionState {
 duckdb::unique_ptr<duckdb::FunctionData> bind_scan(ClientContext& context, duckdb::TableFunctionBindInput& input,
                                                    duckdb::vector<duckdb::LogicalType>& types,
                                                    duckdb::vector<std::string>& names) {
-  const TableSource& tables = *QueryState::get_request(context).tables;
+  const QueryRequest& request = QueryState::get_request(context);
+  const TableSource& tables = *request.tables;
   auto binding = duckdb::make_uniq<TableBinding>();
   binding->table = tables.get_catalog().find_table(MapId(input.inputs[0].GetValue<uint32_t>()));
-  if (binding->table->columns.empty()) throw_error(make_unsupported_error("a scan of a table without columns"));
   binding->estimated_row_count = tables.estimate_row_count(binding->table->id);
   for (const Column& column : binding->table->columns) {
-    types.push_back(get_logical_type(column.type));
+    types.push_back(get_logical_type(get_scanned_type(request, column)));
     names.push_back(column.name);
   }
   return binding;
@@ -176,6 +188,7 @@ duckdb::unique_ptr<duckdb::GlobalTableFunctionState> start_scan(ClientContext& c
                                                                 duckdb::TableFunctionInitInput& input) {
   const Table& table = *input.bind_data->Cast<TableBinding>().table;
   auto scan = duckdb::make_uniq<SharedScan>();
+  scan->progress = input.bind_data->Cast<TableBinding>().progress.get();
   ScanRequest request;
   std::vector<std::optional<size_t>> column_indexes;
   for (const duckdb::column_t position : input.column_ids) {
@@ -232,8 +245,37 @@ duckdb::TableFunction make_scan_function() {
   return function;
 }
 
+void report_decimal_scans(duckdb::OptimizerExtensionInput& input, duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
+  for (auto& child : plan->children) report_decimal_scans(input, child);
+  if (plan->type != duckdb::LogicalOperatorType::LOGICAL_GET) return;
+  const auto& scan = plan->Cast<duckdb::LogicalGet>();
+  if (scan.function.name != kTableScanFunction) return;
+  const auto& binding = scan.bind_data->Cast<TableBinding>();
+  const Table& table = *binding.table;
+  for (const duckdb::ColumnIndex& column : scan.GetColumnIds()) {
+    if (!column.IsVirtualColumn() && scan.GetColumnType(column).id() == duckdb::LogicalTypeId::DECIMAL)
+      binding.progress->columns.push_back(table.columns[column.GetPrimaryIndex()].id);
+  }
+  if (binding.progress->columns.empty()) return;
+  std::vector<ColumnBounds> bounds;
+  for (const auto& [position, filter] : scan.table_filters.filters)
+    bounds.push_back(compute_filter_bounds(table.columns[position], *filter).bounds);
+  binding.progress->table = binding.table;
+  binding.progress->range = compute_key_range(table, bounds);
+  QueryState::get_request(input.context).add_decimal_scan(binding.progress);
+}
+
 }  // namespace
 
-void register_table_scan(duckdb::ExtensionLoader& loader) { loader.RegisterFunction(make_scan_function()); }
+SqlType get_scanned_type(const QueryRequest& request, const Column& column) {
+  return request.reads_exact_numerics && column.type.id == TypeId::kNumeric ? SqlType{TypeId::kNumeric} : column.type;
+}
+
+void register_table_scan(duckdb::ExtensionLoader& loader) {
+  loader.RegisterFunction(make_scan_function());
+  duckdb::OptimizerExtension rule;
+  rule.optimize_function = report_decimal_scans;
+  duckdb::DBConfig::GetConfig(loader.GetDatabaseInstance()).optimizer_extensions.push_back(rule);
+}
 
 }  // namespace sidedb

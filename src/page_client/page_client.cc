@@ -38,6 +38,13 @@ int rank_error(const Error& error) {
 uint64_t get_affinity(const Shard& shard, const auto& /*request*/) { return shard.id.value; }
 uint64_t get_affinity(const Shard& /*shard*/, const ScanRange& scan) { return scan.replica_index; }
 
+// request.range is not empty.
+template <typename Request>
+const Shard* find_first_shard(const ShardMap& map, const Request& request) {
+  const ShardRange shards = map.find_overlapping_shards(request.range);
+  return request.direction == Direction::kForward ? &shards.front() : &shards.back();
+}
+
 // Returns early if attempt_ended is notified.
 Task<> wait_until_hedge_starts(ReplicaSelector& selector, Notifier& attempt_ended) {
   const TimePoint start_time = get_monotonic_time();
@@ -69,10 +76,7 @@ class RoutingPageClient final : public PageClient {
 
   Task<Result<RangeReadResult>> read_range(ReadRange read) override {
     if (read.range.is_empty()) co_return RangeReadResult{};
-    co_return co_await call_shard(foreground_, std::move(read), [](const ShardMap& map, const ReadRange& request) {
-      const ShardRange shards = map.find_overlapping_shards(request.range);
-      return request.direction == Direction::kForward ? &shards.front() : &shards.back();
-    });
+    co_return co_await call_shard(foreground_, std::move(read), find_first_shard<ReadRange>);
   }
 
   Task<Result<ScanResponse>> scan_range(ScanRange scan) override {
@@ -109,7 +113,8 @@ class RoutingPageClient final : public PageClient {
   }
 
   Task<Result<RangeReadResult>> export_rows(ExportRows request) override {
-    return call_first_shard(std::move(request));
+    if (request.range.is_empty()) co_return RangeReadResult{};
+    co_return co_await call_shard(bulk_, std::move(request), find_first_shard<ExportRows>);
   }
   Task<Result<MapSample>> sample_map(SampleMap request) override { return call_first_shard(std::move(request)); }
   Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry request) override {

@@ -44,8 +44,8 @@ Result<RangeReadResult> answer_request(const ShardView& view, const ExportRows& 
   const RangeLimits limits{.row_count = std::max<uint64_t>(request.row_limit, 1),
                            .size_bytes = kResponseBytes,
                            .bypasses_cache = request.row_limit > kMaximumPageWiseRows};
-  SIDEDB_ASSIGN(RangeRows rows,
-                read_range(view, request.range, request.lsn, Direction::kForward, limits, read_uncached_page));
+  const Direction direction = request.direction == Direction::kForward ? Direction::kForward : Direction::kBackward;
+  SIDEDB_ASSIGN(RangeRows rows, read_range(view, request.range, request.lsn, direction, limits, read_uncached_page));
   return RangeReadResult{std::move(rows.rows), std::move(rows.remaining)};
 }
 

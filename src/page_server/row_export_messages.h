@@ -1,5 +1,5 @@
-// The RPCs on a page server's bulk address with which DDL reads whole maps. They fail as the reads in messages.h do.
-// Each is answered from the shard at the start of its range.
+// The RPCs on a page server's bulk address with which DDL and scan workers read whole rows. They fail as the reads in
+// messages.h do. Each is answered from the shard at the start of its range, in its direction.
 #pragma once
 
 #include "page_server/messages.h"
@@ -15,6 +15,7 @@ struct ExportRows {
   KeyRange range;
   Lsn lsn;
   uint64_t row_limit = UINT64_MAX;
+  Direction direction = Direction::kForward;
 };
 
 // It stands for about this many versions near its key.

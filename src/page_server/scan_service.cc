@@ -136,8 +136,11 @@ Task<Result<typename Request::Response>> ScanService::serve_export(Request reque
   SIDEDB_CO_TRY(co_await admit_request(request.lsn));
   const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
   const ReadSnapshot snapshot(store_);
+  bool is_forward = true;
+  if constexpr (std::same_as<Request, ExportRows>) is_forward = request.direction == Direction::kForward;
   SIDEDB_CO_ASSIGN(const ShardView* contents,
-                   snapshot.get_contents(request.map, request.range.begin, request.lsn, request.lsn));
+                   is_forward ? snapshot.get_contents(request.map, request.range.begin, request.lsn, request.lsn)
+                              : snapshot.get_contents_before(request.map, request.range.end, request.lsn, request.lsn));
   auto response = co_await run_blocking(pool_, [&] { return answer_request(*contents, request); });
   if (!response) co_return store_.report_read_error(response.get_error());
   co_return response;

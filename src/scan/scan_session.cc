@@ -18,7 +18,7 @@ namespace {
 constexpr std::string_view kSnapshotSetting = "sidedb.snapshot_lsn";
 constexpr Duration kLsnPollInterval = 20ms;
 
-// One with a plan reads no table, and runs on the executor of src/sql instead of DuckDB.
+// One with a plan runs on the row executor of src/sql instead of DuckDB.
 struct ScanStatement : SqlStatement {
   size_t table_reference_count = 0;
   uint64_t schema_version = 0;  // of the last catalog under which the query had `columns`
@@ -26,7 +26,15 @@ struct ScanStatement : SqlStatement {
 
 struct ScanPortal : PortalState {
   std::unique_ptr<RunningQuery> query;
+  bool has_sent_rows = false;
 };
+
+using PlanPointer = std::shared_ptr<const Plan>;
+
+// Whether result is an error that the other executor might not report.
+bool lacks_feature(const auto& result) {
+  return result.has_error(ErrorCode::kFeatureNotSupported) || result.has_error(ErrorCode::kUndefinedFunction);
+}
 
 class ScanSession final : public BaseSession {
  public:
@@ -67,12 +75,30 @@ class ScanSession final : public BaseSession {
     const ParseNode& node = get_parsed_statement(portal).get_node();
     if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return execute_load(*node.copy_stmt, writer);
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock(*node.lock_stmt);
-    if (!static_cast<const ScanStatement&>(*portal.statement).plan) return execute_query(portal, writer);
-    if (portal.state) return static_cast<PendingResult&>(*portal.state).write_rows(writer);
-    return execute_catalog_query(portal, writer);
+    if (auto* result = dynamic_cast<PendingResult*>(portal.state.get())) return result->write_rows(writer);
+    if (portal.state) return execute_query(portal, writer);
+    return choose_and_run_executor(portal, writer);
   }
 
-  // Catalog functions, and views of system relations, are found by the translator's refusal.
+  // DuckDB's refusal may depend on parameters, on the rows, or on a view that was replaced after the statement was
+  // prepared. So the row executor takes over whenever it comes before the first row.
+  Task<Result<ExecutionResult>> choose_and_run_executor(Portal& portal, ResultWriter& writer) {
+    auto& statement = static_cast<ScanStatement&>(*portal.statement);
+    if (!statement.plan) {
+      Result<ExecutionResult> result = co_await execute_query(portal, writer);
+      if (!result.has_error(ErrorCode::kFeatureNotSupported) ||
+          (portal.state && static_cast<ScanPortal&>(*portal.state).has_sent_rows))
+        co_return result;
+      portal.state.reset();
+      SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+      const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
+      if (!plan || (*plan)->columns != statement.columns) co_return result;
+      statement.plan = *plan;
+    }
+    co_return co_await execute_on_row_executor(portal, writer);
+  }
+
+  // The row executor takes system relations, and whatever the translator refuses or does not know.
   Task<Result<QueryDescription>> choose_executor(ScanStatement& statement, SnapshotPointer snapshot) {
     bool names_system_relation = false;
     visit_nodes(statement.get_node(), [&](const ParseNode& node) {
@@ -81,34 +107,56 @@ class ScanSession final : public BaseSession {
           find_system_relation(snapshot->get_catalog(), {node.range_var->schemaname, node.range_var->relname},
                                get_connection().get_settings().get_search_path()) != nullptr;
     });
-    if (names_system_relation) co_return plan_catalog_query(statement, snapshot->get_catalog());
-    Result<QueryDescription> translated = co_await describe_query(statement, snapshot);
-    if (translated.has_error(ErrorCode::kFeatureNotSupported) || translated.has_error(ErrorCode::kUndefinedFunction) ||
-        translated.has_error(ErrorCode::kUndefinedTable)) {
-      if (auto planned = plan_catalog_query(statement, snapshot->get_catalog())) co_return planned;
+    std::optional<Error> refusal;
+    if (!names_system_relation) {
+      Result<QueryDescription> translated = co_await describe_query(statement, snapshot);
+      if (!lacks_feature(translated) && !translated.has_error(ErrorCode::kUndefinedTable)) co_return translated;
+      refusal = translated.get_error();
     }
-    co_return translated;
+    const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
+    if (plan) {
+      statement.plan = *plan;
+      co_return QueryDescription{(*plan)->parameter_types, (*plan)->columns};
+    }
+    if (!refusal || (refusal->code == ErrorCode::kFeatureNotSupported && !lacks_feature(plan)))
+      co_return plan.get_error();
+    if (refusal->code == ErrorCode::kFeatureNotSupported && refusal->message != plan.get_error().message)
+      refusal->detail = fmt::format("The row executor cannot run the statement either: {}.", plan.get_error().message);
+    co_return *refusal;
   }
 
-  Result<QueryDescription> plan_catalog_query(ScanStatement& statement, const Catalog& catalog) {
+  Result<PlanPointer> plan_for_row_executor(ScanStatement& statement, const Catalog& catalog) {
     statement.time_zone = get_connection().get_settings().get_time_zone();
     BindOptions options{statement.time_zone, statement.parameter_types};
     options.search_path = &get_connection().get_settings().get_search_path();
     SIDEDB_ASSIGN(const auto plan, plan_statement(statement.get_node(), catalog, options));
-    if (!plan->table_references.empty())
-      return make_unsupported_error("a query of both a system catalog and a table on the scan endpoint");
-    statement.plan = plan;
-    return QueryDescription{plan->parameter_types, plan->columns};
+    if (!plan->writing_command.empty()) return make_read_only_error(plan->writing_command);
+    return plan;
   }
 
-  Task<Result<ExecutionResult>> execute_catalog_query(Portal& portal, ResultWriter& writer) {
+  Task<Result<ExecutionResult>> execute_on_row_executor(Portal& portal, ResultWriter& writer) {
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
-    const auto engine = create_catalog_engine({snapshot, &snapshot->get_catalog()}, snapshot->get_lsn());
-    SessionState state{*engine, get_connection(), services_.settings, get_transaction()};
+    if (!static_cast<ScanStatement&>(*portal.statement).plan->table_references.empty())
+      co_await services_.snapshots.refresh_row_counts(snapshot->get_catalog());
+    SnapshotRowReader reader = services_.snapshots.create_row_reader(snapshot);
+    const auto engine = create_catalog_engine({snapshot, &snapshot->get_catalog()}, snapshot->get_lsn(), &reader);
+    Settings settings = services_.settings;
+    settings.statement_row_budget = UINT64_MAX;
+    SessionState state{*engine, get_connection(), settings, get_transaction()};
     state.interruption = interruption_;
-    wake_waiter_ = [&state](const Error& error) { state.interruption = error; };
+    wake_waiter_ = [&](const Error& error) {
+      state.interruption = error;
+      reader.interrupt(error);
+    };
     Result<ExecutionResult> result = co_await execute_plan(state, portal, writer);
     wake_waiter_ = nullptr;
+    if (result) ++services_.metrics.completed_queries;
+    if (result.has_error(ErrorCode::kOutOfMemory)) {
+      co_return make_error(
+          ErrorCode::kOutOfMemory,
+          "the statement runs on the row executor, which does not spill, and exceeds memory_bytes ({})",
+          settings.memory_bytes);
+    }
     co_return result;
   }
 
@@ -157,6 +205,7 @@ class ScanSession final : public BaseSession {
       SIDEDB_CO_ASSIGN(const EncodedRows rows, co_await run_query_call(*query, fetch_rows));
       writer.write_encoded_rows(rows.messages, rows.row_count);
       *result.row_count += rows.row_count;
+      static_cast<ScanPortal&>(*portal.state).has_sent_rows |= rows.row_count > 0;
       if (rows.is_last) query.reset();
       if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
     }

@@ -45,7 +45,8 @@ SnapshotSource::SnapshotSource(const ClusterConfig& cluster, const Settings& set
       log_reader_(LogReader::create(cluster)),
       page_client_(PageClient::create(cluster, std::bind_front(&SnapshotSource::get_routing_catalog, this))),
       chunk_cache_(settings.chunk_cache_bytes),
-      fetch_context_{get_current_loop(), *page_client_, metrics, chunk_cache_, settings.thread_count + 1} {}
+      fetch_context_{get_current_loop(), *page_client_, metrics, chunk_cache_, settings.thread_count + 1},
+      copy_budget_{settings.memory_bytes / 4} {}
 
 Task<Result<Lsn>> SnapshotSource::read_latest_lsn() { return log_reader_->read_latest_lsn(kLogTimeout); }
 

@@ -4,6 +4,7 @@
 #include "log_client/log_reader.h"
 #include "page_client/read_lease.h"
 #include "scan/batch_fetcher.h"
+#include "scan/snapshot_row_reader.h"
 
 namespace sidedb {
 
@@ -22,6 +23,9 @@ class SnapshotSource {
   // Refreshes the snapshots' row count estimates, unless they are recent and no load was published since. It waits
   // only briefly for page servers.
   Task<> refresh_row_counts(const Catalog& catalog);
+  SnapshotRowReader create_row_reader(SnapshotPointer snapshot) {
+    return {std::move(snapshot), *page_client_, copy_budget_};
+  }
 
  private:
   class Snapshot;
@@ -33,6 +37,7 @@ class SnapshotSource {
   std::unique_ptr<PageClient> page_client_;
   ChunkCache chunk_cache_;
   FetchContext fetch_context_;
+  MapCopyBudget copy_budget_;
   // The newest catalog seen, and the catalogs of the snapshots, which may have tables that it has lost.
   CatalogPointer newest_catalog_ = std::make_shared<Catalog>();
   std::vector<std::weak_ptr<const Catalog>> pinned_catalogs_;

@@ -88,6 +88,8 @@ TABLE_QUERIES = [
     " WHERE i % 2 <> ANY (SELECT 1 FROM generate_series(1, 999) j WHERE j > k)",
     "SELECT word || substring('' FROM 'a'), -CASE WHEN now() IS NULL THEN 1.5 END FROM {table}",
     "SELECT missing FROM {table}",
+    "SELECT t IN (ROW(1, 2)) FROM (SELECT big, big AS copy FROM {table} WHERE id = 3) t",
+    "WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT (SELECT n FROM t)) TABLE t",
     "SELECT id, count(*) FROM {table}",
     "SELECT (SELECT id FROM {table})",
     "SELECT id, CASE WHEN flag THEN cents ELSE 0 END, coalesce(cents, tiny, 0), greatest(cents, 5) FROM {table}",
@@ -243,14 +245,12 @@ def test_session_time_zone(connections):
 
 
 def test_unsupported_value_or_function_is_refused(cluster, connections):
-    run_psql(cluster.primary_url, "-c", "CREATE TABLE odd (id int PRIMARY KEY, cents numeric(5,2), stamp timestamp)")
-    run_psql(cluster.primary_url, "-c", "INSERT INTO odd VALUES (1, 'NaN', '294270-01-01')")
+    run_psql(cluster.primary_url, "-c", "CREATE TABLE odd (id int PRIMARY KEY, stamp timestamp)")
+    run_psql(cluster.primary_url, "-c", "INSERT INTO odd VALUES (1, '294270-01-01')")
     for query in (
-        "SELECT sum(cents) FROM odd",
-        "SELECT stamp FROM odd",
+        "SELECT stamp FROM odd GROUP BY ROLLUP (1)",
         "SELECT '1:00'::timetz",
         "SELECT (SELECT count(*) FROM stored b WHERE b.id = a.id + 9 GROUP BY ROLLUP (flag)) FROM stored a",
-        "WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT (SELECT n FROM t)) TABLE t",
         "SELECT extract(year FROM day) FROM stored",
         r"SELECT 'aa' ~ '(a)\1'",
     ):

@@ -1,16 +1,23 @@
 // The signatures of the aggregates and window functions that only the scan endpoint has. DuckDB computes them.
 #include "duckdb_adapter/functions/scan_functions.h"
 
+#include "sql/parser/parse_nodes.h"
 #include "types/numeric_math.h"
 
 namespace sidedb {
 namespace {
+
+// A product is rounded to 16,383 digits after the point.
+constexpr int32_t kMaximumExactlySquaredScale = 8191;
 
 Result<Value> compute_numeric_variance(const FunctionCall& call) {
   const int64_t count = call.get_integer(0);
   const int64_t degree_count = call.arguments[3].get_boolean() ? count - 1 : count;
   if (degree_count == 0) return Value();
   if (call.get_numeric(1).is_nan()) return call.arguments[1];
+  if (call.get_numeric(1).get_scale() > kMaximumExactlySquaredScale)
+    return make_unsupported_error(
+        fmt::format("the variance of numerics with a scale above {}", kMaximumExactlySquaredScale));
   SIDEDB_ASSIGN(const Numeric squared_sum, multiply_numerics(call.get_numeric(1), call.get_numeric(1)));
   SIDEDB_ASSIGN(const Numeric weighted_squares, multiply_numerics(Numeric(count), call.get_numeric(2)));
   SIDEDB_ASSIGN(const Numeric dividend, subtract_numerics(weighted_squares, squared_sum));

@@ -26,7 +26,21 @@ constexpr size_t kMaximumGroupingArguments = 31;
 
 ExpressionPointer make_boolean_constant(bool value) { return make_constant({kBoolean}, Value::make_boolean(value)); }
 
+// DuckDB evaluates the arguments of an aggregate before its FILTER.
+ExpressionPointer guard_argument(const ExpressionPointer& argument, const ExpressionPointer& filter) {
+  if (!filter || argument->kind == ExpressionKind::kConstant || argument->kind == ExpressionKind::kParameter)
+    return argument;
+  return make_expression({.kind = ExpressionKind::kCase,
+                          .type = argument->type,
+                          .arguments = {filter, argument, make_constant(argument->type, Value())}});
+}
+
 }  // namespace
+
+bool is_collecting_aggregate(std::string_view function_name) {
+  const std::optional<Aggregate>& aggregate = get_scan_functions().find_overloads(function_name)->front().aggregate;
+  return aggregate->collect != nullptr;
+}
 
 ExpressionPointer ScanBinder::bind_call(const PgQuery__FuncCall& call) {
   std::string_view name = get_or_throw(get_builtin_name(SIDEDB_NODE_LIST(call, funcname)));
@@ -35,6 +49,15 @@ ExpressionPointer ScanBinder::bind_call(const PgQuery__FuncCall& call) {
   if (overloads == nullptr && FunctionRegistry::get_instance().find_overloads(name) == nullptr) return nullptr;
   if (overloads == nullptr) throw_unsupported_error(fmt::format("function {} in a scan", name));
   if (!overloads->front().aggregate) return bind_set_call(call);
+  const ConstructCounts earlier_counts = context_.counts;
+  ExpressionPointer result = bind_aggregate_call(call, name, *overloads);
+  // Arguments may be written several times, and DuckDB merges equal calls.
+  context_.check_not_volatile(earlier_counts, "an aggregate or window function");
+  return result;
+}
+
+ExpressionPointer ScanBinder::bind_aggregate_call(const PgQuery__FuncCall& call, std::string_view name,
+                                                  const std::deque<Function>& overloads) {
   if (call.func_variadic != 0) throw_unsupported_error("VARIADIC");
   const bool is_ordered_set = std::ranges::count(kOrderedSetAggregates, name) != 0;
   if (is_ordered_set != (call.agg_within_group != 0) ||
@@ -51,21 +74,23 @@ ExpressionPointer ScanBinder::bind_call(const PgQuery__FuncCall& call) {
     get_or_throw(context_.binding.coerce_to_common_type(values, name));
     arguments = {values[0], arguments[1], values[1]};
   }
-  if (overloads->front().result_type == kAnyType && !arguments.empty() && arguments[0]->type.id == kUnknown) {
+  if (overloads.front().result_type == kAnyType && !arguments.empty() && arguments[0]->type.id == kUnknown) {
     throw_error(make_error(ErrorCode::kDatatypeMismatch, "could not determine the type of the argument of {}", name));
   }
   get_or_throw(resolve_call(name, arguments, CallSyntax::kFunction));
   if (std::ranges::count(kWindowFunctions, name) != 0) {
     if (call.over == nullptr) throw_misuse_error(name, "requires an OVER clause");
     if (call.agg_filter != nullptr) throw_unsupported_error(fmt::format("FILTER with {}", name));
-    return make_window_function(name, arguments, bind_call_clauses(call, arguments));
+    CallClauses clauses = bind_call_clauses(call, name, arguments);
+    return make_window_function(name, arguments, std::move(clauses));
   }
   if (arguments.empty() && call.agg_star == 0) throw_misuse_error(name, "must be called with *");
-  if (is_ordered_set) return make_ordered_set_aggregate(call, name, arguments, bind_call_clauses(call, arguments));
+  CallClauses clauses = bind_call_clauses(call, name, arguments);
+  if (is_ordered_set) return make_ordered_set_aggregate(call, name, arguments, std::move(clauses));
   for (const auto& [synonym, canonical_name] : kSynonyms) {
     if (name == synonym) name = canonical_name;
   }
-  return make_aggregate(name, arguments, bind_call_clauses(call, arguments));
+  return make_aggregate(name, arguments, std::move(clauses));
 }
 
 ExpressionPointer ScanBinder::bind_grouping_function(const PgQuery__GroupingFunc& function) {
@@ -82,6 +107,7 @@ void ScanBinder::check_aggregate_arguments(const ExpressionList& arguments) cons
   bool has_outer_column = false;
   bool has_own_column = false;
   for (const ExpressionPointer& argument : arguments) {
+    check_no_set_call(*argument, "an aggregate");
     context_.visit_slots(*argument, [&](size_t slot) {
       const SlotKind kind = context_.writer.get_slot(slot).kind;
       if (kind == SlotKind::kColumn) (slot < scope_.first_slot ? has_outer_column : has_own_column) = true;
@@ -93,9 +119,16 @@ void ScanBinder::check_aggregate_arguments(const ExpressionList& arguments) cons
   if (has_outer_column && !has_own_column) throw_unsupported_error("an aggregate of the columns of an outer query");
 }
 
-ScanBinder::CallClauses ScanBinder::bind_call_clauses(const PgQuery__FuncCall& call, ExpressionList arguments) {
+ScanBinder::CallClauses ScanBinder::bind_call_clauses(const PgQuery__FuncCall& call, std::string_view name,
+                                                      ExpressionList& arguments) {
   CallClauses clauses{.builder = SlotBuilder(context_), .is_distinct = call.agg_distinct != 0};
-  std::vector<std::string> sort_keys;
+  ExpressionList operands = arguments;
+  const ExpressionPointer filter = bind_filter(call.agg_filter, "FILTER");
+  const auto guard_operand = [&](const ExpressionPointer& operand) {
+    const bool is_column =
+        operand->kind == ExpressionKind::kSlot && context_.writer.get_slot(operand->index).kind == SlotKind::kColumn;
+    return is_column ? operand : guard_argument(operand, filter);
+  };
   for (const ParseNode* node : call.agg_within_group != 0 ? ParseNodeList() : SIDEDB_NODE_LIST(call, agg_order)) {
     const ExpressionPointer key = bind_value(*node->sort_by->node);
     if (clauses.is_distinct &&
@@ -103,24 +136,31 @@ ScanBinder::CallClauses ScanBinder::bind_call_clauses(const PgQuery__FuncCall& c
       throw_error({ErrorCode::kInvalidColumnReference,
                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"});
     }
-    arguments.push_back(key);
-    sort_keys.push_back(write_sort_key(clauses.builder.add_argument(key)) + write_sort_direction(*node->sort_by));
+    operands.push_back(key);
+    clauses.ordering.push_back(
+        {write_sort_key(clauses.builder.add_argument(guard_operand(key))), write_sort_direction(*node->sort_by)});
   }
-  if (!sort_keys.empty()) clauses.ordering = " ORDER BY " + absl::StrJoin(sort_keys, ", ");
-  if (const ExpressionPointer filter = bind_filter(call.agg_filter, "FILTER")) {
+  // The fraction of a percentile is not evaluated for each row.
+  for (ExpressionPointer& argument : std::span(arguments).first(call.agg_within_group != 0 ? 1 : arguments.size()))
+    argument = guard_operand(argument);
+  if (filter) {
     context_.check_no_aggregate(*filter, "FILTER");
-    arguments.push_back(filter);
+    operands.push_back(filter);
     clauses.sql = fmt::format(" FILTER (WHERE {})", clauses.builder.add_argument(filter).sql);
   }
   if (call.over == nullptr) {
-    check_aggregate_arguments(arguments);
+    check_aggregate_arguments(operands);
+    if (clauses.ordering.empty() && !clauses.is_distinct && scope_.aggregate_input != nullptr &&
+        scope_.input->order != OrderState::kNone && is_collecting_aggregate(name))
+      clauses.ordering.push_back({scope_.aggregate_input->use_column(), " ASC NULLS LAST"});
     return clauses;
   }
-  if (clauses.is_distinct || !sort_keys.empty()) throw_unsupported_error("DISTINCT or ORDER BY in a window function");
-  for (const ExpressionPointer& argument : arguments)
-    context_.check_no_window(*argument, "the arguments of a window function");
+  if (clauses.is_distinct || !clauses.ordering.empty())
+    throw_unsupported_error("DISTINCT or ORDER BY in a window function");
+  for (const ExpressionPointer& operand : operands)
+    context_.check_no_window(*operand, "the arguments of a window function");
   clauses.kind = SlotKind::kWindow;
-  clauses.sql += fmt::format(" OVER ({})", bind_window(*call.over, clauses.builder));
+  clauses.sql += fmt::format(" OVER ({})", bind_window(*call.over, name, clauses));
   return clauses;
 }
 
@@ -128,9 +168,8 @@ ExpressionPointer ScanBinder::make_aggregate(std::string_view name, ExpressionLi
   const Function& overload = *get_or_throw(resolve_call(name, arguments, CallSyntax::kFunction));
   const TypeId result_type = get_call_result_type(overload, arguments);
   // DuckDB's own string_agg needs a constant delimiter.
-  const bool is_native =
-      result_type == kText && name == "string_agg" && !arguments[1]->constant.is_null() &&
-      (!clauses.is_distinct || (!clauses.ordering.empty() && clauses.ordering.find(',') == std::string::npos));
+  const bool is_native = result_type == kText && name == "string_agg" && !arguments[1]->constant.is_null() &&
+                         !clauses.is_distinct && clauses.ordering.empty();
   if (overload.aggregate->collect != nullptr && !is_native)
     return make_collecting_aggregate(overload, arguments, clauses);
   const auto make_part = [&](std::string_view part_name, const ExpressionPointer& argument) {
@@ -163,14 +202,17 @@ ExpressionPointer ScanBinder::make_aggregate(std::string_view name, ExpressionLi
   } else if (clauses.is_distinct && needs_grouping_key(inputs[0].type)) {
     throw_unsupported_error(fmt::format("{} of DISTINCT intervals or numerics of varying scale", name));
   }
-  std::string input_list = inputs.empty() ? "*" : join_fragments(inputs);
-  // With DISTINCT, DuckDB requires the same text in the argument and in the sort key.
-  if (clauses.is_distinct && !clauses.ordering.empty()) {
-    if (!is_native) throw_unsupported_error(fmt::format("{} with DISTINCT and ORDER BY", name));
-    input_list = "{0}, " + inputs[1].sql;
+  const std::string input_list = inputs.empty() ? "*" : join_fragments(inputs);
+  // The order matters only for the rounding of floating-point numbers.
+  std::string ordering;
+  if (is_checked && is_float_type(result_type)) {
+    for (const SortKeyText& key : clauses.ordering)
+      ordering += (ordering.empty() ? " ORDER BY " : ", ") + key.sql + key.direction;
   }
-  const std::string sql = fmt::format("{}({}{}{}){}", function, clauses.is_distinct ? "DISTINCT " : "", input_list,
-                                      clauses.ordering, clauses.sql);
+  if (clauses.is_distinct && !ordering.empty())
+    throw_unsupported_error(fmt::format("{} with DISTINCT and ORDER BY", name));
+  const std::string sql =
+      fmt::format("{}({}{}{}){}", function, clauses.is_distinct ? "DISTINCT " : "", input_list, ordering, clauses.sql);
   return clauses.builder.add_slot({clauses.kind, {sql, is_extreme ? inputs[0].type : VectorType{result_type}}},
                                   {result_type});
 }
@@ -181,12 +223,18 @@ ExpressionPointer ScanBinder::make_collecting_aggregate(const Function& function
   std::vector<Fragment> inputs;
   for (const ExpressionPointer& argument : arguments) {
     inputs.push_back(clauses.builder.add_argument(argument));
-    if (clauses.is_distinct)
-      clauses.ordering +=
-          fmt::format("{} {} NULLS LAST", clauses.ordering.empty() ? " ORDER BY" : ",", write_sort_key(inputs.back()));
+    if (clauses.is_distinct) clauses.ordering.push_back({write_sort_key(inputs.back()), " ASC NULLS LAST"});
   }
-  const std::string list = fmt::format("list({}({}){}){}", inputs.size() == 1 ? "" : "row", join_fragments(inputs),
-                                       clauses.ordering, clauses.sql);
+  const std::string entry = fmt::format("{}({})", inputs.size() == 1 ? "" : "row", join_fragments(inputs));
+  std::string list = fmt::format("list({}){}", entry, clauses.sql);
+  // The lists are sorted afterwards: with ORDER BY, DuckDB reserves 2,048 rows for each group that has more than 16.
+  if (!clauses.ordering.empty()) {
+    const std::string keys = absl::StrJoin(clauses.ordering, ", ", [](std::string* output, const SortKeyText& key) {
+      *output += fmt::format("{}, '{}'", key.sql, key.direction.substr(1));
+    });
+    list = fmt::format("list_transform(list_sort(list(row(create_sort_key({}), {})){}), lambda pair: pair[2])", keys,
+                       entry, clauses.sql);
+  }
   const Fragment result = context_.writer.write_collection(function, arguments, list, clauses.is_distinct);
   return clauses.builder.add_slot({clauses.kind, result}, {result.type.id});
 }

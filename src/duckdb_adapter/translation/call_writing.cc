@@ -60,6 +60,9 @@ OptionalFragment write_string_operator(const Expression& call, std::span<const F
   // If the pattern has a _, DuckDB backtracks at each %, which takes exponential time and cannot be interrupted.
   if (pattern->find('_') != std::string::npos && std::ranges::count(*pattern, '%') - pattern->ends_with('%') > 1)
     return std::nullopt;
+  // DuckDB bounds a scan by incrementing the last byte of the pattern's prefix, and fails if that is invalid UTF-8.
+  const std::string_view prefix = std::string_view(*pattern).substr(0, pattern->find_first_of("%_"));
+  if (prefix.ends_with('\x7f') || prefix.ends_with('\xbf')) return std::nullopt;
   return Fragment{fmt::format("({} {} {})", arguments[0].sql, name, arguments[1].sql), {kBoolean}};
 }
 
@@ -79,7 +82,10 @@ Fragment ExpressionWriter::write_cast(const Expression& cast) {
     if (is_datetime_type(id) && is_datetime_type(target) && !needs_time_zone)
       result = write_datetime_cast(source, target);
   }
-  return result ? *result : write_routine(cast, {&source, 1}, VectorType::convert_from(cast.type));
+  if (result) return *result;
+  // A DECIMAL cannot hold the NaN that any other source may yield.
+  const bool may_be_nan = target == kNumeric && !is_integer_type(id) && !source.type.is_decimal();
+  return write_routine(cast, {&source, 1}, may_be_nan ? VectorType{kNumeric} : VectorType::convert_from(cast.type));
 }
 
 Fragment ExpressionWriter::write_call(const Expression& call) {
@@ -118,7 +124,8 @@ OptionalFragment ExpressionWriter::write_setting(const Expression& call) {
     arguments.push_back(evaluate_constant(*argument, "an argument of current_setting").value_or(Value()));
   if (std::ranges::any_of(arguments, &Value::is_null)) return write_constant({kText}, Value());
   Result<std::string> value = request_.get_setting(arguments[0].get_string());
-  if (!value && arguments.size() == 2 && arguments[1].get_boolean()) return write_constant({kText}, Value());
+  if (value.has_error(ErrorCode::kUndefinedObject) && arguments.size() == 2 && arguments[1].get_boolean())
+    return write_constant({kText}, Value());
   return write_constant({kText}, Value::make_string(get_or_throw(std::move(value))));
 }
 
@@ -134,7 +141,8 @@ OptionalFragment ExpressionWriter::write_comparison(const Expression& call, std:
     if (needs_grouping_key(type) || type.id == kChar || is_float_type(type.id)) return std::nullopt;
     return Fragment{fmt::format("{}({})", name, join_fragments(operands)), type};
   }
-  if (!contains_name(kComparisonOperators, name)) return std::nullopt;
+  // Records with different column types are an error, which their keys would not show.
+  if (!contains_name(kComparisonOperators, name) || arguments[0].type.id == kRecord) return std::nullopt;
   // DuckDB's merge join ignores trailing zero bytes. The keys of numerics and intervals never differ only in those.
   if (arguments[0].type.id == kBytea && name != "=" && std::ranges::all_of(call.arguments, &Expression::reads_slots))
     return std::nullopt;

@@ -35,21 +35,7 @@ VectorType choose_constant_type(TypeId id, const Value& value) {
 }
 
 bool needs_guard(const ExpressionPointer& expression) {
-  const ExpressionList& arguments = expression->arguments;
-  const bool is_partial =
-      expression->kind == ExpressionKind::kCast
-          ? is_string_type(arguments[0]->type.id) && !is_string_type(expression->type.id)
-          : expression->function != nullptr && std::ranges::count(kPartialFunctions, expression->function->name) != 0;
-  // Only the divisor of a division matters.
-  const bool has_variable_operand =
-      is_partial && (arguments.back()->reads_slots || (expression->reads_slots && expression->function->name != "/" &&
-                                                       expression->function->name != "%"));
-  return has_variable_operand || std::ranges::any_of(arguments, needs_guard);
-}
-
-bool contains_set_call(const Expression& expression) {
-  return is_set_returning_call(expression) ||
-         std::ranges::any_of(expression.arguments, [](const auto& argument) { return contains_set_call(*argument); });
+  return is_partial_operation(*expression) || std::ranges::any_of(expression->arguments, needs_guard);
 }
 
 bool can_fail(const Expression& expression) {
@@ -82,6 +68,28 @@ VectorType VectorType::convert_from(SqlType type) {
 
 duckdb::LogicalType VectorType::get_logical_type() const {
   return is_decimal() ? duckdb::LogicalType::DECIMAL(precision, scale) : sidedb::get_logical_type({id});
+}
+
+bool contains_set_call(const Expression& expression) {
+  return is_set_returning_call(expression) ||
+         std::ranges::any_of(expression.arguments, [](const auto& argument) { return contains_set_call(*argument); });
+}
+
+bool is_partial_operation(const Expression& expression) {
+  const ExpressionList& arguments = expression.arguments;
+  if (expression.kind == ExpressionKind::kCast) {
+    const TypeId source = arguments[0]->type.id;
+    const TypeId target = expression.type.id;
+    const bool is_parsed = (is_string_type(source) || is_json_type(source)) && !is_string_type(target);
+    const bool is_narrowed =
+        is_number_type(source) && (expression.type.modifier >= 0 || target == kSmallint || target == kInteger);
+    return expression.reads_slots && (is_parsed || is_narrowed);
+  }
+  if (expression.function == nullptr || std::ranges::count(kPartialFunctions, expression.function->name) == 0)
+    return false;
+  if (expression.function->name != "/" && expression.function->name != "%") return expression.reads_slots;
+  // Only the divisor matters. A division that the binder has not folded has the divisor 0.
+  return arguments.back()->reads_slots || is_operation_on_constants(expression);
 }
 
 Fragment write_native_cast(std::string_view sql, VectorType type) {
@@ -216,7 +224,10 @@ Fragment ExpressionWriter::write_slot_reference(size_t slot) {
   const Fragment& fragment = definition.fragment;
   if (definition.kind == SlotKind::kColumn && slot < outer_slot_count_ && is_float_type(fragment.type.id))
     return write_native_cast(write_bits_column_name(fragment), fragment.type);
-  return write_slot(definition, fragment.sql);
+  if (is_in_branch_ && definition.has_partial_operation)
+    throw_unsupported_error("a subquery that can fail under CASE, COALESCE or FILTER");
+  return write_slot(definition,
+                    is_in_branch_ && !definition.guarded_sql.empty() ? definition.guarded_sql : fragment.sql);
 }
 
 Fragment ExpressionWriter::write_node(const Expression& expression) {
@@ -240,17 +251,18 @@ Fragment ExpressionWriter::write_node(const Expression& expression) {
     case ExpressionKind::kAnd:
     case ExpressionKind::kOr:
       return write_logical_operator(expression);
-    case ExpressionKind::kCoalesce: {
-      std::vector<Fragment> arguments = write_arguments(expression.arguments);
-      const VectorType common = unify_fragments(arguments, ScaleUse::kPreserved);
-      return {fmt::format("COALESCE({})", join_fragments(arguments)), common};
-    }
+    case ExpressionKind::kCoalesce:
+      return write_coalesce(expression);
     case ExpressionKind::kCase:
       return write_case(expression);
     case ExpressionKind::kAny:
     case ExpressionKind::kAll:
       return write_array_comparison(expression);
     case ExpressionKind::kIn: {
+      // DuckDB copies the operand for each item of a short list, and computes it for all rows to search a long one.
+      if (expression.arguments[0]->volatility == Volatility::kVolatile || needs_guard(expression.arguments[0]) ||
+          expression.arguments[0]->type.id == kRecord)
+        return write_routine(expression, write_arguments(expression.arguments), {kBoolean});
       const std::vector<std::string> keys = write_comparison_keys(write_arguments(expression.arguments));
       return {fmt::format("({} IN ({}))", keys[0], absl::StrJoin(keys.begin() + 1, keys.end(), ", ")), {kBoolean}};
     }
@@ -265,10 +277,11 @@ Fragment ExpressionWriter::write_array_comparison(const Expression& comparison) 
   const Expression& array = *comparison.arguments[1];
   const int64_t element_count =
       array.constant.is_null() ? 0 : ArrayReader(array.constant.get_string()).get_element_count();
-  if (!is_membership_test(comparison) || element_count == 0 || element_count > kMaximumInListSize)
+  if (!is_membership_test(comparison) || element_count == 0 || element_count > kMaximumInListSize ||
+      comparison.volatility == Volatility::kVolatile || needs_guard(comparison.arguments[0]))
     return write_routine(comparison, write_arguments(comparison.arguments), {kBoolean});
   const TypeId element_type = get_element_type(array.type.id);
-  Expression membership{.kind = ExpressionKind::kIn, .arguments = {comparison.arguments[0]}};
+  Expression membership{.kind = ExpressionKind::kIn, .type = {kBoolean}, .arguments = {comparison.arguments[0]}};
   for (Value& element : list_array_elements(element_type, array.constant))
     membership.arguments.push_back(make_constant({element_type}, std::move(element)));
   return {fmt::format("({}{})", is_any ? "" : "NOT ", write_node(membership).sql), {kBoolean}};
@@ -290,15 +303,34 @@ Fragment ExpressionWriter::write_logical_operator(const Expression& expression) 
   return {is_guarded ? fmt::format("CASE {}ELSE {} END", guards, sql) : fmt::format("({})", sql), {kBoolean}};
 }
 
+Fragment ExpressionWriter::write_branch(const Expression& expression) {
+  const absl::Cleanup restore = [this, previous = std::exchange(is_in_branch_, true)] { is_in_branch_ = previous; };
+  return write_expression(expression);
+}
+
+Fragment ExpressionWriter::write_coalesce(const Expression& expression) {
+  std::vector<Fragment> operands = {write_expression(*expression.arguments[0])};
+  bool has_operation = false;
+  for (const ExpressionPointer& argument : std::span(expression.arguments).subspan(1)) {
+    operands.push_back(write_branch(*argument));
+    has_operation |= !argument->arguments.empty();
+  }
+  const VectorType type = unify_fragments(operands, ScaleUse::kPreserved);
+  const std::string sql = fmt::format("COALESCE({})", join_fragments(operands));
+  // DuckDB computes a repeated subexpression ahead, for all rows, unless it is inside a CASE.
+  return {has_operation ? fmt::format("CASE WHEN true THEN {} END", sql) : sql, type};
+}
+
 Fragment ExpressionWriter::write_case(const Expression& expression) {
   const ExpressionList& arguments = expression.arguments;
   std::vector<Fragment> results;
-  for (size_t i = 1; i < arguments.size(); i += 2) results.push_back(write_expression(*arguments[i]));
-  results.push_back(write_expression(*arguments.back()));
+  for (size_t i = 1; i < arguments.size(); i += 2) results.push_back(write_branch(*arguments[i]));
+  results.push_back(write_branch(*arguments.back()));
   const VectorType type = unify_fragments(results, ScaleUse::kPreserved);
   std::string branches;
   for (size_t i = 0; i + 1 < results.size(); ++i) {
-    branches += fmt::format("WHEN {} THEN {} ", write_expression(*arguments[2 * i]).sql, results[i].sql);
+    const Fragment condition = i == 0 ? write_expression(*arguments[0]) : write_branch(*arguments[2 * i]);
+    branches += fmt::format("WHEN {} THEN {} ", condition.sql, results[i].sql);
   }
   return {fmt::format("CASE {}ELSE {} END", branches, results.back().sql), type};
 }

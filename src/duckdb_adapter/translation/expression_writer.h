@@ -44,8 +44,11 @@ struct SlotDefinition {
   SlotKind kind = SlotKind::kColumn;
   Fragment fragment;  // a format string, in which {i} is arguments[i]
   ExpressionList arguments;
-  ExpressionList correlated_columns;      // those of outer queries that a subquery's text names
-  std::string predicate_sql;              // if not empty, a cheaper format string that may give false for NULL
+  ExpressionList correlated_columns;  // those of outer queries that a subquery's text names
+  std::string predicate_sql;          // if not empty, a cheaper format string that may give false for NULL
+  // Of a subquery. DuckDB runs it even for the rows that do not reach it.
+  std::string guarded_sql;  // if not empty, the form for a branch, which reports several rows only there
+  bool has_partial_operation = false;
   std::vector<size_t> primary_key_slots;  // of a column's table
 };
 
@@ -93,6 +96,9 @@ class ExpressionWriter {
   Fragment write_logical_operator(const Expression& expression);
   Fragment write_array_comparison(const Expression& comparison);
   Fragment write_case(const Expression& expression);
+  Fragment write_coalesce(const Expression& expression);
+  // For an operand that only some rows evaluate.
+  Fragment write_branch(const Expression& expression);
   // routine lacks its argument types.
   std::string add_routine(Routine routine, std::span<const Fragment> inputs);
   // expression is a call or a cast, and arguments are its own.
@@ -119,8 +125,12 @@ class ExpressionWriter {
   std::multimap<std::string_view, size_t> slots_by_text_;
   std::vector<Routine> routines_;
   size_t outer_slot_count_ = 0;
+  bool is_in_branch_ = false;
 };
 
+bool contains_set_call(const Expression& expression);
+// Whether the node alone is one whose errors queries avoid with a condition, such as a division by a column.
+bool is_partial_operation(const Expression& expression);
 Fragment write_native_cast(std::string_view sql, VectorType type);
 // DuckDB evaluates a correlated subquery once for equal inputs, and 0 equals -0. So each floating-point column has a
 // second column with its bits, which subqueries read instead. Returns the name of that column.

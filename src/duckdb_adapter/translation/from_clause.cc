@@ -1,6 +1,7 @@
 // Translates tables, views, subqueries and joins in FROM.
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/table_scan.h"
+#include "duckdb_adapter/translation/correlation_check.h"
 #include "duckdb_adapter/translation/scan_binder.h"
 #include "sql/binder/name_scope.h"
 #include "sql/binder/view_expansion.h"
@@ -27,12 +28,30 @@ void mark_function_input(const TranslationContext& context, Relation& relation, 
   relation.function_input_slot_count = context.writer.get_slot_count();
 }
 
+// The order of a nested loop over left and right.
+OrderState combine_orders(const Relation& left, const Relation& right) {
+  const bool is_ordered = right.is_lateral ? right.order != OrderState::kNone || left.order != OrderState::kNone
+                                           : right.order != OrderState::kNone && left.order != OrderState::kNone;
+  return is_ordered ? OrderState::kUnavailable : OrderState::kNone;
+}
+
 // Each method takes the items before its own, which LATERAL can refer to.
 class FromTranslator {
  public:
-  FromTranslator(TranslationContext& context, const QueryScope* parent) : context_(context), parent_(parent) {}
+  FromTranslator(TranslationContext& context, const QueryScope* parent, ParseNodeList items)
+      : context_(context), parent_(parent), sole_item_(items.size() == 1 ? items[0] : nullptr) {}
 
   Relation translate_item(const ParseNode& node, const Relation& preceding_items) {
+    const CorrelationCheck check(context_);
+    Relation item = translate_node(node, preceding_items);
+    item.is_lateral = check.check_from_item(node, first_slot_,
+                                            &node == sole_item_ ? ItemPosition::kSole : ItemPosition::kAmongOthers);
+    if (check.is_correlated()) item.order = lose_order(item.order);
+    return item;
+  }
+
+ private:
+  Relation translate_node(const ParseNode& node, const Relation& preceding_items) {
     const QueryScope lateral_scope{.parent = parent_, .input = &preceding_items};
     switch (node.node_case) {
       case PG_QUERY__NODE__NODE_RANGE_VAR:
@@ -52,7 +71,6 @@ class FromTranslator {
     }
   }
 
- private:
   Relation translate_named_relation(const PgQuery__RangeVar& reference) {
     ++context_.table_reference_count;
     const QualifiedName name = get_or_throw(read_relation_name(reference));
@@ -63,8 +81,9 @@ class FromTranslator {
       ++table->reference_count;
       if (table->is_recursive_term_open) ++context_.recursive_reference_count;
       ++context_.union_count;
-      return apply_alias(context_.make_relation(table->definition->sql, table->definition->columns), reference.alias,
-                         name.name);
+      Relation relation = context_.make_relation(table->definition->sql, table->definition->columns);
+      relation.order = table->definition->order;
+      return apply_alias(std::move(relation), reference.alias, name.name);
     }
     const NamedRelation named = get_or_throw(resolve_named_relation(context_.binding, context_.expanded_view, name));
     Relation relation =
@@ -85,13 +104,16 @@ class FromTranslator {
   }
 
   Relation translate_table(const std::shared_ptr<const Table>& table) {
+    if (table->columns.empty()) throw_unsupported_error("a scan of a table without columns");
     std::vector<size_t> key_slots;
     for (const KeyColumn& key : table->primary_key)
       key_slots.push_back(context_.writer.get_slot_count() + table->get_column_index(key.column));
     Relation relation;
     for (const Column& column : table->columns) {
-      relation.columns.push_back({column.name, context_.add_column(column.name, column.type,
-                                                                   VectorType::convert_from(column.type), key_slots)});
+      relation.columns.push_back(
+          {column.name,
+           context_.add_column(column.name, column.type,
+                               VectorType::convert_from(get_scanned_type(context_.request, column)), key_slots)});
     }
     relation.sql = context_.write_alias(fmt::format("{}({})", kTableScanFunction, table->id.value), relation.columns);
     return relation;
@@ -105,25 +127,33 @@ class FromTranslator {
   }
 
   Relation translate_join(const PgQuery__JoinExpr& join, const Relation& preceding_items) {
+    const CorrelationCheck check(context_);
     Relation left = translate_operand(
         *join.larg, preceding_items,
         join.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER && join.jointype != PG_QUERY__JOIN_TYPE__JOIN_LEFT);
     mark_function_input(context_, left, *join.rarg);
     Relation lateral_items = preceding_items;
-    get_or_throw(lateral_items.append_names(left));
+    // A name may repeat here, if an alias of this join hides one of the two.
+    std::ranges::copy(left.columns, std::back_inserter(lateral_items.columns));
+    std::ranges::copy(left.ranges, std::back_inserter(lateral_items.ranges));
+    const size_t first_right_slot = context_.writer.get_slot_count();
     Relation right = translate_operand(
         *join.rarg, lateral_items,
         join.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER && join.jointype != PG_QUERY__JOIN_TYPE__JOIN_RIGHT);
     auto [names, conditions] = get_or_throw(merge_join_names(context_.binding, join, left, right));
     Relation result{std::move(names)};
+    result.order = combine_orders(left, right);
     const QueryScope scope{.parent = parent_, .input = &result};
     ScanBinder binder(context_, scope);
     if (join.quals != nullptr) {
+      const ConstructCounts earlier_counts = context_.counts;
       conditions.push_back(binder.bind_filter(join.quals, "JOIN/ON"));
+      context_.check_not_volatile(earlier_counts, "a join condition");
       context_.check_no_aggregate(*conditions.back(), "JOIN conditions");
     }
-    const std::string condition =
-        context_.writer.write_predicate(make_logical_expression(ExpressionKind::kAnd, std::move(conditions)));
+    const ExpressionPointer predicate = make_logical_expression(ExpressionKind::kAnd, std::move(conditions));
+    check.check_join(join.jointype, predicate, right, first_right_slot);
+    const std::string condition = context_.writer.write_predicate(predicate);
     result.sql = fmt::format("({} {} JOIN {} ON {})", left.sql, get_join_keyword(join.jointype), right.sql, condition);
     if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER || join.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT) {
       result.function_input_sql = left.function_input_sql;
@@ -134,20 +164,24 @@ class FromTranslator {
 
   TranslationContext& context_;
   const QueryScope* parent_;
+  const ParseNode* sole_item_;
+  const size_t first_slot_ = context_.writer.get_slot_count();
 };
 
 }  // namespace
 
 Relation translate_from_clause(TranslationContext& context, const QueryScope* parent, ParseNodeList items) {
   Relation result{{}, items.empty() ? kSingleRow : ""};
+  FromTranslator translator(context, parent, items);
   for (const ParseNode* node : items) {
     mark_function_input(context, result, *node);
-    const Relation item = FromTranslator(context, parent).translate_item(*node, result);
+    const Relation item = translator.translate_item(*node, result);
     if (node == items.front()) {
       result = item;
       continue;
     }
     result.sql += ", " + item.sql;
+    result.order = combine_orders(result, item);
     get_or_throw(result.append_names(item));
   }
   return result;

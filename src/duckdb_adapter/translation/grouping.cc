@@ -78,8 +78,8 @@ size_t Grouping::add_key(ExpressionPointer expression) {
   const Fragment value = writer.write_expression(
       is_column ? *make_slot_reference({writer.get_slot(expression->index).fragment.type.id}, expression->index)
                 : *expression);
-  if (expression->volatility == Volatility::kVolatile && needs_grouping_key(value.type))
-    throw_unsupported_error("grouping by this volatile expression");
+  // DuckDB copies a key into the filters on it.
+  if (expression->volatility == Volatility::kVolatile) context_.refuse_shape("grouping by a volatile expression");
   keys_.push_back(
       {expression, value, is_column ? expression : context_.add_column("key", expression->type, value.type)});
   return keys_.size() - 1;

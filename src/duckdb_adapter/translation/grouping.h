@@ -17,8 +17,8 @@ class Grouping {
   Grouping(TranslationContext& context, size_t first_slot) : context_(context), first_slot_(first_slot) {}
 
   void bind_keys(const PgQuery__SelectStmt& select, KeyBinder bind_key);
-  // True if there is an empty grouping set beside others.
-  bool has_grand_total() const { return sets_.size() > 1 && std::ranges::any_of(sets_, &KeySet::empty); }
+  bool has_keys() const { return !keys_.empty(); }
+  bool has_several_sets() const { return sets_.size() > 1; }
   // Replaces keys and aggregates with columns of the subquery. kGroupingError for any other column.
   ExpressionPointer substitute_keys(const ExpressionPointer& expression);
   // The FROM item that groups input, with the columns that substitute_keys() has introduced.

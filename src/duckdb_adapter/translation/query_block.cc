@@ -3,10 +3,12 @@
 #include <absl/strings/str_join.h>
 
 #include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/translation/correlation_check.h"
 #include "duckdb_adapter/translation/grouping.h"
 #include "duckdb_adapter/translation/query_translator.h"
 #include "duckdb_adapter/translation/scan_binder.h"
 #include "pgwire/result_limits.h"
+#include "sql/functions/set_returning_functions.h"
 #include "sql/parser/column_name.h"
 
 namespace sidedb {
@@ -28,7 +30,9 @@ class QueryBlockTranslator {
         scope_{.parent = parent,
                .input = &input_,
                .windows = SIDEDB_NODE_LIST(select, window_clause),
-               .first_slot = context.writer.get_slot_count()} {}
+               .first_slot = context.writer.get_slot_count(),
+               .aggregate_input = &aggregate_input_,
+               .window_input = &window_input_} {}
 
   Subquery translate_block(bool keeps_unknown_types) {
     if (select_.into_clause != nullptr) throw_error(make_read_only_error("SELECT INTO"));
@@ -44,15 +48,24 @@ class QueryBlockTranslator {
       bind_targets();
     }
     output_count_ = targets_.size();
+    const size_t volatile_call_count = context_.counts.volatile_calls;
     const ExpressionPointer predicate = binder_.bind_filter(select_.where_clause, "WHERE");
+    // DuckDB takes two equal calls for one value.
+    if (context_.counts.volatile_calls > volatile_call_count + 1)
+      context_.refuse_shape("several volatile functions in WHERE");
+    if (predicate && context_.contains_slot(*predicate, SlotKind::kSubquery)) input_.order = lose_order(input_.order);
     if (predicate) context_.check_no_aggregate(*predicate, "WHERE");
     if (!input_.function_input_sql.empty()) filter_function_input(predicate);
     const ExpressionPointer having_predicate = binder_.bind_filter(select_.having_clause, "HAVING");
     if (having_predicate) context_.check_no_window(*having_predicate, "HAVING");
+    if (having_predicate && having_predicate->volatility == Volatility::kVolatile)
+      context_.refuse_shape("a volatile function in HAVING");
     for (const ParseNode* node : SIDEDB_NODE_LIST(select_, sort_clause)) {
       ordering_.push_back({add_key_target(*node->sort_by->node, "ORDER BY"), write_sort_direction(*node->sort_by)});
     }
     grouping_.bind_keys(select_, [&](const ParseNode& node) { return bind_group_key(node); });
+    if (grouping_.has_several_sets() && has_duplicate_key_targets_)
+      throw_unsupported_error("two equal output columns as keys of grouping sets");
     bind_distinct_clause();
     const std::string offset = bind_row_count(select_.limit_offset, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
     const std::string limit = bind_row_count(select_.limit_count, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
@@ -62,14 +75,95 @@ class QueryBlockTranslator {
       for (const Target& target : targets_) context_.binding.add_constant_check(target.expression);
       for (const auto& filter : {predicate, having_predicate}) context_.binding.add_constant_check(filter);
     }
-    Subquery query = write_targets(predicate, having_predicate);
-    if (is_plain_distinct()) query = remove_duplicates(context_, query);
-    if (!ordering_.empty() || !distinct_targets_.empty() || !limit.empty() || !offset.empty())
-      query = write_ordering(query, limit + offset);
-    return query;
+    return write_query(predicate, having_predicate, limit, offset);
   }
 
  private:
+  Subquery write_query(const ExpressionPointer& predicate, const ExpressionPointer& having_predicate,
+                       const std::string& limit, const std::string& offset) {
+    const bool is_grouped = select_.n_group_clause != 0 || having_predicate || has_target_slot(SlotKind::kAggregate) ||
+                            has_target_slot(SlotKind::kGrouping);
+    const bool has_set_call =
+        std::ranges::any_of(targets_, [](const Target& target) { return contains_set_call(*target.expression); });
+    const bool is_total = is_grouped && !grouping_.has_keys() && !grouping_.has_several_sets();
+    const bool is_single_row = !has_set_call && (is_total || (!is_grouped && input_.sql == kSingleRow));
+    correlation_.check_block(select_, {.targets = targets_,
+                                       .is_total = is_total,
+                                       .has_grouping_sets = grouping_.has_several_sets(),
+                                       .has_set_call = has_set_call});
+    // DuckDB would generate all of the function's rows first.
+    if (has_set_call && !limit.empty() && ordering_.empty() && input_.sql == kSingleRow)
+      context_.refuse_shape("LIMIT of a set-returning function");
+    OrderState order = is_grouped || select_.n_distinct_clause != 0 ? OrderState::kNone : input_.order;
+    if (has_set_call && order == OrderState::kNone && select_.n_distinct_clause == 0)
+      order = input_.sql == kSingleRow || is_total ? OrderState::kStreamed : OrderState::kUnavailable;
+    if (correlation_.is_correlated()) order = lose_order(order);
+    if (ordering_.empty() && order == OrderState::kStreamed && input_.order == order &&
+        (has_target_slot(SlotKind::kWindow) || has_target_slot(SlotKind::kSubquery)))
+      sort_by_input_order();
+    const std::vector<Target> postponed_targets = has_set_call ? postpone_set_calls() : std::vector<Target>();
+    Subquery query = is_grouped ? write_groups(predicate, having_predicate)
+                                : context_.project_targets(
+                                      targets_, window_input_.write_rows(write_input(predicate), get_input_order()));
+    if (is_plain_distinct()) query = remove_duplicates(context_, query);
+    if (!ordering_.empty() || !distinct_targets_.empty() || !limit.empty() || !offset.empty())
+      query = write_ordering(query, postponed_targets, limit + offset);
+    query.order = ordering_.empty()              ? order
+                  : correlation_.is_correlated() ? OrderState::kUnavailable
+                                                 : OrderState::kStreamed;
+    query.has_at_most_one_row = is_single_row || limit == " LIMIT 1";
+    return query;
+  }
+
+  bool has_target_slot(SlotKind kind) const {
+    return std::ranges::any_of(targets_,
+                               [&](const Target& target) { return context_.contains_slot(*target.expression, kind); });
+  }
+
+  OrderState get_input_order() const { return correlation_.is_correlated() ? lose_order(input_.order) : input_.order; }
+
+  // Restores the order of the input after DuckDB's window and join operators.
+  void sort_by_input_order() {
+    const SlotDefinition position{SlotKind::kWindow, {window_input_.use_column(), {TypeId::kBigint}}};
+    ordering_.push_back({targets_.size(), ""});
+    targets_.push_back({"key", make_slot_reference({TypeId::kBigint}, context_.writer.add_slot(position))});
+  }
+
+  // PostgreSQL calls set-returning functions after it has sorted the rows and applied DISTINCT ON, unless a key has
+  // one. If that applies, returns the output columns, in which slot i is the new target i.
+  std::vector<Target> postpone_set_calls() {
+    const auto has_set_call = [&](size_t index) { return contains_set_call(*targets_[index].expression); };
+    if (ordering_.empty() || is_plain_distinct() ||
+        std::ranges::any_of(ordering_, has_set_call, &TargetOrder::target_index) ||
+        std::ranges::any_of(distinct_targets_, has_set_call))
+      return {};
+    std::vector<Target> outputs(targets_.begin(), targets_.begin() + static_cast<ptrdiff_t>(output_count_));
+    for (size_t i = 0; i < outputs.size(); ++i) {
+      ExpressionPointer& output = outputs[i].expression;
+      if (output->volatility == Volatility::kVolatile)
+        context_.refuse_shape("a volatile function beside a sorted set-returning function");
+      if (has_set_call(i)) {
+        targets_[i].expression = make_constant({TypeId::kBoolean}, Value());
+        output = extract_operands(output);
+      } else if (output->reads_slots) {
+        output = make_slot_reference(output->type, i);
+      }
+    }
+    return outputs;
+  }
+
+  // Makes the parts of expression without a set-returning call targets, and refers to them by their indexes.
+  ExpressionPointer extract_operands(const ExpressionPointer& expression) {
+    if (!expression->reads_slots) return expression;
+    if (contains_set_call(*expression)) {
+      Expression node = *expression;
+      for (ExpressionPointer& argument : node.arguments) argument = extract_operands(argument);
+      return make_expression(std::move(node));
+    }
+    targets_.push_back({"operand", expression});
+    return make_slot_reference(expression->type, targets_.size() - 1);
+  }
+
   bool is_plain_distinct() const {
     return select_.n_distinct_clause != 0 && select_.distinct_clause[0]->node_case == PG_QUERY__NODE__NODE__NOT_SET;
   }
@@ -78,8 +172,10 @@ class QueryBlockTranslator {
     for (const ParseNode* node : SIDEDB_NODE_LIST(select_, target_list)) {
       const PgQuery__ResTarget& target = *node->res_target;
       if (!is_star(*target.val)) {
+        ExpressionPointer value = binder_.bind_value(*target.val);
+        const SubqueryColumnNames& subquery_names = context_.binding.get_subquery_column_names();
         targets_.push_back(
-            {*target.name == '\0' ? choose_column_name(*target.val) : target.name, binder_.bind_value(*target.val)});
+            {*target.name == '\0' ? choose_column_name(*target.val, subquery_names) : target.name, std::move(value)});
       } else if (select_.n_from_clause == 0 && target.val->column_ref->n_fields == 1) {
         throw_error({ErrorCode::kSyntaxError, "SELECT * with no tables specified is not valid"});
       } else {
@@ -98,7 +194,14 @@ class QueryBlockTranslator {
         get_or_throw(find_key_target(std::span(targets_).first(output_count_), node, clause_name, is_input_column));
     const ExpressionPointer key = get_or_throw(
         context_.binding.resolve_unknown_type(target != nullptr ? target->expression : binder_.bind_value(node)));
-    if (target != nullptr) target->expression = key;
+    if (target == nullptr) return key;
+    target->expression = key;
+    if (clause_name == "GROUP BY") {
+      // PostgreSQL keeps such keys apart, so one can be NULL while the other is not.
+      has_duplicate_key_targets_ |= std::ranges::any_of(std::span(targets_.data(), target), [&](const Target& other) {
+        return are_expressions_equal(*other.expression, *key);
+      });
+    }
     return key;
   }
 
@@ -167,25 +270,34 @@ class QueryBlockTranslator {
         fmt::format("(FROM {} WHERE {}{}) AS {}", items, condition, barrier, context_.generate_name("t")));
   }
 
-  Subquery write_targets(const ExpressionPointer& predicate, ExpressionPointer having_predicate) {
-    const auto write_filter = [&](const ExpressionPointer& filter) {
-      return filter ? " WHERE " + context_.writer.write_predicate(filter) : "";
-    };
-    const std::string rows = input_.sql + write_filter(predicate);
-    const auto has_aggregate = [&](const Target& target) { return context_.contains_aggregate(*target.expression); };
-    if (select_.n_group_clause == 0 && !having_predicate && std::ranges::none_of(targets_, has_aggregate))
-      return context_.project_targets(targets_, rows);
-    context_.check_no_recursion(recursion_count_, "a grouped query");
-    // DuckDB would omit the total for an outer row without matches.
-    if (grouping_.has_grand_total() && !context_.list_outer_columns(first_reference_, scope_.first_slot).empty()) {
-      throw_unsupported_error("ROLLUP, CUBE or an empty grouping set in a correlated subquery");
-    }
-    for (Target& target : targets_) target.expression = grouping_.substitute_keys(target.expression);
-    having_predicate = grouping_.substitute_keys(having_predicate);
-    return context_.project_targets(targets_, grouping_.write_relation(rows) + write_filter(having_predicate));
+  std::string write_filter(const ExpressionPointer& filter) {
+    return filter ? " WHERE " + context_.writer.write_predicate(filter) : "";
   }
 
-  Subquery write_ordering(Subquery query, const std::string& row_limits) {
+  // The FROM and WHERE clauses.
+  std::string write_input(const ExpressionPointer& predicate) {
+    if (!predicate || predicate->volatility != Volatility::kVolatile) return input_.sql + write_filter(predicate);
+    // DuckDB would move a volatile condition below joins and groupings, unless an OFFSET is in between.
+    ExpressionList stable_conjuncts;
+    ExpressionList volatile_conjuncts;
+    for (const ExpressionPointer& conjunct : split_conjuncts(predicate))
+      (conjunct->volatility == Volatility::kVolatile ? volatile_conjuncts : stable_conjuncts).push_back(conjunct);
+    const std::string stable_filter = write_filter(make_logical_expression(ExpressionKind::kAnd, stable_conjuncts));
+    return fmt::format("(FROM {}{} OFFSET 0) AS {}{}", input_.sql, stable_filter, context_.generate_name("t"),
+                       write_filter(make_logical_expression(ExpressionKind::kAnd, volatile_conjuncts)));
+  }
+
+  Subquery write_groups(const ExpressionPointer& predicate, ExpressionPointer having_predicate) {
+    const std::string rows = aggregate_input_.write_rows(write_input(predicate), get_input_order());
+    context_.check_no_recursion(recursion_count_, "a grouped query");
+    for (Target& target : targets_) target.expression = grouping_.substitute_keys(target.expression);
+    having_predicate = grouping_.substitute_keys(having_predicate);
+    return context_.project_targets(
+        targets_,
+        window_input_.write_rows(grouping_.write_relation(rows) + write_filter(having_predicate), OrderState::kNone));
+  }
+
+  Subquery write_ordering(Subquery query, std::vector<Target> postponed_targets, const std::string& row_limits) {
     const Relation relation = context_.make_relation(query);
     const auto write_column = [&](size_t index) {
       return context_.writer.write_expression(*relation.columns[index].expression);
@@ -203,6 +315,13 @@ class QueryBlockTranslator {
       input += fmt::format(" QUALIFY row_number() OVER (PARTITION BY {}{}) = 1",
                            absl::StrJoin(distinct_targets_, ", ", append_key), ordering);
     }
+    if (!postponed_targets.empty()) {
+      const Relation sorted = context_.make_relation(context_.project_targets(relation.columns, input + ordering));
+      std::vector<Projection> columns;
+      for (const Target& column : sorted.columns) columns.push_back({column.expression, columns.size()});
+      for (Target& target : postponed_targets) target.expression = inline_projections(target.expression, columns);
+      return context_.project_targets(postponed_targets, sorted.sql + row_limits);
+    }
     query.sql =
         context_.project_targets(std::span(relation.columns).first(output_count_), input + ordering + row_limits).sql;
     query.columns.resize(output_count_);
@@ -211,9 +330,11 @@ class QueryBlockTranslator {
 
   TranslationContext& context_;
   const PgQuery__SelectStmt& select_;
-  const size_t first_reference_ = context_.referenced_columns.size();
+  const CorrelationCheck correlation_{context_};
   const size_t recursion_count_ = context_.recursive_reference_count;
   Relation input_;
+  RowNumbering aggregate_input_{context_};
+  RowNumbering window_input_{context_};
   const QueryScope scope_;
   ScanBinder binder_{context_, scope_};
   Grouping grouping_{context_, scope_.first_slot};
@@ -221,6 +342,7 @@ class QueryBlockTranslator {
   size_t output_count_ = 0;
   std::vector<TargetOrder> ordering_;
   std::set<size_t> distinct_targets_;  // of DISTINCT ON
+  bool has_duplicate_key_targets_ = false;
 };
 
 }  // namespace

@@ -52,6 +52,9 @@ TranslatedQuery translate_query(const QueryRequest& request, std::span<const Typ
   get_or_throw(context.binding.check_parameter_types());
   if (parameter_values && request.check_privileges)
     get_or_throw(request.check_privileges(context.plan.privilege_requirements));
+  if (context.uses_row_order && context.materializes_ordered_rows)
+    context.refuse_shape("the row order of a materialized WITH query");
+  if (!context.refused_shape.empty()) throw_unsupported_error(context.refused_shape);
   ExecutionContext execution;
   for (const ExpressionPointer& expression : context.plan.constant_checks) {
     if (parameter_values) get_or_throw(check_constant_subexpressions(*expression, execution));

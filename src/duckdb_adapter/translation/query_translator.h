@@ -15,10 +15,8 @@ struct TranslatedQuery {
 };
 
 // Infers the parameter types that are missing or kUnspecified. Without parameter_values, only the description is
-// usable.
+// usable. kFeatureNotSupported for a query that DuckDB is not known to answer correctly.
 TranslatedQuery translate_query(const QueryRequest& request, std::span<const TypeId> parameter_types,
                                 std::optional<std::span<const Value>> parameter_values = {});
-
-Error make_read_only_error(std::string_view operation);
 
 }  // namespace sidedb

@@ -14,6 +14,11 @@ const RangeVariable* find_range(const QueryScope* scope, const QualifiedName& na
   return nullptr;
 }
 
+bool is_row_subquery_comparison(const PgQuery__AExpr& operation) {
+  return operation.lexpr != nullptr && operation.lexpr->node_case == PG_QUERY__NODE__NODE_ROW_EXPR &&
+         operation.rexpr->node_case == PG_QUERY__NODE__NODE_SUB_LINK;
+}
+
 }  // namespace
 
 ExpressionPointer ScanBinder::bind_value(const ParseNode& node) { return get_or_throw(bind_expression(node)); }
@@ -32,7 +37,10 @@ ExpressionPointer ScanBinder::coerce_value(ExpressionPointer value, TypeId type)
 
 Result<ExpressionPointer> ScanBinder::bind_node(const ParseNode& node) {
   if (ExpressionPointer expression = bind_scan_node(node)) return expression;
-  return ExpressionBinder::bind_node(node);
+  SIDEDB_ASSIGN(ExpressionPointer expression, ExpressionBinder::bind_node(node));
+  if (get_own_volatility(*expression) == Volatility::kVolatile) ++context_.counts.volatile_calls;
+  if (is_partial_operation(*expression)) ++context_.counts.partial_operations;
+  return expression;
 }
 
 ExpressionPointer ScanBinder::bind_scan_node(const ParseNode& node) {
@@ -43,6 +51,9 @@ ExpressionPointer ScanBinder::bind_scan_node(const ParseNode& node) {
       return bind_parameter_value(node.param_ref->number);
     case PG_QUERY__NODE__NODE_SUB_LINK:
       return bind_subquery(*node.sub_link);
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      if (is_row_subquery_comparison(*node.a_expr)) throw_unsupported_error("a comparison of a row with a subquery");
+      return nullptr;
     case PG_QUERY__NODE__NODE_FUNC_CALL:
       return bind_call(*node.func_call);
     case PG_QUERY__NODE__NODE_GROUPING_FUNC:

@@ -22,13 +22,18 @@ class ScanBinder final : public ExpressionBinder {
   Relation translate_function(const PgQuery__RangeFunction& item);
 
  private:
+  struct SortKeyText {
+    std::string sql;
+    std::string direction;
+  };
   // The FILTER and OVER clauses of a call, with which it can be decomposed into several aggregates.
   struct CallClauses {
     SlotBuilder builder;
     std::string sql;
     SlotKind kind = SlotKind::kAggregate;
     bool is_distinct = false;
-    std::string ordering;  // of the aggregate's input
+    bool has_empty_window = false;      // without PARTITION BY and ORDER BY
+    std::vector<SortKeyText> ordering;  // of the aggregate's input
   };
 
   Result<ExpressionPointer> bind_node(const ParseNode& node) override;
@@ -41,14 +46,18 @@ class ScanBinder final : public ExpressionBinder {
   ExpressionPointer coerce_value(ExpressionPointer value, TypeId type);
 
   ExpressionPointer bind_subquery(const PgQuery__SubLink& link);
+  ExpressionPointer bind_array_subquery(const PgQuery__SubLink& link, const Subquery& query, SlotDefinition definition);
   ExpressionPointer bind_quantified_comparison(const PgQuery__SubLink& link, const Subquery& query,
                                                SlotDefinition definition);
 
   ExpressionPointer bind_call(const PgQuery__FuncCall& call);
+  ExpressionPointer bind_aggregate_call(const PgQuery__FuncCall& call, std::string_view name,
+                                        const std::deque<Function>& overloads);
   // Returns null unless the function is set-returning.
   ExpressionPointer bind_set_call(const PgQuery__FuncCall& call);
   ExpressionPointer bind_grouping_function(const PgQuery__GroupingFunc& function);
-  CallClauses bind_call_clauses(const PgQuery__FuncCall& call, ExpressionList arguments);
+  // Makes arguments NULL for the rows that FILTER rejects, unless they cannot fail.
+  CallClauses bind_call_clauses(const PgQuery__FuncCall& call, std::string_view name, ExpressionList& arguments);
   void check_aggregate_arguments(const ExpressionList& arguments) const;
   ExpressionPointer make_aggregate(std::string_view name, ExpressionList arguments, CallClauses clauses);
   ExpressionPointer make_collecting_aggregate(const Function& function, const ExpressionList& arguments,
@@ -57,12 +66,16 @@ class ScanBinder final : public ExpressionBinder {
   ExpressionPointer make_ordered_set_aggregate(const PgQuery__FuncCall& call, std::string_view name,
                                                ExpressionList arguments, CallClauses clauses);
 
-  std::string bind_window(const PgQuery__WindowDef& window, SlotBuilder& builder);
-  std::string bind_frame_offset(const ParseNode& node, int32_t frame_options, Fragment* sort_key);
+  std::string bind_window(const PgQuery__WindowDef& window, std::string_view function_name, CallClauses& clauses);
+  // Returns nullopt for the offset 0.
+  std::optional<std::string> bind_frame_offset(const ParseNode& node, int32_t frame_options, Fragment* sort_key);
   ExpressionPointer make_window_function(std::string_view name, ExpressionList arguments, CallClauses clauses);
 
   TranslationContext& context_;
   const QueryScope& scope_;
 };
+
+// Whether function_name is that of an aggregate whose result lists its inputs.
+bool is_collecting_aggregate(std::string_view function_name);
 
 }  // namespace sidedb

@@ -4,7 +4,10 @@
 #include <set>
 
 #include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/translation/correlation_check.h"
 #include "duckdb_adapter/translation/scan_binder.h"
+#include "sql/parser/column_name.h"
+#include "sql/parser/expression_text.h"
 
 namespace sidedb {
 namespace {
@@ -63,13 +66,19 @@ std::vector<std::string> unify_rows(TranslationContext& context, const RowList& 
 Subquery translate_values(TranslationContext& context, const QueryScope* parent, ParseNodeList row_nodes) {
   const QueryScope scope{.parent = parent, .first_slot = context.writer.get_slot_count()};
   ScanBinder binder(context, scope);
+  const CorrelationCheck check(context);
   RowList rows;
+  bool has_subquery = false;
   for (const ParseNode* row_node : row_nodes) {
+    get_or_throw(check_no_star(SIDEDB_NODE_LIST(*row_node->list, items), "VALUES"));
     ExpressionList& row = rows.emplace_back().first;
-    for (const ParseNode* node : SIDEDB_NODE_LIST(*row_node->list, items))
+    for (const ParseNode* node : SIDEDB_NODE_LIST(*row_node->list, items)) {
       context.check_no_aggregate(*row.emplace_back(binder.bind_value(*node)), "VALUES");
+      has_subquery |= context.contains_slot(*row.back(), SlotKind::kSubquery);
+    }
   }
-  Subquery query;
+  if (has_subquery && check.is_correlated()) context.refuse_shape("a subquery in a correlated VALUES list");
+  Subquery query{.order = OrderState::kStreamed};
   for (size_t i = 0; i < rows[0].first.size(); ++i) query.columns.push_back({fmt::format("column{}", i + 1)});
   query.sql = fmt::format("VALUES ({})", absl::StrJoin(unify_rows(context, rows, query.columns, "VALUES"), "), ("));
   return query;
@@ -106,6 +115,10 @@ Subquery combine_queries(TranslationContext& context, const PgQuery__SelectStmt&
   if (is_union || !needs_grouping_keys(query.columns)) {
     query.sql = fmt::format("{} {}{} {}", left_sql, keyword, is_union || select.all != 0 ? " ALL" : "", right_sql);
     if (is_union && right.may_contain_union) query.sql += write_unordered_branch(context, query.columns);
+    const auto has_order = [](const Subquery& operand) {
+      return operand.order != OrderState::kNone || operand.has_at_most_one_row;
+    };
+    if (is_union && has_order(left) && has_order(right)) query.order = OrderState::kUnavailable;
     return is_union && select.all == 0 ? remove_duplicates(context, query) : query;
   }
   // Each left row is numbered among its equals, and compared with the count of equal right rows.
@@ -134,20 +147,34 @@ Subquery translate_recursive_union(TranslationContext& context, const QueryScope
   get_or_throw(rename_columns(recursion.columns, SIDEDB_NODE_LIST(expression, aliascolnames), table.name));
   table.definition = recursion;
   table.is_recursive_term_open = true;
+  const ConstructCounts earlier_counts = context.counts;
   const Subquery right = translate_select(context, &scope, *select.rarg, /*keeps_unknown_types=*/true);
   table.is_recursive_term_open = false;
   context.recursive_reference_count -= table.reference_count;
   if (table.reference_count == 0) return combine_queries(context, select, left, right);
+  // DuckDB resets only the state of simple operators between two iterations.
+  bool has_with_clause = false;
+  visit_nodes(*expression.ctequery, [&](const ParseNode& node) {
+    has_with_clause |= node.node_case == PG_QUERY__NODE__NODE_COMMON_TABLE_EXPR;
+  });
+  if (has_with_clause || context.counts.correlated_queries != earlier_counts.correlated_queries)
+    context.refuse_shape("WITH, LATERAL or a correlated subquery in a recursive query");
+  // Such a recursion never ends, so its reader must stop it. DuckDB may read all of its rows first.
+  const PgQuery__SelectStmt& term = *select.rarg;
+  if (select.all != 0 && term.where_clause == nullptr && term.n_from_clause == 1 &&
+      term.from_clause[0]->node_case == PG_QUERY__NODE__NODE_RANGE_VAR)
+    context.refuse_shape("a recursive query without a condition");
   if (table.reference_count > 1) throw_unsupported_error("more than one recursive reference");
   if (select.all == 0 && needs_grouping_keys(recursion.columns))
     throw_unsupported_error("a recursive UNION of numeric, interval, char or jsonb columns");
   const auto [left_sql, right_sql] = write_operands(context, left, right, recursion.columns, "UNION");
   recursion.sql = fmt::format("WITH RECURSIVE {0} AS ({1} UNION{2} {3}) FROM {0}", recursion.sql, left_sql,
                               select.all != 0 ? " ALL" : "", right_sql);
+  recursion.order = OrderState::kUnavailable;
   return recursion;
 }
 
-// Returns its item of DuckDB's WITH clause.
+// Returns its query.
 std::string define_common_table(TranslationContext& context, QueryScope& scope,
                                 const PgQuery__CommonTableExpr& expression, bool is_recursive) {
   get_or_throw(check_is_query(*expression.ctequery));
@@ -158,14 +185,17 @@ std::string define_common_table(TranslationContext& context, QueryScope& scope,
   };
   const bool is_plain_union = select.op == PG_QUERY__SET_OPERATION__SETOP_UNION &&
                               check_supported_fields(select.base, {"op", "all", "larg", "rarg"});
+  const size_t volatile_call_count = context.counts.volatile_calls;
   Subquery query = is_recursive && is_plain_union ? translate_recursive_union(context, scope, expression, *find_table())
                                                   : translate_select(context, &scope, select);
   get_or_throw(rename_columns(query.columns, SIDEDB_NODE_LIST(expression, aliascolnames), expression.ctename));
   if (!is_recursive) scope.common_tables.push_back({expression.ctename});
-  const std::string name = context.generate_name("cte");
-  find_table()->definition = Subquery{name, query.columns};
-  const bool is_materialized = expression.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways;
-  return fmt::format("{} AS {}({})", name, is_materialized ? "MATERIALIZED " : "", query.sql);
+  CommonTable& table = *find_table();
+  table.definition = Subquery{.sql = context.generate_name("cte"), .columns = query.columns, .order = query.order};
+  table.is_materialized = expression.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways ||
+                          context.counts.volatile_calls != volatile_call_count;
+  table.reference_count = 0;
+  return query.sql;
 }
 
 Subquery translate_with_clause(TranslationContext& context, const QueryScope* parent, const PgQuery__SelectStmt& select,
@@ -184,6 +214,14 @@ Subquery translate_with_clause(TranslationContext& context, const QueryScope* pa
   for (const ParseNode* node : nodes)
     definitions.push_back(define_common_table(context, scope, *node->common_table_expr, is_recursive));
   Subquery query = translate_query_block(context, &scope, select, keeps_unknown_types);
+  for (size_t i = 0; i < definitions.size(); ++i) {
+    const CommonTable& table = scope.common_tables[i];
+    // DuckDB may otherwise run a query once for each reference, with different results.
+    const bool is_materialized = table.is_materialized || table.reference_count > 1;
+    context.materializes_ordered_rows |= is_materialized && table.definition->order == OrderState::kStreamed;
+    definitions[i] =
+        fmt::format("{} AS {}({})", table.definition->sql, is_materialized ? "MATERIALIZED " : "", definitions[i]);
+  }
   query.sql = fmt::format("WITH {} {}", absl::StrJoin(definitions, ", "), query.sql);
   return query;
 }
@@ -211,8 +249,10 @@ Subquery translate_select(TranslationContext& context, const QueryScope* parent,
                           bool keeps_unknown_types) {
   const size_t union_count = context.union_count;
   const auto subquery_scope = context.writer.enter_subquery();
+  const CorrelationCheck check(context);
   Subquery query = (select.with_clause == nullptr ? translate_query_block : translate_with_clause)(
       context, parent, select, keeps_unknown_types);
+  check.check_query(select);
   query.may_contain_union = context.union_count != union_count;
   return query;
 }

@@ -26,7 +26,9 @@ ExpressionPointer ScanBinder::bind_set_call(const PgQuery__FuncCall& call) {
   const std::deque<Function>* overloads = get_scan_functions().find_overloads(name);
   if (overloads == nullptr || !overloads->front().set_returning) return nullptr;
   get_or_throw(check_supported_fields(call.base, {"funcname", "args", "funcformat"}));
-  return make_operation(name, get_or_throw(bind_expressions(SIDEDB_NODE_LIST(call, args))), CallSyntax::kFunction);
+  ExpressionList arguments = get_or_throw(bind_expressions(SIDEDB_NODE_LIST(call, args)));
+  for (const ExpressionPointer& argument : arguments) check_no_set_call(*argument, "another");
+  return make_operation(name, std::move(arguments), CallSyntax::kFunction);
 }
 
 Relation ScanBinder::translate_function(const PgQuery__RangeFunction& item) {
@@ -37,13 +39,22 @@ Relation ScanBinder::translate_function(const PgQuery__RangeFunction& item) {
     throw_unsupported_error("ROWS FROM, unnest of several arrays or a column definition list in a scan");
   ExpressionWriter& writer = context_.writer;
   const auto subquery_scope = writer.enter_subquery();
+  const size_t first_slot = writer.get_slot_count();
+  const size_t first_reference = context_.referenced_columns.size();
+  const ConstructCounts earlier_counts = context_.counts;
   const ExpressionPointer call = is_call ? bind_set_call(*node.func_call) : nullptr;
   if (!call) {
     bind_value(node);
     throw_unsupported_error("a scalar function in the FROM clause of a scan");
   }
-  context_.check_no_aggregate(*call, "functions in FROM");
-  Subquery query;
+  for (const ExpressionPointer& argument : call->arguments) context_.check_no_aggregate(*argument, "functions in FROM");
+  context_.check_not_volatile(earlier_counts, "the arguments of a function in FROM");
+  if (context_.contains_slot(*call, SlotKind::kSubquery) &&
+      (context_.counts.correlated_queries != earlier_counts.correlated_queries ||
+       context_.has_reference(first_reference, 0, first_slot)))
+    context_.refuse_shape("a subquery in the arguments of a lateral function");
+  ++context_.counts.partial_operations;  // such as jsonb_each() of an array
+  Subquery query{.order = OrderState::kStreamed};
   for (const ResultColumn& column : call->function->set_returning->columns)
     query.columns.push_back({column.name, column.type, {column.type.id}});
   if (query.columns.empty())

@@ -7,9 +7,10 @@
 
 namespace sidedb {
 
-TranslationContext::TranslationContext(const QueryRequest& request, std::span<const TypeId> parameter_types,
+TranslationContext::TranslationContext(const QueryRequest& query_request, std::span<const TypeId> parameter_types,
                                        std::span<const Value> values)
-    : catalog(request.tables->get_catalog()),
+    : request(query_request),
+      catalog(request.tables->get_catalog()),
       parameter_values(values),
       binding(catalog,
               {.time_zone = request.text_options.time_zone,
@@ -51,6 +52,12 @@ Relation TranslationContext::make_relation(std::string_view source, std::span<co
   return relation;
 }
 
+Relation TranslationContext::make_relation(const Subquery& query) {
+  Relation relation = make_relation("(" + query.sql + ")", query.columns);
+  relation.order = query.order;
+  return relation;
+}
+
 Subquery TranslationContext::project_targets(std::span<const Target> targets, std::string_view input) {
   Subquery query;
   std::vector<Fragment> fragments;
@@ -83,6 +90,11 @@ ExpressionList TranslationContext::list_outer_columns(size_t first_reference, si
   return columns;
 }
 
+bool TranslationContext::has_reference(size_t first_reference, size_t begin_slot, size_t end_slot) const {
+  return std::ranges::any_of(list_outer_columns(first_reference, end_slot),
+                             [&](const ExpressionPointer& column) { return column->index >= begin_slot; });
+}
+
 bool TranslationContext::contains_slot(const Expression& expression, SlotKind kind) const {
   bool is_found = false;
   visit_slots(expression, [&](size_t slot) { is_found |= writer.get_slot(slot).kind == kind; });
@@ -94,8 +106,14 @@ bool TranslationContext::contains_aggregate(const Expression& expression) const 
 }
 
 void TranslationContext::check_no_window(const Expression& expression, std::string_view clause_name) const {
+  check_no_set_call(expression, clause_name);
   if (!contains_slot(expression, SlotKind::kWindow)) return;
   throw_error(make_error(ErrorCode::kWindowingError, "window functions are not allowed in {}", clause_name));
+}
+
+void check_no_set_call(const Expression& expression, std::string_view clause_name) {
+  if (contains_set_call(expression))
+    throw_unsupported_error(fmt::format("a set-returning function in {}", clause_name));
 }
 
 void TranslationContext::check_no_aggregate(const Expression& expression, std::string_view clause_name) const {
@@ -107,6 +125,20 @@ void TranslationContext::check_no_aggregate(const Expression& expression, std::s
 void TranslationContext::check_no_recursion(size_t earlier_count, std::string_view construct) const {
   if (recursive_reference_count != earlier_count)
     throw_unsupported_error(fmt::format("a recursive reference in {}", construct));
+}
+
+void TranslationContext::refuse_shape(std::string_view description) {
+  if (refused_shape.empty()) refused_shape = description;
+}
+
+void TranslationContext::check_not_volatile(const ConstructCounts& earlier, std::string_view construct) {
+  if (counts.volatile_calls != earlier.volatile_calls)
+    refuse_shape(fmt::format("a volatile function in {}", construct));
+}
+
+void TranslationContext::use_row_order(OrderState order) {
+  if (order == OrderState::kUnavailable) refuse_shape("an aggregate or window function that depends on this row order");
+  uses_row_order |= order == OrderState::kStreamed;
 }
 
 Fragment SlotBuilder::add_argument(ExpressionPointer argument) {

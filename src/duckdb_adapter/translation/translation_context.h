@@ -4,6 +4,7 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/translation/expression_writer.h"
+#include "duckdb_adapter/translation/row_order.h"
 #include "sql/binder/query_binder.h"
 
 namespace sidedb {
@@ -19,6 +20,8 @@ struct Subquery {
   std::string sql;
   std::vector<OutputColumn> columns;
   bool may_contain_union = false;
+  OrderState order = OrderState::kNone;
+  bool has_at_most_one_row = false;
 };
 
 // An item of a FROM clause, or several.
@@ -27,12 +30,15 @@ struct Relation : RelationNames {
   // The part of sql with the items before a function, if WHERE can filter them first, and the end of their slots.
   std::string function_input_sql;
   size_t function_input_slot_count = 0;
+  bool is_lateral = false;  // it reads an earlier item of its FROM clause
+  OrderState order = OrderState::kNone;
 };
 
 struct CommonTable {
   std::string name;
   std::optional<Subquery> definition;  // its sql is the table's name in DuckDB; nullopt before it is translated
   bool is_recursive_term_open = false;
+  bool is_materialized = false;  // whatever its reference_count
   mutable size_t reference_count = 0;
 };
 
@@ -43,6 +49,16 @@ struct QueryScope {
   std::vector<CommonTable> common_tables;
   ParseNodeList windows;
   size_t first_slot = 0;  // columns with earlier slots belong to outer queries
+  // The rows that aggregates see, and those that window functions see. Null where those are not allowed.
+  RowNumbering* aggregate_input = nullptr;
+  RowNumbering* window_input = nullptr;
+};
+
+// The counts of the constructs that have been translated. The difference of two tells what a part of a query contains.
+struct ConstructCounts {
+  size_t volatile_calls = 0;
+  size_t partial_operations = 0;  // see is_partial_operation()
+  size_t correlated_queries = 0;  // subqueries and lateral items
 };
 
 struct TranslationContext {
@@ -56,7 +72,7 @@ struct TranslationContext {
   // Makes source, a table or a query in parentheses, a FROM item with the given columns.
   std::string write_alias(std::string_view source, std::span<const Target> columns);
   Relation make_relation(std::string_view source, std::span<const OutputColumn> columns);
-  Relation make_relation(const Subquery& query) { return make_relation("(" + query.sql + ")", query.columns); }
+  Relation make_relation(const Subquery& query);
   // SELECT targets FROM input.
   Subquery project_targets(std::span<const Target> targets, std::string_view input);
   std::string generate_name(std::string_view prefix) { return fmt::format("{}{}", prefix, ++name_count); }
@@ -65,16 +81,28 @@ struct TranslationContext {
   void visit_slots(const Expression& expression, absl::FunctionRef<void(size_t)> visit) const;
   // The columns before first_slot that referenced_columns has from first_reference on.
   ExpressionList list_outer_columns(size_t first_reference, size_t first_slot) const;
+  // Whether one of those references is to a column with a slot in [begin_slot, end_slot).
+  bool has_reference(size_t first_reference, size_t begin_slot, size_t end_slot) const;
   bool contains_slot(const Expression& expression, SlotKind kind) const;
   bool contains_aggregate(const Expression& expression) const;
+  // Also refuses set-returning functions.
   void check_no_window(const Expression& expression, std::string_view clause_name) const;
-  // Also refuses window functions.
+  // Also refuses what check_no_window() does.
   void check_no_aggregate(const Expression& expression, std::string_view clause_name) const;
 
   // PostgreSQL forbids most references to a recursive query from construct. earlier_count is recursive_reference_count
   // before construct was translated.
   void check_no_recursion(size_t earlier_count, std::string_view construct) const;
 
+  // For a valid query that DuckDB may answer wrongly. The translation continues, so that an error in the statement
+  // takes precedence, and ends with kFeatureNotSupported, upon which the caller turns to the row executor.
+  void refuse_shape(std::string_view description);
+  // Refuses a volatile function in construct. earlier is `counts` before construct was translated.
+  void check_not_volatile(const ConstructCounts& earlier, std::string_view construct);
+  // Declares that the result depends on the order of some rows.
+  void use_row_order(OrderState order);
+
+  const QueryRequest& request;
   const Catalog& catalog;
   std::span<const Value> parameter_values;  // empty while the statement is only being described
   Plan plan;                                // holds the parameter types
@@ -87,6 +115,10 @@ struct TranslationContext {
   size_t union_count = 0;                // of set operations, and of references to common tables, which may contain one
   size_t recursive_reference_count = 0;  // to the recursive queries that are being translated
   size_t name_count = 0;
+  ConstructCounts counts;
+  std::string refused_shape;
+  bool uses_row_order = false;
+  bool materializes_ordered_rows = false;  // which loses their order
 };
 
 // Builds the format string of a slot.
@@ -118,6 +150,7 @@ Subquery translate_row_combination(TranslationContext& context, const QueryScope
                                    const PgQuery__SelectStmt& select);
 Relation translate_from_clause(TranslationContext& context, const QueryScope* parent, ParseNodeList items);
 
+void check_no_set_call(const Expression& expression, std::string_view clause_name);
 // The rows of query without duplicates.
 Subquery remove_duplicates(TranslationContext& context, const Subquery& query);
 // The direction and NULL order of a sort key.

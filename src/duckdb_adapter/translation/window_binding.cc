@@ -26,6 +26,24 @@ std::string_view find_frame_text(std::span<const std::pair<int32_t, std::string_
   return option == options.end() ? "" : option->second;
 }
 
+// These depend on the order of peers whatever the frame, and those not on the frame at all.
+constexpr std::string_view kPositionFunctions[] = {"row_number",  "ntile",      "lag",      "lead",
+                                                   "first_value", "last_value", "nth_value"};
+constexpr std::string_view kRankFunctions[] = {"rank", "dense_rank", "percent_rank", "cume_dist"};
+constexpr int32_t kWholePartition = kStartsUnboundedPreceding | kStartsUnboundedFollowing << 1;
+
+bool depends_on_peer_order(std::string_view function_name, int32_t frame_options) {
+  if (std::ranges::count(kRankFunctions, function_name) != 0) return false;
+  return std::ranges::count(kPositionFunctions, function_name) != 0 || is_collecting_aggregate(function_name) ||
+         ((frame_options & kRowsMode) != 0 && (frame_options & kWholePartition) != kWholePartition);
+}
+
+bool is_zero_offset(TypeId type, const Value& offset) {
+  if (type == kInterval) return offset.get_interval() == Interval{};
+  return type == kBigint ? offset.get_integer() == 0
+                         : type == kNumeric && !offset.get_numeric().is_nan() && offset.get_numeric().get_sign() == 0;
+}
+
 // Converts sort_key to a type in which DuckDB's arithmetic is exact. Returns nullopt if there is none.
 std::optional<std::string> write_range_offset(const Value& offset, Fragment& sort_key, bool is_in_utc) {
   const TypeId type = sort_key.type.id;
@@ -51,14 +69,15 @@ std::optional<std::string> write_range_offset(const Value& offset, Fragment& sor
 
 }  // namespace
 
-std::string ScanBinder::bind_frame_offset(const ParseNode& node, int32_t frame_options, Fragment* sort_key) {
+std::optional<std::string> ScanBinder::bind_frame_offset(const ParseNode& node, int32_t frame_options,
+                                                         Fragment* sort_key) {
   const bool is_range = (frame_options & kRangeMode) != 0;
   const TypeId key_type = is_range ? sort_key->type.id : kBigint;
   const TypeId type = is_integer_type(key_type) ? kBigint : is_datetime_type(key_type) ? kInterval : key_type;
   const ExpressionPointer expression = bind_value(node);
   if (key_type != kTime && is_cast_allowed(expression->type.id, type, CastContext::kImplicit)) {
     const std::optional<Value> offset = evaluate_constant(*coerce_value(expression, type), "a frame offset");
-    if (!offset) return "0";
+    if (!offset || (!offset->is_null() && is_zero_offset(type, *offset))) return std::nullopt;
     if (!offset->is_null() && !is_range && offset->get_integer() >= 0)
       return std::to_string(std::min(offset->get_integer(), kMaximumRowOffset));
     if (const auto sql = !offset->is_null() && is_range
@@ -69,14 +88,18 @@ std::string ScanBinder::bind_frame_offset(const ParseNode& node, int32_t frame_o
   throw_unsupported_error(fmt::format("this frame offset for a key of type {}", format_type_name(key_type)));
 }
 
-std::string ScanBinder::bind_window(const PgQuery__WindowDef& reference, SlotBuilder& builder) {
+std::string ScanBinder::bind_window(const PgQuery__WindowDef& reference, std::string_view function_name,
+                                    CallClauses& clauses) {
   const PgQuery__WindowDef window = get_or_throw(resolve_window(reference, scope_.windows));
   // Without definitions in scope, a window function in a key cannot refer back to its own window.
-  const QueryScope key_scope{.parent = scope_.parent, .input = scope_.input, .first_slot = scope_.first_slot};
+  const QueryScope key_scope{.parent = scope_.parent,
+                             .input = scope_.input,
+                             .first_slot = scope_.first_slot,
+                             .aggregate_input = scope_.aggregate_input};
   const auto bind_key = [&](const ParseNode& node) {
     const ExpressionPointer key = ScanBinder(context_, key_scope).bind_value(node);
     context_.check_no_window(*key, "window definitions");
-    return builder.add_argument(key);
+    return clauses.builder.add_argument(key);
   };
   std::vector<std::string> partition_keys;
   for (const ParseNode* node : SIDEDB_NODE_LIST(window, partition_clause))
@@ -84,19 +107,33 @@ std::string ScanBinder::bind_window(const PgQuery__WindowDef& reference, SlotBui
   std::vector<Fragment> sort_keys;
   for (const ParseNode* node : SIDEDB_NODE_LIST(window, order_clause))
     sort_keys.push_back(bind_key(*node->sort_by->node));
-  const int32_t options = window.frame_options;
+  clauses.has_empty_window = partition_keys.empty() && sort_keys.empty();
+  int32_t options = window.frame_options;
+  // Without ORDER BY, DuckDB streams some functions, and does so wrongly for frames and unions. The rows' numbers also
+  // give all functions of a query one order.
+  if (sort_keys.empty() && scope_.window_input != nullptr && depends_on_peer_order(function_name, options) &&
+      (partition_keys.empty() || scope_.input->order != OrderState::kNone)) {
+    if ((options & (kExcludesGroup | kExcludesTies)) != 0) context_.refuse_shape("EXCLUDE without ORDER BY");
+    if ((options & kRowsMode) == 0) options = kRowsMode | kWholePartition | (options & kExcludesCurrentRow);
+    sort_keys.push_back({scope_.window_input->use_column(), {kBigint}});
+  }
+  // With no key at all, DuckDB's threads pass on empty chunks, on which its window operator fails.
+  if (partition_keys.empty() && sort_keys.empty()) partition_keys.emplace_back("true");
   const char* mode = (options & kRangeMode) != 0 ? "RANGE" : (options & kRowsMode) != 0 ? "ROWS" : "GROUPS";
   const auto write_bound = [&](const ParseNode* offset, int32_t bits) {
-    const std::string offset_sql =
-        offset == nullptr
-            ? ""
-            : ScanBinder(context_, key_scope)
-                  .bind_frame_offset(*offset, options, sort_keys.size() == 1 ? sort_keys.data() : nullptr);
-    return offset_sql + std::string(find_frame_text(kFrameStarts, bits));
+    if (offset == nullptr) return std::string(find_frame_text(kFrameStarts, bits));
+    const std::optional<std::string> offset_sql =
+        ScanBinder(context_, key_scope)
+            .bind_frame_offset(*offset, options, sort_keys.size() == 1 ? sort_keys.data() : nullptr);
+    // In RANGE mode, DuckDB's offset 0 omits some of the current row's peers.
+    return offset_sql ? *offset_sql + std::string(find_frame_text(kFrameStarts, bits)) : "CURRENT ROW";
   };
   const std::string start = write_bound(window.start_offset, options);
   const std::string end = write_bound(window.end_offset, options >> 1);
-  for (size_t i = 0; i < sort_keys.size(); ++i)
+  // DuckDB's grammar rejects these two frames, which only the offset 0 can have caused.
+  if ((start.ends_with("FOLLOWING") && end == "CURRENT ROW") || (start == "CURRENT ROW" && end.ends_with("PRECEDING")))
+    context_.refuse_shape("a frame that starts after its end");
+  for (size_t i = 0; i < window.n_order_clause; ++i)
     sort_keys[i].sql = write_sort_key(sort_keys[i]) + write_sort_direction(*window.order_clause[i]->sort_by);
   return fmt::format("{}{}{}{} {} BETWEEN {} AND {}{}", partition_keys.empty() ? "" : "PARTITION BY ",
                      absl::StrJoin(partition_keys, ", "), sort_keys.empty() ? "" : " ORDER BY ",
@@ -107,6 +144,9 @@ ExpressionPointer ScanBinder::make_window_function(std::string_view name, Expres
                                                    CallClauses clauses) {
   const TypeId declared_type = get_or_throw(resolve_call(name, arguments, CallSyntax::kFunction))->result_type;
   const SqlType type{declared_type == kAnyType ? arguments[0]->type.id : declared_type};
+  if (name == "row_number" && clauses.has_empty_window && scope_.window_input != nullptr) {
+    return clauses.builder.add_slot({SlotKind::kWindow, {scope_.window_input->use_column(), {kBigint}}}, type);
+  }
   if (arguments.size() == 3) {  // the default of lag or lead, whose scale may differ from the value's
     return make_expression(
         {.kind = ExpressionKind::kCase,

@@ -4,8 +4,7 @@ namespace sidedb {
 namespace {
 
 Error make_refusal() {
-  return {ErrorCode::kFeatureNotSupported,
-          "a query of system catalogs can use tables, sequences and locks only on the primary"};
+  return {ErrorCode::kFeatureNotSupported, "writes, sequences and locks are available only on the primary"};
 }
 
 template <typename T>
@@ -15,7 +14,8 @@ Task<Result<T>> refuse_call() {
 
 class CatalogEngine final : public EngineSession {
  public:
-  CatalogEngine(CatalogPointer catalog, Lsn current_lsn) : catalog_(std::move(catalog)), current_lsn_(current_lsn) {}
+  CatalogEngine(CatalogPointer catalog, Lsn current_lsn, RangeReader* row_reader)
+      : catalog_(std::move(catalog)), current_lsn_(current_lsn), row_reader_(row_reader) {}
 
   const CatalogPointer& get_catalog() override { return catalog_; }
   Lsn get_current_lsn() override { return current_lsn_; }
@@ -37,11 +37,23 @@ class CatalogEngine final : public EngineSession {
   bool release_advisory_lock(AdvisoryLock) override { return false; }
   void release_advisory_locks() override {}
 
-  Task<Status> lock_table(MapId, TableLockMode, LockWaitPolicy) override { return refuse_call<Ok>(); }
+  // The position never changes, which is all that kAccessShare promises.
+  Task<Status> lock_table(MapId, TableLockMode mode, LockWaitPolicy) override {
+    if (row_reader_ == nullptr || mode != TableLockMode::kAccessShare) co_return make_refusal();
+    co_return Ok{};
+  }
+  Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override {
+    if (row_reader_ == nullptr) return refuse_call<RowBatch>();
+    return row_reader_->read_range(map, std::move(range), direction, row_limit);
+  }
+  Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override {
+    KeyRange range{std::string(key), make_next_key(key)};
+    SIDEDB_CO_ASSIGN(const RowBatch batch, co_await read_range(map, std::move(range), Direction::kForward, 1));
+    co_return batch.rows.empty() ? RowPointer() : batch.rows[0].row;
+  }
+
   Task<Status> lock_schema() override { return refuse_call<Ok>(); }
   Status change_catalog(CatalogChange) override { return make_refusal(); }
-  Task<Result<RowPointer>> read_row(MapId, std::string_view) override { return refuse_call<RowPointer>(); }
-  Task<Result<RowBatch>> read_range(MapId, KeyRange, Direction, size_t) override { return refuse_call<RowBatch>(); }
   Task<Result<RowPointer>> read_latest_row(MapId, std::string_view) override { return refuse_call<RowPointer>(); }
   Task<Result<RowBatch>> read_latest_range(MapId, KeyRange, size_t, Lsn&) override { return refuse_call<RowBatch>(); }
   Task<Result<std::vector<RowBatch>>> read_latest_ranges(MapId, std::span<const KeyRange>, size_t) override {
@@ -66,12 +78,13 @@ class CatalogEngine final : public EngineSession {
 
   CatalogPointer catalog_;
   Lsn current_lsn_;
+  RangeReader* row_reader_;
 };
 
 }  // namespace
 
-std::unique_ptr<EngineSession> create_catalog_engine(CatalogPointer catalog, Lsn current_lsn) {
-  return std::make_unique<CatalogEngine>(std::move(catalog), current_lsn);
+std::unique_ptr<EngineSession> create_catalog_engine(CatalogPointer catalog, Lsn current_lsn, RangeReader* row_reader) {
+  return std::make_unique<CatalogEngine>(std::move(catalog), current_lsn, row_reader);
 }
 
 }  // namespace sidedb

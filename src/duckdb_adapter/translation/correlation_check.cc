@@ -1,0 +1,74 @@
+#include "duckdb_adapter/translation/correlation_check.h"
+
+namespace sidedb {
+namespace {
+
+// Whether expression reads a column, and none before first_slot.
+bool reads_only_columns_from(const TranslationContext& context, const Expression& expression, size_t first_slot) {
+  std::optional<size_t> lowest_slot;
+  context.visit_slots(expression, [&](size_t slot) {
+    if (context.writer.get_slot(slot).kind == SlotKind::kColumn && context.writer.get_slot(slot).arguments.empty())
+      lowest_slot = std::min(slot, lowest_slot.value_or(slot));
+  });
+  return lowest_slot && *lowest_slot >= first_slot;
+}
+
+}  // namespace
+
+void CorrelationCheck::check_query(const PgQuery__SelectStmt& select) const {
+  if (!is_correlated()) return;
+  if (select.with_clause != nullptr || select.larg != nullptr)
+    context_.refuse_shape("WITH or a set operation in a correlated subquery");
+  if (context_.counts.correlated_queries != earlier_counts_.correlated_queries)
+    context_.refuse_shape("a correlated subquery inside another");
+  context_.check_not_volatile(earlier_counts_, "a correlated subquery");
+}
+
+void CorrelationCheck::check_block(const PgQuery__SelectStmt& select, const BlockShape& shape) const {
+  if (!is_correlated()) return;
+  const auto has_window = [&](const Target& target) {
+    return context_.contains_slot(*target.expression, SlotKind::kWindow);
+  };
+  if (shape.has_grouping_sets || std::ranges::any_of(shape.targets, has_window))
+    context_.refuse_shape("grouping sets or a window function in a correlated subquery");
+  const bool has_limit = select.limit_count != nullptr || select.limit_offset != nullptr;
+  if (shape.has_set_call && (has_limit || select.n_sort_clause != 0 || shape.is_total))
+    context_.refuse_shape("this use of a set-returning function in a correlated subquery");
+  // For an outer row without matches, DuckDB omits the total if it takes the targets for NULL then. It examines only
+  // the operators of their expressions.
+  const auto has_aggregate = [&](const Target& target) { return context_.contains_aggregate(*target.expression); };
+  if (shape.is_total && (select.having_clause != nullptr || select.n_distinct_clause != 0 ||
+                         select.n_sort_clause != 0 || has_limit || !std::ranges::all_of(shape.targets, has_aggregate)))
+    context_.refuse_shape("this form of an aggregate without GROUP BY in a correlated subquery");
+}
+
+bool CorrelationCheck::check_from_item(const ParseNode& item, size_t first_clause_slot, ItemPosition position) const {
+  const bool is_lateral = context_.has_reference(first_reference_, first_clause_slot, first_slot_);
+  if (is_lateral) ++context_.counts.correlated_queries;
+  if (item.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) {
+    if (is_lateral) context_.refuse_shape("a lateral reference out of a join");
+    return is_lateral;
+  }
+  const bool is_sole_function =
+      item.node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION && position == ItemPosition::kSole;
+  if (!is_sole_function && context_.has_reference(first_reference_, 0, first_clause_slot))
+    context_.refuse_shape("a FROM item that reads an outer query");
+  return is_lateral;
+}
+
+void CorrelationCheck::check_join(PgQuery__JoinType type, const ExpressionPointer& condition, const Relation& right,
+                                  size_t first_right_slot) const {
+  const bool is_inner = type == PG_QUERY__JOIN_TYPE__JOIN_INNER;
+  const bool is_left = type == PG_QUERY__JOIN_TYPE__JOIN_LEFT;
+  if (!is_inner && is_correlated()) context_.refuse_shape("an outer join that reads an outer query");
+  const bool is_unconditional = !condition || condition->constant == Value::make_boolean(true);
+  if (right.is_lateral && !is_inner && !(is_left && is_unconditional))
+    context_.refuse_shape("a lateral outer join with a condition");
+  for (const ExpressionPointer& conjunct : split_conjuncts(condition)) {
+    if (!context_.contains_slot(*conjunct, SlotKind::kSubquery)) continue;
+    if (right.is_lateral || !(is_inner || (is_left && reads_only_columns_from(context_, *conjunct, first_right_slot))))
+      context_.refuse_shape("a subquery in the condition of this join");
+  }
+}
+
+}  // namespace sidedb

@@ -1,0 +1,43 @@
+// The allow-list of correlated subqueries and lateral items. DuckDB turns them into joins, and does so correctly for a
+// single query block whose FROM clause does not depend on the outer row. Other shapes are refused with
+// TranslationContext::refuse_shape().
+#pragma once
+
+#include "duckdb_adapter/translation/translation_context.h"
+
+namespace sidedb {
+
+enum class ItemPosition : uint8_t { kSole, kAmongOthers };
+
+struct BlockShape {
+  std::span<const Target> targets;
+  bool is_total = false;  // it aggregates without keys
+  bool has_grouping_sets = false;
+  bool has_set_call = false;
+};
+
+// Create it before a part of a query is translated, and call the method for that part afterwards.
+class CorrelationCheck {
+ public:
+  // context must outlive it.
+  explicit CorrelationCheck(TranslationContext& context) : context_(context) {}
+
+  // Whether the part reads a column that is defined outside it.
+  bool is_correlated() const { return context_.has_reference(first_reference_, 0, first_slot_); }
+
+  void check_query(const PgQuery__SelectStmt& select) const;
+  void check_block(const PgQuery__SelectStmt& select, const BlockShape& shape) const;
+  // The columns of the item's FROM clause start at first_clause_slot. Returns true if the item reads one of them.
+  bool check_from_item(const ParseNode& item, size_t first_clause_slot, ItemPosition position) const;
+  // condition may be null. The columns of right start at first_right_slot.
+  void check_join(PgQuery__JoinType type, const ExpressionPointer& condition, const Relation& right,
+                  size_t first_right_slot) const;
+
+ private:
+  TranslationContext& context_;
+  const size_t first_reference_ = context_.referenced_columns.size();
+  const size_t first_slot_ = context_.writer.get_slot_count();
+  const ConstructCounts earlier_counts_ = context_.counts;
+};
+
+}  // namespace sidedb

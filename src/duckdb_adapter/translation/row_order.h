@@ -1,0 +1,41 @@
+// In PostgreSQL, the order of a sorted subquery, of VALUES or of a function's rows reaches the aggregates and window
+// functions above it, and queries rely on that. DuckDB's threads lose it, so such rows are numbered first, and the
+// number becomes a sort key.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace sidedb {
+
+struct TranslationContext;
+
+enum class OrderState : uint8_t {
+  kNone,         // it depends on PostgreSQL's plan too
+  kStreamed,     // DuckDB produces the rows in PostgreSQL's order
+  kUnavailable,  // PostgreSQL's rows have an order, and DuckDB's do not
+};
+
+// The order of rows that have passed through an operator which only PostgreSQL runs in order.
+constexpr OrderState lose_order(OrderState order) {
+  return order == OrderState::kNone ? order : OrderState::kUnavailable;
+}
+
+// The numbers of the rows at one stage of a query. They are computed only if they are used.
+class RowNumbering {
+ public:
+  // Create it before the rows' query is translated. context must outlive it.
+  explicit RowNumbering(TranslationContext& context);
+
+  // The name of the column with the numbers.
+  const std::string& use_column();
+  // The FROM item that adds the column to rows, which are a FROM clause with the given order; rows if it is not used.
+  std::string write_rows(std::string rows, OrderState order) const;
+
+ private:
+  TranslationContext& context_;
+  const size_t earlier_union_count_;
+  std::string column_name_;
+};
+
+}  // namespace sidedb

@@ -1,0 +1,78 @@
+#include "scan/snapshot_row_reader.h"
+
+#include <ranges>
+
+namespace sidedb {
+namespace {
+
+// A request takes about as long as copying this many rows. A map is copied once its searches have taken as long as the
+// copy would.
+constexpr uint64_t kCopiedRowsPerRequest = 256;
+constexpr uint64_t kMinimumSearchesBeforeCopy = 16;
+// Reads of this many rows belong to a sequential pass, which a copy would not speed up.
+constexpr size_t kMinimumSequentialRows = 512;
+constexpr uint64_t kRowsPerCopyRequest = 4096;
+
+RowBatch search_rows(const std::vector<KeyedRow>& rows, const KeyRange& range, Direction direction, size_t row_limit) {
+  const auto begin = std::ranges::lower_bound(rows, range.begin, {}, &KeyedRow::key);
+  const auto end =
+      std::partition_point(begin, rows.end(), [&](const auto& row) { return range.is_before_end(row.key); });
+  const ptrdiff_t row_count = std::min<size_t>(end - begin, row_limit);
+  RowBatch batch;
+  if (direction == Direction::kForward) {
+    batch.rows.assign(begin, begin + row_count);
+    if (row_count < end - begin) batch.remaining = {begin[row_count].key, range.end};
+  } else {
+    std::reverse_copy(end - row_count, end, std::back_inserter(batch.rows));
+    if (row_count < end - begin) batch.remaining = {range.begin, batch.rows.back().key};
+  }
+  return batch;
+}
+
+}  // namespace
+
+SnapshotRowReader::~SnapshotRowReader() {
+  for (const MapState& state : std::views::values(maps_)) budget_.available_bytes += state.size_bytes;
+}
+
+Task<Result<RowBatch>> SnapshotRowReader::read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) {
+  if (range.is_empty()) co_return RowBatch{};
+  MapState& state = maps_[map];
+  if (!state.rows && row_limit < kMinimumSequentialRows && state.search_count != UINT64_MAX &&
+      ++state.search_count > kMinimumSearchesBeforeCopy + snapshot_->estimate_row_count(map) / kCopiedRowsPerRequest) {
+    state.search_count = UINT64_MAX;  // one attempt only
+    SIDEDB_CO_TRY(co_await copy_map(map, state));
+  }
+  if (state.rows) co_return search_rows(*state.rows, range, direction, row_limit);
+  co_return co_await fetch_rows({map, std::move(range), snapshot_->get_lsn(), row_limit, direction});
+}
+
+Task<Result<RowBatch>> SnapshotRowReader::fetch_rows(ExportRows request) {
+  pending_response_ = start_task(page_client_.export_rows(std::move(request)));
+  SIDEDB_CO_ASSIGN(RangeReadResult response, co_await pending_response_);
+  RowBatch batch{.remaining = std::move(response.remaining)};
+  batch.rows.reserve(response.rows.size());
+  for (KeyedVersion& row : response.rows) batch.rows.push_back({std::move(row.key), RowPointer(row.version.row)});
+  co_return batch;
+}
+
+Task<Status> SnapshotRowReader::copy_map(MapId map, MapState& state) {
+  std::vector<KeyedRow> rows;
+  for (std::optional<KeyRange> range = KeyRange(); range;) {
+    SIDEDB_CO_ASSIGN(RowBatch batch, co_await fetch_rows({map, *range, snapshot_->get_lsn(), kRowsPerCopyRequest}));
+    uint64_t batch_bytes = 0;
+    for (const KeyedRow& row : batch.rows) batch_bytes += sizeof row + row.key.size() + row.row.get_memory_bytes();
+    if (batch_bytes > budget_.available_bytes) {
+      budget_.available_bytes += std::exchange(state.size_bytes, 0);
+      co_return Ok{};
+    }
+    budget_.available_bytes -= batch_bytes;
+    state.size_bytes += batch_bytes;
+    std::ranges::move(batch.rows, std::back_inserter(rows));
+    range = std::move(batch.remaining);
+  }
+  state.rows = std::move(rows);
+  co_return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,253 @@
+"""The query shapes that DuckDB answers wrongly have PostgreSQL's result on the scan endpoint.
+
+Each query also names its executor, so that a common shape cannot move to the slower row executor unnoticed.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support.cluster import run_cluster, run_psql
+from support.postgres import load_query_result
+from support.sql_results import run_prepared_statement, run_simple_query
+
+SCHEMA = """
+CREATE TABLE crates (id int PRIMARY KEY, dock int, slot int, weight int, label text, tags text[]);
+INSERT INTO crates VALUES (1, 1, 1, 10, 'x', '{a,b,c}'), (2, 1, 0, 20, '5', '{d}'), (3, 2, 2, 40, '6', NULL),
+  (4, 2, NULL, 80, 'ÿes', '{f,e}'), (5, NULL, NULL, 160, NULL, '{}');
+CREATE TABLE docks (id int PRIMARY KEY, capacity int);
+INSERT INTO docks VALUES (1, 20), (3, NULL), (4000, 1);
+CREATE TABLE serials (id int PRIMARY KEY, bucket int);
+CREATE INDEX ON serials (bucket);
+"""
+SERIAL_ROWS = "SELECT n AS id, n % 100 AS bucket FROM generate_series(1, 60000) n"
+DESCENDING = "(SELECT n, n % 50 AS k FROM generate_series(1, 300000) n ORDER BY n DESC) s"
+DRAWS = "FROM generate_series(1, 2000) n"
+
+DUCKDB_QUERIES = [
+    # Window frames
+    "SELECT id, sum(weight) OVER (ORDER BY dock RANGE BETWEEN 1 PRECEDING AND 0 PRECEDING) FROM crates",
+    "SELECT id, sum(weight) OVER (ORDER BY dock::numeric(3,1) RANGE BETWEEN 0.0 FOLLOWING AND 2 FOLLOWING) FROM crates",
+    "SELECT id, count(*) OVER (ORDER BY date '2020-01-01' + dock RANGE BETWEEN '0 days' FOLLOWING AND '1 day' FOLLOWING)"
+    " FROM crates",
+    "SELECT id, sum(weight) OVER (PARTITION BY dock, dock), sum(weight) OVER (PARTITION BY dock, slot) FROM crates",
+    "SELECT c.id, count(*) OVER (PARTITION BY c.dock, d.id), count(*) OVER (PARTITION BY c.dock, c.slot)"
+    " FROM crates c JOIN docks d ON c.dock = d.id",
+    "SELECT id, first_value(id) OVER (ROWS BETWEEN CURRENT ROW AND CURRENT ROW) FROM crates",
+    "SELECT max(n), max(total) FROM (SELECT row_number() OVER () AS n, sum(id::bigint) OVER (ROWS UNBOUNDED PRECEDING)"
+    " AS total FROM (TABLE serials UNION ALL TABLE serials) u) s",
+    "SELECT count(*) FROM (SELECT row_number() OVER () AS n, count(*) OVER (ROWS UNBOUNDED PRECEDING) AS m"
+    " FROM serials) s WHERE n <> m",
+    # Correlated subqueries
+    "SELECT id, EXISTS (SELECT FROM crates i WHERE i.id = o.id AND i.weight <> o.slot) FROM crates o",
+    "SELECT id FROM crates o WHERE NOT EXISTS (SELECT FROM crates i WHERE o.slot IS DISTINCT FROM i.slot)",
+    "SELECT id, (SELECT count(*) + o.slot FROM crates i WHERE i.id = o.dock AND i.dock = o.dock) FROM crates o",
+    "SELECT id, slot > ANY (SELECT i.slot FROM crates i WHERE i.dock = o.dock) FROM crates o",
+    "SELECT id, (SELECT sum(weight / slot) FROM crates c WHERE c.id = d.id) FROM docks d",
+    "SELECT d.id, c.id FROM docks d LEFT JOIN LATERAL"
+    " (SELECT id FROM crates WHERE dock = d.id ORDER BY weight DESC LIMIT 1) c ON true",
+    "SELECT id FROM crates WHERE EXISTS (SELECT FROM unnest(tags) tag WHERE tag > 'c')",
+    "SELECT d.id, c.id FROM docks d LEFT JOIN crates c"
+    " ON c.dock = d.id AND c.weight = (SELECT max(weight) FROM crates i WHERE i.dock = c.dock)",
+    "WITH w AS (TABLE docks) SELECT id, (SELECT count(*) FROM w FULL JOIN crates i USING (id) WHERE i.dock = o.dock)"
+    " FROM crates o",
+    # Expression rules
+    "SELECT id FROM crates WHERE NOT (dock = slot OR (dock IS NULL AND slot IS NULL))",
+    "SELECT id FROM crates WHERE weight * -1 <> (-2147483648)::int",
+    "SELECT id FROM crates WHERE label LIKE 'ÿ_s'",
+    "SELECT count(*) FROM crates a JOIN (crates a CROSS JOIN docks d (d1, d2)) j ON j.d1 = 1",
+    # Joins above LIMIT and OFFSET
+    "SELECT count(*) FROM (SELECT id FROM serials ORDER BY id LIMIT 5) s JOIN docks d USING (id) WHERE capacity = 1",
+    "SELECT s.id FROM (SELECT id FROM serials ORDER BY id OFFSET 10) s JOIN docks d USING (id)",
+    "SELECT count(*) FROM (SELECT id FROM serials OFFSET 1) s JOIN (VALUES (40000), (40001)) t (id) USING (id)",
+    # Guarded expressions
+    "SELECT sum(weight / slot) FILTER (WHERE slot > 0), sum(label::int) FILTER (WHERE label ~ '^[0-9]$') FROM crates",
+    "SELECT id, max(weight / slot) FILTER (WHERE slot > 0) OVER (ORDER BY id) FROM crates",
+    "SELECT array_agg(id ORDER BY weight / slot) FILTER (WHERE slot > 0) FROM crates",
+    "SELECT id, coalesce(nullif(id, 1), 9 / slot), coalesce(weight, 9 / slot) FROM crates",
+    "SELECT id, CASE WHEN slot > 0 THEN weight / slot IN (1, 2, 3, 4, 5, 6, 7, 20) END FROM crates",
+    "SELECT id, coalesce(weight, (SELECT i.weight FROM crates i WHERE i.dock = o.dock)) FROM crates o",
+    "SELECT id, CASE WHEN id > 9 THEN (SELECT id FROM docks) ELSE (SELECT id FROM docks WHERE id = dock) END FROM crates",
+    "SELECT id, CASE WHEN id > 4 THEN (SELECT id FROM docks) END FROM crates",
+    # Ordered input
+    f"SELECT k, md5(array_agg(n)::text), md5(string_agg(n::text, ',')) FROM {DESCENDING} GROUP BY k",
+    f"WITH w AS (SELECT n FROM {DESCENDING} WHERE k < 9) SELECT md5(json_agg(n)::text) FROM w",
+    "SELECT sum(n * position), sum(step) FROM"
+    f" (SELECT n, row_number() OVER () AS position, lag(n) OVER () - n AS step FROM {DESCENDING}) t",
+    f"SELECT md5(ARRAY(SELECT n FROM {DESCENDING})::text)",
+    f"SELECT n, count(*) OVER (), (SELECT capacity FROM docks WHERE id = k) FROM {DESCENDING} LIMIT 1",
+    "SELECT DISTINCT ON (dock) dock, id, generate_series(1, 2) FROM crates ORDER BY dock, id",
+    "SELECT id, upper(unnest(tags)) || label FROM crates ORDER BY id LIMIT 5 OFFSET 1",
+    "SELECT string_agg(DISTINCT label, '|' ORDER BY label DESC), json_object_agg(id, slot ORDER BY -id) FROM crates",
+    # Volatile functions
+    f"SELECT count(*) {DRAWS} WHERE floor(random() * 3)::int IN (0, 1, 2)",
+    f"SELECT count(*) {DRAWS} WHERE floor(random() * 2)::int = ANY (ARRAY[0, 1])",
+    f"SELECT count(DISTINCT n) > 1500 {DRAWS}, docks WHERE random() < 0.5",
+    f"WITH w AS (SELECT random() AS r {DRAWS}) SELECT count(*) FROM w a JOIN w b USING (r) LIMIT 1",
+]  # fmt: skip
+
+ROW_EXECUTOR_QUERIES = [
+    # Correlated subqueries
+    "SELECT id FROM crates o WHERE EXISTS (SELECT FROM (SELECT slot FROM crates WHERE o.weight > weight) i"
+    " WHERE i.slot <> o.weight)",
+    "SELECT id, (SELECT 1 FROM docks d WHERE d.id = c.id HAVING max(capacity) IS NULL) FROM crates c",
+    "SELECT id, total FROM docks d, LATERAL (SELECT sum(weight) AS total FROM crates WHERE dock = d.id ORDER BY 1) s",
+    "SELECT id, (WITH w AS (SELECT c.weight) SELECT (SELECT weight FROM w WHERE c.dock = 1 LIMIT 1)) FROM crates c",
+    "SELECT id, (WITH w AS MATERIALIZED (SELECT id FROM docks WHERE id > c.slot) SELECT c.id NOT IN (TABLE w))"
+    " FROM crates c",
+    "SELECT id FROM docks d WHERE NOT EXISTS (SELECT FROM crates c WHERE c.dock = 1 AND NOT EXISTS"
+    " (SELECT FROM serials s WHERE s.id = c.id AND s.bucket <= d.capacity))",
+    "SELECT * FROM docks a, docks b JOIN LATERAL (SELECT a.id + b.id AS n) l ON n < 0 RIGHT JOIN docks c ON true",
+    "SELECT c.id, d.id FROM crates c FULL JOIN docks d ON c.id = d.id AND c.weight > (SELECT min(id) FROM docks)",
+    "SELECT id FROM crates WHERE (dock, weight) = (SELECT 1, max(capacity) FROM docks)",
+    "WITH RECURSIVE a (n) AS (SELECT 1 UNION ALL (WITH RECURSIVE b (n) AS (SELECT 1 UNION ALL"
+    " (TABLE a UNION ALL TABLE b)) TABLE b)) SELECT * FROM a LIMIT 3",
+    "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT EXISTS (SELECT FROM r WHERE n = 5)",
+    "SELECT generate_series(timestamp '2020-01-01', 'infinity', '1 day') LIMIT 2",
+    "SELECT generate_series(1, generate_series(1, id)) FROM crates",
+    "SELECT ARRAY(SELECT '1 2'::int2vector FROM docks)",
+    # Guarded expressions
+    "SELECT id, CASE WHEN slot > 0 THEN (SELECT c.weight / c.slot) END FROM crates c",
+    "SELECT id, coalesce(weight, (SELECT max(label::int) FROM crates)) FROM crates",
+    # Ordered input
+    "SELECT id, string_agg(tag, '') FROM crates, unnest(tags) tag GROUP BY id",
+    "SELECT id, ARRAY(SELECT upper(tag) FROM unnest(tags) tag) FROM crates",
+    "WITH w AS MATERIALIZED (SELECT id FROM serials ORDER BY id DESC) SELECT md5(array_agg(id)::text) FROM w",
+    # Volatile functions
+    f"SELECT count(DISTINCT (SELECT gen_random_uuid() WHERE n / 5000 = 0)) {DRAWS}",
+    f"SELECT count(DISTINCT m) FROM (SELECT 0 * n AS zero {DRAWS}) z,"
+    " LATERAL (SELECT m FROM generate_series(1, 3) m WHERE zero = 0 ORDER BY random() LIMIT 1) l",
+    f"SELECT count(*) > 0 {DRAWS} WHERE random() < 0.4 AND random() > 0.6",
+    f"SELECT sum(random()) = sum(random()) {DRAWS}",
+    # Its reads: more rows than the primary's budget, backward, and by key and index often enough to copy the maps.
+    "SELECT count(*), sum((SELECT sum(i.id) FROM serials i WHERE i.id IN (s.id + 1, s.id + 2) HAVING true)) FROM serials s",
+    "SELECT sum((SELECT max(id) FROM serials WHERE bucket = n % 120 AND id < n * 20 HAVING true))"
+    " FROM generate_series(1, 3000) n",
+    "SELECT (SELECT id FROM serials ORDER BY id DESC LIMIT 1 OFFSET 3000) FROM pg_namespace WHERE nspname = 'public'",
+]  # fmt: skip
+
+RACING_QUERIES = [
+    "SELECT id FROM (SELECT id FROM crates ORDER BY id LIMIT 2) c JOIN (SELECT 3 AS id) t USING (id)",
+    "SELECT sum(id) OVER () FROM (SELECT id FROM docks WHERE id = 9 UNION ALL SELECT id FROM crates) u",
+    "SELECT count(DISTINCT n) FROM (SELECT bucket, row_number() OVER () AS n FROM"
+    " (SELECT bucket FROM serials WHERE id < 9000 UNION ALL SELECT bucket FROM serials WHERE id > 51000) u) s"
+    " LEFT JOIN docks ON id = bucket",
+]
+
+REFUSED_QUERIES = [
+    "SELECT variance(n * 1e-9000) FROM generate_series(1, 3) n",
+    "SELECT (SELECT min(i.id) FROM crates i GROUP BY GROUPING SETS (o.id, i.id) HAVING o.id = i.id) FROM crates o",
+    "SELECT slot AS a, slot AS b FROM crates GROUP BY a, ROLLUP (b)",
+]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    settings = ["scan_worker.thread_count=4", "scan_worker.memory_bytes=1073741824"]
+    with run_cluster(tmp_path_factory.mktemp("cluster"), settings=settings) as started_cluster:
+        yield started_cluster
+
+
+@pytest.fixture(scope="module")
+def connections(cluster, postgres):
+    for url in (cluster.primary_url, postgres.url):
+        run_psql(url, "-c", SCHEMA)
+    run_psql(postgres.url, "-c", f"INSERT INTO serials {SERIAL_ROWS}", "-c", "ANALYZE")
+    load_query_result(cluster, postgres, "serials", SERIAL_ROWS)
+    options = "-c statement_timeout=20s"
+    with cluster.connect_scan(options=options) as scan, postgres.connect(options=options) as reference:
+        yield scan, reference
+
+
+def assert_same_outcome(connections, query):
+    actual, expected = (run_simple_query(connection, query) for connection in connections)
+    assert actual == expected, actual.message
+    assert expected.sqlstate in (None, "21000"), expected.message
+
+
+def runs_on_duckdb(scan, query):
+    """DuckDB draws boxes around the operators of a plan."""
+    return scan.execute(f"EXPLAIN {query}".encode()).fetchone()[0].startswith("┌")
+
+
+@pytest.mark.parametrize("query", DUCKDB_QUERIES)
+def test_query_on_duckdb(connections, query):
+    assert_same_outcome(connections, query)
+    assert runs_on_duckdb(connections[0], query)
+
+
+@pytest.mark.parametrize("query", ROW_EXECUTOR_QUERIES)
+def test_query_on_row_executor(connections, query):
+    assert_same_outcome(connections, query)
+    assert not runs_on_duckdb(connections[0], query)
+
+
+@pytest.mark.parametrize("query", REFUSED_QUERIES)
+def test_query_that_neither_executor_can_run_is_refused(connections, query):
+    assert run_simple_query(connections[0], query).sqlstate == "0A000"
+
+
+@pytest.mark.parametrize("query", RACING_QUERIES)
+def test_result_does_not_depend_on_the_order_of_threads(cluster, connections, query):
+    expected = run_simple_query(connections[1], query)
+
+    def run_queries(_):
+        with cluster.connect_scan() as scan:
+            return [outcome for _ in range(40) if (outcome := run_simple_query(scan, query)) != expected]
+
+    with ThreadPoolExecutor(6) as pool:
+        assert not any(pool.map(run_queries, range(6)))
+
+
+def test_parameter_that_duckdb_cannot_take_moves_the_statement(connections):
+    query = "SELECT id, nth_value(weight, $1) OVER (ORDER BY id) FROM crates"
+    for count in ("2", None, "1"):
+        actual, expected = (run_prepared_statement(connection, query, [count]) for connection in connections)
+        assert actual == expected
+
+
+def test_row_executor_reads_the_snapshot_and_obeys_timeouts(cluster, connections):
+    query = "SELECT (SELECT sum(capacity) FROM docks WHERE id = n HAVING true) FROM generate_series(1, 1) n"
+    with cluster.connect_scan() as scan:
+        scan.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert scan.execute(query).fetchone() == (20,)
+        run_psql(cluster.primary_url, "-c", "UPDATE docks SET capacity = 21 WHERE id = 1")
+        assert scan.execute(query).fetchone() == (20,)
+        scan.execute("COMMIT")
+        assert scan.execute(query).fetchone() == (21,)
+        run_psql(cluster.primary_url, "-c", "UPDATE docks SET capacity = 20 WHERE id = 1")
+        assert run_simple_query(scan, f"{query}, LATERAL (SELECT FROM docks FOR UPDATE) d").sqlstate == "25006"
+        scan.execute("SET statement_timeout = '200ms'")
+        assert run_simple_query(scan, "SELECT sum(random()) FROM serials a, serials b").sqlstate == "57014"
+
+
+@pytest.mark.parametrize(
+    "aggregate", ["length(string_agg('port' || n % 7, ',' ORDER BY n))", "(array_agg(n ORDER BY -n))[2]"]
+)
+def test_ordered_aggregate_of_many_groups_fits_in_memory(connections, aggregate):
+    groups = f"SELECT {aggregate} AS value FROM generate_series(1, 2000000) n GROUP BY n % 100000"
+    assert_same_outcome(connections, f"SELECT sum(value) FROM ({groups}) s")
+
+
+def test_nan_in_scaled_numeric_column(cluster, postgres, connections):
+    """The NaN of the large table is in its last row, so a streaming query meets it after many others."""
+    schema = "CREATE TABLE few (id int PRIMARY KEY, price numeric(4,1)); "
+    schema += "CREATE TABLE many (id int PRIMARY KEY, price numeric(10,2))"
+    many_rows = (
+        "SELECT id, CASE id WHEN 400000 THEN 'NaN' ELSE id % 9.0 END AS price FROM generate_series(1, 400000) id"
+    )
+    for url in (cluster.primary_url, postgres.url):
+        run_psql(url, "-c", schema, "-c", "INSERT INTO few VALUES (1, 'NaN'), (2, 5), (3, NULL), (4, -1.5)")
+    run_psql(postgres.url, "-c", f"INSERT INTO many {many_rows}")
+    load_query_result(cluster, postgres, "many", many_rows)
+    for query in (
+        "SELECT *, price * 2, price::float8, price::text FROM few ORDER BY 2",
+        "SELECT sum(price), min(price), max(price), avg(price) FILTER (WHERE id > 1) FROM few",
+        "SELECT id FROM few WHERE price > 4",
+        "SELECT id FROM few WHERE price = 'NaN' OR price IN (5, -1.5)",
+        "SELECT few.price, count(*) FROM few JOIN many USING (price) GROUP BY ROLLUP (1)",
+        "SELECT x::numeric(5,2) FROM (VALUES ('NaN'::float8), (1.005)) t (x)",
+        "SELECT price FROM many",
+        "SELECT id::numeric FROM serials UNION ALL SELECT sum(price) FROM many",
+    ):
+        assert_same_outcome(connections, query)
+        assert runs_on_duckdb(connections[0], query), query
