@@ -104,3 +104,60 @@ shared machine; the worker's CPU milliseconds as median (maximum) of 7 runs, wit
 
 So a routine costs about 100 ns more per row than DuckDB's function. Each can get a vectorized form when a workload
 needs it; the random comparison then checks that form.
+
+## Wrong answers from DuckDB
+
+Comparison with PostgreSQL's regression SQL and with DuckDB's public reports showed wrong rows for window frames,
+correlated subqueries, joins above `LIMIT`, NULL logic, volatile functions and aggregates over sorted input. Most of them
+are also in DuckDB 1.5.1, and a third remain without its optimizer.
+
+| Option | Verdict |
+| --- | --- |
+| Upgrade, or disable the optimizer | Neither removes them all, and without the optimizer a join is a cross product |
+| Refuse each known shape | A deny-list ends only where the search ends, and it refuses valid queries |
+| Allow-lists of optimizer passes and of query shapes, with the primary's executor for the other shapes | Chosen |
+
+**The row executor.** The worker already ran the primary's planner and executor for catalog queries. It now gives them
+the snapshot's rows through `ExportRows`, on the page servers' bulk port, so they yield to transactions like any scan.
+Every refusal of the translator leads there, which also removed most of the scan endpoint's own `0A000` list. A lookup by
+key costs one request, so a map is copied into memory once its lookups have cost as much as the copy would (at most a
+quarter of `memory_bytes` for all statements). The executor has one thread, does not spill, and lacks grouping sets and
+statistical aggregates; a statement that needs both executors is refused. Running only a subtree there was not tried.
+
+**Optimizer** (`optimizer_rules.cc`). These do not run:
+
+| Pass or rule | Reason |
+| --- | --- |
+| Equal-or-null | `NOT (a = b OR (a IS NULL AND b IS NULL))` became true for one NULL |
+| Move constants | `x * -1 <> -2147483648` became false |
+| Removal of the join with a subquery's outer values | Only for a plan in which each such join is a plain equality, and no expression above one can fail. With `<>` it mistook NULLs |
+| Join filters below `LIMIT` | Removed afterwards. They changed the counted rows if the build side finished before the scan began |
+| Duplicate groups | It merges the keys of different grouping sets |
+| `CASE` simplification | `CASE WHEN true` keeps the operands of `COALESCE` from being computed ahead |
+| Statistics, filter pull-up, filters into `WITH`, unnest, the other expression rules | No known fault, but no gain on the analyst queries or TPC-H. The table scan reports no statistics |
+
+**Shapes.** `correlation_check.cc` lists the correlated queries that DuckDB gets. `row_order.h` numbers ordered rows for
+the aggregates and windows above them. A volatile function stays in DuckDB only in a select list, or once in `WHERE`
+behind an `OFFSET 0`. `FILTER` becomes a `CASE` around each argument. A scalar subquery under `CASE` is counted
+separately, so that its error is raised only in its branch; one that contains a division or a parsing cast goes to the
+row executor. Two more methods are replaced in `duckdb_library.cc`: the comparison of window partitions, and the
+detection of correlation, which took every operator above a `WITH` reference for correlated.
+
+**Ordered aggregates.** With `ORDER BY`, DuckDB gives each group of more than 16 rows a buffer of 2,048, so 100,000 groups
+of 20 rows exhausted 4 GiB. They are now collected unordered, each with a sort key, and sorted per list. The test runs
+them in 1 GiB. A correlated `ARRAY(SELECT ... ORDER BY ...)` still uses DuckDB's form.
+
+**NaN in `numeric(p, s)`** (`nan_handling.h`).
+
+| Option | Verdict |
+| --- | --- |
+| The largest integer as NaN inside `DECIMAL` | Right for comparisons, wrong for every cast and sum. Reasoned only |
+| Ask the page servers before each query | One more round trip for every query with a numeric. Reasoned only |
+| Start again with the exact type, and ask only if rows must be sent before the scans end | Chosen. Aggregates and short results pay nothing |
+
+**Found by `test_random_shapes.py`,** which uses small integers so that conditions match often: the `WITH` fault above (1
+of 80 queries), and an internal error of `sum(x) OVER ()` in 3% of its runs when a thread had no rows. Such a window now
+has a constant partition key.
+
+Wrong guess: that optimizer extensions in the `DBConfig` of the constructor are used. DuckDB does not copy them, so the
+first version ran without filter pushdown, and only the test of join filters showed it.

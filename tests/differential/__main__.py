@@ -17,9 +17,11 @@ from differential.comparison import Comparison, Verdict
 from differential.execution import run_statement
 from differential.psql_scripts import read_psql_script
 from differential.report import Report
+from differential.sqllogictest_scripts import read_sqllogictest
 from differential.statements import rewrite_for_coverage
 
-READERS = {".sql": read_psql_script}  # by file suffix; a reader returns the Statements of a path
+# By file suffix. A reader returns the Statements of a path.
+READERS = {".sql": read_psql_script, ".test": read_sqllogictest}
 EXCLUSIONS_FILE = Path(__file__).parent / "exclusions.toml"
 DATABASE_NAME = "sidedb"  # as in the URLs of a cluster
 CLUSTER_SETTINGS = ["statement_row_budget=100000000"]

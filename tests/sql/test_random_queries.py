@@ -1,6 +1,6 @@
 """Seeded random expressions and queries give PostgreSQL's values, types and SQLSTATEs, or are refused.
 
-SIDEDB_QUERY_SEEDS=100 runs more seeds.
+SIDEDB_QUERY_SEEDS=100 runs more seeds, and SIDEDB_FIRST_QUERY_SEED=1000 other ones.
 """
 
 import collections
@@ -15,7 +15,8 @@ from support.postgres import load_query_result
 from support.random_queries import COLUMNS, TIME_ZONES, QueryGenerator
 from support.sql_results import run_simple_query
 
-SEEDS = range(int(os.environ.get("SIDEDB_QUERY_SEEDS", "2")))
+FIRST_SEED = int(os.environ.get("SIDEDB_FIRST_QUERY_SEED", "0"))
+SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("SIDEDB_QUERY_SEEDS", "2")))
 ROW_COUNT = 24
 EXPRESSION_COUNT = 400
 QUERY_COUNT = 200
@@ -75,10 +76,10 @@ class Comparison:
         else:
             self.differences.append(f"{statement}\n  expected {expected}\n  actual {actual}")
 
-    def check_counts(self, maximum_refused_share):
+    def check_counts(self, maximum_refused_share, minimum_nonempty_share=0.5):
         assert not self.differences, "\n".join(self.differences)
         assert self.counts["refused"] <= maximum_refused_share * self.counts["total"], self.counts
-        assert self.counts["nonempty"] >= 0.5 * self.counts["total"], self.counts
+        assert self.counts["nonempty"] >= minimum_nonempty_share * self.counts["total"], self.counts
 
 
 @pytest.fixture(scope="module", params=SEEDS)
