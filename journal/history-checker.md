@@ -32,6 +32,16 @@ The checker was written from the interface and the documents, by a model that ha
 - Partitions use one network namespace per node and a wrong neighbour entry, which drops frames silently in one
   direction. Full disks are a tmpfs that is shrunk to its contents. Both need root, so they are the option `--namespaces`.
 
+### SERIALIZABLE, savepoints, constraints and load modes
+
+- The reads of a `SERIALIZABLE` transaction that has written are checked twice: at its snapshot, and at its commit.
+- Writes under a savepoint that is rolled back are checked as reads, and are no part of a row's version order.
+- The graph needs each load's version to name itself, and neither a deletion nor an `update` of a missing row does. One
+  could enumerate the orders of each row, but constraints relate rows, and `replace-table` touches all of them. So two
+  small tables have a checker of their own. A counter that is locked just before COMMIT orders the transactions, LSNs
+  order the loads, and a search merges the two sequences over whole states. It checks only what succeeded: whether a
+  refusal was needed is not decided.
+
 ## Campaign
 
 Commit 33b6cc1, seeds 201-230, `--duration 80 --namespaces`, six clusters at a time on a 32-core machine whose load

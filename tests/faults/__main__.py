@@ -40,6 +40,7 @@ def summarize_history(records, violations):
         "load_attempts": (
             attempt.result["state"] if attempt.result else f"exit {attempt.exit_code}" for attempt in attempts
         ),
+        "published_modes": (load.mode for load in loads if any(attempt.result for attempt in load.attempts)),
         "violations": (violation.rule for violation in violations),
     }
     return {name: dict(collections.Counter(sorted(keys))) for name, keys in values.items()}

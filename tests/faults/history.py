@@ -39,7 +39,7 @@ def compute_expected_contents(row_id, writer):
 class Statement:
     """A statement that succeeded on ids first_id to last_id. The rows of a write are the version that it replaced."""
 
-    kind: str  # read, lock, update, upsert, insert or delete
+    kind: str  # read, lock, update, upsert, insert or delete; or savepoint or rollback (to it), which have no ids
     table: str
     first_id: int
     last_id: int
@@ -75,6 +75,26 @@ class Transaction:
     pinned_position: Position | None = None  # the value of sidedb.snapshot_lsn
     sqlstate: str | None = None
     error_message: str | None = None
+    is_serializable: bool = False  # is_repeatable_read is set too
+    # These are for the constrained tables, which have no Statements. A read lasts from commit_start to commit_end.
+    changes: list = field(default_factory=list)  # of [table, id, old row, new row]; either row may be None
+    commit_number: int | None = None
+    constrained_rows: list | None = None
+
+    def list_writes(self):
+        """The statements that wrote a row and were not rolled back to a savepoint."""
+        writes, savepoint_count = [], 0
+        for statement in self.statements:
+            if statement.kind == "savepoint":
+                savepoint_count = len(writes)
+            elif statement.kind == "rollback":
+                del writes[savepoint_count:]
+            elif statement.has_written():
+                writes.append(statement)
+        return writes
+
+    def has_written(self):
+        return bool(self.changes or self.list_writes())
 
 
 @dataclass(slots=True)
@@ -96,6 +116,8 @@ class Load:
     row_ids: dict  # by table
     since: Position | None = None
     attempts: list = field(default_factory=list)
+    mode: str = "upsert"
+    values: dict | None = None  # only for the constrained tables: by table, the value for each of row_ids
 
 
 @dataclass(slots=True)

@@ -307,3 +307,21 @@ def test_keep_newer_excuses_no_omission_outside_its_position_in_the_order():
     # The next version is a transaction's, which replaced version 2, or that of a load with a lower LSN.
     assert list_omission_rules(12, make_transaction(4, make_read(1, 2, 9.5), make_write(0, 2, 13))) == ["missing row"]
     assert list_omission_rules(10.5, make_load(matching_id, "replace", [0], 10, 11, 20)) == ["missing row"]
+
+
+@pytest.mark.parametrize(("is_serializable", "expected_rules"), [(False, []), (True, ["no consistent order"])])
+def test_write_skew_is_reported_only_for_serializable_transactions(is_serializable, expected_rules):
+    fields = {"is_repeatable_read": True, "is_serializable": is_serializable}
+    first = make_transaction(2, make_read(1, INITIAL, 2), make_write(0, INITIAL, 2.2), **fields)
+    second = make_transaction(3, make_read(0, INITIAL, 2), make_write(1, INITIAL, 2.2), **fields)
+    assert list_rules(first) == []
+    assert list_rules(first, second) == expected_rules
+
+
+def test_a_write_that_is_rolled_back_to_a_savepoint_must_leave_nothing():
+    savepoint, rollback = (Statement(kind, "", 0, -1, None, 2, 2) for kind in ("savepoint", "rollback"))
+    undone = [savepoint, make_write(0, INITIAL, 2), make_read(0, 2, 2.2), rollback]
+    transaction = make_transaction(2, *undone, make_read(0, INITIAL, 2.4), make_write(1, INITIAL, 2.6))
+    assert list_rules(transaction, make_transaction(3, make_read(0, INITIAL, 4))) == []
+    assert list_rules(transaction, make_transaction(3, make_read(0, 2, 4))) == ["dirty read"]
+    assert list_rules(make_transaction(2, *undone, make_read(0, 2, 2.4))) == ["dirty read"]

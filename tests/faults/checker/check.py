@@ -1,5 +1,6 @@
 """Checks a history against the promises. It uses nothing but the records."""
 
+from faults.checker.constrained_order import check_constrained_tables
 from faults.checker.event_graph import Event, describe_cycle
 from faults.checker.outcomes import check_sequence_values, resolve_loads, resolve_transactions
 from faults.checker.reads import ReadChecker
@@ -22,7 +23,8 @@ def check_history(records):
     check_load_refusals(loads, histories, violations)
     read_checker = ReadChecker(histories, violations)
     for transaction in transactions:
-        read_checker.check_transaction(transaction)
+        read_checker.check_transaction(transaction, writers.get(transaction.id))
+    check_constrained_tables(transactions, writers, violations)
 
     events = [event for writer in writers.values() for event in (writer.event, writer.since_event) if event]
     for position in select_records(records, Position):

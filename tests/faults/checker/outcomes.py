@@ -30,7 +30,7 @@ def resolve_transactions(transactions, final_state, violations):
         name = f"transaction {transaction.id}"
         if (transaction.sqlstate or "").startswith(FORBIDDEN_SQLSTATE_PREFIXES):
             violations.append(Violation("unexpected error", f"{name}: {transaction.error_message}"))
-        if not any(statement.has_written() for statement in transaction.statements):
+        if not transaction.has_written():
             continue
         is_acknowledged = transaction.outcome == "committed"
         if is_acknowledged and transaction.id not in committed_ids:
@@ -64,9 +64,10 @@ def check_load_results(load, publish_lsn, violations):
         violations.append(Violation("repeated publish", description))
     if any(result["rows"] != sum(map(len, load.row_ids.values())) for result in results):
         violations.append(Violation("wrong load row count", description))
-    # Exit code 1 says that no retry can succeed. The only cause that the recorder provides is a conflict.
+    # Exit code 1 says that no retry can succeed. The recorder provides only conflicts and violated constraints.
     is_refused = any(attempt.exit_code == 1 for attempt in load.attempts)
-    if is_refused and (load.policy != "fail" or (publish_lsn is not None and load.attempts[-1].exit_code == 1)):
+    may_be_refused = load.policy == "fail" or load.values
+    if is_refused and (not may_be_refused or (publish_lsn is not None and load.attempts[-1].exit_code == 1)):
         violations.append(Violation("wrong load refusal", description))
 
 

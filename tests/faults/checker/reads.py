@@ -28,21 +28,30 @@ class ReadChecker:
         self.snapshots = []
         self.values_at_lsn = {}
 
-    def check_transaction(self, transaction):
-        """Also for aborted transactions: no reply may show a value that is not committed."""
+    def check_transaction(self, transaction, writer):
+        """Also for aborted transactions, whose writer is None: no reply may show a value that is not committed."""
         pinned_position = transaction.pinned_position
         if pinned_position and transaction.snapshot_lsn not in (None, pinned_position.lsn):
             message = f"scan {transaction.id} pinned {pinned_position.lsn} and reported {transaction.snapshot_lsn}"
             self.violations.append(Violation("wrong snapshot", message))
-        own_values = {}
+        own_values, savepoint_values = {}, {}
         transaction_snapshot = None
         for statement in transaction.statements:
+            if statement.kind == "savepoint":
+                savepoint_values = dict(own_values)
+                continue
+            if statement.kind == "rollback":
+                own_values = dict(savepoint_values)
+                continue
             if transaction_snapshot is None or not transaction.is_repeatable_read:
                 transaction_snapshot = self.create_snapshot(transaction, statement)
             # At any isolation level, an insert tests the newest state.
             is_insert = statement.kind in ("insert", "upsert") and not statement.rows
             snapshot = self.create_snapshot(transaction, statement) if is_insert else transaction_snapshot
             self.check_statement(statement, snapshot, own_values)
+            # A serializable transaction that has written behaves as if it ran entirely at its commit.
+            if transaction.is_serializable and writer and not is_insert:
+                self.check_statement(statement, writer.event, own_values)
             if statement.has_written():
                 own_values[statement.table, statement.first_id] = None if statement.kind == "delete" else transaction.id
 
@@ -102,5 +111,5 @@ class ReadChecker:
             first_event.add_successor(snapshot, f"{statement.table}[{row_id}] read by")
         if indexes[-1] + 1 < len(row.versions):
             next_event = row.versions[indexes[-1] + 1].writer.event
-            if next_event.start <= snapshot.end:
+            if next_event.start <= snapshot.end and next_event is not snapshot:
                 snapshot.add_successor(next_event, f"{statement.table}[{row_id}] read before")

@@ -118,10 +118,12 @@ def build_row_histories(transactions, writers, violations):
             start = (transaction.pinned_position or transaction.statements[0]).start
             for version_key in ((statement.table, row_id, value) for row_id, value, _ in statement.rows):
                 last_read_times[version_key] = max(start, last_read_times.get(version_key, start))
-            if transaction.id in writers and statement.has_written():
+        if transaction.id in writers:
+            for statement in transaction.list_writes():
                 writes[statement.table, statement.first_id].append((statement, writers[transaction.id]))
     loads = collections.defaultdict(list)
-    for writer in sorted((writer for writer in writers.values() if writer.load), key=lambda writer: writer.event.lsn):
+    load_writers = (writer for writer in writers.values() if writer.load and not writer.load.values)
+    for writer in sorted(load_writers, key=lambda writer: writer.event.lsn):
         for table, row_ids in writer.load.row_ids.items():
             for row_id in row_ids:
                 loads[table, row_id].append(writer)
@@ -145,7 +147,7 @@ def build_row_histories(transactions, writers, violations):
 def check_load_refusals(loads, histories, violations):
     """A load with the policy `fail` may be refused only if one of its rows may have existed meanwhile."""
     for load in loads:
-        if load.policy != "fail" or not any(attempt.exit_code == 1 for attempt in load.attempts):
+        if load.policy != "fail" or load.values or not any(attempt.exit_code == 1 for attempt in load.attempts):
             continue
         start, end = load.attempts[0].start, max(attempt.end for attempt in load.attempts)
         rows = [histories.get((table, i), UNWRITTEN_ROW) for table, row_ids in load.row_ids.items() for i in row_ids]

@@ -27,6 +27,15 @@ def choose_load(workload, generator):
     return workload.create_load(policy, dict.fromkeys(tables, row_ids), since)
 
 
+def list_input_rows(load, table):
+    """Returns the rows of the input file and its header."""
+    if not load.values:
+        return [(i, load.id, None, *generate_columns(i, load.id)) for i in load.row_ids[table]], LOAD_COLUMNS
+    column_count = {"delete": 1, "update": 3}.get(load.mode, 4)
+    rows = [(i, load.id, value, 0) for i, value in zip(load.row_ids[table], load.values[table], strict=True)]
+    return [row[:column_count] for row in rows], ("id", "writer", "value", "revision")[:column_count]
+
+
 class LoadRunner:
     """The input files and the attempts of one load. The load is recorded when the context ends."""
 
@@ -36,10 +45,8 @@ class LoadRunner:
         self.paths = {table: input_directory / f"{load.label}-{table}.csv" for table in load.row_ids}
 
     def __enter__(self):
-        writer = self.load.id
         for table, path in self.paths.items():
-            rows = [(i, writer, None, *generate_columns(i, writer)) for i in self.load.row_ids[table]]
-            write_csv(path, rows, LOAD_COLUMNS)
+            write_csv(path, *list_input_rows(self.load, table))
         return self
 
     def __exit__(self, *_):
@@ -49,7 +56,7 @@ class LoadRunner:
 
     def run_attempt(self, timeout=ATTEMPT_TIMEOUT):
         """Kills the driver after timeout. Returns its exit code."""
-        arguments = [f"--label={self.load.label}", f"--on-conflict={self.load.policy}"]
+        arguments = [f"--label={self.load.label}", f"--on-conflict={self.load.policy}", f"--mode={self.load.mode}"]
         arguments += [f"--input={table}={path}" for table, path in self.paths.items()]
         arguments += [f"--since={self.load.since.lsn}"] if self.load.since else []
         start = self.workload.get_time()
@@ -71,8 +78,8 @@ class LoadRunner:
         return attempt.exit_code
 
 
-def run_load(workload, cluster, input_directory, generator):
-    with LoadRunner(workload, cluster, input_directory, choose_load(workload, generator)) as runner:
+def run_load(workload, cluster, input_directory, load, generator):
+    with LoadRunner(workload, cluster, input_directory, load) as runner:
         draw = generator.random()
         if draw < 0.1:
             with concurrent.futures.ThreadPoolExecutor() as executor:

@@ -8,9 +8,10 @@ import time
 
 from support.cluster import wait_until
 
+from faults.constrained_tables import CONSTRAINED_TABLES
 from faults.history import BLOCK_SIZE, CATEGORIES_PER_BLOCK, FinalState, Statement
-from faults.recorder import sql_clients
-from faults.recorder.load_client import LoadRunner, run_load
+from faults.recorder import constrained_clients, sql_clients
+from faults.recorder.load_client import LoadRunner, choose_load, run_load
 from faults.recorder.sql_connection import SqlConnection, SqlError
 from faults.recorder.statements import COMMIT_TABLE, TABLES, list_schema_queries
 from faults.recorder.workload import INITIAL_ROW_COUNT, make_index_lookup
@@ -28,8 +29,9 @@ class Recorder:
 
     def create_tables(self):
         with self.connect("primary") as connection:
-            connection.execute_query(f"DROP TABLE IF EXISTS {', '.join([COMMIT_TABLE, *TABLES])}")
-            for query in list_schema_queries():
+            tables = [COMMIT_TABLE, *TABLES, *CONSTRAINED_TABLES, constrained_clients.COUNTER_TABLE]
+            connection.execute_query(f"DROP TABLE IF EXISTS {', '.join(tables)}")
+            for query in [*list_schema_queries(), *constrained_clients.list_schema_queries()]:
                 connection.execute_query(query)
             sql_clients.read_current_lsn(self.workload, connection)
         # Labels are kept for good, so each run on a cluster needs its own.
@@ -49,8 +51,13 @@ class Recorder:
 
     @contextlib.contextmanager
     def run_clients(self):
-        def load_rows(workload, _connection, generator):
-            run_load(workload, self.cluster, self.input_directory, generator)
+        def make_load_operation(choose):
+            return lambda workload, _connection, generator: run_load(
+                workload, self.cluster, self.input_directory, choose(workload, generator), generator
+            )
+
+        def make_constrained_read(endpoint):
+            return lambda workload, connection, _: constrained_clients.read_tables(workload, connection, endpoint)
 
         # Of (operation, URL, timeout, maximum think time).
         clients = [
@@ -63,7 +70,10 @@ class Recorder:
             (sql_clients.read_current_lsn, self.urls["primary"], 1.5, 0.1),
             (sql_clients.rebuild_index, self.urls["primary"], 20, 15),
             *[(sql_clients.run_scan, self.urls["scan"], 10, 0.1)] * 3,
-            *[(load_rows, None, None, 0.5)] * 3,
+            *[(make_load_operation(choose_load), None, None, 0.5)] * 3,
+            *[(constrained_clients.run_transaction, self.urls["primary"], 5, 0.2)] * 3,
+            *[(make_constrained_read(endpoint), url, 5, 0.1) for endpoint, url in self.urls.items()],
+            *[(make_load_operation(constrained_clients.choose_load), None, None, 0.3)] * 2,
         ]
         with concurrent.futures.ThreadPoolExecutor(len(clients)) as executor:
             futures = [executor.submit(self.repeat_operation, index, *client) for index, client in enumerate(clients)]
@@ -79,13 +89,14 @@ class Recorder:
         wait_until(lambda: len(self.workload.acknowledged_ids) >= expected_count, f"{commit_count} transactions commit")
 
     def read_all_rows(self, endpoint):
-        """Reads both tables by primary key; on the primary also through their indexes."""
+        """Reads all tables by primary key; on the primary also through their indexes."""
         id_limit = self.workload.next_row_id + 2 * BLOCK_SIZE
         statements = [Statement("read", table, i, i + 999) for table in TABLES for i in range(0, id_limit, 1000)]
         if endpoint == "primary":
             categories = range(id_limit // BLOCK_SIZE * CATEGORIES_PER_BLOCK)
             statements += [make_index_lookup(table, category) for table in TABLES for category in categories]
         with self.connect(endpoint) as connection:
+            retry_operation(constrained_clients.read_tables, self.workload, connection, endpoint)
             for statement in statements:
                 retry_operation(sql_clients.run_read, self.workload, connection, statement, endpoint)
 

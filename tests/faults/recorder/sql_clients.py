@@ -25,11 +25,12 @@ def run_statements(workload, connection, transaction, statements, columns=ROW_CO
 
 
 def begin_transaction(connection, transaction):
-    connection.execute_query("BEGIN ISOLATION LEVEL REPEATABLE READ" if transaction.is_repeatable_read else "BEGIN")
+    level = "SERIALIZABLE" if transaction.is_serializable else "REPEATABLE READ"
+    connection.execute_query(f"BEGIN ISOLATION LEVEL {level}" if transaction.is_repeatable_read else "BEGIN")
 
 
 def commit_transaction(workload, connection, transaction):
-    if any(statement.has_written() for statement in transaction.statements):
+    if transaction.has_written():
         query = f"INSERT INTO {COMMIT_TABLE} (writer) VALUES ($1) RETURNING sequence_value"
         transaction.sequence_value = int(connection.execute_query(query, transaction.id)[0][0])
     transaction.commit_start = workload.get_time()
@@ -57,14 +58,27 @@ def choose_statements(workload, generator):
         statements.append(Statement(kind, table, row_id, row_id))
     for _ in range(generator.randrange(0 if statements else 2, 4)):
         statements.insert(generator.randint(0, len(statements)), workload.choose_read(generator, 20))
+    if generator.random() < 0.2:
+        index = generator.randint(0, len(statements))
+        statements[index:index] = choose_undone_statements(workload, generator, list(kinds))
     return statements
 
 
+def choose_undone_statements(workload, generator, own_keys):
+    """Writes that are rolled back to a savepoint, often of rows that the transaction also writes before or after."""
+    keys = [*own_keys, (generator.choice(TABLES), workload.choose_row_id(generator))]
+    keys = sorted(generator.choices(keys, k=2))
+    writes = [Statement(generator.choice(["update", "upsert", "delete"]), table, i, i) for table, i in keys]
+    before, after = ([Statement("read", table, i, i) for table, i in keys] for _ in range(2))
+    return [Statement("savepoint", "", 0, -1), *writes, *before, Statement("rollback", "", 0, -1), *after]
+
+
 def run_transaction(workload, connection, generator):
-    """Interactive or pipelined, at READ COMMITTED or REPEATABLE READ."""
+    """Interactive or pipelined, at any isolation level."""
     statements = choose_statements(workload, generator)
     pipelines = [statements] if generator.random() < 0.3 else [[statement] for statement in statements]
-    with workload.record_transaction("primary", generator.random() < 0.4) as transaction:
+    with workload.record_transaction("primary", generator.random() < 0.5) as transaction:
+        transaction.is_serializable = transaction.is_repeatable_read and generator.random() < 0.4
         begin_transaction(connection, transaction)
         for pipeline in pipelines:
             run_statements(workload, connection, transaction, pipeline)

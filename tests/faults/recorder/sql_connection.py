@@ -1,5 +1,6 @@
 """A libpq connection whose calls end after a timeout even if the server is paused or unreachable."""
 
+import contextlib
 import select
 import time
 
@@ -14,6 +15,9 @@ class SqlError(Exception):
         super().__init__(message)
         self.sqlstate = sqlstate
 
+    def is_violation(self):
+        return (self.sqlstate or "").startswith("23")
+
 
 class SqlConnection:
     """Connects on demand. After a SqlError, no transaction is open."""
@@ -23,6 +27,16 @@ class SqlConnection:
         self.timeout = timeout
         self.owner = None  # the psycopg connection around the libpq connection
         self.connection = None
+        self.keeps_transaction = False
+
+    @contextlib.contextmanager
+    def keep_transaction_after_violation(self):
+        """Inside, a violated constraint leaves the failed transaction open, for a rollback to a savepoint."""
+        self.keeps_transaction = True
+        try:
+            yield
+        finally:
+            self.keeps_transaction = False
 
     def close(self):
         if self.connection:
@@ -56,9 +70,11 @@ class SqlConnection:
             raise SqlError(str(error)) from error
         for result in results:
             if result.status == pq.ExecStatus.FATAL_ERROR:
-                self.roll_back()
                 sqlstate = result.error_field(pq.DiagnosticField.SQLSTATE)
-                raise SqlError(result.get_error_message(), sqlstate and sqlstate.decode())
+                error = SqlError(result.get_error_message(), sqlstate and sqlstate.decode())
+                if not (self.keeps_transaction and error.is_violation()):
+                    self.roll_back()
+                raise error
         return [read_rows(result) for result in results]
 
     def receive_results(self):

@@ -26,6 +26,8 @@ def build_index_query(table):
 def build_query(statement, writer, columns=ROW_COLUMNS):
     """Returns (text, parameters). A read returns columns; a write returns the id and the writer that it replaced."""
     table, row_id = statement.table, statement.first_id
+    if statement.kind in ("savepoint", "rollback"):
+        return "SAVEPOINT undone" if statement.kind == "savepoint" else "ROLLBACK TO undone", []
     if statement.kind == "read" and statement.category is not None:
         return f"SELECT {columns} FROM {table} WHERE category = $1", [statement.category]
     if statement.last_id != row_id:

@@ -25,6 +25,7 @@ class Workload:
         self.next_row_id = INITIAL_ROW_COUNT
         self.positions = collections.deque(maxlen=200)
         self.label_prefix = None
+        self.constrained_state = {}  # the latest that a client has read
         self.acknowledged_ids = []  # of the transactions that wrote
 
     def create_load(self, policy, row_ids, since=None):
