@@ -14,3 +14,7 @@ target_link_libraries(engine_benchmark PRIVATE sidedb_primary sidedb_allocator)
 add_executable(log_benchmark log_benchmark.cc)
 sidedb_configure_target(log_benchmark)
 target_link_libraries(log_benchmark PRIVATE sidedb_log_node)
+
+add_executable(label_benchmark label_benchmark.cc)
+sidedb_configure_target(label_benchmark)
+target_link_libraries(label_benchmark PRIVATE sidedb_catalog benchmark)

@@ -140,13 +140,18 @@ def test_a_killed_driver_leaves_nothing_and_its_label_is_taken_over(cluster, row
     check_rows(cluster, rows)
 
 
+def stop_sealed_load(cluster, load, signal_number):
+    """One of the load's rows must be locked."""
+    wait_until(lambda: get_load_state(cluster, "night") == "sealed", "the load is sealed")
+    load.send_signal(signal_number)
+    # Otherwise the pending publish request would succeed once the row is unlocked.
+    primary_log = cluster.directory / "logs/primary-1.log"
+    wait_until(lambda: 'publish of load "night"' in primary_log.read_text(), "the publish has timed out")
+
+
 def kill_sealed_load(cluster, arguments):
     with lock_row(cluster, "items", 0), start_load(cluster, *arguments) as load:
-        wait_until(lambda: get_load_state(cluster, "night") == "sealed", "the load is sealed")
-        load.kill()
-        # Otherwise the pending publish request would succeed once the row is unlocked.
-        primary_log = cluster.directory / "logs/primary-1.log"
-        wait_until(lambda: 'publish of load "night"' in primary_log.read_text(), "the publish has timed out")
+        stop_sealed_load(cluster, load, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("is_input_edited", [False, True])
@@ -168,6 +173,21 @@ def test_a_second_run_reuses_the_work_of_a_killed_one_unless_the_input_changed(c
     check_rows(cluster, rows)
     assert run_load(cluster, *arguments)["state"] == "already_published"
     wait_until_collected(cluster)
+
+
+def test_a_paused_run_does_not_report_the_other_input_of_its_successor_as_published(create_cluster, rows):
+    cluster = create_cluster("--scan-workers=1", settings=[*SETTINGS, "publish_timeout_ms=1000"])
+    path = fill_cluster(cluster, rows)
+    arguments = list_load_arguments(cluster, "--resume-window=600")
+    with lock_row(cluster, "items", 0) as locker, start_load(cluster, *arguments) as first_run:
+        stop_sealed_load(cluster, first_run, signal.SIGSTOP)
+        locker.commit()
+        rows = [*rows[:1000], (*rows[1000][:2], 9, *rows[1000][3:]), *rows[1001:]]
+        write_csv(path, rows)
+        assert "has changed" in cluster.run_command("load", *arguments).stderr
+        first_run.send_signal(signal.SIGCONT)
+        assert "another run" in wait_for_load(first_run, expected_exit_code=75)
+    check_rows(cluster, rows)
 
 
 def test_a_decoded_file_is_decoded_again_after_its_loader_dies(cluster, rows):

@@ -76,6 +76,7 @@ VARIANTS = {
     "empty_column.csv": (CLEAN_CSV.replace("\n", ",\n"), []),
     "header_spelling.csv": (" ID , Port Name,PRICE,Day\n" + RECORDS, []),
     "spaces.csv": (SEMICOLONS.replace(";", ", "), ["--trim"]),
+    "spaces_except_before_quotes.csv": (SEMICOLONS.replace(';"', ',"').replace(";", ", "), ["--trim"]),
     "extra_column.csv": (CLEAN_CSV.replace("\n", ",extra\n"), ["--ignore-column", "extra"]),
     "index_column.csv": ("," + CLEAN_CSV.strip().replace("\n", "\n0,"), ["--ignore-column", ""]),
     "no_header.csv": (RECORDS, ["--no-header"]),

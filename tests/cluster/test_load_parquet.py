@@ -390,3 +390,14 @@ def test_names_that_mean_something_to_duckdb_and_empty_row_groups(cluster, prima
 def test_the_infinities_of_duckdb(tmp_path, load_texts, sql_type):
     query = f"SELECT id, v::{sql_type} AS v FROM (VALUES (1, 'infinity'), (2, '-infinity')) AS t(id, v)"
     assert load_texts(write_parquet(tmp_path / "a.parquet", query), sql_type) == ["infinity", "-infinity"]
+
+
+def test_a_damaged_file_never_ends_the_command_abnormally(cluster, primary, write_column):
+    values = pa.array([[{"amount": Decimal("1.5"), "times": [INSTANT, None]}], None] * 10)
+    path = write_column(values, compression="none", use_deprecated_int96_timestamps=True)
+    contents, table = path.read_bytes(), create_table(primary, v="jsonb")
+    exit_codes = set()
+    for offset in range(4, len(contents), len(contents) // 30):
+        path.write_bytes(contents[:offset] + bytes([contents[offset] ^ 0x81]) + contents[offset + 1 :])
+        exit_codes.add(cluster.run_command("load", "--dry-run", "--table", table, path, check=False).returncode)
+    assert exit_codes - {0} == {1}

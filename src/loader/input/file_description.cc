@@ -108,10 +108,7 @@ void skip_line(std::string_view head, InputFile& input) {
   ++input.first_line;
 }
 
-bool has_space_after_delimiters(std::span<const TextField> fields) {
-  return fields.size() > 1 &&
-         std::ranges::all_of(fields.subspan(1), [](const TextField& field) { return field.text.starts_with(' '); });
-}
+bool starts_with_space(const TextField& field) { return field.text.starts_with(' '); }
 
 Error make_header_size_error() {
   return make_error(ErrorCode::kProgramLimitExceeded, "the header has more than {} bytes, which is the limit",
@@ -149,11 +146,12 @@ Status read_header(std::string& head, InputFile& input, const ReadOptions& optio
   for (uint64_t i = 0; i < tokenizer->get_line_offset(); ++i) skip_line(head, input);
   if (tokenizer->is_at_end()) {
     input.data_begin = head.size();
-  } else if (!options.value_format.trims_fields && options.columns.empty() && has_space_after_delimiters(fields)) {
-    if (const auto record = tokenizer->read_record(); record && has_space_after_delimiters(*record)) {
-      return Error{ErrorCode::kBadCopyFileFormat,
-                   "a space follows each delimiter, in the header and in the first record", "",
-                   "Pass --trim to remove such spaces, or --columns to load them as data."};
+  } else if (!options.value_format.trims_fields && options.columns.empty() && fields.size() > 1 &&
+             std::ranges::all_of(fields.subspan(1), starts_with_space)) {
+    // Some writers leave out the space before a quote.
+    if (const auto record = tokenizer->read_record(); record && std::ranges::any_of(*record, starts_with_space)) {
+      return Error{ErrorCode::kBadCopyFileFormat, "spaces follow the delimiters, in the header and in the first record",
+                   "", "Pass --trim to remove such spaces, or --columns to load them as data."};
     }
   }
   return Ok{};

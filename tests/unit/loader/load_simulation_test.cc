@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/controller.h"
+#include "loader/driver/cluster_clients.h"
 #include "loader/load_driver.h"
 #include "loader/loader.h"
 #include "loader_fixture.h"
@@ -9,6 +10,7 @@
 #include "page_server/page_server.h"
 #include "primary/primary.h"
 #include "runtime/rpc.h"
+#include "runtime/wall_clock.h"
 #include "simulator/simulation.h"
 #include "types/table_codec.h"
 
@@ -53,6 +55,7 @@ Task<Result<std::unique_ptr<Node>>> start_role(const ClusterConfig& cluster, con
 
 struct DriverNode : Node {
   std::unique_ptr<LoadDriver> driver;
+  std::optional<ClusterClients> clients;
 };
 
 class LoadSimulationTest : public testing::TestWithParam<uint64_t> {
@@ -241,6 +244,37 @@ TEST_P(LoadSimulationTest, RebuildsObjectsWhoseOnlyHolderHasFailed) {
 
   simulation.get_machine("page_server-0").start();
   check_published_load();
+}
+
+TEST_P(LoadSimulationTest, ALabelOutlivesItsPrimaryAndIsRefusedOnceItHasExpired) {
+  SimulatedMachine& machine = simulation.add_machine("driver", [&] { return start_driver(); });
+  ASSERT_TRUE(simulation.run_until([&] { return result.has_value(); }, 180s));
+  const auto run_load = [&](const std::string& label, uint64_t split_bytes) {
+    return simulation.run_task(machine, [&] {
+      return static_cast<DriverNode*>(machine.get_node())
+          ->driver->run_load({.inputs = {{"items", {fmt::format("{}/*.csv", kImportDirectory)}}},
+                              .label = label,
+                              .is_on_workers = GetParam() % 2 == 0,
+                              .split_bytes = split_bytes});
+    });
+  };
+  const std::string label =
+      simulation.run_task(machine, []() -> Task<std::string> { co_return generate_load_label(); });
+  ASSERT_EQ(run_load(label, 3000 + 1001 * (GetParam() % 12))->state, LoadState::kPublished);
+  for (const NodeConfig* node : cluster.list_primary_candidates()) {
+    simulation.get_machine(node->name).kill();
+    simulation.get_machine(node->name).start();
+  }
+  simulation.run_for(10s);
+  EXPECT_EQ(run_load(label, 0)->state, LoadState::kAlreadyPublished);
+
+  ASSERT_TRUE(simulation.run_task(machine, [&] {
+    const RecordTime time{get_unix_microseconds() + (kGeneratedLabelRetention + 1h) / 1us};
+    return static_cast<DriverNode*>(machine.get_node())->clients.emplace(cluster).propose_change(time);
+  }));
+  EXPECT_THAT(run_load(label, 0), fails_with(ErrorCode::kDuplicateObject, "expired"));
+  EXPECT_EQ(run_load("night", 0)->state, LoadState::kAlreadyPublished);
+  EXPECT_EQ(read_map(table->id).size(), 2 * kRowCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LoadSimulationTest, testing::ValuesIn(list_simulation_seeds(12)),
