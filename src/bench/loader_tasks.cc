@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include <filesystem>
 #include <random>
 
 #include "runtime/file_system.h"
@@ -24,9 +25,22 @@ Status check_part(const ShipmentSet& set, uint64_t row_count, Part part) {
                     part.index, part.count, set.refresh_id, set.table_rows);
 }
 
-Result<std::string> get_import_path(const NodeConfig& loader, std::string_view relative_path) {
-  if (!loader.import_directories.empty()) return fmt::format("{}/{}", loader.import_directories.front(), relative_path);
-  return make_error(ErrorCode::kConfigFileError, "{} has no import_directories", loader.name);
+// Refuses a path whose existing part has a symbolic link below the import directory.
+Result<std::string> get_import_path(const NodeConfig& loader, const std::filesystem::path& relative_path) {
+  if (loader.import_directories.empty()) {
+    return make_error(ErrorCode::kConfigFileError, "{} has no import_directories", loader.name);
+  }
+  FileSystem& file_system = get_environment().get_file_system();
+  SIDEDB_TRY(file_system.create_directories(loader.import_directories.front()));
+  SIDEDB_ASSIGN(std::string path, file_system.resolve_path(loader.import_directories.front()));
+  for (const std::filesystem::path& name : relative_path) {
+    path = std::filesystem::path(path) / name;
+    if (const Result<std::string> resolved_path = file_system.resolve_path(path);
+        resolved_path && *resolved_path != path) {
+      return make_error(ErrorCode::kInsufficientPrivilege, "{} is a symbolic link", path);
+    }
+  }
+  return path;
 }
 
 Status run_task(const ClusterConfig&, const NodeConfig& loader, const WriteNightInput& request) {
@@ -41,8 +55,8 @@ Status run_task(const ClusterConfig&, const NodeConfig& loader, const WriteNight
     return make_error(ErrorCode::kDiskFull, "{} has only {} bytes free for the benchmark's input in {}", loader.name,
                       free_bytes, directory);
   }
-  SIDEDB_ASSIGN(const auto file, file_system.open_file(fmt::format("{}/{:07}.csv", directory, part.index),
-                                                       OpenMode::kCreate, Caching::kBuffered));
+  SIDEDB_ASSIGN(const auto file, file_system.open_file_without_links(fmt::format("{}/{:07}.csv", directory, part.index),
+                                                                     OpenMode::kCreate));
   uint64_t size = 0;
   const CsvSink sink = [&](std::string_view piece) {
     return file->write(std::exchange(size, size + piece.size()), piece);

@@ -28,6 +28,8 @@ struct DecodeImportFile {
   std::shared_ptr<const InputFile> file;
 };
 
+constexpr uint64_t kDigestTaskBytes = uint64_t{256} << 20;
+
 // The digest (formats/file_digest.h) of a range of an imported file, as it is stored.
 struct DigestImportFile {
   static constexpr std::string_view kMethod = "loader.digest_import_file";

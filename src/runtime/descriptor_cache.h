@@ -31,6 +31,9 @@ class DescriptorCache final : public FileSystem {
   Result<uint64_t> get_free_bytes(const std::string& path) override { return base_.get_free_bytes(path); }
   Result<FileStamp> get_file_stamp(const std::string& path) override { return base_.get_file_stamp(path); }
   Result<std::string> resolve_path(const std::string& path) override { return base_.resolve_path(path); }
+  Result<std::unique_ptr<File>> open_file_without_links(const std::string& path, OpenMode mode) override {
+    return base_.open_file_without_links(path, mode);
+  }
 
  private:
   class CachedFile;

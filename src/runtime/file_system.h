@@ -57,6 +57,8 @@ class File {
   virtual Status sync() = 0;
   virtual Status truncate(uint64_t size) = 0;
   virtual Result<uint64_t> get_size() = 0;
+  // In nanoseconds since 1970, or zero if the file has none.
+  virtual Result<int64_t> get_modification_time() { return 0; }
 };
 
 enum class OpenMode : uint8_t {
@@ -92,6 +94,12 @@ class FileSystem {
   // The absolute path of an existing file or directory, without ".", ".." or symbolic links. The default suits a file
   // system without links and does not check that the path exists.
   virtual Result<std::string> resolve_path(const std::string& path);
+  // As open_file() with Caching::kBuffered, for an absolute path in a directory that other users can change. It is
+  // kInsufficientPrivilege if a component is a symbolic link or the file is not regular, even if that has just become
+  // so.
+  virtual Result<std::unique_ptr<File>> open_file_without_links(const std::string& path, OpenMode mode) {
+    return open_file(path, mode, Caching::kBuffered);
+  }
 };
 
 // Replaces the contents of path atomically and durably.

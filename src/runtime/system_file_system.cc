@@ -86,6 +86,12 @@ class SystemFile final : public File {
   Status sync_with_metadata() { return check_system_call(fsync(descriptor_), "sync", path_); }
   Status truncate(uint64_t size) override { return check_system_call(ftruncate(descriptor_, size), "truncate", path_); }
 
+  Result<int64_t> get_modification_time() override {
+    struct stat attributes{};
+    SIDEDB_TRY(check_system_call(fstat(descriptor_, &attributes), "read the attributes of", path_));
+    return attributes.st_mtim.tv_sec * 1'000'000'000 + attributes.st_mtim.tv_nsec;
+  }
+
   Result<uint64_t> get_size() override {
     struct stat attributes{};
     SIDEDB_TRY(check_system_call(fstat(descriptor_, &attributes), "stat", path_));
@@ -118,16 +124,43 @@ class SystemFile final : public File {
   Caching caching_;
 };
 
+int convert_open_mode(OpenMode mode) {
+  return O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR) |
+         (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC : 0);
+}
+
 class SystemFileSystem final : public FileSystem {
  public:
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode, Caching caching) override {
-    int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR);
-    if (mode == OpenMode::kCreate) flags |= O_CREAT | O_TRUNC;
+    int flags = convert_open_mode(mode);
     if (caching == Caching::kDirect) flags |= O_DIRECT;
     const int descriptor = open(path.c_str(), flags, 0600);
     if (descriptor < 0 && mode != OpenMode::kCreate) return check_read(errno, "open", path).get_error();
     SIDEDB_TRY(check_system_call(descriptor, "open", path));
     return std::make_unique<SystemFile>(descriptor, path, caching);
+  }
+
+  Result<std::unique_ptr<File>> open_file_without_links(const std::string& path, OpenMode mode) override {
+    const std::filesystem::path components = path;
+    std::unique_ptr<File> file;  // owns descriptor
+    int descriptor = AT_FDCWD;
+    for (auto name = components.begin(); name != components.end(); ++name) {
+      const bool is_last = std::next(name) == components.end();
+      // Without O_NONBLOCK, a named pipe would wait for a writer.
+      const int flags = is_last ? convert_open_mode(mode) | O_NONBLOCK : O_CLOEXEC | O_PATH;
+      descriptor = openat(descriptor, name->c_str(), flags | O_NOFOLLOW, 0600);
+      struct stat attributes{};
+      if (descriptor >= 0 || errno != ELOOP) {
+        SIDEDB_TRY(check_system_call(descriptor, "open", path));
+        file = std::make_unique<SystemFile>(descriptor, path, Caching::kBuffered);
+        SIDEDB_TRY(check_system_call(fstat(descriptor, &attributes), "read the attributes of", path));
+      }
+      if (is_last ? !S_ISREG(attributes.st_mode) : S_ISLNK(attributes.st_mode)) {
+        return make_error(ErrorCode::kInsufficientPrivilege, "{} is not a regular file, or has a symbolic link", path);
+      }
+    }
+    if (!file) return make_error(ErrorCode::kUndefinedFile, "cannot open an empty path");
+    return file;
   }
 
   Status create_directories(const std::string& path) override {

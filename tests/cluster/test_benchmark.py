@@ -101,3 +101,13 @@ def test_booking_night_leaves_other_tables_of_the_same_name_alone(cluster):
             assert result.returncode == 1
             assert '"voyages" already exists' in result.stderr
         assert connection.execute("SELECT * FROM voyages").fetchall() == [(1,)]
+
+
+def test_booking_night_writes_nothing_through_a_link_in_the_import_directory(create_cluster, tmp_path):
+    cluster = create_cluster(settings=FAST_SETTINGS)
+    outside_directory = tmp_path / "outside"
+    outside_directory.mkdir()
+    (cluster.import_directory / "sidedb-booking-night").symlink_to(outside_directory)
+    result = cluster.run_command("bench booking-night", *SMALL_NIGHT, "--report", tmp_path / "report.html", check=False)
+    assert "symbolic link" in result.stderr
+    assert not list(outside_directory.iterdir())

@@ -209,7 +209,9 @@ def test_a_file_that_changes_before_it_is_decoded_again_fails_the_load(cluster):
     with start_load_until_mapped(cluster, "--on-workers") as (load, resume_load):
         (decoder,) = [node for node in cluster.list_nodes("loader") if node["metrics"]["mapped_rows"] > 0]
         cluster.kill_node(decoder["name"])
+        modification_time = path.stat().st_mtime_ns
         path.write_bytes(gzip.compress(contents, 0, mtime=1))
+        os.utime(path, ns=(modification_time, modification_time))
         resume_load()
         assert "changed during the load" in wait_for_load(load, expected_exit_code=1)
 

@@ -131,3 +131,21 @@ def test_copy_under_a_published_label_must_send_the_same_data(cluster, primary, 
         with pytest.raises(psycopg.errors.DuplicateObject, match="different options"):
             copy_rows("1\t5\n")
     assert read_rows(primary, table) == [(1, 5)]
+
+
+def test_copies_of_an_imported_file_must_agree_in_every_byte(create_cluster):
+    cluster = create_cluster("--loaders=2", "--scan-workers=1")
+    cluster.stop()
+    configuration = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(configuration.replace("[ 'import' ]", "[ 'other' ]", 1))
+    paths = [cluster.import_directory / "rates.csv", cluster.directory / "other/rates.csv"]
+    paths[1].parent.mkdir()
+    cluster.start()
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE rates (id bigint PRIMARY KEY, price bigint)")
+    arguments = ["--table=rates", "--on-workers", "rates.csv"]
+    for path, price in zip(paths, (2 * 10**12, 3 * 10**12), strict=True):
+        path.write_bytes(encode_rates("csv", price))
+    assert "different versions of rates.csv" in run_failing_load(cluster, *arguments)
+    paths[1].write_bytes(paths[0].read_bytes())
+    assert run_load(cluster, *arguments)["rows"] == ROW_COUNT

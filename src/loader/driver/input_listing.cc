@@ -27,32 +27,59 @@ std::vector<LoaderGroup> group_loaders(const ClusterConfig& cluster) {
   return groups;
 }
 
-Task<Result<Files>> list_group_files(const LoaderGroup& group, const ListImportFiles& request) {
+template <typename Request>
+Task<Result<typename Request::Response>> call_group(const LoaderGroup& group, Request request) {
   RpcChannelPool channels;
   for (const NodeConfig* loader : group) {
     if (!co_await channels.get_channel(loader->get_rpc_address()).call(GetNodeStatus{}, kStatusTimeout)) continue;
-    auto files = co_await channels.get_channel(loader->get_bulk_address()).call(request, kListingTimeout);
-    if (files || !is_retryable(files.get_error().code)) co_return files;
+    auto response = co_await channels.get_channel(loader->get_bulk_address()).call(request, kListingTimeout);
+    if (response || !is_retryable(response.get_error().code)) co_return response;
   }
   co_return make_error(ErrorCode::kUnavailable, "{} does not respond, so the files that only it can see are unknown",
                        group.front()->name);
 }
 
+// Two groups have a file of one name, size and sampled contents, and only its whole contents can tell them apart.
+Task<Status> check_copies_are_equal(const ClusterConfig& cluster, const ListedFile& listed,
+                                    std::shared_ptr<const InputFile> copy, const LoaderGroup& copy_group) {
+  LoaderGroup group = cluster.list_nodes(Role::kLoader);
+  std::erase_if(group, [&](const NodeConfig* loader) { return std::ranges::count(listed.readers, loader->name) == 0; });
+  for (uint64_t begin = 0; begin < copy->size_bytes; begin += kDigestTaskBytes) {
+    std::vector<Task<Result<uint64_t>>> calls;
+    calls.push_back(call_group(group, DigestImportFile{listed.file, begin, begin + kDigestTaskBytes}));
+    calls.push_back(call_group(copy_group, DigestImportFile{copy, begin, begin + kDigestTaskBytes}));
+    const std::vector<Result<uint64_t>> digests = co_await wait_for_all(std::move(calls));
+    for (const Result<uint64_t>& digest : digests) SIDEDB_CO_TRY(digest);
+    if (*digests[0] == *digests[1]) continue;
+    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} and {} have different versions of {}",
+                         listed.readers.front(), copy_group.front()->name, copy->relative_path);
+  }
+  co_return Ok{};
+}
+
 // A file that another group has listed too gains readers, if they know it by the same path.
-void add_imported_file(std::vector<ListedFile>& listed_files, const std::string& table, InputFile file,
-                       const LoaderGroup& group) {
+Task<Status> add_imported_file(const ClusterConfig& cluster, std::vector<ListedFile>& listed_files,
+                               const std::string& table, std::shared_ptr<InputFile> file, const LoaderGroup& group) {
   auto listed = std::ranges::find_if(listed_files, [&](const ListedFile& other) {
-    return other.file->content_hash == file.content_hash && other.table == table &&
-           other.file->get_first_row() == file.get_first_row() &&
-           (other.file->path == file.path ||
-            (other.file->relative_path == file.relative_path && !std::ranges::count(other.readers, group[0]->name)));
+    return other.file->content_hash == file->content_hash && other.table == table &&
+           other.file->get_first_row() == file->get_first_row() &&
+           (other.file->path == file->path ||
+            (other.file->relative_path == file->relative_path && !std::ranges::count(other.readers, group[0]->name)));
   });
   if (listed == listed_files.end()) {
-    listed = listed_files.insert(listed, {table, std::make_shared<InputFile>(std::move(file))});
-  } else if (listed->file->path != file.path || std::ranges::count(listed->readers, group[0]->name) > 0) {
-    return;
+    listed = listed_files.insert(listed, {table, file});
+  } else if (std::ranges::count(listed->readers, group[0]->name) > 0) {
+    co_return Ok{};
+  } else if (listed->file->modification_time != file->modification_time) {
+    if (file->size_bytes > kMaximumFullyHashedBytes && file->get_first_row() == 0) {
+      SIDEDB_CO_TRY(co_await check_copies_are_equal(cluster, *listed, file, group));
+    }
+    file->modification_time = 0;
+    if (listed->file->path == file->path) listed->file = file;
   }
+  if (listed->file->path != file->path) co_return Ok{};
   for (const NodeConfig* loader : group) listed->readers.push_back(loader->name);
+  co_return Ok{};
 }
 
 Task<Status> add_imported_files(const ClusterConfig& cluster, const std::string& table, const ListImportFiles& request,
@@ -63,14 +90,17 @@ Task<Status> add_imported_files(const ClusterConfig& cluster, const std::string&
   }
   std::vector<Task<Result<Files>>> listings;
   listings.reserve(groups.size());
-  for (const LoaderGroup& group : groups) listings.push_back(list_group_files(group, request));
+  for (const LoaderGroup& group : groups) listings.push_back(call_group(group, request));
   std::vector<Result<Files>> results = co_await wait_for_all(std::move(listings));
 
   bool has_match = false;
   for (size_t i = 0; i < groups.size(); ++i) {
     SIDEDB_CO_TRY(results[i]);
     has_match |= !results[i]->empty();
-    for (InputFile& file : *results[i]) add_imported_file(listed_files, table, std::move(file), groups[i]);
+    for (InputFile& file : *results[i]) {
+      const auto shared_file = std::make_shared<InputFile>(std::move(file));
+      SIDEDB_CO_TRY(co_await add_imported_file(cluster, listed_files, table, shared_file, groups[i]));
+    }
   }
   if (has_match) co_return Ok{};
   co_return make_error(ErrorCode::kUndefinedFile, "no file inside the loaders' import_directories matches {}",

@@ -8,8 +8,6 @@
 namespace sidedb {
 namespace {
 
-constexpr uint64_t kDigestTaskBytes = uint64_t{256} << 20;
-
 // The fields must not be aggregates, whose serialization changes when they gain a member.
 uint64_t hash_fields(const auto&... fields) {
   std::string bytes;

@@ -27,8 +27,7 @@ constexpr uint64_t kSignatureBytes = 4;
 constexpr uint64_t kHeadBytes = uint64_t{128} << 10;
 constexpr uint64_t kMaximumHeaderBytes = uint64_t{1} << 20;
 constexpr uint64_t kJsonHeadBytes = uint64_t{1} << 20;
-// Fingerprints of published loads are kept for good, so these three constants are a stored format.
-constexpr uint64_t kMaximumFullyHashedBytes = uint64_t{4} << 20;
+// Labels store content hashes, so these two constants are a stored format.
 constexpr uint64_t kHashSampleCount = 32;
 constexpr uint64_t kHashSampleBytes = 4096;
 // Opening a Parquet file takes as long as decoding several thousand rows.
@@ -217,6 +216,7 @@ Result<std::vector<InputFile>> describe_parquet_ranges(File& file, InputFile inp
 
 Result<std::vector<InputFile>> read_description(File& file, InputFile& input, const ReadOptions& options) {
   SIDEDB_ASSIGN(input.size_bytes, file.get_size());
+  SIDEDB_ASSIGN(input.modification_time, file.get_modification_time());
   SIDEDB_ASSIGN(input.content_hash, compute_content_hash(file, input.size_bytes));
   std::string signature;
   SIDEDB_TRY(append_file_bytes(signature, file, 0, std::min(input.size_bytes, kSignatureBytes)));

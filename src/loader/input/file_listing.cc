@@ -73,10 +73,9 @@ Result<std::vector<Path>> expand_pattern(FileSystem& file_system, const Path& pa
   return files;
 }
 
-// Empty if there is no such file.
-Result<std::vector<InputFile>> describe_path(FileSystem& file_system, const std::string& path,
+// file is the result of opening path. Empty if there is no such file.
+Result<std::vector<InputFile>> describe_path(const Result<std::unique_ptr<File>>& file, const std::string& path,
                                              const ReadOptions& options) {
-  const auto file = file_system.open_file(path, OpenMode::kRead, Caching::kBuffered);
   if (file.has_error(ErrorCode::kUndefinedFile)) return std::vector<InputFile>();
   SIDEDB_TRY(file);
   return describe_input_file(**file, path, options);
@@ -114,6 +113,17 @@ Result<std::optional<ImportPath>> resolve_import_path(FileSystem& file_system, c
                     path.native());
 }
 
+Status check_file_is_unchanged(File& file, const InputFile& input) {
+  SIDEDB_ASSIGN(const uint64_t size_bytes, file.get_size());
+  if (size_bytes != input.size_bytes) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} changed from {} to {} bytes during the load",
+                      input.path, input.size_bytes, size_bytes);
+  }
+  SIDEDB_ASSIGN(const int64_t modification_time, file.get_modification_time());
+  if (input.modification_time == 0 || input.modification_time == modification_time) return Ok{};
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} changed during the load", input.path);
+}
+
 }  // namespace
 
 Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern,
@@ -121,7 +131,8 @@ Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const s
   SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, pattern, [](const Path&) { return true; }));
   std::vector<InputFile> files;
   for (const Path& path : paths) {
-    SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_path(file_system, path, options));
+    const auto file = file_system.open_file(path, OpenMode::kRead, Caching::kBuffered);
+    SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_path(file, path, options));
     std::ranges::move(ranges, std::back_inserter(files));
   }
   return files;
@@ -140,7 +151,8 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
     for (const Path& path : paths) {
       SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, path, import_directories));
       if (!import_path || std::ranges::count(files, import_path->resolved_path, &InputFile::path) > 0) continue;
-      SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_path(file_system, import_path->resolved_path, options));
+      const auto file = file_system.open_file_without_links(import_path->resolved_path, OpenMode::kRead);
+      SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_path(file, import_path->resolved_path, options));
       for (InputFile& range : ranges) files.emplace_back(std::move(range)).relative_path = import_path->relative_path;
     }
   }
@@ -149,11 +161,7 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
 
 Result<std::unique_ptr<File>> open_local_file(FileSystem& file_system, const InputFile& input) {
   SIDEDB_ASSIGN(auto file, file_system.open_file(input.path, OpenMode::kRead, Caching::kBuffered));
-  SIDEDB_ASSIGN(const uint64_t size_bytes, file->get_size());
-  if (size_bytes != input.size_bytes) {
-    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} changed from {} to {} bytes during the load",
-                      input.path, input.size_bytes, size_bytes);
-  }
+  SIDEDB_TRY(check_file_is_unchanged(*file, input));
   return file;
 }
 
@@ -163,7 +171,9 @@ Result<std::unique_ptr<File>> open_import_file(FileSystem& file_system, const In
   if (!import_path) {
     return make_error(ErrorCode::kInsufficientPrivilege, "{} does not exist inside import_directories", input.path);
   }
-  return open_local_file(file_system, input);
+  SIDEDB_ASSIGN(auto file, file_system.open_file_without_links(import_path->resolved_path, OpenMode::kRead));
+  SIDEDB_TRY(check_file_is_unchanged(*file, input));
+  return file;
 }
 
 }  // namespace sidedb

@@ -16,7 +16,7 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
                                                  const ReadOptions& options,
                                                  std::span<const std::string> import_directories);
 
-// Fails if the file's size has changed since it was listed.
+// Fails if the file's size or modification time has changed since it was listed.
 Result<std::unique_ptr<File>> open_local_file(FileSystem& file_system, const InputFile& input);
 // Also fails, with kInsufficientPrivilege, if the file is not inside import_directories.
 Result<std::unique_ptr<File>> open_import_file(FileSystem& file_system, const InputFile& input,

@@ -8,6 +8,9 @@
 
 namespace sidedb {
 
+// Labels store content hashes, so this is a stored format.
+constexpr uint64_t kMaximumFullyHashedBytes = uint64_t{4} << 20;
+
 struct ParquetRows {
   uint64_t first_row = 0;
   uint64_t row_count = 0;
@@ -23,7 +26,8 @@ struct InputFile {
   std::string path;
   std::string relative_path;  // imported files: below the import directory
   uint64_t size_bytes = 0;
-  uint64_t content_hash = 0;  // of a small file's bytes, or of a sample of a large file's
+  int64_t modification_time = 0;  // zero if it is unknown, or differs between the file's copies
+  uint64_t content_hash = 0;      // of a sample of the bytes, or of all up to kMaximumFullyHashedBytes
   // The part of the file's digest (formats/file_digest.h) that map tasks do not supply. For a plain text, that of the
   // bytes before data_begin. Otherwise all of it, which is known once the file has been decoded.
   std::optional<uint64_t> digest;

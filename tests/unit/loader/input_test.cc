@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include "loader/input/file_listing.h"
 #include "loader/input/row_layout.h"
 #include "loader_fixture.h"
@@ -75,6 +77,33 @@ TEST_F(InputFileTest, ImportsStayInsideTheImportDirectories) {
   EXPECT_THAT(list_files("linked/*"), fails_with(ErrorCode::kInsufficientPrivilege, "linked"));
   EXPECT_THAT(open_import_file(file_system, *describe_file(outside), roots),
               fails_with(ErrorCode::kInsufficientPrivilege, "b.csv"));
+}
+
+TEST_F(InputFileTest, APathThatBecomesALinkAfterItWasResolvedIsNotOpened) {
+  const std::string outside = write_file("outside/a.csv", "id\n");
+  std::filesystem::create_symlink(outside, directory / "link.csv");
+  std::filesystem::create_symlink(directory / "outside", directory / "linked");
+  for (const OpenMode mode : {OpenMode::kRead, OpenMode::kCreate}) {
+    for (const std::string name : {"link.csv", "linked/a.csv"}) {
+      EXPECT_THAT(file_system.open_file_without_links(directory / name, mode),
+                  fails_with(ErrorCode::kInsufficientPrivilege, name));
+    }
+  }
+  EXPECT_EQ(*(*file_system.open_file_without_links(outside, OpenMode::kRead))->get_size(), 3);
+}
+
+TEST_F(InputFileTest, ANamedPipeInAnImportDirectoryIsRefusedWithoutBlocking) {
+  ASSERT_EQ(mkfifo((directory / "pipe.csv").c_str(), 0600), 0);
+  EXPECT_THAT(list_import_files(file_system, "*.csv", {}, std::vector<std::string>{directory}),
+              fails_with(ErrorCode::kInsufficientPrivilege, "not a regular file"));
+}
+
+TEST_F(InputFileTest, AFileThatIsModifiedAfterItWasListedIsRefused) {
+  const std::string path = write_file("a.csv", "id\n1\n");
+  const InputFile listed = *describe_file(path);
+  ASSERT_TRUE(open_local_file(file_system, listed));
+  std::filesystem::last_write_time(path, std::filesystem::last_write_time(path) + 1s);
+  EXPECT_THAT(open_local_file(file_system, listed), fails_with(ErrorCode::kObjectNotInPrerequisiteState, "changed"));
 }
 
 class RowLayoutTest : public LoaderFixture {
