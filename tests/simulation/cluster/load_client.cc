@@ -80,6 +80,16 @@ std::function<void(const LoadProgress&)> make_progress_handler(Workload& workloa
   };
 }
 
+// A published label must be refused once one of its tables has been recreated. Only then is refusal replaced by the
+// label's result, which is checked like that of any other run.
+Task<Result<LoadResult>> resolve_refused_label(LoadDriver& driver, std::string label, Error refusal) {
+  SIDEDB_CO_ASSIGN(const CatalogPointer catalog, co_await driver.read_latest_catalog());
+  SIDEDB_CO_ASSIGN(const auto loads, co_await driver.list_published_loads(label));
+  const auto has_table = [&](MapId table) { return catalog->find_table(table) != nullptr; };
+  if (loads.empty() || std::ranges::all_of(loads.at(label).tables, has_table)) co_return refusal;
+  co_return LoadResult{LoadState::kAlreadyPublished, loads.at(label).row_count, loads.at(label).publish_lsn};
+}
+
 }  // namespace
 
 Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<size_t>& unfinished_load) {
@@ -92,7 +102,7 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
       history.loads.push_back(draw_load(workload));
     }
     LoadRecord& load = history.loads[*unfinished_load];
-    const Result<LoadResult> result = co_await driver.run_load(
+    Result<LoadResult> result = co_await driver.run_load(
         {.inputs = write_input_files(load),
          .label = std::to_string(*unfinished_load),
          .mode = load.mode,
@@ -105,6 +115,9 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
              },
          .split_bytes = events.draw_chance(0.8) ? load.split_bytes : draw_task_bytes(events),
          .partition_bytes = draw_task_bytes(events)});
+    if (result.has_error(ErrorCode::kDuplicateObject)) {
+      result = co_await resolve_refused_label(driver, std::to_string(*unfinished_load), result.get_error());
+    }
     if (result) {
       if (result->row_count != load.rows.size() ||
           (load.acknowledged_lsn && load.acknowledged_lsn != result->publish_lsn)) {
