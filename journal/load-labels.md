@@ -17,14 +17,16 @@ Compressed files and Parquet are hashed as stored, right after they are decoded,
 decodes from them may differ. Only a second run reads the input just to hash it. The hash is 64 bits of XXH3: it detects
 mistakes, not forgery.
 
-A table is its object id, which survives renames and rewrites. Counting a truncated table as another one was tried, so that
-a script that truncates and then repeats a label would fail. The cluster simulation refuted it: a driver that retried an
-unknown outcome after a `TRUNCATE` exited with 1 for a load that had been published and read. Like a `DELETE`, it is a
-later write.
+A table is its object id and its number of truncations, so a script that truncates and then repeats a label fails instead
+of leaving an empty table. The map id alone would have been simpler, and format 1 has it, but it also changes in a rewrite,
+after which the load's rows are still there. The cost is that a retry of an unknown outcome exits with 1 if the table was
+emptied meanwhile; its message has the LSN of the publish.
 
 Two ways to mix inputs turned up on the way. A loader that decoded a file again, after another had failed, did not notice
 that the file had changed; it now compares the digest. And after a takeover both drivers have the same load id, so either
-could report the other's publish as its own; each now compares the published identity with its own.
+could report the other's publish as its own; each now compares the published identity with its own. Two more did not
+involve labels: a file that was replaced by one of the same size between two tasks, and copies on two machines that
+differed outside the samples. Modification times reveal the first, and select the copies that are compared in full.
 
 ## Where labels are kept
 
@@ -39,6 +41,9 @@ one that a new primary waits for, the one that each `sidedb load` reads, and eac
 
 The primary starts its term without labels. The driver asks a log node, which also reports its term, and `BeginLoad`
 applies only in that term. A label of an earlier term is then known to the log node, and one of this term to the primary.
+
+`label_benchmark` applies the three records of a load in 2.4 us with 1,000 labels, 4.5 us with 100,000 and 3.2 us with a
+million (CPU time of one run on a busy machine).
 
 A log node's checkpoint still has all labels. It is written off the append path, and above 1 MiB only once the log has
 grown by 16 times its size.

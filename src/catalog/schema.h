@@ -133,6 +133,7 @@ struct Table {
   bool is_staging = false;
   std::string comment;
   std::string primary_key_comment;
+  uint64_t truncation_count = 0;  // to the label of a load, a truncated table is another table
 
   // The identity of the table for its whole life.
   ObjectId get_object_id() const { return object_id ? object_id : ObjectId(id.value); }

@@ -86,15 +86,10 @@ def test_options_count_if_they_can_change_the_rows(cluster, load_arguments):
         assert run_load(cluster, option, *load_arguments)["state"] == "already_published"
 
 
-def test_a_recreated_table_is_another_table(cluster, primary, table, load_arguments):
-    primary.execute(f"DROP TABLE {table}; CREATE TABLE {table} (id bigint PRIMARY KEY, price bigint)")
-    assert "recreated" in run_failing_load(cluster, *load_arguments)
-    assert read_rows(primary, table) == []
-
-
-def test_a_truncated_table_is_the_same_table(cluster, primary, table, load_arguments):
-    primary.execute(f"TRUNCATE {table}")
-    assert "truncated or rewritten since" in cluster.run_command("load", *load_arguments).stderr
+@pytest.mark.parametrize("statement", ["DROP TABLE {0}; CREATE TABLE {0} (id bigint, price bigint)", "TRUNCATE {0}"])
+def test_an_emptied_table_is_another_table(cluster, primary, table, load_arguments, statement):
+    primary.execute(statement.format(table))
+    assert "recreated or truncated" in run_failing_load(cluster, *load_arguments)
     assert read_rows(primary, table) == []
 
 

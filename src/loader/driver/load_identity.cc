@@ -16,9 +16,9 @@ uint64_t hash_fields(const auto&... fields) {
 }
 
 uint64_t hash_tables(const FileTables& tables) {
-  std::set<ObjectId> ids;
-  for (const auto& table : tables) ids.insert(table->get_object_id());
-  return hash_fields(ids);
+  std::set<std::pair<ObjectId, uint64_t>> identities;
+  for (const auto& table : tables) identities.emplace(table->get_object_id(), table->truncation_count);
+  return hash_fields(identities);
 }
 
 // Covers what each file is read as, so it does not matter whether an option or a default has selected that.
@@ -115,7 +115,7 @@ Task<Status> check_load_identity(LoadContext& context, std::span<const ListedFil
     co_return make_reuse_error("from different input or into other tables");
   }
   if (published.identity->tables_hash != hash_tables(tables)) {
-    co_return make_reuse_error("into other tables, or before one of these was recreated");
+    co_return make_reuse_error("into other tables, or before one of these was recreated or truncated");
   }
   if (published.identity->options_hash != hash_options(context.options, files)) {
     co_return make_reuse_error("with different options or another format");
@@ -123,10 +123,6 @@ Task<Status> check_load_identity(LoadContext& context, std::span<const ListedFil
   SIDEDB_CO_ASSIGN(const std::vector<uint64_t> digests, co_await read_digests(context, files));
   if (published.identity->input_hash != hash_input(context.options, files, tables, digests)) {
     co_return make_reuse_error("from different input");
-  }
-  for (const auto& table : std::set(tables.begin(), tables.end())) {
-    if (std::ranges::count(published.tables, table->id) > 0) continue;
-    context.report_notice(fmt::format("table \"{}\" has been truncated or rewritten since the publish", table->name));
   }
   co_return Ok{};
 }

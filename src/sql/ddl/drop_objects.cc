@@ -12,7 +12,9 @@ namespace sidedb {
 namespace {
 
 Status truncate_table(DdlContext& context, ObjectId table, bool restarts_sequences) {
-  SIDEDB_TRY(replace_maps(context, *context.get_table(table)));
+  Table truncated = *context.get_table(table);
+  ++truncated.truncation_count;
+  SIDEDB_TRY(replace_maps(context, std::move(truncated)));
   if (!restarts_sequences) return Ok{};
   for (Sequence& sequence : list_owned_sequences(*context.get_catalog(), *context.get_table(table))) {
     SIDEDB_TRY(check_owner(context.get_session(), {ObjectKind::kSequence, sequence.get_object_id(), sequence.name}));
