@@ -129,10 +129,6 @@ Task<> run_load_client(Workload& workload, LoadDriver& driver, std::optional<siz
       if (events.draw_chance(0.9)) unfinished_load.reset();
     } else if (result.has_error(ErrorCode::kUndefinedTable) && workload.ddl_probability > 0) {
       continue;  // the next run loads the table that has replaced it
-    } else if (result.has_error(ErrorCode::kDuplicateObject) && workload.ddl_probability > 0) {
-      // The table was replaced after an earlier run had published the label, which the checker verifies.
-      load.acknowledged_time = std::min(load.acknowledged_time, events.get_time());
-      unfinished_load.reset();
     } else if (!is_retryable(result.get_error().code)) {
       if (load.policy != ConflictPolicy::kFail || !result.has_error(ErrorCode::kUniqueViolation)) {
         history.violations.push_back(fmt::format("load {} failed for good: {}", *unfinished_load, result.get_error()));
