@@ -20,7 +20,7 @@ COPY_CHUNK_BYTES = 1 << 16
 STATEMENTS = {
     "cheap rows": "SELECT count(*) FROM generate_series(1, 9000000)",
     "slow calls": "SELECT count(md5(repeat('x', 1000000) || g)) FROM generate_series(1, 1000) g",
-    "one long call": "SELECT repeat('a', 200000) LIKE '%' || repeat('a_', 200) || g || '%' FROM generate_series(1, 1) g",
+    "one long call": "SELECT repeat('a', 200000) LIKE '%' || repeat('a_', 99) || g || '%' FROM generate_series(1, 1) g",
     "sort": "SELECT count(*) FROM (SELECT md5(g::text) FROM generate_series(1, 1000000) g ORDER BY 1 OFFSET 0) s",
     "hash join": "SELECT count(*) FROM generate_series(1, 500000) a JOIN generate_series(1, 500000) b ON a = b",
     "large result": "SELECT repeat('x', 15000000) || g FROM generate_series(1, 4) g",

@@ -26,8 +26,11 @@ continues its coroutine as the loop's thread. No stack is switched and no call s
 simulator no time passes in a section, so nothing is detached, and the yields by row count remain for it.
 
 - **The clock.** The same monitor expires the time slice of a callback, so the executor's check per row is two loads.
-- **Slices** are 1 to 2 ms at first, because sampling ten times as often costs CPU when nothing is long. After a detach
-  or two consecutive yields, samples are 0.1 ms apart for a quarter of a second.
+- **Slices** are 2 to 4 ms at first. After long work, samples are 0.15 ms apart for a second.
+  I had guessed 5 microseconds for a sample, and began with 1 ms and 0.1 ms. On a saturated virtual machine it took about
+  25, which was 4% and 20% of a core. A shorter scheduler slice for the monitor made no clear difference.
+- **Long work is judged by CPU time.** At first any detach shortened the slices. On an overloaded machine, preempted
+  bookings were detached too, more often in shorter slices, and the monitor stayed at 25 to 38 microseconds per booking.
 - **A background queue.** With a plain yield, a booking waits for one slice of every long statement at each of its
   turns. Long work now continues only when nothing else is ready, or once per millisecond.
 - **Priority.** An unprivileged thread cannot return from `SCHED_IDLE` or a higher nice value, and a detached thread has

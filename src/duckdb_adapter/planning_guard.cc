@@ -7,7 +7,7 @@
 #include "allocator/allocation_hook.h"
 #include "duckdb_adapter/errors.h"
 #include "runtime/memory_pressure.h"
-#include "sql/functions/call_budget.h"
+#include "runtime/thread_priority.h"
 
 namespace sidedb {
 namespace {
@@ -43,14 +43,14 @@ Status PlanningGuard::check_limits() {
   SIDEDB_TRY(check_interruption_());
   const uint64_t resident_bytes = read_anonymous_resident_bytes();
   if (!initial_cpu_time_) {
-    initial_cpu_time_ = get_thread_cpu_time();
+    initial_cpu_time_ = read_cpu_time();
     initial_resident_bytes_ = resident_bytes;
   }
   if (resident_bytes > initial_resident_bytes_ + kMaximumGrowthFactor * memory_bytes_) {
     return make_error(ErrorCode::kOutOfMemory, "planning the statement exceeds memory_bytes ({}) of the scan worker",
                       memory_bytes_);
   }
-  if (get_thread_cpu_time() - *initial_cpu_time_ <= kMaximumPlanningTime) return Ok{};
+  if (read_cpu_time() - *initial_cpu_time_ <= kMaximumPlanningTime) return Ok{};
   Error error = make_error(ErrorCode::kStatementTooComplex, "planning the statement takes more than {} s",
                            kMaximumPlanningTime / 1s);
   error.hint = "Use fewer joins, or fewer levels of subqueries and WITH queries.";

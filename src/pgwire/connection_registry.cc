@@ -2,12 +2,18 @@
 
 namespace sidedb {
 
+Error make_descriptor_limit_error(size_t connection_limit) {
+  return make_error(ErrorCode::kTooManyConnections, "too many connections: the limit of {} open files allows {}",
+                    get_open_file_limit(), connection_limit);
+}
+
 Result<CancelKey> ConnectionRegistry::add_connection(std::weak_ptr<Connection> connection) {
   const auto secret = static_cast<uint32_t>(get_environment().draw_random());
   const std::scoped_lock lock(mutex_);
   if (entries_.size() >= process_id_count_) {
     return make_error(ErrorCode::kTooManyConnections, "too many connections: the maximum is {}", process_id_count_);
   }
+  if (entries_.size() >= descriptor_limit_) return make_descriptor_limit_error(descriptor_limit_);
   uint32_t process_id = 0;
   do {
     process_id = first_process_id_ + allocation_count_++ % process_id_count_;

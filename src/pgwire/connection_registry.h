@@ -4,15 +4,19 @@
 #include <mutex>
 
 #include "pgwire/connection.h"
+#include "runtime/open_file_limit.h"
 
 namespace sidedb {
+
+// kTooManyConnections, for a server that has no descriptors for more than connection_limit clients.
+Error make_descriptor_limit_error(size_t connection_limit);
 
 class ConnectionRegistry {
  public:
   ConnectionRegistry(uint32_t first_process_id, uint32_t process_id_count)
       : first_process_id_(first_process_id), process_id_count_(process_id_count) {}
 
-  // Call it on connection's loop. kTooManyConnections if no process id is free.
+  // Call it on connection's loop. kTooManyConnections if no process id or descriptor is free.
   Result<CancelKey> add_connection(std::weak_ptr<Connection> connection);
   void remove_connection(uint32_t process_id);
   size_t get_connection_count() const;
@@ -33,6 +37,7 @@ class ConnectionRegistry {
 
   const uint32_t first_process_id_;
   const uint32_t process_id_count_;
+  const size_t descriptor_limit_ = get_client_descriptor_limit();
   mutable std::mutex mutex_;
   std::map<uint32_t, Entry> entries_;
   uint64_t allocation_count_ = 0;

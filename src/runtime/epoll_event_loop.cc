@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "runtime/system_clock.h"
+#include "runtime/thread_priority.h"
 
 namespace sidedb {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 constexpr Duration kPollInterval = 100us;
 // On a saturated loop, a background callback starts this often.
 constexpr Duration kBackgroundInterval = 1ms;
+constexpr Duration kLongWorkCpuTime = 1ms;
 constexpr size_t kMaximumEventsPerPoll = 128;
 
 }  // namespace
@@ -79,16 +81,16 @@ void EpollEventLoop::run_taken_callbacks() {
 void EpollEventLoop::run_background_callback() {
   Callback callback = std::move(background_callbacks_.front());
   background_callbacks_.pop_front();
-  background_callback_count_ = activity_.callback_count.load(std::memory_order_relaxed) + 1;
   background_deadline_ = read_system_clock() + kBackgroundInterval;
+  const Duration start_cpu_time = read_cpu_time();
   run_callback(std::move(callback));
+  background_cpu_time_ += read_cpu_time() - start_cpu_time;
+  if (background_cpu_time_ > kLongWorkCpuTime) threads_.report_long_work();
+  if (background_callbacks_.empty()) background_cpu_time_ = {};
 }
 
 void EpollEventLoop::post_background(Callback callback) {
   SIDEDB_CHECK(!DetachableSection::is_open());
-  const bool continues_background_work =
-      background_callback_count_ == activity_.callback_count.load(std::memory_order_relaxed);
-  if (monitor_ != nullptr && (continues_background_work || is_time_slice_expired())) monitor_->report_long_work();
   if (background_callbacks_.empty()) background_deadline_ = read_system_clock() + kBackgroundInterval;
   background_callbacks_.push_back(std::move(callback));
 }

@@ -62,8 +62,8 @@ class EpollEventLoop final : public EventLoop {
   std::vector<Callback> taken_callbacks_;
   size_t next_taken_index_ = 0;
   std::deque<Callback> background_callbacks_;
-  TimePoint background_deadline_;           // after it, a background callback runs although others are ready
-  uint64_t background_callback_count_ = 0;  // LoopActivity::callback_count of the last background callback
+  TimePoint background_deadline_;   // after it, a background callback runs although others are ready
+  Duration background_cpu_time_{};  // since background_callbacks_ was last empty
   LoopThreads threads_;
   LoopActivity& activity_ = threads_.get_activity();
   const std::function<LoopMonitor&()> start_monitor_;

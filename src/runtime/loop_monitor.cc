@@ -6,10 +6,10 @@
 namespace sidedb {
 namespace {
 
-constexpr Duration kSampleInterval = 1ms;
+constexpr Duration kSampleInterval = 2ms;
 // The kernel's timer slack adds up to 50 microseconds.
-constexpr Duration kShortSampleInterval = 50us;
-constexpr Duration kShortIntervalLifetime = 250ms;
+constexpr Duration kShortSampleInterval = 100us;
+constexpr Duration kShortIntervalLifetime = 1s;
 constexpr Duration kIdleTimeBeforeSleep = 20ms;
 
 }  // namespace
@@ -29,8 +29,8 @@ void LoopMonitor::run() {
     const TimePoint now = std::chrono::steady_clock::now();
     for (Sample& sample : samples_) {
       if (sample_loop(sample)) active_time = now;
+      if (sample.loop->take_long_work_report()) long_work_time = now;
     }
-    if (has_long_work_.exchange(false, std::memory_order_relaxed)) long_work_time = now;
     if (now - active_time > kIdleTimeBeforeSleep) sleep_while_loops_sleep(lock);
     lock.unlock();
     std::this_thread::sleep_for(now - long_work_time < kShortIntervalLifetime ? kShortSampleInterval : kSampleInterval);
@@ -49,7 +49,6 @@ bool LoopMonitor::sample_loop(Sample& sample) {
   const uint64_t section_count = activity.section_count.load(std::memory_order_relaxed);
   if (std::exchange(sample.section_count, section_count) == section_count && section_count % 2 == 1) {
     sample.loop->detach_owner(section_count);
-    report_long_work();
     return true;
   }
   const uint64_t callback_count = activity.callback_count.load(std::memory_order_relaxed);

@@ -11,7 +11,7 @@
 namespace sidedb {
 
 // A callback that two consecutive samples find running has used up its time slice, and such a section is detached.
-// Samples are 1 ms apart, and about 100 microseconds while long work is running. Thread-safe.
+// Samples are 2 ms apart, and about 150 microseconds while long work is running. Thread-safe.
 class LoopMonitor {
  public:
   // loop outlives run().
@@ -24,8 +24,6 @@ class LoopMonitor {
   void report_wakeup() {
     if (is_sleeping_) wake_up();
   }
-  // Shortens the time slices for a while.
-  void report_long_work() { has_long_work_.store(true, std::memory_order_relaxed); }
 
  private:
   struct Sample {
@@ -44,7 +42,6 @@ class LoopMonitor {
   std::vector<Sample> samples_;
   bool is_stopped_ = false;
   alignas(64) std::atomic<bool> is_sleeping_ = false;
-  alignas(64) std::atomic<bool> has_long_work_ = false;
 };
 
 }  // namespace sidedb

@@ -1,5 +1,6 @@
 #include "runtime/loop_threads.h"
 
+#include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -13,6 +14,7 @@ namespace {
 
 // The heap pages of a thread are reused by others only after it has exited.
 constexpr Duration kSpareThreadLifetime = 1s;
+constexpr Duration kLongSectionCpuTime = 300us;  // after the detach
 
 }  // namespace
 
@@ -20,6 +22,7 @@ void DetachableSection::wait_for_loop() { loop_thread_state.threads->wait_for_lo
 
 void LoopThreads::run_thread() {
   current_thread = std::make_shared<Thread>(static_cast<pid_t>(syscall(SYS_gettid)));
+  pthread_getcpuclockid(pthread_self(), &current_thread->cpu_clock);
   std::unique_lock lock(mutex_);
   for (;;) {
     ++spare_thread_count_;
@@ -75,6 +78,7 @@ void LoopThreads::detach_owner(uint64_t section) {
     has_spare_thread = spare_thread_count_ > 0;
     if (!has_spare_thread) ++thread_count_;
   }
+  const Duration detach_cpu_time = read_cpu_time(detached->cpu_clock);
   if (has_spare_thread) {
     state_changed_.notify_one();
   } else {
@@ -90,11 +94,14 @@ void LoopThreads::detach_owner(uint64_t section) {
   if (const Result<cpu_set_t> cores = select_allowed_cores(core_count / 2, core_count - core_count / 2)) {
     sched_setaffinity(detached->id, sizeof(cpu_set_t), &*cores);
   }
+  detached->cpu_time_at_detach = detach_cpu_time;
   detached->confined.release();
 }
 
 void LoopThreads::wait_for_loop() {
+  const Duration cpu_time = read_cpu_time(current_thread->cpu_clock);
   current_thread->confined.acquire();
+  if (cpu_time - current_thread->cpu_time_at_detach > kLongSectionCpuTime) report_long_work();
   restore_scheduling();
   {
     const std::scoped_lock lock(mutex_);

@@ -39,6 +39,11 @@ class LoopThreads {
   // For the owner, after a background callback: whether a detached thread is due to get the loop back.
   bool take_handover_request() { return std::exchange(is_handover_requested_, false); }
 
+  // Shortens the time slices for a while. The evidence must be CPU time: on a busy machine short work overruns a slice
+  // too, and would do so more often in shorter ones.
+  void report_long_work() { has_long_work_.store(true, std::memory_order_relaxed); }
+  bool take_long_work_report() { return has_long_work_.exchange(false, std::memory_order_relaxed); }
+
   // For the monitor. If section is still open, gives the loop to another thread and confines the previous owner to
   // half of the monitor's cores, so that any number of computations leave the other half to the loops.
   void detach_owner(uint64_t section);
@@ -48,6 +53,8 @@ class LoopThreads {
  private:
   struct Thread {
     pid_t id = 0;
+    clockid_t cpu_clock = 0;
+    Duration cpu_time_at_detach{};
     std::binary_semaphore confined{0};  // detach_owner() has finished with the thread
     std::binary_semaphore granted{0};   // the thread owns the loop again
   };
@@ -65,6 +72,7 @@ class LoopThreads {
   const std::function<void()> run_loop_;
   bool is_handover_requested_ = false;
 
+  alignas(64) std::atomic<bool> has_long_work_ = false;
   std::mutex mutex_;
   std::condition_variable state_changed_;
   std::shared_ptr<Thread> owner_;                        // null while the loop waits for a thread

@@ -1,7 +1,9 @@
-// The shares of the process's limit of open files. Internal to this library.
+// The shares of the process's limit of open files.
 #pragma once
 
 #include <unistd.h>
+
+#include <algorithm>
 
 namespace sidedb {
 
@@ -10,6 +12,12 @@ inline int get_open_file_limit() { return getdtablesize(); }
 // Accepted connections have only descriptors below this number. So however many there are, the last quarter remains for
 // files and for the node's own connections.
 inline int get_accepted_descriptor_limit() { return get_open_file_limit() - get_open_file_limit() / 4; }
+// The clients that a server admits. The remaining accepted descriptors let it tell further ones why they are refused,
+// and cover those that the node has opened itself.
+inline int get_client_descriptor_limit() {
+  constexpr int kSpareDescriptorCount = 128;
+  return std::max(get_accepted_descriptor_limit() - kSpareDescriptorCount, get_accepted_descriptor_limit() / 2);
+}
 // The capacity of the DescriptorCache.
 inline int get_cached_descriptor_limit() { return get_open_file_limit() / 8; }
 // Removed files that wait for their gradual release.

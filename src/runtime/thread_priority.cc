@@ -30,6 +30,12 @@ constexpr int kLowestBestEffortIoPriority = 2 << 13 | 7;
 
 }  // namespace
 
+Duration read_cpu_time(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 void set_thread_name(std::string_view name) {
   constexpr size_t kMaximumNameLength = 15;
   pthread_setname_np(pthread_self(), std::string(name.substr(0, kMaximumNameLength)).c_str());

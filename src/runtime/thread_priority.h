@@ -1,5 +1,7 @@
-// Linux's scheduling parameters for each Priority. None needs privileges.
+// Linux's scheduling parameters for each Priority, and other properties of a thread. None needs privileges.
 #pragma once
+
+#include <ctime>
 
 #include "runtime/environment.h"
 
@@ -8,6 +10,8 @@ namespace sidedb {
 // Applies to the thread of this process with thread_id, or to the calling one if that is 0, and to the threads that it
 // starts later.
 void set_thread_priority(Priority priority, int thread_id = 0);
+// Of the calling thread, or of the one whose clock pthread_getcpuclockid() has returned.
+Duration read_cpu_time(clockid_t clock = CLOCK_THREAD_CPUTIME_ID);
 // Of the calling thread. Linux keeps 15 characters.
 void set_thread_name(std::string_view name);
 

@@ -1,6 +1,9 @@
 #include "scan/gateway.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "pgwire/client_startup.h"
+#include "pgwire/connection_registry.h"
 #include "pgwire/endpoint_credentials.h"
 #include "pgwire/peer_monitor.h"
 #include "scan/backend_pool.h"
@@ -53,8 +56,11 @@ using CredentialsPointer = std::shared_ptr<const EndpointCredentials>;
 // One listening address and the nodes behind it.
 class Proxy {
  public:
-  Proxy(const ClusterConfig& cluster, CredentialsPointer credentials, bool is_primary)
-      : pool_(cluster, is_primary), credentials_(std::move(credentials)), is_primary_(is_primary) {}
+  Proxy(const ClusterConfig& cluster, CredentialsPointer credentials, size_t& total_session_count, bool is_primary)
+      : pool_(cluster, is_primary),
+        credentials_(std::move(credentials)),
+        total_session_count_(total_session_count),
+        is_primary_(is_primary) {}
 
   void start_serving(std::unique_ptr<Listener> listener) {
     spawn(pool_.probe_members());
@@ -94,6 +100,13 @@ class Proxy {
 
   // Fails only before the first byte of a reply.
   Task<Status> forward_connection(ClientStartup& startup, std::string startup_packet) {
+    // A session takes two descriptors. Analysts leave half of them to the application.
+    const size_t session_limit = get_client_descriptor_limit() / 2;
+    if (total_session_count_ >= session_limit) co_return make_descriptor_limit_error(session_limit);
+    if (!is_primary_ && count_connections() >= session_limit / 2)
+      co_return make_descriptor_limit_error(session_limit / 2);
+    ++total_session_count_;
+    const absl::Cleanup end_session = [this] { --total_session_count_; };
     const BackendPool::Reservation backend = co_await pool_.reserve_backend(kBackendTimeout);
     if (!backend) co_return make_unavailable_error({});
     const Result<std::unique_ptr<Stream>> server =
@@ -122,14 +135,15 @@ class Proxy {
 
   BackendPool pool_;
   CredentialsPointer credentials_;
+  size_t& total_session_count_;  // of both proxies
   bool is_primary_;
 };
 
 class Gateway final : public Node {
  public:
   Gateway(const ClusterConfig& cluster, const CredentialsPointer& credentials)
-      : scan_proxy_(cluster, credentials, /*is_primary=*/false),
-        primary_proxy_(cluster, credentials, /*is_primary=*/true) {}
+      : scan_proxy_(cluster, credentials, session_count_, /*is_primary=*/false),
+        primary_proxy_(cluster, credentials, session_count_, /*is_primary=*/true) {}
 
   Status start_serving(const NodeConfig& config) {
     Network& network = get_environment().get_network();
@@ -146,6 +160,7 @@ class Gateway final : public Node {
   }
 
  private:
+  size_t session_count_ = 0;
   Proxy scan_proxy_;
   Proxy primary_proxy_;
   RpcServer rpc_server_;

@@ -5,6 +5,7 @@ import gzip
 import socket
 import tomllib
 
+import psycopg
 import pytest
 from support.cluster import SIDEDB, run_cluster, wait_until
 
@@ -87,3 +88,18 @@ def test_commits_continue_while_connections_exhaust_every_node(limited_cluster):
         wait_until_flushed(cluster)
         assert connection.execute("SELECT count(*) FROM wide").fetchall() == [(100,)]
     assert list_pids(cluster) == pids
+
+
+@pytest.mark.parametrize("endpoint", ["primary", "scan"])
+def test_connection_beyond_the_descriptors_is_told_why(limited_cluster, endpoint):
+    connect = getattr(limited_cluster, f"connect_{endpoint}")
+    pids = list_pids(limited_cluster)
+    with contextlib.ExitStack() as stack:
+        first_connection = stack.enter_context(connect())
+        with pytest.raises(
+            psycopg.OperationalError, match=f"too many connections: the limit of {OPEN_FILE_LIMIT} open"
+        ):
+            for _ in range(OPEN_FILE_LIMIT):
+                stack.enter_context(connect())
+        assert first_connection.execute("SELECT 1").fetchone() == (1,)
+    assert list_pids(limited_cluster) == pids

@@ -1,8 +1,7 @@
 #include "sql/functions/call_budget.h"
 
-#include <ctime>
-
 #include "runtime/computation.h"
+#include "runtime/thread_priority.h"
 
 namespace sidedb {
 namespace {
@@ -11,14 +10,8 @@ constexpr std::chrono::milliseconds kMaximumCpuTime{1000};
 
 }  // namespace
 
-std::chrono::nanoseconds get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 void CallBudget::read_clock() {
-  const std::chrono::nanoseconds cpu_time = get_thread_cpu_time();
+  const Duration cpu_time = read_cpu_time();
   if (!start_cpu_time_) start_cpu_time_ = cpu_time;
   is_exceeded_ = cpu_time - *start_cpu_time_ > kMaximumCpuTime || Computation::should_stop();
   untimed_bytes_ = 0;

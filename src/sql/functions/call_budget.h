@@ -9,8 +9,6 @@
 
 namespace sidedb {
 
-std::chrono::nanoseconds get_thread_cpu_time();
-
 // For one call, on one thread. A short call never reads the clock.
 class CallBudget {
  public:

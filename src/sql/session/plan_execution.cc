@@ -178,6 +178,11 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
     if (!try_suspend_query(plan, context, portal)) SIDEDB_CO_TRY(co_await buffer_rows(*plan, context, portal));
     co_return co_await static_cast<PendingResult&>(*portal.state).write_rows(writer);
   }
+  const absl::Cleanup free_node_states = [&] {
+    if (context.node_states.empty()) return;
+    const DetachableSection section;
+    context.node_states.clear();
+  };
   uint64_t row_count = 0;
   const auto write_row = [&]() -> Task<Result<Flow>> {
     ++row_count;
