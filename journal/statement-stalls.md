@@ -58,6 +58,9 @@ A range scan does not fill the row cache, and a lock needs its row there, so eac
 overlaps the reads of a join now also precedes the locks of a statement that can have several rows. Prefetching in the
 scan instead would have fetched rows that the filter rejects, and missed sorted inputs.
 
+The deletion of many parents also searched for the children of each in a round trip of its own. Those of 64 parents are
+now read together, except beside an `ON UPDATE CASCADE` or `SET DEFAULT`, which could give a later parent a child.
+
 ## Results
 
 One run each, on a machine at a load average of 130.

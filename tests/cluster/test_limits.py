@@ -93,7 +93,7 @@ def test_oversized_query_fails_and_keeps_the_session(cluster, endpoint, limit):
 
 
 def test_oversized_result_row_fails_and_keeps_the_session(create_cluster):
-    cluster = create_cluster(settings=[f"primary.memory_bytes={4096 * MEBIBYTE}"])
+    cluster = create_cluster(settings=[f"{role}.memory_bytes={4096 * MEBIBYTE}" for role in ("primary", "scan_worker")])
     for connect in (cluster.connect_primary, cluster.connect_scan):
         with connect() as connection:
             with pytest.raises(psycopg.errors.ProgramLimitExceeded):

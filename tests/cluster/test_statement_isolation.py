@@ -163,3 +163,23 @@ def test_writes_read_uncached_rows_in_batches(single_loop_cluster, tmp_path, kin
     # A lock is a hit only if its row was fetched with an earlier one.
     miss_count, hit_count = (after[name] - before[name] for name in ("cache_misses", "cache_hits"))
     assert miss_count >= ROW_COUNT // 2 and hit_count > miss_count // 2
+
+
+def test_cascade_reads_the_children_of_many_parents_in_batches(single_loop_cluster, tmp_path):
+    cluster = single_loop_cluster
+    with cluster.connect_primary() as connection:
+        connection.execute(
+            f"""CREATE TABLE orders (id int PRIMARY KEY);
+            INSERT INTO orders SELECT generate_series(0, {ROW_COUNT});
+            CREATE TABLE lines (id int PRIMARY KEY, order_id int REFERENCES orders ON DELETE CASCADE);
+            CREATE INDEX ON lines (order_id)"""
+        )
+        path = tmp_path / "lines.csv"
+        path.write_text("id,order_id\n" + "".join(f"{key},{key}\n" for key in range(ROW_COUNT)))
+        run_load(cluster, "--table=lines", path)
+        initial_hit_count = get_primary_metric(cluster, "cache_hits")
+        connection.execute("DELETE FROM orders WHERE id > 0")
+        hit_count = get_primary_metric(cluster, "cache_hits") - initial_hit_count
+        assert connection.execute("SELECT id FROM lines").fetchall() == [(0,)]
+    # Each order and each line is locked, and each line is read first. Only that read can be a miss.
+    assert hit_count > 2.5 * ROW_COUNT

@@ -196,6 +196,35 @@ Task<Result<bool>> ForeignKeyAccess::lock_matching_parent(ExecutionContext& cont
   co_return false;
 }
 
+Task<Status> ForeignKeyAccess::prefetch_children(ExecutionContext& context,
+                                                 std::span<const KeyValues* const> parents) const {
+  // A parent with more children reads them in batches of its own.
+  constexpr size_t kChildLimit = 16;
+  const Table& table = *get_child().table;
+  std::vector<KeyRange> ranges;
+  for (const KeyValues* values : parents) {
+    const auto prefix = encode_prefix(table, definition_->columns, *child_key_.codec, *values);
+    if (prefix && !prefix->empty()) ranges.push_back(make_prefix_range(*prefix));
+  }
+  if (ranges.size() < 2) co_return Ok{};
+  SIDEDB_CO_ASSIGN(std::vector<RowBatch> batches,
+                   co_await context.get_engine().read_latest_ranges(child_key_.map, ranges, kChildLimit));
+  RowKeyList keys;
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    if (batches[i].remaining) continue;
+    for (const KeyedRow& entry : batches[i].rows) {
+      std::string_view key = entry.key;
+      if (child_key_.map != table.id) {
+        SIDEDB_CO_ASSIGN(key, child_key_.codec->get_key_suffix(entry.key));
+      }
+      keys.push_back({table.id, std::string(key)});
+    }
+    prefetched_children_[ranges[i].begin] = std::move(batches[i].rows);
+  }
+  context.get_engine().prefetch_rows(keys);
+  co_return Ok{};
+}
+
 Task<Result<std::vector<KeyedRow>>> ForeignKeyAccess::lock_children(ExecutionContext& context, const KeyValues& values,
                                                                     RowLockMode mode, size_t row_limit) const {
   const Table& table = *get_child().table;
@@ -233,7 +262,11 @@ Task<Result<std::vector<KeyedRow>>> ForeignKeyAccess::lock_children(ExecutionCon
     }
     co_return Flow::kContinue;
   };
-  SIDEDB_CO_TRY(co_await visit_latest_rows(context, child_key_.map, make_prefix_range(*prefix), lock_batch));
+  if (auto prefetched = prefetched_children_.extract(*prefix)) {
+    SIDEDB_CO_TRY(co_await lock_batch(prefetched.mapped()));
+  } else {
+    SIDEDB_CO_TRY(co_await visit_latest_rows(context, child_key_.map, make_prefix_range(*prefix), lock_batch));
+  }
   co_return children;
 }
 

@@ -33,6 +33,11 @@ class ForeignKeyAccess {
   // Whether a parent row has values now. It takes no lock.
   Task<Result<bool>> has_parent(ExecutionContext& context, const KeyValues& values) const;
   void prefetch_parent(ExecutionContext& context, const KeyValues& values) const;
+  // Reads the children of several parents concurrently, each for one call of lock_children(). The transaction has
+  // deleted the parents or changed their keys, so no other can give them a child. It must not do so itself, or change
+  // a child's primary key, before forget_prefetched_children().
+  Task<Status> prefetch_children(ExecutionContext& context, std::span<const KeyValues* const> parents) const;
+  void forget_prefetched_children() const { prefetched_children_.clear(); }
   // Locks and returns up to row_limit of the newest child rows with values.
   Task<Result<std::vector<KeyedRow>>> lock_children(ExecutionContext& context, const KeyValues& values,
                                                     RowLockMode mode, size_t row_limit) const;
@@ -61,6 +66,7 @@ class ForeignKeyAccess {
   const ForeignKey* definition_;
   SearchKey parent_key_;
   SearchKey child_key_;  // the one with the most leading columns of the foreign key, possibly none
+  mutable std::map<std::string, std::vector<KeyedRow>> prefetched_children_;  // all of child_key_, by prefix
 };
 
 }  // namespace sidedb

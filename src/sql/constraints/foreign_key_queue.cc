@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/binder/assignment_binder.h"
 #include "sql/constraints/violation_errors.h"
@@ -13,6 +14,8 @@ namespace {
 
 // The number of events whose parent rows are fetched concurrently, and that run without yielding to the loop.
 constexpr size_t kEventsPerBatch = 256;
+// The number of parents whose children are read concurrently.
+constexpr size_t kParentsPerPrefetch = 64;
 
 class ForeignKeyScopeNode : public PlanNode {
  public:
@@ -178,6 +181,9 @@ Task<Status> ForeignKeyQueue::run_events(ExecutionContext& context) {
     }
     for (size_t i = 0; i < batch_size; ++i, events_.pop_front()) {
       if (i > 0 && is_time_slice_expired()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+      if (i % kParentsPerPrefetch == 0) {
+        SIDEDB_CO_TRY(co_await prefetch_children(context, cache, std::min(kParentsPerPrefetch, batch_size - i)));
+      }
       const std::optional<ForeignKeyAccess>& access = cache.at(events_.front().constraint);
       if (access) SIDEDB_CO_TRY(co_await run_or_defer_event(context, *access, events_.front()));
     }
@@ -186,12 +192,40 @@ Task<Status> ForeignKeyQueue::run_events(ExecutionContext& context) {
   co_return Ok{};
 }
 
+Task<Status> ForeignKeyQueue::prefetch_children(ExecutionContext& context, const AccessCache& cache,
+                                                size_t event_count) const {
+  for (const auto& [constraint, access] : cache) {
+    if (access) access->forget_prefetched_children();
+  }
+  std::map<ObjectId, std::vector<const KeyValues*>> parents;
+  for (const Event& event : events_ | std::views::take(event_count)) {
+    const std::optional<ForeignKeyAccess>& access = cache.at(event.constraint);
+    if (!access || event.kind == EventKind::kChildWritten) continue;
+    const ReferentialAction action = get_action(access->get_definition(), event);
+    // These two assign values, which may be those of a later event's parent, or part of a primary key.
+    if (action == ReferentialAction::kSetDefault ||
+        (action == ReferentialAction::kCascade && event.kind == EventKind::kParentUpdated)) {
+      co_return Ok{};
+    }
+    if (action != ReferentialAction::kNoAction || !is_deferred(access->get_definition())) {
+      parents[event.constraint].push_back(&event.values);
+    }
+  }
+  for (const auto& [constraint, values] : parents) {
+    SIDEDB_CO_TRY(co_await cache.at(constraint)->prefetch_children(context, values));
+  }
+  co_return Ok{};
+}
+
+ReferentialAction ForeignKeyQueue::get_action(const ForeignKey& foreign_key, const Event& event) {
+  if (event.kind == EventKind::kChildWritten) return ReferentialAction::kNoAction;
+  return event.kind == EventKind::kParentUpdated ? foreign_key.on_update : foreign_key.on_delete;
+}
+
 Task<Status> ForeignKeyQueue::run_or_defer_event(ExecutionContext& context, const ForeignKeyAccess& access,
                                                  Event& event) {
   const ForeignKey& foreign_key = access.get_definition();
-  const ReferentialAction action = event.kind == EventKind::kChildWritten    ? ReferentialAction::kNoAction
-                                   : event.kind == EventKind::kParentUpdated ? foreign_key.on_update
-                                                                             : foreign_key.on_delete;
+  const ReferentialAction action = get_action(foreign_key, event);
   if (action == ReferentialAction::kRestrict) co_return co_await check_no_children(context, access, event.values);
   if (action != ReferentialAction::kNoAction) {
     SIDEDB_CO_TRY(co_await change_children(context, access, action, event.values, event.new_values));

@@ -64,6 +64,9 @@ class ForeignKeyQueue {
   static Status add_event(ExecutionContext& context, std::deque<Event>& events, Event event);
   bool is_deferred(const ForeignKey& foreign_key) const;
   Task<Status> run_events(ExecutionContext& context);
+  // For the first event_count of events_, whose constraints are in cache.
+  Task<Status> prefetch_children(ExecutionContext& context, const AccessCache& cache, size_t event_count) const;
+  static ReferentialAction get_action(const ForeignKey& foreign_key, const Event& event);
   Task<Status> run_or_defer_event(ExecutionContext& context, const ForeignKeyAccess& access, Event& event);
   // Null if the constraint was dropped.
   static Task<Result<const ForeignKeyAccess*>> find_access(SessionState& session, AccessCache& cache,
