@@ -70,7 +70,7 @@ def measure_transactions(cluster: Cluster, url_parameters: str) -> dict[str, flo
 
 
 def measure_scans(cluster: Cluster) -> dict[str, float]:
-    queries = ["-c", "SELECT bit_xor(value) FROM samples"] * SCAN_COUNT
+    queries = ["-c", "SELECT sum(value) FROM samples"] * SCAN_COUNT
     return measure_usage(cluster, lambda: run_psql(cluster.scan_url, *queries), SCAN_COUNT)
 
 
