@@ -14,7 +14,8 @@ aborts no open load and takes no table lock. An object without an entry belongs 
 catalog of 0.1.0 needs no migration. A session resolves its roles again only when the pointer to that structure changes.
 
 A scan at an older position, or in a `REPEATABLE READ` transaction, reads the newest grants from the log nodes. Otherwise
-`SET sidedb.snapshot_lsn` would undo a `REVOKE`. The administrator skips that request.
+`SET sidedb.snapshot_lsn` would undo a `REVOKE`. The administrator skips that request. The row executor on a scan worker
+at first had this hole again, because it takes the grants from its engine's catalog; that catalog now gets the newest ones.
 
 DDL checks ownership before it waits for a table's lock, and again afterwards. With only the second check, any role could
 queue for an exclusive lock and so block the table's transactions.

@@ -20,7 +20,7 @@ constexpr size_t kPasswordBytes = 16;
 Result<std::string> choose_password() {
   const char* chosen_password = std::getenv("SIDEDB_PASSWORD");
   if (chosen_password == nullptr) return absl::BytesToHexString(generate_random_bytes(kPasswordBytes));
-  const std::string password = chosen_password;
+  std::string password = chosen_password;
   if (!password.empty() && std::ranges::all_of(password, absl::ascii_isprint)) return password;
   return Error{ErrorCode::kInvalidParameterValue, "SIDEDB_PASSWORD must consist of printable ASCII characters"};
 }

@@ -139,7 +139,7 @@ class ScanSession final : public BaseSession {
     if (!static_cast<ScanStatement&>(*portal.statement).plan->table_references.empty())
       co_await services_.snapshots.refresh_row_counts(snapshot->get_catalog());
     SnapshotRowReader reader = services_.snapshots.create_row_reader(snapshot);
-    const auto engine = create_catalog_engine({snapshot, &snapshot->get_catalog()}, snapshot->get_lsn(), &reader);
+    const auto engine = create_catalog_engine(attach_newest_access(snapshot), snapshot->get_lsn(), &reader);
     Settings settings = services_.settings;
     settings.statement_row_budget = UINT64_MAX;
     SessionState state{*engine, get_connection(), settings, get_transaction()};
@@ -279,10 +279,24 @@ class ScanSession final : public BaseSession {
 
   SessionAuthorization& get_authorization() const { return get_connection().get_settings().get_authorization(); }
 
+  void update_access(AccessPointer access) {
+    access_ = std::move(access);
+    get_authorization().update_access(access_);
+  }
+
+  // The row executor checks privileges against its engine's catalog, so that must have the grants of
+  // acquire_snapshot().
+  CatalogPointer attach_newest_access(const SnapshotPointer& snapshot) const {
+    if (snapshot->get_catalog().access == access_) return {snapshot, &snapshot->get_catalog()};
+    auto catalog = std::make_shared<Catalog>(snapshot->get_catalog());
+    catalog->access = access_;
+    return catalog;
+  }
+
   Task<Status> refresh_authorization() override {
     SIDEDB_CO_ASSIGN(const CatalogPointer catalog,
                      co_await run_interruptibly(services_.load_driver.read_latest_catalog()));
-    get_authorization().update_access(catalog->access);
+    update_access(catalog->access);
     co_return Ok{};
   }
 
@@ -292,7 +306,7 @@ class ScanSession final : public BaseSession {
         !transaction_snapshot_ && get_connection().get_settings().get_setting(kSnapshotSetting)->value == "0";
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await pin_position());
     if (is_latest || get_authorization().is_administrator()) {
-      get_authorization().update_access(snapshot->get_catalog().access);
+      update_access(snapshot->get_catalog().access);
     } else {
       SIDEDB_CO_TRY(co_await refresh_authorization());
     }
@@ -365,6 +379,7 @@ class ScanSession final : public BaseSession {
 
   ScanServices services_;
   SnapshotPointer transaction_snapshot_;  // if has_transaction_snapshot(), after the first query
+  AccessPointer access_;                  // what the last snapshot's statement is checked against
   std::optional<Error> interruption_;
   std::atomic<bool> is_load_canceled_ = false;
   std::function<void(const Error&)> wake_waiter_;  // ends the pending wait, if there is one

@@ -81,16 +81,17 @@ def test_psql_lists_roles_and_privileges(cluster, administrator, user, endpoint)
     assert f"{user}=r/sidedb" in run_psql(url, "-At", "-c", rf"\dp {user}")
 
 
-def test_earlier_snapshot_does_not_restore_a_privilege(cluster, administrator, user):
+@pytest.mark.parametrize("join", ["", ", pg_database"], ids=["DuckDB", "row executor"])
+def test_earlier_snapshot_does_not_restore_a_privilege(cluster, administrator, user, join):
     administrator.execute(f"GRANT SELECT ON {user} TO {user}")
     with connect_as(cluster, "scan", user) as connection, cluster.connect_scan() as pin:
         pin.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         (lsn,) = pin.execute("SELECT sidedb_snapshot_lsn()").fetchone()
         connection.execute(f"SET sidedb.snapshot_lsn = {lsn}")
-        assert connection.execute(f"SELECT value FROM {user}").fetchone() == (1,)
+        assert connection.execute(f"SELECT value FROM {user}{join}").fetchone() == (1,)
         administrator.execute(f"REVOKE SELECT ON {user} FROM {user}")
         with pytest.raises(errors.InsufficientPrivilege):
-            connection.execute(f"SELECT value FROM {user}")
+            connection.execute(f"SELECT value FROM {user}{join}")
 
 
 @pytest.mark.parametrize("endpoint", ["primary", "scan"])

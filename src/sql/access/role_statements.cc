@@ -265,13 +265,14 @@ Task<Status> drop_roles(DdlContext& context, const PgQuery__DropRoleStmt& statem
 Task<Status> change_memberships(DdlContext& context, const PgQuery__GrantRoleStmt& statement) {
   if (statement.admin_opt != 0) co_return make_unsupported_error("the ADMIN option of a role");
   if (statement.grantor != nullptr) co_return make_unsupported_error("GRANTED BY");
-  SIDEDB_CO_TRY(check_is_superuser(context, statement.is_grant != 0 ? "grant role" : "revoke role"));
   SIDEDB_CO_TRY(co_await context.lock_schema());
+  SIDEDB_CO_TRY(resolve_roles(context, SIDEDB_NODE_LIST(statement, grantee_roles)));
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, granted_roles)) {
     if (node->access_priv->n_cols > 0) {
       co_return Error{ErrorCode::kInvalidGrantOperation, "column names cannot be included in GRANT/REVOKE ROLE"};
     }
     SIDEDB_CO_ASSIGN(const RoleId parent, resolve_role(*context.get_catalog()->access, node->access_priv->priv_name));
+    SIDEDB_CO_TRY(check_is_superuser(context, statement.is_grant != 0 ? "grant role" : "revoke role"));
     SIDEDB_CO_TRY(change_members(context, parent, SIDEDB_NODE_LIST(statement, grantee_roles),
                                  statement.is_grant != 0 ? add_membership : remove_membership));
   }

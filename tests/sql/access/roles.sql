@@ -64,6 +64,7 @@ SELECT * FROM margin_totals
 SELECT count(*) FROM margins -- error 42501
 SELECT * FROM lanes WHERE id IN (SELECT lane FROM margins) -- error 42501
 SELECT * FROM (WITH margins AS (SELECT 1 AS one) SELECT * FROM margins) AS shadowed
+SELECT count(*) FROM margins, pg_database -- error 42501
 SELECT * FROM private.salaries -- error 42501
 SELECT table_name::text FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1
 SELECT DISTINCT table_name::text FROM information_schema.columns WHERE table_schema = 'public' ORDER BY 1
@@ -106,6 +107,7 @@ GRANT INSERT ON lanes TO ana
 GRANT ALL ON ALL TABLES IN SCHEMA public TO ana -- error 42501
 SELECT has_table_privilege('lanes', 'INSERT')
 GRANT app TO ana -- error 42501
+GRANT absent TO ana -- error 42704
 CREATE ROLE other -- error 42501
 ALTER ROLE ana SUPERUSER -- error 42501
 ALTER ROLE ana PASSWORD 'second secret' SUPERUSER -- error 42501
