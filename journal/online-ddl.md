@@ -25,14 +25,25 @@ Staging maps have their own id counter, because the transaction may hold uncommi
 - Catching up from the commits since the snapshot would keep them in the primary's memory for the whole build.
 - **Writers maintain the index from the start (chosen).** A short transaction adds it to `pending_indexes`. The load then
   reads the table at its own begin record, and is published as `keep-newer` with that position, so a later tombstone wins
-  against a loaded entry. The index is exact, without stale entries.
+  against a loaded entry.
 
 Writers check a pending unique index against whatever it holds, which is complete only after the publish. So after the
 publish the build waits for the open writers, and page servers then search the index for adjacent equal values. A
 `GROUP BY` on a scan worker would find the same, but needs memory for every value.
 
-The three steps that lock out writers try for 10 ms at first, and pause for 20 times as long, so one long transaction does
-not queue all others behind the build.
+## No step excludes writers
+
+The first release locked out writers for each change of the definition, in attempts that grew to 1 s. One open
+transaction gave all other writers a p99 of 530 to 630 ms.
+
+- Attempts of 8 ms would bound the wait, but overlapping transactions would block the build for good.
+  `DROP INDEX CONCURRENTLY` does that, because readers use the map that it drops.
+- **Change the definition beside the writers, then wait for those that were open (chosen).** A statement with the old
+  definition does not maintain the index, but it has ended before the load reads the table. Statements with the pending
+  and with the final definition write the same map. A failed build removes the pending index, waits, and drops the map.
+
+A statement with the old definition can leave behind an entry that one with the new definition has added. Readers verify
+entries anyway. The search for duplicates assumed that there was none, and now compares the rows of both at one position.
 
 ## Validation
 

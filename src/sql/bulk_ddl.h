@@ -19,6 +19,9 @@ class BulkDdlService {
 
   // Whether the committed rows are too many to be processed on the primary.
   virtual Task<Result<bool>> is_large_table(MapId table) = 0;
+  virtual bool has_loaders() const = 0;
+  // Waits for the end of the transactions that have started to write to table, and delays none.
+  virtual Task<Status> wait_for_writers(MapId table) = 0;
 
   // Commits a staging table with new, empty maps at once, outside the transaction. The schema is locked.
   virtual Result<StagingTablePointer> create_staging_table(Table definition) = 0;
@@ -26,9 +29,10 @@ class BulkDdlService {
   // Fills copy.target from a position after the call. Later writes to its maps take precedence.
   virtual Task<Status> copy_table(TableCopy copy) = 0;
 
-  // The key of an entry whose parts equal those of another. The index has no stale entries.
+  // The key of the first entry from first_key on whose parts equal those of its predecessor. Either may be stale.
   virtual Task<Result<std::optional<std::string>>> find_duplicate_entry(MapId index, std::vector<KeyPartFormat> parts,
-                                                                        bool are_nulls_distinct) = 0;
+                                                                        bool are_nulls_distinct,
+                                                                        std::string first_key) = 0;
   // Runs query on a scan worker, as FindFirstRow.
   virtual Task<Result<std::optional<TextRow>>> find_first_row(std::vector<Table> tables, std::string query) = 0;
 };

@@ -1,6 +1,7 @@
 """DDL on tables that are too large for the primary, beside transactions and faults."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -107,6 +108,79 @@ def test_indexes_built_beside_writers_equal_the_table(cluster, primary):
     check_index(cluster, primary, "code")
     with pytest.raises(errors.UniqueViolation, match="items_code_idx"):
         primary.execute("INSERT INTO items SELECT -1, max(code), 0 FROM items")
+
+
+@pytest.mark.parametrize("deleted_row_count", [0, ROW_COUNT - 100])
+def test_build_waits_only_for_earlier_writers_and_delays_none(cluster, primary, deleted_row_count):
+    """The table always has an open writer, so a step that excluded writers could never run."""
+    primary.execute(f"DELETE FROM items WHERE id >= {ROW_COUNT - deleted_row_count}")
+    with (
+        cluster.connect_primary(autocommit=False) as first,
+        cluster.connect_primary(autocommit=False) as second,
+        ThreadPoolExecutor() as executor,
+    ):
+        first.execute("UPDATE items SET code = -1 WHERE id = 1")
+        build = executor.submit(primary.execute, "CREATE UNIQUE INDEX CONCURRENTLY ON items (code)")
+        writers, codes = [first, second], itertools.count(-2, -1)
+
+        def replace_open_writer():
+            code = next(codes)
+            writers[1].execute(f"SET lock_timeout = '5s'; UPDATE items SET code = {code} WHERE id = {-code % 50}")
+            writers[0].commit()
+            writers.reverse()
+            return build.done()
+
+        try:
+            wait_until(replace_open_writer, "the index is built")
+        finally:
+            first.commit()
+            second.commit()
+        build.result()
+    check_index(cluster, primary, "code")
+
+
+def test_writes_of_statements_that_precede_the_pending_index_are_indexed(cluster, primary):
+    """The waiting statement has the old definition, so it leaves behind the entry that the other transaction adds."""
+    with (
+        cluster.connect_primary(autocommit=False) as holder,
+        cluster.connect_primary() as waiter,
+        ThreadPoolExecutor() as executor,
+    ):
+        holder.execute("SELECT FROM items WHERE id = 2 FOR UPDATE")
+        update = executor.submit(waiter.execute, "UPDATE items SET code = -id WHERE id IN (1, 2)")
+        with cluster.connect_primary() as observer:
+            query = "SELECT FROM items WHERE id = 1 FOR UPDATE SKIP LOCKED"
+            wait_until(lambda: observer.execute(query).rowcount == 0, "the update has started")
+        build = executor.submit(primary.execute, "CREATE UNIQUE INDEX CONCURRENTLY ON items (code)")
+        path = write_csv(cluster.directory / "item.csv", [(-1, None, 0, "")], ["id", "code", "category", "note"])
+        arguments = ["load", "--table", "items", "--dry-run", path]
+        wait_until(lambda: "is being built" in cluster.run_command(*arguments, check=False).stderr, "it is pending")
+        holder.execute("UPDATE items SET code = 21 WHERE id = 2")
+        holder.commit()
+        update.result()
+        build.result()
+    assert primary.execute("SELECT id FROM items WHERE code IN (-1, -2, 21) ORDER BY id").fetchall() == [
+        (1,),
+        (2,),
+        (3,),
+    ]
+    check_index(cluster, primary, "code")
+
+
+def test_concurrent_drop_of_an_index_does_not_queue_writers_behind_it(cluster, primary):
+    primary.execute("CREATE INDEX ON items (category)")
+    with cluster.connect_primary(autocommit=False) as holder, ThreadPoolExecutor() as executor:
+        holder.execute("UPDATE items SET category = 1 WHERE id = 1")
+        drop = executor.submit(primary.execute, "DROP INDEX CONCURRENTLY items_category_idx")
+        try:
+            with cluster.connect_primary() as writer:
+                writer.execute("SET lock_timeout = '5s'")
+                for category in range(200):
+                    writer.execute(f"UPDATE items SET category = {category} WHERE id = 2")
+            assert not drop.done()
+        finally:
+            holder.commit()
+        drop.result()
 
 
 def test_duplicate_written_during_a_unique_build_fails_the_build(cluster, primary):

@@ -4,7 +4,6 @@
 
 #include "primary/ddl/bulk_ddl_client.h"
 #include "primary/session.h"
-#include "sql/ddl/yielding_lock.h"
 
 namespace sidedb {
 namespace {
@@ -15,17 +14,29 @@ constexpr size_t kMaximumSmallTableBytes = size_t{16} << 20;
 constexpr size_t kProbeBatchRows = 2048;
 constexpr Duration kDropRetryInterval = 1s;
 
-// Writers of a pending index are locked out first, so that no commit has entries for a dropped map.
+// Afterwards no transaction uses the map of index.
+Task<Status> remove_pending_index(Session& session, MapId table, MapId index) {
+  session.begin_transaction();
+  SIDEDB_CO_TRY(co_await session.lock_table(table, TableLockMode::kShareUpdateExclusive, LockWaitPolicy::kWait));
+  SIDEDB_CO_TRY(co_await session.lock_schema());
+  if (const std::shared_ptr<const Table> current = session.get_catalog()->find_table(table)) {
+    Table definition = *current;
+    if (std::erase_if(definition.pending_indexes, [&](const Index& pending) { return pending.id == index; }) > 0) {
+      SIDEDB_CO_TRY(session.change_catalog(PutTable{std::move(definition)}));
+    }
+  }
+  SIDEDB_CO_TRY(co_await session.commit());
+  // It holds no lock, so this wait cannot be part of a deadlock.
+  co_return co_await session.get_bulk_ddl_service()->wait_for_writers(table);
+}
+
 Task<Status> try_drop_staging_table(SharedState& shared, LoopState& loop, MapId staging_table) {
   const CatalogPointer catalog = shared.sequencer.get_catalog().catalog;
   if (const auto table = catalog->find_table(staging_table); !table || !table->is_staging) co_return Ok{};
   for (const auto& [id, table] : catalog->tables) {
     if (std::ranges::count(table->pending_indexes, staging_table, &Index::id) == 0) continue;
     Session session(shared, loop);
-    session.begin_transaction();
-    SIDEDB_CO_TRY(co_await lock_out_writers(session, id, [] { return Status(Ok{}); }));
-    SIDEDB_CO_TRY(session.change_catalog(DropTable{staging_table}));
-    co_return co_await session.commit();
+    SIDEDB_CO_TRY(co_await remove_pending_index(session, id, staging_table));
   }
   SIDEDB_CO_TRY(shared.sequencer.append_changes({DropTable{staging_table}}));
   co_return Ok{};
@@ -61,6 +72,8 @@ Task<Result<bool>> SessionBulkDdl::is_large_table(MapId table) {
   last_small_table_ = version;
   co_return false;
 }
+
+bool SessionBulkDdl::has_loaders() const { return shared_.bulk_ddl_client->has_loaders(); }
 
 Result<StagingTablePointer> SessionBulkDdl::create_staging_table(Table definition) {
   const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
@@ -98,9 +111,10 @@ Task<Result<Lsn>> SessionBulkDdl::wait_for_latest_lsn() {
 
 Task<Result<std::optional<std::string>>> SessionBulkDdl::find_duplicate_entry(MapId index,
                                                                               std::vector<KeyPartFormat> parts,
-                                                                              bool are_nulls_distinct) {
+                                                                              bool are_nulls_distinct,
+                                                                              std::string first_key) {
   SIDEDB_CO_ASSIGN(const Lsn lsn, co_await wait_for_latest_lsn());
-  FindDuplicateEntry request{index, {}, lsn, std::move(parts), are_nulls_distinct};
+  FindDuplicateEntry request{index, {std::move(first_key)}, lsn, std::move(parts), are_nulls_distinct};
   while (true) {
     SIDEDB_CO_ASSIGN(DuplicateSearch search,
                      co_await await_interruptibly(owner_, loop_.page_client->find_duplicate_entry(request)));

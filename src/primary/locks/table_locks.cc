@@ -47,6 +47,17 @@ bool TableLocks::try_acquire(LockOwner& owner, const LockTarget& target, TableLo
   return is_acquired;
 }
 
+Task<Status> TableLocks::wait_for_writers(LockOwner& owner, MapId table) {
+  const Blockers writers = list_weak_blockers(owner, table, TableLockMode::kShare);
+  const std::set<TransactionId> earlier_writers(writers.begin(), writers.end());
+  co_return co_await wait_graph_.wait_for_lock(owner, [&] {
+    Blockers remaining;
+    std::ranges::copy_if(list_weak_blockers(owner, table, TableLockMode::kShare), std::back_inserter(remaining),
+                         [&](TransactionId writer) { return earlier_writers.contains(writer); });
+    return remaining;
+  });
+}
+
 void TableLocks::release_weak_locks(LockOwner& owner, size_t kept_count) {
   for (const WeakTableLock& released : owner.take_weak_locks(kept_count)) {
     if (get_strong_count(released.table) == 0) continue;
@@ -60,6 +71,18 @@ void TableLocks::release_strong_lock(const LockOwner& owner, const LockTarget& t
   remove_request(target, std::ranges::find_if(queues_.at(target), [&](const Request& request) {
                    return request.owner == &owner && request.mode == mode;
                  }));
+}
+
+Blockers TableLocks::list_weak_blockers(const LockOwner& owner, MapId table, TableLockMode mode) const {
+  const auto is_conflicting = [&](const WeakTableLock& held) {
+    return held.table == table && has_conflict(mode, get_mode_bit(held.mode));
+  };
+  Blockers blockers;
+  owners_.visit_owners([&](const LockOwner& other) {
+    const TransactionId holder = other.find_weak_lock_holder(is_conflicting);
+    if (holder && &other != &owner) blockers.push_back(holder);
+  });
+  return blockers;
 }
 
 TableLocks::Queue::iterator TableLocks::add_request(LockOwner& owner, const LockTarget& target, TableLockMode mode) {
@@ -94,13 +117,8 @@ Blockers TableLocks::try_grant_request(const LockTarget& target, Request& reques
     return blockers;
   }
   if (table != nullptr) {
-    const auto is_conflicting = [&](const WeakTableLock& held) {
-      return held.table == *table && has_conflict(request.mode, get_mode_bit(held.mode));
-    };
-    owners_.visit_owners([&](const LockOwner& other) {
-      const TransactionId holder = other.find_weak_lock_holder(is_conflicting);
-      if (holder && &other != request.owner) blockers.push_back(holder);
-    });
+    const Blockers holders = list_weak_blockers(*request.owner, *table, request.mode);
+    blockers.insert(blockers.end(), holders.begin(), holders.end());
   }
   request.is_granted = blockers.empty();
   return blockers;

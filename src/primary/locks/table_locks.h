@@ -31,6 +31,9 @@ class TableLocks {
   Task<Status> acquire(LockOwner& owner, LockTarget target, TableLockMode mode, TimePoint deadline = TimePoint::max());
   // Returns false where acquire() would wait.
   bool try_acquire(LockOwner& owner, const LockTarget& target, TableLockMode mode);
+  // Waits for the end of the other transactions that hold kRowExclusive on table now, and delays none. Fails as
+  // acquire() does.
+  Task<Status> wait_for_writers(LockOwner& owner, MapId table);
   bool may_have_strong_request(MapId table) { return get_strong_count(table) != 0; }
 
   // Releases owner's weak locks, except for the first kept_count.
@@ -49,6 +52,8 @@ class TableLocks {
   using Queue = std::list<Request>;
 
   std::atomic<uint32_t>& get_strong_count(MapId table) { return strong_counts_[table.value % strong_counts_.size()]; }
+  // The transactions of other owners whose weak locks on table conflict with mode.
+  Blockers list_weak_blockers(const LockOwner& owner, MapId table, TableLockMode mode) const;
   // These need mutex_.
   Queue::iterator add_request(LockOwner& owner, const LockTarget& target, TableLockMode mode);
   // Grants request if the result is empty.

@@ -1,4 +1,5 @@
 #include "sql/access/access_checks.h"
+#include "sql/bulk_ddl.h"
 #include "sql/ddl/constraint_definition.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/staged_building.h"
@@ -44,17 +45,19 @@ Result<std::optional<Index>> build_index_definition(const DdlContext& context, c
   return std::nullopt;
 }
 
-// Null unless the statement starts its transaction and names a large table.
-Task<Result<std::shared_ptr<const Table>>> find_online_table(DdlContext& context, const PgQuery__RangeVar& relation) {
+// Null unless the statement starts its transaction and names a large table, or says CONCURRENTLY.
+Task<Result<std::shared_ptr<const Table>>> find_online_table(DdlContext& context, const PgQuery__IndexStmt& statement) {
   SessionState& session = context.get_session();
   if (context.is_in_block() || session.transaction.snapshot_object_id) co_return nullptr;
-  SIDEDB_CO_ASSIGN(const QualifiedName name, read_relation_name(relation));
+  SIDEDB_CO_ASSIGN(const QualifiedName name, read_relation_name(*statement.relation));
   for (MapId locked_map;;) {
     const auto table = resolve_table(*context.get_catalog(), name, context.get_search_path());
     if (!table) co_return nullptr;
     SIDEDB_CO_TRY(check_relation_owner(session, {RelationKind::kTable, *table}));
     if (std::exchange(locked_map, (*table)->id) == (*table)->id) {
       session.begin_statement();
+      const BulkDdlService* service = session.engine.get_bulk_ddl_service();
+      if (statement.concurrent != 0 && service != nullptr && service->has_loaders()) co_return *table;
       SIDEDB_CO_ASSIGN(const bool is_large, co_await is_large_table(context, **table));
       co_return is_large ? *table : nullptr;
     }
@@ -74,7 +77,7 @@ Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& stateme
   }
   SIDEDB_CO_TRY(check_storage_parameters(SIDEDB_NODE_LIST(statement, options)));
   if (statement.concurrent != 0) SIDEDB_CO_TRY(context.check_outside_block("CREATE INDEX CONCURRENTLY"));
-  SIDEDB_CO_ASSIGN(std::shared_ptr<const Table> table, co_await find_online_table(context, *statement.relation));
+  SIDEDB_CO_ASSIGN(std::shared_ptr<const Table> table, co_await find_online_table(context, statement));
   const bool is_online = table != nullptr;
   if (!is_online) {
     SIDEDB_CO_ASSIGN(const ObjectId id,

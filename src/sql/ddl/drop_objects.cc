@@ -7,6 +7,7 @@
 #include "sql/ddl/schema_statements.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
+#include "sql/ddl/yielding_lock.h"
 
 namespace sidedb {
 namespace {
@@ -25,6 +26,12 @@ Status truncate_table(DdlContext& context, ObjectId table, bool restarts_sequenc
   return Ok{};
 }
 
+Task<Status> lock_concurrently(DdlContext& context, const QualifiedName& index) {
+  const auto table = find_relation(*context.get_catalog(), index, context.get_search_path()).table;
+  if (!table || context.get_session().transaction.snapshot_object_id) co_return Ok{};
+  co_return co_await lock_table_in_short_attempts(context.get_session(), table->id);
+}
+
 }  // namespace
 
 Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statement) {
@@ -35,6 +42,7 @@ Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statemen
   std::map<ObjectId, ObjectId> index_tables;
   for (const ParseNode* object : SIDEDB_NODE_LIST(statement, objects)) {
     SIDEDB_CO_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(*object->list, items)));
+    if (statement.concurrent != 0 && statement.n_objects == 1) SIDEDB_CO_TRY(co_await lock_concurrently(context, name));
     SIDEDB_CO_ASSIGN(const CatalogRelation relation, co_await context.lock_relation(name));
     if (!relation) {
       SIDEDB_CO_TRY(context.fail_unless_skipped(context.make_missing_error(name, get_relation_noun(*kind)),

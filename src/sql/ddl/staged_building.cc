@@ -4,7 +4,6 @@
 
 #include "sql/bulk_ddl.h"
 #include "sql/constraints/violation_errors.h"
-#include "sql/ddl/yielding_lock.h"
 
 namespace sidedb {
 namespace {
@@ -12,27 +11,50 @@ namespace {
 // It is valid until the transaction ends.
 BulkDdlService& get_service(const DdlContext& context) { return *context.get_session().engine.get_bulk_ddl_service(); }
 
-// index has the map that loaders have built for table.
+// Fails if two rows have the value that prefix encodes, at one position. Entries of index may be stale.
+Task<Status> check_value_is_unique(EngineSession& engine, const Table& table, const Index& index,
+                                   const std::string& prefix) {
+  constexpr size_t kEntryLimit = 16;
+  const KeyCodec codec(table, index.name, index.columns);
+  const TableCodec table_codec(table);
+  std::vector<Cell> cells(table.columns.size());
+  size_t row_count = 0;
+  Lsn lsn;
+  for (std::optional<KeyRange> range = make_prefix_range(prefix); range;) {
+    SIDEDB_CO_ASSIGN(RowBatch entries, co_await engine.read_latest_range(index.id, *range, kEntryLimit, lsn));
+    for (const KeyedRow& entry : entries.rows) {
+      const std::string key = entry.key.substr(prefix.size());
+      const KeyRange row_range{key, make_next_key(key)};
+      SIDEDB_CO_ASSIGN(const RowBatch batch, co_await engine.read_latest_range(table.id, row_range, 1, lsn));
+      if (batch.rows.empty()) continue;
+      std::string value;
+      SIDEDB_CO_TRY(table_codec.decode_row(*batch.rows.front().row, cells));
+      SIDEDB_CO_TRY(codec.append_key(value, cells));
+      if (value == prefix && ++row_count == 2) {
+        co_return make_existing_duplicate_error(table, index.name, codec.format_key(cells));
+      }
+    }
+    range = std::move(entries.remaining);
+  }
+  co_return Ok{};
+}
+
+// index has the map that loaders have built for table. Concurrent writers check their values against it.
 Task<Status> check_index_is_unique(DdlContext& context, const Table& table, const Index& index) {
   const KeyCodec codec(table, index.name, index.columns);
   std::vector<KeyPartFormat> parts;
   for (const KeyCodec::Part& part : codec.get_parts()) parts.push_back(part.format);
-  const TableCodec table_codec(table);
-  std::vector<Cell> cells(table.columns.size());
-  // If a transaction has meanwhile changed the row of a duplicate, the search is repeated.
-  while (true) {
-    SIDEDB_CO_ASSIGN(const auto entry_key,
-                     co_await get_service(context).find_duplicate_entry(index.id, parts, index.are_nulls_distinct));
-    if (!entry_key) co_return Ok{};
+  std::string first_key;
+  do {
+    SIDEDB_CO_ASSIGN(const auto entry_key, co_await get_service(context).find_duplicate_entry(
+                                               index.id, parts, index.are_nulls_distinct, first_key));
+    if (!entry_key) break;
     SIDEDB_CO_ASSIGN(const std::string_view key, codec.get_key_suffix(*entry_key));
-    SIDEDB_CO_ASSIGN(const RowPointer row, co_await context.get_session().engine.read_latest_row(table.id, key));
-    if (!row) continue;
-    std::string prefix;
-    SIDEDB_CO_TRY(table_codec.decode_row(*row, cells));
-    SIDEDB_CO_TRY(codec.append_key(prefix, cells));
-    if (entry_key->starts_with(prefix))
-      co_return make_existing_duplicate_error(table, index.name, codec.format_key(cells));
-  }
+    const std::string prefix = entry_key->substr(0, entry_key->size() - key.size());
+    SIDEDB_CO_TRY(co_await check_value_is_unique(context.get_session().engine, table, index, prefix));
+    first_key = make_prefix_range(prefix).end;
+  } while (!first_key.empty());
+  co_return Ok{};
 }
 
 class OnlineIndexBuild {
@@ -42,13 +64,13 @@ class OnlineIndexBuild {
 
   Task<Status> run() {
     SIDEDB_CO_TRY(co_await commit_pending_index());
+    // A statement that started before does not maintain the index, so the copy must see its writes.
+    SIDEDB_CO_TRY(co_await wait_for_writers());
     TableCopy copy{table_, staging_table_, index_};
     SIDEDB_CO_TRY(co_await get_service(context_).copy_table(std::move(copy)));
     if (index_.is_unique) {
       // Transactions that wrote before the index was complete may have missed a conflict, so they must end first.
-      SIDEDB_CO_TRY(co_await begin_locked_transaction());
-      restart_transaction();
-      session_.begin_statement();
+      SIDEDB_CO_TRY(co_await wait_for_writers());
       SIDEDB_CO_TRY(co_await check_index_is_unique(context_, *table_, index_));
     }
     SIDEDB_CO_TRY(co_await begin_locked_transaction());
@@ -62,28 +84,40 @@ class OnlineIndexBuild {
     session_.transaction.snapshot_object_id.reset();
   }
 
+  // Afterwards a new transaction has a snapshot.
+  Task<Status> wait_for_writers() {
+    restart_transaction();
+    {
+      const LockTimeoutScope timeout(session_);
+      SIDEDB_CO_TRY(co_await get_service(context_).wait_for_writers(table_->id));
+    }
+    session_.begin_statement();
+    co_return refresh_definition();
+  }
+
+  // The locks exclude other DDL, but no reader or writer.
   Task<Status> begin_locked_transaction() {
     restart_transaction();
-    const Duration lock_timeout = session_.connection.get_settings().get_lock_timeout();
-    const auto check_cancellation = [this, lock_timeout, start_time = get_monotonic_time()]() -> Status {
-      if (session_.interruption) return *session_.interruption;
-      if (lock_timeout == Duration::zero() || get_monotonic_time() < start_time + lock_timeout) return Ok{};
-      return Error{ErrorCode::kLockNotAvailable, "canceling statement due to lock timeout"};
-    };
-    SIDEDB_CO_TRY(co_await lock_out_writers(session_.engine, table_->id, check_cancellation));
+    const LockTimeoutScope timeout(session_);
+    SIDEDB_CO_TRY(co_await session_.engine.lock_table(table_->id, TableLockMode::kShareUpdateExclusive));
+    SIDEDB_CO_TRY(co_await session_.engine.lock_schema());
+    co_return refresh_definition();
+  }
+
+  Status refresh_definition() {
     const std::shared_ptr<const Table> current = context_.get_catalog()->find_table(table_->id);
     const bool is_valid =
         current && (staging_table_ ? std::ranges::count(current->pending_indexes, index_.id, &Index::id) > 0
                                    : does_index_fit(index_, *table_, *current));
     if (!is_valid) {
-      co_return make_error(ErrorCode::kSerializationFailure, R"(table "{}" was changed while index "{}" was built)",
-                           table_->name, index_.name);
+      return make_error(ErrorCode::kSerializationFailure, R"(table "{}" was changed while index "{}" was built)",
+                        table_->name, index_.name);
     }
     table_ = current;
-    co_return Ok{};
+    return Ok{};
   }
 
-  // Afterwards every write maintains the index, and a new transaction has a snapshot.
+  // Afterwards every new statement maintains the index.
   Task<Status> commit_pending_index() {
     SIDEDB_CO_TRY(co_await begin_locked_transaction());
     SIDEDB_CO_ASSIGN(staging_table_,
@@ -93,7 +127,6 @@ class OnlineIndexBuild {
         context_.edit_table(table_->get_object_id(), [&](Table& table) { table.pending_indexes.push_back(index_); }));
     Status status = co_await session_.engine.commit();
     session_.engine.begin_transaction();
-    session_.begin_statement();
     co_return status;
   }
 

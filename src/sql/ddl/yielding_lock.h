@@ -1,15 +1,12 @@
-// Locks for the short steps of online DDL.
+// The exclusive lock of DROP INDEX CONCURRENTLY.
 #pragma once
 
-#include <functional>
-
-#include "sql/engine.h"
+#include "sql/ddl/ddl_context.h"
 
 namespace sidedb {
 
-// Locks table against writers, and the schema. Writers queue behind a waiting request, so each attempt is short, and
-// is followed by a pause in which they run. An error of check_cancellation ends the attempts. The transaction has done
-// nothing else.
-Task<Status> lock_out_writers(EngineSession& engine, MapId table, std::function<Status()> check_cancellation);
+// Locks table exclusively, and the schema. Other statements queue behind a waiting request, so each attempt lasts less
+// than 10 ms, and is followed by a long pause. The transaction has done nothing else.
+Task<Status> lock_table_in_short_attempts(SessionState& session, MapId table);
 
 }  // namespace sidedb
