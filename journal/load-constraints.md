@@ -21,24 +21,50 @@ Only the last option was built.
 
 The argument is an induction. Loaders show that the preview at the seal is valid, by checking what the load changes. Two
 later previews differ only in the keys that were committed between them, so the primary reads those keys in both and runs
-the same checks on the difference. Any other change, a publish or DDL, invalidates the seal.
+the same checks on the difference. DDL invalidates the seal.
 
 Loaders check a unique index in the order of the load's entries, so each page is read about once, and they read rows only
 for a value with two entries. Segments do not store line numbers. After a violation, one task sorts the partition of the
 violating key again to find its record.
 
+## Checking only what can conflict
+
+The first release previewed every written row, with about six dependent requests per batch on the page servers' paced
+thread. Beside 1,000 bookings/s a refresh of 2 s took 19 to 86 s. The checker also held no read lease, so once it was 5 s
+behind, the history that it needed was collected and it retried the same read.
+
+Now `WriteBatch` sorts the writes first. The table and the load are each valid, so a duplicate needs one row of each: a
+written row is previewed only if the load's own index has its value for another key. That lookup needs no history and no
+replay. A child needs no check unless the load removes parents or merges columns. The primary's lease covers the
+checked position.
+
+## Other publishes
+
+A publish used to invalidate the seal of every load that read its table. Of 100 concurrent loads 2 published in 60 s,
+and a large load beside a stream of small ones never did.
+
+| Option | |
+| --- | --- |
+| Loads take turns from seal to publish | Each checks once, but a load of one row waits for a check of minutes. Not built |
+| Page servers list the keys changed since a position, and loaders check those | Any size, but each round needs a seal, and loses to the next publish as before. Not built |
+| The primary checks a small publish as it does a commit (chosen) | No new round. Its rows are read once, and limited to 32,768 and 8 MiB, so the primary's work stays bounded |
+| A load that a large publish has outdated reserves its tables (chosen for the rest) | It checks twice. The oldest reservation goes first, so all publish |
+
+`PublishLoad::keeps_seals` tells the catalog not to invalidate the seals of `fail` loads in the first case.
+
 ## The last commits
 
-A transaction that has checked a value before the publish must not commit after it.
+A transaction that has checked a value before the publish must not commit after it, if the load invalidates that check.
 
 | Option | |
 | --- | --- |
 | Check it again at its commit | The transaction would fail, not the load |
 | Treat every key of the tables as the load's | Any open update would block the publish |
-| Probe each locked value in the load | Exact, but it adds a remote read to inserts, and a parent's children in the load may have no index. Not built |
-| Wait for every `kUpdate` lock in a checked unique index or a referenced table (chosen) | Such locks precede exactly the checks that the publish outdates. A child's lock on a parent that the load changes is on one of the load's keys already |
+| Wait for every `kUpdate` lock in a checked unique index or a referenced table | The first release. With holds of 8 ms, overlapping interactive inserts would block every load |
+| Each transaction probes its values in the load | It adds a remote read to inserts. Not built |
+| Such a lock is a provisional claim, which the publisher probes (chosen) | A holder that is still open after 1 ms is dismissed if the load lacks its values. `FOR UPDATE` on a parent is dismissed at once, and the deletion itself makes the claim definite |
 
-New holders wait during the last check, so that one has a timeout and starts only after a check that took under 100 ms.
+The last check is part of a hold. So during the holds, the checker reads at the priority of transactions.
 
 ## Measurements
 
@@ -62,4 +88,5 @@ without the constraints (one run each). Each was published at its first attempt,
 
 - Parents are looked up per batch of up to 131,072 rows, so each batch may read much of a large parent table. Shuffling
   the references would read it once.
-- One thread per page server answers the primary. If commits outpace it, the publish waits until they slow down.
+- If commits outpace the primary's checks, the publish waits until they slow down.
+- Loaders finish a check that a large publish has already outdated.

@@ -19,9 +19,9 @@ The primary's work must not grow with the load, so it cannot hold the load's key
 | Phase | Publisher | Transactions |
 | --- | --- | --- |
 | Warming | Asks page servers what the load holds for the cached keys, most frequently used first, for at most `publish_warmup_ms`. Then takes the shared table locks | A miss fetches the current and the loaded version |
-| Tracking | Finds the keys that are already locked, probes them, and waits for the transactions that hold one of the load's | A row lock needs to know whether the load has the key; if so, the transaction registers as a holder |
-| Holding | Waits for the remaining holders, for a limited time | One that is not a holder waits before it reads such a key, unless a holder waits for it |
-| Closed | Finishes the `fail` check and appends the record | As before |
+| Tracking | Finds the keys that are already locked, probes them, and waits for the oldest holder | A row lock needs to know what the load has for the key; if that conflicts, the transaction registers as a holder |
+| Holding | Waits for the remaining holders | One that is not a holder waits instead of becoming one, unless a holder waits for it. After 8 ms it returns the publish to Tracking |
+| Closed | Checks the last commits and appends the record | As before |
 
 The append sets one LSN per map. A cache entry older than it is invalid, unless it was checked against that seal; then
 its next access applies the version rule to the two versions. Nothing is traversed at that moment. Range reads and
@@ -62,19 +62,60 @@ storm again, only earlier. This was reasoned, not measured.
 
 ## Options for open transactions
 
-Only the last was built.
+The first release held back every new holder for up to twice the time that the earlier ones had needed, and 2 s in all.
+Eight sessions that locked a row for about 1 s each gave updates of other rows a p99 of 950 ms, and with 3 s the load
+never published. The goal was that no transaction waits more than 10 ms, and that a publish ends within twice the longest
+transaction.
 
-- Abort the transactions that overlap: READ COMMITTED would fail because of a load.
-- An exclusive table lock: one long transaction on any key would stall the table or starve the publish.
-- A lock request on the load's keys, of the lowest priority (chosen).
+### No design meets both bounds in general
 
-New transactions are held back only after all earlier holders have ended, so a forgotten open transaction delays nobody
-but the publish, which names it after `publish_timeout_ms`. The first hold is 4 to 16 ms, each later one at least twice
-as long, and all together at most 2 s. In the simulator, 20 clients that always hold a loaded key for 200 ms do not
-starve it.
+Take two sessions whose transactions of 1 s overlap forever. Each locks a row that the load changes, reads it, and later
+writes it. A load becomes visible at one position P, so some transaction T has its lock before P and commits after it,
+unless one waits for about 0.5 s. These are all the things that can happen to T. Only the chosen one was built.
 
-A transaction that is held back may hold a lock that a holder wants. Timeouts alone do not solve that: with the rule
-that admits such transactions removed, the publish in `TransactionThatAHolderWaitsForIsNotHeldBack` fails.
+| Option | Why not |
+| --- | --- |
+| T fails | READ COMMITTED would fail because of a load |
+| T is ordered after the load, and keeps what it read | Its write undoes the load for that row, after scans have seen the loaded row. Under `keep-newer` the final row is the promised one, but readers saw a version that T's `RETURNING` contradicts |
+| T is ordered before the load for that key, through the precedence of its version | Its write is acknowledged after the load's, and no position ever shows it. A scan between P and T's commit sees the load without T, which precedes it: a cycle for the history checker. And a second loaded key that T locks after P may have a newer write, so T is after the load there. A transfer between the two rows would keep its credit and lose its debit. `fail` could not refuse a key that T inserts, and `update` would need a merge below a run that page servers have already rewritten |
+| T reads the loaded row before P, and commits after P | T sees a load that may still fail, and then must fail too. Its commit waits for the longest earlier holder, so the wait only moves |
+| P leaves out the locked keys, and applies each at its unlock | The load is not atomic, and the primary would hold its rows |
+| An exclusive table lock, or a hold as long as needed | Both sessions wait, and everyone behind them |
+| **P waits, and names T (chosen)** | Transactions win, as everywhere else |
+
+### What was built
+
+Since a conflict can block a load for good, the work went into having fewer of them (`LoadFootprint`):
+
+- A lock on a row that the load leaves as it is does not conflict. That covers the unchanged rows of a refresh, and
+  under `keep-newer` every row written since the extract. The transaction is before the load if it commits before P, and
+  after it otherwise; it read the same bytes either way.
+- `FOR KEY SHARE` protects only the keys, so inserts of children do not block a refresh of their parents.
+- The locks that constraints need were narrowed too: see [load-constraints.md](load-constraints.md).
+
+This broke two assumptions. A commit stores its rows in the cache after its append, and took for granted that a publish
+in between could not have its keys. And REPEATABLE READ saw the load's stamp on a row that it had locked, and failed.
+
+A hold lasts 8 ms from its first waiter, and the waiters end it themselves, so a slow check or a busy maintenance loop
+cannot prolong it. It starts at the moment when the oldest holder ends, if no other is older than 32 ms. So a session
+with back-to-back long transactions is caught between two of them, and a forgotten transaction causes no hold at all.
+The pauses after expired holds double up to 1 s, which keeps holds near 1% of the time.
+
+`publish_long_hold_ms` is the other side of the trade-off, and is off. A session whose last conflicting transaction took
+more than 8 ms waits at its next conflicting lock, so the long transactions drain while the short ones continue.
+
+The simulator (`tests/unit/primary/publish_test.cc`) asserts these results:
+
+| Conflicting transactions | Publish | Longest wait |
+| --- | --- | --- |
+| One session with 1 s, 20 with 5 ms | Under 2 s | Under 10 ms |
+| Eight with 3 s, on rows that stay as they are | Under 1 s | Under 10 ms |
+| Eight with 20 ms, on changed rows | After some expired holds. The guess that it would be blocked was wrong: each hold aligns its waiters | Under 10 ms |
+| Eight with 1 s, on changed rows | Blocked; names them | Under 10 ms |
+| Eight with 1 s and 20 with 2 ms, `publish_long_hold_ms = 1500` | Under 2 s | Under 1.5 s for the eight, and 10 ms for the others |
+
+A transaction that is held back may hold a lock that a holder wants, so the publisher admits those that the wait graph
+shows as blockers of a holder.
 
 ## How it is checked
 

@@ -156,8 +156,8 @@ class Loader : public Node {
     const OpenLoad* load = catalog->find_open_load(request.load);
     if (load == nullptr) co_return make_error(ErrorCode::kLoadNotSealed, "load {} is not open", request.load);
     const LoadConstraints constraints(*catalog, load->begin, request.updated_columns);
-    SIDEDB_CO_TRY(constraints.check_seal_is_current(*catalog, load->begin, request.seal_lsn));
-    ConstraintChecker checker(constraints, *pages, {request.load, request.seal_lsn}, &resources_.compute_pool);
+    SIDEDB_CO_TRY(check_definitions_are_current(*catalog, load->begin, request.seal_lsn));
+    ConstraintChecker checker(constraints, *pages, choose_preview_source(*load, request), &resources_.compute_pool);
     SIDEDB_CO_TRY(co_await checker.run_task(request));
     CheckConstraints::Response unscanned_keys;
     for (const CheckedForeignKey* key : checker.get_unscanned_keys()) unscanned_keys.push_back(key->definition->id);

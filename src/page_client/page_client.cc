@@ -107,7 +107,8 @@ class RoutingPageClient final : public PageClient {
   }
 
   Task<Result<PreviewBatch>> preview_load(PreviewLoad preview) override {
-    return call_shard(bulk_, std::move(preview), [](const ShardMap& map, const PreviewLoad& request) {
+    RequestClass& request_class = preview.source.priority == PreviewPriority::kForeground ? foreground_ : bulk_;
+    return call_shard(request_class, std::move(preview), [](const ShardMap& map, const PreviewLoad& request) {
       return &map.find_shard_for_key(request.ranges.front().begin);
     });
   }

@@ -1,6 +1,7 @@
 #include "page_server/load_preview.h"
 
 #include "common/row_update.h"
+#include "page_server/read_snapshot.h"
 #include "runtime/bulk_pacing.h"
 #include "storage/ascending_page_loader.h"
 #include "storage/version_cursor.h"
@@ -8,6 +9,7 @@
 namespace sidedb {
 namespace {
 
+constexpr Duration kApplyTimeout = 1s;
 constexpr uint64_t kResponseBytes = uint64_t{4} << 20;
 constexpr uint64_t kMaximumExaminedKeys = 131'072;
 
@@ -39,7 +41,8 @@ class BatchReader {
     for (const KeyRange& range : request_.ranges) {
       if (is_full() || !view_.range.contains(range.begin)) {
         batch_.resume_key = range.begin;
-      } else if (request_.source.is_urgent && !key_view_ && is_single_key(range)) {
+      } else if (request_.source.is_urgent() && !key_view_ && request_.rows != PreviewRows::kStaged &&
+                 is_single_key(range)) {
         SIDEDB_ASSIGN(RowVersion version, read_row(view_, range.begin, lsn_));
         if (version.kind == VersionKind::kRow) add_row(range.begin, std::move(version.row));
       } else {
@@ -57,11 +60,11 @@ class BatchReader {
   }
 
   void count_examined_key() {
-    if (examined_key_count_++ % kRowsPerPacingCall == 0 && !request_.source.is_urgent) pace_bulk_thread();
+    if (examined_key_count_++ % kRowsPerPacingCall == 0 && !request_.source.is_urgent()) pace_bulk_thread();
   }
 
   Result<std::unique_ptr<VersionCursor>> open_cursor(const ShardView& view, KeyRange range) {
-    const PageLoader load_page = request_.source.is_urgent ? PageLoader(read_segment_page) : PageLoader(page_loader_);
+    const PageLoader load_page = request_.source.is_urgent() ? PageLoader(read_segment_page) : PageLoader(page_loader_);
     return VersionCursor::open_cursor(view, {.range = std::move(range),
                                              .minimum_lsn = lsn_,
                                              .maximum_lsn = lsn_,
@@ -94,6 +97,7 @@ class BatchReader {
 
   Status add_current_row(const VersionCursor& cursor) {
     const VersionReference* winner = cursor.find_existing_row(lsn_);
+    if (winner == nullptr && request_.rows == PreviewRows::kStaged) add_row(cursor.get_key(), {});
     if (winner == nullptr) return Ok{};
     SIDEDB_ASSIGN(RowVersion version, winner->read_version(request_.columns));
     add_row(cursor.get_key(), std::move(version.row));
@@ -130,9 +134,30 @@ std::vector<SortedRun> list_published_runs(const OpenLoad& load, MapId map, Sort
   return runs;
 }
 
-Result<PreviewBatch> read_preview(const ShardView& contents, const OpenLoad& load, const RunPointer& staged_run,
-                                  const PreviewLoad& request) {
-  return BatchReader(contents, load, staged_run, request).read_batch();
+Task<Result<PreviewBatch>> serve_preview(ReplicaStore& store, const PreparedLoads& prepared_loads, Executor& pool,
+                                         const PreviewLoad& request) {
+  if (request.ranges.empty()) co_return PreviewBatch{};
+  const PreviewSource& source = request.source;
+  SIDEDB_CO_TRY(co_await store.wait_until_applied(source.lsn, kApplyTimeout));
+  const Lsn lsn = request.rows == PreviewRows::kStaged ? store.get_applied_lsn() : source.lsn;
+  const ReadSnapshot snapshot(store);
+  const Catalog& catalog = snapshot.get_catalog();
+  const OpenLoad* load = catalog.find_open_load(source.load);
+  const ShardMap* map = catalog.find_map(request.map);
+  if (load == nullptr || map == nullptr) {
+    co_return make_error(ErrorCode::kLoadNotSealed, "load {} is closed, or map {} was dropped", source.load,
+                         request.map);
+  }
+  SIDEDB_CO_ASSIGN(const ShardView* contents,
+                   snapshot.get_contents(request.map, request.ranges.front().begin, lsn, lsn));
+  RunPointer staged_run;
+  if (std::ranges::count(load->begin.tables, map->table) > 0) {
+    SIDEDB_CO_ASSIGN(staged_run, prepared_loads.make_staged_run(catalog, source.load, request.map, contents->range));
+  }
+  Result<PreviewBatch> batch =
+      co_await run_blocking(pool, [&] { return BatchReader(*contents, *load, staged_run, request).read_batch(); });
+  if (!batch) co_return store.report_read_error(batch.get_error());
+  co_return batch;
 }
 
 }  // namespace sidedb

@@ -2,15 +2,16 @@
 #pragma once
 
 #include "page_server/load_preview_messages.h"
-#include "storage/shard_view.h"
+#include "page_server/prepared_loads.h"
+#include "page_server/replica_store.h"
 
 namespace sidedb {
 
 // The runs that a publish of load at publish_lsn adds to a replica of map, oldest first. staged has its segments.
 std::vector<SortedRun> list_published_runs(const OpenLoad& load, MapId map, SortedRun staged, Lsn publish_lsn);
 
-// Blocks. staged_run is null if the load does not write the table of request.map.
-Result<PreviewBatch> read_preview(const ShardView& contents, const OpenLoad& load, const RunPointer& staged_run,
-                                  const PreviewLoad& request);
+// Reads on pool.
+Task<Result<PreviewBatch>> serve_preview(ReplicaStore& store, const PreparedLoads& prepared_loads, Executor& pool,
+                                         const PreviewLoad& request);
 
 }  // namespace sidedb

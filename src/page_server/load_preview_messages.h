@@ -1,4 +1,4 @@
-// The RPC on a page server's bulk address with which the constraints of a sealed load are checked.
+// The RPC with which the constraints of a sealed load are checked. PreviewPriority decides the address.
 #pragma once
 
 #include "page_server/messages.h"
@@ -10,14 +10,21 @@ enum class PreviewRows : uint8_t {
   kWithLoad,     // the rows that would exist if the load were published right after lsn
   kLoadedKeys,   // those of kWithLoad whose keys the load has
   kReplaced,     // those of kWithoutLoad whose keys the load has
-  kStaged,       // the rows as the load stores them
+  kStaged,       // the rows as the load stores them, empty for a deletion; they need no history at lsn
+};
+
+enum class PreviewPriority : uint8_t {
+  kScan,        // on the bulk address, as a scan
+  kCached,      // on the bulk address, through the page cache and ahead of scans
+  kForeground,  // as the range read of a transaction, because transactions may wait for the response
 };
 
 struct PreviewSource {
   LoadId load;
   Lsn lsn;  // at or after the load's seal
-  // Transactions may wait for the response, so the read uses the page cache and is not paced.
-  bool is_urgent = false;
+  PreviewPriority priority = PreviewPriority::kScan;
+
+  bool is_urgent() const { return priority != PreviewPriority::kScan; }
 };
 
 struct PreviewRow {

@@ -185,6 +185,7 @@ class PageServer : public Node {
     EventLoop& apply_loop = executors_.apply_loop;
     add_method(foreground_server_, row_service_, &RowService::read_rows);
     add_method(foreground_server_, row_service_, &RowService::read_range);
+    add_method(foreground_server_, row_service_, &RowService::preview_load);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::renew_read_lease);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_catalog_at);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_server_report);

@@ -2,6 +2,7 @@
 // reads; long range reads run on a pool that bulk work never uses.
 #pragma once
 
+#include "page_server/load_preview.h"
 #include "page_server/messages.h"
 #include "page_server/prepared_loads.h"
 #include "page_server/read_snapshot.h"
@@ -17,6 +18,9 @@ class RowService {
 
   Task<Result<std::vector<RowReadResult>>> read_rows(ReadRows request);
   Task<Result<RangeReadResult>> read_range(ReadRange request);
+  Task<Result<PreviewBatch>> preview_load(PreviewLoad request) {
+    co_return co_await serve_preview(store_, prepared_loads_, pool_, request);
+  }
 
   uint64_t get_row_read_count() const { return row_read_count_; }
 

@@ -151,29 +151,10 @@ template Task<Result<MapSample>> ScanService::serve_export(SampleMap);
 template Task<Result<DuplicateSearch>> ScanService::serve_export(FindDuplicateEntry);
 
 Task<Result<PreviewBatch>> ScanService::preview_load(PreviewLoad request) {
-  if (request.ranges.empty()) co_return PreviewBatch{};
-  const PreviewSource& source = request.source;
-  std::optional<Semaphore::Permit> pool_slot;
-  SIDEDB_CO_TRY(co_await admit_request(source.lsn));
-  if (!source.is_urgent) pool_slot = co_await pool_slots_.acquire();
-  const ReadSnapshot snapshot(store_);
-  const Catalog& catalog = snapshot.get_catalog();
-  const OpenLoad* load = catalog.find_open_load(source.load);
-  const ShardMap* map = catalog.find_map(request.map);
-  if (load == nullptr || map == nullptr) {
-    co_return make_error(ErrorCode::kLoadNotSealed, "load {} is closed, or map {} was dropped", source.load,
-                         request.map);
-  }
-  SIDEDB_CO_ASSIGN(const ShardView* contents,
-                   snapshot.get_contents(request.map, request.ranges.front().begin, source.lsn, source.lsn));
-  RunPointer staged_run;
-  if (std::ranges::count(load->begin.tables, map->table) > 0) {
-    SIDEDB_CO_ASSIGN(staged_run, prepared_loads_.make_staged_run(catalog, source.load, request.map, contents->range));
-  }
-  Result<PreviewBatch> batch = co_await run_blocking(
-      source.is_urgent ? probe_pool_ : pool_, [&] { return read_preview(*contents, *load, staged_run, request); });
-  if (!batch) co_return store_.report_read_error(batch.get_error());
-  co_return batch;
+  SIDEDB_CO_TRY(co_await admit_request(request.source.lsn));
+  if (request.source.is_urgent()) co_return co_await serve_preview(store_, prepared_loads_, probe_pool_, request);
+  const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
+  co_return co_await serve_preview(store_, prepared_loads_, pool_, request);
 }
 
 Task<Result<ProbeLoad::Response>> ScanService::probe_load(ProbeLoad request) {

@@ -122,6 +122,7 @@ Task<> Retention::watch_page_servers() {
 
 Task<> Retention::renew_read_lease() {
   Lsn range_begin = std::min(shared_.log.get_commit_watermark().get_lsn(), shared_.sequencer.get_visible_lsn());
+  range_begin = std::min(range_begin, checkers_.get_checked_lsn());
   std::vector<Lsn> snapshots;
   shared_.owners.visit_owners([&](const LockOwner& owner) {
     if (const Lsn snapshot = owner.get_snapshot()) snapshots.push_back(snapshot);

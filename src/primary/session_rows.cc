@@ -149,6 +149,7 @@ void Session::record_relocation(MapId map, std::string_view old_key, std::option
   if (!relocations_) relocations_ = std::make_unique<TransactionRelocations>();
   const DetachableSection section(reserved_bytes_);
   relocations_->add_relocation(map, old_key, new_key);
+  if (const Result<MapState*> state = catalog_.find_map(map)) loop_.rows.record_removal(transaction_, **state, old_key);
 }
 
 Result<std::optional<RowRelocation>> Session::find_relocation(MapId map, std::string_view key, Lsn lsn) {

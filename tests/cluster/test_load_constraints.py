@@ -4,7 +4,9 @@ import collections
 import concurrent.futures
 import contextlib
 import itertools
+import os
 import random
+import signal
 import threading
 
 import psycopg
@@ -59,13 +61,8 @@ class Schema:
     @contextlib.contextmanager
     def start_blocked_load(self, options, inputs):
         """Yields a load that has passed the loaders' checks, and whose publish a transaction blocks."""
-        initial_count = count_blocked_publishes(self.cluster)
         with start_load(self.cluster, *self.build_arguments(options, inputs)) as process:
-            wait_until(
-                lambda: process.poll() is not None or count_blocked_publishes(self.cluster) > initial_count,
-                "the publish is blocked",
-            )
-            assert process.poll() is None, process.communicate()
+            wait_for_blocked_publishes(self.cluster, 1, process)
             yield process
 
     def lock_row(self, table, row_id):
@@ -244,6 +241,15 @@ def count_blocked_publishes(cluster):
     return sum(path.read_bytes().count(b"is blocked by") for path in cluster.directory.glob("logs/*.log"))
 
 
+def wait_for_blocked_publishes(cluster, attempt_count, load):
+    """Waits until attempt_count more attempts have timed out. load is a process that must not exit before."""
+    expected_count = count_blocked_publishes(cluster) + attempt_count
+    wait_until(
+        lambda: load.poll() is not None or count_blocked_publishes(cluster) >= expected_count, "the publish is blocked"
+    )
+    assert load.poll() is None, load.communicate()
+
+
 @pytest.mark.parametrize(("options", "inputs", "statement", "expected_text"), CONFLICTS)
 def test_commit_after_the_seal_fails_the_load(schema, options, inputs, statement, expected_text):
     schema.index_children()
@@ -279,6 +285,69 @@ def test_load_is_checked_again_after_another_publish(schema):
             schema.run_load("--mode delete", parents=["id", [4]])
             blocker.rollback()
             assert_contains(wait_for_load(load, 1), "(parent_id)=(4)")
+
+
+# A load that the lock on child 1 blocks, a second load that conflicts with it, and a part of the error.
+LOAD_CONFLICTS = [
+    ({"parents": [(8, 77, "a")]}, "", {"parents": [(9, 77, "a")]}, "(code)=(77)"),
+    ({"parents": [(8, 77, "a")]}, "--mode update", {"parents": ["id,code", (4, 77)]}, "(code)=(77)"),
+    ({"parents": [(4, 44, "a")]}, "", {"children": [(9, None, 40)]}, "(code)=(40)"),
+    ({"parents": [(8, 77, "a")]}, "", {"parents": [(i, i - 23, "a") for i in range(100, 40_000)]}, "(code)=(77)"),
+]
+
+
+@pytest.mark.parametrize(("inputs", "other_options", "other_inputs", "expected_text"), LOAD_CONFLICTS)
+def test_publish_after_the_seal_fails_the_load(schema, inputs, other_options, other_inputs, expected_text):
+    schema.index_children()
+    with schema.lock_row("children", 1) as blocker:
+        with schema.start_blocked_load("--on-conflict replace", {**inputs, "children": [(1, 2, None)]}) as load:
+            schema.run_load(other_options, **other_inputs)
+            blocker.rollback()
+            assert_contains(wait_for_load(load, 1), expected_text)
+
+
+@pytest.mark.parametrize("options", ["--on-conflict fail", "--on-conflict replace"])
+def test_small_publishes_do_not_make_loaders_repeat_a_check(schema, options):
+    loaders = [node["pid"] for node in schema.cluster.list_nodes("loader")]
+    with schema.connect(autocommit=False) as blocker:
+        blocker.execute("INSERT INTO parents VALUES (8)")
+        with schema.start_blocked_load(options, {"parents": [(8, 77, "a")]}) as load:
+            # Otherwise the driver could repeat the check before the loaders are paused.
+            load.send_signal(signal.SIGSTOP)
+            schema.run_load(parents=[(9, 90, "a")])
+            try:
+                for process_id in loaders:
+                    os.kill(process_id, signal.SIGSTOP)
+                load.send_signal(signal.SIGCONT)
+                blocker.rollback()
+                query = "SELECT FROM parents WHERE id = 8"
+                wait_until(lambda: schema.execute(query).rowcount == 1, "the load is published without loaders")
+            finally:
+                for process_id in loaders:
+                    os.kill(process_id, signal.SIGCONT)
+            assert wait_for_load(load)["state"] == "published"
+
+
+def test_open_transactions_that_the_load_does_not_affect_do_not_block_it(schema):
+    with schema.connect(autocommit=False) as transaction:
+        transaction.execute("INSERT INTO children VALUES (9, 3, 30); SELECT FROM parents WHERE id = 4 FOR UPDATE")
+        schema.run_load("--on-conflict replace", parents=[(3, 30, "same keys"), (4, 40, None)])
+        transaction.execute("INSERT INTO children VALUES (10, 3, 30)")
+    schema.execute("""
+        CREATE TABLE voyages (id integer PRIMARY KEY, seats integer); INSERT INTO voyages VALUES (1, 5), (2, 5);
+        CREATE TABLE bookings (id integer PRIMARY KEY, code integer UNIQUE, voyage integer REFERENCES voyages)""")
+    header = "id,code,voyage"
+    with schema.connect(autocommit=False) as transaction:
+        transaction.execute("SELECT FROM voyages FOR UPDATE; INSERT INTO bookings VALUES (1, 10, 1)")
+        schema.run_load(bookings=[header, (2, 20, 1)])
+        schema.run_load("--on-conflict replace", voyages=["id,seats", (1, 5)])
+        with schema.lock_row("bookings", 2) as blocker:
+            with schema.start_blocked_load("--on-conflict replace", {"bookings": [header, (2, 20, 2)]}) as load:
+                transaction.execute("DELETE FROM voyages WHERE id = 2")
+                blocker.rollback()
+                wait_for_blocked_publishes(schema.cluster, 2, load)
+                transaction.commit()
+                assert_contains(wait_for_load(load, 1), "=(2)")
 
 
 def test_load_is_checked_again_after_a_failover(create_cluster, tmp_path):

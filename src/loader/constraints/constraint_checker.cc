@@ -15,6 +15,8 @@ namespace {
 using Cells = std::span<const Cell>;
 using enum PreviewRows;
 
+constexpr uint64_t kMaximumSmallLoadRows = 4096;
+
 Error add_violating_row(Error error, MapId table, const std::string& key) {
   error.fields.emplace_back(kViolatingRowField, serialize(ViolatingRow{table, key}));
   return error;
@@ -99,6 +101,12 @@ Task<Result<std::vector<std::vector<PreviewRow>>>> list_differing_rows(
 }
 
 }  // namespace
+
+PreviewSource choose_preview_source(const OpenLoad& load, const CheckConstraints& request) {
+  const bool reads_whole_table = request.scanned_foreign_key || load.begin.mode == LoadMode::kReplaceTable;
+  const bool is_small = !reads_whole_table && load.seal.row_count <= kMaximumSmallLoadRows;
+  return {load.id, request.seal_lsn, is_small ? PreviewPriority::kCached : PreviewPriority::kScan};
+}
 
 Task<Status> ConstraintChecker::run_task(const CheckConstraints& request) {
   const MapId map = request.map;
@@ -185,12 +193,7 @@ Task<Status> ConstraintChecker::check_written_rows(MapId table, Rows rows, const
   SIDEDB_CO_ASSIGN(const auto changed_rows, co_await list_differing_rows(previous, checked, rows, column_sets));
   for (size_t i = 0; i < keys.size(); ++i) SIDEDB_CO_TRY(co_await check_parents_exist(*keys[i], changed_rows[i], true));
   for (const CheckedUniqueIndex& index : checked.unique_indexes) {
-    const auto encode_row = [&](Cells cells) -> Result<std::optional<std::string>> {
-      if (index.definition->are_nulls_distinct && index.key.codec.has_null(cells)) return std::nullopt;
-      std::optional<std::string> prefix(std::in_place);
-      SIDEDB_TRY(index.key.codec.append_key(*prefix, cells));
-      return prefix;
-    };
+    const auto encode_row = [&](Cells cells) { return index.encode_value(cells); };
     SIDEDB_CO_ASSIGN(SortedKeys prefixes, co_await collect_prefixes(reader_, table, changed_rows.back(), encode_row));
     SIDEDB_CO_TRY(co_await check_unique_values(index, std::move(prefixes)));
   }

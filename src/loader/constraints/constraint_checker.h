@@ -42,4 +42,7 @@ class ConstraintChecker {
   std::set<const CheckedForeignKey*> unscanned_keys_;
 };
 
+// For a loader's task. The few lookups of a small load use the page cache, so that concurrent loads share their reads.
+PreviewSource choose_preview_source(const OpenLoad& load, const CheckConstraints& request);
+
 }  // namespace sidedb

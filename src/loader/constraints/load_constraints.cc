@@ -60,6 +60,13 @@ std::optional<SearchKey> find_child_key(const Table& child, const ForeignKey& ke
 
 }  // namespace
 
+Result<std::optional<std::string>> CheckedUniqueIndex::encode_value(std::span<const Cell> cells) const {
+  if (definition->are_nulls_distinct && key.codec.has_null(cells)) return std::nullopt;
+  std::optional<std::string> value(std::in_place);
+  SIDEDB_TRY(key.codec.append_key(*value, cells));
+  return value;
+}
+
 class LoadConstraints::Builder {
  public:
   Builder(LoadConstraints& output, const BeginLoad& load, const UpdatedColumns& updated_columns)
@@ -175,39 +182,31 @@ bool LoadConstraints::checks_write(MapId table, bool is_deletion) const {
   });
 }
 
-std::optional<std::vector<MapId>> LoadConstraints::list_covering_indexes(MapId table) const {
+bool LoadConstraints::needs_preview(MapId table, KeyScope scope,
+                                    absl::FunctionRef<bool(MapId)> may_change_index) const {
   const CheckedTable& checked = get_table(table);
-  // Any write may change what such a load makes of its row.
-  if (checked.is_loaded && (mode_ == LoadMode::kUpdate || policy_ == ConflictPolicy::kKeepNewer)) return std::nullopt;
-  std::vector<MapId> indexes;
-  indexes.reserve(checked.unique_indexes.size());
-  for (const CheckedUniqueIndex& index : checked.unique_indexes) indexes.push_back(index.key.map);
-  for (const CheckedForeignKey& key : foreign_keys_) {
-    if (key.parent_key.table == table && key.parent_key.map != table) indexes.push_back(key.parent_key.map);
-    if (key.child != table) continue;
-    if (!key.child_key || key.child_key->map == table) return std::nullopt;
-    indexes.push_back(key.child_key->map);
-  }
-  return indexes;
+  const bool is_merged = scope == KeyScope::kAny && mode_ == LoadMode::kUpdate;
+  // Any write may change what the load makes of such a row.
+  const bool affects_load = is_merged || (scope == KeyScope::kAny && policy_ == ConflictPolicy::kKeepNewer);
+  // An insert changes all indexes, and makes a record of mode kUpdate take effect.
+  const bool may_be_insert = std::ranges::all_of(checked.definition->indexes, may_change_index, &Index::id);
+  if (is_merged && (may_be_insert || !checked.checks.empty())) return true;
+  return std::ranges::any_of(foreign_keys_, [&](const CheckedForeignKey& key) {
+    const auto may_change_value = [&](MapId map) { return affects_load || map == table || may_change_index(map); };
+    const SearchKey& parent_key = key.parent_key;
+    if (parent_key.table == table && parent_key.map != table && may_change_value(parent_key.map)) return true;
+    if (key.child != table) return false;
+    if (is_merged && key.definition->columns.size() > 1) return true;
+    // Otherwise the row references a parent that its writer or the loaders have found, and that the load keeps.
+    return key.removes_values && may_change_value(key.child_key ? key.child_key->map : table);
+  });
 }
 
-std::set<MapId> LoadConstraints::list_guarded_maps() const {
-  std::set<MapId> maps;
-  for (const auto& [id, table] : tables_) {
-    for (const CheckedUniqueIndex& index : table.unique_indexes) maps.insert(index.key.map);
-  }
-  for (const CheckedForeignKey& key : foreign_keys_) {
-    if (key.adds_references) maps.insert(key.parent_key.table);
-  }
-  return maps;
-}
-
-Status LoadConstraints::check_seal_is_current(const Catalog& catalog, const BeginLoad& load, Lsn seal_lsn) const {
+Status check_definitions_are_current(const Catalog& catalog, const BeginLoad& load, Lsn seal_lsn) {
   for (const auto& [id, table] : list_related_tables(catalog, load)) {
-    if (table->schema_lsn > seal_lsn || (tables_.contains(id) && catalog.find_map(id)->last_publish_lsn > seal_lsn)) {
-      return make_error(ErrorCode::kLoadNotSealed, R"(DDL or a publish changed table "{}" after the seal of load "{}")",
-                        table->name, load.label);
-    }
+    if (table->schema_lsn <= seal_lsn) continue;
+    return make_error(ErrorCode::kLoadNotSealed, R"(DDL changed table "{}" after the seal of load "{}")", table->name,
+                      load.label);
   }
   return Ok{};
 }

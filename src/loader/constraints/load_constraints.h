@@ -1,6 +1,8 @@
 // The constraints that a load could violate together with existing rows. See journal/load-constraints.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <set>
 
 #include "catalog/catalog.h"
@@ -22,6 +24,9 @@ struct SearchKey {
 struct CheckedUniqueIndex {
   const Index* definition = nullptr;
   SearchKey key;
+
+  // The prefix of a row's entry, or nullopt if NULLs exempt it.
+  Result<std::optional<std::string>> encode_value(std::span<const Cell> cells) const;
 };
 
 struct CheckedTable {
@@ -41,6 +46,9 @@ struct CheckedForeignKey {
   bool adds_references = false;        // the load may write its columns in the child table
   bool removes_values = false;         // the load may remove referenced values from the parent table
 };
+
+// What is known about the key of a written row.
+enum class KeyScope : uint8_t { kNotLoaded, kAny };
 
 // Immutable.
 class LoadConstraints {
@@ -62,15 +70,9 @@ class LoadConstraints {
   bool checks_replaced_rows(MapId table) const;
   // Whether a transaction's write of a row of table, or its deletion, can conflict with the load.
   bool checks_write(MapId table, bool is_deletion) const;
-  // A commit's rows of table can conflict with the load only if it also writes one of these indexes. nullopt if they
-  // can in any case.
-  std::optional<std::vector<MapId>> list_covering_indexes(MapId table) const;
-  // The maps in which a transaction takes a kUpdate lock before a write that can conflict with the load, unless the
-  // write locks one of the load's keys.
-  std::set<MapId> list_guarded_maps() const;
-
-  // kLoadNotSealed if catalog shows DDL or a publish that the checks at seal_lsn have not seen.
-  Status check_seal_is_current(const Catalog& catalog, const BeginLoad& load, Lsn seal_lsn) const;
+  // False if a written row of table can conflict with the load only through one of its own unique values.
+  // may_change_index(index) is false if the write has kept the row's entry in index.
+  bool needs_preview(MapId table, KeyScope scope, absl::FunctionRef<bool(MapId)> may_change_index) const;
 
  private:
   class Builder;
@@ -80,5 +82,8 @@ class LoadConstraints {
   std::map<MapId, CheckedTable> tables_;
   std::vector<CheckedForeignKey> foreign_keys_;
 };
+
+// kLoadNotSealed if catalog shows DDL that the checks at seal_lsn have not seen.
+Status check_definitions_are_current(const Catalog& catalog, const BeginLoad& load, Lsn seal_lsn);
 
 }  // namespace sidedb

@@ -17,6 +17,10 @@ SortedKeys sort_keys(std::vector<std::string> keys) {
   return keys;
 }
 
+std::span<const std::string> find_keys_with_prefix(const SortedKeys& keys, std::string_view prefix) {
+  return std::ranges::equal_range(keys, prefix, {}, [&](std::string_view key) { return key.substr(0, prefix.size()); });
+}
+
 Task<Status> PreviewReader::run_computation(std::function<Status()> function) const {
   if (compute_pool_ == nullptr) co_return function();
   co_return co_await run_blocking(*compute_pool_, [&] { return function(); });
@@ -37,14 +41,7 @@ Task<Status> PreviewReader::read_ranges(MapId map, PreviewRows selection, std::v
   PreviewLoad request{source_, map, selection, {}, std::move(ranges)};
   if (constraints_.get_tables().contains(map)) request.columns = constraints_.get_table(map).columns;
   if (compute_pool_ == nullptr) request.row_limit = kRowsPerLoopBatch;
-  while (!request.ranges.empty()) {
-    SIDEDB_CO_ASSIGN(PreviewBatch batch, co_await pages_.preview_load(request));
-    if (!batch.rows.empty()) SIDEDB_CO_TRY(co_await visitor(batch.rows));
-    if (batch.resume_key.empty()) break;
-    std::erase_if(request.ranges, [&](const KeyRange& range) { return !range.is_before_end(batch.resume_key); });
-    if (!request.ranges.empty()) request.ranges.front().begin = std::move(batch.resume_key);
-  }
-  co_return Ok{};
+  co_return co_await read_preview_batches(pages_, std::move(request), std::move(visitor));
 }
 
 Task<Status> PreviewReader::read_prefixes(MapId map, PreviewRows selection, const SortedKeys& prefixes,
@@ -91,14 +88,31 @@ Task<Status> PreviewReader::find_rows(const SearchKey& key, PreviewRows selectio
   co_return co_await read_prefixes(key.map, selection, prefixes, /*are_whole_keys=*/false, follow_entries);
 }
 
-Task<Result<UpdatedColumns>> read_updated_columns(PageClient& pages, const Catalog& catalog, const OpenLoad& load,
-                                                  Lsn lsn) {
+Task<Status> read_preview_batches(PageClient& pages, PreviewLoad request, PreviewReader::BatchVisitor visitor) {
+  while (!request.ranges.empty()) {
+    SIDEDB_CO_ASSIGN(PreviewBatch batch, co_await pages.preview_load(request));
+    if (!batch.rows.empty()) SIDEDB_CO_TRY(co_await visitor(batch.rows));
+    if (batch.resume_key.empty()) break;
+    std::erase_if(request.ranges, [&](const KeyRange& range) { return !range.is_before_end(batch.resume_key); });
+    if (!request.ranges.empty()) request.ranges.front().begin = std::move(batch.resume_key);
+  }
+  co_return Ok{};
+}
+
+PreviewLoad make_staged_rows_request(const OpenLoad& load, const Table& table) {
+  const PreviewSource source{load.id, load.seal_lsn, PreviewPriority::kCached};
+  PreviewLoad request{source, table.id, PreviewRows::kStaged, {}, {KeyRange{}}, kRowsPerLoopBatch};
+  for (const Column& column : table.columns) request.columns.push_back(column.id);
+  return request;
+}
+
+Task<Result<UpdatedColumns>> read_updated_columns(PageClient& pages, const Catalog& catalog, const OpenLoad& load) {
   UpdatedColumns updated_columns;
   for (const MapId id : load.begin.tables) {
     const std::shared_ptr<const Table> table = catalog.find_table(id);
     if (load.begin.mode != LoadMode::kUpdate || !table || !has_constraints(*table)) continue;
-    PreviewLoad request{{load.id, lsn, /*is_urgent=*/true}, id, PreviewRows::kStaged, {}, {KeyRange{}}, 1};
-    for (const Column& column : table->columns) request.columns.push_back(column.id);
+    PreviewLoad request = make_staged_rows_request(load, *table);
+    request.row_limit = 1;
     std::vector<ColumnId>& columns = updated_columns[id];
     do {
       SIDEDB_CO_ASSIGN(const PreviewBatch batch, co_await pages.preview_load(request));

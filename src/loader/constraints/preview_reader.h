@@ -9,6 +9,7 @@ namespace sidedb {
 // Ascending and distinct.
 using SortedKeys = std::vector<std::string>;
 SortedKeys sort_keys(std::vector<std::string> keys);
+std::span<const std::string> find_keys_with_prefix(const SortedKeys& keys, std::string_view prefix);
 
 // Belongs to the loop of its PageClient. A visitor's error ends the read.
 class PreviewReader {
@@ -42,9 +43,11 @@ class PreviewReader {
   Executor* compute_pool_;
 };
 
+// Repeats request until its ranges are read.
+Task<Status> read_preview_batches(PageClient& pages, PreviewLoad request, PreviewReader::BatchVisitor visitor);
+// For the primary: reads all columns of the rows that a sealed load has for table, in small batches.
+PreviewLoad make_staged_rows_request(const OpenLoad& load, const Table& table);
 // Reads one staged row of each table of a sealed load in mode kUpdate, whose rows all have the same columns.
-// lsn is a recent position.
-Task<Result<UpdatedColumns>> read_updated_columns(PageClient& pages, const Catalog& catalog, const OpenLoad& load,
-                                                  Lsn lsn);
+Task<Result<UpdatedColumns>> read_updated_columns(PageClient& pages, const Catalog& catalog, const OpenLoad& load);
 
 }  // namespace sidedb

@@ -14,6 +14,8 @@ namespace sidedb {
 // The session number in the high half, and the session's transaction count in the low half.
 using TransactionId = StrongInteger<struct TransactionIdTag, uint64_t>;
 
+inline uint32_t get_session_number(TransactionId transaction) { return transaction.value >> 32; }
+
 struct WeakTableLock {
   MapId table;
   TableLockMode mode = TableLockMode::kAccessShare;

@@ -15,14 +15,12 @@ auto find_owner(std::vector<RowLock::Holder>& holders, const LockOwner& owner) {
 
 }  // namespace
 
-Blockers RowLock::list_readers() const {
-  Blockers readers;
-  if (writer_.has_read) readers.push_back(writer_.owner->get_transaction());
-  for (const Holder& sharer : get_sharers()) {
-    if (sharer.has_read) readers.push_back(sharer.owner->get_transaction());
-  }
-  return readers;
+void RowLock::visit_holders(absl::FunctionRef<void(const Holder&)> visitor) const {
+  if (writer_.owner) visitor(writer_);
+  std::ranges::for_each(get_sharers(), visitor);
 }
+
+bool RowLock::has_reader() const { return writer_.has_read || std::ranges::any_of(get_sharers(), &Holder::has_read); }
 
 Blockers RowLock::list_blockers(const LockOwner& owner, RowLockMode mode) const {
   Blockers blockers;
@@ -44,7 +42,10 @@ void RowLock::remove_waiter(const LockOwner& owner) {
 
 void RowLock::release(const LockOwner& owner, std::optional<RowLockMode> kept_mode) {
   Holder holder = remove_holder(owner);
-  if (kept_mode) add_holder({std::move(holder.owner), *kept_mode, holder.has_read});
+  if (kept_mode) {
+    const bool has_snapshot_row = holder.has_snapshot_row && *kept_mode != RowLockMode::kKeyShare;
+    add_holder({std::move(holder.owner), *kept_mode, holder.has_read, has_snapshot_row});
+  }
   if (others_) grant_waiting_requests();
 }
 
@@ -65,7 +66,8 @@ RowLock::Holder* RowLock::find_sharer(const LockOwner& owner) {
 bool RowLock::try_acquire_beside_holders(const LockOwnerPointer& owner, RowLockMode mode) {
   const auto blocks_request = [&](const Holder& holder) { return is_blocking(holder, *owner, mode); };
   if (blocks_request(writer_) || std::ranges::any_of(get_sharers(), blocks_request)) return false;
-  add_holder({owner, mode, remove_holder(*owner).has_read});
+  const Holder previous = remove_holder(*owner);
+  add_holder({owner, mode, previous.has_read, previous.has_snapshot_row});
   return true;
 }
 

@@ -13,20 +13,24 @@ class RowLock {
   struct Holder {
     LockOwnerPointer owner;
     RowLockMode mode = RowLockMode::kUpdate;
-    bool has_read = false;  // it has been given the key's version, so a publish of the key must wait for it
+    bool has_read = false;  // it has been given the key's version, so a publish that changes the row must wait for it
+    // That version was in its snapshot, and its mode has kept the row unchanged since.
+    bool has_snapshot_row = false;
+    bool has_removed_row = false;  // it has deleted the row or changed its key
   };
 
   bool is_held() const { return writer_.owner || (others_ && !others_->sharers.empty()); }
   // The holder that may write the key, or null.
   const LockOwner* get_writer() const { return writer_.owner.get(); }
-  bool is_held_for_update() const { return writer_.owner && writer_.mode == RowLockMode::kUpdate; }
   // Null if owner does not hold the lock. Valid until the next change.
   Holder* find_holder(const LockOwner& owner) {
     if (writer_.owner.get() == &owner) return &writer_;
     return others_ ? find_sharer(owner) : nullptr;
   }
-  // The holders with has_read.
-  Blockers list_readers() const;
+  // Calls visitor for each holder.
+  void visit_holders(absl::FunctionRef<void(const Holder&)> visitor) const;
+  // Whether a holder has has_read.
+  bool has_reader() const;
   // The holders other than owner whose modes conflict with mode.
   Blockers list_blockers(const LockOwner& owner, RowLockMode mode) const;
 

@@ -53,18 +53,23 @@ Task<> CacheProber::probe_key_filters(TimePoint deadline) {
 }
 
 Task<Status> CacheProber::register_earlier_holders() {
+  const LoadFootprint& footprint = publish_.get_footprint();
   const auto needs_probe = [&](MapState& table, CacheEntry& entry) {
     if (!entry.lock.is_held()) return false;
-    if (entry.lock.is_held_for_update() && publish_.is_guarded(entry.map)) {
-      publish_.add_holder({entry.lock.get_writer()->get_transaction(), entry.map, entry.key});
-      return false;
+    const bool has_reader = entry.lock.has_reader();
+    // A locked row that the last publish has rewritten with the same bytes may be invalid.
+    if (has_reader && !(entry.revalidate(table) && RowFetcher::check_load_locally(footprint.get_load(), entry))) {
+      return true;
     }
-    const Blockers readers = entry.lock.list_readers();
-    if (readers.empty()) return false;
-    entry.revalidate(table);
-    if (!RowFetcher::check_load_locally(publish_.get_load(), entry)) return true;
-    if (!entry.is_in_load) return false;
-    for (const TransactionId reader : readers) publish_.add_holder({reader, entry.map, entry.key});
+    const std::optional<ClaimKind> guard = footprint.find_guard(entry.map);
+    entry.lock.visit_holders([&](const RowLock::Holder& holder) {
+      const TransactionId transaction = holder.owner->get_transaction();
+      if ((holder.has_read && footprint.conflicts_with_lock(entry, holder.mode)) || (guard && holder.has_removed_row)) {
+        publish_.add_holder(transaction, {ClaimKind::kDefinite, entry.map, entry.key});
+      } else if (guard && holder.mode == RowLockMode::kUpdate) {
+        publish_.add_holder(transaction, {*guard, entry.map, entry.key});
+      }
+    });
     return false;
   };
   std::vector<CachedKey> keys;
@@ -151,8 +156,11 @@ Task<Status> CacheProber::probe_as_misses(std::vector<CachedKey> keys) {
     std::vector<std::shared_ptr<RowFetch>> fetches;
     for (; !keys.empty() && fetches.size() < kConcurrentMisses; keys.pop_back()) {
       const RowCache::EntryGuard entry = shared_.cache.access_key(keys.back().first, keys.back().second);
-      if (entry->lock.list_readers().empty() || entry->is_checked_against(publish_.get_load())) continue;
-      fetches.push_back(loop_.fetcher.join_fetch(*find_table(entry->map), *entry, owner_));
+      MapState& table = *find_table(entry->map);
+      if (!entry->lock.has_reader() || (entry->revalidate(table) && entry->is_checked_against(publish_.get_load()))) {
+        continue;
+      }
+      fetches.push_back(loop_.fetcher.join_fetch(table, *entry, owner_));
     }
     loop_.metrics.publish_probes.add(fetches.size());
     for (const std::shared_ptr<RowFetch>& fetch : fetches) {

@@ -6,76 +6,71 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kPollInterval = 1ms;
-constexpr Duration kFirstHold = 4ms;
-constexpr Duration kHoldBudget = 2s;
 constexpr size_t kMaximumReportedHolders = 5;
 
-using Holders = std::vector<StagedPublish::Holder>;
+using Holder = StagedPublish::Holder;
 
-Error make_blocked_error(const OpenLoad& load, const Holders& holders, const Catalog& catalog) {
-  Error error = make_error(ErrorCode::kLockNotAvailable,
-                           "the publish of load \"{}\" is blocked by {} transaction(s) with a lock on its keys",
-                           load.begin.label, holders.size());
-  for (const auto& holder : std::span(holders).first(std::min(holders.size(), kMaximumReportedHolders))) {
-    error.message += fmt::format("; transaction {} holds encoded key \\x{} of table \"{}\"", holder.transaction,
-                                 absl::BytesToHexString(holder.key.substr(0, 32)),
-                                 catalog.find_table(catalog.find_map(holder.table)->table)->name);
-  }
-  return error;
-}
+}  // namespace
 
-// Waits until the transactions that are holders now have ended, without delaying any other. Returns those that remain
-// at deadline.
-Task<Holders> wait_for_current_holders(StagedPublish& publish, TimePoint deadline) {
-  Holders remaining = publish.list_holders();
-  while (!remaining.empty() && get_monotonic_time() < deadline && publish.check_cancellation()) {
-    co_await sleep_for(kPollInterval);
-    const Holders current = publish.list_holders();
-    std::erase_if(remaining, [&](const StagedPublish::Holder& holder) {
-      return !std::ranges::binary_search(current, holder.transaction, {}, &StagedPublish::Holder::transaction);
-    });
-  }
-  co_return remaining;
-}
-
-// Holds back new transactions until there is no holder. Returns false, in kTracking again, after hold.
-Task<Result<bool>> try_close_within(StagedPublish& publish, const WaitGraph& wait_graph, Duration hold) {
-  const TimePoint deadline = get_monotonic_time() + hold;
-  SIDEDB_CO_TRY(publish.set_phase(PublishPhase::kHolding));
-  while (!publish.try_close()) {
-    if (get_monotonic_time() >= deadline) {
-      SIDEDB_CO_TRY(publish.set_phase(PublishPhase::kTracking));
-      co_return false;
-    }
+Task<Result<bool>> HolderDrain::try_close(TimePoint deadline) {
+  publish_.request_hold();
+  while (publish_.get_phase() != PublishPhase::kClosed) {
+    SIDEDB_CO_TRY(publish_.check_cancellation());
+    if (!publish_.is_hold_pending() || get_monotonic_time() >= deadline) co_return false;
     // A holder that waits for a transaction that is held back could not end.
-    std::vector<TransactionId> holders;
-    for (const StagedPublish::Holder& holder : publish.list_holders()) holders.push_back(holder.transaction);
-    publish.admit_waiters(wait_graph.list_transitive_blockers(std::move(holders)));
-    co_await publish.wait_for_holders(kPollInterval);
+    publish_.admit_waiters(
+        [&](std::vector<TransactionId> holders) { return wait_graph_.list_transitive_blockers(std::move(holders)); });
+    SIDEDB_CO_TRY(co_await dismiss_provisional_holders());
+    co_await publish_.wait_for_closure(kPollInterval);
   }
   co_return true;
 }
 
-}  // namespace
-
-Task<Status> drain_holders(StagedPublish& publish, const WaitGraph& wait_graph, const Catalog& catalog,
-                           TimePoint deadline) {
-  Duration hold = kFirstHold / 2;
-  for (Duration budget = kHoldBudget;; budget -= hold) {
-    const TimePoint start_time = get_monotonic_time();
-    const Holders remaining = co_await wait_for_current_holders(publish, deadline);
-    SIDEDB_CO_TRY(publish.check_cancellation());
-    if (!remaining.empty()) co_return make_blocked_error(publish.get_load(), remaining, catalog);
-    // The time that the earlier holders needed is an estimate for the present ones, unless one was an outlier.
-    hold = std::min(std::clamp(2 * (get_monotonic_time() - start_time), 2 * hold, 8 * hold), budget);
-    SIDEDB_CO_ASSIGN(const bool is_closed, co_await try_close_within(publish, wait_graph, hold));
-    if (is_closed) co_return Ok{};
-    if (hold == budget || get_monotonic_time() >= deadline) {
-      co_return make_blocked_error(publish.get_load(), publish.list_holders(), catalog);
-    }
-    // Lets the transactions that were held back catch up.
-    co_await sleep_for(2 * hold);
+Task<Status> HolderDrain::dismiss_provisional_holders() {
+  // A younger one is likely to end before its probe.
+  const std::vector<Holder> holders = publish_.list_provisional_holders(kPollInterval);
+  std::map<MapId, SortedKeys> values;
+  for (const Holder& holder : holders) {
+    for (const auto& [index, value] : holder.unique_values) values[index].push_back(value);
   }
+  std::map<MapId, SortedKeys> entries;
+  for (auto& [index, index_values] : values) {
+    SIDEDB_CO_ASSIGN(entries[index], co_await checker_.list_staged_entries(index, std::move(index_values)));
+  }
+  for (const Holder& holder : holders) {
+    const auto loaded_value = std::ranges::find_if(holder.unique_values, [&](const auto& value) {
+      return !find_keys_with_prefix(entries.at(value.first), value.second).empty();
+    });
+    if (loaded_value == holder.unique_values.end()) {
+      publish_.dismiss_holder(holder);
+    } else {
+      publish_.confirm_holder(holder.transaction, {ClaimKind::kDefinite, loaded_value->first, loaded_value->second});
+    }
+  }
+  co_return Ok{};
+}
+
+Error HolderDrain::make_blocked_error(const Catalog& catalog) const {
+  const std::vector<Holder> holders = publish_.list_holders();
+  const std::string& label = publish_.get_load().begin.label;
+  if (holders.empty()) {
+    return make_error(
+        ErrorCode::kLockNotAvailable,
+        "the publish of load \"{}\" is blocked: in each hold of {} ms, the transactions with a lock on its "
+        "keys did not end or could not be checked",
+        label, StagedPublish::kMaximumHold / 1ms);
+  }
+  Error error = make_error(ErrorCode::kLockNotAvailable,
+                           "the publish of load \"{}\" is blocked by {} transaction(s) with a lock on its keys", label,
+                           holders.size());
+  for (const Holder& holder : std::span(holders).first(std::min(holders.size(), kMaximumReportedHolders))) {
+    error.message += fmt::format("; transaction {} holds encoded key \\x{} of table \"{}\" for at least {} ms",
+                                 holder.transaction, absl::BytesToHexString(holder.key.substr(0, 32)),
+                                 catalog.find_table(catalog.find_map(holder.map)->table)->name,
+                                 (get_monotonic_time() - holder.start_time) / 1ms);
+  }
+  if (holders.size() > 1) error.message += "; if such transactions always overlap, see publish_long_hold_ms";
+  return error;
 }
 
 }  // namespace sidedb

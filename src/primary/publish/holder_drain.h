@@ -1,15 +1,28 @@
-// Brings a publish to the moment at which no transaction holds a lock on one of the load's keys.
+// Brings a publish to a moment at which no transaction holds a lock that conflicts with it.
 #pragma once
 
 #include "primary/locks/wait_graph.h"
-#include "primary/publish/staged_publish.h"
+#include "primary/publish/conflict_checker.h"
 
 namespace sidedb {
 
-// Moves publish from kTracking to kClosed. New transactions are held back only after all earlier holders have ended, so
-// a long transaction delays nobody but the publish; each hold is twice as long as the one before, and all of them
-// together last at most 2 s. After that, or at deadline, the result is kLockNotAvailable, naming the holders.
-Task<Status> drain_holders(StagedPublish& publish, const WaitGraph& wait_graph, const Catalog& catalog,
-                           TimePoint deadline);
+// Belongs to the maintenance loop, for one publish in kTracking. All arguments outlive it.
+class HolderDrain {
+ public:
+  HolderDrain(StagedPublish& publish, ConflictChecker& checker, const WaitGraph& wait_graph)
+      : publish_(publish), checker_(checker), wait_graph_(wait_graph) {}
+
+  // Requests one hold. Returns true in kClosed, and false if the hold has expired, or at deadline.
+  Task<Result<bool>> try_close(TimePoint deadline);
+  // kLockNotAvailable, which names the oldest holders.
+  Error make_blocked_error(const Catalog& catalog) const;
+
+ private:
+  Task<Status> dismiss_provisional_holders();
+
+  StagedPublish& publish_;
+  ConflictChecker& checker_;
+  const WaitGraph& wait_graph_;
+};
 
 }  // namespace sidedb

@@ -8,10 +8,9 @@
 namespace sidedb {
 namespace {
 
-constexpr Duration kBusyPollInterval = 5ms;
-// Transactions are held back for the last check of the constraints, so the check before it must have been short.
-constexpr Duration kMaximumCatchUpTime = 100ms;
-constexpr Duration kLastCheckTimeout = 500ms;
+// After a hold has expired, so that holds take at most 1% of the time in the long run.
+constexpr Duration kFirstHoldPause = 32ms;
+constexpr Duration kMaximumHoldPause = 1s;
 
 TimePoint get_deadline(uint64_t timeout_ms) { return get_monotonic_time() + std::chrono::milliseconds(timeout_ms); }
 
@@ -20,76 +19,62 @@ std::optional<Lsn> find_publish_lsn(const Catalog& catalog, LoadId load) {
   return publish ? std::optional(publish->publish_lsn) : std::nullopt;
 }
 
-Error make_slow_check_error(const OpenLoad& load) {
-  return make_error(ErrorCode::kLockNotAvailable,
-                    "the check of transactions against the constraints of load \"{}\" has not caught up",
-                    load.begin.label);
-}
-
-// The check continues after timeout.
-Task<Status> check_commits_within(std::shared_ptr<ConflictChecker> checker, const OpenLoad& load, Duration timeout) {
-  const auto check_commits = [](std::shared_ptr<ConflictChecker> running) -> Task<Status> {
-    co_return co_await running->check_commits();
-  };
-  const Future<Status> check = start_task(check_commits(std::move(checker)));
-  const std::optional<Status> status = co_await check.wait_for(timeout);
-  co_return status.value_or(make_slow_check_error(load));
-}
-
-Task<Status> catch_up_with_commits(ConflictChecker& checker, const OpenLoad& load, TimePoint deadline) {
-  for (;;) {
-    const TimePoint start_time = get_monotonic_time();
-    SIDEDB_CO_TRY(co_await checker.check_commits());
-    if (get_monotonic_time() - start_time <= kMaximumCatchUpTime) co_return Ok{};
-    if (get_monotonic_time() >= deadline) co_return make_slow_check_error(load);
-  }
-}
-
 }  // namespace
 
 Task<Result<Lsn>> Publisher::publish_load(PublishLoad request) {
-  const TimePoint deadline = get_deadline(shared_.settings.publish_timeout_ms);
-  for (;;) {
-    const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
-    if (const std::optional<Lsn> lsn = find_publish_lsn(*catalog, request.load)) co_return *lsn;
-    const CatalogChange change = request;
-    SIDEDB_CO_TRY(catalog->apply(std::span(&change, 1), Lsn(shared_.sequencer.get_visible_lsn().value + 1)));
-    const OpenLoad& load = *catalog->find_open_load(request.load);
-    const std::shared_ptr<ConflictChecker> checker = checkers_.get_checker(load);
-    SIDEDB_CO_ASSIGN(const LoadConstraints* constraints, co_await checker->read_constraints());
-    Attempt attempt{request, *catalog,     load,
-                    checker, *constraints, {load.begin.tables.begin(), load.begin.tables.end()}};
-    for (const auto& [id, table] : constraints->get_tables()) attempt.tables.insert(id);
-    SIDEDB_CO_TRY(check_seal_is_current(attempt));
-    if (std::ranges::none_of(attempt.tables, [&](MapId table) { return busy_tables_.contains(table); })) {
-      co_return co_await stage_and_publish(attempt);
-    }
-    if (get_monotonic_time() >= deadline) {
-      co_return make_error(ErrorCode::kLockNotAvailable, "another publish into a table of load \"{}\" is in progress",
-                           load.begin.label);
-    }
-    co_await sleep_for(kBusyPollInterval);
-  }
+  const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
+  Result<Lsn> result = co_await try_to_publish(request, *catalog);
+  // An earlier or concurrent request for the same load may have succeeded.
+  const std::optional<Lsn> lsn =
+      result ? std::nullopt : find_publish_lsn(*shared_.sequencer.get_catalog().catalog, request.load);
+  co_return lsn ? Result<Lsn>(*lsn) : std::move(result);
 }
 
-Status Publisher::check_seal_is_current(const Attempt& attempt) const {
+Task<Result<Lsn>> Publisher::try_to_publish(PublishLoad request, const Catalog& catalog) {
+  SIDEDB_CO_TRY(check_preconditions(request));
+  const TimePoint deadline = get_deadline(shared_.settings.publish_timeout_ms);
+  const OpenLoad& load = *catalog.find_open_load(request.load);
+  const std::shared_ptr<ConflictChecker> checker = checkers_.get_checker(load);
+  SIDEDB_CO_ASSIGN(const LoadConstraints* constraints, co_await checker->read_constraints());
+  Attempt attempt{request, catalog, load, *checker, *constraints, {load.begin.tables.begin(), load.begin.tables.end()}};
+  for (const auto& [id, table] : constraints->get_tables()) attempt.tables.insert(id);
+  SIDEDB_CO_ASSIGN(attempt.rows, co_await read_rows_for_other_loads(*loop_.page_client, catalog, load));
+  attempt.request.keeps_seals = attempt.rows != nullptr;
+
+  const PublishQueue::Ticket ticket(queue_, {load, attempt.tables});
+  SIDEDB_CO_TRY(co_await ticket.wait_for_turn(deadline));
+  SIDEDB_CO_TRY(check_preconditions(request));
+  SIDEDB_CO_TRY(co_await checker->check_commits());
+  if (!attempt.rows) SIDEDB_CO_TRY(queue_.check_reservations(*shared_.sequencer.get_catalog().catalog, load));
+  Result<Lsn> lsn = co_await stage_and_publish(attempt);
+  // Other loads need not wait for one that transactions block.
+  if (lsn.has_error(ErrorCode::kLockNotAvailable)) queue_.cancel_reservation(load.id);
+  co_return lsn;
+}
+
+Status Publisher::check_preconditions(const PublishLoad& request) const {
+  const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
+  const CatalogChange change = request;
+  SIDEDB_TRY(catalog->apply(std::span(&change, 1), Lsn(shared_.sequencer.get_visible_lsn().value + 1)));
+  return Ok{};
+}
+
+Status Publisher::check_definitions(const Attempt& attempt) const {
   const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
   if (catalog->find_open_load(attempt.load.id) == nullptr) return Ok{};  // the append reports that
-  return attempt.constraints.check_seal_is_current(*catalog, attempt.load.begin, attempt.load.seal_lsn);
+  return check_definitions_are_current(*catalog, attempt.load.begin, attempt.load.seal_lsn);
 }
 
 Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
   const OpenLoad& load = attempt.load;
-  std::set<MapId> map_ids = attempt.constraints.list_guarded_maps();
-  const auto publish = std::make_shared<StagedPublish>(load, map_ids);
-  map_ids.insert(load.begin.tables.begin(), load.begin.tables.end());
+  const auto publish = std::make_shared<StagedPublish>(LoadFootprint(attempt.catalog, load, attempt.constraints),
+                                                       shared_.settings.publish_long_hold_ms * 1ms);
   std::vector<MapStatePointer> maps;
-  for (const MapId id : map_ids) {
+  for (const MapId id : publish->get_footprint().list_maps()) {
     maps.push_back(shared_.sequencer.find_map(id));
     if (!maps.back()) co_return make_error(ErrorCode::kLoadAborted, "table {} was dropped", id);
   }
   const LockOwnerPointer owner = shared_.owners.create_owner();
-  busy_tables_.insert(attempt.tables.begin(), attempt.tables.end());
   for (const MapStatePointer& map : maps) map->set_staged_publish(publish);
 
   const TimePoint start_time = get_monotonic_time();
@@ -98,10 +83,10 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
   if (result.has_error(ErrorCode::kSnapshotTooOld))
     result = Error{ErrorCode::kLoadNotSealed, result.get_error().message};
 
-  std::ignore = publish->set_phase(PublishPhase::kFinished);  // a cancelled publish has finished already
+  publish->finish();
+  attempt.checker.set_priority(PreviewPriority::kCached);
   shared_.table_locks.release_weak_locks(*owner);
   for (const MapStatePointer& map : maps) map->set_staged_publish(nullptr);
-  for (const MapId table : attempt.tables) busy_tables_.erase(table);
   loop_.metrics.publish_delayed_transactions.add(publish->get_delayed_transaction_count());
   spdlog::info("publish of load \"{}\" took {} ms and delayed {} transactions: {}", load.begin.label,
                (get_monotonic_time() - start_time) / 1ms, publish->get_delayed_transaction_count(),
@@ -126,20 +111,34 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
     }
   }
 
-  SIDEDB_CO_TRY(publish.set_phase(PublishPhase::kTracking));
+  SIDEDB_CO_TRY(publish.start_tracking());
   SIDEDB_CO_TRY(co_await prober.register_earlier_holders());
-  const bool has_constraints = !attempt.constraints.is_empty();
-  SIDEDB_CO_TRY(co_await attempt.checker->check_commits());
-  if (has_constraints) SIDEDB_CO_TRY(co_await catch_up_with_commits(*attempt.checker, attempt.load, deadline));
-  SIDEDB_CO_TRY(co_await drain_holders(publish, shared_.wait_graph, attempt.catalog, deadline));
-  // Every write that can conflict with the load has been appended by now.
-  if (has_constraints) {
-    SIDEDB_CO_TRY(co_await check_commits_within(attempt.checker, attempt.load, kLastCheckTimeout));
-  } else {
-    SIDEDB_CO_TRY(co_await attempt.checker->check_commits());
+  SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
+  attempt.checker.set_priority(PreviewPriority::kForeground);
+  HolderDrain drain(publish, attempt.checker, shared_.wait_graph);
+  for (Duration pause = kFirstHoldPause;; pause = std::min(2 * pause, kMaximumHoldPause)) {
+    // Leaves little for the check within the hold.
+    SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
+    SIDEDB_CO_ASSIGN(const bool is_closed, co_await drain.try_close(deadline));
+    if (is_closed) {
+      // Every write that can conflict with the load has been appended by now.
+      SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
+      SIDEDB_CO_TRY(check_definitions(attempt));
+      const CatalogPointer previous_catalog = shared_.sequencer.get_catalog().catalog;
+      Result<Lsn> lsn = Lsn();
+      if (publish.finish_if_closed([&] { lsn = shared_.sequencer.append_changes({attempt.request}); })) {
+        if (lsn) record_publish(attempt, *previous_catalog, *lsn);
+        co_return lsn;
+      }
+    }
+    if (get_monotonic_time() >= deadline) co_return drain.make_blocked_error(attempt.catalog);
+    co_await sleep_for(std::min(pause, deadline - get_monotonic_time()));
   }
-  SIDEDB_CO_TRY(check_seal_is_current(attempt));
-  co_return shared_.sequencer.append_changes({attempt.request});
+}
+
+void Publisher::record_publish(const Attempt& attempt, const Catalog& previous_catalog, Lsn lsn) {
+  checkers_.add_publish({lsn, attempt.load.begin, attempt.rows});
+  if (!attempt.rows) queue_.reserve_for_outdated_loads(previous_catalog, attempt.load);
 }
 
 }  // namespace sidedb

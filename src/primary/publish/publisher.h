@@ -2,6 +2,7 @@
 #pragma once
 
 #include "primary/publish/conflict_checker.h"
+#include "primary/publish/publish_queue.h"
 
 namespace sidedb {
 
@@ -16,24 +17,29 @@ class Publisher {
 
  private:
   struct Attempt {
-    const PublishLoad& request;
+    PublishLoad request;
     const Catalog& catalog;
     const OpenLoad& load;
-    std::shared_ptr<ConflictChecker> checker;
+    ConflictChecker& checker;
     const LoadConstraints& constraints;
-    std::set<MapId> tables;  // those that the load writes or checks
+    std::set<MapId> tables;                  // those that the load writes or checks
+    std::shared_ptr<const StagedRows> rows;  // see PublishedRows
   };
 
+  Task<Result<Lsn>> try_to_publish(PublishLoad request, const Catalog& catalog);
   Task<Result<Lsn>> stage_and_publish(const Attempt& attempt);
   // publish is staged in maps.
   Task<Result<Lsn>> run_phases(const Attempt& attempt, StagedPublish& publish, const std::vector<MapStatePointer>& maps,
                                const LockOwnerPointer& owner);
-  Status check_seal_is_current(const Attempt& attempt) const;
+  Status check_preconditions(const PublishLoad& request) const;
+  Status check_definitions(const Attempt& attempt) const;
+  // Tells the other sealed loads.
+  void record_publish(const Attempt& attempt, const Catalog& previous_catalog, Lsn lsn);
 
   SharedState& shared_;
   LoopState& loop_;
   ConflictCheckers& checkers_;
-  std::set<MapId> busy_tables_;
+  PublishQueue queue_;
 };
 
 }  // namespace sidedb

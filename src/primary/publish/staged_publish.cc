@@ -1,76 +1,167 @@
 #include "primary/publish/staged_publish.h"
 
 namespace sidedb {
+namespace {
 
-bool StagedPublish::try_add_holder(const LockOwnerPointer& owner, MapId table, std::string_view key) {
+// An older holder is unlikely to end within a hold.
+constexpr Duration kMaximumRecentHolderAge = 4 * StagedPublish::kMaximumHold;
+// Bounds the memory and the probes for one transaction.
+constexpr size_t kMaximumUniqueValues = 1024;
+
+void add_claim(StagedPublish::Holder& holder, const Claim& claim) {
+  if (holder.is_definite) return;
+  holder.is_definite = claim.kind == ClaimKind::kDefinite || holder.unique_values.size() == kMaximumUniqueValues;
+  if (holder.claim_count++ == 0 || holder.is_definite) {
+    holder.map = claim.map;
+    holder.key = claim.key;
+  }
+  if (claim.kind == ClaimKind::kUniqueValue) holder.unique_values.emplace_back(claim.map, claim.key);
+  if (holder.is_definite) holder.unique_values.clear();
+}
+
+StagedPublish::Holder make_holder(TransactionId transaction, TimePoint now, const Claim& claim) {
+  StagedPublish::Holder holder{transaction, now};
+  add_claim(holder, claim);
+  return holder;
+}
+
+}  // namespace
+
+bool StagedPublish::try_add_holder(const LockOwnerPointer& owner, const Claim& claim) {
   const TransactionId transaction = owner->get_transaction();
+  const TimePoint now = get_monotonic_time();
   const std::scoped_lock lock(mutex_);
   if (phase_ == PublishPhase::kFinished) {
     owner->notify();
     return false;
   }
-  if (holders_.contains(transaction)) return true;
-  Holder holder{transaction, table, std::string(key)};
-  if (phase_ == PublishPhase::kTracking) {
-    holders_.emplace(transaction, std::move(holder));
+  end_hold_if_expired(now);
+  if (const auto waiter = waiters_.find(transaction); waiter != waiters_.end()) {
+    if (!waiter->second.is_in_long_hold || now < waiter->second.holder.start_time + long_hold_) return false;
+    admit_waiter(waiter, now);
+  }
+  if (const auto holder = holders_.find(transaction); holder != holders_.end()) {
+    add_claim(holder->second, claim);
     return true;
   }
-  if (waiters_.emplace(transaction, Waiter{std::move(holder), owner}).second) ++delayed_transaction_count_;
+  const bool is_in_long_hold = needs_long_hold(transaction, now);
+  if (!is_in_long_hold && !is_in_hold()) {
+    insert_holder(make_holder(transaction, now, claim));
+    return true;
+  }
+  if (!is_in_long_hold && !hold_deadline_) hold_deadline_ = now + kMaximumHold;
+  waiters_.emplace(transaction, Waiter{make_holder(transaction, now, claim), owner, is_in_long_hold});
+  ++delayed_transaction_count_;
   return false;
+}
+
+void StagedPublish::add_holder(TransactionId transaction, const Claim& claim) {
+  const std::scoped_lock lock(mutex_);
+  if (phase_ == PublishPhase::kFinished) return;
+  waiters_.erase(transaction);
+  if (const auto holder = holders_.find(transaction); holder != holders_.end()) return add_claim(holder->second, claim);
+  insert_holder(make_holder(transaction, get_monotonic_time(), claim));
 }
 
 void StagedPublish::remove_transaction(TransactionId transaction) {
   if (phase_ == PublishPhase::kWarming) return;
   const std::scoped_lock lock(mutex_);
   waiters_.erase(transaction);
-  if (holders_.erase(transaction) > 0 && holders_.empty() && phase_ == PublishPhase::kHolding) holders_ended_.notify();
+  const auto holder = holders_.find(transaction);
+  if (holder == holders_.end()) return;
+  if (long_hold_ > kMaximumHold && get_monotonic_time() - holder->second.start_time > kMaximumHold) {
+    slow_sessions_.insert(get_session_number(transaction));
+  } else {
+    slow_sessions_.erase(get_session_number(transaction));
+  }
+  erase_holder(holder);
 }
 
 void StagedPublish::cancel(const Error& error) {
   const std::scoped_lock lock(mutex_);
-  if (phase_ >= PublishPhase::kClosed) return;
+  if (phase_ == PublishPhase::kFinished) return;
   cancellation_ = error;
-  phase_ = PublishPhase::kFinished;
-  notify_waiters();
+  release_waiters();
 }
 
-void StagedPublish::add_holder(Holder holder) {
-  const std::scoped_lock lock(mutex_);
-  const TransactionId transaction = holder.transaction;
-  holders_.emplace(transaction, std::move(holder));
-}
-
-std::vector<StagedPublish::Holder> StagedPublish::list_holders() const {
-  const std::scoped_lock lock(mutex_);
-  std::vector<Holder> holders;
-  holders.reserve(holders_.size());
-  for (const auto& [transaction, holder] : holders_) holders.push_back(holder);
-  return holders;
-}
-
-void StagedPublish::admit_waiters(const std::set<TransactionId>& transactions) {
-  const std::scoped_lock lock(mutex_);
-  for (const TransactionId transaction : transactions) {
-    auto waiter = waiters_.extract(transaction);
-    if (!waiter) continue;
-    holders_.emplace(transaction, std::move(waiter.mapped().holder));
-    waiter.mapped().owner->notify();
-  }
-}
-
-Status StagedPublish::set_phase(PublishPhase phase) {
+Status StagedPublish::start_tracking() {
   const std::scoped_lock lock(mutex_);
   SIDEDB_TRY(cancellation_);
-  phase_ = phase;
-  notify_waiters();
+  phase_ = PublishPhase::kTracking;
   return Ok{};
 }
 
-bool StagedPublish::try_close() {
+void StagedPublish::request_hold() {
   const std::scoped_lock lock(mutex_);
-  if (phase_ != PublishPhase::kHolding || !holders_.empty()) return false;
-  phase_ = PublishPhase::kClosed;
+  if (phase_ != PublishPhase::kTracking) return;
+  if (const Holder* oldest = find_oldest_holder()) {
+    awaited_holder_ = oldest->transaction;
+  } else {
+    phase_ = PublishPhase::kClosed;
+  }
+}
+
+bool StagedPublish::is_hold_pending() {
+  const std::scoped_lock lock(mutex_);
+  end_hold_if_expired(get_monotonic_time());
+  return phase_ == PublishPhase::kTracking ? bool(awaited_holder_) : is_in_hold();
+}
+
+bool StagedPublish::finish_if_closed(absl::FunctionRef<void()> append) {
+  const std::scoped_lock lock(mutex_);
+  if (phase_ != PublishPhase::kClosed) return false;
+  append();
+  release_waiters();
   return true;
+}
+
+void StagedPublish::finish() {
+  const std::scoped_lock lock(mutex_);
+  release_waiters();
+}
+
+std::vector<StagedPublish::Holder> StagedPublish::list_holders() const {
+  std::vector<Holder> holders;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [transaction, holder] : holders_) holders.push_back(holder);
+  }
+  std::ranges::stable_sort(holders, {}, &Holder::start_time);
+  return holders;
+}
+
+std::vector<StagedPublish::Holder> StagedPublish::list_provisional_holders(Duration minimum_age) const {
+  const TimePoint latest_start_time = get_monotonic_time() - minimum_age;
+  const std::scoped_lock lock(mutex_);
+  std::vector<Holder> holders;
+  for (const auto& [transaction, holder] : holders_) {
+    if (!holder.is_definite && holder.start_time <= latest_start_time) holders.push_back(holder);
+  }
+  return holders;
+}
+
+void StagedPublish::dismiss_holder(const Holder& holder) {
+  const std::scoped_lock lock(mutex_);
+  const auto current = holders_.find(holder.transaction);
+  if (current != holders_.end() && current->second.claim_count == holder.claim_count) erase_holder(current);
+}
+
+void StagedPublish::confirm_holder(TransactionId transaction, const Claim& claim) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto holder = holders_.find(transaction); holder != holders_.end()) add_claim(holder->second, claim);
+}
+
+void StagedPublish::admit_waiters(
+    absl::FunctionRef<std::set<TransactionId>(std::vector<TransactionId>)> list_blockers) {
+  const std::scoped_lock lock(mutex_);
+  if (waiters_.empty() || holders_.empty()) return;
+  std::vector<TransactionId> holders;
+  holders.reserve(holders_.size());
+  for (const auto& [transaction, holder] : holders_) holders.push_back(transaction);
+  for (const TransactionId blocker : list_blockers(std::move(holders))) {
+    if (const auto waiter = waiters_.find(blocker); waiter != waiters_.end())
+      admit_waiter(waiter, get_monotonic_time());
+  }
 }
 
 Status StagedPublish::check_cancellation() const {
@@ -83,15 +174,63 @@ uint64_t StagedPublish::get_delayed_transaction_count() const {
   return delayed_transaction_count_;
 }
 
-void StagedPublish::notify_waiters() {
-  for (const auto& [transaction, waiter] : waiters_) waiter.owner->notify();
-  waiters_.clear();
+bool StagedPublish::needs_long_hold(TransactionId transaction, TimePoint now) const {
+  if (!slow_sessions_.contains(get_session_number(transaction))) return false;
+  const Holder* oldest = find_oldest_holder();
+  return oldest == nullptr || now - oldest->start_time < long_hold_;
 }
 
-bool may_contain_key(const OpenLoad& load, MapId table, std::string_view key) {
-  if (std::ranges::count(load.begin.tables, table) == 0) return false;
-  const auto bound = load.seal.key_upper_bounds.find(table);
-  return bound == load.seal.key_upper_bounds.end() || key < bound->second;
+const StagedPublish::Holder* StagedPublish::find_oldest_holder() const {
+  const auto oldest = std::ranges::min_element(holders_, {}, [](const auto& entry) { return entry.second.start_time; });
+  return oldest == holders_.end() ? nullptr : &oldest->second;
+}
+
+void StagedPublish::insert_holder(Holder holder) {
+  const TransactionId transaction = holder.transaction;
+  const TimePoint start_time = holder.start_time;
+  holders_.emplace(transaction, std::move(holder));
+  // The publisher's last check would miss the commit of this holder.
+  if (phase_ == PublishPhase::kClosed) end_hold(start_time);
+}
+
+void StagedPublish::erase_holder(Holders::iterator holder) {
+  const bool is_awaited = holder->first == awaited_holder_;
+  holders_.erase(holder);
+  if (is_awaited && phase_ == PublishPhase::kTracking) {
+    const Holder* oldest = find_oldest_holder();
+    const bool is_old = oldest != nullptr && get_monotonic_time() - oldest->start_time > kMaximumRecentHolderAge;
+    awaited_holder_ = is_old ? oldest->transaction : TransactionId();
+    if (!is_old) phase_ = PublishPhase::kHolding;
+  }
+  if (phase_ != PublishPhase::kHolding || !holders_.empty()) return;
+  phase_ = PublishPhase::kClosed;
+  closed_.notify();
+}
+
+void StagedPublish::admit_waiter(Waiters::iterator waiter, TimePoint now) {
+  Waiter admitted = std::move(waiters_.extract(waiter).mapped());
+  admitted.holder.start_time = now;
+  admitted.owner->notify();
+  insert_holder(std::move(admitted.holder));
+}
+
+void StagedPublish::end_hold_if_expired(TimePoint now) {
+  if (is_in_hold() && hold_deadline_ && now >= *hold_deadline_) end_hold(now);
+}
+
+void StagedPublish::end_hold(TimePoint now) {
+  phase_ = PublishPhase::kTracking;
+  hold_deadline_.reset();
+  for (auto next = waiters_.begin(); next != waiters_.end();) {
+    const auto waiter = next++;
+    if (!waiter->second.is_in_long_hold) admit_waiter(waiter, now);
+  }
+}
+
+void StagedPublish::release_waiters() {
+  phase_ = PublishPhase::kFinished;
+  for (const auto& [transaction, waiter] : waiters_) waiter.owner->notify();
+  waiters_.clear();
 }
 
 }  // namespace sidedb

@@ -1,16 +1,17 @@
-// One attempt to publish a sealed load, as transactions see it: a lock request of the lowest priority on the load's
-// keys. A holder is a transaction that has locked and read one of those keys; the publish record is appended only while
-// there is none, so no transaction can overwrite a loaded row with a value derived from its predecessor.
+// One attempt to publish a sealed load, as transactions see it: a lock request of the lowest priority on what the load
+// changes. A holder is a transaction with a lock that conflicts with it (see LoadFootprint). The publish record is
+// appended only while there is none, so no transaction can overwrite a loaded row with a value derived from its
+// predecessor.
 //
-// A transaction with a kUpdate lock in a guarded map is a holder too. With such a lock it adds a unique value or
-// removes a referenced row, after a check that has not seen the load.
+// To reach such a moment the publisher starts a hold, in which transactions wait instead of becoming holders. The
+// waiters themselves end a hold after kMaximumHold, so nothing that delays the publisher delays them.
 #pragma once
 
 #include <set>
 
-#include "catalog/catalog.h"
 #include "primary/locks/lock_owner.h"
 #include "primary/locks/spinning_mutex.h"
+#include "primary/publish/load_footprint.h"
 
 namespace sidedb {
 
@@ -18,72 +19,114 @@ enum class PublishPhase : uint8_t {
   kWarming,   // cache misses also look their key up in the load
   kTracking,  // in addition, a row lock needs that lookup and registers its holder
   kHolding,   // in addition, a transaction that is not yet a holder waits
-  kClosed,    // there is no holder, and there will be none
+  kClosed,    // as kHolding, and there is no holder
   kFinished,  // published or abandoned
+};
+
+struct Claim {
+  ClaimKind kind = ClaimKind::kDefinite;
+  MapId map;
+  std::string_view key;
 };
 
 // Thread-safe.
 class StagedPublish {
  public:
+  // From the arrival of a hold's first waiter. With kRetryInterval, a transaction waits less than 10 ms.
+  static constexpr Duration kMaximumHold = 8ms;
+  // A transaction for which try_add_holder() has failed calls it again after this time, or when it is notified.
+  static constexpr Duration kRetryInterval = 1ms;
+
   struct Holder {
     TransactionId transaction;
-    MapId table;
-    std::string key;  // the first of the load's keys that it locked
+    TimePoint start_time;
+    MapId map;
+    std::string key;  // of its first definite claim, or else of its first claim
+    bool is_definite = false;
+    uint64_t claim_count = 0;
+    std::vector<std::pair<MapId, std::string>> unique_values;  // its claims of kUniqueValue, unless it is definite
   };
 
-  explicit StagedPublish(OpenLoad load, std::set<MapId> guarded_maps = {})
-      : load_(std::move(load)), guarded_maps_(std::move(guarded_maps)) {}
+  // long_hold is Settings::publish_long_hold_ms.
+  StagedPublish(LoadFootprint footprint, Duration long_hold)
+      : footprint_(std::move(footprint)), long_hold_(long_hold) {}
 
-  const OpenLoad& get_load() const { return load_; }
-  bool is_guarded(MapId map) const { return guarded_maps_.contains(map); }
+  const LoadFootprint& get_footprint() const { return footprint_; }
+  const OpenLoad& get_load() const { return footprint_.get_load(); }
   PublishPhase get_phase() const { return phase_.load(); }
 
   // ---- For transactions ----
 
-  // Makes owner's transaction a holder. If it returns false, owner is notified when it should try again.
-  bool try_add_holder(const LockOwnerPointer& owner, MapId table, std::string_view key);
+  // Makes owner's transaction a holder, unless it must wait.
+  bool try_add_holder(const LockOwnerPointer& owner, const Claim& claim);
+  // For a transaction that cannot wait, or that made claim before kTracking. It ends kClosed.
+  void add_holder(TransactionId transaction, const Claim& claim);
   // Called after the transaction has released its row locks.
   void remove_transaction(TransactionId transaction);
-  // Abandons the publish with error, unless it is closed.
+  // Abandons the publish with error, unless it has finished.
   void cancel(const Error& error);
 
   // ---- For the publisher ----
 
-  // For a transaction that locked its key before kTracking.
-  void add_holder(Holder holder);
+  // Leaves kWarming. Returns the error of cancel(), if there was one.
+  Status start_tracking();
+  // In kTracking, once all holders are registered. The hold starts when the oldest holder has ended and all others are
+  // recent, because it would otherwise delay transactions in vain.
+  void request_hold();
+  // Returns false once the requested hold has expired.
+  bool is_hold_pending();
+  // Returns early when the phase becomes kClosed.
+  Task<bool> wait_for_closure(Duration timeout) { return closed_.wait_for(timeout); }
+  // In kClosed: calls append, which must not suspend, and finishes. Returns false in any other phase.
+  bool finish_if_closed(absl::FunctionRef<void()> append);
+  void finish();
+
+  // Oldest first.
   std::vector<Holder> list_holders() const;
-  // Lets those of transactions that are waiting become holders.
-  void admit_waiters(const std::set<TransactionId>& transactions);
-  // Enters kTracking, kHolding or kFinished. Returns the error of cancel(), if there was one.
-  Status set_phase(PublishPhase phase);
-  // Moves from kHolding to kClosed if there is no holder.
-  bool try_close();
-  // Returns early when the last holder ends during kHolding.
-  Task<bool> wait_for_holders(Duration timeout) { return holders_ended_.wait_for(timeout); }
+  // Those that have only provisional claims, and are older than minimum_age.
+  std::vector<Holder> list_provisional_holders(Duration minimum_age) const;
+  // holder is from list_provisional_holders(). It is kept if it has made another claim since.
+  void dismiss_holder(const Holder& holder);
+  void confirm_holder(TransactionId transaction, const Claim& claim);
+  // Lets the waiters among list_blockers(holders) become holders.
+  void admit_waiters(absl::FunctionRef<std::set<TransactionId>(std::vector<TransactionId>)> list_blockers);
   Status check_cancellation() const;
   uint64_t get_delayed_transaction_count() const;
 
  private:
   struct Waiter {
-    Holder holder;
+    Holder holder;  // its start_time is that of the wait
     LockOwnerPointer owner;
+    bool is_in_long_hold = false;
   };
+  using Holders = std::map<TransactionId, Holder>;
+  using Waiters = std::map<TransactionId, Waiter>;
 
-  void notify_waiters();
+  // These need mutex_.
+  bool is_in_hold() const { return phase_ == PublishPhase::kHolding || phase_ == PublishPhase::kClosed; }
+  bool needs_long_hold(TransactionId transaction, TimePoint now) const;
+  // Null if there is no holder.
+  const Holder* find_oldest_holder() const;
+  void insert_holder(Holder holder);
+  void erase_holder(Holders::iterator holder);
+  void admit_waiter(Waiters::iterator waiter, TimePoint now);
+  void end_hold_if_expired(TimePoint now);
+  void end_hold(TimePoint now);
+  void release_waiters();
 
-  const OpenLoad load_;
-  const std::set<MapId> guarded_maps_;
+  const LoadFootprint footprint_;
+  const Duration long_hold_;
   std::atomic<PublishPhase> phase_ = PublishPhase::kWarming;
-  Notifier holders_ended_;
+  Notifier closed_;
 
   mutable SpinningMutex mutex_;
   Status cancellation_ = Ok{};
-  std::map<TransactionId, Holder> holders_;
-  std::map<TransactionId, Waiter> waiters_;
+  Holders holders_;
+  Waiters waiters_;
+  TransactionId awaited_holder_;  // the oldest one, while a hold is requested and has not started
+  std::optional<TimePoint> hold_deadline_;
+  std::set<uint32_t> slow_sessions_;  // for a long hold: those whose last holder lasted longer than kMaximumHold
   uint64_t delayed_transaction_count_ = 0;
 };
-
-// False if the load does not write table, or its seal proves that it does not have key.
-bool may_contain_key(const OpenLoad& load, MapId table, std::string_view key);
 
 }  // namespace sidedb

@@ -53,4 +53,10 @@ void CacheEntry::set_load_check(const OpenLoad& load, std::optional<RowPointer> 
   staged_row = std::move(loaded_row).value_or(nullptr);
 }
 
+RowPointer CacheEntry::compute_published_row(const OpenLoad& load) const {
+  VisibleVersion published = version;
+  apply_loaded_row({.stamp = load.get_stamp(map, Lsn::get_maximum()), .mode = load.begin.mode}, staged_row, published);
+  return std::move(published.row);
+}
+
 }  // namespace sidedb

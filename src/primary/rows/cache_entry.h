@@ -62,6 +62,8 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   // loaded_row is nullopt if the load does not have the key.
   void set_load_check(const OpenLoad& load, std::optional<RowPointer> loaded_row);
   void clear_load_check();
+  // The key's row if load, against which the entry is checked and which has the key, were published now.
+  RowPointer compute_published_row(const OpenLoad& load) const;
 };
 
 }  // namespace sidedb

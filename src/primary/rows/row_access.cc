@@ -11,15 +11,22 @@ constexpr size_t kMaximumRowLocks = size_t{1} << 23;
 bool is_cached(const MapState& map) { return !map.is_index() && !map.is_private(); }
 
 void store_committed_write(CacheEntry& entry, const RecentVersion& write, Lsn commit_lsn) {
-  // valid_lsn may have passed commit_lsn through a publish, but that load does not have a locked key.
-  entry.set_version({write.row, {commit_lsn, commit_lsn}}, std::max(commit_lsn, entry.valid_lsn));
+  // Unconditionally: a publish may have followed the commit, and been applied to the previous version.
+  entry.version = {write.row, {commit_lsn, commit_lsn}};
+  entry.valid_lsn = commit_lsn;
 }
 
-// For a transaction that has a kUpdate lock on key. If it returns false, a publish delays it and will notify it.
+// The publish into map, if it needs to know the holders.
+std::shared_ptr<StagedPublish> find_tracking_publish(const MapState& map) {
+  std::shared_ptr<StagedPublish> publish = map.get_staged_publish();
+  return publish && publish->get_phase() != PublishPhase::kWarming ? publish : nullptr;
+}
+
+// For a transaction that has a kUpdate lock on key. Returns false if a publish delays it.
 bool try_pass_guard(const LockOwnerPointer& owner, const MapState& map, std::string_view key) {
-  const std::shared_ptr<StagedPublish> publish = map.get_staged_publish();
-  return !publish || publish->get_phase() == PublishPhase::kWarming || !publish->is_guarded(map.get_id()) ||
-         publish->try_add_holder(owner, map.get_id(), key);
+  const std::shared_ptr<StagedPublish> publish = find_tracking_publish(map);
+  const std::optional<ClaimKind> guard = publish ? publish->get_footprint().find_guard(map.get_id()) : std::nullopt;
+  return !guard || publish->try_add_holder(owner, {*guard, map.get_id(), key});
 }
 
 }  // namespace
@@ -112,7 +119,7 @@ Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transacti
   }
   while (mode == RowLockMode::kUpdate && !try_pass_guard(owner, map, key)) {
     SIDEDB_CO_TRY(owner->check_interrupt());
-    co_await owner->wait_for_notification(1s);
+    co_await owner->wait_for_notification(StagedPublish::kRetryInterval);
   }
   if (map.is_index()) co_return VisibleVersion{};
   for (;; attempt.reset()) {
@@ -126,23 +133,41 @@ Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transacti
       SIDEDB_CO_TRY(co_await RowFetcher::wait_for_fetch(attempt->fetch, *owner));
     } else {
       SIDEDB_CO_TRY(owner->check_interrupt());
-      co_await owner->wait_for_notification(1s);
+      co_await owner->wait_for_notification(StagedPublish::kRetryInterval);
     }
   }
 }
 
 RowAccess::Attempt RowAccess::try_read_locked(TransactionState& transaction, MapState& map, CacheEntry& entry) {
-  bool& has_read = entry.lock.find_holder(*transaction.owner)->has_read;
+  RowLock::Holder& holder = *entry.lock.find_holder(*transaction.owner);
   // Read before the entry is validated: if the publish has finished by now, the validation sees it.
-  const std::shared_ptr<StagedPublish> publish = has_read ? nullptr : map.get_staged_publish();
-  const bool is_tracked = publish && publish->get_phase() != PublishPhase::kWarming;
+  const std::shared_ptr<StagedPublish> publish = find_tracking_publish(map);
   if (!fetcher_.resolve_locally(map, entry) ||
-      (is_tracked && !RowFetcher::check_load_locally(publish->get_load(), entry))) {
+      (publish && !RowFetcher::check_load_locally(publish->get_load(), entry))) {
     return {.fetch = join_fetch(transaction, map, entry, transaction.owner)};
   }
-  if (is_tracked && entry.is_in_load && !publish->try_add_holder(transaction.owner, entry.map, entry.key)) return {};
-  has_read = true;
-  return {.version = entry.version};
+  if (publish && publish->get_footprint().conflicts_with_lock(entry, holder.mode) &&
+      !publish->try_add_holder(transaction.owner, {ClaimKind::kDefinite, entry.map, entry.key})) {
+    return {};
+  }
+  holder.has_read = true;
+  Attempt attempt{.version = entry.version};
+  const Lsn snapshot = transaction.owner->get_snapshot();
+  Lsn& visibility = attempt.version->stamp.visibility;
+  // A load that has rewritten the locked row with the same bytes is no concurrent update.
+  if (holder.has_snapshot_row) visibility = std::min(visibility, snapshot);
+  holder.has_snapshot_row = holder.mode != RowLockMode::kKeyShare && visibility <= snapshot;
+  return attempt;
+}
+
+void RowAccess::record_removal(TransactionState& transaction, MapState& map, std::string_view key) {
+  if (map.is_private()) return;
+  const RowCache::EntryGuard entry = cache_.access_key(map.get_id(), key);
+  if (RowLock::Holder* holder = entry->lock.find_holder(*transaction.owner)) holder->has_removed_row = true;
+  const std::shared_ptr<StagedPublish> publish = find_tracking_publish(map);
+  if (publish && publish->get_footprint().find_guard(map.get_id())) {
+    publish->add_holder(transaction.owner->get_transaction(), {ClaimKind::kDefinite, map.get_id(), key});
+  }
 }
 
 Task<Status> RowAccess::wait_for_row_lock(TransactionState& transaction, RowLockMode mode) {

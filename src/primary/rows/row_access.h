@@ -18,10 +18,12 @@ class RowAccess {
   Task<Result<VisibleVersion>> read_version(TransactionState& transaction, MapState& map, std::string_view key,
                                             Lsn snapshot);
   void prefetch_version(TransactionState& transaction, MapState& map, std::string_view key);
-  // Locks key and returns its newest version, which no publish can then supersede, nor a transaction unless mode
-  // is kKeyShare. For an index the version is empty.
+  // Locks key and returns its newest version, whose row no publish or transaction can then change; under kKeyShare,
+  // only its keys are protected. For an index the version is empty.
   Task<Result<VisibleVersion>> lock_version(TransactionState& transaction, MapState& map, std::string_view key,
                                             LockWaitPolicy policy, RowLockMode mode);
+  // Precedes the search for the children of the row at key, which the transaction has locked and deleted or re-keyed.
+  void record_removal(TransactionState& transaction, MapState& map, std::string_view key);
   // Undoes the lock requests after the first kept_count. If the transaction has committed, its writes replace the
   // cached versions. Rows that it inserted into a table that nobody reads are not cached.
   void release_locks_after(TransactionState& transaction, size_t kept_count);
@@ -37,7 +39,7 @@ class RowAccess {
 
   // If neither field is set, the cache cannot serve snapshot.
   Attempt try_read(TransactionState& transaction, MapState& map, std::string_view key, Lsn snapshot);
-  // The transaction holds the entry's lock. If neither field is set, a publish delays it and will notify it.
+  // The transaction holds the entry's lock. If neither field is set, a publish delays it.
   Attempt try_read_locked(TransactionState& transaction, MapState& map, CacheEntry& entry);
   std::shared_ptr<RowFetch> join_fetch(TransactionState& transaction, MapState& map, CacheEntry& entry,
                                        const LockOwnerPointer& waiter);

@@ -39,7 +39,19 @@ class FakeCluster::Client final : public PageClient {
 
   Task<Result<RangeReadResult>> export_rows(ExportRows /*request*/) override { abort_process("unexpected call"); }
   Task<Result<MapSample>> sample_map(SampleMap /*request*/) override { abort_process("unexpected call"); }
-  Task<Result<PreviewBatch>> preview_load(PreviewLoad /*request*/) override { abort_process("unexpected call"); }
+  Task<Result<PreviewBatch>> preview_load(PreviewLoad request) override {
+    SIDEDB_CHECK(request.rows == PreviewRows::kStaged);
+    co_await delay_response();
+    const std::scoped_lock lock(cluster_.mutex_);
+    const auto load = cluster_.state_.staged_loads.find(request.source.load);
+    if (load == cluster_.state_.staged_loads.end()) co_return make_error(ErrorCode::kLoadNotSealed, "not staged");
+    PreviewBatch batch;
+    for (const auto& [key, row] : load->second[request.map]) {
+      const auto contains_key = [&](const KeyRange& range) { return range.contains(key); };
+      if (std::ranges::any_of(request.ranges, contains_key)) batch.rows.push_back({key, row});
+    }
+    co_return batch;
+  }
   Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry /*request*/) override {
     abort_process("unexpected call");
   }

@@ -26,19 +26,24 @@ TEST(LockModeTest, TwoSharersThatRaiseTheirModesDeadlock) {
   });
 }
 
-TEST(LockModeTest, PublishWaitsForEveryKeySharer) {
+TEST(LockModeTest, PublishWaitsForEverySharerButNoKeySharerOfARowThatItKeeps) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     co_await fixture.commit_row("a", "old");
+    const SessionPointer key_sharer = fixture.begin_session();
     const std::array sharers = {fixture.begin_session(), fixture.begin_session()};
-    for (const SessionPointer& sharer : sharers) EXPECT_EQ(co_await lock_in_mode(*sharer, "a", kKeyShare), "old");
+    EXPECT_EQ(co_await lock_in_mode(*key_sharer, "a", kKeyShare), "old");
+    EXPECT_EQ(co_await lock_in_mode(*sharers[1], "a", kKeyShare), "old");
+    EXPECT_EQ(co_await lock_in_mode(*sharers[0], "a", kShare), "old");
     const PublishLoad request = co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"a", "loaded"}});
     const auto publish = start_task(fixture.propose_change(request));
+    EXPECT_TRUE(co_await stays_pending(publish));
+    EXPECT_EQ(co_await lock_in_mode(*sharers[1], "a", kShare), "old");
     for (const SessionPointer& sharer : sharers) {
       EXPECT_TRUE(co_await stays_pending(publish));
       sharer->rollback();
     }
     EXPECT_TRUE(co_await publish);
-    EXPECT_EQ(co_await fixture.read_newest("a"), "loaded");
+    EXPECT_EQ(co_await lock_in_mode(*key_sharer, "a", kUpdate), "loaded");
   });
 }
 

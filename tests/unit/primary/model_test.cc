@@ -44,7 +44,7 @@ struct Workload {
     locks_by_client[client] = locks;
   }
 
-  // Every row is unique, so it identifies its version.
+  // Every row that a transaction writes is unique, so it identifies its commit.
   std::string make_unique_row() { return fmt::format("row-{}", next_row_number++); }
 
   std::string draw_key() {
@@ -222,7 +222,9 @@ class ModelClient {
     if (locked.has_error(ErrorCode::kDeadlockDetected)) co_return false;
     const RowVersion newest = cluster_.get_version(table, key);
     const bool is_repeatable = has_transaction_snapshot(level_);
+    const bool is_row_locked = locks_.contains(map_key) && locks_.at(map_key).mode != RowLockMode::kKeyShare;
     if (!locked) {
+      EXPECT_FALSE(is_row_locked) << "locked key " << key;
       EXPECT_EQ(locked.get_error().code, ErrorCode::kSerializationFailure);
       EXPECT_TRUE(is_repeatable && newest.stamp.visibility > possible_snapshots_[0]) << "no overlap on key " << key;
       co_return false;
@@ -233,7 +235,9 @@ class ModelClient {
       EXPECT_EQ(row, writes_[map_key]) << "locked key " << key;
     } else if (mode != RowLockMode::kKeyShare) {
       EXPECT_EQ(row, newest.row) << "locked key " << key;
-      EXPECT_TRUE(!is_repeatable || row.empty() || newest.stamp.visibility <= possible_snapshots_.back());
+      // A load may have rewritten a locked row with the same bytes.
+      EXPECT_TRUE(!is_repeatable || row.empty() || is_row_locked ||
+                  newest.stamp.visibility <= possible_snapshots_.back());
       observed_lsn_ = std::max(observed_lsn_, newest.stamp.visibility);
     } else if (!is_repeatable) {
       // Others may update the row at any time.
@@ -292,7 +296,9 @@ Task<> run_load(Workload& workload) {
   for (const MapId table : tables) {
     for (uint64_t count = 1 + draw_below(policy == ConflictPolicy::kFail ? 2 : 20); count > 0; --count) {
       const std::string key = workload.draw_key();
-      rows[table][key] = workload.make_unique_row();
+      // A refresh leaves many rows as they are.
+      const std::string current_row = fixture.get_cluster().get_version(table, key).row;
+      rows[table][key] = !current_row.empty() && draw_below(2) == 0 ? current_row : workload.make_unique_row();
       if (table == kFirstTable) rows[kFirstIndex][key] = workload.make_unique_row();
     }
   }
@@ -354,7 +360,8 @@ Settings make_settings(uint64_t seed) {
   return {.cache_bytes = std::array{0U, 8U << 10, 24U << 10, 1U << 20}[seed % 4],
           .memory_bytes = seed % 3 == 0 ? 8U << 10 : 1U << 20,
           .publish_warmup_ms = seed % 5 == 0 ? 0U : 5'000,
-          .publish_timeout_ms = 600'000};
+          .publish_timeout_ms = 600'000,
+          .publish_long_hold_ms = seed % 7 < 2 ? 200U : 0};
 }
 
 TEST(EngineModelTest, AgreesWithHistoryInSimulation) {

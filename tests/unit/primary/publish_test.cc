@@ -8,18 +8,68 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-// Runs transactions back to back, each of which holds key for hold_time, and returns the longest lock wait.
-Task<Duration> hold_key_repeatedly(EngineFixture& fixture, std::string key, Duration hold_time, const bool& is_done) {
-  Duration longest_wait = 0ms;
-  while (!is_done) {
-    const SessionPointer session = fixture.begin_session();
-    const TimePoint start_time = get_monotonic_time();
-    co_await write_text(*session, key, "booked");
-    longest_wait = std::max(longest_wait, get_monotonic_time() - start_time);
-    co_await sleep_for(hold_time);
-    EXPECT_TRUE(co_await session->commit());
+constexpr Duration kMaximumWait = 10ms;
+
+// Sessions that run transactions back to back, each of which writes "booked" to the session's key and holds its lock.
+class LockingClients {
+ public:
+  explicit LockingClients(EngineFixture& fixture) : fixture_(fixture) {}
+
+  // Starts client_count clients at equal intervals of hold_time.
+  Task<> start_clients(std::string key_prefix, int client_count, Duration hold_time) {
+    for (int i = 0; i < client_count; ++i) {
+      keys_.push_back(key_prefix + std::to_string(i));
+      co_await fixture_.commit_row(keys_.back(), "booked");
+    }
+    for (const std::string& key : std::span(keys_).last(client_count)) {
+      clients_.push_back(start_task(run_client(key, hold_time)));
+      co_await sleep_for(hold_time / client_count);
+    }
   }
-  co_return longest_wait;
+
+  std::map<std::string, std::string> make_rows(const std::string& row) const {
+    std::map<std::string, std::string> rows;
+    for (const std::string& key : keys_) rows[key] = row;
+    return rows;
+  }
+
+  // Returns the longest lock wait.
+  Task<Duration> stop_clients() {
+    is_stopped_ = true;
+    Duration longest_wait = 0ms;
+    for (const Future<Duration>& client : clients_) longest_wait = std::max(longest_wait, co_await client);
+    co_return longest_wait;
+  }
+
+ private:
+  Task<Duration> run_client(std::string key, Duration hold_time) {
+    const SessionPointer session = fixture_.get_engine().create_session();
+    Duration longest_wait = 0ms;
+    while (!is_stopped_) {
+      session->begin_transaction();
+      session->begin_statement();
+      // A cache miss is no wait for the publish.
+      co_await read_text(*session, key);
+      const TimePoint start_time = get_monotonic_time();
+      co_await write_text(*session, key, "booked");
+      longest_wait = std::max(longest_wait, get_monotonic_time() - start_time);
+      co_await sleep_for(hold_time);
+      EXPECT_TRUE(co_await session->commit());
+    }
+    co_return longest_wait;
+  }
+
+  EngineFixture& fixture_;
+  std::vector<std::string> keys_;
+  std::vector<Future<Duration>> clients_;
+  bool is_stopped_ = false;
+};
+
+// Returns the time until the publish has succeeded.
+Task<Duration> measure_publish(EngineFixture& fixture, PublishLoad publish) {
+  const TimePoint start_time = get_monotonic_time();
+  EXPECT_TRUE(co_await fixture.propose_change(publish));
+  co_return get_monotonic_time() - start_time;
 }
 
 TEST(PublishTest, CheckedEntriesStayCachedAcrossThePublish) {
@@ -143,13 +193,12 @@ TEST(PublishTest, LongHolderIsReportedAndDelaysNoOtherTransaction) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     const SessionPointer holder = fixture.begin_session();
     co_await write_text(*holder, "a", "written");
-    const std::map<std::string, std::string> rows = {{"a", "loaded"}, {"b", "loaded"}};
+    const std::map<std::string, std::string> rows = {{"a", "loaded"}, {"b0", "loaded"}};
     const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kReplace, rows);
-    bool is_done = false;
-    const Future<Duration> bookings = start_task(hold_key_repeatedly(fixture, "b", 10ms, is_done));
+    LockingClients bookings(fixture);
+    co_await bookings.start_clients("b", 1, 10ms);
     const Result<ProposalResult> blocked = co_await fixture.propose_change(publish);
-    is_done = true;
-    co_await bookings;
+    co_await bookings.stop_clients();
     EXPECT_EQ(get_error_code(blocked), ErrorCode::kLockNotAvailable);
     EXPECT_THAT(blocked.get_error().message, HasSubstr("key \\x61 of table \"table_1\""));
     EXPECT_EQ(fixture.get_metric("publish_delayed_transactions"), 0);
@@ -162,49 +211,169 @@ TEST(PublishTest, LongHolderIsReportedAndDelaysNoOtherTransaction) {
   });
 }
 
-TEST(PublishTest, OverlappingInteractiveTransactionsDoNotStarveIt) {
+TEST(PublishTest, EndsWithinTwiceALongTransactionBesideOverlappingShortOnes) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
-    std::map<std::string, std::string> rows;
-    std::vector<Future<Duration>> clients;
-    bool is_done = false;
-    for (int i = 0; i < 20; ++i) {
-      rows[std::to_string(i)] = "loaded";
-      clients.push_back(start_task(hold_key_repeatedly(fixture, std::to_string(i), 200ms, is_done)));
-      co_await sleep_for(10ms);
-    }
-    EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)));
-    is_done = true;
-    for (const Future<Duration>& client : clients) EXPECT_LT(co_await client, 250ms);
+    LockingClients clients(fixture);
+    co_await clients.start_clients("long", 1, 1s);
+    co_await clients.start_clients("short", 20, 5ms);
+    const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kReplace, clients.make_rows("loaded"));
+    EXPECT_LT(co_await measure_publish(fixture, publish), 2s);
+    EXPECT_LT(co_await clients.stop_clients(), kMaximumWait);
+  });
+}
+
+TEST(PublishTest, LocksOnRowsThatItLeavesUnchangedDoNotDelayIt) {
+  for (const ConflictPolicy policy : {ConflictPolicy::kReplace, ConflictPolicy::kKeepNewer}) {
+    simulate_engine([policy](EngineFixture& fixture) -> Task<> {
+      const LoadId load = co_await fixture.begin_load(policy);
+      LockingClients clients(fixture);
+      co_await clients.start_clients("long", 8, 3s);
+      const LoadRows rows = {{kFirstTable, clients.make_rows(policy == ConflictPolicy::kReplace ? "booked" : "older")}};
+      EXPECT_LT(co_await measure_publish(fixture, co_await fixture.seal_load(load, rows)), 1s);
+      EXPECT_EQ(co_await fixture.read_newest("long0"), "booked");
+      EXPECT_LT(co_await clients.stop_clients(), kMaximumWait);
+    });
+  }
+}
+
+TEST(PublishTest, RowThatItRewritesUnchangedUnderALockIsNoConcurrentUpdate) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    co_await fixture.commit_row("a", "old");
+    const SessionPointer session = fixture.begin_session(IsolationLevel::kSerializable);
+    EXPECT_EQ(co_await lock_text(*session, "a"), "old");
+    EXPECT_TRUE(
+        co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"a", "old"}})));
+    EXPECT_EQ(co_await lock_text(*session, "a"), "old");
+    co_await write_text(*session, "a", "written");
+    co_await commit_durably(*session);
+    EXPECT_EQ(co_await fixture.read_newest("a"), "written");
+  });
+}
+
+TEST(PublishTest, OverlappingLongTransactionsOnChangedRowsWinAndAreNamed) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    LockingClients clients(fixture);
+    co_await clients.start_clients("long", 8, 1s);
+    const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kReplace, clients.make_rows("loaded"));
+    const Result<ProposalResult> blocked = co_await fixture.propose_change(publish);
+    EXPECT_LT(co_await clients.stop_clients(), kMaximumWait);
+    EXPECT_EQ(get_error_code(blocked), ErrorCode::kLockNotAvailable);
+    EXPECT_THAT(blocked ? "" : blocked.get_error().message, HasSubstr("holds encoded key \\x6c6f6e67"));
+    EXPECT_TRUE(co_await fixture.propose_change(publish));
+  });
+}
+
+// Each expired hold releases its waiters together, which aligns the transactions until all end within one hold.
+TEST(PublishTest, HoldsThatExpireDelayNoTransactionBeyondTheLimit) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    LockingClients clients(fixture);
+    co_await clients.start_clients("medium", 8, 20ms);
+    co_await measure_publish(fixture,
+                             co_await fixture.prepare_load(ConflictPolicy::kReplace, clients.make_rows("loaded")));
+    EXPECT_LT(co_await clients.stop_clients(), kMaximumWait);
+    EXPECT_GT(fixture.get_metric("publish_delayed_transactions"), 8);
+  });
+}
+
+TEST(PublishTest, LongHoldDelaysOnlySessionsWithLongTransactions) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        LockingClients interactive(fixture);
+        LockingClients bookings(fixture);
+        co_await interactive.start_clients("long", 8, 1s);
+        co_await bookings.start_clients("short", 20, 2ms);
+        std::map<std::string, std::string> rows = interactive.make_rows("loaded");
+        rows.merge(bookings.make_rows("loaded"));
+        EXPECT_LT(co_await measure_publish(fixture, co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)), 2s);
+        EXPECT_LT(co_await bookings.stop_clients(), kMaximumWait);
+        EXPECT_LT(co_await interactive.stop_clients(), 1500ms);
+      },
+      {.publish_long_hold_ms = 1500});
+}
+
+TEST(PublishTest, SlowLastCheckDoesNotProlongAHold) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    const SessionPointer holder = fixture.begin_session();
+    const SessionPointer waiter = fixture.begin_session();
+    EXPECT_EQ(co_await lock_text(*holder, "b"), "");
+    co_await write_text(*holder, "a", "unrelated");
+    const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kFail, {{"b", "loaded"}});
+    const Future<Result<ProposalResult>> result = start_task(fixture.propose_change(publish));
+    EXPECT_TRUE(co_await stays_pending(result));
+    fixture.get_cluster().are_reads_paused = true;
+    EXPECT_TRUE(co_await holder->commit());
+    const TimePoint start_time = get_monotonic_time();
+    co_await write_text(*waiter, "b", "inserted");
+    EXPECT_LT(get_monotonic_time() - start_time, kMaximumWait);
+    fixture.get_cluster().are_reads_paused = false;
+    EXPECT_TRUE(co_await stays_pending(result));
+    co_await commit_durably(*waiter);
+    EXPECT_EQ(get_error_code(co_await result), ErrorCode::kUniqueViolation);
+    EXPECT_EQ(fixture.get_metric("publish_delayed_transactions"), 1);
+  });
+}
+
+TEST(PublishTest, SmallPublishIsCheckedAgainstTheOtherSealedLoads) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    const PublishLoad disjoint = co_await fixture.prepare_load(ConflictPolicy::kFail, {{"z", "disjoint"}});
+    const PublishLoad overlapping = co_await fixture.prepare_load(ConflictPolicy::kFail, {{"a", "overlapping"}});
+    EXPECT_TRUE(
+        co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kFail, {{"a", "first"}})));
+    EXPECT_TRUE(co_await fixture.propose_change(disjoint));
+    EXPECT_EQ(get_error_code(co_await fixture.propose_change(overlapping)), ErrorCode::kLoadNotSealed);
+  });
+}
+
+TEST(PublishTest, LoadThatALargePublishOutdatesPrecedesTheNextLargeOne) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    const LoadRows rows = {{kFirstTable, {{"z", "checked"}}}};
+    const PublishLoad outdated = co_await fixture.seal_load(co_await fixture.begin_load(ConflictPolicy::kFail), rows);
+    const std::map<std::string, std::string> large_rows = {{"a", std::string(size_t{9} << 20, 'x')}};
+    EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, large_rows)));
+    EXPECT_EQ(get_error_code(co_await fixture.propose_change(outdated)), ErrorCode::kLoadNotSealed);
+    const PublishLoad large = co_await fixture.prepare_load(ConflictPolicy::kReplace, large_rows);
+    EXPECT_EQ(get_error_code(co_await fixture.propose_change(large)), ErrorCode::kLockNotAvailable);
+    EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"b", "b"}})));
+    EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.seal_load(outdated.load, rows)));
+    EXPECT_TRUE(co_await fixture.propose_change(large));
   });
 }
 
 TEST(PublishTest, TransactionThatAHolderWaitsForIsNotHeldBack) {
-  simulate_engine([](EngineFixture& fixture) -> Task<> {
-    // In every round the holder of a loaded key waits for a transaction that then locks another loaded key.
-    bool is_done = false;
-    const auto run_rounds = [&](std::string name) -> Task<Ok> {
-      while (!is_done) {
-        const SessionPointer holder = fixture.begin_session();
-        const SessionPointer blocker = fixture.begin_session();
-        co_await lock_text(*blocker, name, kSecondTable);
-        co_await lock_text(*holder, name + "1");
-        const Future<std::string> wait = start_task(lock_text(*holder, name, kSecondTable));
-        co_await sleep_for(50ms);
-        co_await lock_text(*blocker, name + "2");
-        blocker->rollback();
-        co_await wait;
-      }
-      co_return Ok{};
-    };
-    const Future<> first = start_task(run_rounds("a"));
-    co_await sleep_for(25ms);
-    const Future<> second = start_task(run_rounds("b"));
-    const std::map<std::string, std::string> rows = {{"a1", "1"}, {"a2", "1"}, {"b1", "1"}, {"b2", "1"}};
-    EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)));
-    is_done = true;
-    co_await first;
-    co_await second;
-  });
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        // In every round the holder of a loaded key waits for a transaction that then locks another loaded key.
+        bool is_done = false;
+        const auto run_rounds = [&](std::string name) -> Task<Ok> {
+          const SessionPointer holder = fixture.get_engine().create_session();
+          const SessionPointer blocker = fixture.get_engine().create_session();
+          while (!is_done) {
+            for (EngineSession* session : {holder.get(), blocker.get()}) {
+              session->begin_transaction();
+              session->begin_statement();
+            }
+            co_await lock_text(*blocker, name, kSecondTable);
+            co_await lock_text(*holder, name + "1");
+            const Future<std::string> wait = start_task(lock_text(*holder, name, kSecondTable));
+            co_await sleep_for(50ms);
+            co_await lock_text(*blocker, name + "2");
+            co_await sleep_for(20ms);
+            blocker->rollback();
+            co_await wait;
+            holder->rollback();
+          }
+          co_return Ok{};
+        };
+        const Future<> first = start_task(run_rounds("a"));
+        co_await sleep_for(25ms);
+        const Future<> second = start_task(run_rounds("b"));
+        const std::map<std::string, std::string> rows = {{"a1", "1"}, {"a2", "1"}, {"b1", "1"}, {"b2", "1"}};
+        EXPECT_LT(co_await measure_publish(fixture, co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)), 1s);
+        is_done = true;
+        co_await first;
+        co_await second;
+      },
+      {.publish_long_hold_ms = 5000});
 }
 
 TEST(PublishTest, FailPolicyDetectsAnInsertAfterTheSeal) {

@@ -1,0 +1,76 @@
+#include "primary/publish/load_footprint.h"
+
+#include "loader/constraints/load_constraints.h"
+#include "primary/rows/cache_entry.h"
+
+namespace sidedb {
+namespace {
+
+Cell find_cell(std::string_view row, ColumnId column) {
+  for (RowReader reader(row); reader.read_next();) {
+    if (reader.get_column() == column) return reader.get_cell();
+  }
+  return {};
+}
+
+}  // namespace
+
+LoadFootprint::LoadFootprint(const Catalog& catalog, OpenLoad load, const LoadConstraints& constraints)
+    : load_(std::move(load)) {
+  for (const MapId id : load_.begin.tables) {
+    LoadedTable& table = tables_[id];
+    table.has_checked_merges = load_.begin.mode == LoadMode::kUpdate && constraints.get_tables().contains(id);
+    for (const Index& index : catalog.find_table(id)->indexes) {
+      if (!index.is_unique) continue;
+      for (const KeyColumn& part : index.columns) table.unique_columns.push_back(part.column);
+    }
+  }
+  const auto add_guard = [&](MapId map, ClaimKind kind) { guards_[map] = std::max(guards_[map], kind); };
+  for (const auto& [id, table] : constraints.get_tables()) {
+    for (const CheckedUniqueIndex& index : table.unique_indexes) add_guard(index.key.map, ClaimKind::kUniqueValue);
+  }
+  for (const CheckedForeignKey& key : constraints.get_foreign_keys()) {
+    const bool references_index = key.parent_key.map != key.parent_key.table;
+    if (key.adds_references) {
+      add_guard(key.parent_key.table, references_index ? ClaimKind::kDefinite : ClaimKind::kPossibleRemoval);
+    }
+    // A transaction could add a value that the load lacks to a row that the load replaces, and reference it.
+    if (key.removes_values && references_index) add_guard(key.parent_key.map, ClaimKind::kDefinite);
+  }
+}
+
+std::vector<MapId> LoadFootprint::list_maps() const {
+  std::vector<MapId> maps = load_.begin.tables;
+  for (const auto& [map, kind] : guards_) {
+    if (!tables_.contains(map)) maps.push_back(map);
+  }
+  return maps;
+}
+
+bool LoadFootprint::conflicts_with_lock(const CacheEntry& entry, RowLockMode mode) const {
+  if (!entry.is_in_load) return false;
+  // A lock on an absent key precedes an insert, which the load would overwrite or delete.
+  const RowPointer& current_row = entry.version.row;
+  const RowPointer published_row = entry.compute_published_row(load_);
+  if (!current_row || !published_row) return true;
+  const LoadedTable& table = tables_.at(entry.map);
+  if (mode != RowLockMode::kKeyShare) return table.has_checked_merges || *published_row != *current_row;
+  return std::ranges::any_of(table.unique_columns, [&](ColumnId column) {
+    const Cell cell = find_cell(*current_row, column);
+    // The lock does not keep a concurrent writer from replacing a NULL.
+    return cell.kind == CellKind::kAbsent || cell.kind == CellKind::kNull || cell != find_cell(*published_row, column);
+  });
+}
+
+std::optional<ClaimKind> LoadFootprint::find_guard(MapId map) const {
+  const auto guard = guards_.find(map);
+  return guard == guards_.end() ? std::nullopt : std::optional(guard->second);
+}
+
+bool may_contain_key(const OpenLoad& load, MapId table, std::string_view key) {
+  if (std::ranges::count(load.begin.tables, table) == 0) return false;
+  const auto bound = load.seal.key_upper_bounds.find(table);
+  return bound == load.seal.key_upper_bounds.end() || key < bound->second;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,50 @@
+// Decides which locks of transactions conflict with the publish of a sealed load.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "sql/lock_modes.h"
+
+namespace sidedb {
+
+class LoadConstraints;
+struct CacheEntry;
+
+// Why a transaction must end before a publish. The first two are provisional: the publisher dismisses them if it can.
+enum class ClaimKind : uint8_t {
+  kPossibleRemoval,  // of a referenced row; the removal itself is kDefinite
+  kUniqueValue,      // it conflicts only if the load has an index entry with the value
+  kDefinite,
+};
+
+// Immutable.
+class LoadFootprint {
+ public:
+  LoadFootprint(const Catalog& catalog, OpenLoad load, const LoadConstraints& constraints);
+
+  const OpenLoad& get_load() const { return load_; }
+  // The loaded tables and the guarded maps.
+  std::vector<MapId> list_maps() const;
+
+  // Whether the publish would change something that a lock of this mode protects. entry is valid, and checked against
+  // the load.
+  bool conflicts_with_lock(const CacheEntry& entry, RowLockMode mode) const;
+  // The claim that a kUpdate lock in map makes on any key, or nullopt if map is not guarded. With such a lock a
+  // transaction adds a unique value or removes a referenced one, after a check that has not seen the load.
+  std::optional<ClaimKind> find_guard(MapId map) const;
+
+ private:
+  struct LoadedTable {
+    std::vector<ColumnId> unique_columns;  // of all its unique indexes
+    // Its constraints are checked on rows that combine the load's columns with those of later commits.
+    bool has_checked_merges = false;
+  };
+
+  const OpenLoad load_;
+  std::map<MapId, LoadedTable> tables_;
+  std::map<MapId, ClaimKind> guards_;
+};
+
+// False if the load does not write table, or its seal proves that it does not have key.
+bool may_contain_key(const OpenLoad& load, MapId table, std::string_view key);
+
+}  // namespace sidedb
