@@ -154,6 +154,7 @@ RowAccess::Attempt RowAccess::try_read_locked(TransactionState& transaction, Map
   Attempt attempt{.version = entry.version};
   const Lsn snapshot = transaction.owner->get_snapshot();
   Lsn& visibility = attempt.version->stamp.visibility;
+  transaction.observe_lsn(visibility);
   // A load that has rewritten the locked row with the same bytes is no concurrent update.
   if (holder.has_snapshot_row) visibility = std::min(visibility, snapshot);
   holder.has_snapshot_row = holder.mode != RowLockMode::kKeyShare && visibility <= snapshot;
