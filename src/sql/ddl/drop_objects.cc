@@ -27,9 +27,11 @@ Status truncate_table(DdlContext& context, ObjectId table, bool restarts_sequenc
 }
 
 Task<Status> lock_concurrently(DdlContext& context, const QualifiedName& index) {
-  const auto table = find_relation(*context.get_catalog(), index, context.get_search_path()).table;
-  if (!table || context.get_session().transaction.snapshot_object_id) co_return Ok{};
-  co_return co_await lock_table_in_short_attempts(context.get_session(), table->id);
+  const CatalogPointer catalog = context.get_catalog();
+  const CatalogRelation relation = find_relation(*catalog, index, context.get_search_path());
+  if (!relation.table || context.get_session().transaction.snapshot_object_id) co_return Ok{};
+  SIDEDB_CO_TRY(check_relation_owner(context.get_session(), relation));
+  co_return co_await lock_table_in_short_attempts(context.get_session(), relation.table->id);
 }
 
 }  // namespace
