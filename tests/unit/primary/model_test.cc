@@ -193,9 +193,23 @@ class ModelClient {
       EXPECT_EQ(rows, list_expected_rows(read, newest)) << "at LSN " << newest.value;
       possible_snapshots_ = {newest};
     }
+    const bool is_point_read = range.end == make_next_key(range.begin);
     for (const auto& [key, version] : cluster_.list_versions(map, range, possible_snapshots_[0])) {
-      if (!writes_.contains({map, key})) observed_lsn_ = std::max(observed_lsn_, version.stamp.visibility);
+      if (writes_.contains({map, key})) continue;
+      observed_lsn_ =
+          std::max(observed_lsn_, is_point_read ? version.stamp.visibility : find_first_lsn(map, key, version));
     }
+  }
+
+  // The position of version, or for a tombstone that of the deletion of the last row. A range read that skips a range
+  // of deleted rows does not depend on a later tombstone for one of them.
+  Lsn find_first_lsn(MapId map, const std::string& key, RowVersion version) const {
+    while (version.row.empty() && version.stamp.visibility) {
+      RowVersion previous = cluster_.get_version(map, key, Lsn(version.stamp.visibility.value - 1));
+      if (!previous.row.empty()) break;
+      version = std::move(previous);
+    }
+    return version.stamp.visibility;
   }
 
   Task<> read_key(MapId table, std::string key) { check_row(table, key, co_await read_text(*session_, key, table)); }
