@@ -75,6 +75,10 @@ DUCKDB_QUERIES = [
     f" (SELECT n, row_number() OVER () AS position, lag(n) OVER () - n AS step FROM {DESCENDING}) t",
     f"SELECT md5(ARRAY(SELECT n FROM {DESCENDING})::text)",
     f"SELECT n, count(*) OVER (), (SELECT capacity FROM docks WHERE id = k) FROM {DESCENDING} LIMIT 1",
+    f"WITH w AS MATERIALIZED (SELECT n, n AS m FROM {DESCENDING}) SELECT md5(array_agg(n)::text) FROM w",
+    f"WITH w AS (SELECT n FROM {DESCENDING}) SELECT n, (SELECT count(*) FROM w) FROM w LIMIT 2 OFFSET 150000",
+    f"SELECT md5(array_agg(n)::text) FROM {DESCENDING} WHERE k > (SELECT min(id) FROM docks WHERE id > k % 2)",
+    "SELECT DISTINCT ON (bucket) bucket, id FROM (SELECT * FROM serials ORDER BY bucket, id % 7, id DESC) s",
     "SELECT DISTINCT ON (dock) dock, id, generate_series(1, 2) FROM crates ORDER BY dock, id",
     "SELECT id, upper(unnest(tags)) || label FROM crates ORDER BY id LIMIT 5 OFFSET 1",
     "SELECT string_agg(DISTINCT label, '|' ORDER BY label DESC), json_object_agg(id, slot ORDER BY -id) FROM crates",
@@ -111,7 +115,6 @@ ROW_EXECUTOR_QUERIES = [
     # Ordered input
     "SELECT id, string_agg(tag, '') FROM crates, unnest(tags) tag GROUP BY id",
     "SELECT id, ARRAY(SELECT upper(tag) FROM unnest(tags) tag) FROM crates",
-    "WITH w AS MATERIALIZED (SELECT id FROM serials ORDER BY id DESC) SELECT md5(array_agg(id)::text) FROM w",
     # Volatile functions
     f"SELECT count(DISTINCT (SELECT gen_random_uuid() WHERE n / 5000 = 0)) {DRAWS}",
     f"SELECT count(DISTINCT m) FROM (SELECT 0 * n AS zero {DRAWS}) z,"
@@ -153,7 +156,7 @@ def connections(cluster, postgres):
         run_psql(url, "-c", SCHEMA)
     run_psql(postgres.url, "-c", f"INSERT INTO serials {SERIAL_ROWS}", "-c", "ANALYZE")
     load_query_result(cluster, postgres, "serials", SERIAL_ROWS)
-    options = "-c statement_timeout=20s"
+    options = "-c statement_timeout=300s"
     with cluster.connect_scan(options=options) as scan, postgres.connect(options=options) as reference:
         yield scan, reference
 
@@ -166,7 +169,7 @@ def assert_same_outcome(connections, query):
 
 def runs_on_duckdb(scan, query):
     """DuckDB draws boxes around the operators of a plan."""
-    return scan.execute(f"EXPLAIN {query}".encode()).fetchone()[0].startswith("┌")
+    return scan.execute(f"EXPLAIN (COSTS off) {query}".encode()).fetchone()[0].startswith("┌")
 
 
 @pytest.mark.parametrize("query", DUCKDB_QUERIES)

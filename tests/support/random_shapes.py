@@ -16,7 +16,7 @@ NULL_SAFE_COMPARISONS = ["IS DISTINCT FROM", "IS NOT DISTINCT FROM"]
 VALUE_TEMPLATES = [
     "{v} + {v}", "{v} - {k}", "{v} * -1", "{v} % 3", "coalesce({v}, {v})", "nullif({v}, {k})", "greatest({v}, {v})",
     "CASE WHEN {p} THEN {v} ELSE {v} END", "CASE WHEN {p} THEN {v} END", "CASE WHEN {x} <> 0 THEN {y} / {x} END",
-    "({p})::int", "{v}::bigint",
+    "({p})::int", "{v}::bigint", "{v} + floor(random())::int",
 ]  # fmt: skip
 PREDICATE_TEMPLATES = [
     *["{v} {op} {v}"] * 6, *["{x} {op} {k}"] * 3, "{v} {safe} {v}", "{v} IS NULL", "{v} IS NOT NULL", "{p} AND {p}",
@@ -24,7 +24,7 @@ PREDICATE_TEMPLATES = [
     "{v} NOT IN ({k}, {k})", "{v} IN ({k}, {k}, {k}, {k}, {k}, {k})", "{v} NOT IN ({k}, 7, 8, 9, 10, 11)",
     "{x} = {y} OR ({x} IS NULL AND {y} IS NULL)", "{x} {op} {y} AND {y} {op} {k}", "{x} {op} {k} AND {x} {op} {k}",
     "({x} = {y} AND {p}) OR ({x} = {y} AND {p})", "({x} {op} {k} AND {y} {op} {k}) OR ({x} {op} {k} AND {y} {op} {k})",
-    "({x}, {v}) {op} ({y}, {v})", "{x}::numeric {op} 1.5",
+    "({x}, {v}) {op} ({y}, {v})", "{x}::numeric {op} 1.5", "{x} {op} {y} AND floor(random() * 2)::int IN (0, 1)",
 ]  # fmt: skip
 AGGREGATE_TEMPLATES = [
     "count(*)", "count({v})", "sum({v})", "min({v})", "max({v})", "count(DISTINCT {v})", "sum({v}) FILTER (WHERE {p})",
@@ -69,7 +69,10 @@ class ShapeGenerator(random.Random):
         scope = [f"s.{name}" for name in COLUMN_NAMES]
         order = f"{self.choice(COLUMN_NAMES)} {self.choice(['ASC', 'DESC'])}, id DESC"
         rows = f"(SELECT * FROM large ORDER BY {order}{self.choice(['', '', ' LIMIT 3000', ' OFFSET 2100'])}) s"
-        rows += self.choice(["", f" WHERE {self.generate_predicate(scope, 1, 0)}"])
+        if self.random() < 0.3:
+            rows = f"(WITH w AS MATERIALIZED (SELECT * FROM {rows}) TABLE w) s"
+        filters = [self.generate_predicate(scope, 1, 0), "s.a < (SELECT count(*) FROM few WHERE few.b = s.b)"]
+        rows += self.choice(["", f" WHERE {self.choice(filters)}"])
         if self.random() < 0.3:
             return f"SELECT a, md5(array_agg(id)::text), md5(string_agg(b::text, '')) FROM {rows} GROUP BY a"
         if self.random() < 0.5:
@@ -107,6 +110,8 @@ class ShapeGenerator(random.Random):
             query = self.generate_select(
                 1, self.choose_outer_scope(scope), depth - 1, form=self.choice(["total", None])
             )
+            if self.random() < 0.15:
+                return f"(ARRAY({query} ORDER BY 1))[2]"
             return f"({query})" if query.endswith("/* one row */") else f"({query} ORDER BY 1 LIMIT 1)"
         if size <= 0:
             return self.generate_operand(scope)
@@ -231,6 +236,8 @@ class ShapeGenerator(random.Random):
             ]
         else:
             targets = [self.generate_value(visible, self.choice([0, 0, 1]), depth) for _ in range(width)]
+        if form == "plain" and self.random() < 0.1:
+            targets[0] = f"generate_series(0, {self.choice(visible)} % 3)"
         if form in ("grouped", "total") and self.random() < 0.2:
             clauses += f" HAVING {self.generate_aggregate(scope, outer_scope)} {self.choice(COMPARISONS)} 1"
         target_list = ", ".join(f"{target} AS c{i}" for i, target in enumerate(targets))

@@ -5,10 +5,10 @@
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/translation/correlation_check.h"
 #include "duckdb_adapter/translation/grouping.h"
+#include "duckdb_adapter/translation/postponed_targets.h"
 #include "duckdb_adapter/translation/query_translator.h"
 #include "duckdb_adapter/translation/scan_binder.h"
 #include "pgwire/result_limits.h"
-#include "sql/functions/set_returning_functions.h"
 #include "sql/parser/column_name.h"
 
 namespace sidedb {
@@ -32,7 +32,8 @@ class QueryBlockTranslator {
                .windows = SIDEDB_NODE_LIST(select, window_clause),
                .first_slot = context.writer.get_slot_count(),
                .aggregate_input = &aggregate_input_,
-               .window_input = &window_input_} {}
+               .window_input = &window_input_,
+               .has_keyed_window = &has_keyed_window_} {}
 
   Subquery translate_block(bool keeps_unknown_types) {
     if (select_.into_clause != nullptr) throw_error(make_read_only_error("SELECT INTO"));
@@ -53,7 +54,6 @@ class QueryBlockTranslator {
     // DuckDB takes two equal calls for one value.
     if (context_.counts.volatile_calls > volatile_call_count + 1)
       context_.refuse_shape("several volatile functions in WHERE");
-    if (predicate && context_.contains_slot(*predicate, SlotKind::kSubquery)) input_.order = lose_order(input_.order);
     if (predicate) context_.check_no_aggregate(*predicate, "WHERE");
     if (!input_.function_input_sql.empty()) filter_function_input(predicate);
     const ExpressionPointer having_predicate = binder_.bind_filter(select_.having_clause, "HAVING");
@@ -94,14 +94,20 @@ class QueryBlockTranslator {
     // DuckDB would generate all of the function's rows first.
     if (has_set_call && !limit.empty() && ordering_.empty() && input_.sql == kSingleRow)
       context_.refuse_shape("LIMIT of a set-returning function");
-    OrderState order = is_grouped || select_.n_distinct_clause != 0 ? OrderState::kNone : input_.order;
+    // PostgreSQL sorts the rows by the keys of a window.
+    OrderState order = is_grouped || has_keyed_window_ ? OrderState::kNone : get_input_order();
+    // DISTINCT ON keeps the first row in the order of its input.
+    const bool keeps_first_rows = !distinct_targets_.empty() && order == OrderState::kStreamed;
+    const bool has_reordering_target = has_target_slot(SlotKind::kWindow) || has_target_slot(SlotKind::kSubquery);
+    if (select_.n_distinct_clause != 0) order = OrderState::kNone;
+    if (keeps_first_rows || (ordering_.empty() && order == OrderState::kStreamed && has_reordering_target))
+      sort_by_input_order();
     if (has_set_call && order == OrderState::kNone && select_.n_distinct_clause == 0)
       order = input_.sql == kSingleRow || is_total ? OrderState::kStreamed : OrderState::kUnavailable;
     if (correlation_.is_correlated()) order = lose_order(order);
-    if (ordering_.empty() && order == OrderState::kStreamed && input_.order == order &&
-        (has_target_slot(SlotKind::kWindow) || has_target_slot(SlotKind::kSubquery)))
-      sort_by_input_order();
-    const std::vector<Target> postponed_targets = has_set_call ? postpone_set_calls() : std::vector<Target>();
+    const std::vector<Target> postponed_targets = has_set_call && can_postpone_set_calls()
+                                                      ? postpone_set_calls(context_, targets_, output_count_)
+                                                      : std::vector<Target>();
     Subquery query = is_grouped ? write_groups(predicate, having_predicate)
                                 : context_.project_targets(
                                       targets_, window_input_.write_rows(write_input(predicate), get_input_order()));
@@ -122,46 +128,18 @@ class QueryBlockTranslator {
 
   OrderState get_input_order() const { return correlation_.is_correlated() ? lose_order(input_.order) : input_.order; }
 
-  // Restores the order of the input after DuckDB's window and join operators.
+  // Makes the order of the input the last sort key. DuckDB's window and join operators do not keep it.
   void sort_by_input_order() {
     const SlotDefinition position{SlotKind::kWindow, {window_input_.use_column(), {TypeId::kBigint}}};
     ordering_.push_back({targets_.size(), ""});
     targets_.push_back({"key", make_slot_reference({TypeId::kBigint}, context_.writer.add_slot(position))});
   }
 
-  // PostgreSQL calls set-returning functions after it has sorted the rows and applied DISTINCT ON, unless a key has
-  // one. If that applies, returns the output columns, in which slot i is the new target i.
-  std::vector<Target> postpone_set_calls() {
+  bool can_postpone_set_calls() const {
     const auto has_set_call = [&](size_t index) { return contains_set_call(*targets_[index].expression); };
-    if (ordering_.empty() || is_plain_distinct() ||
-        std::ranges::any_of(ordering_, has_set_call, &TargetOrder::target_index) ||
-        std::ranges::any_of(distinct_targets_, has_set_call))
-      return {};
-    std::vector<Target> outputs(targets_.begin(), targets_.begin() + static_cast<ptrdiff_t>(output_count_));
-    for (size_t i = 0; i < outputs.size(); ++i) {
-      ExpressionPointer& output = outputs[i].expression;
-      if (output->volatility == Volatility::kVolatile)
-        context_.refuse_shape("a volatile function beside a sorted set-returning function");
-      if (has_set_call(i)) {
-        targets_[i].expression = make_constant({TypeId::kBoolean}, Value());
-        output = extract_operands(output);
-      } else if (output->reads_slots) {
-        output = make_slot_reference(output->type, i);
-      }
-    }
-    return outputs;
-  }
-
-  // Makes the parts of expression without a set-returning call targets, and refers to them by their indexes.
-  ExpressionPointer extract_operands(const ExpressionPointer& expression) {
-    if (!expression->reads_slots) return expression;
-    if (contains_set_call(*expression)) {
-      Expression node = *expression;
-      for (ExpressionPointer& argument : node.arguments) argument = extract_operands(argument);
-      return make_expression(std::move(node));
-    }
-    targets_.push_back({"operand", expression});
-    return make_slot_reference(expression->type, targets_.size() - 1);
+    return !ordering_.empty() && (select_.n_sort_clause != 0 || distinct_targets_.empty()) && !is_plain_distinct() &&
+           std::ranges::none_of(ordering_, has_set_call, &TargetOrder::target_index) &&
+           std::ranges::none_of(distinct_targets_, has_set_call);
   }
 
   bool is_plain_distinct() const {
@@ -276,14 +254,25 @@ class QueryBlockTranslator {
 
   // The FROM and WHERE clauses.
   std::string write_input(const ExpressionPointer& predicate) {
-    if (!predicate || predicate->volatility != Volatility::kVolatile) return input_.sql + write_filter(predicate);
+    if (!predicate || get_input_order() != OrderState::kStreamed ||
+        !context_.contains_slot(*predicate, SlotKind::kSubquery))
+      return write_filtered_rows(input_.sql, predicate);
+    // The joins of the subqueries do not keep the order.
+    RowNumbering numbering(context_);
+    const std::string position = numbering.use_column();
+    const std::string rows = write_filtered_rows(numbering.write_rows(input_.sql, OrderState::kStreamed), predicate);
+    return fmt::format("(FROM {} ORDER BY {}) AS {}", rows, position, context_.generate_name("t"));
+  }
+
+  std::string write_filtered_rows(const std::string& items, const ExpressionPointer& predicate) {
+    if (!predicate || predicate->volatility != Volatility::kVolatile) return items + write_filter(predicate);
     // DuckDB would move a volatile condition below joins and groupings, unless an OFFSET is in between.
     ExpressionList stable_conjuncts;
     ExpressionList volatile_conjuncts;
     for (const ExpressionPointer& conjunct : split_conjuncts(predicate))
       (conjunct->volatility == Volatility::kVolatile ? volatile_conjuncts : stable_conjuncts).push_back(conjunct);
     const std::string stable_filter = write_filter(make_logical_expression(ExpressionKind::kAnd, stable_conjuncts));
-    return fmt::format("(FROM {}{} OFFSET 0) AS {}{}", input_.sql, stable_filter, context_.generate_name("t"),
+    return fmt::format("(FROM {}{} OFFSET 0) AS {}{}", items, stable_filter, context_.generate_name("t"),
                        write_filter(make_logical_expression(ExpressionKind::kAnd, volatile_conjuncts)));
   }
 
@@ -316,11 +305,8 @@ class QueryBlockTranslator {
                            absl::StrJoin(distinct_targets_, ", ", append_key), ordering);
     }
     if (!postponed_targets.empty()) {
-      const Relation sorted = context_.make_relation(context_.project_targets(relation.columns, input + ordering));
-      std::vector<Projection> columns;
-      for (const Target& column : sorted.columns) columns.push_back({column.expression, columns.size()});
-      for (Target& target : postponed_targets) target.expression = inline_projections(target.expression, columns);
-      return context_.project_targets(postponed_targets, sorted.sql + row_limits);
+      return project_postponed_targets(context_, std::move(postponed_targets),
+                                       context_.project_targets(relation.columns, input + ordering), row_limits);
     }
     query.sql =
         context_.project_targets(std::span(relation.columns).first(output_count_), input + ordering + row_limits).sql;
@@ -333,6 +319,7 @@ class QueryBlockTranslator {
   const CorrelationCheck correlation_{context_};
   const size_t recursion_count_ = context_.recursive_reference_count;
   Relation input_;
+  bool has_keyed_window_ = false;
   RowNumbering aggregate_input_{context_};
   RowNumbering window_input_{context_};
   const QueryScope scope_;

@@ -2,6 +2,7 @@
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/translation/translation_context.h"
+#include "sql/binder/statement_binder.h"
 #include "sql/expression/constant_folding.h"
 
 namespace sidedb {
@@ -13,14 +14,8 @@ constexpr PgQuery__Node__NodeCase kNonWritingStatements[] = {
     PG_QUERY__NODE__NODE_LOAD_STMT};
 
 std::string_view write_explain_prefix(const PgQuery__ExplainStmt& explain) {
-  bool is_analyzed = false;
-  for (const ParseNode* node : SIDEDB_NODE_LIST(explain, options)) {
-    const PgQuery__DefElem& option = *node->def_elem;
-    if (std::string_view(option.defname) != "analyze" || option.arg != nullptr)
-      throw_unsupported_error("an EXPLAIN option other than a plain ANALYZE");
-    is_analyzed = true;
-  }
-  return is_analyzed ? "EXPLAIN ANALYZE " : "EXPLAIN ";
+  return get_or_throw(bind_explain_options(SIDEDB_NODE_LIST(explain, options))).runs_statement ? "EXPLAIN ANALYZE "
+                                                                                               : "EXPLAIN ";
 }
 
 }  // namespace
@@ -52,8 +47,6 @@ TranslatedQuery translate_query(const QueryRequest& request, std::span<const Typ
   get_or_throw(context.binding.check_parameter_types());
   if (parameter_values && request.check_privileges)
     get_or_throw(request.check_privileges(context.plan.privilege_requirements));
-  if (context.uses_row_order && context.materializes_ordered_rows)
-    context.refuse_shape("the row order of a materialized WITH query");
   if (!context.refused_shape.empty()) throw_unsupported_error(context.refused_shape);
   ExecutionContext execution;
   for (const ExpressionPointer& expression : context.plan.constant_checks) {

@@ -14,11 +14,24 @@ const std::string& RowNumbering::use_column() {
 
 std::string RowNumbering::write_rows(std::string rows, OrderState order) const {
   if (column_name_.empty()) return rows;
-  context_.use_row_order(order);
+  if (order == OrderState::kUnavailable)
+    context_.refuse_shape("an aggregate or window function that depends on this row order");
   // DuckDB's streaming counter is not thread-safe, and the branches of a union may run at once. A key stops streaming.
   const bool has_parallel_input = order == OrderState::kNone && context_.union_count != earlier_union_count_;
   return fmt::format("(SELECT *, row_number() OVER ({}) AS {} FROM {}) AS {}",
                      has_parallel_input ? "PARTITION BY true" : "", column_name_, rows, context_.generate_name("t"));
+}
+
+std::string write_materialized_definition(TranslationContext& context, std::string_view name, std::string_view query,
+                                          OrderState order) {
+  if (order != OrderState::kStreamed) return fmt::format("{} AS MATERIALIZED ({})", name, query);
+  // Several threads store the rows, so each reader sorts them again.
+  RowNumbering numbering(context);
+  const std::string position = numbering.use_column();
+  return fmt::format(
+      "{0}_rows AS MATERIALIZED (FROM {1}), {0} AS NOT MATERIALIZED (SELECT * EXCLUDE ({2}) FROM {0}_rows ORDER BY "
+      "{2})",
+      name, numbering.write_rows(fmt::format("({})", query), order), position);
 }
 
 }  // namespace sidedb

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace sidedb {
 
@@ -37,5 +38,9 @@ class RowNumbering {
   const size_t earlier_union_count_;
   std::string column_name_;
 };
+
+// The items of a WITH clause that compute query once, and let readers of name see its rows in their order.
+std::string write_materialized_definition(TranslationContext& context, std::string_view name, std::string_view query,
+                                          OrderState order);
 
 }  // namespace sidedb

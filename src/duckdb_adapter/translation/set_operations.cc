@@ -218,9 +218,10 @@ Subquery translate_with_clause(TranslationContext& context, const QueryScope* pa
     const CommonTable& table = scope.common_tables[i];
     // DuckDB may otherwise run a query once for each reference, with different results.
     const bool is_materialized = table.is_materialized || table.reference_count > 1;
-    context.materializes_ordered_rows |= is_materialized && table.definition->order == OrderState::kStreamed;
-    definitions[i] =
-        fmt::format("{} AS {}({})", table.definition->sql, is_materialized ? "MATERIALIZED " : "", definitions[i]);
+    const std::string& name = table.definition->sql;
+    definitions[i] = is_materialized
+                         ? write_materialized_definition(context, name, definitions[i], table.definition->order)
+                         : fmt::format("{} AS ({})", name, definitions[i]);
   }
   query.sql = fmt::format("WITH {} {}", absl::StrJoin(definitions, ", "), query.sql);
   return query;

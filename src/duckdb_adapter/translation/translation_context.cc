@@ -136,11 +136,6 @@ void TranslationContext::check_not_volatile(const ConstructCounts& earlier, std:
     refuse_shape(fmt::format("a volatile function in {}", construct));
 }
 
-void TranslationContext::use_row_order(OrderState order) {
-  if (order == OrderState::kUnavailable) refuse_shape("an aggregate or window function that depends on this row order");
-  uses_row_order |= order == OrderState::kStreamed;
-}
-
 Fragment SlotBuilder::add_argument(ExpressionPointer argument) {
   argument = get_or_throw(context_.binding.resolve_unknown_type(std::move(argument)));
   arguments_.push_back(argument);

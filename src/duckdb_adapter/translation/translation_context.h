@@ -52,6 +52,7 @@ struct QueryScope {
   // The rows that aggregates see, and those that window functions see. Null where those are not allowed.
   RowNumbering* aggregate_input = nullptr;
   RowNumbering* window_input = nullptr;
+  bool* has_keyed_window = nullptr;  // set by a window with PARTITION BY or ORDER BY; null if window_input is
 };
 
 // The counts of the constructs that have been translated. The difference of two tells what a part of a query contains.
@@ -99,8 +100,6 @@ struct TranslationContext {
   void refuse_shape(std::string_view description);
   // Refuses a volatile function in construct. earlier is `counts` before construct was translated.
   void check_not_volatile(const ConstructCounts& earlier, std::string_view construct);
-  // Declares that the result depends on the order of some rows.
-  void use_row_order(OrderState order);
 
   const QueryRequest& request;
   const Catalog& catalog;
@@ -117,8 +116,6 @@ struct TranslationContext {
   size_t name_count = 0;
   ConstructCounts counts;
   std::string refused_shape;
-  bool uses_row_order = false;
-  bool materializes_ordered_rows = false;  // which loses their order
 };
 
 // Builds the format string of a slot.

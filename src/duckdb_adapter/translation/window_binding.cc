@@ -108,6 +108,7 @@ std::string ScanBinder::bind_window(const PgQuery__WindowDef& reference, std::st
   for (const ParseNode* node : SIDEDB_NODE_LIST(window, order_clause))
     sort_keys.push_back(bind_key(*node->sort_by->node));
   clauses.has_empty_window = partition_keys.empty() && sort_keys.empty();
+  if (!clauses.has_empty_window && scope_.has_keyed_window != nullptr) *scope_.has_keyed_window = true;
   int32_t options = window.frame_options;
   // Without ORDER BY, DuckDB streams some functions, and does so wrongly for frames and unions. The rows' numbers also
   // give all functions of a query one order.

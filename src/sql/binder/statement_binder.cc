@@ -80,6 +80,23 @@ Status fill_plan(BindContext& context, const ParseNode& statement) {
   return state.planner.plan_subqueries();
 }
 
+Status fill_explain_plan(BindContext& context, const PgQuery__ExplainStmt& statement) {
+  if (!is_plannable_statement(*statement.query)) return make_unsupported_error(*statement.query);
+  SIDEDB_ASSIGN(const ExplainOptions options, bind_explain_options(SIDEDB_NODE_LIST(statement, options)));
+  Plan& plan = context.get_plan();
+  plan.description = std::make_shared<PlanDescription>();
+  SIDEDB_TRY(fill_plan(context, *statement.query));
+  plan.first_output_slot = context.allocate_slots();
+  plan.root = plan.description->make_explain_node(std::move(plan.root), options, plan.first_output_slot);
+  plan.command_tag = "EXPLAIN";
+  plan.returns_rows = true;
+  plan.columns = {{"QUERY PLAN", {TypeId::kText}}};
+  if (!options.runs_statement) plan.writing_command = {};
+  return Ok{};
+}
+
+}  // namespace
+
 Result<ExplainOptions> bind_explain_options(ParseNodeList nodes) {
   // SideDB has none of the details that these select.
   constexpr std::string_view kIgnoredOptions[] = {"verbose", "costs", "settings", "buffers", "wal"};
@@ -100,23 +117,6 @@ Result<ExplainOptions> bind_explain_options(ParseNodeList nodes) {
   }
   return options;
 }
-
-Status fill_explain_plan(BindContext& context, const PgQuery__ExplainStmt& statement) {
-  if (!is_plannable_statement(*statement.query)) return make_unsupported_error(*statement.query);
-  SIDEDB_ASSIGN(const ExplainOptions options, bind_explain_options(SIDEDB_NODE_LIST(statement, options)));
-  Plan& plan = context.get_plan();
-  plan.description = std::make_shared<PlanDescription>();
-  SIDEDB_TRY(fill_plan(context, *statement.query));
-  plan.first_output_slot = context.allocate_slots();
-  plan.root = plan.description->make_explain_node(std::move(plan.root), options, plan.first_output_slot);
-  plan.command_tag = "EXPLAIN";
-  plan.returns_rows = true;
-  plan.columns = {{"QUERY PLAN", {TypeId::kText}}};
-  if (!options.runs_statement) plan.writing_command = {};
-  return Ok{};
-}
-
-}  // namespace
 
 bool is_plannable_statement(const ParseNode& statement) {
   return statement.node_case == PG_QUERY__NODE__NODE_SELECT_STMT ||

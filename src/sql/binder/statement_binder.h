@@ -2,9 +2,11 @@
 #pragma once
 
 #include "sql/binder/bind_context.h"
+#include "sql/executor/plan_description.h"
 
 namespace sidedb {
 
+Result<ExplainOptions> bind_explain_options(ParseNodeList nodes);
 bool is_plannable_statement(const ParseNode& statement);
 
 // The plan does not refer to statement or catalog.
