@@ -31,3 +31,12 @@ the limit therefore reserves that quarter for files and outgoing connections, wi
 
 A load's decoded files have no name, so that a killed command leaves nothing behind, and cannot be reopened. They now
 share spill files of up to 1 GiB.
+
+## The rest of 10,000 tables
+
+With descriptors solved, creating 10,000 tables with an index and a sequence each took 572 s of the primary's CPU time
+on a busy machine. Each catalog change copied three `std::map`s of all objects, on every node, and each
+sequence's first value is such a change. They are now `SharedMap`s, whose copies share chunks of 64 entries. A new table's
+servers are chosen from the newest 1,024 objects, and a page server keeps its unchanged replicas. Looking up a name is
+still linear in the number of tables. The same statements then took 16 s of CPU time. The primary's 4 GB of resident memory
+looked like retained catalogs, but were its prefaulted cache.

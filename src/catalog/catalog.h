@@ -9,6 +9,7 @@
 #include "catalog/catalog_change.h"
 #include "catalog/published_loads.h"
 #include "catalog/shard_map.h"
+#include "catalog/shared_map.h"
 #include "common/result.h"
 #include "common/version.h"
 
@@ -44,9 +45,9 @@ struct Catalog {
   uint32_t last_object_id = 0;  // see ObjectId
   ShardId last_shard_id;
   uint64_t schema_version = 0;  // grows with every change of a definition
-  std::map<MapId, std::shared_ptr<const Table>> tables;
-  std::map<SequenceId, Sequence> sequences;
-  std::map<MapId, std::shared_ptr<const ShardMap>> maps;
+  SharedMap<MapId, std::shared_ptr<const Table>> tables;
+  SharedMap<SequenceId, Sequence> sequences;
+  SharedMap<MapId, std::shared_ptr<const ShardMap>> maps;
   std::map<LoadId, OpenLoad> open_loads;
   PublishedLoads published_loads;  // those whose labels never expire; see omits_labels
   std::map<Lsn, int64_t> recorded_times;

@@ -30,11 +30,8 @@ class ChangeApplier {
     catalog_.term = change.term;
     catalog_.primary = change.primary;
     for (auto& [id, load] : catalog_.open_loads) load.seal_lsn = {};
-    std::vector<MapId> staging_tables;
-    for (const auto& [id, table] : catalog_.tables) {
-      if (table->is_staging) staging_tables.push_back(id);
-    }
-    for (const MapId table : staging_tables) SIDEDB_TRY(apply(DropTable{table}));
+    const auto is_staging = [](const auto& table) { return table->is_staging; };
+    for (const MapId table : catalog_.tables.list_keys_if(is_staging)) SIDEDB_TRY(apply(DropTable{table}));
     return Ok{};
   }
 
@@ -55,9 +52,10 @@ class ChangeApplier {
     }
     if (const auto previous = catalog_.find_table(definition.get_object_id())) {
       replaced_tables.insert(previous->id);
-      if (previous->id != definition.id) edit_map(definition.id).rewrite_lsn = catalog_.lsn;
-      for (auto& [id, sequence] : catalog_.sequences) {
-        if (sequence.owner_table == previous->id) sequence.owner_table = definition.id;
+      if (previous->id != definition.id) {
+        edit_map(definition.id).rewrite_lsn = catalog_.lsn;
+        for (const SequenceId id : list_owned_sequences(previous->id))
+          catalog_.sequences[id].owner_table = definition.id;
       }
     }
     replaced_tables.insert(definition.id);
@@ -77,13 +75,15 @@ class ChangeApplier {
       return make_error(ErrorCode::kUndefinedTable, "table with id {} does not exist", change.table);
     }
     retire_definition(change.table, {});
-    std::erase_if(catalog_.sequences, [&](const auto& entry) { return entry.second.owner_table == change.table; });
-    for (auto& [id, table] : catalog_.tables) {
-      if (std::ranges::count(table->pending_indexes, change.table, &Index::id) == 0) continue;
-      auto copy = std::make_shared<Table>(*table);
+    for (const SequenceId id : list_owned_sequences(change.table)) catalog_.sequences.erase(id);
+    const auto has_pending_index = [&](const auto& table) {
+      return std::ranges::count(table->pending_indexes, change.table, &Index::id) > 0;
+    };
+    for (const MapId id : catalog_.tables.list_keys_if(has_pending_index)) {
+      auto copy = std::make_shared<Table>(*catalog_.tables.at(id));
       std::erase_if(copy->pending_indexes, [&](const Index& index) { return index.id == change.table; });
       copy->schema_lsn = catalog_.lsn;
-      table = std::move(copy);
+      catalog_.tables[id] = std::move(copy);
     }
     return Ok{};
   }
@@ -402,18 +402,22 @@ class ChangeApplier {
 
   // Removes what depends on the table's previous definition: its open loads, and its maps other than kept_maps.
   void retire_definition(MapId table, const std::vector<MapId>& kept_maps) {
-    std::erase_if(catalog_.maps, [&](const auto& entry) {
-      return entry.second->table == table && std::ranges::count(kept_maps, entry.first) == 0;
-    });
+    for (const MapId id : catalog_.maps.list_keys_if([&](const auto& map) { return map->table == table; })) {
+      if (std::ranges::count(kept_maps, id) == 0) catalog_.maps.erase(id);
+    }
     std::erase_if(catalog_.open_loads, [&](const auto& entry) { return loads_table(entry.second, table); });
     ++catalog_.schema_version;
+  }
+
+  std::vector<SequenceId> list_owned_sequences(MapId table) const {
+    return catalog_.sequences.list_keys_if([&](const Sequence& sequence) { return sequence.owner_table == table; });
   }
 
   Result<Sequence*> get_sequence(SequenceId id) {
     if (!catalog_.sequences.contains(id)) {
       return make_error(ErrorCode::kUndefinedTable, "sequence with id {} does not exist", id);
     }
-    return &catalog_.sequences.at(id);
+    return &catalog_.sequences[id];
   }
 
   Result<OpenLoad*> get_open_load(LoadId id) {

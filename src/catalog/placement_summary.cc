@@ -24,9 +24,9 @@ PlacementSummary summarize_placement(const Catalog& catalog, const std::map<Node
   return summary;
 }
 
-ReplicaCounts count_replicas_by_server(const Catalog& catalog) {
+ReplicaCounts count_replicas_by_server(const Catalog& catalog, MapId first_map) {
   ReplicaCounts replica_counts;
-  for (const auto& [id, map] : catalog.maps) {
+  for (const auto& [id, map] : std::ranges::subrange(catalog.maps.lower_bound(first_map), catalog.maps.end())) {
     for (const Shard& shard : map->shards) {
       for (const NodeName& server : shard.replicas) ++replica_counts[server];
       for (const NodeName& server : shard.joining) ++replica_counts[server];

@@ -25,6 +25,7 @@ struct PlacementSummary {
 // A page server that is not in servers has no complete replica.
 PlacementSummary summarize_placement(const Catalog& catalog, const std::map<NodeName, IncompleteReplicas>& servers);
 
-ReplicaCounts count_replicas_by_server(const Catalog& catalog);
+// Counts only the maps from first_map on.
+ReplicaCounts count_replicas_by_server(const Catalog& catalog, MapId first_map = {});
 
 }  // namespace sidedb

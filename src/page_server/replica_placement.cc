@@ -30,6 +30,7 @@ void visit_shards(const NodeName& server, const Catalog& catalog, Lsn lsn, Visit
 bool concerns_only_other_servers(const NodeName& server, const ServerView& view,
                                  std::span<const CatalogChange> changes) {
   return std::ranges::all_of(changes, [&](const CatalogChange& change) {
+    if (std::holds_alternative<PutSequence>(change)) return true;
     if (const auto* split = std::get_if<SplitShard>(&change)) return !view.find_replica(split->shard);
     const auto* move = std::get_if<ChangeReplicas>(&change);
     return move && !view.find_replica(move->shard) && std::ranges::count(move->joining, server) == 0;
@@ -41,20 +42,30 @@ std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const Ser
   if (transition.old_catalog.maps == transition.new_catalog.maps) return view.replicas;
   std::vector<ReplicaPointer> replicas;
   const auto add_replica = [&](Replica replica) { replicas.push_back(std::make_shared<Replica>(std::move(replica))); };
-  visit_shards(server, transition.new_catalog, transition.record_lsn,
-               [&](ReplicaMetadata metadata, const Shard& shard) {
-                 if (const Replica* existing = view.find_replica_of_key(metadata.map, shard.range.begin)) {
-                   Replica replica = existing->shard == shard.id ? *existing : make_child_replica(*existing, shard);
-                   replica.is_index = metadata.is_index;  // the map of a staging table may have become an index
-                   add_replica(std::move(replica));
-                   return;
-                 }
-                 if (!transition.old_catalog.find_map(metadata.map)) {
-                   metadata.state = ReplicaState::kComplete;
-                   metadata.flushed_lsn = transition.from_lsn;  // the record that creates a map may also write to it
-                 }
-                 add_replica(make_replica(std::move(metadata), shard.range));
-               });
+  auto next_old = view.replicas.begin();
+  visit_shards(
+      server, transition.new_catalog, transition.record_lsn, [&](ReplicaMetadata metadata, const Shard& shard) {
+        // Most replicas are unchanged, and come in the same order.
+        while (next_old != view.replicas.end() && std::tie((*next_old)->map, (*next_old)->contents.range.begin) <
+                                                      std::tie(metadata.map, shard.range.begin)) {
+          ++next_old;
+        }
+        if (next_old != view.replicas.end() && (*next_old)->shard == shard.id &&
+            (*next_old)->is_index == metadata.is_index) {
+          return replicas.push_back(*next_old);
+        }
+        if (const Replica* existing = view.find_replica_of_key(metadata.map, shard.range.begin)) {
+          Replica replica = existing->shard == shard.id ? *existing : make_child_replica(*existing, shard);
+          replica.is_index = metadata.is_index;  // the map of a staging table may have become an index
+          add_replica(std::move(replica));
+          return;
+        }
+        if (!transition.old_catalog.find_map(metadata.map)) {
+          metadata.state = ReplicaState::kComplete;
+          metadata.flushed_lsn = transition.from_lsn;  // the record that creates a map may also write to it
+        }
+        add_replica(make_replica(std::move(metadata), shard.range));
+      });
   for (const ReplicaPointer& replica : view.replicas) {
     if (transition.new_catalog.find_map(replica->map)) continue;
     Replica dropped = *replica;

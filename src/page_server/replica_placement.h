@@ -13,8 +13,8 @@ struct CatalogTransition {
   Lsn record_lsn;  // of the record that made the change
 };
 
-// True if changes only split or move shards that server has neither before nor after them, as in most records of a
-// large cluster. It spares reconcile_replicas(), which visits every shard.
+// True if changes only advance sequences, or split or move shards that server has neither before nor after them, as in
+// most records of a large cluster. It spares reconcile_replicas(), which visits every shard.
 bool concerns_only_other_servers(const NodeName& server, const ServerView& view,
                                  std::span<const CatalogChange> changes);
 

@@ -25,7 +25,10 @@ PageServerStates PageServerHealth::get_states() const {
 
 void PageServerHealth::assign_replicas(const Catalog& catalog, PutTable& change) const {
   const PageServerStates states = get_states();
-  ReplicaCounts total_counts = count_replicas_by_server(catalog);
+  // Spreading the newest objects spreads them all, at a cost that does not grow with the catalog.
+  constexpr uint32_t kCountedObjectCount = 1024;
+  const MapId first_map(catalog.last_object_id - std::min(catalog.last_object_id, kCountedObjectCount));
+  ReplicaCounts total_counts = count_replicas_by_server(catalog, first_map);
   ReplicaCounts table_counts;
   if (const ShardMap* map = catalog.find_map(change.table.id)) {
     for (const Shard& shard : map->shards) {

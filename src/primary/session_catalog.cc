@@ -43,9 +43,10 @@ Status SessionCatalog::add_change(CatalogChange change) {
       apply_sequence_change(private_sequences_[put->sequence.id], *put);
   }
   changes_.push_back(std::move(change));
-  for (const CatalogPointer catalog = catalog_; const auto& [map, shard_map] : catalog->maps) {
-    if (map.value > committed_.catalog->last_object_id && map.value <= catalog_->last_object_id)
-      SIDEDB_TRY(find_map(map));
+  const CatalogPointer catalog = catalog_;
+  for (auto map = catalog->maps.lower_bound(MapId(committed_.catalog->last_object_id + 1));
+       map != catalog->maps.end() && map->first.value <= catalog->last_object_id; ++map) {
+    SIDEDB_TRY(find_map(map->first));
   }
   return Ok{};
 }
