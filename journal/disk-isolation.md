@@ -112,3 +112,7 @@ three causes:
 
 Repair now has a queue of its own with at least a quarter of the disk, and at least one thread. A split waits for the
 repair of its shard, unless the shard reaches twice `maximum_shard_bytes`.
+
+A fourth cause appeared afterwards: the source read each file with a buffer of a whole part, so a file of 8 KiB reserved two
+turns of 256 KiB. At the minimum budget, on a machine busy with other work, recovery took more than 40 s before these
+changes, 11.6 s with the floor, and 3.4 s with reads of the file's own size. Each figure is one run.

@@ -31,3 +31,9 @@ Two simple forms were rejected on paper:
 
 Stopping before a stored range costs a request, so a range starts only from a mark: 1,024 tombstones in a row, or a
 request that found nothing else.
+
+## Measurements
+
+The median of nine dequeues, in one run on a busy machine, was 0.13 ms before any deletion, and 0.34, 0.17 and 0.14 ms
+after 20,000, 200,000 and 2 million. After a further idle minute it was 0.29 ms. In `test_queue_tables.py`, 60 dequeues and
+deletions behind 150,000 tombstones took 600 requests to page servers before, and take at most 240 now.
