@@ -12,8 +12,11 @@ void append_pages(const StoredReplica& replica, const Segment& segment, std::vec
   for (size_t page = 0; page < segment.get_metadata().pages.size(); ++page) {
     const KeyRange range = get_page_key_range(segment, page);
     if (!range.overlaps(replica.range)) continue;
-    pages.push_back({replica.metadata.map, replica.metadata.shard, range, segment.get_path(),
-                     std::midpoint(segment.get_page_offset(page), segment.get_page_offset(page + 1))});
+    const uint64_t begin = segment.get_page_offset(page);
+    const uint64_t end = segment.get_page_offset(page + 1);
+    const uint64_t offset = std::midpoint(begin, end);
+    pages.push_back({replica.metadata.map, replica.metadata.shard, range, segment.get_path(), offset,
+                     begin <= round_down_to_block(offset) && round_down_to_block(offset) + kBlockSize <= end});
   }
 }
 
@@ -40,6 +43,7 @@ std::vector<StoredPage> list_stored_pages(SimulatedMachine& server) {
 
 void corrupt_page(SimulatedMachine& server, const StoredPage& page) {
   spdlog::warn("fault: corrupt page of shard {} in {} on {}", page.shard, page.path, server.get_name());
+  if (page.owns_block) return server.get_disk().make_unreadable(page.path, page.offset);
   server.get_disk().corrupt_byte(page.path, page.offset);
 }
 

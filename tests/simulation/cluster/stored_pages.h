@@ -11,11 +11,13 @@ struct StoredPage {
   ShardId shard;
   KeyRange range;  // see get_page_key_range()
   std::string path;
-  uint64_t offset = 0;  // of a byte in the page
+  uint64_t offset = 0;      // of a byte in the page
+  bool owns_block = false;  // no other page has a byte in the block at offset
 };
 
 // The pages of the replicas in the server's checkpoint, each replica's oldest run first.
 std::vector<StoredPage> list_stored_pages(SimulatedMachine& server);
+// Makes the page unreadable if that affects no other page, and inverts a byte otherwise.
 void corrupt_page(SimulatedMachine& server, const StoredPage& page);
 
 // Every pair of a page of left and a page of right that belong to the same shard and have no key in common.
