@@ -3,10 +3,10 @@
 import contextlib
 import gzip
 import socket
-import tomllib
 
 import psycopg
 import pytest
+import tomllib
 from support.cluster import SIDEDB, run_cluster, wait_until
 
 OPEN_FILE_LIMIT = 256
