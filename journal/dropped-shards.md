@@ -26,5 +26,6 @@ copies.
 A reader asks every server for a dropped shard. If all answer that they lack it, nobody can restore it, and the reader
 gets 72000 at once. While a server does not answer, the reader retries, since that server may have the last copy.
 
-The history of the catalog is not copied. A session that holds the snapshot has its catalog; a new session can use the
-same position as long as one server has not skipped that part of the log.
+The first version did not copy the history of the catalog, because a session that holds a snapshot has its catalog. The
+cluster simulation then refused a leased scan that read its catalog again after every server had been rebuilt. A server
+that skips a part of the log now copies that part's catalogs too.

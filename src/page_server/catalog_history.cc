@@ -33,6 +33,11 @@ void CatalogHistory::discard_before(Lsn lsn) {
   while (versions_.size() > 1 && std::next(versions_.begin())->first <= lsn) versions_.erase(versions_.begin());
 }
 
+void CatalogHistory::prepend_history(CatalogHistory earlier) {
+  versions_.erase(versions_.begin());  // the last of earlier is the same catalog
+  versions_.merge(earlier.versions_);
+}
+
 Result<CatalogUpdate> CatalogHistory::make_update(Lsn known_lsn, Lsn lsn) const {
   const auto next_version = versions_.upper_bound(lsn);
   if (next_version == versions_.begin()) {

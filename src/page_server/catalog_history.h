@@ -27,7 +27,10 @@ class CatalogHistory {
   Status append_changes(Lsn record_lsn, std::string changes);
   // Drops the catalogs that only positions before lsn need.
   void discard_before(Lsn lsn);
+  // earlier has the changes up to get_begin_lsn(), and no later one.
+  void prepend_history(CatalogHistory earlier);
 
+  Lsn get_begin_lsn() const { return versions_.begin()->first; }
   const CatalogPointer& get_latest_catalog() const { return versions_.rbegin()->second.catalog; }
   // From the catalog whose own LSN is known_lsn to the one at lsn. kSnapshotTooOld if lsn was discarded.
   Result<CatalogUpdate> make_update(Lsn known_lsn, Lsn lsn) const;

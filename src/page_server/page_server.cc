@@ -11,6 +11,7 @@
 // The repair, salvage, scan, load, compaction and sweep pools go through the bulk gate.
 #include "page_server/page_server.h"
 
+#include "page_server/catalog_history_copier.h"
 #include "page_server/compactor.h"
 #include "page_server/index_sweeper.h"
 #include "page_server/load_staging.h"
@@ -156,6 +157,7 @@ class PageServer : public Node {
         transfer_(*directory_, executors.repair_loop, executors.repair_pool),
         exporter_(store_, *directory_, checkpointer_, flusher_, executors.salvage_pool),
         copier_(cluster, store_, *directory_, checkpointer_, flusher_, transfer_, executors.salvage_pool),
+        history_copier_(cluster, store_, checkpointer_),
         staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
                  executors.load_pool),
         row_service_(store_, prepared_loads_, executors.range_pool),
@@ -193,6 +195,7 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::list_incomplete_replicas);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::list_dropped_replicas);
     add_method(foreground_server_, apply_loop, copier_, &ReplicaCopier::copy_dropped_replicas);
+    add_method(foreground_server_, apply_loop, history_copier_, &CatalogHistoryCopier::export_history);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_shared_symbols);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::export_replica);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::release_export);
@@ -222,6 +225,7 @@ class PageServer : public Node {
     spawn(checkpointer_.write_checkpoints());
     spawn(flusher_.flush_due_replicas());
     spawn(copier_.restore_replicas());
+    spawn(history_copier_.restore_history());
     spawn(compactor_.run_worker(CompactionClass::kUrgent, executors_.urgent_compaction_pool));
     for (size_t i = 0; i < executors_.compaction_thread_count; ++i) {
       spawn(compactor_.run_worker(CompactionClass::kBulk, executors_.compaction_pool));
@@ -300,6 +304,7 @@ class PageServer : public Node {
   FileTransfer transfer_;
   ReplicaExporter exporter_;
   ReplicaCopier copier_;
+  CatalogHistoryCopier history_copier_;
   LoadStaging staging_;
   RowService row_service_;
   ScanService scan_service_;

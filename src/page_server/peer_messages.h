@@ -36,6 +36,13 @@ struct ReleaseExport {
   std::string corrupt_file_name;  // a file whose copy failed verification, if any
 };
 
+// The catalogs up to the one at end_lsn. kWrongServer if the server has none before end_lsn.
+struct ExportCatalogHistory {
+  static constexpr std::string_view kMethod = "page_server.export_catalog_history";
+  using Response = StoredCatalogHistory;
+  Lsn end_lsn;
+};
+
 // ---- On the repair address ----
 
 // Returns up to kUploadPartBytes of a segment file. kUndefinedFile if the server does not have it.

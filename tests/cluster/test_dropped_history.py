@@ -69,6 +69,10 @@ def test_snapshot_survives_the_loss_of_each_server_in_turn(create_cluster):
             erase_servers(cluster, [node["name"]])
             wait_until_replicated(cluster)
             expect_pinned_rows(reader)
+        (pinned_lsn,) = reader.execute("SELECT sidedb_snapshot_lsn()").fetchone()
+        with cluster.connect_scan() as other_reader:
+            other_reader.execute(f"SET sidedb.snapshot_lsn = {pinned_lsn}")
+            expect_pinned_rows(other_reader)
         cluster.kill_node("page-1")
         wait_until_replicated(cluster, down_names=["page-1"])
         cluster.kill_node("page-2")

@@ -201,6 +201,25 @@ TEST_F(PageServerCorruptionTest, PinnedReplicaOfADroppedTableIsRepairedAndCopied
   EXPECT_TRUE(wait_until([&] { return list_files(kServerC, "").empty(); }));
 }
 
+TEST_F(PageServerCorruptionTest, LeasedCatalogIsCopiedAfterTheLogWasTruncated) {
+  const Lsn pinned_lsn = write_rows(0, 10);
+  const Lsn drop_lsn = append_change(DropTable{kTable});
+  simulation.run_for(100ms);
+  ASSERT_TRUE(wait_until([&] {
+    return call(kServerA, RenewReadLease{1, pinned_lsn}) &&
+           call(kServerB, RenewReadLease{1, pinned_lsn})->flushed_lsn >= drop_lsn &&
+           get_metric(kServerA, "flushed_lsn") >= drop_lsn.value;
+  }));
+  truncate_log({kServerA, kServerB});
+  replace_disk(kServerA, {});
+  ASSERT_TRUE(wait_until([&] {
+    for (const NodeName& server : {kServerA, kServerB}) std::ignore = call(server, RenewReadLease{1, pinned_lsn});
+    return call(kServerA, GetCatalogAt{pinned_lsn}).is_ok();
+  }));
+  EXPECT_TRUE(call(kServerA, GetCatalogAt{pinned_lsn})->catalog.value()->find_table(kTable));
+  EXPECT_FALSE(call(kServerA, GetCatalogAt{drop_lsn})->catalog.value()->find_table(kTable));
+}
+
 class PageServerScrubTest : public PageServerCorruptionTest {
  protected:
   PageServerScrubTest() : PageServerCorruptionTest(make_settings()) {}
