@@ -122,10 +122,10 @@ def test_catalogs_show_own_changes_and_the_pinned_position(cluster):
         writer.execute("DROP TABLE drafts")
 
 
-def test_only_the_primary_joins_catalogs_with_tables(cluster, reference):
+def test_both_endpoints_join_catalogs_with_tables(cluster, reference):
     query = "SELECT relname FROM pg_class LEFT JOIN orders ON note = relname WHERE relname = 'totals'"
     with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
         assert primary.execute(query).fetchall() == [("totals",)]
-        assert run_simple_query(scan, query).sqlstate == "0A000"
+        assert scan.execute(query).fetchall() == [("totals",)]
         assert run_simple_query(scan, "SELECT nextval(seqrelid) FROM pg_sequence").sqlstate == "25006"
         assert run_simple_query(primary, "DELETE FROM pg_class").sqlstate == "0A000"
