@@ -66,3 +66,18 @@ Emptied log directories formed a new cluster whose table ids and LSNs matched th
 - **Directories without an id.** One fixed id for all upgraded clusters would need no agreement, but would never tell them
   apart. They get a random id with a flag, and a page server without an id joins only a flagged cluster.
 - **No automatic rebuild.** A foreign directory may be the only copy of another cluster's data, so the node waits.
+
+## Tests
+
+The random log simulation now runs with default settings except for volume snapshots. It adds damaged tails, unreadable
+blocks, late peers and stopped clocks. 3,000 new seeds of it and 400 of the cluster simulation passed. Each original fault
+was planted again, from `tests/faults/planted_bugs`:
+
+| Planted bug | First failing seed of the log simulation | Of the cluster simulation |
+| --- | --- | --- |
+| A damaged tail passes for a torn one | 6 | 1 |
+| A page server joins any log | has no page servers | 1, in `ClusterIdentityTest` |
+| Reads under a stopped clock | 29 | 21 |
+
+One wrong guess: a node whose log files were deleted was expected to resume once one peer had supplied the marked position.
+It must not, because after a power loss the mark is only a lower bound.
