@@ -18,6 +18,7 @@ bool is_number_kind(ParquetKind kind) {
 }
 
 const ParquetVector& get_child(const ParquetField& field, const ParquetVector& vector, size_t index) {
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): no vector is a temporary.
   return field.is_collapsed ? vector : vector.children[index];
 }
 

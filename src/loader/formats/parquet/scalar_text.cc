@@ -66,8 +66,8 @@ void append_decimal(std::string& output, std::string_view unscaled_text, size_t 
 
 template <typename Integer>
 Integer load_big_endian_integer(std::string_view bytes) {
-  Integer value = static_cast<int8_t>(bytes.front());
-  for (const char byte : bytes.substr(1)) value = value * 256 + static_cast<uint8_t>(byte);
+  Integer value = (bytes.front() & 0x80) == 0 ? 0 : -1;
+  for (const char byte : bytes) value = value * 256 + static_cast<uint8_t>(byte);
   return value;
 }
 
