@@ -31,7 +31,8 @@ My first plan was that the log never starts inside such an extent. Overlapping l
 prevented truncation for ever. It may start inside one that has been read, and a new reader is then told to start after it.
 
 The part size is 1/128 of `log_file_bytes`. The simulator's clusters have files of 32 or 128 KiB, so many of their
-ordinary transactions have parts, and the history checker covers them under every fault.
+ordinary transactions have parts, and the history checker covers them under every fault. It does not reach the limit on
+truncation: without that limit, only `tests/cluster/test_large_commits.py` showed the lost rows.
 
 Two other waits were found by reading the code, and removed without being measured separately:
 

@@ -69,3 +69,10 @@ One run each, on a machine at a load average of 130.
 | --- | --- | --- |
 | Peak resident memory with 200 unread sorts, budget 512 MiB | 6 GB | 518 MiB |
 | First and second UPDATE of 90,000 loaded rows | 8 s, 0.3 s | 0.88 s, 0.44 s |
+| Longest delay of another session's UPDATE, over 8 statements | 0.7 to 32 s | 11 to 45 ms, which includes its sync on a busy disk |
+
+At 2,000 bookings/s, in four pairs of simultaneous runs, the SQL loops took 207, 190, 183 and 183 microseconds per booking
+before, and 201, 206, 185 and 185 after. The monitor added 5 to 6, which is 1% of a core whatever the rate.
+
+`bench/measure_disturbances.py` could not settle the p99 on that machine, whose idle p99 moved between 6 and 26 ms. Seven
+of ten ratios were between 0.6 and 1.5. The long script had 2.1, the sort 3.3 and the range update 5.2.
