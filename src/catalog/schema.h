@@ -40,6 +40,14 @@ struct StoredCell {
   Cell get_cell() const { return {kind, integer, bytes}; }
 };
 
+// Hints have no effect. They are stored for the system catalogs, with the codes of pg_attribute; zero is the default.
+struct ColumnHints {
+  bool has_c_collation = false;  // COLLATE "C", which sorts like the default
+  char storage = 0;
+  char compression = 0;
+  int32_t statistics_target = -1;
+};
+
 struct Column {
   ColumnId id;  // also pg_attribute.attnum
   std::string name;
@@ -49,6 +57,7 @@ struct Column {
   IdentityKind identity = IdentityKind::kNone;
   StoredCell absent_value;  // of the rows that do not store the column, because they are older than it
   std::string comment;
+  ColumnHints hints;
 };
 
 struct KeyColumn {
@@ -57,6 +66,13 @@ struct KeyColumn {
   bool is_descending = false;
 
   bool operator==(const KeyColumn&) const = default;
+};
+
+// These have no effect either.
+struct IndexHints {
+  std::vector<std::string> storage_options;  // NAME=VALUE
+  bool is_clustered = false;
+  bool is_replica_identity = false;
 };
 
 // An entry's key is the index columns followed by the row's primary key; its row is empty. Entries may be stale, so
@@ -72,6 +88,7 @@ struct Index {
   std::string comment;
   std::string constraint_comment;
   bool is_older_than_primary_key = false;  // a foreign key depends on the oldest index of its columns
+  IndexHints hints;
 
   ObjectId get_object_id() const { return object_id ? object_id : ObjectId(id.value); }
 };
@@ -83,6 +100,7 @@ struct CheckConstraint {
   std::vector<ColumnId> columns;  // those that expression reads
   bool is_validated = true;       // false after NOT VALID: only new and updated rows are known to satisfy it
   std::string comment;
+  bool is_no_inherit = false;  // only shown: tables do not inherit
 };
 
 // The values are those of pg_constraint.confdeltype.
@@ -134,6 +152,10 @@ struct Table {
   std::string comment;
   std::string primary_key_comment;
   uint64_t truncation_count = 0;  // to the label of a load, a truncated table is another table
+  std::string primary_key_index_comment;
+  IndexHints primary_key_hints;
+  std::vector<std::string> storage_options;  // NAME=VALUE; only shown
+  char replica_identity = 'd';               // pg_class.relreplident; only shown
 
   // The identity of the table for its whole life.
   ObjectId get_object_id() const { return object_id ? object_id : ObjectId(id.value); }
@@ -188,6 +210,7 @@ struct Sequence {
   TypeId type = TypeId::kBigint;
   int64_t declared_start = 1;  // START WITH
   std::string comment;
+  int64_t cache_size = 1;  // only shown: the primary decides how many values it reserves
 
   ObjectId get_object_id() const { return ObjectId(id.value); }
 };

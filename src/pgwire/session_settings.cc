@@ -233,6 +233,7 @@ void SessionSettings::update_parsed_values() {
     search_path_hash_ = compute_checksum(schema_name, search_path_hash_);
   default_isolation_ = get_value("default_transaction_isolation");
   is_default_read_only_ = get_value("default_transaction_read_only") == "on";
+  is_default_deferrable_ = get_value("default_transaction_deferrable") == "on";
   has_unreported_changes_ = true;
 }
 

@@ -89,6 +89,7 @@ class SessionSettings {
   // In lower case, such as "read committed".
   const std::string& get_default_isolation() const { return default_isolation_; }
   bool is_default_read_only() const { return is_default_read_only_; }
+  bool is_default_deferrable() const { return is_default_deferrable_; }
   // It follows the parameters role and session_authorization.
   SessionAuthorization& get_authorization() { return authorization_; }
   const SessionAuthorization& get_authorization() const { return authorization_; }
@@ -136,6 +137,7 @@ class SessionSettings {
   uint64_t search_path_hash_ = 0;
   std::string default_isolation_;
   bool is_default_read_only_ = false;
+  bool is_default_deferrable_ = false;
   SessionAuthorization authorization_;
 };
 

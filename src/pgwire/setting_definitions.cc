@@ -112,8 +112,10 @@ Result<std::string> validate_empty_setting(std::string_view name, std::string_vi
   return "";
 }
 
-Result<std::string> validate_search_path(std::string_view /*name*/, std::string_view value) {
-  SIDEDB_TRY(parse_search_path(value, ""));
+Result<std::string> validate_search_path(std::string_view name, std::string_view value) {
+  SIDEDB_ASSIGN(const SearchPath path, parse_search_path(value, ""));
+  // New relations would be temporary.
+  if (!path.empty() && path.front() == "pg_temp") return make_unsupported_value_error(name, value);
   return std::string(value);
 }
 
@@ -289,7 +291,6 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"tcp_keepalives_interval", "0", validate_timeout_text, false, kWithoutEffect},
     {"tcp_user_timeout", "0", validate_timeout_text, false, kWithoutEffect},
     {"temp_buffers", "8MB", validate_size_setting<8>, false, kWithoutEffect},
-    {"transaction_deferrable", "off", validate_boolean_setting, false, kWithoutEffect},
     {"transform_null_equals", "off", validate_disabled_setting, false, kWithoutEffect},
     {"work_mem", "4MB", validate_size_setting<1>, false, kWithoutEffect},
     {"xmloption", "content", validate_xml_option, false, kWithoutEffect},

@@ -1,6 +1,7 @@
 #include "primary/sequence_allocator.h"
 
 #include <absl/numeric/int128.h>
+#include "catalog/sequence_change.h"
 
 namespace sidedb {
 namespace {
@@ -79,19 +80,33 @@ Status SequenceAllocator::set_value(SequenceId sequence, int64_t value, bool is_
   return Ok{};
 }
 
-Status SequenceAllocator::release_unused_values(SequenceId sequence) {
-  Stripe& stripe = get_stripe(sequence);
-  const std::scoped_lock lock(stripe.mutex);
-  const auto entry = stripe.sequences.extract(sequence);
-  if (!entry) return Ok{};
-  SIDEDB_ASSIGN(Sequence state, get_sequence(sequence));
-  for (const Range& range : {entry.mapped().next, entry.mapped().current}) {
+Result<Sequence> SequenceAllocator::get_used_state(SequenceId id, const Ranges& ranges) const {
+  SIDEDB_ASSIGN(Sequence state, get_sequence(id));
+  for (const Range& range : {ranges.next, ranges.current}) {
     // A load may have reserved later values.
     const absl::int128 end = absl::int128(range.next_value) + absl::int128(range.increment) * range.remaining_count;
     if (range.increment == state.increment && range.remaining_count <= state.reserved_count &&
         end == compute_first_unreserved_value(state))
       state.reserved_count -= range.remaining_count;
   }
+  return state;
+}
+
+Result<std::optional<int64_t>> SequenceAllocator::get_last_value(SequenceId sequence) {
+  Stripe& stripe = get_stripe(sequence);
+  const std::scoped_lock lock(stripe.mutex);
+  const auto entry = stripe.sequences.find(sequence);
+  SIDEDB_ASSIGN(const Sequence state,
+                get_used_state(sequence, entry == stripe.sequences.end() ? Ranges{} : entry->second));
+  return get_last_reserved_value(state);
+}
+
+Status SequenceAllocator::release_unused_values(SequenceId sequence) {
+  Stripe& stripe = get_stripe(sequence);
+  const std::scoped_lock lock(stripe.mutex);
+  const auto entry = stripe.sequences.extract(sequence);
+  if (!entry) return Ok{};
+  SIDEDB_ASSIGN(Sequence state, get_used_state(sequence, entry.mapped()));
   SIDEDB_TRY(sequencer_.append_changes({PutSequence{std::move(state), SequencePart::kPosition}}));
   return Ok{};
 }

@@ -27,6 +27,8 @@ class SequenceAllocator {
   explicit SequenceAllocator(Sequencer& sequencer) : sequencer_(sequencer) {}
 
   Result<SequenceValue> take_next_value(SequenceId sequence);
+  // The last value that was handed out or, after a restart or a load, that may have been.
+  Result<std::optional<int64_t>> get_last_value(SequenceId sequence);
   // For a caller outside the primary.
   Result<ProposalResult> reserve_values(const ReserveSequenceValues& request);
   Status set_value(SequenceId sequence, int64_t value, bool is_called);
@@ -55,6 +57,8 @@ class SequenceAllocator {
   Stripe& get_stripe(SequenceId sequence) { return stripes_[sequence.value % stripes_.size()]; }
   Result<Sequence> get_sequence(SequenceId id) const;
   // These need the stripe's mutex.
+  // The stored state without the values at its end that ranges still has.
+  Result<Sequence> get_used_state(SequenceId id, const Ranges& ranges) const;
   Result<Range> reserve_range(const Sequence& sequence, uint64_t count);
   Status reserve_next_range(SequenceId id, Ranges& ranges);
 

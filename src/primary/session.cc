@@ -358,6 +358,13 @@ Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {
   co_return next->value;
 }
 
+Result<std::optional<int64_t>> Session::get_last_sequence_value(SequenceId sequence) {
+  if (const Sequence* state = catalog_.find_private_sequence(sequence)) return get_last_reserved_value(*state);
+  Result<std::optional<int64_t>> value = shared_.sequences.get_last_value(sequence);
+  transaction_.observe_lsn(shared_.sequencer.get_catalog_lsn());
+  return value;
+}
+
 Task<Status> Session::set_sequence_value(SequenceId sequence, int64_t value, bool is_called) {
   SIDEDB_CO_TRY(co_await lock_sequence(sequence));
   if (Sequence* state = catalog_.find_private_sequence(sequence)) {

@@ -71,6 +71,7 @@ class Session final : public EngineSession {
 
   Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) override;
   Task<Status> set_sequence_value(SequenceId sequence, int64_t value, bool is_called) override;
+  Result<std::optional<int64_t>> get_last_sequence_value(SequenceId sequence) override;
   std::string generate_hidden_key() override;
   Lsn get_current_lsn() override;
 

@@ -249,7 +249,9 @@ class ScanSession final : public BaseSession {
     request.get_setting = [this](std::string_view name) -> Result<std::string> {
       SIDEDB_ASSIGN(SessionSettings::Setting setting,
                     get_session_setting(get_connection().get_settings(),
-                                        {get_transaction().isolation_level, get_transaction().is_read_only}, name));
+                                        {get_transaction().isolation_level, get_transaction().is_read_only,
+                                         get_transaction().is_deferrable},
+                                        name));
       return std::move(setting.value);
     };
     request.check_privileges = std::bind_front(&SessionAuthorization::check_requirements, &get_authorization());

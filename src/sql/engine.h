@@ -8,6 +8,7 @@
 #include <span>
 
 #include "catalog/catalog.h"
+#include "catalog/sequence_change.h"
 #include "runtime/task.h"
 #include "sql/lock_modes.h"
 #include "sql/row_pointer.h"
@@ -186,6 +187,11 @@ class EngineSession {
   virtual Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) = 0;
   // As setval().
   virtual Task<Status> set_sequence_value(SequenceId sequence, int64_t value, bool is_called) = 0;
+  // The latest value of nextval() or setval() in any session; nullopt unless is_called. sequence is in the catalog,
+  // which only knows the end of the reserved values.
+  virtual Result<std::optional<int64_t>> get_last_sequence_value(SequenceId sequence) {
+    return get_last_reserved_value(get_catalog()->sequences.at(sequence));
+  }
   // A key for a table without a primary key: unique in the cluster's lifetime, and ascending.
   virtual std::string generate_hidden_key() = 0;
   // At or after every commit that was acknowledged or read so far. Like a row, it is shown only once it is durable.

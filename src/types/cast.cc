@@ -228,7 +228,7 @@ Result<Value> cast_value(TypeId source, SqlType target, Value value, CastContext
     if (value.is_null()) return value;
     // The cast may be that of a comparison, which PostgreSQL evaluates without one.
     if (source == TypeId::kDate && is_timestamp_type(target.id) && context == CastContext::kImplicit &&
-        !convert_date_to_timestamp(value.get_integer())) {
+        !convert_datetime(source, target.id, value.get_integer(), time_zone)) {
       return Error{ErrorCode::kFeatureNotSupported,
                    "an implicit cast of a date beyond the range of timestamps is not supported"};
     }

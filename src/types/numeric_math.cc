@@ -196,7 +196,8 @@ Result<Numeric> compute_numeric_power(const Numeric& base, const Numeric& expone
                 evaluate_formula(estimate_scale, [&](auto convert) { return compute_log(convert(magnitude)); }));
   SIDEDB_ASSIGN(const Numeric estimate, multiply_numerics(rounded_logarithm, exponent));
   const double logarithm = convert_to_double(estimate.round_to_scale(estimate_scale));
-  if (logarithm >= kMaximumExponent) return Access::make_overflow_error();
+  // PostgreSQL leaves a margin for the error of the estimate.
+  if (logarithm > kMaximumExponent + 20) return Access::make_overflow_error();
   if (logarithm <= -kMaximumExponent) return Numeric(0, kMaximumResultScale);
   return evaluate_formula(choose_scale(logarithm * std::numbers::log10e, input_scale), [&](auto convert) {
     const auto power = compute_exp(compute_log(convert(magnitude)) * convert(exponent));

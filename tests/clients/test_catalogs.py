@@ -106,6 +106,14 @@ def test_view_definition_keeps_its_meaning_after_schema_changes(cluster):
             assert primary.execute(definition).fetchall() == [(1, 5, "a")], definition
 
 
+def test_view_definition_has_the_column_names_of_the_view(cluster):
+    with cluster.connect_primary(autocommit=False) as primary:
+        primary.execute("CREATE VIEW labeled (first) AS SELECT 1 AS a, 2 AS b; ALTER VIEW labeled RENAME b TO second")
+        (definition,) = primary.execute("SELECT pg_get_viewdef('labeled')").fetchone()
+        assert [column.name for column in primary.execute(definition).description] == ["first", "second"]
+        primary.rollback()
+
+
 def test_catalogs_show_own_changes_and_the_pinned_position(cluster):
     query = "SELECT count(*), to_regclass('drafts') FROM pg_tables WHERE tablename = 'drafts'"
     with cluster.connect_primary() as writer, cluster.connect_primary() as other, cluster.connect_scan() as scan:

@@ -85,7 +85,10 @@ def compare_file(path, arguments, cluster, postgres):
         )
         for setup_path in arguments.setup:
             for statement in read_statements(setup_path, arguments) if not setup_path.samefile(path) else []:
-                comparison.compare_statement(statement)
+                for finding in comparison.compare_statement(statement):
+                    if finding.verdict == Verdict.INTERNAL_ERROR:
+                        report.add_finding(setup_path.name, finding)
+                        return report, False
         for statement in read_statements(path, arguments):
             for finding in comparison.compare_statement(statement):
                 exclusion = exclusions.get(f"{path.name} {statement.compute_digest()}")

@@ -7,10 +7,17 @@ from collections import Counter
 from psycopg import pq
 from support.sql_results import Outcome
 
-from differential.execution import is_in_transaction, roll_back_afterwards, run_recoverably, run_statement
+from differential.execution import (
+    disconnect_after,
+    is_in_transaction,
+    roll_back_afterwards,
+    run_recoverably,
+    run_statement,
+)
 from differential.statements import Statement
 from differential.unspecified_results import FIRST_USER_OID, find_unspecified_cause, has_outer_order
 
+RESPONSE_TIMEOUT = 120  # seconds; it only ends a statement that ignores statement_timeout
 FEATURE_NOT_SUPPORTED = "0A000"
 SETTING_COMMANDS_QUERY = (
     "SELECT format('SELECT set_config(%L, %L, false)', name, setting) FROM pg_settings WHERE source = 'session'"
@@ -114,7 +121,8 @@ class Comparison:
 
     def compare_statement(self, statement):
         """Returns a Finding for the primary and, if the scan endpoint can see the same data, one for that."""
-        outcomes = {"primary": run_recoverably(self.primary, statement)}
+        with disconnect_after(self.primary, RESPONSE_TIMEOUT):
+            outcomes = {"primary": run_recoverably(self.primary, statement)}
         expected = self.run_on_reference(statement, outcomes["primary"])
         self.align_transactions()
         is_query = statement.is_read_only_query()
@@ -123,8 +131,9 @@ class Comparison:
         self.has_uncommitted_writes &= is_in_transaction(self.primary)
         is_aborted = self.reference.pgconn.transaction_status == pq.TransactionStatus.INERROR
         if is_query and not self.has_uncommitted_writes and not is_aborted:
-            self.copy_settings_to_scan()
-            outcomes["scan"] = run_statement(self.scan, statement.text)
+            with disconnect_after(self.scan, RESPONSE_TIMEOUT):
+                self.copy_settings_to_scan()
+                outcomes["scan"] = run_statement(self.scan, statement.text)
         findings = []
         for endpoint, actual in outcomes.items():
             verdict, reason = classify_outcome(self.reference, statement, expected, actual)

@@ -1,6 +1,9 @@
 """Runs one statement on one connection."""
 
 import contextlib
+import os
+import socket
+import threading
 
 from psycopg import pq
 from support.sql_results import read_outcome
@@ -30,6 +33,22 @@ def run_statement(connection, text, copy_data=b""):
     outcome = read_outcome(connection, result)
     outcome.rows = outcome.rows or ([] if outcome.sqlstate else copied_rows)
     return outcome
+
+
+@contextlib.contextmanager
+def disconnect_after(connection, timeout):
+    """Ends a call that a server does not answer within timeout seconds, which then fails like any lost connection."""
+
+    def shut_down_socket():
+        with socket.socket(fileno=os.dup(connection.pgconn.socket)) as duplicate:
+            duplicate.shutdown(socket.SHUT_RDWR)
+
+    timer = threading.Timer(timeout, shut_down_socket)
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 @contextlib.contextmanager

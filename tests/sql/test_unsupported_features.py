@@ -25,6 +25,12 @@ UNSUPPORTED_STATEMENTS = {
     "SELECT b FROM t GROUP BY ROLLUP (b)": "ROLLUP",
     "SELECT a FROM t ORDER BY a USING <": "USING",
     "SELECT a FROM t ORDER BY a FETCH FIRST ROW WITH TIES": "WITH TIES",
+    "UPDATE t SET (a, b) = ROW(v.*) FROM (VALUES (1, 'x')) v": "* in a row constructor",
+    "CREATE TABLE u (a t)": "row type",
+    "CREATE TABLE u (a int) WITH (oids)": "OIDS",
+    'CREATE TABLE u (a text COLLATE "POSIX")': "POSIX",
+    "CREATE TABLE pg_temp.u (a int)": "TEMPORARY",
+    "SET search_path = pg_temp, public": "pg_temp",
     "SELECT xmin FROM t": "xmin",
     "SELECT current_time": "time",
 }
@@ -42,6 +48,31 @@ def test_statement_is_refused_with_feature_name(connection, statement, feature):
     outcome = run_simple_query(connection, statement)
     assert outcome.sqlstate == "0A000", outcome
     assert feature in outcome.message
+
+
+@pytest.mark.parametrize(
+    ("statement", "sqlstate"),
+    [
+        ("UPDATE ranks SET id = id + 1", "0A000"),
+        ("UPDATE ranks SET position = position + 1", "0A000"),
+        ("UPDATE ranks SET id = id + 1 WHERE id < 3", "0A000"),
+        ("UPDATE ranks SET id = id + 2 WHERE id < 3", "23505"),
+        ("UPDATE ranks SET position = 9", "23505"),
+        ("UPDATE ranks SET position = 3", "23505"),
+        ("UPDATE ranks SET id = 3", "23505"),
+        ("UPDATE ranks SET position = position + 2 WHERE id < 3", "23505"),
+        (
+            "WITH w AS (UPDATE ranks SET position = 8 WHERE id = 1 RETURNING position) "
+            "INSERT INTO ranks VALUES (1, 7) ON CONFLICT (id) DO UPDATE SET position = (TABLE w)",
+            "0A000",
+        ),
+    ],
+)
+def test_write_whose_outcome_depends_on_the_order_is_refused(connection, statement, sqlstate):
+    with connection.transaction(force_rollback=True):
+        connection.execute("CREATE TABLE ranks (id int PRIMARY KEY, position int UNIQUE)")
+        connection.execute("INSERT INTO ranks VALUES (3, 3), (2, 2), (1, 1)")
+        assert run_simple_query(connection, statement).sqlstate == sqlstate
 
 
 @pytest.mark.parametrize(

@@ -99,7 +99,7 @@ def test_every_time_zone_abbreviation(connections):
         ("SELECT '3000000-01-01'::date > '2025-01-01'::timestamp", "beyond the range of timestamps"),
         ("SELECT interval '2147483647 months 2147483647 days 9223372036854775807 us'", "infinite"),
         ("SET LOCAL TIME ZONE '-2.5'; SELECT to_char(now(), 'TZ')", "pattern TZ"),
-        ("SELECT * FROM (SELECT) e, LATERAL (VALUES (e.*)) v", "not supported"),
+        ("SELECT * FROM (SELECT) e, LATERAL (VALUES (e.*)) v", "* in VALUES"),
         ("SELECT NULL::samples", "row type"),
         ("SELECT NULL::int4multirange", "int4multirange"),
         ("SELECT tsquery('a')", "tsquery"),
@@ -112,7 +112,7 @@ def test_every_time_zone_abbreviation(connections):
         ("SELECT json_value('1', '$')", "json_value"),
         ("SELECT * FROM json_table('[]', '$' COLUMNS (a int))", "JSON_TABLE"),
         ("SELECT system_user", "SYSTEM_USER"),
-        ("SELECT current_setting('block_size')", "block_size"),
+        ("SELECT current_setting('block_size', true)", "block_size"),
     ],
     ids=lambda value: value[:40],
 )

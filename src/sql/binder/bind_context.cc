@@ -6,6 +6,7 @@
 #include "sql/binder/name_scope.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/system/system_relation.h"
+#include "types/object_reference.h"
 #include "types/text_format.h"
 
 namespace sidedb {
@@ -46,16 +47,6 @@ Status BindContext::add_explicit_collation(std::string_view name) {
   const std::string previous = std::exchange(explicit_collation_, name);
   if (previous.empty() || previous == name || (is_column_collation(previous) && is_column_collation(name))) return Ok{};
   return make_unsupported_error(fmt::format(R"(COLLATE "{}" together with COLLATE "{}")", name, previous));
-}
-
-Result<SqlType> BindContext::resolve_type(const PgQuery__TypeName& type_name) const {
-  Result<SqlType> type = sidedb::resolve_type(type_name);
-  if (!type.has_error(ErrorCode::kUndefinedObject)) return type;
-  SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(type_name, names)));
-  if (!find_relation(catalog_, name, get_search_path()) &&
-      find_system_relation(catalog_, name, get_search_path()) == nullptr)
-    return type;
-  return make_unsupported_error(fmt::format("the row type of \"{}\"", name));
 }
 
 Result<CatalogRelation> BindContext::resolve_relation(const QualifiedName& name) {
@@ -177,6 +168,12 @@ Result<ExpressionPointer> BindContext::resolve_object_reference(ExpressionPointe
   if (!is_object_reference_type(type) && !is_object_reference_type(get_element_type(type))) return expression;
   const std::deque<Function>* lookup = options_.functions->find_overloads(kResolveObjectFunction);
   if (lookup == nullptr) return make_unsupported_error(fmt::format("type {} in this context", format_type_name(type)));
+  if (const std::optional<QualifiedName> name = view_ != nullptr ? find_regclass_name(*expression) : std::nullopt) {
+    for (const ViewRelation& relation : view_->relations) {
+      if (*name != QualifiedName{relation.written_schema_name, relation.written_name}) continue;
+      expression = make_constant({type}, make_object_reference({compute_oid(relation.object_id)}));
+    }
+  }
   ExpressionPointer call = make_call(lookup->front(), {expression});
   if (expression->kind == ExpressionKind::kConstant) plan_.constant_checks.push_back(call);
   return call;
@@ -206,6 +203,23 @@ Result<SqlType> BindContext::coerce_to_common_type(std::span<ExpressionPointer> 
   const bool have_same_modifier = std::ranges::all_of(
       expressions, [&](const ExpressionPointer& expression) { return expression->type == first_type; });
   return have_same_modifier ? first_type : SqlType{type};
+}
+
+Result<SqlType> resolve_type(const PgQuery__TypeName& type_name, const Catalog& catalog,
+                             const SearchPath& search_path) {
+  Result<SqlType> type = resolve_type(type_name);
+  if (!type.has_error(ErrorCode::kUndefinedObject)) return type;
+  SIDEDB_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(type_name, names)));
+  if (!find_relation(catalog, name, search_path) && find_system_relation(catalog, name, search_path) == nullptr)
+    return type;
+  return make_unsupported_error(fmt::format("the row type of \"{}\"", name));
+}
+
+std::optional<QualifiedName> find_regclass_name(const Expression& literal) {
+  if (literal.kind != ExpressionKind::kConstant || literal.type.id != TypeId::kRegclass || literal.constant.is_null())
+    return std::nullopt;
+  const Result<QualifiedName> name = parse_qualified_name(get_object_reference(literal.constant).name);
+  return name ? std::optional(*name) : std::nullopt;
 }
 
 Result<size_t> resolve_column_name(const Table& table, std::string_view name) {

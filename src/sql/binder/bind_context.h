@@ -36,18 +36,20 @@ class BindContext {
   SubqueryColumnNames& get_subquery_column_names() { return subquery_column_names_; }
 
   // Until the result is destroyed, text has the meaning that it has in a view, which no session setting changes.
-  [[nodiscard]] auto enter_view() {
+  // view, if it is given, resolves regclass literals.
+  [[nodiscard]] auto enter_view(const View* view = nullptr) {
     static const SearchPath empty_path;
     const BindOptions session_options = options_;
     options_.time_zone = {};
     options_.search_path = &empty_path;
-    return absl::MakeCleanup([this, session_options] { options_ = session_options; });
+    return absl::MakeCleanup([this, session_options, outer_view = std::exchange(view_, view)] {
+      options_ = session_options;
+      view_ = outer_view;
+    });
   }
   // True if a literal would have had another value in UTC.
   bool has_local_time_literal() const { return has_local_time_literal_; }
 
-  // Like the function of this name, but the row type of a table or view is kFeatureNotSupported.
-  Result<SqlType> resolve_type(const PgQuery__TypeName& type_name) const;
   // Searches the path, and makes the plan invalid once name denotes another relation.
   Result<CatalogRelation> resolve_relation(const QualifiedName& name);
 
@@ -91,13 +93,20 @@ class BindContext {
   BindOptions options_;
   Plan& plan_;
   bool has_local_time_literal_ = false;
+  const View* view_ = nullptr;  // the one that is being expanded
   SubqueryColumnNames subquery_column_names_;
   std::string explicit_collation_;                  // the latest one
   std::shared_ptr<QueryBindingState> query_state_;  // created on first use
 };
 
+// The row type of a table or view is kFeatureNotSupported instead of undefined.
+Result<SqlType> resolve_type(const PgQuery__TypeName& type_name, const Catalog& catalog, const SearchPath& search_path);
+
 // The index in Table::columns, or kUndefinedColumn.
 Result<size_t> resolve_column_name(const Table& table, std::string_view name);
+// The relation name in a regclass literal that has yet to be looked up.
+std::optional<QualifiedName> find_regclass_name(const Expression& literal);
+
 std::vector<TypeId> list_expression_types(std::span<const ExpressionPointer> expressions);
 
 }  // namespace sidedb

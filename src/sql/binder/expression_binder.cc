@@ -186,7 +186,7 @@ Result<ExpressionPointer> ExpressionBinder::bind_column_reference(const PgQuery_
 
 Result<ExpressionPointer> ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
   if (Result<ExpressionPointer> literal = bind_interval_literal(cast); !literal || *literal) return literal;
-  SIDEDB_ASSIGN(const SqlType type, context_.resolve_type(*cast.type_name));
+  SIDEDB_ASSIGN(const SqlType type, resolve_type(*cast.type_name, context_.get_catalog(), context_.get_search_path()));
   if (cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_array_type(type.id) && !is_vector_type(type.id))
     return bind_array_constructor(*cast.arg->a_array_expr, type);
   SIDEDB_ASSIGN(ExpressionPointer argument, bind_expression(*cast.arg));

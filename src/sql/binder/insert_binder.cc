@@ -211,9 +211,11 @@ class InsertBinder {
     const NameScope scope{.parent = &scope_, .names = &names};
     result.action = ConflictAction::kUpdate;
     result.excluded = &excluded;
+    const size_t subquery_count = context_.get_plan().subqueries.size();
     SIDEDB_ASSIGN(result.assignments,
                   bind_assignments(context_, scope, table_, SIDEDB_NODE_LIST(*clause, target_list)));
     SIDEDB_ASSIGN(result.predicate, ClauseBinder(context_, scope, {"WHERE"}).bind_predicate(clause->where_clause));
+    result.has_subquery = context_.get_plan().subqueries.size() != subquery_count;
     return result;
   }
 

@@ -57,7 +57,7 @@ Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope
 
 Result<FromItem> bind_view_query(BindContext& context, std::string_view text, const View* view) {
   SIDEDB_ASSIGN(const auto tree, ParseTree::parse(text));
-  const auto view_scope = context.enter_view();
+  const auto view_scope = context.enter_view(view);
   SIDEDB_ASSIGN(const QueryBlockPointer query,
                 bind_query(context, {.view = view}, *tree->get_statement(0).select_stmt));
   return make_from_item(context, SubquerySource{query}, list_result_columns(*query));

@@ -7,6 +7,7 @@
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/row_validation.h"
 #include "sql/ddl/sequence_definition.h"
+#include "sql/ddl/storage_hints.h"
 #include "sql/ddl/table_building.h"
 #include "sql/expression/evaluator.h"
 
@@ -62,6 +63,8 @@ class ColumnEditor {
     if (std::ranges::count(table_->primary_key, column_.id, &KeyColumn::column) > 0) {
       co_return make_column_error(ErrorCode::kInvalidTableDefinition, "is in a primary key");
     }
+    if (is_in_replica_identity(*table_, column_.id))
+      co_return make_column_error(ErrorCode::kInvalidTableDefinition, "is in the index used as replica identity");
     SIDEDB_CO_TRY(context_.edit_column(id_, column_.id, [](Column& column) { column.is_not_null = false; }));
     for (const Index& old_index : table_->indexes) {
       Index index = old_index;
@@ -69,6 +72,12 @@ class ColumnEditor {
       if (index.columns != old_index.columns) SIDEDB_CO_TRY(co_await build_index(context_, id_, std::move(index)));
     }
     co_return Ok{};
+  }
+
+  Status set_hint(const PgQuery__AlterTableCmd& command) const {
+    Column changed = column_;
+    SIDEDB_TRY(set_column_hint(changed, command));
+    return context_.edit_column(id_, column_.id, [&](Column& column) { column.hints = changed.hints; });
   }
 
   Status add_identity(const PgQuery__Constraint& identity) const {
@@ -156,8 +165,8 @@ Task<Status> alter_column(DdlContext& context, ObjectId table, const PgQuery__Al
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
       co_return co_await change_column_type(context, table, definition->columns[column_index],
                                             *command.def->column_def);
-    default:  // statistics targets and storage options have no effect
-      co_return Ok{};
+    default:
+      co_return editor.set_hint(command);
   }
 }
 

@@ -108,7 +108,7 @@ Task<Status> change_column_type(DdlContext& context, ObjectId table, const Colum
   RowExpressions expressions(context.get_table(table));
   Table new_table = *expressions.get_reference().table;
   Column& new_column = new_table.columns[new_table.get_column_index(column.id)];
-  SIDEDB_CO_ASSIGN(new_column.type, resolve_column_type(definition));
+  SIDEDB_CO_TRY(set_column_type(context, new_column, definition));
   if (column.type.id != new_column.type.id && !is_widening(column.type, new_column.type))
     SIDEDB_CO_TRY(fix_check_types(context, column.id, new_table));
   ColumnConversion conversion{column.id, &expressions};

@@ -6,6 +6,7 @@
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/row_validation.h"
+#include "sql/ddl/storage_hints.h"
 #include "sql/parser/expression_text.h"
 
 namespace sidedb {
@@ -20,6 +21,7 @@ enum class Pass : uint8_t {
   kChangeColumn,
   kAddConstraint,
   kOther,
+  kHint,
   kIgnored
 };
 
@@ -49,13 +51,14 @@ Pass get_pass(const PgQuery__AlterTableCmd& command) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
       return Pass::kOther;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+      return Pass::kIgnored;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ClusterOn:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropCluster:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
-      return Pass::kIgnored;
+      return Pass::kHint;
     default:
       return Pass::kUnsupported;
   }
@@ -75,7 +78,7 @@ Error make_unsupported_command_error(const PgQuery__AlterTableCmd& command) {
 }
 
 TableLockMode get_lock_mode(const PgQuery__AlterTableCmd& command) {
-  if (get_pass(command) == Pass::kIgnored || command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint) {
+  if (get_pass(command) >= Pass::kHint || command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint) {
     return TableLockMode::kShareUpdateExclusive;
   }
   const bool adds_foreign_key = get_pass(command) == Pass::kAddConstraint &&
@@ -194,8 +197,6 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, cmds)) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (get_pass(command) == Pass::kUnsupported) co_return make_unsupported_command_error(command);
-    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions)
-      SIDEDB_CO_TRY(check_storage_parameters(SIDEDB_NODE_LIST(*command.def->list, items)));
     if (get_pass(command) != Pass::kIgnored) passes[get_pass(command)].push_back(&command);
     lock_mode = std::max(lock_mode, get_lock_mode(command));
   }
@@ -209,7 +210,13 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
     if (const PgQuery__RoleSpec* owner = node->alter_table_cmd->newowner)
       SIDEDB_CO_TRY(change_relation_owner(context, relation, *owner));
   }
-  if (passes.empty()) co_return Ok{};
+  const std::vector hints = std::move(passes[Pass::kHint]);
+  passes.erase(Pass::kHint);
+  const auto set_hints = [&]() -> Status {
+    for (const auto* command : hints) SIDEDB_TRY(set_relation_hint(context, relation, *command));
+    return Ok{};
+  };
+  if (passes.empty()) co_return set_hints();
   if (relation.view && passes.begin()->second.front()->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault) {
     co_return make_unsupported_error("a default for a column of a view");
   }
@@ -226,7 +233,7 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
     for (const ConstraintDeclaration& constraint : constraints)
       SIDEDB_CO_TRY(co_await add_constraint(context, table, constraint));
   }
-  co_return Ok{};
+  co_return set_hints();
 }
 
 }  // namespace sidedb

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "sql/binder/assignment_binder.h"
+#include "sql/binder/bind_context.h"
 #include "sql/ddl/sequence_definition.h"
+#include "sql/ddl/storage_hints.h"
 #include "sql/parser/expression_text.h"
 
 namespace sidedb {
@@ -102,18 +104,22 @@ Result<ColumnDeclaration> read_column_declaration(const DdlContext& context, con
     declaration.column.type = {*serial_type};
     declaration.has_sequence = declaration.column.is_not_null = true;
   } else {
-    SIDEDB_ASSIGN(declaration.column.type, resolve_column_type(definition));
+    SIDEDB_TRY(set_column_type(context, declaration.column, definition));
   }
   SIDEDB_TRY(read_column_constraints(context, definition, declaration));
   return declaration;
 }
 
-Result<SqlType> resolve_column_type(const PgQuery__ColumnDef& definition) {
-  SIDEDB_ASSIGN(const SqlType type, resolve_type(*definition.type_name));
-  SIDEDB_TRY(check_column_type(type.id));
-  if (definition.coll_clause != nullptr)
-    SIDEDB_TRY(check_collation(SIDEDB_NODE_LIST(*definition.coll_clause, collname), type.id));
-  return type;
+Status set_column_type(const DdlContext& context, Column& column, const PgQuery__ColumnDef& definition) {
+  SIDEDB_ASSIGN(column.type, resolve_type(*definition.type_name, *context.get_catalog(), context.get_search_path()));
+  SIDEDB_TRY(check_column_type(column.type.id));
+  column.hints = {.statistics_target = column.hints.statistics_target};
+  if (definition.coll_clause != nullptr) {
+    const ParseNodeList collation = SIDEDB_NODE_LIST(*definition.coll_clause, collname);
+    SIDEDB_TRY(check_column_collation(collation, column.type.id));
+    column.hints.has_c_collation = get_string(*collation.back()) == "C";
+  }
+  return set_compression(column, definition.compression);
 }
 
 Status check_column_name_unused(std::string_view relation_name, std::span<const Column> columns,

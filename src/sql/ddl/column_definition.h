@@ -15,7 +15,7 @@ struct ColumnDeclaration {
 
 Result<ColumnDeclaration> read_column_declaration(const DdlContext& context, const PgQuery__ColumnDef& definition);
 // The type and collation of definition.
-Result<SqlType> resolve_column_type(const PgQuery__ColumnDef& definition);
+Status set_column_type(const DdlContext& context, Column& column, const PgQuery__ColumnDef& definition);
 Status check_column_name_unused(std::string_view relation_name, std::span<const Column> columns, std::string_view name);
 // Gives column the next id of table.
 Result<ColumnId> append_column(Table& table, Column column);

@@ -4,6 +4,7 @@
 
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/row_validation.h"
+#include "sql/ddl/storage_hints.h"
 #include "sql/ddl/table_building.h"
 #include "sql/parser/expression_text.h"
 
@@ -15,14 +16,10 @@ using NameKind = DdlContext::NameKind;
 // PostgreSQL's limit.
 constexpr size_t kMaximumKeyColumns = 32;
 
-constexpr std::string_view kIgnoredStorageParameters[] = {"fillfactor", "parallel_workers", "toast_tuple_target",
-                                                          "deduplicate_items"};
-
 Result<std::vector<ColumnId>> resolve_key_columns(const Table& table, const ConstraintDeclaration& declaration) {
   const PgQuery__Constraint& node = *declaration.node;
   SIDEDB_TRY(check_supported_fields(node.base, {"contype", "conname", "keys", "nulls_not_distinct", "options"}));
   if (declaration.is_deferrable) return make_unsupported_error("a DEFERRABLE unique or primary key");
-  SIDEDB_TRY(check_storage_parameters(SIDEDB_NODE_LIST(node, options)));
   std::vector<ColumnId> columns;
   for (const std::string_view name : declaration.column_names) {
     SIDEDB_ASSIGN(const size_t column_index, resolve_column_name(table, name));
@@ -50,6 +47,7 @@ Task<Status> add_unique_constraint(DdlContext& context, ObjectId table, const Co
   SIDEDB_CO_ASSIGN(const std::vector<ColumnId> columns, resolve_key_columns(*definition, declaration));
   for (const ColumnId column : columns)
     SIDEDB_CO_TRY(append_key_column(index.columns, definition->get_column(column), false));
+  SIDEDB_CO_TRY(set_storage_options(index.hints.storage_options, SIDEDB_NODE_LIST(*declaration.node, options)));
   SIDEDB_CO_TRY(assign_index_name(context, *definition, index));
   co_return co_await build_index(context, table, std::move(index));
 }
@@ -63,6 +61,8 @@ Status convert_index_to_constraint(DdlContext& context, ObjectId table, const Co
   const auto index = std::ranges::find(definition.indexes, index_name, &Index::name);
   if (index == definition.indexes.end()) return context.make_missing_error({"", std::string(index_name)}, "index");
   if (!index->is_unique) return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a unique index", index_name);
+  if (std::ranges::any_of(index->columns, &KeyColumn::is_descending))
+    return make_error(ErrorCode::kWrongObjectType, "index \"{}\" does not have default sorting behavior", index_name);
   if (index->is_constraint) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState, "index \"{}\" is already associated with a constraint",
                       index_name);
@@ -85,7 +85,9 @@ Result<CheckConstraint> build_check(const DdlContext& context, ObjectId table,
   SIDEDB_ASSIGN(const auto condition,
                 expressions.bind_check(*catalog, *node.raw_expr, context.get_bind_options().time_zone));
   if (!expressions.get_plan().sequences.empty()) return make_unsupported_error("a sequence function in CHECK");
-  CheckConstraint check{.name = std::string(declaration.name), .is_validated = node.skip_validation == 0};
+  CheckConstraint check{.name = std::string(declaration.name),
+                        .is_validated = node.skip_validation == 0,
+                        .is_no_inherit = node.is_no_inherit != 0};
   SIDEDB_ASSIGN(const std::string text, format_expression(*node.raw_expr));
   SIDEDB_ASSIGN(check.expression, map_column_names(text, [](std::string_view name) { return std::string(name); }));
   SIDEDB_ASSIGN(const auto stored_condition, RowExpressions(definition).bind_check(*catalog, check));
@@ -192,6 +194,8 @@ Status set_primary_key(const DdlContext& context, Table& table, std::span<const 
 
 Status set_primary_key(const DdlContext& context, Table& table, const ConstraintDeclaration& declaration) {
   SIDEDB_ASSIGN(const std::vector<ColumnId> columns, resolve_key_columns(table, declaration));
+  SIDEDB_TRY(
+      set_storage_options(table.primary_key_hints.storage_options, SIDEDB_NODE_LIST(*declaration.node, options)));
   return set_primary_key(context, table, columns, declaration.name);
 }
 
@@ -215,16 +219,6 @@ Status append_key_column(std::vector<KeyColumn>& key, const Column& column, bool
     return make_error(ErrorCode::kTooManyColumns, "cannot use more than {} columns in an index", kMaximumKeyColumns);
   }
   key.push_back({column.id, !column.is_not_null, is_descending});
-  return Ok{};
-}
-
-Status check_storage_parameters(ParseNodeList parameters) {
-  for (const ParseNode* parameter : parameters) {
-    const std::string_view name = parameter->def_elem->defname;
-    if (name.find("vacuum_") == std::string_view::npos && std::ranges::count(kIgnoredStorageParameters, name) == 0) {
-      return make_error(ErrorCode::kInvalidParameterValue, "unrecognized parameter \"{}\"", name);
-    }
-  }
   return Ok{};
 }
 

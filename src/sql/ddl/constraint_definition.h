@@ -40,7 +40,5 @@ Status check_key_type(TypeId type);
 Status append_key_column(std::vector<KeyColumn>& key, const Column& column, bool is_descending);
 // Fails unless the columns on both sides can be compared.
 Status check_foreign_key_types(const Table& child, const ForeignKey& foreign_key, const Table& parent);
-// WITH (...) of a table or an index. Those that only tune PostgreSQL's storage are accepted and ignored.
-Status check_storage_parameters(ParseNodeList parameters);
 
 }  // namespace sidedb

@@ -3,6 +3,7 @@
 #include "sql/ddl/constraint_definition.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/staged_building.h"
+#include "sql/ddl/storage_hints.h"
 #include "sql/ddl/table_building.h"
 
 namespace sidedb {
@@ -21,7 +22,7 @@ Status append_index_column(const Table& table, const PgQuery__IndexElem& element
       (is_descending ? PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_LAST : PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST)) {
     return make_unsupported_error("ASC NULLS FIRST or DESC NULLS LAST in an index");
   }
-  if (element.n_collation > 0) SIDEDB_TRY(check_collation(SIDEDB_NODE_LIST(element, collation), column.type.id));
+  if (element.n_collation > 0) SIDEDB_TRY(check_column_collation(SIDEDB_NODE_LIST(element, collation), column.type.id));
   if (element.n_opclass > 0) {
     SIDEDB_ASSIGN(const std::string_view name, get_builtin_name(SIDEDB_NODE_LIST(element, opclass)));
     if (!is_string_type(column.type.id) || std::ranges::count(kPatternOperatorClasses, name) == 0) {
@@ -39,6 +40,7 @@ Result<std::optional<Index>> build_index_definition(const DdlContext& context, c
               .are_nulls_distinct = statement.nulls_not_distinct == 0};
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, index_params))
     SIDEDB_TRY(append_index_column(table, *node->index_elem, index));
+  SIDEDB_TRY(set_storage_options(index.hints.storage_options, SIDEDB_NODE_LIST(statement, options)));
   const Status status = assign_index_name(context, table, index);
   if (status) return std::optional(std::move(index));
   SIDEDB_TRY(context.fail_unless_skipped(status.get_error(), statement.if_not_exists != 0));
@@ -75,7 +77,6 @@ Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& stateme
   if (std::string_view(statement.access_method) != "btree") {
     co_return make_unsupported_error(fmt::format("index access method \"{}\"", statement.access_method));
   }
-  SIDEDB_CO_TRY(check_storage_parameters(SIDEDB_NODE_LIST(statement, options)));
   if (statement.concurrent != 0) SIDEDB_CO_TRY(context.check_outside_block("CREATE INDEX CONCURRENTLY"));
   SIDEDB_CO_ASSIGN(std::shared_ptr<const Table> table, co_await find_online_table(context, statement));
   const bool is_online = table != nullptr;

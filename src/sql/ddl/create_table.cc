@@ -5,13 +5,22 @@
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/sequence_definition.h"
+#include "sql/ddl/storage_hints.h"
 #include "sql/ddl/table_building.h"
 
 namespace sidedb {
 namespace {
 
 // The bits of TableLikeClause::options.
-enum LikeOption : uint8_t { kComments = 1, kConstraints = 4, kDefaults = 8, kIdentity = 32, kIndexes = 64 };
+enum LikeOption : uint16_t {
+  kComments = 1,
+  kCompression = 2,
+  kConstraints = 4,
+  kDefaults = 8,
+  kIdentity = 32,
+  kIndexes = 64,
+  kStorage = 256
+};
 
 struct LikeClause {
   std::shared_ptr<const Table> source;
@@ -27,6 +36,8 @@ class TableCreator {
       : context_(context),
         table_{.id = MapId(context.get_next_id()), .name = name.name, .schema_name = name.schema_name},
         id_(table_.get_object_id()) {}
+
+  Status set_options(ParseNodeList options) { return set_storage_options(table_.storage_options, options); }
 
   Status add_element(const ParseNode& element) {
     if (element.node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE)
@@ -51,6 +62,8 @@ class TableCreator {
     for (const LikeClause& like : like_clauses_) {
       if (!like.includes(kIndexes) || like.source->primary_key.empty()) continue;
       SIDEDB_CO_TRY(set_primary_key(context_, table_, list_key_columns(map_key(like, like.source->primary_key)), ""));
+      table_.primary_key_hints = {like.source->primary_key_hints.storage_options};
+      if (like.includes(kComments)) table_.primary_key_index_comment = like.source->primary_key_index_comment;
     }
     SIDEDB_CO_TRY(context_.change_catalog(PutTable{table_}));
     for (const auto& [column, identity] : sequence_columns_)
@@ -80,6 +93,9 @@ class TableCreator {
       SIDEDB_TRY(check_column_type(column.type.id));
       if (!like.includes(kDefaults) || column.identity != IdentityKind::kNone) column.default_value = {};
       if (!like.includes(kComments)) column.comment.clear();
+      if (!like.includes(kCompression)) column.hints.compression = 0;
+      if (!like.includes(kStorage)) column.hints.storage = 0;
+      column.hints.statistics_target = -1;
       column.identity = IdentityKind::kNone;
       column.absent_value = {};
       SIDEDB_TRY(append_column(table_, std::move(column)));
@@ -124,6 +140,7 @@ class TableCreator {
       index.name.clear();
       index.id = {};
       index.object_id = {};
+      index.hints = {index.hints.storage_options};
       index.columns = map_key(like, index.columns);
       if (!like.includes(kComments)) index.comment = index.constraint_comment = "";
       SIDEDB_CO_TRY(assign_index_name(context_, *context_.get_table(id_), index));
@@ -144,11 +161,11 @@ class TableCreator {
 
 Task<Status> create_table(DdlContext& context, const PgQuery__CreateStmt& statement) {
   SIDEDB_CO_TRY(check_supported_fields(statement.base, {"relation", "table_elts", "options", "if_not_exists"}));
-  SIDEDB_CO_TRY(check_storage_parameters(SIDEDB_NODE_LIST(statement, options)));
   SIDEDB_CO_TRY(co_await context.lock_schema());
   SIDEDB_CO_ASSIGN(const auto name, context.choose_relation_name(*statement.relation, statement.if_not_exists != 0));
   if (!name) co_return Ok{};
   TableCreator creator(context, *name);
+  SIDEDB_CO_TRY(creator.set_options(SIDEDB_NODE_LIST(statement, options)));
   for (const ParseNode* element : SIDEDB_NODE_LIST(statement, table_elts)) SIDEDB_CO_TRY(creator.add_element(*element));
   co_return co_await creator.add_to_catalog();
 }

@@ -3,6 +3,7 @@
 #include "sql/binder/statement_binder.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/ddl/storage_hints.h"
 #include "sql/executor/table_writer.h"
 #include "sql/expression/constant_folding.h"
 
@@ -60,7 +61,6 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
   if (statement.query->node_case != PG_QUERY__NODE__NODE_SELECT_STMT)
     co_return make_unsupported_error(*statement.query);
   SIDEDB_CO_TRY(check_supported_fields(target.base, {"rel", "col_names", "options", "skip_data"}));
-  SIDEDB_CO_TRY(check_storage_parameters(SIDEDB_NODE_LIST(target, options)));
   SIDEDB_CO_TRY(context.get_session().check_writable(kCommand));
   SIDEDB_CO_TRY(co_await context.lock_schema());
   SIDEDB_CO_ASSIGN(const auto name, context.choose_relation_name(*target.rel, statement.if_not_exists != 0));
@@ -73,7 +73,8 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
   }
   SIDEDB_CO_ASSIGN(const auto query, plan_statement(*statement.query, *context.get_catalog(), options));
   SIDEDB_CO_TRY(get_authorization(context.get_session()).check_requirements(query->privilege_requirements));
-  SIDEDB_CO_ASSIGN(const Table table, build_definition(context, *name, *query, SIDEDB_NODE_LIST(target, col_names)));
+  SIDEDB_CO_ASSIGN(Table table, build_definition(context, *name, *query, SIDEDB_NODE_LIST(target, col_names)));
+  SIDEDB_CO_TRY(set_storage_options(table.storage_options, SIDEDB_NODE_LIST(target, options)));
   SIDEDB_CO_TRY(context.change_catalog(PutTable{table}));
   if (target.skip_data != 0) co_return ExecutionResult{kCommand};
   SIDEDB_CO_ASSIGN(const uint64_t row_count,

@@ -5,7 +5,9 @@
 #include "sql/binder/select_binder.h"
 #include "sql/ddl/column_definition.h"
 #include "sql/ddl/ddl_statements.h"
+#include "sql/functions/function.h"
 #include "sql/parser/tokens.h"
+#include "sql/system/system_relation.h"
 
 namespace sidedb {
 namespace {
@@ -39,11 +41,27 @@ void add_relation(View& view, const RelationUse& use) {
     relation->columns[column.column_index].is_referenced = true;
 }
 
+// As in PostgreSQL, a regclass literal keeps denoting the relation that it names now.
+Status add_regclass_relations(const DdlContext& context, const Plan& plan, View& view) {
+  for (const ExpressionPointer& call : plan.constant_checks) {
+    if (call->function == nullptr || call->function->name != kResolveObjectFunction) continue;
+    const std::optional<QualifiedName> name = find_regclass_name(*call->arguments[0]);
+    if (!name || find_system_relation(*context.get_catalog(), *name, context.get_search_path()) != nullptr) continue;
+    SIDEDB_ASSIGN(const CatalogRelation relation,
+                  resolve_relation(*context.get_catalog(), *name, context.get_search_path()));
+    if (relation.kind != RelationKind::kTable && !relation.view)
+      return make_unsupported_error("a regclass literal for an index or a sequence in a view");
+    add_relation(view, {*name, relation});
+  }
+  return Ok{};
+}
+
 // Sets the columns and relations of view.
 Status bind_definition(const DdlContext& context, const PgQuery__ViewStmt& statement, View& view) {
   const CatalogPointer catalog = context.get_catalog();
   Plan plan;
   BindContext binding(*catalog, context.get_bind_options(), plan);
+  SIDEDB_TRY(binding.add_explicit_collation("C"));  // the view's columns cannot have another one
   std::vector<RelationUse> uses;
   SIDEDB_ASSIGN(const QueryBlockPointer query,
                 bind_query(binding, {.relation_uses = &uses}, *statement.query->select_stmt));
@@ -55,6 +73,7 @@ Status bind_definition(const DdlContext& context, const PgQuery__ViewStmt& state
     return make_unsupported_error(fmt::format("view \"{}\", which would depend on itself,", view.name));
   }
   for (const RelationUse& use : uses) add_relation(view, use);
+  SIDEDB_TRY(add_regclass_relations(context, plan, view));
   std::vector<ResultColumn> columns = list_result_columns(*query);
   if (!rename_columns(columns, SIDEDB_NODE_LIST(statement, aliases), view.name)) {
     return Error{ErrorCode::kSyntaxError, "CREATE VIEW specifies more column names than columns"};
@@ -74,7 +93,8 @@ Status keep_old_columns(const View& old_view, View& view) {
     return Error{ErrorCode::kInvalidTableDefinition, "cannot drop columns from view"};
   for (size_t i = 0; i < old_view.columns.size(); ++i) {
     const Column& old_column = old_view.columns[i];
-    if (view.columns[i].name != old_column.name || view.columns[i].type != old_column.type) {
+    if (view.columns[i].name != old_column.name || view.columns[i].type.id != old_column.type.id ||
+        (old_column.type.modifier != view.columns[i].type.modifier && old_column.type != SqlType{TypeId::kRecord})) {
       return make_error(ErrorCode::kInvalidTableDefinition, "cannot change the name or data type of view column \"{}\"",
                         old_column.name);
     }

@@ -1,5 +1,7 @@
 #include "sql/ddl/ddl_context.h"
 
+#include <absl/strings/str_join.h>
+
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
@@ -8,6 +10,7 @@
 #include "sql/access/access_statements.h"
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/session/sql_statement.h"
+#include "sql/system/system_catalog.h"
 #include "types/utf8.h"
 
 namespace sidedb {
@@ -167,6 +170,7 @@ Result<QualifiedName> DdlContext::qualify_new_name(const PgQuery__RangeVar& name
     if (schema == nullptr) return Error{ErrorCode::kInvalidSchemaName, "no schema has been selected to create in"};
     result.schema_name = schema->name;
   }
+  if (result.schema_name == "pg_temp") return make_unsupported_error("a TEMPORARY relation");
   if (catalog->find_schema(result.schema_name) == nullptr) return make_missing_schema_error(result.schema_name);
   SIDEDB_TRY(check_may_create_in(session_, result.schema_name));
   return result;
@@ -196,9 +200,7 @@ std::string DdlContext::generate_name(const Table& table, std::span<const Column
     return (kind != NameKind::kConstraint && find_relation(*catalog, {table.schema_name, name})) ||
            (kind != NameKind::kRelation && std::ranges::any_of(catalog->tables, has_name));
   };
-  std::string joined_names;
-  for (const ColumnId column : columns)
-    joined_names += (joined_names.empty() ? "" : "_") + table.get_column(column).name;
+  const std::string joined_names = absl::StrJoin(list_index_column_names(table, columns), "_");
   std::string_view table_name = table.name;
   std::string_view column_names = joined_names;
   for (size_t attempt = 0;;) {

@@ -144,7 +144,8 @@ Task<Status> ObjectDropper::drop_primary_key(ObjectId table) {
   SIDEDB_CO_TRY(co_await drop_referencing_keys(table, is_dependent, description));
   Table definition = *context_.get_table(table);
   definition.primary_key.clear();
-  definition.primary_key_name = definition.primary_key_comment = "";
+  definition.primary_key_name = definition.primary_key_comment = definition.primary_key_index_comment = "";
+  definition.primary_key_hints = {};
   // A view that groups by the primary key may read the other columns only because of it.
   std::vector<std::shared_ptr<const View>> views = list_dependent_views(*context_.get_catalog(), table, {});
   std::erase_if(views, [&](const auto& view) { return !is_view_valid(context_, *view); });

@@ -18,7 +18,7 @@ struct Labels {
 
 Labels get_index_labels(Table& table, std::string_view name) {
   const auto index = std::ranges::find(table.indexes, name, &Index::name);
-  return index == table.indexes.end() ? Labels{table.primary_key_name, table.primary_key_comment}
+  return index == table.indexes.end() ? Labels{table.primary_key_name, table.primary_key_index_comment}
                                       : Labels{index->name, index->comment};
 }
 
@@ -31,7 +31,8 @@ Labels get_constraint_labels(Table& table, std::string_view name) {
     if (foreign_key.name == name) return {foreign_key.name, foreign_key.comment};
   }
   const auto index = std::ranges::find(table.indexes, name, &Index::name);
-  return index == table.indexes.end() ? get_index_labels(table, name) : Labels{index->name, index->constraint_comment};
+  return index == table.indexes.end() ? Labels{table.primary_key_name, table.primary_key_comment}
+                                      : Labels{index->name, index->constraint_comment};
 }
 
 // Applies edit to a column of a table or view.

@@ -71,12 +71,11 @@ Status SequenceOptions::apply_limits(Sequence& sequence, bool is_new) const {
                     sequence.maximum, format_type_name(sequence.type));
 }
 
-// CACHE is validated only: the engine decides how many values it reserves.
 Status SequenceOptions::apply(Sequence& sequence, bool is_new) const {
   SIDEDB_ASSIGN(sequence.increment, get_number("increment", sequence.increment, 1));
   if (sequence.increment == 0) return Error{ErrorCode::kInvalidParameterValue, "INCREMENT must not be zero"};
-  SIDEDB_ASSIGN(const int64_t cache_size, get_number("cache", 1, 1));
-  if (cache_size < 1) return Error{ErrorCode::kInvalidParameterValue, "CACHE must be greater than zero"};
+  SIDEDB_ASSIGN(sequence.cache_size, get_number("cache", sequence.cache_size, 1));
+  if (sequence.cache_size < 1) return Error{ErrorCode::kInvalidParameterValue, "CACHE must be greater than zero"};
   SIDEDB_TRY(apply_limits(sequence, is_new));
   const int64_t default_start = sequence.increment > 0 ? sequence.minimum : sequence.maximum;
   SIDEDB_ASSIGN(sequence.declared_start,

@@ -18,7 +18,8 @@ Status SessionState::check_writable(std::string_view command) const {
 }
 
 Result<SessionSettings::Setting> SessionState::get_setting(std::string_view name) const {
-  return get_session_setting(connection.get_settings(), {transaction.isolation_level, transaction.is_read_only}, name);
+  return get_session_setting(connection.get_settings(),
+                             {transaction.isolation_level, transaction.is_read_only, transaction.is_deferrable}, name);
 }
 
 LockTimeoutScope::LockTimeoutScope(SessionState& session) : session_(session) {

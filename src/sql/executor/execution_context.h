@@ -22,6 +22,7 @@ struct TransactionProperties {
   // Catalog::last_object_id when the first snapshot was taken; nullopt before that.
   std::optional<uint32_t> snapshot_object_id;
   std::shared_ptr<ForeignKeyQueue> foreign_key_queue;  // null until it is needed
+  bool is_deferrable = false;                          // only shown: a read-only transaction never fails to serialize
 };
 
 // The part of a session that outlives statements.

@@ -82,8 +82,15 @@ class RowInserter {
     if (keeps_snapshot()) SIDEDB_CO_TRY(co_await writer_.lock_key(existing.key, false));
     if (conflict_clause_.action == ConflictAction::kDoNothing) co_return KeyedRow{};
     const OriginalRows* original_rows = context_.original_rows;
-    if (written_keys_.contains(existing.key) ||
+    const bool is_written_here = written_keys_.contains(existing.key);
+    if (is_written_here ||
         (original_rows != nullptr && original_rows->find_row(target_.table->id, existing.key) != nullptr)) {
+      if (!is_written_here && conflict_clause_.has_subquery) {
+        // PostgreSQL may not have run the other write yet, if only this clause reads its WITH query.
+        co_return Error{
+            ErrorCode::kFeatureNotSupported,
+            "ON CONFLICT DO UPDATE with a subquery is not supported for a row that a WITH query also writes"};
+      }
       co_return Error{ErrorCode::kCardinalityViolation,
                       "ON CONFLICT DO UPDATE command cannot affect row a second time"};
     }
@@ -148,6 +155,12 @@ class InsertNode : public PlanNode {
   ConflictClause conflict_clause_;
 };
 
+Error make_row_order_error(const Error& violation) {
+  return {ErrorCode::kFeatureNotSupported,
+          "an UPDATE that gives a row the unique key of another row that it also updates is not supported",
+          violation.detail, "Move the keys to unused values first, or update the rows one by one in a suitable order."};
+}
+
 // Updates the input's rows, or deletes them if it has no assignments.
 class ChangeNode : public PlanNode {
  public:
@@ -161,11 +174,24 @@ class ChangeNode : public PlanNode {
       SIDEDB_CO_ASSIGN(constraints, TableConstraints::get_instance(*context.session, target_.table));
     }
     TableWriter writer(target_, context, std::move(constraints));
+    // A duplicate is certain only if no remaining row gives the value up. Otherwise the outcome depends on the order of
+    // the rows, which in PostgreSQL is their physical order.
+    Status violation = Ok{};
     const auto change_row = [&]() -> Task<Result<Flow>> {
       const KeyedRow& old_row = context.frame.rows[target_.row_index];
+      if (!violation) {
+        SIDEDB_CO_ASSIGN(const bool is_order_dependent, co_await writer.frees_rejected_value(old_row, *assignments_));
+        if (is_order_dependent) co_return make_row_order_error(violation.get_error());
+        co_return Flow::kContinue;
+      }
       if (assignments_) {
-        SIDEDB_CO_ASSIGN(KeyedRow new_row, co_await writer.update_row(old_row, *assignments_));
-        SIDEDB_CO_TRY(target_.load_written_row(context.frame, std::move(new_row)));
+        Result<KeyedRow> new_row = co_await writer.update_row(old_row, *assignments_);
+        if (new_row.has_error(ErrorCode::kUniqueViolation)) {
+          violation = new_row.get_error();
+          co_return Flow::kContinue;
+        }
+        SIDEDB_CO_TRY(new_row);
+        SIDEDB_CO_TRY(target_.load_written_row(context.frame, *std::move(new_row)));
       } else {
         if (has_constraints_) SIDEDB_CO_TRY(co_await writer.get_constraints()->prepare_write(context, old_row, kNoRow));
         if (context.original_rows != nullptr)
@@ -175,7 +201,8 @@ class ChangeNode : public PlanNode {
       SIDEDB_CO_TRY(co_await consume_row());
       co_return Flow::kContinue;
     };
-    co_return co_await input_->produce_rows(context, kAllRows, change_row);
+    SIDEDB_CO_TRY(co_await input_->produce_rows(context, kAllRows, change_row));
+    co_return violation;
   }
 
  private:

@@ -19,6 +19,7 @@ struct ConflictClause {
   const TableReference* excluded = nullptr;  // receives the proposed row
   ExpressionPointer predicate;               // may be null
   RowAssignments assignments;
+  bool has_subquery = false;  // in assignments or predicate
 };
 
 // Inserts all of rows for each input row. A row has one expression per column.

@@ -86,15 +86,46 @@ Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const Ro
     SIDEDB_CO_TRY(
         co_await lock_row_with_timeout(*context_.session, table_.id, old_row.key, RowLockMode::kUpdate, true));
     SIDEDB_CO_ASSIGN(const RowPointer existing_row, co_await lock_key(new_row.key, true));
-    if (existing_row) co_return make_duplicate_key_error(*new_row.row);
+    if (existing_row) {
+      rejected_row_ = new_row.row;
+      co_return make_duplicate_key_error(*new_row.row);
+    }
   }
-  if (constraints_) SIDEDB_CO_TRY(co_await constraints_->prepare_write(context_, old_row, new_row));
+  if (constraints_) {
+    const Status status = co_await constraints_->prepare_write(context_, old_row, new_row);
+    if (!status) rejected_row_ = new_row.row;
+    SIDEDB_CO_TRY(status);
+  }
   if (context_.original_rows != nullptr) {
     SIDEDB_CO_TRY(co_await context_.original_rows->record_write(reference_, old_row.key, context_));
     SIDEDB_CO_TRY(co_await context_.original_rows->record_write(reference_, new_row.key, context_));
   }
   SIDEDB_CO_TRY(replace_row(old_row, new_row));
   co_return new_row;
+}
+
+Result<std::vector<std::string>> TableWriter::list_unique_values(const RowPointer& row) {
+  SIDEDB_TRY(reference_.decode_row(*row, cells_));
+  std::vector<std::string> values;
+  if (!table_.primary_key.empty()) SIDEDB_TRY(reference_.codec.append_primary_key(values.emplace_back(), cells_));
+  for (size_t i = 0; i < table_.indexes.size(); ++i) {
+    if (table_.indexes[i].is_unique)
+      SIDEDB_TRY(reference_.codec.append_index_key(values.emplace_back(), i, cells_, ""));
+  }
+  return values;
+}
+
+Task<Result<bool>> TableWriter::frees_rejected_value(const KeyedRow& old_row, const RowAssignments& assignments) {
+  SIDEDB_CO_ASSIGN(const std::vector<std::string> rejected_values, list_unique_values(rejected_row_));
+  SIDEDB_CO_ASSIGN(const std::vector<std::string> old_values, list_unique_values(old_row.row));
+  for (size_t i = 0; i < old_values.size(); ++i) {
+    if (old_values[i] != rejected_values[i]) continue;
+    const Result<RowPointer> new_row = co_await build_row(assignments.column_values, &old_row.row);
+    if (!new_row) co_return false;  // the statement fails in every order
+    SIDEDB_CO_ASSIGN(const std::vector<std::string> new_values, list_unique_values(*new_row));
+    if (new_values[i] != old_values[i]) co_return true;
+  }
+  co_return false;
 }
 
 Status TableWriter::replace_row(const KeyedRow& old_row, const KeyedRow& new_row) {

@@ -36,8 +36,13 @@ class TableWriter {
   Status replace_row(const KeyedRow& old_row, const KeyedRow& new_row);
   // old_row is the current row of the reference. Returns the new one.
   Task<Result<KeyedRow>> update_row(const KeyedRow& old_row, const RowAssignments& assignments);
+  // After update_row() has failed with kUniqueViolation: whether updating old_row first would free a unique value that
+  // the rejected row needs.
+  Task<Result<bool>> frees_rejected_value(const KeyedRow& old_row, const RowAssignments& assignments);
 
  private:
+  // The encoded primary key and unique index values of row.
+  Result<std::vector<std::string>> list_unique_values(const RowPointer& row);
   Error make_null_value_error(const Column& column, std::string_view row);
   Result<std::string> compute_index_key(size_t index_position, const KeyedRow& row, const CellList& cells) const;
 
@@ -45,6 +50,7 @@ class TableWriter {
   const Table& table_;
   ExecutionContext& context_;
   std::shared_ptr<const TableConstraints> constraints_;
+  RowPointer rejected_row_;  // the latest new row of update_row() that was a duplicate
   CellList cells_;
   CellArena arena_;
 };

@@ -31,8 +31,13 @@ Result<Value> add_interval(const FunctionCall& call) {
 }
 
 Result<Value> subtract_interval(const FunctionCall& call) {
+  if (call.get_result_type() == kInterval) {
+    const Interval& left = call.get_interval(0);
+    const Interval& right = call.get_interval(1);
+    return wrap_result(make_checked_interval(Int128{left.months} - right.months, Int128{left.days} - right.days,
+                                             Int128{left.microseconds} - right.microseconds));
+  }
   SIDEDB_ASSIGN(const Interval negated, negate_interval(call.get_interval(1)));
-  if (call.get_result_type() == kInterval) return wrap_result(add_intervals(call.get_interval(0), negated));
   return shift_timestamp(call, 0, negated);
 }
 

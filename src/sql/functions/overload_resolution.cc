@@ -164,6 +164,9 @@ Result<TypeId> resolve_parameter_type(const Function& function, std::span<const 
   const TypeId parameter = function.get_parameter_type(index);
   if (!is_polymorphic_type(parameter)) return parameter;
   if (parameter == kAnyArray && argument_types[index] != kUnknown) return argument_types[index];
+  for (size_t i = 0; parameter == kAnyArray && i < argument_types.size(); ++i) {
+    if (function.get_parameter_type(i) == kAnyArray && is_vector_type(argument_types[i])) return argument_types[i];
+  }
   const TypeId element_type = deduce_element_type(function, argument_types).value_or(kUnknown);
   if (element_type == kUnknown)
     return Error{ErrorCode::kDatatypeMismatch, "could not determine polymorphic type because input has type unknown"};

@@ -11,19 +11,12 @@ constexpr std::string_view kValueFunctionKeywords[] = {
     "localtime", "localtime",    "localtimestamp",  "localtimestamp", "current_role",      "current_user",
     "user",      "session_user", "current_catalog", "current_schema"};
 
-std::string_view find_inherited_name(const ParseNode* node, const SubqueryColumnNames& subquery_names);
-
 std::string_view find_subquery_name(const PgQuery__SubLink& link, const SubqueryColumnNames& subquery_names) {
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK) return "exists";
   if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK) return "array";
   if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) return {};
   const auto name = subquery_names.find(&link);
-  if (name != subquery_names.end()) return name->second;
-  const PgQuery__SelectStmt* select = link.subselect->select_stmt;
-  while (select->larg != nullptr) select = select->larg;
-  if (select->n_target_list == 0) return {};
-  const PgQuery__ResTarget& target = *select->target_list[0]->res_target;
-  return *target.name != '\0' ? target.name : find_inherited_name(target.val, subquery_names);
+  return name == subquery_names.end() ? std::string_view() : name->second;
 }
 
 std::string_view find_last_identifier(ParseNodeList nodes) {

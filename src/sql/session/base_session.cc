@@ -212,7 +212,8 @@ Result<std::string_view> BaseSession::execute_command(const ParseNode& node) {
 Result<std::string_view> BaseSession::execute_set(const PgQuery__VariableSetStmt& statement) {
   SIDEDB_ASSIGN(const TransactionOptions options, apply_set_statement(statement, connection_.get_settings()));
   SIDEDB_TRY(transaction_.apply_options(options));
-  const bool is_transaction_scoped = statement.is_local != 0 || options.isolation_level || options.is_read_only;
+  const bool is_transaction_scoped =
+      statement.is_local != 0 || options.isolation_level || options.is_read_only || options.is_deferrable;
   if (is_transaction_scoped && !is_in_block()) {
     connection_.send_notice(Severity::kWarning, {ErrorCode::kNoActiveSqlTransaction,
                                                  "SET LOCAL and SET TRANSACTION last only until the transaction ends"});

@@ -10,6 +10,7 @@ namespace {
 constexpr std::string_view kIsolationSetting = "transaction_isolation";
 constexpr std::string_view kReadOnlySetting = "transaction_read_only";
 
+constexpr std::string_view kDeferrableSetting = "transaction_deferrable";
 // In the order of IsolationLevel.
 constexpr std::array<std::string_view, 4> kIsolationLevelNames = {"read committed", "repeatable read",
                                                                   "read uncommitted", "serializable"};
@@ -19,13 +20,12 @@ std::string format_isolation_level(IsolationLevel level) {
 }
 
 Status set_transaction_option(TransactionOptions& options, std::string_view name, std::string_view value) {
-  if (name == kReadOnlySetting) {
-    SIDEDB_ASSIGN(const std::string state, validate_boolean_setting(name, value));
-    options.is_read_only = state == "on";
-  } else if (name == kIsolationSetting) {
+  if (name == kIsolationSetting) {
     SIDEDB_ASSIGN(options.isolation_level, parse_isolation_level(value));
+  } else {
+    SIDEDB_ASSIGN(const std::string state, validate_boolean_setting(name, value));
+    (name == kReadOnlySetting ? options.is_read_only : options.is_deferrable) = state == "on";
   }
-  // The third option, DEFERRABLE, has no effect: a read-only transaction never fails to serialize.
   return Ok{};
 }
 
@@ -57,6 +57,8 @@ Status set_session_characteristics(ParseNodeList nodes, SessionSettings& setting
     SIDEDB_TRY(
         settings.set_value("default_transaction_isolation", format_isolation_level(*options.isolation_level), scope));
   }
+  if (options.is_deferrable)
+    SIDEDB_TRY(settings.set_value("default_transaction_deferrable", *options.is_deferrable ? "on" : "off", scope));
   if (!options.is_read_only) return Ok{};
   return settings.set_value("default_transaction_read_only", *options.is_read_only ? "on" : "off", scope);
 }
@@ -86,7 +88,8 @@ Result<TransactionOptions> apply_set_statement(const PgQuery__VariableSetStmt& s
   const std::string_view name = statement.name;
   const ParseNodeList arguments = SIDEDB_NODE_LIST(statement, args);
   const SettingScope scope = statement.is_local != 0 ? SettingScope::kTransaction : SettingScope::kSession;
-  const bool is_transaction_option = name == kIsolationSetting || name == kReadOnlySetting;
+  const bool is_transaction_option =
+      name == kIsolationSetting || name == kReadOnlySetting || name == kDeferrableSetting;
   TransactionOptions options;
   if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) {
     SIDEDB_ASSIGN(const std::string value, join_values(name, arguments));
@@ -121,6 +124,8 @@ Result<SessionSettings::Setting> get_session_setting(const SessionSettings& sett
   if (absl::EqualsIgnoreCase(name, kReadOnlySetting)) {
     return SessionSettings::Setting{std::string(kReadOnlySetting), *transaction.is_read_only ? "on" : "off"};
   }
+  if (absl::EqualsIgnoreCase(name, kDeferrableSetting))
+    return SessionSettings::Setting{std::string(kDeferrableSetting), transaction.is_deferrable == true ? "on" : "off"};
   return settings.get_setting(name);
 }
 

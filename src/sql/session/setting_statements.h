@@ -11,6 +11,7 @@ namespace sidedb {
 struct TransactionOptions {
   std::optional<IsolationLevel> isolation_level;
   std::optional<bool> is_read_only;
+  std::optional<bool> is_deferrable;
 };
 
 // text is a level's name, in any case.

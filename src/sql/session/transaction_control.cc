@@ -47,6 +47,7 @@ void TransactionControl::begin_implicit_transaction() {
   const SessionSettings& settings = connection_.get_settings();
   properties_ = {*parse_isolation_level(settings.get_default_isolation()), settings.is_default_read_only(),
                  get_current_timestamp()};
+  properties_.is_deferrable = settings.is_default_deferrable();
   backend_.begin_transaction();
 }
 
@@ -159,6 +160,11 @@ Status TransactionControl::apply_options(const TransactionOptions& options) {
     return Error{ErrorCode::kActiveSqlTransaction,
                  "transaction read-write mode must be set before any query or savepoint"};
   }
+  if (has_started && options.is_deferrable) {
+    return Error{ErrorCode::kActiveSqlTransaction,
+                 "SET TRANSACTION [NOT] DEFERRABLE must be called before any query or savepoint"};
+  }
+  properties_.is_deferrable = options.is_deferrable.value_or(properties_.is_deferrable);
   properties_.isolation_level = isolation_level;
   properties_.is_read_only = is_read_only;
   return Ok{};

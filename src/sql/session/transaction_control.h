@@ -34,7 +34,9 @@ class TransactionControl {
 
   TransactionStatus get_status() const;
   std::optional<int64_t> get_start_timestamp() const;
-  TransactionOptions get_options() const { return {properties_.isolation_level, properties_.is_read_only}; }
+  TransactionOptions get_options() const {
+    return {properties_.isolation_level, properties_.is_read_only, properties_.is_deferrable};
+  }
   // kInFailedSqlTransaction in a failed block, unless statement ends it or is ROLLBACK TO.
   Status check_statement_allowed(const ParseNode& statement) const;
 

@@ -167,7 +167,7 @@ void add_setting_row(const SessionSettings::Setting& setting, SystemRowSink add_
 void generate_settings(const SystemCatalog& catalog, SystemRowSink add_row) {
   const SessionState& session = catalog.get_session();
   std::vector<SessionSettings::Setting> settings = session.connection.get_settings().list_settings();
-  for (const std::string_view name : {"transaction_isolation", "transaction_read_only"})
+  for (const std::string_view name : {"transaction_isolation", "transaction_read_only", "transaction_deferrable"})
     settings.push_back(*session.get_setting(name));
   for (const SessionSettings::Setting& setting : settings) add_setting_row(setting, add_row);
 }

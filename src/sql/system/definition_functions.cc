@@ -40,9 +40,10 @@ Result<Value> get_index_definition(const FunctionCall& call) {
   const int64_t number = call.arguments.size() > 1 ? call.get_integer(1) : 0;
   if (number == 0)
     return Value::make_string(format_index_definition(get_system_catalog(call.context), *index, is_pretty(call)));
-  const std::vector<Column> columns = index->list_columns();
-  return Value::make_string(number < 0 || number > std::ssize(columns) ? ""
-                                                                       : quote_identifier(columns[number - 1].name));
+  const std::span<const KeyColumn> columns = index->get_key_columns();
+  return Value::make_string(number < 0 || number > std::ssize(columns)
+                                ? ""
+                                : quote_identifier(index->table->get_column(columns[number - 1].column).name));
 }
 
 Result<Value> get_constraint_definition(const FunctionCall& call) {
@@ -82,6 +83,17 @@ Result<Value> get_serial_sequence(const FunctionCall& call) {
       return Value::make_string(catalog.find_relation(compute_oid(sequence.get_object_id()))->format_qualified_name());
   }
   return Value();
+}
+
+Result<Value> get_last_sequence_value(const FunctionCall& call) {
+  SIDEDB_ASSIGN(const RelationEntry* relation, find_relation_argument(call));
+  if (relation == nullptr || relation->sequence == nullptr)
+    return Error{ErrorCode::kWrongObjectType, "the argument of pg_sequence_last_value is not a sequence"};
+  const Result<std::optional<int64_t>> value =
+      call.context.get_engine().get_last_sequence_value(relation->sequence->id);
+  // The catalog alone shows that a sequence has not been used.
+  if (!value && relation->sequence->reserved_count != 0) return value.get_error();
+  return value && *value ? Value::make_integer(**value) : Value();
 }
 
 Result<Value> get_function_arguments(const FunctionCall& call) {
@@ -185,6 +197,7 @@ void register_definition_functions(FunctionRegistry& registry) {
   add_text_function("obj_description", {kOid, kName}, get_object_comment, 1);
   add_text_function("col_description", {kOid, kInteger}, get_column_comment);
   for (const TypeId type : {kBigint, kNumeric}) add_text_function("pg_size_pretty", {type}, format_byte_count);
+  registry.add_function({"pg_sequence_last_value", {kRegclass}, kBigint, get_last_sequence_value, kStable});
   registry.add_function({"pg_relation_is_publishable", {kRegclass}, kBoolean, is_publishable, kStable});
   registry.add_function({"pg_encoding_to_char", {kInteger}, kName, get_encoding_name, kStable});
   registry.add_function({"getdatabaseencoding", {}, kName, get_encoding_name, kStable});

@@ -40,8 +40,10 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
        CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6)
        END AS datetime_precision,
        NULL::varchar AS interval_type, NULL::int AS interval_precision, NULL::name AS character_set_catalog,
-       NULL::name AS character_set_schema, NULL::name AS character_set_name, NULL::name AS collation_catalog,
-       NULL::name AS collation_schema, NULL::name AS collation_name, NULL::name AS domain_catalog,
+       NULL::name AS character_set_schema, NULL::name AS character_set_name,
+       CASE attcollation WHEN 950 THEN current_database() END AS collation_catalog,
+       CASE attcollation WHEN 950 THEN 'pg_catalog'::name END AS collation_schema,
+       CASE attcollation WHEN 950 THEN 'C'::name END AS collation_name, NULL::name AS domain_catalog,
        NULL::name AS domain_schema, NULL::name AS domain_name, current_database() AS udt_catalog,
        'pg_catalog'::name AS udt_schema, typname AS udt_name, NULL::name AS scope_catalog, NULL::name AS scope_schema,
        NULL::name AS scope_name, NULL::int AS maximum_cardinality, attnum::name AS dtd_identifier,
@@ -56,7 +58,7 @@ FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace JOIN pg_attri
      JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
      LEFT JOIN (pg_sequence JOIN pg_depend ON objid = seqrelid AND deptype = 'i')
             ON refobjid = attrelid AND refobjsubid = attnum
-WHERE relkind IN ('r', 'v')
+WHERE relkind IN ('r', 'v') AND attnum > 0
       AND (pg_has_role(relowner, 'USAGE')
            OR has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"views", R"(
@@ -99,7 +101,7 @@ FROM information_schema._not_null_constraints)"},
 SELECT attrelid AS table_oid, nspname, attname,
        concat_ws('_', relnamespace, attrelid, attnum, 'not_null')::name AS constraint_name
 FROM pg_attribute, pg_class, pg_namespace
-WHERE attnotnull AND pg_class.oid = attrelid AND relkind = 'r' AND pg_namespace.oid = relnamespace)"},
+WHERE attnotnull AND attnum > 0 AND pg_class.oid = attrelid AND relkind = 'r' AND pg_namespace.oid = relnamespace)"},
     {"key_column_usage", R"(
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
        current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,

@@ -39,6 +39,17 @@ std::string_view get_null_treatment(const Index* index) {
   return index == nullptr || index->are_nulls_distinct ? "" : " NULLS NOT DISTINCT";
 }
 
+std::string format_storage_options(std::span<const std::string> options) {
+  std::vector<std::string> assignments;
+  for (const std::string& option : options) {
+    const size_t value_offset = option.find('=') + 1;
+    const std::string value = option.substr(value_offset);
+    assignments.push_back(option.substr(0, value_offset) +
+                          (quote_identifier(value) == value ? value : quote_literal(value)));
+  }
+  return options.empty() ? "" : fmt::format(" WITH ({})", fmt::join(assignments, ", "));
+}
+
 }  // namespace
 
 std::string format_index_definition(const SystemCatalog& catalog, const RelationEntry& index, bool is_pretty) {
@@ -46,17 +57,19 @@ std::string format_index_definition(const SystemCatalog& catalog, const Relation
   std::vector<std::string> keys;
   for (const KeyColumn& key : index.get_key_columns())
     keys.push_back(quote_identifier(index.table->get_column(key.column).name) + (key.is_descending ? " DESC" : ""));
-  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}", index.is_unique_index() ? "UNIQUE " : "",
+  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}", index.is_unique_index() ? "UNIQUE " : "",
                      quote_identifier(index.name),
                      is_pretty ? catalog.format_relation_name(table) : table.format_qualified_name(),
-                     fmt::join(keys, ", "), get_null_treatment(index.index));
+                     fmt::join(keys, ", "), get_null_treatment(index.index),
+                     format_storage_options(index.get_index_hints().storage_options));
 }
 
 std::string format_constraint_definition(const SystemCatalog& catalog, const ConstraintEntry& constraint,
                                          bool is_pretty) {
   const std::string_view validity = constraint.is_validated() ? "" : " NOT VALID";
   if (constraint.check != nullptr)
-    return fmt::format("CHECK ({}){}", print_check(catalog, *constraint.table, *constraint.check, is_pretty), validity);
+    return fmt::format("CHECK ({}){}{}", print_check(catalog, *constraint.table, *constraint.check, is_pretty),
+                       constraint.check->is_no_inherit ? " NO INHERIT" : "", validity);
   const std::string columns = format_column_list(*constraint.table, constraint.columns);
   if (const ForeignKey* key = constraint.foreign_key)
     return fmt::format("FOREIGN KEY {} {}{}", columns, format_references_clause(catalog, *key), validity);

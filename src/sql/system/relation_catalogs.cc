@@ -4,6 +4,7 @@
 #include "sql/system/builtin_objects.h"
 #include "sql/system/object_definitions.h"
 #include "sql/system/role_catalogs.h"
+#include "types/array.h"
 #include "types/record.h"
 
 namespace sidedb {
@@ -15,7 +16,13 @@ constexpr std::string_view kClassColumns = R"(
     reltoastrelid oid 0, relhasindex bool, relisshared bool f, relpersistence char p, relkind char, relnatts int2,
     relchecks int2, relhasrules bool, relhastriggers bool, relhassubclass bool f, relrowsecurity bool f,
     relforcerowsecurity bool f, relispopulated bool t, relreplident char, relispartition bool f, relrewrite oid 0,
-    relfrozenxid xid 0, relminmxid xid 0, relacl _aclitem, reloptions _text NULL, relpartbound pg_node_tree NULL)";
+    relfrozenxid xid 0, relminmxid xid 0, relacl _aclitem, reloptions _text, relpartbound pg_node_tree NULL)";
+
+Value make_option_array(std::span<const std::string> options) {
+  ArrayBuilder builder;
+  for (const std::string& option : options) builder.append_cell({.kind = CellKind::kBytes, .bytes = option});
+  return options.empty() ? Value() : *builder.build_array();
+}
 
 void generate_class(const SystemCatalog& catalog, const RelationEntry& relation, SystemRowSink add_row) {
   static const Table empty_table;
@@ -30,27 +37,64 @@ void generate_class(const SystemCatalog& catalog, const RelationEntry& relation,
   add_row({relation.oid, relation.name, catalog.find_schema(relation.schema_name)->oid, relation.get_row_type_oid(),
            get_owner_oid(catalog, object), access_method, !table.primary_key.empty() || !table.indexes.empty(),
            static_cast<char>(relation.kind), is_table ? table.last_column_id.value : relation.list_columns().size(),
-           table.checks.size(), relation.kind == ClassKind::kView, has_triggers, is_table ? 'd' : 'n',
-           make_access_list(catalog, relation.kind == ClassKind::kIndex ? std::nullopt : object)});
+           table.checks.size(), relation.kind == ClassKind::kView, has_triggers,
+           is_table ? table.replica_identity : 'n',
+           make_access_list(catalog, relation.kind == ClassKind::kIndex ? std::nullopt : object),
+           make_option_array(relation.kind == ClassKind::kIndex ? relation.get_index_hints().storage_options
+                                                                : table.storage_options)});
 }
 
 constexpr std::string_view kAttributeColumns = R"(
     attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, attcacheoff int4 -1, atttypmod int4,
-    attndims int2, attbyval bool, attalign char, attstorage char, attcompression char '', attnotnull bool,
-    atthasdef bool, atthasmissing bool f, attidentity char, attgenerated char '', attisdropped bool f,
-    attislocal bool t, attinhcount int2 0, attcollation oid, attstattarget int2 NULL, attacl _aclitem NULL,
+    attndims int2, attbyval bool, attalign char, attstorage char, attcompression char, attnotnull bool,
+    atthasdef bool, atthasmissing bool f, attidentity char, attgenerated char '', attisdropped bool,
+    attislocal bool t, attinhcount int2 0, attcollation oid, attstattarget int2, attacl _aclitem NULL,
     attoptions _text NULL, attfdwoptions _text NULL, attmissingval _text NULL)";
 
-void generate_attributes(const SystemCatalog& /*catalog*/, const RelationEntry& relation, SystemRowSink add_row) {
+uint32_t get_collation_oid(const Column& column) {
+  return column.hints.has_c_collation ? kCCollationOid : get_type_properties(column.type.id).collation;
+}
+
+void add_column_row(const RelationEntry& relation, const Column& column, SystemRowSink add_row) {
   constexpr char kIdentityCodes[] = {'\0', 'd', 'a'};
-  for (const Column& column : relation.list_columns()) {
-    const TypeId type = column.type.id;
-    const SqlType external_type = get_external_type(column.type);
-    const TypeProperties properties = get_type_properties(type);
-    add_row({relation.oid, column.name, external_type.id, get_type_size(type), column.id.value, external_type.modifier,
-             is_array_type(type) && relation.kind != ClassKind::kView ? 1 : 0, properties.is_by_value,
-             properties.alignment, properties.storage, column.is_not_null, has_default_expression(column),
-             kIdentityCodes[static_cast<size_t>(column.identity)], properties.collation});
+  const TypeId type = column.type.id;
+  const SqlType external_type = get_external_type(column.type);
+  const TypeProperties properties = get_type_properties(type);
+  const ColumnHints& hints = column.hints;
+  add_row({relation.oid, column.name, external_type.id, get_type_size(type), column.id.value, external_type.modifier,
+           is_array_type(type) && relation.kind != ClassKind::kView ? 1 : 0, properties.is_by_value,
+           properties.alignment, hints.storage != 0 ? hints.storage : properties.storage, hints.compression,
+           column.is_not_null, has_default_expression(column), kIdentityCodes[static_cast<size_t>(column.identity)],
+           false, get_collation_oid(column),
+           hints.statistics_target < 0 ? Value() : Value::make_integer(hints.statistics_target)});
+}
+
+struct SystemColumn {
+  std::string_view name;
+  uint32_t type_oid;
+  int16_t size;
+};
+// In descending order of their numbers, from -1. Queries cannot read them.
+constexpr SystemColumn kSystemColumns[] = {{"ctid", 27, 6}, {"xmin", 28, 4}, {"cmin", 29, 4},
+                                           {"xmax", 28, 4}, {"cmax", 29, 4}, {"tableoid", 26, 4}};
+
+void generate_attributes(const SystemCatalog& /*catalog*/, const RelationEntry& relation, SystemRowSink add_row) {
+  for (const Column& column : relation.list_columns()) add_column_row(relation, column, add_row);
+  if (!relation.is_user_table()) return;
+  int number = 0;
+  for (const auto& [name, type_oid, size] : kSystemColumns) {
+    add_row({relation.oid, name, type_oid, size, --number, -1, 0, size == 4, size == 4 ? 'i' : 's', 'p', '\0', true,
+             false, '\0', false, 0, nullptr});
+  }
+  // The type of a dropped column is not kept, so its storage properties are those of text.
+  auto column = relation.table->columns.begin();
+  for (number = 1; std::cmp_less_equal(number, relation.table->last_column_id.value); ++number) {
+    if (column != relation.table->columns.end() && std::cmp_equal(column->id.value, number)) {
+      ++column;
+      continue;
+    }
+    add_row({relation.oid, fmt::format("........pg.dropped.{}........", number), 0, -1, number, -1, 0, false, 'i', 'x',
+             '\0', false, false, '\0', true, 0, nullptr});
   }
 }
 
@@ -66,8 +110,8 @@ void generate_defaults(const SystemCatalog& /*catalog*/, const RelationEntry& re
 
 constexpr std::string_view kIndexColumns = R"(
     indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool,
-    indisprimary bool, indisexclusion bool f, indimmediate bool t, indisclustered bool f, indisvalid bool t,
-    indcheckxmin bool f, indisready bool t, indislive bool t, indisreplident bool f, indkey int2vector,
+    indisprimary bool, indisexclusion bool f, indimmediate bool t, indisclustered bool, indisvalid bool t,
+    indcheckxmin bool f, indisready bool t, indislive bool t, indisreplident bool, indkey int2vector,
     indcollation oidvector, indclass oidvector, indoption int2vector, indexprs pg_node_tree NULL,
     indpred pg_node_tree NULL)";
 
@@ -78,15 +122,16 @@ void add_index_row(const RelationEntry& relation, SystemRowSink add_row) {
   std::vector<int64_t> classes;
   std::vector<int64_t> options;
   for (const KeyColumn& key : relation.get_key_columns()) {
-    const TypeId type = relation.table->get_column(key.column).type.id;
+    const Column& column = relation.table->get_column(key.column);
     numbers.push_back(key.column.value);
-    collations.push_back(get_type_properties(type).collation);
-    classes.push_back(get_operator_class_oid(type));
+    collations.push_back(get_collation_oid(column));
+    classes.push_back(get_operator_class_oid(column.type.id));
     options.push_back(key.is_descending ? kDescendingWithNullsFirst : 0);
   }
   const bool is_primary = relation.index == nullptr;
   add_row({relation.oid, compute_oid(relation.table->get_object_id()), numbers.size(), numbers.size(),
            relation.is_unique_index(), !is_primary && !relation.index->are_nulls_distinct, is_primary,
+           relation.get_index_hints().is_clustered, relation.get_index_hints().is_replica_identity,
            make_integer_array(TypeId::kInt2Vector, numbers), make_integer_array(TypeId::kOidVector, collations),
            make_integer_array(TypeId::kOidVector, classes), make_integer_array(TypeId::kInt2Vector, options)});
 }
@@ -123,20 +168,21 @@ void generate_constraints(const SystemCatalog& catalog, const RelationEntry& rel
     add_row({constraint.oid, constraint.name, catalog.find_schema(relation.schema_name)->oid, constraint.type,
              key.is_deferrable, key.is_initially_deferred, constraint.is_validated(), relation.oid,
              constraint.index_oid, is_foreign ? compute_oid(key.referenced_table) : 0, get_key_code(key.on_update),
-             get_key_code(key.on_delete), get_key_code(key.is_match_full ? 'f' : 's'), constraint.check == nullptr,
+             get_key_code(key.on_delete), get_key_code(key.is_match_full ? 'f' : 's'),
+             constraint.check == nullptr || constraint.check->is_no_inherit,
              make_column_number_array(constraint.columns), make_column_number_array(key.referenced_columns),
              constraint.check != nullptr ? make_expression_reference(constraint.oid) : Value()});
   }
 }
 
 constexpr std::string_view kSequenceColumns = R"(
-    seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8 1,
+    seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8,
     seqcycle bool f)";
 
 void generate_sequence(const SystemCatalog& /*catalog*/, const RelationEntry& relation, SystemRowSink add_row) {
   if (const Sequence* sequence = relation.sequence) {
     add_row({relation.oid, sequence->type, sequence->declared_start, sequence->increment, sequence->maximum,
-             sequence->minimum});
+             sequence->minimum, sequence->cache_size});
   }
 }
 

@@ -66,10 +66,26 @@ std::vector<Column> RelationEntry::list_columns() const {
     add_column("log_cnt", {TypeId::kBigint});
     add_column("is_called", {TypeId::kBoolean});
   } else if (kind == ClassKind::kIndex) {
-    for (const KeyColumn& key : get_key_columns())
-      add_column(table->get_column(key.column).name, table->get_column(key.column).type);
+    const std::vector<ColumnId> ids = list_column_ids(get_key_columns());
+    const std::vector<std::string> names = list_index_column_names(*table, ids);
+    for (size_t i = 0; i < ids.size(); ++i) {
+      add_column(names[i], table->get_column(ids[i]).type);
+      columns.back().hints = table->get_column(ids[i]).hints;
+      columns.back().hints.statistics_target = -1;
+    }
   }
   return columns;
+}
+
+std::vector<std::string> list_index_column_names(const Table& table, std::span<const ColumnId> columns) {
+  std::vector<std::string> names;
+  for (const ColumnId column : columns) {
+    std::string name = table.get_column(column).name;
+    for (int number = 1; std::ranges::count(names, name) != 0; ++number)
+      name = fmt::format("{}{}", table.get_column(column).name, number);
+    names.push_back(std::move(name));
+  }
+  return names;
 }
 
 std::vector<ConstraintEntry> list_constraints(const Table& table) {
@@ -122,7 +138,7 @@ void SystemCatalog::add_user_relations() {
     relations_.push_back({compute_oid(id), kTable, table->schema_name, table->name, table->comment, table.get()});
     if (!table->primary_key.empty()) {
       relations_.push_back({compute_oid(id, OidKind::kPrimaryKeyIndex), kIndex, table->schema_name,
-                            table->primary_key_name, "", table.get()});
+                            table->primary_key_name, table->primary_key_index_comment, table.get()});
     }
     for (const Index& index : table->indexes) {
       relations_.push_back({compute_oid(index.get_object_id()), kIndex, table->schema_name, index.name, index.comment,

@@ -53,8 +53,9 @@ struct RelationEntry {
   bool is_user_table() const { return kind == ClassKind::kTable && table != nullptr; }
   // Zero unless it is a user's table or view.
   uint32_t get_row_type_oid() const;
-  // These two require an index.
+  // These three require an index.
   std::span<const KeyColumn> get_key_columns() const { return index != nullptr ? index->columns : table->primary_key; }
+  const IndexHints& get_index_hints() const { return index != nullptr ? index->hints : table->primary_key_hints; }
   bool is_unique_index() const { return index == nullptr || index->is_unique; }
   std::string format_qualified_name() const;
   // Empty unless it is a user's table or view.
@@ -62,6 +63,9 @@ struct RelationEntry {
   // The rows of pg_attribute.
   std::vector<Column> list_columns() const;
 };
+
+// The names of an index's columns, in which a repeated column gets a number.
+std::vector<std::string> list_index_column_names(const Table& table, std::span<const ColumnId> columns);
 
 // A row of pg_constraint. With none of index, check and foreign_key, it is the primary key.
 struct ConstraintEntry {

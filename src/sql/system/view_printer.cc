@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/from_binder.h"
 #include "sql/parser/expression_text.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
@@ -81,14 +82,28 @@ Status replace_relation_names(const SystemCatalog& catalog, const View& view, st
   return Ok{};
 }
 
+// Whether the view's columns have other names than those of its query.
+Result<bool> has_renamed_columns(const SystemCatalog& catalog, const View& view) {
+  Plan plan;
+  BindContext context(catalog.get_catalog(), {}, plan);
+  SIDEDB_ASSIGN(const FromItem query, bind_view_query(context, view.definition, &view));
+  return !std::ranges::equal(query.names.columns, view.columns, {}, &Target::name, &Column::name);
+}
+
 }  // namespace
 
 Result<std::string> print_view_query(const SystemCatalog& catalog, const RelationEntry& view) {
   std::string text(view.view != nullptr ? view.view->definition : view.system->view_query);
   SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(text));
   text.resize(tokens.back().end);  // a comment may follow
-  if (view.view != nullptr) SIDEDB_TRY(replace_relation_names(catalog, *view.view, tokens, text));
-  return fmt::format(" {};", text.substr(tokens.front().begin));
+  if (view.view == nullptr) return fmt::format(" {};", text.substr(tokens.front().begin));
+  SIDEDB_TRY(replace_relation_names(catalog, *view.view, tokens, text));
+  text.erase(0, tokens.front().begin);
+  SIDEDB_ASSIGN(const bool needs_column_list, has_renamed_columns(catalog, *view.view));
+  if (!needs_column_list) return fmt::format(" {};", text);
+  std::vector<std::string> names;
+  for (const Column& column : view.view->columns) names.push_back(quote_identifier(column.name));
+  return fmt::format(" SELECT * FROM ({}) {} ({});", text, quote_identifier(view.name), fmt::join(names, ", "));
 }
 
 }  // namespace sidedb

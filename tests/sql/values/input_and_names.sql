@@ -10,6 +10,7 @@ SELECT '0'::date; -- error 22008
 SELECT interval 'P0001-02-03T04:05:06', interval '-9223372036854775808 us', interval '@ 1 hour @ 42 minutes';
 SELECT '2.5 seconds 7 milliseconds'::interval; -- error 22007
 SELECT interval '2147483646 months 2147483646 days 9223372036854775806 us' + interval '1 month 1 day 1 us'; -- error 22008
+SELECT interval '-2147483648 days' - interval '-2147483648 days';
 SELECT to_timestamp('2025-05-06 07:08:09.678', 'YYYY-MM-DD HH24:MI:SS.FF' || id), to_timestamp('2025-05-06 07:08 45', 'YYYY-MM-DD HH24:MI TZM') FROM voyages;
 SELECT * FROM generate_series('2025-03-29 00:00+00'::timestamptz, '2025-04-01 00:00+00', '1 day', 'Europe/Oslo');
 
@@ -24,9 +25,9 @@ SELECT json_object_keys(notes) FROM voyages WHERE id = 1; -- error 22P02
 SELECT json_typeof(notes), json_array_length('["\ud800"]') FROM voyages;
 
 -- The names of result columns and of a whole row's fields.
-select (SELECT * FROM (SELECT id FROM voyages WHERE id = 1) s), (SELECT CASE WHEN id = 1 THEN 2 END), (SELECT '2.5'::numeric), (VALUES (id)), (SELECT 1)::text FROM voyages;
-select (SELECT (v.*)::text), (SELECT tons UNION SELECT NULL LIMIT 0), row_to_json(v)::text FROM voyages v (a, b);
-select DISTINCT (SELECT * FROM (SELECT 1 AS one) s), (SELECT * FROM (SELECT 1 AS one) s);
+SELECT (SELECT * FROM (SELECT id FROM voyages WHERE id = 1) s), (SELECT CASE WHEN id = 1 THEN 2 END), (SELECT '2.5'::numeric), (VALUES (id)), (SELECT 1)::text FROM voyages;
+SELECT (SELECT (v.*)::text), (SELECT tons UNION SELECT NULL LIMIT 0), row_to_json(v)::text FROM voyages v (a, b);
+SELECT DISTINCT (SELECT * FROM (SELECT 1 AS one) s), (SELECT * FROM (SELECT 1 AS one) s);
 CREATE TABLE berths (id int, depth int);
 INSERT INTO berths VALUES (1, 2);
 CREATE VIEW berth_documents AS SELECT to_jsonb(b) AS document FROM berths b;
@@ -35,9 +36,9 @@ ALTER TABLE berths RENAME depth TO draft;
 SELECT * FROM berth_documents;
 
 -- A set-returning function runs after DISTINCT ON if the query has ORDER BY and no key reads the function.
-select DISTINCT ON (ship) ship, id, generate_series(1, 2) + tons AS n FROM voyages ORDER BY ship, id;
+SELECT DISTINCT ON (ship) ship, id, generate_series(1, 2) + tons AS n FROM voyages ORDER BY ship, id;
 SELECT DISTINCT ON (ship) ship, generate_series(1, 2) AS n FROM voyages ORDER BY ship, n DESC;
-select DISTINCT ON (ship) ship, unnest(array_agg(id ORDER BY id)) FROM voyages GROUP BY ship ORDER BY ship LIMIT 2;
+SELECT DISTINCT ON (ship) ship, unnest(array_agg(id ORDER BY id)) FROM voyages GROUP BY ship ORDER BY ship LIMIT 2;
 SELECT DISTINCT ON (ship) ship, generate_series(1, 2) FROM voyages;
 
 -- A constant that does not fit its column consumes no sequence value.
