@@ -15,19 +15,21 @@ bool read_small_number(TextCursor& cursor, int64_t maximum, int64_t& number) {
   return (digits.count == 1 || digits.count == 2) && number <= maximum;
 }
 
-// YYYY-MM-DD, also with slashes.
+// YYYY-MM-DD, also with slashes, or YYYYMMDD.
 bool read_iso_date(TextCursor& cursor, int64_t& date) {
-  const Digits year = cursor.read_digits();
+  const Digits first = cursor.read_digits();
   const char separator = cursor.peek_character() == '/' ? '/' : '-';
-  int64_t month = 0;
-  int64_t day = 0;
-  if (year.count != 4 || year.value == 0 || !cursor.consume_character(separator) ||
-      !read_small_number(cursor, 12, month) || month == 0 || !cursor.consume_character(separator) ||
-      !read_small_number(cursor, 31, day))
+  const int64_t year = first.count == 8 ? first.value / 10'000 : first.value;
+  int64_t month = first.value / 100 % 100;
+  int64_t day = first.value % 100;
+  if (first.count != 8 &&
+      (first.count != 4 || !cursor.consume_character(separator) || !read_small_number(cursor, 12, month) ||
+       !cursor.consume_character(separator) || !read_small_number(cursor, 31, day)))
     return false;
-  const absl::CivilDay civil_day(year.value, month, day);
+  if (year == 0 || month == 0 || month > 12) return false;
+  const absl::CivilDay civil_day(year, month, day);
   date = convert_civil_day_to_date(civil_day);
-  return civil_day.day() == day;
+  return civil_day.day() == day && civil_day.month() == month;
 }
 
 // HH:MM[:SS[.fraction]], with up to 6 fractional digits.
@@ -48,16 +50,17 @@ bool read_iso_time(TextCursor& cursor, int64_t& microseconds) {
   return true;
 }
 
-// Z, UTC or a sign with HH[:MM], after an optional space.
+// Z, UTC or a sign with HH[:MM] or HHMM, after an optional space.
 bool read_iso_offset(TextCursor& cursor, int64_t& microseconds) {
   cursor.consume_character(' ');
   if (cursor.consume_character('Z') || cursor.consume_prefix("UTC")) return true;
   const bool is_west = cursor.consume_character('-');
-  int64_t hours = 0;
-  int64_t minutes = 0;
-  if ((!is_west && !cursor.consume_character('+')) || !read_small_number(cursor, 15, hours) ||
-      (cursor.consume_character(':') && !read_small_number(cursor, 59, minutes)))
-    return false;
+  if (!is_west && !cursor.consume_character('+')) return false;
+  const Digits first = cursor.read_digits();
+  const int64_t hours = first.count == 4 ? first.value / 100 : first.value;
+  int64_t minutes = first.count == 4 ? first.value % 100 : 0;
+  if (first.count <= 2 && cursor.consume_character(':') && !read_small_number(cursor, 59, minutes)) return false;
+  if (first.count == 0 || first.count == 3 || first.count > 4 || hours > 15 || minutes > 59) return false;
   microseconds = (hours * 60 + minutes) * (is_west ? -kMicrosecondsPerMinute : kMicrosecondsPerMinute);
   return true;
 }

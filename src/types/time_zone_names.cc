@@ -108,9 +108,9 @@ constexpr std::pair<std::string_view, std::string_view> kVaryingAbbreviations[] 
     {"Pacific/Rarotonga", "CKT"}};
 
 struct Abbreviation {
-  int32_t offset_minutes = 0;
+  TimeZone fixed_zone;  // created once, because that takes a mutex that all threads share
   bool is_daylight_saving = false;
-  std::string_view zone_name;  // in place of the offset
+  std::string_view zone_name;  // in place of fixed_zone
 };
 
 absl::flat_hash_map<std::string_view, Abbreviation> index_abbreviations() {
@@ -118,9 +118,10 @@ absl::flat_hash_map<std::string_view, Abbreviation> index_abbreviations() {
   const auto add_abbreviations = [&](std::string_view names, const Abbreviation& meaning) {
     for (const std::string_view name : absl::StrSplit(names, ' ')) abbreviations.emplace(name, meaning);
   };
-  for (const auto& [minutes, names] : kStandardAbbreviations) add_abbreviations(names, {minutes});
+  for (const auto& [minutes, names] : kStandardAbbreviations)
+    add_abbreviations(names, {absl::FixedTimeZone(minutes * 60)});
   for (const auto& [minutes, names] : kDaylightSavingAbbreviations)
-    add_abbreviations(names, {.offset_minutes = minutes, .is_daylight_saving = true});
+    add_abbreviations(names, {.fixed_zone = absl::FixedTimeZone(minutes * 60), .is_daylight_saving = true});
   for (const auto& [zone_name, names] : kVaryingAbbreviations) add_abbreviations(names, {.zone_name = zone_name});
   return abbreviations;
 }
@@ -158,8 +159,7 @@ std::optional<NamedTimeZone> find_time_zone_abbreviation(std::string_view name) 
   const auto found = kAbbreviations.find(absl::AsciiStrToUpper(name));
   if (found == kAbbreviations.end()) return std::nullopt;
   const Abbreviation& meaning = found->second;
-  if (meaning.zone_name.empty())
-    return NamedTimeZone{absl::FixedTimeZone(meaning.offset_minutes * 60), "", meaning.is_daylight_saving};
+  if (meaning.zone_name.empty()) return NamedTimeZone{meaning.fixed_zone, "", meaning.is_daylight_saving};
   const Result<TimeZone> time_zone = load_time_zone(meaning.zone_name);
   return time_zone ? std::optional(NamedTimeZone{*time_zone, found->first}) : std::nullopt;
 }
