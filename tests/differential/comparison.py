@@ -2,6 +2,7 @@
 
 import dataclasses
 import enum
+import re
 from collections import Counter
 
 from psycopg import pq
@@ -83,6 +84,7 @@ class Comparison:
         self.primary = primary
         self.scan = scan
         self.scan_settings = []
+        self.user_settings = []  # the SET statements of names with a dot, which pg_settings does not list
         self.has_uncommitted_writes = False
 
     def is_connected(self):
@@ -113,7 +115,7 @@ class Comparison:
                 run_statement(connection, "ROLLBACK")
 
     def copy_settings_to_scan(self):
-        settings = run_statement(self.reference, SETTING_COMMANDS_QUERY).rows
+        settings = run_statement(self.reference, SETTING_COMMANDS_QUERY).rows + self.user_settings
         if settings != self.scan_settings:
             for command in [b"RESET ALL", *(row[0] for row in settings)]:
                 run_statement(self.scan, command.decode())
@@ -125,6 +127,8 @@ class Comparison:
             outcomes = {"primary": run_recoverably(self.primary, statement)}
         expected = self.run_on_reference(statement, outcomes["primary"])
         self.align_transactions()
+        if re.match(r"(re)?set\s+\w+\.", statement.text, re.IGNORECASE) and not outcomes["primary"].sqlstate:
+            self.user_settings.append((statement.text.encode(),))
         is_query = statement.is_read_only_query()
         is_write = not (is_query or statement.is_transaction_control() or statement.list_words()[:1] == ["set"])
         self.has_uncommitted_writes |= is_write and not outcomes["primary"].sqlstate
