@@ -82,9 +82,9 @@ void EmptyRanges::add_range(const EmptyRange& range, std::span<const std::string
 }
 
 void EmptyRanges::remove_key(std::string_view key) {
-  auto stored = ranges_.upper_bound(key);
-  if (stored == ranges_.begin() || !(--stored)->second.ends_after(key)) return;
-  const auto removed = ranges_.extract(stored);
+  const auto next = ranges_.upper_bound(key);
+  if (next == ranges_.begin() || !std::prev(next)->second.ends_after(key)) return;
+  const auto removed = ranges_.extract(std::prev(next));
   marks_.erase(key);
   StoredRange known = removed.mapped();
   const auto keep_part = [&](const KeyRange& keys) {
