@@ -109,8 +109,7 @@ Task<Result<RowPointer>> Session::lock_row(MapId map, std::string_view key, Lock
     co_return std::move(newest.row);
   }
   // A serializable transaction that has found key free must not be told that it is a duplicate.
-  if (ignore_snapshot && !(reads_ && reads_->contains_key(map, key)) && (newest.row || mode == RowLockMode::kKeyShare))
-    co_return std::move(newest.row);
+  if (ignore_snapshot && !(reads_ && reads_->contains_key(map, key))) co_return std::move(newest.row);
   co_return co_await resolve_concurrent_update(map, key, std::move(newest.row),
                                                ignore_snapshot ? RowLockMode::kUpdate : mode);
 }

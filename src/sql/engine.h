@@ -162,7 +162,6 @@ class EngineSession {
   //
   // With a transaction snapshot, a version after it is kSerializationFailure, unless ignore_snapshot is set (for
   // constraint checks). kKeyShare then fails only if the row was deleted or relocated, and returns the snapshot's row.
-  // The other modes always fail if the snapshot's row was deleted, because one key cannot show both it and a new row.
   virtual Task<Result<RowPointer>> lock_row(MapId map, std::string_view key, LockWaitPolicy policy,
                                             bool ignore_snapshot, RowLockMode mode = RowLockMode::kUpdate) = 0;
   // Writes row, or a tombstone if it is null. For a table's map key is locked, in a mode that allows the write; an

@@ -46,7 +46,7 @@ class RowInserter {
       SIDEDB_CO_ASSIGN(const RowPointer row, co_await context_.get_engine().read_row(target_.table->id, proposed.key));
       if (row) co_return KeyedRow{};
     }
-    SIDEDB_CO_ASSIGN(RowPointer existing_row, co_await writer_.lock_key(proposed.key, true));
+    SIDEDB_CO_ASSIGN(RowPointer existing_row, co_await writer_.lock_new_key(proposed.key));
     if (existing_row) {
       if (!conflict_clause_.is_primary_key_arbiter) co_return writer_.make_duplicate_key_error(*proposed.row);
       KeyedRow existing{proposed.key, std::move(existing_row)};

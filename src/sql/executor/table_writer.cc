@@ -66,6 +66,15 @@ Task<Result<RowPointer>> TableWriter::lock_key(std::string_view key, bool ignore
   return lock_row_with_timeout(*context_.session, table_.id, key, RowLockMode::kNoKeyUpdate, ignore_snapshot);
 }
 
+Task<Result<RowPointer>> TableWriter::lock_new_key(std::string_view key) {
+  if (!has_transaction_snapshot(context_.session->transaction.isolation_level)) return lock_key(key, true);
+  return [](TableWriter& writer, std::string_view new_key) -> Task<Result<RowPointer>> {
+    Result<RowPointer> newest_row = co_await writer.lock_key(new_key, true);
+    if (!newest_row || *newest_row) co_return newest_row;
+    co_return co_await writer.lock_key(new_key, false);
+  }(*this, key);
+}
+
 Error TableWriter::make_duplicate_key_error(std::string_view row) {
   if (const Status status = reference_.decode_row(row, cells_); !status) return status.get_error();
   return make_unique_error(table_, table_.primary_key_name,
@@ -85,7 +94,7 @@ Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const Ro
   if (new_row.key != old_row.key) {
     SIDEDB_CO_TRY(
         co_await lock_row_with_timeout(*context_.session, table_.id, old_row.key, RowLockMode::kUpdate, true));
-    SIDEDB_CO_ASSIGN(const RowPointer existing_row, co_await lock_key(new_row.key, true));
+    SIDEDB_CO_ASSIGN(const RowPointer existing_row, co_await lock_new_key(new_row.key));
     if (existing_row) {
       rejected_row_ = new_row.row;
       co_return make_duplicate_key_error(*new_row.row);

@@ -29,6 +29,9 @@ class TableWriter {
   // Locks key for an insert or an update, and returns its newest row. Only a check for uniqueness may ignore the
   // snapshot.
   Task<Result<RowPointer>> lock_key(std::string_view key, bool ignore_snapshot);
+  // Locks key for a new row, and returns its newest row. kSerializationFailure if it has none but the transaction's
+  // snapshot has one, because a key cannot show both that row and the new one.
+  Task<Result<RowPointer>> lock_new_key(std::string_view key);
   Error make_duplicate_key_error(std::string_view row);
 
   // Either row may be null; their keys are locked. If the table has constraints, TableConstraints::prepare_write()
