@@ -7,8 +7,8 @@
 #include <duckdb/main/client_context_state.hpp>
 
 #include "duckdb_adapter/errors.h"
-#include "runtime/environment.h"
 #include "runtime/file_system.h"
+#include "runtime/system_environment.h"
 
 namespace sidedb {
 namespace {
@@ -130,7 +130,7 @@ class SpillFileSystem final : public duckdb::LocalFileSystem {
     const UsagePointer usage = get_current_usage();
     const bool is_small_query = usage && (usage->spilled_bytes += size_bytes) < kSmallSpillBytes;
     const uint64_t overdraft_bytes = is_small_query ? std::min(kOverdraftBytes, reserved_disk_bytes_ / 8) : 0;
-    const uint64_t free_bytes = get_or_throw(file_system_.get_free_bytes(directory_));
+    const uint64_t free_bytes = get_or_throw(get_system_file_system().get_free_bytes(directory_));
     if (free_bytes + overdraft_bytes < reserved_disk_bytes_ + size_bytes) {
       throw_error(make_error(ErrorCode::kDiskFull,
                              "the query cannot spill: directory {} has {} bytes free; reserved_disk_bytes is {}",
@@ -140,7 +140,6 @@ class SpillFileSystem final : public duckdb::LocalFileSystem {
   }
 
  private:
-  sidedb::FileSystem& file_system_ = get_environment().get_file_system();
   const std::string directory_;
   const uint64_t reserved_disk_bytes_;
 };
