@@ -84,6 +84,18 @@ two runs (3 to 31 s) reflect the other work; CPU is comparable.
 Refreshes of 60,000 rows under `replace`, `keep-newer` and `update` took 1.2, 1.0 and 2.6 s, against 0.4, 0.5 and 1.5 s
 without the constraints (one run each). Each was published at its first attempt, and delayed each client at most once.
 
+With the checks of only what changed, on a machine at a load average of 60 to 100, one run each unless stated:
+
+| Case | First release, on another machine load | Now |
+| --- | --- | --- |
+| 100 concurrent loads of 100 rows into 1 million, with UNIQUE | 2 published in 60 s | All, in 13.3 and 12.5 s |
+| 1 million rows beside a load of one row about every 2 s | Not published in 90 s | 70 s; 105 s alone, throttled by the other work |
+| The publish step of 50,000 rows beside 1,000 bookings/s, with UNIQUE and three foreign keys | Up to 78 s, for 500,000 rows | 0.23 to 0.33 s in four runs |
+
+**Wrong guess:** that the repeated checks were the only cause in the first case. Without them it was still 2 of 100, but
+all in 5.5 s with `disable_isolation`. Each lookup of a loader read its page past the cache, and waited for a turn at
+the disk. Loads of up to 4,096 rows now read through the page cache.
+
 ## Not done
 
 - Parents are looked up per batch of up to 131,072 rows, so each batch may read much of a large parent table. Shuffling

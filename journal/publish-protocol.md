@@ -124,8 +124,14 @@ three policies, two concurrent drivers and caches from 0 bytes up. 1,500 seeds p
 and a scenario test one more. The other three needed tests of their own: a check left over from an abandoned attempt, an
 absence inferred from the greatest key that hides a tombstone, and a commit seen half-stored by another thread.
 
+With the short holds, half of the model's loaded rows equal the current ones, and two seeds in seven use the long hold.
+Five more deliberate bugs were tried: a longer hold, a changed row that does not conflict, a small publish that other
+loads do not check, the load's stamp on a locked row, and no admission of a holder's blockers. The last needed a new
+test. The history checker needed no change, because the promises are the same.
+
 ## Not done
 
 - A cache that cannot be checked within `publish_warmup_ms` loses its colder entries. At the measured rate the default
   covers 100,000 to 370,000 entries.
-- The warm-up is part of a load's duration. Starting it during the upload would hide it.
+- The warm-up is part of a load's duration. It needs the key filters of the finished segments, so hiding it would take
+  probes of each partition as it is uploaded, and cache entries that are checked against several loads.

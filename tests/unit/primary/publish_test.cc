@@ -342,36 +342,28 @@ TEST(PublishTest, LoadThatALargePublishOutdatesPrecedesTheNextLargeOne) {
 TEST(PublishTest, TransactionThatAHolderWaitsForIsNotHeldBack) {
   simulate_engine(
       [](EngineFixture& fixture) -> Task<> {
-        // In every round the holder of a loaded key waits for a transaction that then locks another loaded key.
-        bool is_done = false;
-        const auto run_rounds = [&](std::string name) -> Task<Ok> {
-          const SessionPointer holder = fixture.get_engine().create_session();
-          const SessionPointer blocker = fixture.get_engine().create_session();
-          while (!is_done) {
-            for (EngineSession* session : {holder.get(), blocker.get()}) {
-              session->begin_transaction();
-              session->begin_statement();
-            }
-            co_await lock_text(*blocker, name, kSecondTable);
-            co_await lock_text(*holder, name + "1");
-            const Future<std::string> wait = start_task(lock_text(*holder, name, kSecondTable));
-            co_await sleep_for(50ms);
-            co_await lock_text(*blocker, name + "2");
-            co_await sleep_for(20ms);
-            blocker->rollback();
-            co_await wait;
-            holder->rollback();
-          }
-          co_return Ok{};
-        };
-        const Future<> first = start_task(run_rounds("a"));
-        co_await sleep_for(25ms);
-        const Future<> second = start_task(run_rounds("b"));
-        const std::map<std::string, std::string> rows = {{"a1", "1"}, {"a2", "1"}, {"b1", "1"}, {"b2", "1"}};
-        EXPECT_LT(co_await measure_publish(fixture, co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)), 1s);
-        is_done = true;
-        co_await first;
-        co_await second;
+        const SessionPointer holder = fixture.begin_session();
+        const SessionPointer blocker = fixture.begin_session();
+        co_await lock_text(*holder, "a");
+        co_await lock_text(*blocker, "b");
+        const std::map<std::string, std::string> rows = {{"a", "loaded"}, {"b", "loaded"}};
+        const auto publish =
+            start_task(fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)));
+        EXPECT_TRUE(co_await stays_pending(publish));
+        // After this long transaction, the session's next lock on a loaded key is held back.
+        blocker->rollback();
+        blocker->begin_transaction();
+        blocker->begin_statement();
+        co_await lock_text(*blocker, "x", kSecondTable);
+        const Future<std::string> held_lock = start_task(lock_text(*blocker, "b"));
+        EXPECT_TRUE(co_await stays_pending(held_lock));
+        const Future<std::string> holder_lock = start_task(lock_text(*holder, "x", kSecondTable));
+        EXPECT_FALSE(co_await stays_pending(held_lock));
+        co_await held_lock;
+        blocker->rollback();
+        co_await holder_lock;
+        holder->rollback();
+        EXPECT_TRUE(co_await publish);
       },
       {.publish_long_hold_ms = 5000});
 }
