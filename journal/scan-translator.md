@@ -144,8 +144,15 @@ row executor. Two more methods are replaced in `duckdb_library.cc`: the comparis
 detection of correlation, which took every operator above a `WITH` reference for correlated.
 
 **Ordered aggregates.** With `ORDER BY`, DuckDB gives each group of more than 16 rows a buffer of 2,048, so 100,000 groups
-of 20 rows exhausted 4 GiB. They are now collected unordered, each with a sort key, and sorted per list. The test runs
-them in 1 GiB. A correlated `ARRAY(SELECT ... ORDER BY ...)` still uses DuckDB's form.
+of 20 rows exhausted 4 GiB. They are now collected unordered, each with a sort key, and the routine sorts each
+list. The test runs them in 1 GiB; the lists cannot spill. A correlated `ARRAY(SELECT ... ORDER BY ...)` still uses DuckDB's
+form. CPU seconds for a million rows, from single runs on a busy machine:
+
+| Sorted by | `string_agg`, 100 groups | 200,000 groups | `array_agg`, 100 groups | 200,000 groups |
+| --- | --- | --- | --- | --- |
+| DuckDB's `ORDER BY` | 0.26 | 0.97 | 0.12 | 0.21 |
+| `list_sort` | 0.66 | 0.75 | 0.25 | 0.29 |
+| The routine (chosen) | 0.37 | 0.51 | 0.11 | 0.19 |
 
 **NaN in `numeric(p, s)`** (`nan_handling.h`).
 
@@ -158,6 +165,20 @@ them in 1 GiB. A correlated `ARRAY(SELECT ... ORDER BY ...)` still uses DuckDB's
 **Found by `test_random_shapes.py`,** which uses small integers so that conditions match often: the `WITH` fault above (1
 of 80 queries), and an internal error of `sum(x) OVER ()` in 3% of its runs when a thread had no rows. Such a window now
 has a constant partition key.
+
+With the fixes, 69,000 random queries had one difference, in which PostgreSQL 17 sorts the NULL of a `CUBE` key wrongly.
+The generator favors rare shapes: DuckDB ran about 60% of them, and 8% were refused.
+
+**Cost.** `EXPLAIN` of the six analyst queries and of the 22 TPC-H queries has the same text as before. The worker's CPU
+milliseconds for other shapes, on 480,000 line items, as medians of five alternating runs on a busy machine:
+
+| Query | Before | After |
+| --- | --- | --- |
+| `sum(a * b) FILTER (...)` | 35 | 37 |
+| All rows with two numeric columns, including the search for NaN | 69 | 68 |
+| `EXISTS` with `=` and `<>`, and no other filter | 38 | 56 |
+| `sum(x) OVER ()` | 6 | 26 |
+| A correlated `sum` with `HAVING` for each order, now on the row executor | 105 | 646 |
 
 Wrong guess: that optimizer extensions in the `DBConfig` of the constructor are used. DuckDB does not copy them, so the
 first version ran without filter pushdown, and only the test of join filters showed it.

@@ -3,6 +3,7 @@
 #include <deque>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <numeric>
 
 #include <absl/container/flat_hash_set.h>
 #include "duckdb_adapter/errors.h"
@@ -116,11 +117,22 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
     duckdb::ListVector::SetListSize(result, size);
   }
 
-  // Replaces arguments_ by the values of all entries of a list.
-  void read_entries(duckdb::list_entry_t list) {
+  void sort_entries(const auto* keys) {
+    std::ranges::stable_sort(entry_order_, [&](size_t left, size_t right) { return keys[left] < keys[right]; });
+  }
+
+  // Replaces arguments_ by the values of all entries of a list. sort_keys may be null.
+  void read_entries(duckdb::list_entry_t list, duckdb::Vector* sort_keys) {
     arguments_.clear();
+    entry_order_.resize(list.length);
+    std::iota(entry_order_.begin(), entry_order_.end(), list.offset);
+    if (sort_keys != nullptr && sort_keys->GetType() == duckdb::LogicalType::BIGINT) {
+      sort_entries(duckdb::FlatVector::GetData<int64_t>(*sort_keys));
+    } else if (sort_keys != nullptr) {
+      sort_entries(duckdb::FlatVector::GetData<duckdb::string_t>(*sort_keys));
+    }
     absl::flat_hash_set<std::string> keys;
-    for (size_t entry = list.offset; entry < list.offset + list.length; ++entry) {
+    for (const size_t entry : entry_order_) {
       std::string key;
       for (size_t i = 0; i < readers_.size(); ++i) {
         arguments_.push_back(readers_[i].read_value(entry));
@@ -139,13 +151,17 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
     entries.Flatten(entry_count);
     readers_.clear();
     const size_t argument_count = expression_.arguments.size();
+    const bool has_fields = entries.GetType().id() == duckdb::LogicalTypeId::STRUCT;
     for (size_t i = 0; i < argument_count; ++i)
-      readers_.emplace_back(argument_count == 1 ? entries : *duckdb::StructVector::GetEntries(entries)[i], entry_count);
+      readers_.emplace_back(has_fields ? *duckdb::StructVector::GetEntries(entries)[i] : entries, entry_count);
+    duckdb::Vector* sort_keys = nullptr;
+    if (has_fields && duckdb::StructVector::GetEntries(entries).size() > argument_count)
+      sort_keys = duckdb::StructVector::GetEntries(entries).back().get();
     for (size_t row = 0; row < row_count; ++row) {
       check_interrupt();
       Value value;
       if (!duckdb::FlatVector::IsNull(lists, row)) {
-        read_entries(duckdb::FlatVector::GetData<duckdb::list_entry_t>(lists)[row]);
+        read_entries(duckdb::FlatVector::GetData<duckdb::list_entry_t>(lists)[row], sort_keys);
         value = get_or_throw(expression_.function->aggregate->collect({arguments_, expression_, context_}));
       }
       write_value(result, row, value);
@@ -158,6 +174,7 @@ class RoutineEvaluator : public duckdb::FunctionLocalState {
   ExecutionContext context_;
   std::deque<ValueReader> readers_;
   std::vector<Value> arguments_;
+  std::vector<size_t> entry_order_;
 };
 
 duckdb::unique_ptr<duckdb::FunctionLocalState> create_evaluator(duckdb::ExpressionState& /*state*/,

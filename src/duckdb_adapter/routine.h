@@ -8,7 +8,8 @@
 namespace sidedb {
 
 // A set-returning function yields a LIST of STRUCTs of its columns and their ordinality. A collecting aggregate takes a
-// LIST of the values of its argument, or of STRUCTs of several.
+// LIST of the values of its argument, or of STRUCTs of several. A further field of those is the result of DuckDB's
+// create_sort_key(), by which the routine sorts the entries.
 struct Routine {
   ExpressionPointer expression;  // slot i is argument i
   std::vector<duckdb::LogicalType> argument_types;

@@ -258,6 +258,7 @@ void report_decimal_scans(duckdb::OptimizerExtensionInput& input, duckdb::unique
   }
   if (binding.progress->columns.empty()) return;
   std::vector<ColumnBounds> bounds;
+  bounds.reserve(scan.table_filters.filters.size());
   for (const auto& [position, filter] : scan.table_filters.filters)
     bounds.push_back(compute_filter_bounds(table.columns[position], *filter).bounds);
   binding.progress->table = binding.table;

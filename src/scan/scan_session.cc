@@ -129,7 +129,7 @@ class ScanSession final : public BaseSession {
     statement.time_zone = get_connection().get_settings().get_time_zone();
     BindOptions options{statement.time_zone, statement.parameter_types};
     options.search_path = &get_connection().get_settings().get_search_path();
-    SIDEDB_ASSIGN(const auto plan, plan_statement(statement.get_node(), catalog, options));
+    SIDEDB_ASSIGN(PlanPointer plan, plan_statement(statement.get_node(), catalog, options));
     if (!plan->writing_command.empty()) return make_read_only_error(plan->writing_command);
     return plan;
   }

@@ -38,9 +38,10 @@ SnapshotRowReader::~SnapshotRowReader() {
 Task<Result<RowBatch>> SnapshotRowReader::read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) {
   if (range.is_empty()) co_return RowBatch{};
   MapState& state = maps_[map];
-  if (!state.rows && row_limit < kMinimumSequentialRows && state.search_count != UINT64_MAX &&
-      ++state.search_count > kMinimumSearchesBeforeCopy + snapshot_->estimate_row_count(map) / kCopiedRowsPerRequest) {
-    state.search_count = UINT64_MAX;  // one attempt only
+  if (row_limit < kMinimumSequentialRows) ++state.search_count;
+  if (!state.has_tried_copy &&
+      state.search_count > kMinimumSearchesBeforeCopy + snapshot_->estimate_row_count(map) / kCopiedRowsPerRequest) {
+    state.has_tried_copy = true;
     SIDEDB_CO_TRY(co_await copy_map(map, state));
   }
   if (state.rows) co_return search_rows(*state.rows, range, direction, row_limit);

@@ -31,6 +31,7 @@ class SnapshotRowReader final : public RangeReader {
  private:
   struct MapState {
     uint64_t search_count = 0;
+    bool has_tried_copy = false;
     std::optional<std::vector<KeyedRow>> rows;  // all of them, in key order
     uint64_t size_bytes = 0;                    // taken from budget_
   };

@@ -27,8 +27,8 @@ DUCKDB_QUERIES = [
     # Window frames
     "SELECT id, sum(weight) OVER (ORDER BY dock RANGE BETWEEN 1 PRECEDING AND 0 PRECEDING) FROM crates",
     "SELECT id, sum(weight) OVER (ORDER BY dock::numeric(3,1) RANGE BETWEEN 0.0 FOLLOWING AND 2 FOLLOWING) FROM crates",
-    "SELECT id, count(*) OVER (ORDER BY date '2020-01-01' + dock RANGE BETWEEN '0 days' FOLLOWING AND '1 day' FOLLOWING)"
-    " FROM crates",
+    "SELECT id, count(*) OVER (ORDER BY date '2020-01-01' + dock"
+    " RANGE BETWEEN '0 days' FOLLOWING AND '1 day' FOLLOWING) FROM crates",
     "SELECT id, sum(weight) OVER (PARTITION BY dock, dock), sum(weight) OVER (PARTITION BY dock, slot) FROM crates",
     "SELECT c.id, count(*) OVER (PARTITION BY c.dock, d.id), count(*) OVER (PARTITION BY c.dock, c.slot)"
     " FROM crates c JOIN docks d ON c.dock = d.id",
@@ -66,7 +66,8 @@ DUCKDB_QUERIES = [
     "SELECT id, coalesce(nullif(id, 1), 9 / slot), coalesce(weight, 9 / slot) FROM crates",
     "SELECT id, CASE WHEN slot > 0 THEN weight / slot IN (1, 2, 3, 4, 5, 6, 7, 20) END FROM crates",
     "SELECT id, coalesce(weight, (SELECT i.weight FROM crates i WHERE i.dock = o.dock)) FROM crates o",
-    "SELECT id, CASE WHEN id > 9 THEN (SELECT id FROM docks) ELSE (SELECT id FROM docks WHERE id = dock) END FROM crates",
+    "SELECT id, CASE WHEN id > 9 THEN (SELECT id FROM docks) ELSE (SELECT id FROM docks WHERE id = dock) END"
+    " FROM crates",
     "SELECT id, CASE WHEN id > 4 THEN (SELECT id FROM docks) END FROM crates",
     # Ordered input
     f"SELECT k, md5(array_agg(n)::text), md5(string_agg(n::text, ',')) FROM {DESCENDING} GROUP BY k",
@@ -122,7 +123,8 @@ ROW_EXECUTOR_QUERIES = [
     f"SELECT count(*) > 0 {DRAWS} WHERE random() < 0.4 AND random() > 0.6",
     f"SELECT sum(random()) = sum(random()) {DRAWS}",
     # Its reads: more rows than the primary's budget, backward, and by key and index often enough to copy the maps.
-    "SELECT count(*), sum((SELECT sum(i.id) FROM serials i WHERE i.id IN (s.id + 1, s.id + 2) HAVING true)) FROM serials s",
+    "SELECT count(*), sum((SELECT sum(i.id) FROM serials i WHERE i.id IN (s.id + 1, s.id + 2) HAVING true))"
+    " FROM serials s",
     "SELECT sum((SELECT max(id) FROM serials WHERE bucket = n % 120 AND id < n * 20 HAVING true))"
     " FROM generate_series(1, 3000) n",
     "SELECT (SELECT id FROM serials ORDER BY id DESC LIMIT 1 OFFSET 3000) FROM pg_namespace WHERE nspname = 'public'",
@@ -224,11 +226,17 @@ def test_row_executor_reads_the_snapshot_and_obeys_timeouts(cluster, connections
 
 
 @pytest.mark.parametrize(
-    "aggregate", ["length(string_agg('port' || n % 7, ',' ORDER BY n))", "(array_agg(n ORDER BY -n))[2]"]
+    ("aggregate", "expected"),
+    [
+        ("string_agg((n / 100000)::text, '' ORDER BY n)", "".join(map(str, range(20)))),
+        ("(array_agg((n / 100000)::text ORDER BY -n))[2]", "18"),
+    ],
 )
-def test_ordered_aggregate_of_many_groups_fits_in_memory(connections, aggregate):
-    groups = f"SELECT {aggregate} AS value FROM generate_series(1, 2000000) n GROUP BY n % 100000"
-    assert_same_outcome(connections, f"SELECT sum(value) FROM ({groups}) s")
+def test_ordered_aggregate_of_many_groups_fits_in_memory(connections, aggregate, expected):
+    groups = f"SELECT {aggregate} AS value FROM generate_series(0, 1999999) n GROUP BY n % 100000"
+    assert connections[0].execute(f"SELECT value, count(*) FROM ({groups}) s GROUP BY 1").fetchall() == [
+        (expected, 100000)
+    ]
 
 
 def test_nan_in_scaled_numeric_column(cluster, postgres, connections):

@@ -1,4 +1,4 @@
-"""Seeded random joins, subqueries, frames and limits give PostgreSQL's rows, on several threads and connections at once.
+"""Seeded random joins, subqueries, frames and limits give PostgreSQL's rows, on concurrent threads and connections.
 
 SIDEDB_QUERY_SEEDS=100 runs more seeds, and SIDEDB_FIRST_QUERY_SEED=1000 other ones.
 """

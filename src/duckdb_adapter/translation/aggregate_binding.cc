@@ -225,16 +225,15 @@ ExpressionPointer ScanBinder::make_collecting_aggregate(const Function& function
     inputs.push_back(clauses.builder.add_argument(argument));
     if (clauses.is_distinct) clauses.ordering.push_back({write_sort_key(inputs.back()), " ASC NULLS LAST"});
   }
-  const std::string entry = fmt::format("{}({})", inputs.size() == 1 ? "" : "row", join_fragments(inputs));
-  std::string list = fmt::format("list({}){}", entry, clauses.sql);
-  // The lists are sorted afterwards: with ORDER BY, DuckDB reserves 2,048 rows for each group that has more than 16.
+  // The routine sorts each list: with ORDER BY, DuckDB reserves 2,048 rows for each group that has more than 16.
   if (!clauses.ordering.empty()) {
     const std::string keys = absl::StrJoin(clauses.ordering, ", ", [](std::string* output, const SortKeyText& key) {
       *output += fmt::format("{}, '{}'", key.sql, key.direction.substr(1));
     });
-    list = fmt::format("list_transform(list_sort(list(row(create_sort_key({}), {})){}), lambda pair: pair[2])", keys,
-                       entry, clauses.sql);
+    inputs.push_back({fmt::format("create_sort_key({})", keys)});
   }
+  const std::string list =
+      fmt::format("list({}({})){}", inputs.size() == 1 ? "" : "row", join_fragments(inputs), clauses.sql);
   const Fragment result = context_.writer.write_collection(function, arguments, list, clauses.is_distinct);
   return clauses.builder.add_slot({clauses.kind, result}, {result.type.id});
 }

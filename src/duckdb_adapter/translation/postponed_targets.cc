@@ -33,6 +33,7 @@ Subquery project_postponed_targets(TranslationContext& context, std::vector<Targ
                                    const Subquery& sorted_rows, std::string_view row_limits) {
   const Relation input = context.make_relation(sorted_rows);
   std::vector<Projection> columns;
+  columns.reserve(input.columns.size());
   for (const Target& column : input.columns) columns.push_back({column.expression, columns.size()});
   for (Target& output : outputs) output.expression = inline_projections(output.expression, columns);
   return context.project_targets(outputs, fmt::format("{}{}", input.sql, row_limits));

@@ -80,10 +80,9 @@ std::optional<std::string> ScanBinder::bind_frame_offset(const ParseNode& node, 
     if (!offset || (!offset->is_null() && is_zero_offset(type, *offset))) return std::nullopt;
     if (!offset->is_null() && !is_range && offset->get_integer() >= 0)
       return std::to_string(std::min(offset->get_integer(), kMaximumRowOffset));
-    if (const auto sql = !offset->is_null() && is_range
-                             ? write_range_offset(*offset, *sort_key, context_.writer.is_in_utc())
-                             : std::nullopt)
-      return *sql;
+    if (auto sql = !offset->is_null() && is_range ? write_range_offset(*offset, *sort_key, context_.writer.is_in_utc())
+                                                  : std::nullopt)
+      return sql;
   }
   throw_unsupported_error(fmt::format("this frame offset for a key of type {}", format_type_name(key_type)));
 }
