@@ -262,7 +262,11 @@ class ScanSession final : public BaseSession {
 
   std::map<std::string_view, Value> list_session_functions(const TableSource& snapshot) {
     SessionContext& connection = get_connection();
-    const Schema* schema = find_current_schema(snapshot.get_catalog(), connection.get_settings().get_search_path());
+    const SearchPath& path = connection.get_settings().get_search_path();
+    const auto schema = std::ranges::find_if(path, [&](const std::string& name) {
+      return name == kCatalogSchemaName || name == kInformationSchemaName ||
+             snapshot.get_catalog().find_schema(name) != nullptr;
+    });
     const Value transaction_time = Value::make_integer(get_transaction().start_timestamp);
     const std::string server_version = connection.get_settings().get_setting("server_version")->value;
     return {
@@ -274,7 +278,7 @@ class ScanSession final : public BaseSession {
         {"current_user", Value::make_string(get_authorization().get_current_user_name())},
         {"session_user", Value::make_string(get_authorization().get_session_user_name())},
         {"current_database", Value::make_string(connection.get_startup_request().database)},
-        {"current_schema", schema == nullptr ? Value() : Value::make_string(schema->name)},
+        {"current_schema", schema == path.end() ? Value() : Value::make_string(*schema)},
         {"pg_backend_pid", Value::make_integer(connection.get_process_id())},
         {"pg_is_in_recovery", Value::make_boolean(true)}};
   }

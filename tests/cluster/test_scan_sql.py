@@ -88,6 +88,7 @@ TABLE_QUERIES = [
     " WHERE i % 2 <> ANY (SELECT 1 FROM generate_series(1, 999) j WHERE j > k)",
     "SELECT word || substring('' FROM 'a'), -CASE WHEN now() IS NULL THEN 1.5 END FROM {table}",
     "SELECT missing FROM {table}",
+    "SELECT string_agg(DISTINCT code::text, ',' ORDER BY code) FROM {table}",
     "SELECT t IN (ROW(1, 2)) FROM (SELECT big, big AS copy FROM {table} WHERE id = 3) t",
     "WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT (SELECT n FROM t)) TABLE t",
     "SELECT id, count(*) FROM {table}",
@@ -233,6 +234,11 @@ def test_binary_parameters_and_results(connections):
     query = query.replace("*", ", ".join(name for name in COLUMN_LITERALS if name != "single"))
     actual, expected = (connection.execute(query, parameters, binary=True).fetchall() for connection in connections)
     assert actual == expected
+
+
+def test_current_schema_may_be_a_system_schema(connections):
+    query = "SET LOCAL search_path = missing, pg_catalog, public; SELECT current_schema"
+    assert_same_outcome(connections, run_simple_query, query)
 
 
 def test_session_time_zone(connections):

@@ -131,8 +131,12 @@ ScanBinder::CallClauses ScanBinder::bind_call_clauses(const PgQuery__FuncCall& c
   };
   for (const ParseNode* node : call.agg_within_group != 0 ? ParseNodeList() : SIDEDB_NODE_LIST(call, agg_order)) {
     const ExpressionPointer key = bind_value(*node->sort_by->node);
-    if (clauses.is_distinct &&
-        std::ranges::none_of(arguments, [&](const auto& argument) { return are_expressions_equal(*argument, *key); })) {
+    // arguments have been coerced, which hides a cast that changes no value.
+    const auto is_key = [&](const ParseNode* argument_node) {
+      const ExpressionPointer argument = bind_value(*argument_node);
+      return argument->type == key->type && are_expressions_equal(*argument, *key);
+    };
+    if (clauses.is_distinct && std::ranges::none_of(SIDEDB_NODE_LIST(call, args), is_key)) {
       throw_error({ErrorCode::kInvalidColumnReference,
                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"});
     }
