@@ -31,6 +31,7 @@ UNSUPPORTED_STATEMENTS = {
     'CREATE TABLE u (a text COLLATE "POSIX")': "POSIX",
     "CREATE TABLE pg_temp.u (a int)": "TEMPORARY",
     "SET search_path = pg_temp, public": "pg_temp",
+    "VACUUM (ONLY_DATABASE_STATS) t": "only_database_stats",
     "SELECT xmin FROM t": "xmin",
     "SELECT current_time": "time",
 }

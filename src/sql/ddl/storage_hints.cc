@@ -39,7 +39,7 @@ Status check_storage_option(std::string_view name, std::string_view value) {
   if (!absl::StrContains(name, "vacuum_"))
     return make_error(ErrorCode::kInvalidParameterValue, "unrecognized parameter \"{}\"", name);
   double number = 0;
-  return absl::SimpleAtod(value, &number) ? Status(Ok{}) : make_value_error();
+  return absl::SimpleAtod(value, &number) && number >= -1 ? Status(Ok{}) : make_value_error();
 }
 
 Result<std::string> get_option_value(const PgQuery__DefElem& parameter) {

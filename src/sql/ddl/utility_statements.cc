@@ -43,6 +43,11 @@ Task<Status> set_constraint_timing(DdlContext& context, const PgQuery__Constrain
 
 Task<Status> vacuum_tables(DdlContext& context, const PgQuery__VacuumStmt& statement) {
   if (statement.is_vacuumcmd != 0) SIDEDB_CO_TRY(context.check_outside_block("VACUUM"));
+  constexpr std::string_view kRefusedOptions[] = {"buffer_usage_limit", "only_database_stats", "process_toast"};
+  for (const ParseNode* node : SIDEDB_NODE_LIST(statement, options)) {
+    if (const std::string_view name = node->def_elem->defname; std::ranges::count(kRefusedOptions, name) != 0)
+      co_return make_unsupported_error(fmt::format("the option {} of VACUUM or ANALYZE", name));
+  }
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, rels)) {
     SIDEDB_CO_ASSIGN(const QualifiedName name, read_relation_name(*node->vacuum_relation->relation));
     const CatalogRelation relation = find_relation(*context.get_catalog(), name, context.get_search_path());

@@ -17,6 +17,7 @@ ALTER TABLE hinted ALTER code DROP NOT NULL -- error 42P16
 ALTER TABLE hinted REPLICA IDENTITY USING INDEX hinted_id_id1_idx -- error 42809
 ALTER TABLE hinted CLUSTER ON missing -- error 42704
 ALTER TABLE hinted SET (fillfactor = 2) -- error 22023
+ALTER TABLE hinted SET (autovacuum_analyze_scale_factor = -10) -- error 22023
 ALTER TABLE hinted RESET (fillfactor = 20) -- error 42601
 ALTER TABLE hinted ALTER note SET COMPRESSION missing -- error 22023
 CREATE UNIQUE INDEX hinted_descending ON hinted (id DESC)

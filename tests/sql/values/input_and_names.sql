@@ -56,3 +56,6 @@ SET effective_cache_size = 1024;
 SELECT current_setting('enable_memoize'), current_setting('work_mem'), current_setting('effective_cache_size');
 SET work_mem = 'large'; -- error 22023
 SET tenant."bad-name" = 1; -- error 42602
+SET search_path = missing, pg_catalog, public;
+SELECT current_schema;
+SET search_path = DEFAULT;
