@@ -23,7 +23,7 @@ from differential.statements import rewrite_for_coverage
 # By file suffix. A reader returns the Statements of a path.
 READERS = {".sql": read_psql_script, ".test": read_sqllogictest}
 EXCLUSIONS_FILE = Path(__file__).parent / "exclusions.toml"
-DATABASE_NAME = "sidedb"  # as in the URLs of a cluster
+DATABASE_NAME = "regression"  # which the regression suite refers to
 CLUSTER_SETTINGS = ["statement_row_budget=100000000"]
 CONNECTION_OPTIONS = "-c TimeZone=America/Los_Angeles -c statement_timeout=5s"
 BATCH_COUNT_PER_JOB = 32  # the files of a batch share their servers
@@ -74,11 +74,10 @@ def compare_file(path, arguments, cluster, postgres):
     """Returns the Report, and whether the servers can run another file."""
     report = Report()
     exclusions = read_exclusions()
-    connectors = (
-        functools.partial(postgres.connect, dbname=DATABASE_NAME),
-        cluster.connect_primary,
-        cluster.connect_scan,
-    )
+    connectors = [
+        functools.partial(connect, dbname=DATABASE_NAME)
+        for connect in (postgres.connect, cluster.connect_primary, cluster.connect_scan)
+    ]
     with contextlib.ExitStack() as stack:
         comparison = Comparison(
             *(stack.enter_context(contextlib.closing(connect(options=CONNECTION_OPTIONS))) for connect in connectors)

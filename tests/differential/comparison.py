@@ -20,9 +20,12 @@ from differential.unspecified_results import FIRST_USER_OID, find_unspecified_ca
 
 RESPONSE_TIMEOUT = 120  # seconds; it only ends a statement that ignores statement_timeout
 FEATURE_NOT_SUPPORTED = "0A000"
-SETTING_COMMANDS_QUERY = (
-    "SELECT format('SELECT set_config(%L, %L, false)', name, setting) FROM pg_settings WHERE source = 'session'"
-)
+# pg_settings does not list the session's user and role. Setting the user resets the role, so the order matters.
+SETTING_COMMANDS_QUERY = """
+    SELECT format('SET SESSION AUTHORIZATION %I', session_user)
+    UNION ALL SELECT format('SET ROLE %L', current_setting('role'))
+    UNION ALL SELECT format('SELECT set_config(%L, %L, false)', name, setting) FROM pg_settings WHERE source = 'session'
+"""
 
 
 class Verdict(enum.StrEnum):
