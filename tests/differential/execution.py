@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import socket
 import threading
 
@@ -16,13 +17,16 @@ def is_in_transaction(connection):
 def run_statement(connection, text, copy_data=b""):
     """The outcome, with the rows in the order of arrival. Each line of COPY TO is a row."""
     libpq = connection.pgconn
-    libpq.nonblocking = 0
+    if libpq.nonblocking:  # setting it fails on a lost connection
+        libpq.nonblocking = 0
     result = libpq.exec_(text.encode(errors="surrogateescape"))
     copied_rows = []
     while result.status in (pq.ExecStatus.COPY_IN, pq.ExecStatus.COPY_OUT):
         if result.status == pq.ExecStatus.COPY_IN:
             libpq.put_copy_data(copy_data)
             libpq.put_copy_end()
+            # get_result() would hold the interpreter lock, and so keep disconnect_after() from running.
+            select.select([libpq.socket], [], [])
         else:
             while (chunk := libpq.get_copy_data(0))[0] >= 0:
                 copied_rows.append((bytes(chunk[1]),))
