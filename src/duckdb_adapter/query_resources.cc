@@ -62,7 +62,8 @@ class BlockLedger {
       if (const auto entry = blocks_.extract(block)) {
         const auto& [owner, counted_bytes] = entry.mapped();
         used_bytes_ -= counted_bytes;
-        if ((bytes_by_owner_[owner.get()] -= counted_bytes) == 0) bytes_by_owner_.erase(owner.get());
+        const uint64_t remaining_bytes = bytes_by_owner_[owner.get()] -= counted_bytes;
+        if (remaining_bytes == 0) bytes_by_owner_.erase(owner.get());
       }
     }
     duckdb::Allocator::DefaultFree(nullptr, block, size_bytes);
