@@ -1,97 +1,110 @@
 """Runs disturbances one at a time beside bookings at a fixed rate, and prints each p99 over the idle one.
 
-Each disturbance is repeated for the whole measurement. The idle p99 is the mean of those before and after it.
+One pgbench runs throughout, and latency counts from a booking's scheduled start. Each disturbance is repeated for at
+least --seconds, and an idle period precedes it. The idle p99 is the median of those periods, so what a disturbance
+leaves behind does not raise it. The exit code is 1 if a ratio is above 2.
 """
 
 import argparse
+import bisect
 import contextlib
-import threading
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+import resource
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import booking_driver as driver
-import psycopg
-from local_cluster import LocalCluster, run_local_cluster
+from disturbances import DISTURBANCES, OPEN_FILE_LIMIT, SCAN_MEMORY_BYTES, Action, Target
+from local_cluster import run_local_cluster
 from measure_capacity import load_tables, wait_for_compaction
 
-COPY_ROW_COUNT = 1_000_000
-COPY_CHUNK_BYTES = 1 << 16
-STATEMENTS = {
-    "cheap rows": "SELECT count(*) FROM generate_series(1, 9000000)",
-    "slow calls": "SELECT count(md5(repeat('x', 1000000) || g)) FROM generate_series(1, 1000) g",
-    "one long call": "SELECT repeat('a', 200000) LIKE '%' || repeat('a_', 99) || g || '%' FROM generate_series(1, 1) g",
-    "sort": "SELECT count(*) FROM (SELECT md5(g::text) FROM generate_series(1, 1000000) g ORDER BY 1 OFFSET 0) s",
-    "hash join": "SELECT count(*) FROM generate_series(1, 500000) a JOIN generate_series(1, 500000) b ON a = b",
-    "large result": "SELECT repeat('x', 15000000) || g FROM generate_series(1, 4) g",
-    "long script": "SELECT 1;" * 100_000,
-    "long statement": "SELECT count(*) FROM (VALUES " + ",".join(f"({n}, 'name {n}')" for n in range(50_000)) + ") v",
-    "range update": "UPDATE scratch SET balance = balance + 1 WHERE id < 90000",
-}
-
-Disturbance = Callable[[psycopg.Connection], object]
+MAXIMUM_RATIO = 2
+IDLE_SECONDS = 2
 
 
-def copy_rows(connection: psycopg.Connection, data: bytes) -> None:
-    connection.execute("TRUNCATE scratch")
-    with connection.cursor().copy("COPY scratch FROM STDIN") as copy:
-        for offset in range(0, len(data), COPY_CHUNK_BYTES):
-            copy.write(data[offset : offset + COPY_CHUNK_BYTES])
+@dataclass
+class Period:
+    start_time: float
+    end_time: float
+    repetition_count: int
 
 
-def list_disturbances() -> dict[str, Disturbance]:
-    data = "".join(f"{key}\t0\t\n" for key in range(COPY_ROW_COUNT)).encode()
-    disturbances: dict[str, Disturbance] = {"large commit": lambda connection: copy_rows(connection, data)}
-    for name, statement in STATEMENTS.items():
-        disturbances[name] = lambda connection, text=statement: connection.execute(text, prepare=False)
-    return disturbances
+@dataclass
+class BookingLog:
+    """The scheduled start time and the latency in milliseconds of each booking, in the order of the former."""
+
+    bookings: list[tuple[float, float]] = field(default_factory=list)
+
+    def get_latency_ms(self, period: Period, fraction: float) -> float:
+        first, end = (bisect.bisect(self.bookings, (bound,)) for bound in (period.start_time, period.end_time))
+        latencies = sorted(latency for _, latency in self.bookings[first:end])
+        return latencies[int((len(latencies) - 1) * fraction)]
 
 
 @contextlib.contextmanager
-def repeat_disturbance(url: str, disturbance: Disturbance, session_count: int) -> Iterator[None]:
-    stop_event = threading.Event()
+def run_bookings(url: str, arguments: argparse.Namespace) -> Iterator[BookingLog]:
+    """The log is filled at the exit. A failed booking is an error."""
+    log = BookingLog()
+    # The log stays off the disk that the server uses.
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        options = [f"--client={arguments.clients}", "--jobs=8", "--time=86400", f"--rate={arguments.rate}"]
+        options += ["--log", f"--log-prefix={directory}/latency"]
+        command = driver.build_pgbench_command(url, arguments.table_rows, *options)
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as pgbench:
+            try:
+                yield log
+            finally:
+                pgbench.send_signal(signal.SIGALRM)  # which ends --time
+                output = pgbench.communicate()[0]
+        if pgbench.returncode != 0 or "number of failed transactions: 0 " not in output:
+            raise RuntimeError(f"pgbench failed: {output[:1000]}")
+        entries = driver.read_transaction_log(Path(directory))
+        log.bookings = sorted((end_time - latency / 1e6, latency / 1e3) for end_time, latency in entries)
 
-    def run_session() -> None:
-        with psycopg.connect(url, autocommit=True) as connection:
-            while not stop_event.is_set():
-                disturbance(connection)
 
-    with ThreadPoolExecutor(session_count) as executor:
-        futures = [executor.submit(run_session) for _ in range(session_count)]
-        try:
-            yield
-        finally:
-            stop_event.set()
-    for future in futures:
-        future.result()
+def repeat_action(action: Action, seconds: float) -> Period:
+    start_time, repetition_count = time.time(), 0
+    while time.time() < start_time + seconds:
+        action()
+        repetition_count += 1
+    return Period(start_time, time.time(), repetition_count)
 
 
-def print_measurements(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    url = cluster.get_status()["primary_url"]
-    load_tables(cluster, url, arguments.table_rows)
-    driver.run_sql(url, "CREATE TABLE scratch (id int PRIMARY KEY, balance int, filler char(84))")
-    wait_for_compaction(cluster)
+def print_table(log: BookingLog, idle_periods: list[Period], periods: dict[str, Period]) -> list[float]:
+    """Returns the ratios."""
+    idle_p99s = [log.get_latency_ms(period, 0.99) for period in idle_periods]
+    idle_p99 = statistics.median(idle_p99s)
+    print("| Disturbance | Runs | Seconds | p99, ms | Over idle | Maximum, ms |\n" + "| --- " * 6 + "|")
+    ratios = []
+    for name, period in periods.items():
+        p99, maximum = log.get_latency_ms(period, 0.99), log.get_latency_ms(period, 1)
+        ratios.append(p99 / idle_p99)
+        seconds = period.end_time - period.start_time
+        print(f"| {name} | {period.repetition_count} | {seconds:.0f} | {p99:.2f} | {ratios[-1]:.2f} | {maximum:.0f} |")
+    print(f"Idle p99 {idle_p99:.2f} ms, from {min(idle_p99s):.2f} to {max(idle_p99s):.2f}")
+    return ratios
 
-    def measure_latencies() -> tuple[float, float]:
-        """The p99 and the maximum, in milliseconds."""
-        latencies = driver.measure_bookings(
-            url, arguments.table_rows, arguments.seconds, arguments.clients, arguments.rate
-        ).sorted_latencies_us
-        return latencies[len(latencies) * 99 // 100] / 1e3, latencies[-1] / 1e3
 
-    measure_latencies()  # fills the caches
-    print("| Disturbance | Idle p99, ms | p99, ms | Ratio | Idle maximum, ms | Maximum, ms |")
-    print("| --- | --- | --- | --- | --- | --- |")
-    idle_after = measure_latencies()
-    for name, disturbance in list_disturbances().items():
-        if arguments.only and name not in arguments.only:
-            continue
-        with repeat_disturbance(url, disturbance, arguments.sessions):
-            p99, maximum = measure_latencies()
-        idle_before, idle_after = idle_after, measure_latencies()
-        idle_p99, idle_maximum = (idle_before[0] + idle_after[0]) / 2, max(idle_before[1], idle_after[1])
-        figures = " | ".join(f"{value:.2f}" for value in (idle_p99, p99, p99 / idle_p99, idle_maximum, maximum))
-        print(f"| {name} | {figures} |", flush=True)
+def measure_ratios(target: Target, arguments: argparse.Namespace) -> list[float]:
+    status = target.cluster.get_status()
+    load_tables(target.cluster, status["primary_url"], arguments.table_rows)
+    wait_for_compaction(target.cluster)
+    idle_periods, periods = [], {}
+    with run_bookings(status["primary_url"], arguments) as log:
+        time.sleep(arguments.warmup_seconds)
+        for name in arguments.only or DISTURBANCES:
+            print(f"Running {name}", file=sys.stderr)
+            idle_periods.append(repeat_action(lambda: time.sleep(IDLE_SECONDS), IDLE_SECONDS))
+            with DISTURBANCES[name](target) as action:
+                periods[name] = repeat_action(action, arguments.seconds)
+    driver.check_container_invariant(status["scan_url"])
+    return print_table(log, idle_periods, periods)
 
 
 def main() -> None:
@@ -101,13 +114,16 @@ def main() -> None:
     parser.add_argument("--table-rows", type=int, default=1_000_000, help="rows of shipments")
     parser.add_argument("--rate", type=int, default=10_000, help="bookings per second")
     parser.add_argument("--clients", type=int, default=64, help="connections of the bookings")
-    parser.add_argument("--seconds", type=int, default=10, help="of each measurement")
-    parser.add_argument("--sessions", type=int, default=1, help="that run the disturbance at the same time")
-    parser.add_argument("--only", action="append", default=[], help="the name of a disturbance")
+    parser.add_argument("--warmup-seconds", type=int, default=10, help="of bookings, before the first measurement")
+    parser.add_argument("--seconds", type=int, default=5, help="for which each disturbance is repeated")
+    parser.add_argument("--only", action="append", choices=DISTURBANCES, metavar="NAME", help="a disturbance to run")
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
     arguments = parser.parse_args()
-    with run_local_cluster(arguments.executable, arguments.directory, [], arguments.set) as cluster:
-        print_measurements(cluster, arguments)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (OPEN_FILE_LIMIT, OPEN_FILE_LIMIT))
+    settings = [f"scan_worker.memory_bytes={SCAN_MEMORY_BYTES}", "scan_worker.thread_count=8", *arguments.set]
+    with run_local_cluster(arguments.executable, arguments.directory, [], settings) as cluster:
+        ratios = measure_ratios(Target(cluster, arguments.table_rows, arguments.seconds), arguments)
+    sys.exit(max(ratios) > MAXIMUM_RATIO)
 
 
 if __name__ == "__main__":
