@@ -87,6 +87,9 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create_for_sql_server(const std:
   SSL_CTX* context = result->context_.get();
   SIDEDB_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) == 1 &&
                SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20") == 1);
+  // libpq may read only 8 KiB of a record. An asynchronous client would then wait on its socket for the rest, which is
+  // already in its TLS library. PostgreSQL's records are no larger either.
+  SIDEDB_CHECK(SSL_CTX_set_max_send_fragment(context, 8192) == 1);
   SSL_CTX_set_default_passwd_cb(context, refuse_passphrase);
   const std::string certificate_path = fmt::format("{}/{}", directory, kServerCertificateFile);
   const std::string key_path = fmt::format("{}/{}", directory, kServerKeyFile);

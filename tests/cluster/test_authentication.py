@@ -3,6 +3,7 @@
 import base64
 import concurrent.futures
 import os
+import select
 import shutil
 import socket
 import stat
@@ -50,6 +51,19 @@ def test_tls_with_channel_binding_carries_large_values(cluster, url, version):
     with psycopg.connect(url, ssl_max_protocol_version=version, **get_tls_options(cluster)) as connection:
         assert connection.pgconn.ssl_in_use
         assert connection.execute("SELECT %s::text", [text]).fetchone() == (text,)
+
+
+def test_asynchronous_client_receives_the_last_tls_record_of_a_result(url):
+    """psycopg would hide a record that libpq has read only in part, because it reads again every 0.1 s."""
+    for row_count in range(1, 20):
+        with psycopg.connect(url, sslmode="require", autocommit=True) as connection:
+            client = connection.pgconn
+            client.send_query(f"SELECT repeat('a', 7000) FROM generate_series(1, {row_count})".encode())
+            while client.is_busy():
+                assert select.select([client.socket], [], [], 60)[0], f"no more input for row_count {row_count}"
+                client.consume_input()
+            assert client.get_result().ntuples == row_count
+            client.finish()
 
 
 @pytest.mark.parametrize("method", ["cancel", "cancel_safe"], ids=["plain request", "encrypted request"])
