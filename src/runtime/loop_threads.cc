@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <system_error>
 #include <thread>
 
 #include "runtime/core_affinity.h"
@@ -67,6 +68,21 @@ void LoopThreads::pass_loop() {
   owner_->granted.release();
 }
 
+void LoopThreads::start_thread() {
+  try {
+    std::thread([this] {
+      set_thread_name(name_);
+      restore_scheduling();
+      Executor::current = &loop_;
+      run_thread();
+    }).detach();
+  } catch (const std::system_error&) {
+    // The loop has no owner until a detached section ends.
+    const std::scoped_lock lock(mutex_);
+    --thread_count_;
+  }
+}
+
 void LoopThreads::detach_owner(uint64_t section) {
   std::shared_ptr<Thread> detached;
   bool has_spare_thread = false;
@@ -82,12 +98,7 @@ void LoopThreads::detach_owner(uint64_t section) {
   if (has_spare_thread) {
     state_changed_.notify_one();
   } else {
-    std::thread([this] {
-      set_thread_name(name_);
-      restore_scheduling();
-      Executor::current = &loop_;
-      run_thread();
-    }).detach();
+    start_thread();
   }
   set_thread_priority(Priority::kForeground, detached->id);
   const size_t core_count = count_allowed_cores();

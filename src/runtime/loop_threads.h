@@ -60,6 +60,8 @@ class LoopThreads {
   };
   static inline thread_local std::shared_ptr<Thread> current_thread;
 
+  // thread_count_ already includes the thread. A process at its limit of threads continues without it.
+  void start_thread();
   // Gives the calling thread the priority and cores of an owner.
   void restore_scheduling();
   // To the first waiting thread, or to none. Requires mutex_.

@@ -178,6 +178,10 @@ class LinuxEnvironment final : public SystemEnvironment {
     std::vector<char*> argument_pointers(arguments.size() + 1);
     std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& argument) { return argument.data(); });
     restore_initial_cores();
+    // During execv(), Linux refuses to create threads. Another thread's exception must not abort the process meanwhile.
+    std::set_terminate([] {
+      for (;;) pause();
+    });
     execv("/proc/self/exe", argument_pointers.data());
     terminate_node(fmt::format("execv failed: {}", std::generic_category().message(errno)));
   }

@@ -1,6 +1,7 @@
 #include "runtime/detachable_section.h"
 
 #include <gtest/gtest.h>
+#include <pthread.h>
 
 #include <latch>
 #include <thread>
@@ -69,6 +70,25 @@ TEST_F(DetachableSectionTest, OnlyOneThreadRunsTheLoopAtATime) {
   for (const Future<int>& future : futures) {
     EXPECT_EQ(run_synchronously(loop_, [&]() -> Task<int> { co_return co_await future; }), 0);
   }
+}
+
+void set_default_stack_size(size_t size_bytes) {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, size_bytes);
+  ASSERT_EQ(pthread_setattr_default_np(&attributes), 0);
+}
+
+TEST_F(DetachableSectionTest, LoopContinuesAfterTheSectionIfNoThreadCanBeCreated) {
+  run_synchronously(loop_, []() -> Task<> {
+    set_default_stack_size(size_t{1} << 60);
+    {
+      const DetachableSection section;
+      while (loop_thread_state.activity->section_count == loop_thread_state.open_section) std::this_thread::yield();
+    }
+    set_default_stack_size(size_t{8} << 20);
+    co_await sleep_for(1ms);
+  });
 }
 
 TEST_F(DetachableSectionTest, StopWaitsForADetachedSection) {
