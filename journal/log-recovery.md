@@ -43,6 +43,10 @@ A rollback below the file system preserves those attributes. It is still found b
 that peers remember, and by the page servers' positions. Making page servers mandatory witnesses was rejected: their
 checkpoints trail by a second, and a recovering log node does not know which of them are still members.
 
+An acknowledgment names the incarnation that gave it, and is no evidence against a node that has been rebuilt since. The
+rebuild copies every commit, but not a record that only the lost disk had. Without this, such a node took its own disk for
+an old one if it restarted before it had received that record again, and a second damaged node then stopped the log.
+
 ## Accepting a loss
 
 The first design only let the log nodes proceed. That was useless in the very case that it was for: the page servers had

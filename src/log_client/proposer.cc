@@ -36,6 +36,7 @@ Proposer::Proposer(const ClusterConfig& cluster, const Settings& settings, Elect
       followers_(append_channels_.size(), {.next_lsn = election.start.lsn, .response_time = get_monotonic_time()}),
       states_(followers_.size()),
       flush_lsns_(followers_.size()),
+      flush_incarnations_(followers_.size()),
       append_buffer_(election.term, election.start),
       retained_end_lsn_(election.start.lsn),
       send_interval_(kMinimumSendInterval),
@@ -198,8 +199,12 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
     const TimePoint send_time = get_monotonic_time();
     // Holding a minority's leases without reaching a majority would only block a standby that can reach one.
     const bool requests_lease = send_time - find_majority_value(&Follower::response_time) < lease_duration_;
-    const SendHeartbeat request{election_.term, requests_lease ? static_cast<uint64_t>(lease_duration_ / 1ms) : 0,
-                                commit_watermark_.get_lsn(), truncation_lsn_, flush_lsns_};
+    const SendHeartbeat request{election_.term,
+                                requests_lease ? static_cast<uint64_t>(lease_duration_ / 1ms) : 0,
+                                commit_watermark_.get_lsn(),
+                                truncation_lsn_,
+                                flush_lsns_,
+                                flush_incarnations_};
     const uint64_t round = started_round_;
     auto state = co_await heartbeat_channels_[node_index].call(request, lease_duration_);
     if (is_stopped_) break;
@@ -251,7 +256,10 @@ void Proposer::record_state(size_t node_index, LogNodeState state) {
       state.flushed.term == election_.term && state.flushed < recorded->flushed) {
     return;
   }
-  if (!state.is_recovering && state.flushed.term == election_.term) flush_lsns_[node_index] = state.flushed.lsn;
+  if (!state.is_recovering && state.flushed.term == election_.term) {
+    flush_lsns_[node_index] = state.flushed.lsn;
+    flush_incarnations_[node_index] = state.get_incarnation(node_index);
+  }
   recorded = std::move(state);
   commit_watermark_.advance_to(compute_commit_lsn(states_, election_.term));
 }

@@ -72,7 +72,8 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   LogNodeChannels heartbeat_channels_;  // separate, so that a heartbeat never waits behind entries
   std::vector<Follower> followers_;
   LogNodeStates states_;
-  std::vector<Lsn> flush_lsns_;  // see LogAcknowledgments
+  std::vector<Lsn> flush_lsns_;  // this and flush_incarnations_: see LogAcknowledgments
+  std::vector<uint64_t> flush_incarnations_;
   AppendBuffer append_buffer_;
   // All uncommitted entries, and committed ones up to retention_bytes_ in total.
   LogEntryBuffer retained_entries_;

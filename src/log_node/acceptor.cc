@@ -89,7 +89,7 @@ void Acceptor::merge_peer_state(const LogNodeState& peer) {
   }
 }
 
-Task<Status> Acceptor::finish_recovery() {
+Task<Status> Acceptor::finish_recovery(uint64_t incarnation) {
   if (!co_await store_.wait_for_flush(kFlushTimeout)) co_return make_flush_error();
   // A log that consists of a peer's checkpoint has had no write that advanced the mark.
   const LogPosition start = store_.get_positions().start;
@@ -97,6 +97,7 @@ Task<Status> Acceptor::finish_recovery() {
     mark.cluster_id = get_cluster_id();
     mark.position = std::max(mark.position, start);
   }));
+  if (record_.is_state_lost || record_.uncertain_position.lsn) record_.rebuilt_incarnation = incarnation;
   record_.is_state_lost = false;
   record_.lost_position = {};
   record_.uncertain_position = {};
@@ -125,7 +126,8 @@ LogNodeState Acceptor::get_state() const {
           .has_uncertain_tail = has_uncertain_tail,
           .is_proven = is_intact && !has_uncertain_tail && record_.has_continuous_mark && !can_disk_roll_back_,
           .cluster_id = cluster_id_,
-          .proposed_cluster_id = get_cluster_id() ? 0 : proposed_cluster_id_};
+          .proposed_cluster_id = get_cluster_id() ? 0 : proposed_cluster_id_,
+          .rebuilt_incarnation = record_.rebuilt_incarnation};
 }
 
 bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_expiration_time_; }
@@ -180,7 +182,7 @@ Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request) {
   const LogPosition end = store_.get_positions().end;
   const bool exceeds_local_log =
       std::ranges::any_of(request.flush_lsns, [&](Lsn lsn) { return lsn && LogPosition{request.term, lsn} > end; });
-  record_.acknowledgments = {request.term, std::move(request.flush_lsns)};
+  record_.acknowledgments = {request.term, std::move(request.flush_lsns), std::move(request.flush_incarnations)};
   if (exceeds_local_log && now >= next_acknowledgment_write_time_) spawn(write_acknowledgments());
   co_return get_state();
 }

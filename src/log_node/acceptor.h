@@ -18,6 +18,7 @@ struct AcceptorRecord {
   LogPosition uncertain_position;  // see LogStore::RecoveryResult
   // The flush mark has been in place, in this very directory, since the node last finished a recovery.
   bool has_continuous_mark = false;
+  uint64_t rebuilt_incarnation = 0;  // see LogNodeState
 };
 
 class Acceptor {
@@ -41,7 +42,7 @@ class Acceptor {
   // Takes over the peer's term and what it knows of incarnations, in case this node has forgotten them.
   void merge_peer_state(const LogNodeState& peer);
   // Makes the current state and log durable, after which the node votes and acknowledges.
-  Task<Status> finish_recovery();
+  Task<Status> finish_recovery(uint64_t incarnation);
 
   LogNodeState get_state() const;
   // These four are thread-safe.

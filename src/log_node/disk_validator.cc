@@ -54,8 +54,9 @@ bool may_finish_recovery(const LogNodeStates& states, size_t node_index) {
 
 bool has_rollback_evidence(const LogNodeState& initial_state, size_t node_index, const LogNodeState& observer) {
   if (observer.get_incarnation(node_index) > initial_state.get_incarnation(node_index)) return true;
+  const auto& [term, flush_lsns, incarnations] = observer.acknowledgments;
+  if (node_index < incarnations.size() && incarnations[node_index] < initial_state.rebuilt_incarnation) return false;
   // A node that has seen a later term may rightly have truncated what it acknowledged.
-  const auto& [term, flush_lsns] = observer.acknowledgments;
   return initial_state.is_intact && node_index < flush_lsns.size() && flush_lsns[node_index] &&
          initial_state.term <= term && initial_state.flushed < LogPosition{term, flush_lsns[node_index]};
 }
@@ -170,7 +171,7 @@ Task<Status> DiskValidator::try_validation() {
     spdlog::warn("an operator has accepted the loss of any commit after LSN {}", target.lsn);
     acceptor_.skip_forgotten_terms();
   }
-  co_return co_await acceptor_.finish_recovery();
+  co_return co_await acceptor_.finish_recovery(announcement.incarnation);
 }
 
 bool DiskValidator::shows_rollback(std::optional<LogNodeState> observer) const {

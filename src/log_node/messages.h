@@ -15,6 +15,7 @@ namespace sidedb {
 struct LogAcknowledgments {
   Term term;
   std::vector<Lsn> flush_lsns;
+  std::vector<uint64_t> incarnations;  // that reported flush_lsns
 };
 
 struct LogNodeState {
@@ -33,6 +34,9 @@ struct LogNodeState {
   bool is_proven = false;           // the node's own disk shows that it holds all that it has acknowledged
   ClusterId cluster_id;
   uint64_t proposed_cluster_id = 0;  // until there is a cluster_id
+  // The last incarnation that replaced lost entries with the peers' log. What earlier ones acknowledged and no peer
+  // had was not committed, so the node may lack it.
+  uint64_t rebuilt_incarnation = 0;
 
   uint64_t get_incarnation(size_t node_index) const {
     return node_index < incarnations.size() ? incarnations[node_index] : 0;
@@ -114,7 +118,8 @@ struct SendHeartbeat {
   uint64_t lease_ms = 0;
   Lsn commit_lsn;
   Lsn truncation_lsn;
-  std::vector<Lsn> flush_lsns;  // see LogAcknowledgments
+  std::vector<Lsn> flush_lsns;  // this and flush_incarnations: see LogAcknowledgments
+  std::vector<uint64_t> flush_incarnations;
 };
 
 // Requests to the bulk address.

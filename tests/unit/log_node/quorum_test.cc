@@ -118,5 +118,15 @@ TEST(HasRollbackEvidence, ComparesIncarnationsAndAcknowledgments) {
   EXPECT_TRUE(has_rollback_evidence(initial, 0, make_active(2, {}, {6, 1, 1})));
 }
 
+TEST(HasRollbackEvidence, IgnoresAnAcknowledgmentFromBeforeTheLastRebuild) {
+  LogNodeState initial = make_active(2, make_position(2, 10), {5, 1, 1});
+  initial.rebuilt_incarnation = 5;
+  LogNodeState observer = make_active(2, {}, {5, 1, 1});
+  observer.acknowledgments = {Term(2), {Lsn(11)}, {4}};
+  EXPECT_FALSE(has_rollback_evidence(initial, 0, observer));
+  observer.acknowledgments.incarnations[0] = 5;
+  EXPECT_TRUE(has_rollback_evidence(initial, 0, observer));
+}
+
 }  // namespace
 }  // namespace sidedb
