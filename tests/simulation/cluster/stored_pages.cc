@@ -43,7 +43,7 @@ std::vector<StoredPage> list_stored_pages(SimulatedMachine& server) {
 
 void corrupt_page(SimulatedMachine& server, const StoredPage& page) {
   spdlog::warn("fault: corrupt page of shard {} in {} on {}", page.shard, page.path, server.get_name());
-  if (page.owns_block) return server.get_disk().make_unreadable(page.path, page.offset);
+  if (page.owns_block && page.offset % 2 == 0) return server.get_disk().make_unreadable(page.path, page.offset);
   server.get_disk().corrupt_byte(page.path, page.offset);
 }
 

@@ -17,7 +17,7 @@ struct StoredPage {
 
 // The pages of the replicas in the server's checkpoint, each replica's oldest run first.
 std::vector<StoredPage> list_stored_pages(SimulatedMachine& server);
-// Makes the page unreadable if that affects no other page, and inverts a byte otherwise.
+// Inverts a byte of the page. Half of the pages that own a block become unreadable instead.
 void corrupt_page(SimulatedMachine& server, const StoredPage& page);
 
 // Every pair of a page of left and a page of right that belong to the same shard and have no key in common.
