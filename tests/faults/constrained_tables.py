@@ -38,6 +38,14 @@ def apply_load(state, load):
     return result
 
 
+def may_refuse_load(state, load):
+    # The CHECK also applies to a record that has no effect.
+    if load.mode != "delete" and any(value < 0 for value in load.values.get(BERTHS, ())):
+        return True
+    result = apply_load(state, load)
+    return result is None or find_violated_constraint(result) is not None
+
+
 def apply_changes(state, changes):
     """Returns the state after a transaction's changes, or None if state lacks a row that the transaction replaced."""
     result = dict(state)

@@ -39,7 +39,9 @@ def compute_expected_contents(row_id, writer):
 class Statement:
     """A statement that succeeded on ids first_id to last_id. The rows of a write are the version that it replaced."""
 
-    kind: str  # read, lock, update, upsert, insert or delete; or savepoint or rollback (to it), which have no ids
+    # read, lock, update, upsert, insert or delete; first or last, which read one row and whose range ends at it; or
+    # savepoint or rollback (to it), which have no ids.
+    kind: str
     table: str
     first_id: int
     last_id: int

@@ -24,7 +24,8 @@ def make_write(transaction_id, start, *change):
 def list_rules(*records):
     """Load 1 has written berths 0 and 1, with the values 10 and 11, before time 1."""
     records = [make_load(1, "upsert", BERTHS, {0: 10, 1: 11}, 0, 1), *records]
-    final_state = FinalState([r.id for r in records], {r.label: r.id for r in records if isinstance(r, Load)})
+    publish_lsns = {r.label: r.id for r in records if isinstance(r, Load) and r.attempts[0].result}
+    final_state = FinalState([r.id for r in records], publish_lsns)
     return sorted({violation.rule for violation in check_history([*records, final_state])})
 
 
@@ -71,3 +72,10 @@ def test_a_transaction_must_not_undo_an_earlier_load():
     load, change = make_load(3, "update", BERTHS, {0: 20}, 2, 4), (BERTHS, 0, [1, 10, 0], [2, 10, 1])
     assert list_rules(load, make_write(2, 3, *change)) == []
     assert list_rules(load, make_write(2, 5, *change)) == ["no order of constrained writes"]
+
+
+def test_a_load_may_be_refused_only_if_it_would_break_a_constraint_meanwhile():
+    load, change = make_load(3, "update", BERTHS, {0: 20}, 2, 4), (BERTHS, 5, None, [2, 20, 1])
+    load.attempts = [LoadAttempt(2, 4, 1)]
+    assert list_rules(load, make_write(2, 3, *change)) == []
+    assert list_rules(load, make_write(2, 5, *change)) == ["wrong load refusal"]

@@ -24,7 +24,7 @@ def check_history(records):
     read_checker = ReadChecker(histories, violations)
     for transaction in transactions:
         read_checker.check_transaction(transaction, writers.get(transaction.id))
-    check_constrained_tables(transactions, writers, violations)
+    check_constrained_tables(transactions, loads, writers, violations)
 
     events = [event for writer in writers.values() for event in (writer.event, writer.since_event) if event]
     for position in select_records(records, Position):

@@ -2,7 +2,8 @@
 
 Transactions are ordered by their commit numbers, and loads by their LSNs. The search merges the two sequences in every
 way that real time allows. A step is possible if the transaction finds the rows that it replaced, or the load's policy
-admits it, and the state after it satisfies the constraints. Each read must then match a state on a complete path.
+admits it, and the state after it satisfies the constraints. Each read must then match a state on a complete path, and
+each refused load must be refusable in one.
 """
 
 import collections
@@ -10,7 +11,7 @@ import itertools
 import math
 from dataclasses import dataclass
 
-from faults.constrained_tables import apply_changes, apply_load, build_state, find_violated_constraint
+from faults.constrained_tables import apply_changes, apply_load, build_state, find_violated_constraint, may_refuse_load
 from faults.history import Violation
 
 
@@ -74,7 +75,19 @@ def find_possible_nodes(sequences, violations):
     return possible_nodes
 
 
-def check_constrained_tables(transactions, writers, violations):
+def check_refusals(loads, sequences, nodes, violations):
+    """A load may exit with 1 only if a state that may have been current during its attempts gives a reason."""
+    intervals = [(*compute_interval(sequences, node.counts), node) for node in nodes]
+    for load in loads:
+        if not load.values or not any(attempt.exit_code == 1 for attempt in load.attempts):
+            continue
+        start, end = min(attempt.start for attempt in load.attempts), max(attempt.end for attempt in load.attempts)
+        states = (dict(node.rows) for earliest, latest, node in intervals if earliest <= end and start <= latest)
+        if not any(may_refuse_load(state, load) for state in states):
+            violations.append(Violation("wrong load refusal", f"load {load.label} was valid: {load}"))
+
+
+def check_constrained_tables(transactions, loads, writers, violations):
     committed = {t.id: t for t in transactions if t.changes and t.id in writers}
     transaction_writers = [writers[t.id] for t in sorted(committed.values(), key=lambda t: t.commit_number)]
     load_writers = sorted((w for w in writers.values() if w.load and w.load.values), key=lambda w: w.event.lsn)
@@ -85,6 +98,7 @@ def check_constrained_tables(transactions, writers, violations):
     nodes = find_possible_nodes(sequences, violations)
     if nodes is None:
         return
+    check_refusals(loads, sequences, nodes, violations)
     intervals_by_rows = collections.defaultdict(list)
     for node in nodes:
         intervals_by_rows[node.rows].append(compute_interval(sequences, node.counts))

@@ -8,9 +8,8 @@ from faults.constrained_tables import (
     CONSTRAINED_TABLES,
     ROW_COUNT,
     VALUE_LIMIT,
-    apply_load,
     build_state,
-    find_violated_constraint,
+    may_refuse_load,
 )
 from faults.recorder.sql_clients import begin_transaction, commit_transaction
 from faults.recorder.sql_connection import SqlError
@@ -98,7 +97,6 @@ def choose_load(workload, generator):
         row_limit = ROW_COUNT if mode == "replace-table" else 3
         load.row_ids = {table: generator.sample(range(ROW_COUNT), generator.randint(1, row_limit)) for table in tables}
         load.values = {table: [choose_value(table, generator) for _ in load.row_ids[table]] for table in tables}
-        state = apply_load(workload.constrained_state, load)
-        if state is not None and not find_violated_constraint(state):
+        if not may_refuse_load(workload.constrained_state, load):
             break
     return load

@@ -74,6 +74,8 @@ class Recorder:
             *[(constrained_clients.run_transaction, self.urls["primary"], 5, 0.2)] * 3,
             *[(make_constrained_read(endpoint), url, 5, 0.1) for endpoint, url in self.urls.items()],
             *[(make_load_operation(constrained_clients.choose_load), None, None, 0.3)] * 2,
+            *[(sql_clients.run_large_transaction, self.urls["primary"], 20, 0.3)] * 2,
+            *[(sql_clients.run_queue_transaction, self.urls["primary"], 5, 0.04)] * 2,
         ]
         with concurrent.futures.ThreadPoolExecutor(len(clients)) as executor:
             futures = [executor.submit(self.repeat_operation, index, *client) for index, client in enumerate(clients)]

@@ -4,8 +4,17 @@ import time
 
 from faults.history import Position, Statement
 from faults.recorder.sql_connection import SqlError
-from faults.recorder.statements import COMMIT_TABLE, ROW_COLUMNS, TABLES, build_index_query, build_query, convert_rows
-from faults.recorder.workload import HOT_ROW_IDS
+from faults.recorder.statements import (
+    COMMIT_TABLE,
+    LIMIT_CLAUSES,
+    ROW_COLUMNS,
+    TABLES,
+    build_index_query,
+    build_query,
+    convert_rows,
+    narrow_range,
+)
+from faults.recorder.workload import HOT_ROW_IDS, QUEUE_ROW_IDS
 
 WRITE_KIND_WEIGHTS = {"update": 10, "upsert": 4, "delete": 2, "insert": 1, "lock": 1}
 # None is a connection error. Any other error of a COMMIT says that the transaction was rolled back.
@@ -20,6 +29,7 @@ def run_statements(workload, connection, transaction, statements, columns=ROW_CO
     end = workload.get_time()
     for statement, rows in zip(statements, results, strict=True):
         statement.start, statement.end, statement.rows = start, end, convert_rows(statement, rows)
+        narrow_range(statement)
         transaction.statements.append(statement)
     return results
 
@@ -73,10 +83,38 @@ def choose_undone_statements(workload, generator, own_keys):
     return [Statement("savepoint", "", 0, -1), *writes, *before, Statement("rollback", "", 0, -1), *after]
 
 
+def choose_queue_read(table, generator):
+    """Mostly of the first or last row of a range that is full of deleted rows."""
+    first_id, last_id = sorted(generator.sample(QUEUE_ROW_IDS, 2))
+    return Statement(generator.choice([*LIMIT_CLAUSES, *LIMIT_CLAUSES, "read"]), table, first_id, last_id)
+
+
 def run_transaction(workload, connection, generator):
-    """Interactive or pipelined, at any isolation level."""
     statements = choose_statements(workload, generator)
     pipelines = [statements] if generator.random() < 0.3 else [[statement] for statement in statements]
+    run_pipelines(workload, connection, generator, pipelines)
+
+
+def run_large_transaction(workload, connection, generator):
+    """Writes or deletes consecutive rows of the queue. With a small log_file_bytes, the commit has several parts."""
+    table, start = generator.choice(TABLES), generator.randrange(len(QUEUE_ROW_IDS) // 2)
+    kind, row_count = generator.choice([("upsert", generator.randint(15, 60)), ("delete", len(QUEUE_ROW_IDS) // 2)])
+    writes = [Statement(kind, table, i, i) for i in QUEUE_ROW_IDS[start : start + row_count]]
+    run_pipelines(workload, connection, generator, [[*writes, choose_queue_read(table, generator)]])
+
+
+def run_queue_transaction(workload, connection, generator):
+    """Reads across the deleted rows of the queue, and sometimes writes one of them again."""
+    table, row_id = generator.choice(TABLES), generator.choice(QUEUE_ROW_IDS)
+    statements = [choose_queue_read(table, generator) for _ in range(generator.randint(1, 4))]
+    if generator.random() < 0.2:
+        write = Statement(generator.choice(["upsert", "delete"]), table, row_id, row_id)
+        statements.insert(generator.randrange(len(statements)), write)
+    run_pipelines(workload, connection, generator, [[statement] for statement in statements])
+
+
+def run_pipelines(workload, connection, generator, pipelines):
+    """One transaction at any isolation level. pipelines are lists of Statements."""
     with workload.record_transaction("primary", generator.random() < 0.5) as transaction:
         transaction.is_serializable = transaction.is_repeatable_read and generator.random() < 0.4
         begin_transaction(connection, transaction)
@@ -114,8 +152,9 @@ def rebuild_index(workload, connection, generator):
     """The other index is never rebuilt, so it accumulates surplus entries and any lost entry stays lost."""
     table = TABLES[0]
     queries = [(f"DROP INDEX IF EXISTS {table}_by_category", []), (build_index_query(table), [])]
+    concurrent_query = (build_index_query(table, "CONCURRENTLY"), [])
     with workload.record_transaction("primary", False) as transaction:
-        for pipeline in generator.choice([[queries], [queries[:1], queries[1:]]]):
+        for pipeline in generator.choice([[queries], [queries[:1], queries[1:]], [queries[:1], [concurrent_query]]]):
             connection.execute_pipeline(pipeline)
         transaction.outcome = "committed"
 

@@ -6,6 +6,7 @@ TABLES = ("history_left", "history_right")
 COMMIT_TABLE = "history_commits"
 LOAD_COLUMNS = ("id", "writer", "replaced_writer", "category", "payload")
 ROW_COLUMNS = "id, writer, category, payload"
+LIMIT_CLAUSES = {"first": " ORDER BY id LIMIT 1", "last": " ORDER BY id DESC LIMIT 1"}
 
 
 def list_schema_queries():
@@ -19,8 +20,8 @@ def list_schema_queries():
     return queries
 
 
-def build_index_query(table):
-    return f"CREATE INDEX IF NOT EXISTS {table}_by_category ON {table} (category)"
+def build_index_query(table, option=""):
+    return f"CREATE INDEX {option} IF NOT EXISTS {table}_by_category ON {table} (category)"
 
 
 def build_query(statement, writer, columns=ROW_COLUMNS):
@@ -31,7 +32,8 @@ def build_query(statement, writer, columns=ROW_COLUMNS):
     if statement.kind == "read" and statement.category is not None:
         return f"SELECT {columns} FROM {table} WHERE category = $1", [statement.category]
     if statement.last_id != row_id:
-        return f"SELECT {columns} FROM {table} WHERE id BETWEEN $1 AND $2", [row_id, statement.last_id]
+        query = f"SELECT {columns} FROM {table} WHERE id BETWEEN $1 AND $2{LIMIT_CLAUSES.get(statement.kind, '')}"
+        return query, [row_id, statement.last_id]
     if statement.kind in ("read", "lock"):
         return f"SELECT {columns} FROM {table} WHERE id = $1{' FOR UPDATE' * (statement.kind == 'lock')}", [row_id]
     if statement.kind == "delete":
@@ -46,7 +48,15 @@ def build_query(statement, writer, columns=ROW_COLUMNS):
     return f"{text} RETURNING id, replaced_writer", [row_id, writer, *generate_columns(row_id, writer)]
 
 
+def narrow_range(statement):
+    """A read with a limit says nothing about the ids after the row that it returned."""
+    if statement.kind == "first" and statement.rows:
+        statement.last_id = min(statement.last_id, statement.rows[0][0])
+    elif statement.kind == "last" and statement.rows:
+        statement.first_id = max(statement.first_id, statement.rows[0][0])
+
+
 def convert_rows(statement, rows):
-    if statement.kind in ("read", "lock"):
+    if statement.kind in ("read", "lock", *LIMIT_CLAUSES):
         return [[int(row[0]), int(row[1]), compute_checksum(int(row[2]), row[3])] for row in rows]
     return [[int(row_id), int(writer), None] for row_id, writer in rows if writer is not None]

@@ -13,6 +13,8 @@ from faults.recorder.statements import TABLES
 INITIAL_ROW_COUNT = 3000
 # Spread over the table, so that they are in different shards.
 HOT_ROW_IDS = range(0, INITIAL_ROW_COUNT, INITIAL_ROW_COUNT // 8)
+# Between two hot rows. Most of these rows are deleted most of the time.
+QUEUE_ROW_IDS = range(100, 260)
 
 
 class Workload:
