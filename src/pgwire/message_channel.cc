@@ -35,14 +35,15 @@ Task<Status> MessageChannel::read_input() {
   }
   is_reading_ = true;
   const absl::Cleanup end_read = [this] { is_reading_ = false; };
-  if (background_read_) {
+  // The input that has arrived may be the client's last before it waits for a response.
+  if (background_read_ && background_input_.empty()) {
     co_await *background_read_;
     background_read_.reset();
   }
   if (is_closed_) co_return make_closed_error();
   SIDEDB_CO_ASSIGN(const std::span<char> space, prepare_input_space(std::max<size_t>(background_input_.size(), 1)));
   size_t size = background_input_.copy(space.data(), space.size());
-  background_input_.clear();
+  background_input_.erase(0, size);  // a pending read may have added more during prepare_input_space()
   if (size == 0) {
     SIDEDB_CO_ASSIGN(size, co_await stream_->read_some(space.first(std::min(space.size(), kRetainedBufferBytes))));
   }
