@@ -47,7 +47,7 @@ Task<Status> add_unique_constraint(DdlContext& context, ObjectId table, const Co
   SIDEDB_CO_ASSIGN(const std::vector<ColumnId> columns, resolve_key_columns(*definition, declaration));
   for (const ColumnId column : columns)
     SIDEDB_CO_TRY(append_key_column(index.columns, definition->get_column(column), false));
-  SIDEDB_CO_TRY(set_storage_options(index.hints.storage_options, SIDEDB_NODE_LIST(*declaration.node, options)));
+  SIDEDB_CO_TRY(set_storage_options(index.hints, SIDEDB_NODE_LIST(*declaration.node, options)));
   SIDEDB_CO_TRY(assign_index_name(context, *definition, index));
   co_return co_await build_index(context, table, std::move(index));
 }
@@ -194,8 +194,7 @@ Status set_primary_key(const DdlContext& context, Table& table, std::span<const 
 
 Status set_primary_key(const DdlContext& context, Table& table, const ConstraintDeclaration& declaration) {
   SIDEDB_ASSIGN(const std::vector<ColumnId> columns, resolve_key_columns(table, declaration));
-  SIDEDB_TRY(
-      set_storage_options(table.primary_key_hints.storage_options, SIDEDB_NODE_LIST(*declaration.node, options)));
+  SIDEDB_TRY(set_storage_options(table.primary_key_hints, SIDEDB_NODE_LIST(*declaration.node, options)));
   return set_primary_key(context, table, columns, declaration.name);
 }
 

@@ -40,7 +40,7 @@ Result<std::optional<Index>> build_index_definition(const DdlContext& context, c
               .are_nulls_distinct = statement.nulls_not_distinct == 0};
   for (const ParseNode* node : SIDEDB_NODE_LIST(statement, index_params))
     SIDEDB_TRY(append_index_column(table, *node->index_elem, index));
-  SIDEDB_TRY(set_storage_options(index.hints.storage_options, SIDEDB_NODE_LIST(statement, options)));
+  SIDEDB_TRY(set_storage_options(index.hints, SIDEDB_NODE_LIST(statement, options)));
   const Status status = assign_index_name(context, table, index);
   if (status) return std::optional(std::move(index));
   SIDEDB_TRY(context.fail_unless_skipped(status.get_error(), statement.if_not_exists != 0));

@@ -37,7 +37,7 @@ class TableCreator {
         table_{.id = MapId(context.get_next_id()), .name = name.name, .schema_name = name.schema_name},
         id_(table_.get_object_id()) {}
 
-  Status set_options(ParseNodeList options) { return set_storage_options(table_.storage_options, options); }
+  Status set_options(ParseNodeList options) { return set_storage_options(table_, options); }
 
   Status add_element(const ParseNode& element) {
     if (element.node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE)

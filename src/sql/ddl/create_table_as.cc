@@ -6,6 +6,7 @@
 #include "sql/ddl/storage_hints.h"
 #include "sql/executor/table_writer.h"
 #include "sql/expression/constant_folding.h"
+#include "sql/system/system_catalog.h"
 
 namespace sidedb {
 namespace {
@@ -25,13 +26,13 @@ Result<Table> build_definition(const DdlContext& context, const QualifiedName& n
 }
 
 // Returns the number of rows.
-Task<Result<uint64_t>> insert_query_rows(DdlContext& context, const Plan& query, std::shared_ptr<const Table> table) {
-  SessionState& session = context.get_session();
+Task<Result<uint64_t>> insert_query_rows(ExecutionContext& execution, const Plan& query,
+                                         std::shared_ptr<const Table> table) {
+  SessionState& session = *execution.session;
   for (const TableReference& reference : query.table_references) {
     const LockTimeoutScope timeout(session);
     SIDEDB_CO_TRY(co_await session.engine.lock_table(reference.table->id, reference.lock_mode));
   }
-  ExecutionContext execution{.session = &session, .statement_timestamp = get_current_timestamp()};
   for (const ExpressionPointer& expression : query.constant_checks)
     SIDEDB_CO_TRY(check_constant_subexpressions(*expression, execution));
   execution.frame.slots.resize(query.slot_count);
@@ -74,11 +75,13 @@ Task<Result<ExecutionResult>> create_table_as(DdlContext& context, const PgQuery
   SIDEDB_CO_ASSIGN(const auto query, plan_statement(*statement.query, *context.get_catalog(), options));
   SIDEDB_CO_TRY(get_authorization(context.get_session()).check_requirements(query->privilege_requirements));
   SIDEDB_CO_ASSIGN(Table table, build_definition(context, *name, *query, SIDEDB_NODE_LIST(target, col_names)));
-  SIDEDB_CO_TRY(set_storage_options(table.storage_options, SIDEDB_NODE_LIST(target, options)));
+  SIDEDB_CO_TRY(set_storage_options(table, SIDEDB_NODE_LIST(target, options)));
+  ExecutionContext execution{.session = &context.get_session(), .statement_timestamp = get_current_timestamp()};
+  get_system_catalog(execution);  // now, so that the query does not find the new table in the system catalogs
   SIDEDB_CO_TRY(context.change_catalog(PutTable{table}));
   if (target.skip_data != 0) co_return ExecutionResult{kCommand};
   SIDEDB_CO_ASSIGN(const uint64_t row_count,
-                   co_await insert_query_rows(context, *query, context.get_table(table.get_object_id())));
+                   co_await insert_query_rows(execution, *query, context.get_table(table.get_object_id())));
   co_return ExecutionResult{"SELECT", row_count};
 }
 

@@ -3,43 +3,78 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
+#include <cmath>
+
 #include "sql/system/builtin_objects.h"
 #include "types/scalar_text.h"
 
 namespace sidedb {
 namespace {
 
-struct IntegerOption {
-  std::string_view name;
-  int32_t minimum;
-  int32_t maximum;
-};
-constexpr IntegerOption kIntegerOptions[] = {
-    {"fillfactor", 10, 100}, {"parallel_workers", 0, 1024}, {"toast_tuple_target", 128, 8160}};
-constexpr std::string_view kBooleanOptions[] = {"deduplicate_items", "autovacuum_enabled", "vacuum_truncate", "oids",
-                                                "user_catalog_table"};
 constexpr int32_t kMaximumStatisticsTarget = 10'000;
 
-Status check_storage_option(std::string_view name, std::string_view value) {
-  const auto make_value_error = [&] {
-    return make_error(ErrorCode::kInvalidParameterValue, R"(invalid value "{}" for option "{}")", value, name);
-  };
-  if (const auto* option = std::ranges::find(kIntegerOptions, name, &IntegerOption::name);
-      option != std::end(kIntegerOptions)) {
-    double number = 0;
-    const bool is_valid = absl::SimpleAtod(value, &number) && number >= option->minimum && number <= option->maximum;
-    return is_valid ? Status(Ok{}) : make_value_error();
-  }
-  if (std::ranges::count(kBooleanOptions, name) != 0) {
-    const Result<bool> is_enabled = parse_boolean(value);
-    if (!is_enabled) return make_value_error();
-    return name == "oids" && *is_enabled ? make_unsupported_error("a table WITH OIDS") : Status(Ok{});
-  }
-  if (name == "vacuum_index_cleanup") return Ok{};
-  if (!absl::StrContains(name, "vacuum_"))
+enum class OptionType : uint8_t { kBoolean, kBooleanOrAuto, kInteger, kReal };
+using enum OptionType;
+
+// The bits of StorageOption::targets.
+constexpr uint8_t kForTable = 1;
+constexpr uint8_t kForToast = 2;
+constexpr uint8_t kForIndex = 4;
+
+struct StorageOption {
+  std::string_view name;
+  uint8_t targets = 0;
+  OptionType type = kBoolean;
+  double minimum = 0;
+  double maximum = std::numeric_limits<int32_t>::max();
+};
+
+// Those of PostgreSQL 17 for tables and B-trees.
+constexpr StorageOption kStorageOptions[] = {
+    {"autovacuum_analyze_scale_factor", kForTable, kReal, 0, 100},
+    {"autovacuum_analyze_threshold", kForTable, kInteger},
+    {"autovacuum_enabled", kForTable | kForToast, kBoolean},
+    {"autovacuum_freeze_max_age", kForTable | kForToast, kInteger, 100'000, 2e9},
+    {"autovacuum_freeze_min_age", kForTable | kForToast, kInteger, 0, 1e9},
+    {"autovacuum_freeze_table_age", kForTable | kForToast, kInteger, 0, 2e9},
+    {"autovacuum_multixact_freeze_max_age", kForTable | kForToast, kInteger, 10'000, 2e9},
+    {"autovacuum_multixact_freeze_min_age", kForTable | kForToast, kInteger, 0, 1e9},
+    {"autovacuum_multixact_freeze_table_age", kForTable | kForToast, kInteger, 0, 2e9},
+    {"autovacuum_vacuum_cost_delay", kForTable | kForToast, kReal, 0, 100},
+    {"autovacuum_vacuum_cost_limit", kForTable | kForToast, kInteger, 1, 10'000},
+    {"autovacuum_vacuum_insert_scale_factor", kForTable | kForToast, kReal, 0, 100},
+    {"autovacuum_vacuum_insert_threshold", kForTable | kForToast, kInteger, -1},
+    {"autovacuum_vacuum_scale_factor", kForTable | kForToast, kReal, 0, 100},
+    {"autovacuum_vacuum_threshold", kForTable | kForToast, kInteger},
+    {"deduplicate_items", kForIndex, kBoolean},
+    {"fillfactor", kForTable | kForIndex, kInteger, 10, 100},
+    {"log_autovacuum_min_duration", kForTable | kForToast, kInteger, -1},
+    {"oids", kForTable, kBoolean},
+    {"parallel_workers", kForTable, kInteger, 0, 1024},
+    {"toast_tuple_target", kForTable, kInteger, 128, 8160},
+    {"user_catalog_table", kForTable, kBoolean},
+    {"vacuum_cleanup_index_scale_factor", kForIndex, kReal, 0, 1e10},
+    {"vacuum_index_cleanup", kForTable | kForToast, kBooleanOrAuto},
+    {"vacuum_truncate", kForTable | kForToast, kBoolean}};
+
+// target is one bit of StorageOption::targets.
+Status check_storage_option(uint8_t target, std::string_view name, std::string_view value) {
+  const auto* option = std::ranges::find(kStorageOptions, name, &StorageOption::name);
+  if (option == std::end(kStorageOptions) || (option->targets & target) == 0)
     return make_error(ErrorCode::kInvalidParameterValue, "unrecognized parameter \"{}\"", name);
-  double number = 0;
-  return absl::SimpleAtod(value, &number) && number >= -1 ? Status(Ok{}) : make_value_error();
+  if (option->type == kInteger || option->type == kReal) {
+    double number = 0;
+    const bool is_number = absl::SimpleAtod(value, &number);
+    if (option->type == kInteger) number = std::rint(number);
+    if (is_number && number >= option->minimum && number <= option->maximum) return Ok{};
+    return make_error(ErrorCode::kInvalidParameterValue, R"(value "{}" for option "{}" is not a number from {} to {})",
+                      value, name, option->minimum, option->maximum);
+  }
+  if (option->type == kBooleanOrAuto && absl::EqualsIgnoreCase(value, "auto")) return Ok{};
+  const Result<bool> is_enabled = parse_boolean(value);
+  if (!is_enabled)
+    return make_error(ErrorCode::kInvalidParameterValue, R"(invalid value "{}" for option "{}")", value, name);
+  return name == "oids" && *is_enabled ? make_unsupported_error("a table WITH OIDS") : Status(Ok{});
 }
 
 Result<std::string> get_option_value(const PgQuery__DefElem& parameter) {
@@ -96,13 +131,11 @@ Status set_replica_identity(Table& table, const PgQuery__ReplicaIdentityStmt& id
 Status edit_hints(Table& table, const CatalogRelation& relation, const PgQuery__AlterTableCmd& command) {
   const bool is_set = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions;
   if (is_set || command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions) {
-    std::vector<std::string>* options = &table.storage_options;
-    if (relation.kind != RelationKind::kTable) {
-      SIDEDB_ASSIGN(IndexHints* const hints, find_index_hints(table, relation.get_qualified_name().name));
-      options = &hints->storage_options;
-    }
     const ParseNodeList parameters = SIDEDB_NODE_LIST(*command.def->list, items);
-    return is_set ? set_storage_options(*options, parameters) : reset_storage_options(*options, parameters);
+    if (relation.kind == RelationKind::kTable)
+      return is_set ? set_storage_options(table, parameters) : reset_storage_options(table.storage_options, parameters);
+    SIDEDB_ASSIGN(IndexHints* const hints, find_index_hints(table, relation.get_qualified_name().name));
+    return is_set ? set_storage_options(*hints, parameters) : reset_storage_options(hints->storage_options, parameters);
   }
   SIDEDB_TRY(check_relation_kind(relation, RelationKind::kTable));
   if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity)
@@ -127,24 +160,33 @@ Status set_storage(Column& column, std::string_view name) {
   return make_error(ErrorCode::kInvalidParameterValue, "invalid storage type \"{}\"", name);
 }
 
-}  // namespace
-
-Status set_storage_options(std::vector<std::string>& options, ParseNodeList parameters) {
+// target is kForTable or kForIndex.
+Status apply_storage_options(std::vector<std::string>& options, uint8_t target, ParseNodeList parameters) {
   std::set<std::pair<std::string_view, std::string_view>> seen_names;
   for (const ParseNode* node : parameters) {
     const std::string_view scope = node->def_elem->defnamespace;
     const std::string_view name = node->def_elem->defname;
-    if (!scope.empty() && scope != "toast")
+    if (!scope.empty() && (scope != "toast" || target != kForTable))
       return make_error(ErrorCode::kInvalidParameterValue, "unrecognized parameter namespace \"{}\"", scope);
     if (!seen_names.emplace(scope, name).second)
       return make_error(ErrorCode::kInvalidParameterValue, "parameter \"{}\" specified more than once", name);
     SIDEDB_ASSIGN(const std::string value, get_option_value(*node->def_elem));
-    SIDEDB_TRY(check_storage_option(name, value));
+    SIDEDB_TRY(check_storage_option(scope.empty() ? target : kForToast, name, value));
     if (!scope.empty() || name == "oids") continue;
     erase_option(options, name);
     options.push_back(fmt::format("{}={}", name, value));
   }
   return Ok{};
+}
+
+}  // namespace
+
+Status set_storage_options(Table& table, ParseNodeList parameters) {
+  return apply_storage_options(table.storage_options, kForTable, parameters);
+}
+
+Status set_storage_options(IndexHints& index, ParseNodeList parameters) {
+  return apply_storage_options(index.storage_options, kForIndex, parameters);
 }
 
 Status set_compression(Column& column, std::string_view method) {

@@ -6,8 +6,9 @@
 
 namespace sidedb {
 
-// Applies WITH (...) or SET (...) to options, whose elements are NAME=VALUE.
-Status set_storage_options(std::vector<std::string>& options, ParseNodeList parameters);
+// These apply WITH (...) or SET (...).
+Status set_storage_options(Table& table, ParseNodeList parameters);
+Status set_storage_options(IndexHints& index, ParseNodeList parameters);
 
 // method is empty if the column's definition has none.
 Status set_compression(Column& column, std::string_view method);

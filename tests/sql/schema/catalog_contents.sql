@@ -18,6 +18,17 @@ ALTER TABLE hinted REPLICA IDENTITY USING INDEX hinted_id_id1_idx -- error 42809
 ALTER TABLE hinted CLUSTER ON missing -- error 42704
 ALTER TABLE hinted SET (fillfactor = 2) -- error 22023
 ALTER TABLE hinted SET (autovacuum_analyze_scale_factor = -10) -- error 22023
+ALTER TABLE hinted SET (autovacuum_analyze_scale_factor = 110) -- error 22023
+ALTER TABLE hinted SET (autovacuum_vacuum_threshold = -1) -- error 22023
+ALTER TABLE hinted SET (autovacuum_vacuum_threshold = 2147483648) -- error 22023
+ALTER TABLE hinted SET (autovacuum_freeze_max_age = 99999) -- error 22023
+ALTER TABLE hinted SET (autovacuum_vacuum_speed = 1) -- error 22023
+ALTER TABLE hinted SET (vacuum_index_cleanup = later) -- error 22023
+ALTER TABLE hinted SET (deduplicate_items = on) -- error 22023
+ALTER TABLE hinted SET (toast.fillfactor = 50) -- error 22023
+ALTER INDEX hinted_code SET (autovacuum_enabled = on) -- error 22023
+CREATE INDEX ON hinted (code) WITH (toast.autovacuum_enabled = on) -- error 22023
+ALTER TABLE hinted SET (vacuum_index_cleanup = auto, log_autovacuum_min_duration = -1, fillfactor = 9.9)
 ALTER TABLE hinted RESET (fillfactor = 20) -- error 42601
 ALTER TABLE hinted ALTER note SET COMPRESSION missing -- error 22023
 CREATE UNIQUE INDEX hinted_descending ON hinted (id DESC)
@@ -31,6 +42,10 @@ SELECT nextval('counted') FROM generate_series(1, 40)
 SELECT last_value FROM pg_sequences WHERE sequencename = 'counted'
 SELECT setval('counted', 7)
 SELECT last_value FROM pg_sequences WHERE sequencename = 'counted'
+
+-- The query of CREATE TABLE AS does not see the new table.
+CREATE TABLE listed_names AS SELECT relname::text FROM pg_class WHERE relname IN ('listed_names', 'hinted')
+TABLE listed_names
 
 -- A regclass literal in a view keeps its relation.
 CREATE TABLE named_once (id int)
