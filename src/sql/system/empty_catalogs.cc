@@ -40,8 +40,6 @@ std::vector<SystemRelation> define_empty_catalogs() {
        "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, rngcanonical regproc, "
        "rngsubdiff regproc"},
       {3596, "pg_seclabel", "objoid oid, classoid oid, objsubid int4, provider text, label text"},
-      {1214, "pg_shdepend",
-       "dbid oid, classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, deptype char"},
       {2396, "pg_shdescription", "objoid oid, classoid oid, description text"},
       {3381, "pg_statistic_ext",
        "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxkeys int2vector, "

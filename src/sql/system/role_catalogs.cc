@@ -9,6 +9,10 @@
 namespace sidedb {
 namespace {
 
+constexpr uint32_t kDatabaseOid = 5;
+constexpr uint32_t kPgDatabaseOid = 1262;
+constexpr uint32_t kPgDefaultAclOid = 826;
+
 const AccessControl& get_access(const SystemCatalog& catalog) { return *catalog.get_catalog().access; }
 
 std::string format_grant_role(const AccessControl& access, RoleId role) {
@@ -55,17 +59,62 @@ void generate_memberships(const SystemCatalog& catalog, SystemRowSink add_row) {
   }
 }
 
-void generate_default_privileges(const SystemCatalog& catalog, SystemRowSink add_row) {
+// A row of pg_default_acl.
+struct DefaultPrivilegeEntry {
+  uint32_t oid = 0;
+  uint32_t schema_oid = 0;
+  DefaultPrivilegeKey key;
+  Grants grants;
+};
+
+std::vector<DefaultPrivilegeEntry> list_default_privileges(const SystemCatalog& catalog) {
   const std::vector<Schema>& schemas = catalog.get_catalog().schemas;
+  std::vector<DefaultPrivilegeEntry> entries;
   uint32_t oid = 0;
   for (auto [key, grants] : get_access(catalog).default_privileges) {
     const auto schema = std::ranges::find(schemas, key.schema, &Schema::id);
     if (key.schema && schema == schemas.end()) continue;
     if (!key.schema) grants[key.creator] = get_all_privileges(key.kind);
-    const char type = key.kind == ObjectKind::kTable ? 'r' : key.kind == ObjectKind::kSequence ? 'S' : 'n';
-    add_row({++oid, key.creator.value, key.schema ? catalog.find_schema(schema->name)->oid : 0, type,
-             format_grants(get_access(catalog), grants, key.creator)});
+    entries.push_back({++oid, key.schema ? catalog.find_schema(schema->name)->oid : 0, key, std::move(grants)});
   }
+  return entries;
+}
+
+void generate_default_privileges(const SystemCatalog& catalog, SystemRowSink add_row) {
+  for (const auto& [oid, schema_oid, key, grants] : list_default_privileges(catalog)) {
+    const char type = key.kind == ObjectKind::kTable ? 'r' : key.kind == ObjectKind::kSequence ? 'S' : 'n';
+    add_row({oid, key.creator.value, schema_oid, type, format_grants(get_access(catalog), grants, key.creator)});
+  }
+}
+
+constexpr std::string_view kRoleDependencyColumns =
+    "dbid oid, classid oid, objid oid, objsubid int4 0, refclassid oid 1260, refobjid oid, deptype char";
+
+// As in PostgreSQL, nothing depends on a built-in role, and an owner is not listed again as a grantee.
+void generate_role_dependencies(const SystemCatalog& catalog, SystemRowSink add_row) {
+  const AccessControl& access = get_access(catalog);
+  const auto add_object = [&](uint32_t class_oid, uint32_t oid, const ObjectAccess& object) {
+    const auto add_dependency = [&](RoleId role, char type) {
+      if (role > kLastBuiltInRole)
+        add_row({class_oid == kPgDatabaseOid ? 0 : kDatabaseOid, class_oid, oid, role.value, type});
+    };
+    add_dependency(object.owner, 'o');
+    for (const auto& [grantee, privileges] : object.grants.value_or(Grants())) {
+      if (grantee != object.owner) add_dependency(grantee, 'a');
+    }
+  };
+  add_object(kPgDatabaseOid, kDatabaseOid, get_object_access(access, kDatabaseObject));
+  for (const SchemaEntry& schema : catalog.list_schemas()) {
+    if (const std::optional<NamedObject> object = find_secured_object(catalog, schema))
+      add_object(kPgNamespaceOid, schema.oid, get_object_access(access, object->id));
+  }
+  for (const RelationEntry& relation : catalog.list_relations()) {
+    const std::optional<NamedObject> object = find_secured_object(relation);
+    if (object && relation.kind != ClassKind::kIndex)
+      add_object(kPgClassOid, relation.oid, get_object_access(access, object->id));
+  }
+  for (const DefaultPrivilegeEntry& entry : list_default_privileges(catalog))
+    add_object(kPgDefaultAclOid, entry.oid, {entry.key.creator, entry.grants});
 }
 
 }  // namespace
@@ -93,11 +142,12 @@ Value make_access_list(const SystemCatalog& catalog, const std::optional<NamedOb
 }
 
 std::vector<SystemRelation> define_role_catalogs() {
-  return {
-      {0, "pg_roles", kRoleColumns, generate_roles},
-      {1261, "pg_auth_members", kMembershipColumns, generate_memberships},
-      {826, "pg_default_acl", "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem",
-       generate_default_privileges}};
+  return {{0, "pg_roles", kRoleColumns, generate_roles},
+          {1261, "pg_auth_members", kMembershipColumns, generate_memberships},
+          {kPgDefaultAclOid, "pg_default_acl",
+           "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem",
+           generate_default_privileges},
+          {1214, "pg_shdepend", kRoleDependencyColumns, generate_role_dependencies}};
 }
 
 }  // namespace sidedb

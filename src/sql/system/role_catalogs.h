@@ -14,7 +14,7 @@ std::optional<NamedObject> find_secured_object(const SystemCatalog& catalog, con
 uint32_t get_owner_oid(const SystemCatalog& catalog, const std::optional<NamedObject>& object);
 Value make_access_list(const SystemCatalog& catalog, const std::optional<NamedObject>& object);
 
-// pg_roles, pg_auth_members and pg_default_acl.
+// pg_roles, pg_auth_members, pg_default_acl and pg_shdepend.
 std::vector<SystemRelation> define_role_catalogs();
 
 }  // namespace sidedb

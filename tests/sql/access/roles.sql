@@ -201,6 +201,7 @@ ALTER SEQUENCE forecasts_id_seq OWNER TO ana -- error 0A000
 SELECT relname, pg_get_userbyid(relowner), relacl::text FROM pg_class WHERE relname ~ '^forecasts' ORDER BY 1
 SELECT tablename, tableowner FROM pg_tables WHERE tablename IN ('forecasts', 'lanes') ORDER BY 1
 SELECT nspname, nspowner::regrole::text, nspacl::text FROM pg_namespace WHERE nspname IN ('modeler', 'private') ORDER BY 1
+SELECT classid::regclass::text, relname, objsubid, refclassid, pg_get_userbyid(refobjid), deptype, dbid = 0 FROM pg_shdepend LEFT JOIN pg_class c ON c.oid = objid AND classid = 'pg_class'::regclass
 GRANT TRUNCATE ON lanes TO app
 SET ROLE app
 TRUNCATE lanes CASCADE -- error 42501
