@@ -281,7 +281,6 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"plan_cache_mode", "auto", validate_plan_cache_mode, false, kWithoutEffect},
     {"quote_all_identifiers", "off", validate_disabled_setting, false, kWithoutEffect},
     {"random_page_cost", "4", validate_real_setting, false, kWithoutEffect},
-    {"restrict_nonsystem_relation_kind", "", validate_text_setting, false, kWithoutEffect},
     {"row_security", "on", validate_boolean_setting, false, kWithoutEffect},
     {"seq_page_cost", "1", validate_real_setting, false, kWithoutEffect},
     {"session_replication_role", "origin", validate_replication_role, false, kWithoutEffect},

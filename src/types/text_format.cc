@@ -92,7 +92,8 @@ Result<Value> parse_text_value(TypeId type, std::string_view text, TimeZone time
   if (type == TypeId::kTime) return make_value(parse_time(text), Value::make_integer);
   if (is_unsigned_type(type)) return make_value(parse_unsigned_integer(type, text), Value::make_integer);
   if (is_object_reference_type(type)) return parse_object_reference(text);
-  if (type == TypeId::kRecord) return Error{ErrorCode::kFeatureNotSupported, "input of type record is not supported"};
+  if (type == TypeId::kRecord || type == TypeId::kAclItem)
+    return make_error(ErrorCode::kFeatureNotSupported, "input of type {} is not supported", format_type_name(type));
   if (is_array_type(type)) return parse_text_array(type, text, time_zone);
   std::string bytes;
   SIDEDB_TRY(parse_string_value(type, text, bytes));

@@ -44,6 +44,20 @@ def test_catalog_queries_match_postgres(cluster, reference):
     assert not differences, "\n".join(differences)
 
 
+def test_scan_refuses_the_last_value_of_a_used_sequence(cluster):
+    query = "SELECT {} FROM pg_sequences WHERE sequencename = 'vouchers'"
+    with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        primary.execute("CREATE SEQUENCE vouchers")
+        try:
+            assert scan.execute(query.format("last_value")).fetchall() == [(None,)]
+            primary.execute("SELECT nextval('vouchers')")
+            assert scan.execute(query.format("increment_by")).fetchall() == [(1,)]
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="primary"):
+                scan.execute(query.format("last_value"))
+        finally:
+            primary.execute("DROP SEQUENCE vouchers")
+
+
 def test_each_system_relation_has_the_columns_that_it_declares(reference, endpoint_url):
     query = """SELECT table_schema || '.' || table_name, array_agg(column_name::text ORDER BY ordinal_position)
                FROM information_schema.columns WHERE table_schema IN ('pg_catalog', 'information_schema') GROUP BY 1"""

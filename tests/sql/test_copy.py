@@ -164,6 +164,12 @@ def test_error_names_its_line(primary, reference, last_line):
     assert contexts[0] == contexts[1]
 
 
+def test_invalid_default_fails_without_rows(primary, reference):
+    for connection in (primary, reference):
+        connection.execute("ALTER TABLE notes ALTER tag SET DEFAULT 'longer than the column'")
+        assert run_copy(connection, "COPY notes (id) FROM STDIN") == b"22001"
+
+
 def test_failure_of_the_client_leaves_no_row(endpoint):
     with pytest.raises((KeyError, errors.QueryCanceled)), endpoint.cursor().copy("COPY notes FROM STDIN") as copy:
         copy.write("1\ta\tb\n")

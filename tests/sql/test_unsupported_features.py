@@ -32,6 +32,9 @@ UNSUPPORTED_STATEMENTS = {
     "CREATE TABLE pg_temp.u (a int)": "TEMPORARY",
     "SET search_path = pg_temp, public": "pg_temp",
     "VACUUM (ONLY_DATABASE_STATS) t": "only_database_stats",
+    "SET restrict_nonsystem_relation_kind = view": "restrict_nonsystem_relation_kind",
+    "SELECT 'a=r/b'::aclitem": "aclitem",
+    "SELECT pg_typeof(array_agg(t)) FROM t": "array of rows",
     "SELECT xmin FROM t": "xmin",
     "SELECT current_time": "time",
 }

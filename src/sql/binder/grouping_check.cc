@@ -20,13 +20,23 @@ void move_grouped_set_calls(QueryBlock& query, const SlotSet& key_slots) {
   }
 }
 
-// Returns the slots that are read after the aggregation.
+// A cast to a wider integer type keeps the slot, so the key id::bigint has the slot of id. It does not group id itself.
+bool is_grouped_only_as_wider_type(const QueryBlock& query, const Expression& node) {
+  if (node.kind != ExpressionKind::kSlot || !is_integer_type(node.type.id)) return false;
+  return std::ranges::none_of(query.group_keys, [&](const SortKey& key) {
+    return key.slot == node.index && get_type_size(key.type) <= get_type_size(node.type.id);
+  });
+}
+
+// Returns the slots that are read after the aggregation and are no keys.
 SlotSet substitute_keys(QueryBlock& query, const SlotSet& key_slots) {
   SlotSet slots;
+  SlotSet grouped_slots = key_slots;
   const auto find_key = [&](const Expression& node) -> ExpressionPointer {
     for (const auto& [key, slot] : query.group_projections) {
       if (key_slots.contains(slot) && are_expressions_equal(*key, node)) return make_slot_reference(node.type, slot);
     }
+    if (is_grouped_only_as_wider_type(query, node)) grouped_slots.erase(node.index);
     return nullptr;
   };
   const auto substitute = [&](ExpressionPointer& expression) {
@@ -40,6 +50,7 @@ SlotSet substitute_keys(QueryBlock& query, const SlotSet& key_slots) {
   for (std::vector<SetCall>& level : query.set_calls) std::ranges::for_each(level, substitute, &SetCall::expression);
   for (const Window& window : query.windows) window.collect_input_slots(slots);
   collect_key_slots(query.sort_keys, slots);
+  for (const size_t slot : grouped_slots) slots.erase(slot);
   return slots;
 }
 
@@ -95,7 +106,7 @@ Status apply_grouping(QueryBlock& query, const RelationNames& names) {
   if (!query.source) return Ok{};
   remove_determined_slots(*query.source, key_slots, slots);
   for (const size_t slot : list_output_slots(*query.source)) {
-    if (!slots.contains(slot) || key_slots.contains(slot)) continue;
+    if (!slots.contains(slot)) continue;
     return make_error(ErrorCode::kGroupingError,
                       "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
                       find_column_name(names, slot));

@@ -182,6 +182,9 @@ Result<ExpressionPointer> ExpressionBinder::bind_function_call(const PgQuery__Fu
       const auto oid = static_cast<uint32_t>(get_external_type(arguments[0]->type).id);
       return context_.resolve_object_reference(make_constant({TypeId::kRegtype}, make_object_reference({oid})));
     }
+    // An array of a table's rows has the type record[] here, and the table's array type in PostgreSQL.
+    if (name == "pg_typeof" && get_element_type(arguments[0]->type.id) == TypeId::kRecord)
+      return make_unsupported_error("pg_typeof of an array of rows");
     // The name of a type, as in date(x), is a cast.
     const Result<SqlType> type = resolve_type_name(name);
     if (type.has_error(ErrorCode::kFeatureNotSupported)) return type.get_error();
