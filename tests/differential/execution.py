@@ -6,12 +6,21 @@ import select
 import socket
 import threading
 
+import psycopg
 from psycopg import pq
 from support.sql_results import read_outcome
 
 
 def is_in_transaction(connection):
     return connection.pgconn.transaction_status != pq.TransactionStatus.IDLE
+
+
+def wait_for_result(libpq):
+    """libpq may already have read the result, such as an error that precedes the data of a COPY."""
+    with contextlib.suppress(psycopg.OperationalError):  # get_result() reports a lost connection
+        while libpq.is_busy():
+            select.select([libpq.socket], [], [])
+            libpq.consume_input()
 
 
 def run_statement(connection, text, copy_data=b""):
@@ -26,7 +35,7 @@ def run_statement(connection, text, copy_data=b""):
             libpq.put_copy_data(copy_data)
             libpq.put_copy_end()
             # get_result() would hold the interpreter lock, and so keep disconnect_after() from running.
-            select.select([libpq.socket], [], [])
+            wait_for_result(libpq)
         else:
             while (chunk := libpq.get_copy_data(0))[0] >= 0:
                 copied_rows.append((bytes(chunk[1]),))
