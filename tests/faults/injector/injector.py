@@ -176,9 +176,11 @@ class Injector:
         kind = self.generator.choice(LOG_TAIL_FAULT_KINDS)
         with self.record_fault(kind, damaged_name), self.nodes.keep_killed(lagging_names):
             self.recorder.wait_for_commits(20)
-            self.active_faults.enter_context(self.nodes.keep_killed(late_names))
-            with self.nodes.keep_killed([damaged_name, *self.free_names]):
-                damage_log_tail(self.nodes.directories[damaged_name], kind)
+            # The primary dies first. Otherwise its last write would reach only damaged_name, and be no commit.
+            with self.nodes.keep_killed([self.take_node("primary"), *self.free_names]):
+                self.active_faults.enter_context(self.nodes.keep_killed(late_names))
+                with self.nodes.keep_killed([damaged_name]):
+                    damage_log_tail(self.nodes.directories[damaged_name], kind)
         self.sleep_randomly(4)
 
     def damage_directory(self, name, kind):
