@@ -42,6 +42,8 @@ struct QueryDescription {
   std::vector<TypeId> parameter_types;
   std::vector<ResultColumn> columns;
   size_t table_reference_count = 0;
+  // A subquery in an expression or a lateral item has an operation that can fail. DuckDB runs those for all rows.
+  bool has_fallible_subquery = false;
 };
 
 struct EncodedRows {

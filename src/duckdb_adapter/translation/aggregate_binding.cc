@@ -1,6 +1,4 @@
 // The methods of ScanBinder for aggregates.
-#include <absl/strings/str_join.h>
-
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
 #include "duckdb_adapter/functions/scan_functions.h"
@@ -230,12 +228,7 @@ ExpressionPointer ScanBinder::make_collecting_aggregate(const Function& function
     if (clauses.is_distinct) clauses.ordering.push_back({write_sort_key(inputs.back()), " ASC NULLS LAST"});
   }
   // The routine sorts each list: with ORDER BY, DuckDB reserves 2,048 rows for each group that has more than 16.
-  if (!clauses.ordering.empty()) {
-    const std::string keys = absl::StrJoin(clauses.ordering, ", ", [](std::string* output, const SortKeyText& key) {
-      *output += fmt::format("{}, '{}'", key.sql, key.direction.substr(1));
-    });
-    inputs.push_back({fmt::format("create_sort_key({})", keys)});
-  }
+  if (!clauses.ordering.empty()) inputs.push_back({write_binary_sort_key(clauses.ordering)});
   const std::string list =
       fmt::format("list({}({})){}", inputs.size() == 1 ? "" : "row", join_fragments(inputs), clauses.sql);
   const Fragment result = context_.writer.write_collection(function, arguments, list, clauses.is_distinct);

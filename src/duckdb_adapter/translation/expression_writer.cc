@@ -59,6 +59,14 @@ std::string write_equality_key(const Fragment& fragment) {
   return fragment.sql;
 }
 
+Fragment check_fragment_size(Fragment fragment) {
+  if (fragment.sql.size() > kMaximumFragmentBytes) {
+    throw_error(make_error(ErrorCode::kStatementTooComplex, "a translated expression exceeds the limit of {} bytes",
+                           kMaximumFragmentBytes));
+  }
+  return fragment;
+}
+
 }  // namespace
 
 VectorType VectorType::convert_from(SqlType type) {
@@ -90,6 +98,11 @@ bool is_partial_operation(const Expression& expression) {
   if (expression.function->name != "/" && expression.function->name != "%") return expression.reads_slots;
   // Only the divisor matters. A division that the binder has not folded has the divisor 0.
   return arguments.back()->reads_slots || is_operation_on_constants(expression);
+}
+
+bool is_fallible_operation(const Expression& expression) {
+  return is_partial_operation(expression) || (expression.kind == ExpressionKind::kCall && expression.reads_slots &&
+                                              expression.type.id != kBoolean && can_fail(expression));
 }
 
 Fragment write_native_cast(std::string_view sql, VectorType type) {
@@ -143,12 +156,7 @@ size_t ExpressionWriter::add_slot(SlotDefinition definition) {
 }
 
 Fragment ExpressionWriter::write_expression(const Expression& expression) {
-  Fragment fragment = write_node(expression);
-  if (fragment.sql.size() > kMaximumFragmentBytes) {
-    throw_error(make_error(ErrorCode::kStatementTooComplex, "a translated expression exceeds the limit of {} bytes",
-                           kMaximumFragmentBytes));
-  }
-  return fragment;
+  return check_fragment_size(write_node(expression));
 }
 
 std::string ExpressionWriter::write_predicate(const ExpressionPointer& predicate) {
@@ -156,7 +164,7 @@ std::string ExpressionWriter::write_predicate(const ExpressionPointer& predicate
   for (const ExpressionPointer& conjunct : split_conjuncts(predicate)) {
     const SlotDefinition* slot = conjunct->kind == ExpressionKind::kSlot ? &slots_[conjunct->index] : nullptr;
     const bool has_cheaper_form = slot != nullptr && !slot->predicate_sql.empty();
-    conjuncts.push_back((has_cheaper_form ? write_slot(*slot, slot->predicate_sql) : write_expression(*conjunct)).sql);
+    conjuncts.push_back((has_cheaper_form ? write_slot(*slot, slot->predicate_sql) : write_condition(*conjunct)).sql);
   }
   return conjuncts.empty() ? "true" : absl::StrJoin(conjuncts, " AND ");
 }
@@ -226,8 +234,8 @@ Fragment ExpressionWriter::write_slot_reference(size_t slot) {
     return write_native_cast(write_bits_column_name(fragment), fragment.type);
   if (is_in_branch_ && definition.has_partial_operation)
     throw_unsupported_error("a subquery that can fail under CASE, COALESCE or FILTER");
-  return write_slot(definition,
-                    is_in_branch_ && !definition.guarded_sql.empty() ? definition.guarded_sql : fragment.sql);
+  const bool is_guarded = is_in_branch_ || (is_short_circuited_ && !definition.correlated_columns.empty());
+  return write_slot(definition, is_guarded && !definition.guarded_sql.empty() ? definition.guarded_sql : fragment.sql);
 }
 
 Fragment ExpressionWriter::write_node(const Expression& expression) {
@@ -250,7 +258,7 @@ Fragment ExpressionWriter::write_node(const Expression& expression) {
       return write_call(expression);
     case ExpressionKind::kAnd:
     case ExpressionKind::kOr:
-      return write_logical_operator(expression);
+      return write_logical_operator(expression, ResultUse::kValue);
     case ExpressionKind::kCoalesce:
       return write_coalesce(expression);
     case ExpressionKind::kCase:
@@ -287,17 +295,39 @@ Fragment ExpressionWriter::write_array_comparison(const Expression& comparison) 
   return {fmt::format("({}{})", is_any ? "" : "NOT ", write_node(membership).sql), {kBoolean}};
 }
 
-// DuckDB evaluates every operand, unless a CASE prevents it.
-Fragment ExpressionWriter::write_logical_operator(const Expression& expression) {
+Fragment ExpressionWriter::write_condition(const Expression& condition) {
+  const bool is_logical = condition.kind == ExpressionKind::kAnd || condition.kind == ExpressionKind::kOr;
+  if (!is_logical) return write_expression(condition);
+  return check_fragment_size(write_logical_operator(condition, ResultUse::kCondition));
+}
+
+bool ExpressionWriter::needs_short_circuit(const Expression& operand, ResultUse use) const {
+  // Only a correlated subquery can report several rows after a result has begun to stream. The session handles the
+  // errors before that.
+  if (operand.kind == ExpressionKind::kSlot)
+    return !slots_[operand.index].guarded_sql.empty() && !slots_[operand.index].correlated_columns.empty();
+  return (use == ResultUse::kValue ? is_fallible_operation(operand) : is_partial_operation(operand)) ||
+         std::ranges::any_of(operand.arguments,
+                             [&](const auto& argument) { return needs_short_circuit(*argument, use); });
+}
+
+// DuckDB may evaluate every operand, unless a CASE prevents it.
+Fragment ExpressionWriter::write_logical_operator(const Expression& expression, ResultUse use) {
   const bool is_conjunction = expression.kind == ExpressionKind::kAnd;
   const bool is_guarded = expression.volatility != Volatility::kVolatile &&
-                          std::ranges::any_of(std::span(expression.arguments).subspan(1), needs_guard);
+                          std::ranges::any_of(std::span(expression.arguments).subspan(1),
+                                              [&](const auto& operand) { return needs_short_circuit(*operand, use); });
+  const absl::Cleanup restore = [this, previous = is_short_circuited_] { is_short_circuited_ = previous; };
   std::vector<std::string> operands;
   std::string guards;
-  for (Fragment& operand : write_arguments(expression.arguments)) {
-    if (is_guarded)
-      guards += fmt::format("WHEN {}{} THEN {} ", is_conjunction ? "NOT " : "", operand.sql, !is_conjunction);
-    operands.push_back(std::move(operand.sql));
+  for (const ExpressionPointer& argument : expression.arguments) {
+    if (is_guarded && !operands.empty()) {
+      guards += fmt::format("WHEN {}{} THEN {} ", is_conjunction ? "NOT " : "", operands.back(), !is_conjunction);
+      is_short_circuited_ = true;
+    }
+    // The operands of a guard are values.
+    operands.push_back(
+        (use == ResultUse::kCondition && !is_guarded ? write_condition(*argument) : write_expression(*argument)).sql);
   }
   const std::string sql = absl::StrJoin(operands, is_conjunction ? " AND " : " OR ");
   return {is_guarded ? fmt::format("CASE {}ELSE {} END", guards, sql) : fmt::format("({})", sql), {kBoolean}};
@@ -329,7 +359,7 @@ Fragment ExpressionWriter::write_case(const Expression& expression) {
   const VectorType type = unify_fragments(results, ScaleUse::kPreserved);
   std::string branches;
   for (size_t i = 0; i + 1 < results.size(); ++i) {
-    const Fragment condition = i == 0 ? write_expression(*arguments[0]) : write_branch(*arguments[2 * i]);
+    const Fragment condition = i == 0 ? write_condition(*arguments[0]) : write_branch(*arguments[2 * i]);
     branches += fmt::format("WHEN {} THEN {} ", condition.sql, results[i].sql);
   }
   return {fmt::format("CASE {}ELSE {} END", branches, results.back().sql), type};

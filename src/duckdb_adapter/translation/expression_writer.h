@@ -90,10 +90,17 @@ class ExpressionWriter {
                             bool is_distinct);
 
  private:
+  // DuckDB short-circuits AND and OR only where they select rows.
+  enum class ResultUse : uint8_t { kValue, kCondition };
+
   Fragment write_slot(const SlotDefinition& definition, std::string_view format);
   Fragment write_slot_reference(size_t slot);
   Fragment write_node(const Expression& expression);
-  Fragment write_logical_operator(const Expression& expression);
+  // For WHERE, HAVING, ON and WHEN.
+  Fragment write_condition(const Expression& condition);
+  Fragment write_logical_operator(const Expression& expression, ResultUse use);
+  // Whether an operand of AND or OR must be kept from the rows that the earlier operands decide.
+  bool needs_short_circuit(const Expression& operand, ResultUse use) const;
   Fragment write_array_comparison(const Expression& comparison);
   Fragment write_case(const Expression& expression);
   Fragment write_coalesce(const Expression& expression);
@@ -126,11 +133,14 @@ class ExpressionWriter {
   std::vector<Routine> routines_;
   size_t outer_slot_count_ = 0;
   bool is_in_branch_ = false;
+  bool is_short_circuited_ = false;  // in an operand of AND or OR that a CASE guards
 };
 
 bool contains_set_call(const Expression& expression);
 // Whether the node alone is one whose errors queries avoid with a condition, such as a division by a column.
 bool is_partial_operation(const Expression& expression);
+// Whether the node alone may fail for some rows. It includes the partial operations, and overflows.
+bool is_fallible_operation(const Expression& expression);
 Fragment write_native_cast(std::string_view sql, VectorType type);
 // DuckDB evaluates a correlated subquery once for equal inputs, and 0 equals -0. So each floating-point column has a
 // second column with its bits, which subqueries read instead. Returns the name of that column.

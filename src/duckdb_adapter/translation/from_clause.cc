@@ -43,9 +43,12 @@ class FromTranslator {
 
   Relation translate_item(const ParseNode& node, const Relation& preceding_items) {
     const CorrelationCheck check(context_);
+    const size_t fallible_operation_count = context_.counts.fallible_operations;
     Relation item = translate_node(node, preceding_items);
     item.is_lateral = check.check_from_item(node, first_slot_,
                                             &node == sole_item_ ? ItemPosition::kSole : ItemPosition::kAmongOthers);
+    context_.has_fallible_subquery |=
+        item.is_lateral && context_.counts.fallible_operations != fallible_operation_count;
     if (check.is_correlated()) item.order = lose_order(item.order);
     return item;
   }
@@ -105,10 +108,19 @@ class FromTranslator {
 
   Relation translate_table(const std::shared_ptr<const Table>& table) {
     if (table->columns.empty()) throw_unsupported_error("a scan of a table without columns");
-    std::vector<size_t> key_slots;
-    for (const KeyColumn& key : table->primary_key)
-      key_slots.push_back(context_.writer.get_slot_count() + table->get_column_index(key.column));
+    const auto list_slots = [&](const std::vector<KeyColumn>& key) {
+      std::vector<size_t> slots;
+      slots.reserve(key.size());
+      for (const KeyColumn& part : key)
+        slots.push_back(context_.writer.get_slot_count() + table->get_column_index(part.column));
+      return slots;
+    };
+    const std::vector<size_t> key_slots = list_slots(table->primary_key);
     Relation relation;
+    if (!key_slots.empty()) relation.unique_keys.push_back(key_slots);
+    for (const Index& index : table->indexes) {
+      if (index.is_unique) relation.unique_keys.push_back(list_slots(index.columns));
+    }
     for (const Column& column : table->columns) {
       relation.columns.push_back(
           {column.name,
@@ -181,6 +193,7 @@ Relation translate_from_clause(TranslationContext& context, const QueryScope* pa
       continue;
     }
     result.sql += ", " + item.sql;
+    result.unique_keys.clear();
     result.order = combine_orders(result, item);
     get_or_throw(result.append_names(item));
   }

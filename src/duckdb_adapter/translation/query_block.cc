@@ -86,7 +86,8 @@ class QueryBlockTranslator {
     const bool has_set_call =
         std::ranges::any_of(targets_, [](const Target& target) { return contains_set_call(*target.expression); });
     const bool is_total = is_grouped && !grouping_.has_keys() && !grouping_.has_several_sets();
-    const bool is_single_row = !has_set_call && (is_total || (!is_grouped && input_.sql == kSingleRow));
+    const bool is_single_row =
+        !has_set_call && (is_total || (!is_grouped && (input_.sql == kSingleRow || fixes_unique_key(predicate))));
     correlation_.check_block(select_, {.targets = targets_,
                                        .is_total = is_total,
                                        .has_grouping_sets = grouping_.has_several_sets(),
@@ -119,6 +120,26 @@ class QueryBlockTranslator {
                                                  : OrderState::kStreamed;
     query.has_at_most_one_row = is_single_row || limit == " LIMIT 1";
     return query;
+  }
+
+  // Whether predicate equates each column of a unique key with a value that is the same for all rows of the input.
+  bool fixes_unique_key(const ExpressionPointer& predicate) const {
+    std::set<size_t> fixed_slots;
+    for (const ExpressionPointer& conjunct : split_conjuncts(predicate)) {
+      if (conjunct->kind != ExpressionKind::kCall || conjunct->function->name != "=" ||
+          conjunct->volatility == Volatility::kVolatile)
+        continue;
+      for (const size_t side : {0, 1}) {
+        bool reads_input = false;
+        context_.visit_slots(*conjunct->arguments[1 - side],
+                             [&](size_t slot) { reads_input |= slot >= scope_.first_slot; });
+        const Expression& column = *conjunct->arguments[side];
+        if (column.kind == ExpressionKind::kSlot && !reads_input) fixed_slots.insert(column.index);
+      }
+    }
+    return std::ranges::any_of(input_.unique_keys, [&](const std::vector<size_t>& key) {
+      return std::ranges::all_of(key, [&](size_t slot) { return fixed_slots.contains(slot); });
+    });
   }
 
   bool has_target_slot(SlotKind kind) const {
@@ -291,11 +312,13 @@ class QueryBlockTranslator {
     const auto write_column = [&](size_t index) {
       return context_.writer.write_expression(*relation.columns[index].expression);
     };
-    std::vector<std::string> sort_keys;
+    std::vector<SortKeyText> sort_keys;
     sort_keys.reserve(ordering_.size());
     for (const TargetOrder& order : ordering_)
-      sort_keys.push_back(write_sort_key(write_column(order.target_index)) + order.direction);
-    const std::string ordering = sort_keys.empty() ? "" : " ORDER BY " + absl::StrJoin(sort_keys, ", ");
+      sort_keys.push_back({write_sort_key(write_column(order.target_index)), order.direction});
+    std::string ordering;
+    for (const SortKeyText& key : sort_keys)
+      ordering += (ordering.empty() ? " ORDER BY " : ", ") + key.sql + key.direction;
     std::string input = relation.sql;
     if (!distinct_targets_.empty()) {
       const auto append_key = [&](std::string* output, size_t index) {
@@ -311,6 +334,11 @@ class QueryBlockTranslator {
     query.sql =
         context_.project_targets(std::span(relation.columns).first(output_count_), input + ordering + row_limits).sql;
     query.columns.resize(output_count_);
+    if (correlation_.is_correlated() && output_count_ == 1 && !sort_keys.empty()) {
+      const std::string rows = row_limits.empty() ? input : fmt::format("(FROM {}{}{})", input, ordering, row_limits);
+      query.keyed_rows_sql =
+          fmt::format("SELECT row({}, {}) FROM {}", write_column(0).sql, write_binary_sort_key(sort_keys), rows);
+    }
     return query;
   }
 

@@ -40,6 +40,7 @@ Result<ExpressionPointer> ScanBinder::bind_node(const ParseNode& node) {
   SIDEDB_ASSIGN(ExpressionPointer expression, ExpressionBinder::bind_node(node));
   if (get_own_volatility(*expression) == Volatility::kVolatile) ++context_.counts.volatile_calls;
   if (is_partial_operation(*expression)) ++context_.counts.partial_operations;
+  if (is_fallible_operation(*expression)) ++context_.counts.fallible_operations;
   return expression;
 }
 

@@ -22,10 +22,6 @@ class ScanBinder final : public ExpressionBinder {
   Relation translate_function(const PgQuery__RangeFunction& item);
 
  private:
-  struct SortKeyText {
-    std::string sql;
-    std::string direction;
-  };
   // The FILTER and OVER clauses of a call, with which it can be decomposed into several aggregates.
   struct CallClauses {
     SlotBuilder builder;

@@ -18,6 +18,7 @@ ExpressionPointer ScanBinder::bind_subquery(const PgQuery__SubLink& link) {
   context_.check_no_recursion(recursion_count, "a subquery");
   // DuckDB runs a correlated subquery once for equal outer values, and the text of any subquery may be repeated.
   context_.check_not_volatile(earlier_counts, "a subquery");
+  context_.has_fallible_subquery |= context_.counts.fallible_operations != earlier_counts.fallible_operations;
   SlotDefinition definition{
       .kind = SlotKind::kSubquery,
       .correlated_columns = context_.list_outer_columns(first_reference, first_slot),
@@ -51,7 +52,8 @@ ExpressionPointer ScanBinder::bind_array_subquery(const PgQuery__SubLink& link, 
                                                   SlotDefinition definition) {
   const SqlType type = query.columns[0].type;
   if (is_vector_type(type.id)) throw_unsupported_error(fmt::format("an array of {}", format_type_name(type.id)));
-  std::string rows = query.sql;
+  // The routine sorts keyed rows. DuckDB would reserve 2,048 rows for each outer row that has more than 16.
+  std::string rows = query.keyed_rows_sql.empty() ? query.sql : query.keyed_rows_sql;
   // DuckDB keeps only the order of the subquery's own ORDER BY.
   if (query.order != OrderState::kNone && link.subselect->select_stmt->n_sort_clause == 0) {
     const Relation relation = context_.make_relation(query);
@@ -77,6 +79,7 @@ ExpressionPointer ScanBinder::bind_quantified_comparison(const PgQuery__SubLink&
   ExpressionList left = get_or_throw(bind_row(*link.testexpr));
   context_.check_not_volatile(earlier_counts, "the operand of IN, ANY or ALL");
   definition.has_partial_operation |= context_.counts.partial_operations != earlier_counts.partial_operations;
+  context_.has_fallible_subquery |= context_.counts.fallible_operations != earlier_counts.fallible_operations;
   const bool has_subquery_operand = std::ranges::any_of(
       left, [&](const ExpressionPointer& operand) { return context_.contains_slot(*operand, SlotKind::kSubquery); });
   for (ExpressionPointer& operand : left) {

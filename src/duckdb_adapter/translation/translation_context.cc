@@ -1,6 +1,7 @@
 #include "duckdb_adapter/translation/translation_context.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/functions/scan_functions.h"
@@ -151,6 +152,12 @@ std::string write_sort_direction(const PgQuery__SortBy& sort_by) {
   get_or_throw(check_supported_fields(sort_by.base, {"node", "sortby_dir", "sortby_nulls"}));
   const bool is_descending = sort_by.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
   return fmt::format(" {} NULLS {}", is_descending ? "DESC" : "ASC", are_nulls_first(sort_by) ? "FIRST" : "LAST");
+}
+
+std::string write_binary_sort_key(std::span<const SortKeyText> keys) {
+  std::vector<std::string> arguments;
+  for (const SortKeyText& key : keys) arguments.push_back(fmt::format("{}, '{}'", key.sql, key.direction.substr(1)));
+  return fmt::format("create_sort_key({})", absl::StrJoin(arguments, ", "));
 }
 
 }  // namespace sidedb

@@ -22,6 +22,8 @@ struct Subquery {
   bool may_contain_union = false;
   OrderState order = OrderState::kNone;
   bool has_at_most_one_row = false;
+  // Of a sorted, correlated query with one column: a query whose rows are STRUCTs of the value and its sort key.
+  std::string keyed_rows_sql;
 };
 
 // An item of a FROM clause, or several.
@@ -32,6 +34,12 @@ struct Relation : RelationNames {
   size_t function_input_slot_count = 0;
   bool is_lateral = false;  // it reads an earlier item of its FROM clause
   OrderState order = OrderState::kNone;
+  std::vector<std::vector<size_t>> unique_keys;  // the slots of each, if the relation is one table
+};
+
+struct SortKeyText {
+  std::string sql;
+  std::string direction;  // from write_sort_direction()
 };
 
 struct CommonTable {
@@ -58,8 +66,9 @@ struct QueryScope {
 // The counts of the constructs that have been translated. The difference of two tells what a part of a query contains.
 struct ConstructCounts {
   size_t volatile_calls = 0;
-  size_t partial_operations = 0;  // see is_partial_operation()
-  size_t correlated_queries = 0;  // subqueries and lateral items
+  size_t partial_operations = 0;   // see is_partial_operation()
+  size_t fallible_operations = 0;  // see is_fallible_operation()
+  size_t correlated_queries = 0;   // subqueries and lateral items
 };
 
 struct TranslationContext {
@@ -115,6 +124,7 @@ struct TranslationContext {
   size_t recursive_reference_count = 0;  // to the recursive queries that are being translated
   size_t name_count = 0;
   ConstructCounts counts;
+  bool has_fallible_subquery = false;  // see QueryDescription
   std::string refused_shape;
 };
 
@@ -152,5 +162,7 @@ void check_no_set_call(const Expression& expression, std::string_view clause_nam
 Subquery remove_duplicates(TranslationContext& context, const Subquery& query);
 // The direction and NULL order of a sort key.
 std::string write_sort_direction(const PgQuery__SortBy& sort_by);
+// A BLOB that sorts as keys do.
+std::string write_binary_sort_key(std::span<const SortKeyText> keys);
 
 }  // namespace sidedb
