@@ -24,6 +24,10 @@ class BulkGate {
   Priority get_priority() const { return is_enabled_ ? Priority::kBulk : Priority::kForeground; }
   // The pool's threads pause after a job, and inside it in pace_bulk_thread().
   Executor& create_thread_pool(std::string_view name, size_t thread_count, Priority priority, BulkClass bulk_class);
+  // For pace_bulk_coroutine(); null if the setting disable_isolation is on.
+  BulkClassState* get_class_state(BulkClass bulk_class) {
+    return is_enabled_ ? &classes_[static_cast<size_t>(bulk_class)] : nullptr;
+  }
   // For RpcServer::set_stream_wrapper().
   auto make_stream_pacer(bool is_repair) {
     return [this, is_repair](std::unique_ptr<Stream> stream) {

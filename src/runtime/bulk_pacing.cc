@@ -45,21 +45,38 @@ void add_running_time(PacedJob& job) {
   add_used_time(state, state.running_nanoseconds, nanoseconds);
 }
 
+// The next part of the pause that running_nanoseconds require, which are reduced by its share; nullopt at the end.
+std::optional<Duration> take_next_sleep(double duty_cycle, double& running_nanoseconds) {
+  if (running_nanoseconds <= 0 || duty_cycle == 1) return std::nullopt;
+  const double pause_ratio = duty_cycle > 0 ? 1 / duty_cycle - 1 : INFINITY;
+  const Duration sleep(
+      static_cast<int64_t>(std::min<double>(running_nanoseconds * pause_ratio, kMaximumSleep.count())));
+  running_nanoseconds = sleep < kMaximumSleep ? 0 : running_nanoseconds - sleep.count() / pause_ratio;
+  return sleep;
+}
+
 void pause_after_running(PacedJob& job, double running_nanoseconds) {
-  while (running_nanoseconds > 0) {
-    const double duty_cycle = job.state.duty_cycle;
-    if (duty_cycle == 1) return;
-    const double pause_ratio = duty_cycle > 0 ? 1 / duty_cycle - 1 : INFINITY;
-    const Duration sleep(
-        static_cast<int64_t>(std::min<double>(running_nanoseconds * pause_ratio, kMaximumSleep.count())));
-    get_environment().sleep_thread(sleep);
+  while (const std::optional<Duration> sleep = take_next_sleep(job.state.duty_cycle, running_nanoseconds)) {
+    get_environment().sleep_thread(*sleep);
     const TimePoint start_time = std::exchange(job.slice_start_time, get_monotonic_time());
     job.state.paused_nanoseconds += Duration(job.slice_start_time - start_time).count();
-    running_nanoseconds = sleep < kMaximumSleep ? 0 : running_nanoseconds - sleep.count() / pause_ratio;
   }
 }
 
 }  // namespace
+
+Task<> pace_bulk_coroutine(BulkClassState& state, Duration running_time, std::function<bool()> is_interrupted) {
+  const int64_t nanoseconds = std::min(running_time, kMaximumSlice).count();
+  add_used_time(state, state.running_nanoseconds, nanoseconds);
+  state.unpaced_nanoseconds += nanoseconds;
+  if (state.unpaced_nanoseconds < kMinimumSlice.count()) co_return;
+  double running_nanoseconds = state.unpaced_nanoseconds.exchange(0);
+  while (const std::optional<Duration> sleep = take_next_sleep(state.duty_cycle, running_nanoseconds)) {
+    if (is_interrupted()) co_return;
+    co_await sleep_for(*sleep);
+    state.paused_nanoseconds += sleep->count();
+  }
+}
 
 void pace_bulk_thread() {
   if (current_job == nullptr) return;

@@ -4,8 +4,10 @@
 
 #include <atomic>
 #include <cmath>
+#include <functional>
 
 #include "runtime/environment.h"
+#include "runtime/task.h"
 
 namespace sidedb {
 
@@ -63,5 +65,9 @@ struct BulkClassState {
 
 // Runs job on the calling pool thread as work of state's class.
 void run_paced_job(BulkClassState& state, TimePoint post_time, Callback job);
+
+// Accounts for running_time of a coroutine as work of state's class, and suspends the coroutine as long as the duty
+// cycle requires, or until is_interrupted() returns true.
+Task<> pace_bulk_coroutine(BulkClassState& state, Duration running_time, std::function<bool()> is_interrupted);
 
 }  // namespace sidedb

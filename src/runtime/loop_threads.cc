@@ -100,7 +100,7 @@ void LoopThreads::detach_owner(uint64_t section) {
   } else {
     start_thread();
   }
-  set_thread_priority(Priority::kForeground, detached->id);
+  if (priority_ != Priority::kBulk) set_thread_priority(Priority::kForeground, detached->id);
   const size_t core_count = count_allowed_cores();
   if (const Result<cpu_set_t> cores = select_allowed_cores(core_count / 2, core_count - core_count / 2)) {
     sched_setaffinity(detached->id, sizeof(cpu_set_t), &*cores);

@@ -73,7 +73,7 @@ Status ExecutionContext::count_result_bytes(const void* expression, uint64_t byt
 }
 
 Task<Status> ExecutionContext::yield_and_check_interruption() const {
-  co_await yield_to_foreground();
+  co_await session->yield_statement();
   if (session->interruption) co_return *session->interruption;
   SIDEDB_CO_TRY(session->control.check_status());
   // A row in memory costs far less than one that may have to be fetched.

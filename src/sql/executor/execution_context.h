@@ -37,6 +37,8 @@ struct SessionState {
   std::string row_buffer;  // in which new rows are encoded
   absl::flat_hash_map<MapId, std::shared_ptr<const TableConstraints>> table_constraints;  // a cache
   ComputationControl& control = connection.get_computation_control();
+  // Suspends a long statement. A scan worker also pauses it here, for the bulk budget.
+  std::function<Task<>()> yield_statement = yield_to_foreground;
 
   // Takes the statement's snapshot. Call it after locking the statement's tables.
   void begin_statement();

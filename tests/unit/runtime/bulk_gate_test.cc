@@ -107,6 +107,22 @@ TEST_F(BulkGateTest, PausesInProportionToTheRunningTimeWithoutWaits) {
   EXPECT_LE(running_time + paused_time, elapsed - 50ms);
 }
 
+TEST_F(BulkGateTest, PausesACoroutineInProportionToItsRunningTime) {
+  BulkClassState state{.duty_cycle = 0.25, .report_surge = [] {}};
+  const TimePoint start_time = environment_->get_monotonic_time();
+  run_synchronously(loop_, [&] { return pace_bulk_coroutine(state, 10ms, [] { return false; }); });
+  EXPECT_GE(environment_->get_monotonic_time() - start_time + 1us, 30ms);
+  EXPECT_EQ(Duration(state.running_nanoseconds), 10ms);
+  EXPECT_NEAR(state.paused_nanoseconds, Duration(30ms).count(), 1000);
+}
+
+TEST_F(BulkGateTest, InterruptEndsTheSuspensionOfACoroutine) {
+  BulkClassState state{.duty_cycle = 0, .report_surge = [] {}};
+  int check_count = 0;
+  run_synchronously(loop_, [&] { return pace_bulk_coroutine(state, 1ms, [&] { return ++check_count == 4; }); });
+  EXPECT_EQ(check_count, 4);
+}
+
 TEST_F(BulkGateTest, DiskRequestWaitsForItsTurnAndCountsAsDiskTime) {
   BulkClassState state{.disk_share = 0.5, .report_surge = [] {}};
   DiskSchedule::FreeTimes free_times;
