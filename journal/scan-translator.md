@@ -49,14 +49,8 @@ Wrong guess: that the duplicate groups were a race in combining the threads' tab
 came first. The first regression test passed without the patch, because its input was already partitioned by the same
 hash.
 
-Not fixed:
-
-- An uncorrelated scalar subquery with several rows fails even in a `CASE` branch that no row reaches. Deferring the
-  error needs a row count beside every scalar subquery's value, which changes the plans of all of them.
-- PostgreSQL removes a strict call with a NULL constant before it evaluates the other operand. The primary evaluates it,
-  and so may report its error: 2 of 12,800 expressions.
-
-Both give an error where PostgreSQL gives rows, and never other rows.
+Not fixed: PostgreSQL removes a strict call with a NULL constant before it evaluates the other operand. The primary
+evaluates it, and so may report its error (2 of 12,800 expressions), but never gives other rows.
 
 A second review compared the two replaced methods with DuckDB's public sources. They share only the signatures and the
 calls that the interface dictates. The library reaches both through relocations, so the executable's definitions apply.
@@ -143,10 +137,11 @@ separately, so that its error is raised only in its branch; one that contains a 
 row executor. Two more methods are replaced in `duckdb_library.cc`: the comparison of window partitions, and the
 detection of correlation, which took every operator above a `WITH` reference for correlated.
 
-**Ordered aggregates.** With `ORDER BY`, DuckDB gives each group of more than 16 rows a buffer of 2,048, so 100,000 groups
-of 20 rows exhausted 4 GiB. They are now collected unordered, each with a sort key, and the routine sorts each
-list. The test runs them in 1 GiB; the lists cannot spill. A correlated `ARRAY(SELECT ... ORDER BY ...)` still uses DuckDB's
-form. CPU seconds for a million rows, from single runs on a busy machine:
+**Ordered aggregates.** With `ORDER BY`, DuckDB gives each group of more than 16 rows a buffer of 2,048, so 100,000
+groups of 20 rows exhausted 4 GiB. They are now collected unordered, each with a sort key, and the routine sorts each
+list. The test runs them in 1 GiB; the lists cannot spill. A correlated `ARRAY(SELECT ... ORDER BY ...)` does the same:
+100,000 arrays of 20 elements took 1.6 s instead of about 10 s, in single runs on a busy machine. CPU seconds for a
+million rows, from single runs on a busy machine:
 
 | Sorted by | `string_agg`, 100 groups | 200,000 groups | `array_agg`, 100 groups | 200,000 groups |
 | --- | --- | --- | --- | --- |
@@ -182,3 +177,30 @@ milliseconds for other shapes, on 480,000 line items, as medians of five alterna
 
 Wrong guess: that optimizer extensions in the `DBConfig` of the constructor are used. DuckDB does not copy them, so the
 first version ran without filter pushdown, and only the test of join filters showed it.
+
+## Guarded errors
+
+Of 112 queries with a guard, as analysts write them, 34 failed where PostgreSQL returns rows. DuckDB turns a subquery into
+a join, which runs for all rows or even for none, and it short-circuits `AND` and `OR` only where they select rows.
+
+| Option | Verdict |
+| --- | --- |
+| Count the rows of every scalar subquery, as under `CASE` | Runs each subquery twice, covers only 21000, and DuckDB may still push the check to the subquery's side of a join. Reasoned only |
+| Send every statement with a subquery that can fail to the row executor | Any arithmetic can overflow, so TPC-H would move there. Reasoned only |
+| Start again on the row executor after any data exception | A real division by zero in a plain aggregate would be reported only after a slow second scan. Reasoned only |
+| Start again after 21000, or after a data exception if a subquery has an operation that can fail | Chosen. A statement that succeeds pays nothing |
+
+A second attempt is possible only before the first row is sent, so the errors that can come later are guarded in the
+query: an `AND` or `OR` that yields a value gets a `CASE` if a later operand can fail, and a correlated scalar subquery in
+such an operand is counted, unless it searches a unique key.
+
+Not fixed: PostgreSQL merges a subquery in `FROM` into the outer query, so an outer `CASE`, `FILTER` or join can guard a
+division in its select list. It does not promise that, and the scan endpoint reports the error.
+
+## The row executor beside other sessions
+
+The worker's sessions share one event loop, which had no time slices. A statement with a slow function on the row executor
+ran for 32 s under a `statement_timeout` of 1.5 s, and another session waited 31 s for `SHOW`. Its computation was also
+missing from the bulk demand. The loop now has time slices, and a detached thread keeps the idle priority. The loop's
+thread must not sleep for the duty cycle, so `StatementPacer` suspends the statement instead, at the executor's yield points
+and before each read. These statements take none of the 16 query threads: one that waits for a slow client would keep it.

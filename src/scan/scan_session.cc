@@ -21,6 +21,7 @@ constexpr Duration kLsnPollInterval = 20ms;
 // One with a plan runs on the row executor of src/sql instead of DuckDB.
 struct ScanStatement : SqlStatement {
   size_t table_reference_count = 0;
+  bool has_fallible_subquery = false;
   uint64_t schema_version = 0;  // of the last catalog under which the query had `columns`
 };
 
@@ -34,6 +35,13 @@ using PlanPointer = std::shared_ptr<const Plan>;
 // Whether result is an error that the other executor might not report.
 bool lacks_feature(const auto& result) {
   return result.has_error(ErrorCode::kFeatureNotSupported) || result.has_error(ErrorCode::kUndefinedFunction);
+}
+
+// Whether DuckDB may have raised error in a subquery that PostgreSQL would not have evaluated for that row.
+bool may_be_guarded(const Error& error, const ScanStatement& statement) {
+  constexpr std::string_view kDataExceptionClass = "22";
+  return error.code == ErrorCode::kCardinalityViolation ||
+         (statement.has_fallible_subquery && format_sqlstate(error.code).starts_with(kDataExceptionClass));
 }
 
 class ScanSession final : public BaseSession {
@@ -57,6 +65,7 @@ class ScanSession final : public BaseSession {
     statement->parameter_types = std::move(description.parameter_types);
     statement->columns = std::move(description.columns);
     statement->table_reference_count = description.table_reference_count;
+    statement->has_fallible_subquery = description.has_fallible_subquery;
     statement->returns_rows = true;
     statement->schema_version = snapshot->get_catalog().schema_version;
     co_return statement;
@@ -81,21 +90,23 @@ class ScanSession final : public BaseSession {
   }
 
   // DuckDB's refusal may depend on parameters, on the rows, or on a view that was replaced after the statement was
-  // prepared. So the row executor takes over whenever it comes before the first row.
+  // prepared. So the row executor takes over whenever it comes before the first row. It also decides whether the error
+  // of a subquery is real, because it evaluates a subquery only for the rows that need it.
   Task<Result<ExecutionResult>> choose_and_run_executor(Portal& portal, ResultWriter& writer) {
     auto& statement = static_cast<ScanStatement&>(*portal.statement);
-    if (!statement.plan) {
-      Result<ExecutionResult> result = co_await execute_query(portal, writer);
-      if (!result.has_error(ErrorCode::kFeatureNotSupported) ||
-          (portal.state && static_cast<ScanPortal&>(*portal.state).has_sent_rows))
-        co_return result;
-      portal.state.reset();
-      SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
-      const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
-      if (!plan || (*plan)->columns != statement.columns) co_return result;
-      statement.plan = *plan;
-    }
-    co_return co_await execute_on_row_executor(portal, writer);
+    if (statement.plan) co_return co_await execute_on_row_executor(portal, writer);
+    Result<ExecutionResult> result = co_await execute_query(portal, writer);
+    if (result || (portal.state && static_cast<ScanPortal&>(*portal.state).has_sent_rows)) co_return result;
+    const bool is_refused = result.has_error(ErrorCode::kFeatureNotSupported);
+    if (!is_refused && !may_be_guarded(result.get_error(), statement)) co_return result;
+    portal.state.reset();
+    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+    const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
+    if (!plan || (*plan)->columns != statement.columns) co_return result;
+    statement.plan = *plan;
+    result = co_await execute_on_row_executor(portal, writer);
+    if (!is_refused) statement.plan.reset();
+    co_return result;
   }
 
   // The row executor takes system relations, and whatever the translator refuses or does not know.
@@ -126,6 +137,7 @@ class ScanSession final : public BaseSession {
   }
 
   Result<PlanPointer> plan_for_row_executor(ScanStatement& statement, const Catalog& catalog) {
+    const Computation computation(get_connection().get_computation_control());
     statement.time_zone = get_connection().get_settings().get_time_zone();
     BindOptions options{statement.time_zone, statement.parameter_types};
     options.search_path = &get_connection().get_settings().get_search_path();
@@ -138,12 +150,14 @@ class ScanSession final : public BaseSession {
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
     if (!static_cast<ScanStatement&>(*portal.statement).plan->table_references.empty())
       co_await services_.snapshots.refresh_row_counts(snapshot->get_catalog());
-    SnapshotRowReader reader = services_.snapshots.create_row_reader(snapshot);
+    StatementPacer pacer(services_.bulk_budget, get_connection().get_computation_control());
+    SnapshotRowReader reader = services_.snapshots.create_row_reader(snapshot, pacer);
     const auto engine = create_catalog_engine(attach_newest_access(snapshot), snapshot->get_lsn(), &reader);
     Settings settings = services_.settings;
     settings.statement_row_budget = UINT64_MAX;
     SessionState state{*engine, get_connection(), settings, get_transaction()};
     state.interruption = interruption_;
+    state.yield_statement = [&] { return pacer.yield_statement(); };
     wake_waiter_ = [&](const Error& error) {
       state.interruption = error;
       reader.interrupt(error);
@@ -226,6 +240,7 @@ class ScanSession final : public BaseSession {
     if (catalog.schema_version != statement.schema_version || search_path_hash != statement.search_path_hash) {
       SIDEDB_CO_ASSIGN(const QueryDescription description, co_await describe_query(statement, snapshot));
       if (description.columns != statement.columns) co_return make_changed_result_error();
+      statement.has_fallible_subquery = description.has_fallible_subquery;
       statement.schema_version = catalog.schema_version;
       statement.search_path_hash = search_path_hash;
     }

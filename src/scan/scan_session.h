@@ -19,6 +19,7 @@ struct ScanServices {
   ScanMetrics& metrics;
   LoadDriver& load_driver;
   const Settings& settings;
+  BulkClassState* bulk_budget;  // of the row executor; null if bulk work is not paced
 };
 
 std::vector<SettingDefinition> list_scan_settings();

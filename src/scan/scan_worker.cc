@@ -27,7 +27,9 @@ class ScanWorker final : public Node {
         query_pool_(
             gate_->create_thread_pool("scan-query", kMaximumRunningQueries, gate_->get_priority(), BulkClass::kScan)),
         lease_client_(PageClient::create(cluster, /*catalog_source=*/nullptr)),
-        wire_server_(make_server_options(std::move(credentials))) {}
+        wire_server_(make_server_options(std::move(credentials))) {
+    session_loop_.enable_time_slices();  // for the row executor
+  }
 
   Task<Status> start_serving() {
     SIDEDB_CO_ASSIGN(std::unique_ptr<Listener> listener,
@@ -66,8 +68,15 @@ class ScanWorker final : public Node {
   }
 
   ScanServices get_services() {
-    return {*snapshots_, *engine_,      query_pool_,     query_threads_, config_.settings.scan_queue_timeout_ms * 1ms,
-            metrics_,    *load_driver_, config_.settings};
+    return {*snapshots_,
+            *engine_,
+            query_pool_,
+            query_threads_,
+            config_.settings.scan_queue_timeout_ms * 1ms,
+            metrics_,
+            *load_driver_,
+            config_.settings,
+            gate_->get_class_state(BulkClass::kScan)};
   }
 
   WireServerOptions make_server_options(std::shared_ptr<const EndpointCredentials> credentials) {

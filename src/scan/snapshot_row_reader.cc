@@ -49,8 +49,11 @@ Task<Result<RowBatch>> SnapshotRowReader::read_range(MapId map, KeyRange range, 
 }
 
 Task<Result<RowBatch>> SnapshotRowReader::fetch_rows(ExportRows request) {
+  co_await pacer_.pace_statement();
+  if (interruption_) co_return *interruption_;
   pending_response_ = start_task(page_client_.export_rows(std::move(request)));
   SIDEDB_CO_ASSIGN(RangeReadResult response, co_await pending_response_);
+  pacer_.end_wait();
   RowBatch batch{.remaining = std::move(response.remaining)};
   batch.rows.reserve(response.rows.size());
   for (KeyedVersion& row : response.rows) batch.rows.push_back({std::move(row.key), RowPointer(row.version.row)});

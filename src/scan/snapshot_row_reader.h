@@ -5,6 +5,7 @@
 #include "duckdb_adapter/table_source.h"
 #include "page_client/page_client.h"
 #include "runtime/future.h"
+#include "scan/statement_pacer.h"
 #include "sql/system/catalog_engine.h"
 
 namespace sidedb {
@@ -18,15 +19,19 @@ struct MapCopyBudget {
 // memory if budget allows.
 class SnapshotRowReader final : public RangeReader {
  public:
-  // page_client and budget live as long as their node.
-  SnapshotRowReader(std::shared_ptr<const TableSource> snapshot, PageClient& page_client, MapCopyBudget& budget)
-      : snapshot_(std::move(snapshot)), page_client_(page_client), budget_(budget) {}
+  // page_client and budget live as long as their node, and pacer as long as the reader.
+  SnapshotRowReader(std::shared_ptr<const TableSource> snapshot, PageClient& page_client, MapCopyBudget& budget,
+                    StatementPacer& pacer)
+      : snapshot_(std::move(snapshot)), page_client_(page_client), budget_(budget), pacer_(pacer) {}
   SnapshotRowReader(const SnapshotRowReader&) = delete;
   ~SnapshotRowReader() override;
 
   Task<Result<RowBatch>> read_range(MapId map, KeyRange range, Direction direction, size_t row_limit) override;
-  // The pending read, if there is one, fails with error.
-  void interrupt(const Error& error) const { pending_response_.set_value(error); }
+  // The pending read and all later requests fail with error.
+  void interrupt(const Error& error) {
+    interruption_ = error;
+    pending_response_.set_value(error);
+  }
 
  private:
   struct MapState {
@@ -43,6 +48,8 @@ class SnapshotRowReader final : public RangeReader {
   std::shared_ptr<const TableSource> snapshot_;
   PageClient& page_client_;
   MapCopyBudget& budget_;
+  StatementPacer& pacer_;
+  std::optional<Error> interruption_;
   std::map<MapId, MapState> maps_;
   Future<Result<RangeReadResult>> pending_response_;
 };

@@ -23,8 +23,8 @@ class SnapshotSource {
   // Refreshes the snapshots' row count estimates, unless they are recent and no load was published since. It waits
   // only briefly for page servers.
   Task<> refresh_row_counts(const Catalog& catalog);
-  SnapshotRowReader create_row_reader(SnapshotPointer snapshot) {
-    return {std::move(snapshot), *page_client_, copy_budget_};
+  SnapshotRowReader create_row_reader(SnapshotPointer snapshot, StatementPacer& pacer) {
+    return {std::move(snapshot), *page_client_, copy_budget_, pacer};
   }
 
  private:

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg import errors
@@ -13,6 +14,11 @@ JOINED_QUERY = "SELECT count(*) FROM {} WHERE {}".format(
     ", ".join(f"notes n{i}" for i in range(300)), " AND ".join(f"n{i}.id = n{i + 1}.id" for i in range(299))
 )
 SLOW_FUNCTION_QUERY = "SELECT max(split_part(repeat('a', 15000000), 'a' || id, 2)) FROM notes"
+# The volatile function moves these to the row executor.
+ROW_EXECUTOR_JOIN = "SELECT sum(random()) FROM notes a, notes b, notes c"
+ROW_EXECUTOR_SLOW_FUNCTION = (
+    "SELECT sum(random()) FROM notes WHERE repeat('a', 5000000 + id) LIKE '%' || repeat('a', 2500000) || 'b'"
+)
 requires_allocation_hook = pytest.mark.skipif(
     bool(os.environ.get("SIDEDB_SANITIZER")), reason="sanitizers replace operator new, which interrupts planning"
 )
@@ -41,6 +47,7 @@ def check_worker_is_idle(cluster, scan):
     [
         ("SELECT max(length(repeat(body, 20000) || id)) FROM notes", errors.OutOfMemory, "memory_bytes"),
         (SPILLING_QUERY, errors.DiskFull, "reserved_disk_bytes"),
+        ("SELECT sum(random()) FROM notes a, notes b GROUP BY a.id, b.id, a.body", errors.OutOfMemory, "memory_bytes"),
     ],
 )
 def test_query_beyond_a_budget_fails(cluster, query, error, setting):
@@ -57,6 +64,8 @@ def test_query_beyond_a_budget_fails(cluster, query, error, setting):
         pytest.param(NESTED_QUERY, id="nested subqueries"),
         pytest.param(JOINED_QUERY, marks=requires_allocation_hook, id="joins"),
         pytest.param(SLOW_FUNCTION_QUERY, id="slow function"),
+        pytest.param(ROW_EXECUTOR_JOIN, id="join on the row executor"),
+        pytest.param(ROW_EXECUTOR_SLOW_FUNCTION, id="slow function on the row executor"),
     ],
 )
 def test_timeout_ends_an_endless_query(cluster, query):
@@ -65,6 +74,42 @@ def test_timeout_ends_an_endless_query(cluster, query):
         with pytest.raises(errors.QueryCanceled):
             scan.execute(query)
         check_worker_is_idle(cluster, scan)
+
+
+@pytest.mark.parametrize("query", [ROW_EXECUTOR_JOIN, ROW_EXECUTOR_SLOW_FUNCTION], ids=["join", "slow function"])
+def test_row_executor_serves_other_sessions_and_can_be_canceled(cluster, query):
+    with cluster.connect_scan() as busy, cluster.connect_scan() as scan, ThreadPoolExecutor(1) as pool:
+        result = pool.submit(busy.execute, query)
+        for _ in range(20):
+            assert scan.execute("SELECT count(*) FROM notes").fetchone() == (3000,)
+        assert not result.done()
+        busy.cancel_safe()
+        with pytest.raises(errors.QueryCanceled):
+            result.result()
+
+
+def test_row_executor_reports_its_demand_for_the_bulk_budget(cluster):
+    """The statement reads no table, so the page servers have no demand."""
+
+    def get_scan_demand():
+        return next(row["demand_threads"] for row in cluster.get_status()["bulk_classes"] if row["class"] == "scan")
+
+    with cluster.connect_scan() as busy, ThreadPoolExecutor(1) as pool:
+        result = pool.submit(busy.execute, "SELECT sum(random()) FROM generate_series(1, 1000000000000)")
+        try:
+            wait_until(lambda: get_scan_demand() > 0.05, "the scan class has the statement's demand")
+        finally:
+            busy.cancel_safe()
+        with pytest.raises(errors.QueryCanceled):
+            result.result()
+
+
+def test_correlated_sorted_arrays_fit_in_memory(cluster):
+    elements = "SELECT n::text FROM generate_series(0, 19) n WHERE n <= k + 20 ORDER BY -n"
+    arrays = f"SELECT ARRAY({elements}) AS value FROM generate_series(1, 20000) k"
+    with cluster.connect_scan() as scan:
+        rows = scan.execute(f"SELECT value, count(*) FROM ({arrays}) s GROUP BY 1").fetchall()
+    assert rows == [([str(n) for n in reversed(range(20))], 20000)]
 
 
 def test_planning_ends_without_a_timeout(cluster):

@@ -69,7 +69,16 @@ DUCKDB_QUERIES = [
     "SELECT id, CASE WHEN id > 9 THEN (SELECT id FROM docks) ELSE (SELECT id FROM docks WHERE id = dock) END"
     " FROM crates",
     "SELECT id, CASE WHEN id > 4 THEN (SELECT id FROM docks) END FROM crates",
+    "SELECT id FROM docks d WHERE id = 1 OR (SELECT weight FROM crates WHERE dock = d.id) IS NULL",
+    "SELECT id, id > 1 AND (SELECT weight FROM crates WHERE dock = d.id) IS NULL FROM docks d",
+    "SELECT id, id > 2 OR weight * 100000000 > 0, slot BETWEEN 0 AND 1 AND acos(slot) > 1 FROM crates",
+    "SELECT count(*) FILTER (WHERE slot > 0 AND make_date(2020, slot, 1) > '2020-01-01') FROM crates",
+    "SELECT id FROM crates WHERE NOT (id < 3 AND weight * 100000000 > 0)",
+    # The row that must not reach the subquery comes after the result has begun to stream.
+    "SELECT id, id = 59999 OR (SELECT c.id FROM crates c WHERE c.dock * 59999 = s.id) IS NULL FROM serials s",
     # Ordered input
+    "SELECT id, ARRAY(SELECT label FROM crates WHERE id > d.id ORDER BY dock DESC, slot NULLS FIRST) FROM docks d",
+    "SELECT id, ARRAY(SELECT slot FROM crates WHERE id >= d.id ORDER BY -weight LIMIT 3 OFFSET 1) FROM docks d",
     f"SELECT k, md5(array_agg(n)::text), md5(string_agg(n::text, ',')) FROM {DESCENDING} GROUP BY k",
     f"WITH w AS (SELECT n FROM {DESCENDING} WHERE k < 9) SELECT md5(json_agg(n)::text) FROM w",
     "SELECT sum(n * position), sum(step) FROM"
@@ -130,6 +139,22 @@ ROW_EXECUTOR_QUERIES = [
     "SELECT (SELECT id FROM serials ORDER BY id DESC LIMIT 1 OFFSET 3000) FROM pg_namespace WHERE nspname = 'public'",
 ]  # fmt: skip
 
+# DuckDB evaluates these subqueries for rows that do not need them, and fails. The row executor then has the answer.
+RETRIED_QUERIES = [
+    "SELECT id FROM crates WHERE id > 0 OR weight = (SELECT id FROM docks)",
+    "SELECT id, id < 0 AND weight = (SELECT id FROM docks) FROM crates",
+    "SELECT (SELECT id FROM docks) FROM crates WHERE weight < 0",
+    "SELECT dock FROM crates GROUP BY dock HAVING count(*) > 5 AND max(weight) > (SELECT id FROM docks)",
+    "SELECT CASE WHEN id > 9 THEN EXISTS (SELECT FROM crates WHERE weight = (SELECT id FROM docks)) END FROM crates",
+    "SELECT id FROM crates WHERE slot = 0 OR weight / slot IN (SELECT capacity FROM docks)",
+    "SELECT id FROM crates c WHERE slot = 0 OR EXISTS (SELECT FROM docks WHERE capacity > c.weight / c.slot)",
+    "SELECT id, CASE WHEN id < 3 THEN (SELECT c.weight * 100000000) END FROM crates c",
+    "SELECT id, share FROM crates, LATERAL (SELECT weight / slot AS share) l WHERE slot > 0",
+    # A row needs these, so the error stays.
+    "SELECT id FROM crates WHERE id > 1 OR weight = (SELECT id FROM docks)",
+    "SELECT id FROM docks d WHERE id = 3 OR (SELECT weight FROM crates WHERE dock = d.id) IS NULL",
+]
+
 RACING_QUERIES = [
     "SELECT id FROM (SELECT id FROM crates ORDER BY id LIMIT 2) c JOIN (SELECT 3 AS id) t USING (id)",
     "SELECT sum(id) OVER () FROM (SELECT id FROM docks WHERE id = 9 UNION ALL SELECT id FROM crates) u",
@@ -184,6 +209,26 @@ def test_query_on_duckdb(connections, query):
 def test_query_on_row_executor(connections, query):
     assert_same_outcome(connections, query)
     assert not runs_on_duckdb(connections[0], query)
+
+
+@pytest.mark.parametrize("query", RETRIED_QUERIES)
+def test_subquery_fails_only_for_a_row_that_needs_it(connections, query):
+    assert_same_outcome(connections, query)
+
+
+def test_prepared_statement_returns_to_duckdb_after_a_retry(connections):
+    scan = connections[0]
+    query = "SELECT count(*) FROM crates WHERE id > 0 OR weight = (SELECT id FROM docks WHERE id > %s)"
+    assert scan.execute(query, [0], prepare=True).fetchone() == (5,)
+    explain = f"EXPLAIN ANALYZE {query}"
+    plans = [scan.execute(explain, [lowest_id], prepare=True).fetchall() for lowest_id in (0, 3)]
+    assert ["┌" in str(plan) for plan in plans] == [False, True]
+
+
+@pytest.mark.parametrize(("condition", "scan_count"), [("id = c.dock", 2), ("capacity = c.dock", 3)])
+def test_guarded_lookup_by_unique_key_is_not_counted(connections, condition, scan_count):
+    query = f"EXPLAIN SELECT id < 2 OR (SELECT id FROM docks WHERE {condition}) > 1 FROM crates c"
+    assert str(connections[0].execute(query).fetchall()).count("SIDEDB_SCAN") == scan_count
 
 
 @pytest.mark.parametrize("query", REFUSED_QUERIES)
