@@ -26,7 +26,7 @@ from local_cluster import LocalCluster
 from psycopg import errors
 
 OPEN_FILE_LIMIT = 1024
-SCAN_MEMORY_BYTES = 2 << 30
+SCAN_MEMORY_BYTES = 1 << 30
 COPY_CHUNK_BYTES = 1 << 16
 RANGE_ROW_COUNT = 90_000
 SEGMENT_PATTERN = "*.segment"
@@ -167,9 +167,9 @@ def prepare_statement_memory(target: Target) -> Iterator[Action]:
 
 @contextlib.contextmanager
 def prepare_cold_range_update(target: Target) -> Iterator[Action]:
-    """Each UPDATE takes rows that the primary has never read. There are rows for five in a second."""
-    first_keys = iter(range(0, 5 * target.seconds * RANGE_ROW_COUNT, RANGE_ROW_COUNT))
-    lines = (f"{key},0\n" for key in range(5 * target.seconds * RANGE_ROW_COUNT))
+    """Each UPDATE takes rows that the primary has never read. There are rows for ten in a second."""
+    first_keys = iter(range(0, 10 * target.seconds * RANGE_ROW_COUNT, RANGE_ROW_COUNT))
+    lines = (f"{key},0\n" for key in range(10 * target.seconds * RANGE_ROW_COUNT))
 
     def update_range() -> None:
         key = next(first_keys)
@@ -206,10 +206,10 @@ def prepare_queue_table(target: Target) -> Iterator[Action]:
 
 @contextlib.contextmanager
 def prepare_spilling_scan(target: Target) -> Iterator[Action]:
-    row_count = 16 * target.table_rows
+    row_count = 5 * target.table_rows
     statement = (
         "SELECT count(DISTINCT shipment_id || '-' || g || shipper_address || consignee_address || commodity) "
-        f"FROM shipments, generate_series(1, 16) g WHERE shipment_id BETWEEN 1 AND {target.table_rows}"
+        f"FROM shipments, generate_series(1, 5) g WHERE shipment_id BETWEEN 1 AND {target.table_rows}"
     )
     paths = [Path(f"/proc/{node['pid']}/io") for node in target.list_nodes("scan_worker")]
 

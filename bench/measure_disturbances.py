@@ -2,7 +2,7 @@
 
 One pgbench runs throughout, and latency counts from a booking's scheduled start. Each disturbance is repeated for at
 least --seconds, and an idle period precedes it. The idle p99 is the median of those periods, so what a disturbance
-leaves behind does not raise it. The exit code is 1 if a ratio is above 2.
+leaves behind does not raise it. The exit code is 1 if a ratio is above 2 or a disturbance fails.
 """
 
 import argparse
@@ -20,6 +20,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import booking_driver as driver
+import psycopg
 from disturbances import DISTURBANCES, OPEN_FILE_LIMIT, SCAN_MEMORY_BYTES, Action, Target
 from local_cluster import run_local_cluster
 from measure_capacity import load_tables, wait_for_compaction
@@ -76,35 +77,40 @@ def repeat_action(action: Action, seconds: float) -> Period:
     return Period(start_time, time.time(), repetition_count)
 
 
-def print_table(log: BookingLog, idle_periods: list[Period], periods: dict[str, Period]) -> list[float]:
+def print_table(log: BookingLog, idle_periods: list[Period], periods: dict[str, Period]) -> dict[str, float]:
     """Returns the ratios."""
     idle_p99s = [log.get_latency_ms(period, 0.99) for period in idle_periods]
     idle_p99 = statistics.median(idle_p99s)
     print("| Disturbance | Runs | Seconds | p99, ms | Over idle | Maximum, ms |\n" + "| --- " * 6 + "|")
-    ratios = []
+    ratios = {}
     for name, period in periods.items():
         p99, maximum = log.get_latency_ms(period, 0.99), log.get_latency_ms(period, 1)
-        ratios.append(p99 / idle_p99)
+        ratio = ratios[name] = p99 / idle_p99
         seconds = period.end_time - period.start_time
-        print(f"| {name} | {period.repetition_count} | {seconds:.0f} | {p99:.2f} | {ratios[-1]:.2f} | {maximum:.0f} |")
+        print(f"| {name} | {period.repetition_count} | {seconds:.0f} | {p99:.2f} | {ratio:.2f} | {maximum:.0f} |")
     print(f"Idle p99 {idle_p99:.2f} ms, from {min(idle_p99s):.2f} to {max(idle_p99s):.2f}")
     return ratios
 
 
-def measure_ratios(target: Target, arguments: argparse.Namespace) -> list[float]:
+def run_disturbances(target: Target, arguments: argparse.Namespace) -> list[str]:
+    """Returns a line for each one that had an unexpected outcome or too high a ratio."""
     status = target.cluster.get_status()
     load_tables(target.cluster, status["primary_url"], arguments.table_rows)
     wait_for_compaction(target.cluster)
-    idle_periods, periods = [], {}
+    idle_periods, periods, failures = [], {}, []
     with run_bookings(status["primary_url"], arguments) as log:
         time.sleep(arguments.warmup_seconds)
         for name in arguments.only or DISTURBANCES:
             print(f"Running {name}", file=sys.stderr)
             idle_periods.append(repeat_action(lambda: time.sleep(IDLE_SECONDS), IDLE_SECONDS))
-            with DISTURBANCES[name](target) as action:
-                periods[name] = repeat_action(action, arguments.seconds)
+            try:
+                with DISTURBANCES[name](target) as action:
+                    periods[name] = repeat_action(action, arguments.seconds)
+            except (RuntimeError, TimeoutError, psycopg.Error) as error:
+                failures.append(f"{name} failed: {error}")
     driver.check_container_invariant(status["scan_url"])
-    return print_table(log, idle_periods, periods)
+    ratios = print_table(log, idle_periods, periods)
+    return failures + [f"{name} is above {MAXIMUM_RATIO}" for name, ratio in ratios.items() if ratio > MAXIMUM_RATIO]
 
 
 def main() -> None:
@@ -115,15 +121,15 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=10_000, help="bookings per second")
     parser.add_argument("--clients", type=int, default=64, help="connections of the bookings")
     parser.add_argument("--warmup-seconds", type=int, default=10, help="of bookings, before the first measurement")
-    parser.add_argument("--seconds", type=int, default=5, help="for which each disturbance is repeated")
+    parser.add_argument("--seconds", type=int, default=4, help="for which each disturbance is repeated")
     parser.add_argument("--only", action="append", choices=DISTURBANCES, metavar="NAME", help="a disturbance to run")
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
     arguments = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (OPEN_FILE_LIMIT, OPEN_FILE_LIMIT))
-    settings = [f"scan_worker.memory_bytes={SCAN_MEMORY_BYTES}", "scan_worker.thread_count=8", *arguments.set]
+    settings = [f"scan_worker.memory_bytes={SCAN_MEMORY_BYTES}", "scan_worker.thread_count=4", *arguments.set]
     with run_local_cluster(arguments.executable, arguments.directory, [], settings) as cluster:
-        ratios = measure_ratios(Target(cluster, arguments.table_rows, arguments.seconds), arguments)
-    sys.exit(max(ratios) > MAXIMUM_RATIO)
+        failures = run_disturbances(Target(cluster, arguments.table_rows, arguments.seconds), arguments)
+    sys.exit("\n".join(failures) or None)
 
 
 if __name__ == "__main__":
