@@ -4,10 +4,12 @@
 
 #include <duckdb/common/local_file_system.hpp>
 #include <duckdb/common/virtual_file_system.hpp>
+#include <duckdb/main/client_context.hpp>
 #include <duckdb/main/client_context_state.hpp>
 
 #include "duckdb_adapter/errors.h"
 #include "runtime/file_system.h"
+#include "runtime/paced_writeback.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {
@@ -21,6 +23,10 @@ constexpr uint64_t kSmallSpillBytes = uint64_t{16} << 20;
 constexpr uint64_t kOverdraftBytes = uint64_t{128} << 20;
 
 struct QueryUsage {
+  // Only during one of the query's tasks.
+  bool is_interrupted() const { return context.interrupted; }
+
+  const duckdb::ClientContext& context;
   std::atomic<uint64_t> spilled_bytes = 0;  // written by its tasks, which may evict the blocks of other queries
 };
 using UsagePointer = std::shared_ptr<QueryUsage>;
@@ -32,11 +38,13 @@ UsagePointer get_current_usage() { return running_tasks.empty() ? nullptr : runn
 
 class TaskObserver final : public duckdb::ClientContextState {
  public:
+  explicit TaskObserver(const duckdb::ClientContext& context) : usage_(std::make_shared<QueryUsage>(context)) {}
+
   void OnTaskStart(duckdb::ClientContext& /*context*/) override { running_tasks.push_back(usage_); }
   void OnTaskStop(duckdb::ClientContext& /*context*/) override { running_tasks.pop_back(); }
 
  private:
-  const UsagePointer usage_ = std::make_shared<QueryUsage>();
+  const UsagePointer usage_;
 };
 
 // The large blocks of the buffer manager and of vectors.
@@ -137,10 +145,33 @@ class SpillFileSystem final : public duckdb::LocalFileSystem {
                              "the query cannot spill: directory {} has {} bytes free; reserved_disk_bytes is {}",
                              directory_, free_bytes, reserved_disk_bytes_));
     }
-    LocalFileSystem::Write(file, buffer, size_bytes, offset);
+    const auto write = [&] {
+      return catch_errors([&]() -> Status {
+        LocalFileSystem::Write(file, buffer, size_bytes, offset);
+        return Ok{};
+      });
+    };
+    // A query that has been interrupted must end without waiting for the disk's schedule.
+    get_or_throw(usage && usage->is_interrupted() ? write()
+                                                  : writeback_.run_write(file.path, offset, size_bytes, write));
+  }
+
+  // Freeing many blocks at once stalls some disks. DuckDB reuses the end of a file, and removes it once it is unused.
+  void Truncate(duckdb::FileHandle& file, int64_t size_bytes) override {
+    if (is_space_short()) LocalFileSystem::Truncate(file, size_bytes);
+  }
+
+  void RemoveFile(const std::string& path, duckdb::optional_ptr<duckdb::FileOpener> opener) override {
+    if (is_space_short() || !get_system_file_system().remove_path(path)) LocalFileSystem::RemoveFile(path, opener);
   }
 
  private:
+  bool is_space_short() const {
+    const Result<uint64_t> free_bytes = get_system_file_system().get_free_bytes(directory_);
+    return !free_bytes || *free_bytes / 2 < reserved_disk_bytes_;
+  }
+
+  const PacedWriteback writeback_;
   const std::string directory_;
   const uint64_t reserved_disk_bytes_;
 };
@@ -159,7 +190,7 @@ void limit_query_resources(duckdb::DBConfig& config, const QueryEngineOptions& o
 }
 
 void track_query_resources(duckdb::ClientContext& context) {
-  context.registered_state->Insert("sidedb_resources", duckdb::make_shared_ptr<TaskObserver>());
+  context.registered_state->Insert("sidedb_resources", duckdb::make_shared_ptr<TaskObserver>(context));
 }
 
 }  // namespace sidedb

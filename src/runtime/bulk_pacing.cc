@@ -122,6 +122,8 @@ BulkDiskRequest::~BulkDiskRequest() {
   errno = request_error;
 }
 
+BulkClassState* get_current_class_state() { return current_job != nullptr ? &current_job->state : nullptr; }
+
 void run_paced_job(BulkClassState& state, TimePoint post_time, Callback job) {
   PacedJob paced_job{state, get_monotonic_time()};
   ++state.started_job_count;

@@ -63,6 +63,9 @@ struct BulkClassState {
   std::atomic<uint64_t> queue_delay_nanoseconds = 0;
 };
 
+// Null outside a job of a gated pool.
+BulkClassState* get_current_class_state();
+
 // Runs job on the calling pool thread as work of state's class.
 void run_paced_job(BulkClassState& state, TimePoint post_time, Callback job);
 

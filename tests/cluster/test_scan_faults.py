@@ -2,6 +2,7 @@
 
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg import errors
@@ -89,3 +90,23 @@ def test_query_spills_within_the_memory_limit(create_cluster):
     with cluster.connect_scan() as scan:
         query = "SELECT count(*) FROM (SELECT DISTINCT i, i + 1 FROM generate_series(1, 10000000) i) pairs"
         assert scan.execute(query).fetchone() == (10_000_000,)
+
+
+def test_spill_takes_turns_on_the_disk_beside_transactions(create_cluster):
+    cluster = create_cluster("--scan-workers=1", settings=["scan_worker.memory_bytes=100000000"])
+    query = "SELECT count(*) FROM (SELECT i FROM generate_series(1, 100000000000) i ORDER BY -i OFFSET 1) sorted"
+    with cluster.connect_primary() as primary, cluster.connect_scan() as scan, ThreadPoolExecutor(1) as executor:
+        primary.execute("CREATE TABLE events (id serial PRIMARY KEY)")
+
+        def is_waiting_for_the_disk():
+            primary.execute("INSERT INTO events DEFAULT VALUES")
+            classes = cluster.get_status()["bulk_classes"]
+            return any(row["class"] == "scan" and row["disk_threads"] > 0 for row in classes)
+
+        scan_result = executor.submit(scan.execute, query)
+        try:
+            wait_until(is_waiting_for_the_disk, "the spill waits for its turns", timeout=30)
+        finally:
+            scan.cancel_safe()
+        with pytest.raises(errors.QueryCanceled):
+            scan_result.result()

@@ -1,0 +1,52 @@
+#include "runtime/paced_writeback.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <system_error>
+
+#include "runtime/disk_schedule.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/file_system.h"
+
+namespace sidedb {
+namespace {
+
+Status write_back_range(const std::string& path, uint64_t offset, uint64_t size_bytes) {
+  const auto make_writeback_error = [&] {
+    return make_error(ErrorCode::kIoError, "cannot write back {}: {}", path, std::generic_category().message(errno));
+  };
+  const FileDescriptor file(open(path.c_str(), O_CLOEXEC | O_WRONLY));
+  struct stat attributes{};
+  if (!file.is_open() || fstat(file.get_number(), &attributes) != 0) return make_writeback_error();
+  for (const uint64_t end = offset + size_bytes; offset < end; offset += DiskSchedule::kMaximumRequestBytes) {
+    const size_t request_bytes = std::min<uint64_t>(end - offset, DiskSchedule::kMaximumRequestBytes);
+    const BulkDiskRequest request(DiskSchedule::get_schedule(attributes.st_dev), request_bytes);
+    constexpr unsigned kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    if (sync_file_range(file.get_number(), offset, request_bytes, kFlags) != 0) return make_writeback_error();
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+Status PacedWriteback::run_write(const std::string& path, uint64_t offset, uint64_t size_bytes,
+                                 absl::FunctionRef<Status()> write) const {
+  // A file's header is smaller, and shares its page with the data after it.
+  if (state_ == nullptr || size_bytes < kBlockSize) return write();
+  Status status = Ok{};
+  const auto write_and_wait = [&] {
+    status = write();
+    if (status && state_->disk_share != INFINITY) status = write_back_range(path, offset, size_bytes);
+  };
+  if (is_paced_thread()) {
+    write_and_wait();
+    return status;
+  }
+  Executor* const previous_executor = std::exchange(Executor::current, executor_);
+  run_paced_job(*state_, get_monotonic_time(), write_and_wait);
+  Executor::current = previous_executor;
+  return status;
+}
+
+}  // namespace sidedb
