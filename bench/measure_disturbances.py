@@ -1,7 +1,7 @@
 """Runs disturbances one at a time beside bookings at a fixed rate, and prints each p99 over the idle one.
 
 One pgbench runs throughout, and latency counts from a booking's scheduled start. Each disturbance is repeated for at
-least --seconds, and an idle period precedes it. The idle p99 is the median of those periods, so what a disturbance
+least --seconds, and an idle period follows it. The idle p99 is the median of those periods, so what a disturbance
 leaves behind does not raise it. The exit code is 1 if a ratio is above 2 or a disturbance fails.
 """
 
@@ -77,18 +77,25 @@ def repeat_action(action: Action, seconds: float) -> Period:
     return Period(start_time, time.time(), repetition_count)
 
 
-def print_table(log: BookingLog, idle_periods: list[Period], periods: dict[str, Period]) -> dict[str, float]:
-    """Returns the ratios."""
-    idle_p99s = [log.get_latency_ms(period, 0.99) for period in idle_periods]
-    idle_p99 = statistics.median(idle_p99s)
-    print("| Disturbance | Runs | Seconds | p99, ms | Over idle | Maximum, ms |\n" + "| --- " * 6 + "|")
+def wait_idle_period() -> Period:
+    return repeat_action(lambda: time.sleep(IDLE_SECONDS), IDLE_SECONDS)
+
+
+def print_table(log: BookingLog, idle_periods: dict[str, Period], periods: dict[str, Period]) -> dict[str, float]:
+    """idle_periods has the period after each disturbance. Returns the ratios."""
+    idle_p99s = {name: log.get_latency_ms(period, 0.99) for name, period in idle_periods.items()}
+    idle_p99 = statistics.median(idle_p99s.values())
+    print("| Disturbance | Runs | Seconds | p99, ms | Over idle | Maximum, ms | p99 afterwards, ms |")
+    print("| --- " * 7 + "|")
     ratios = {}
     for name, period in periods.items():
         p99, maximum = log.get_latency_ms(period, 0.99), log.get_latency_ms(period, 1)
-        ratio = ratios[name] = p99 / idle_p99
-        seconds = period.end_time - period.start_time
-        print(f"| {name} | {period.repetition_count} | {seconds:.0f} | {p99:.2f} | {ratio:.2f} | {maximum:.0f} |")
-    print(f"Idle p99 {idle_p99:.2f} ms, from {min(idle_p99s):.2f} to {max(idle_p99s):.2f}")
+        ratios[name] = p99 / idle_p99
+        print(
+            f"| {name} | {period.repetition_count} | {period.end_time - period.start_time:.0f} | {p99:.1f} "
+            f"| {ratios[name]:.2f} | {maximum:.0f} | {idle_p99s[name]:.1f} |"
+        )
+    print(f"Idle p99: {idle_p99:.2f} ms", flush=True)
     return ratios
 
 
@@ -97,17 +104,18 @@ def run_disturbances(target: Target, arguments: argparse.Namespace) -> list[str]
     status = target.cluster.get_status()
     load_tables(target.cluster, status["primary_url"], arguments.table_rows)
     wait_for_compaction(target.cluster)
-    idle_periods, periods, failures = [], {}, []
+    periods, failures = {}, []
     with run_bookings(status["primary_url"], arguments) as log:
         time.sleep(arguments.warmup_seconds)
+        idle_periods = {"warm-up": wait_idle_period()}
         for name in arguments.only or DISTURBANCES:
             print(f"Running {name}", file=sys.stderr)
-            idle_periods.append(repeat_action(lambda: time.sleep(IDLE_SECONDS), IDLE_SECONDS))
             try:
                 with DISTURBANCES[name](target) as action:
                     periods[name] = repeat_action(action, arguments.seconds)
             except (RuntimeError, TimeoutError, psycopg.Error) as error:
                 failures.append(f"{name} failed: {error}")
+            idle_periods[name] = wait_idle_period()
     driver.check_container_invariant(status["scan_url"])
     ratios = print_table(log, idle_periods, periods)
     return failures + [f"{name} is above {MAXIMUM_RATIO}" for name, ratio in ratios.items() if ratio > MAXIMUM_RATIO]
