@@ -25,7 +25,10 @@ void* BufferPool::allocate_buffer(size_t size) {
     while (const uint64_t starts = find_free_runs(used_bits, unit_count)) {
       const size_t first_bit = std::countr_zero(starts);
       if (!used_units_[page].compare_exchange_weak(used_bits, used_bits | make_mask(first_bit, unit_count))) continue;
-      is_page_resident_[page].store(true, std::memory_order_relaxed);
+      if (!is_page_resident_[page].load(std::memory_order_relaxed)) {
+        is_page_resident_[page] = true;
+        report_first_use_();
+      }
       const size_t unit = page * kUnitsPerPage + first_bit;
       unit_counts_[unit] = unit_count;
       return region_ + unit * kUnitBytes;
@@ -45,7 +48,19 @@ void BufferPool::release_free_pages() {
     if (!is_page_resident_[page] || !used_units_[page].compare_exchange_strong(no_bits, UINT64_MAX)) continue;
     madvise(region_ + page * kPageBytes, kPageBytes, MADV_DONTNEED);
     is_page_resident_[page] = false;
+    is_page_prefaulted_[page] = false;
     used_units_[page] = 0;
+  }
+}
+
+void BufferPool::prefault_pages(size_t page_count) {
+  for (size_t page = 0, end_page = 0; page < kPageCount; ++page) {
+    if (is_page_resident_[page]) {
+      end_page = page + 1 + page_count;
+    } else if (page < end_page && !is_page_prefaulted_[page].exchange(true)) {
+      // A write access that changes nothing, even if the page has just got a buffer.
+      std::atomic_ref(region_[page * kPageBytes]).fetch_add(0, std::memory_order_relaxed);
+    }
   }
 }
 

@@ -17,8 +17,12 @@ class BufferPool {
 
   static bool is_pooled_size(size_t size) { return size > (size_t{64} << 10) && size <= (size_t{512} << 10); }
 
-  // region is kRegionBytes of anonymous memory, aligned to a huge page.
-  void set_region(char* region) { region_ = region; }
+  // region is kRegionBytes of anonymous memory, aligned to a huge page. report_first_use is called when a page gets its
+  // first buffer, or the first since it was released.
+  void set_region(char* region, void (*report_first_use)() = [] {}) {
+    region_ = region;
+    report_first_use_ = report_first_use;
+  }
   // Takes the lowest free address. Null if the pool is full. Requires a region, and is_pooled_size(size).
   void* allocate_buffer(size_t size);
   bool contains_address(const void* address) const {
@@ -31,6 +35,8 @@ class BufferPool {
   void free_buffer(void* buffer);
   // Returns the huge pages without a buffer to the operating system. For one thread at a time.
   void release_free_pages();
+  // Makes the first access to the page_count huge pages after each one that has been used.
+  void prefault_pages(size_t page_count);
 
  private:
   static constexpr size_t kUnitsPerPage = 64;
@@ -38,8 +44,10 @@ class BufferPool {
   static constexpr size_t kPageCount = kRegionBytes / kPageBytes;
 
   char* region_ = nullptr;
-  std::array<std::atomic<uint64_t>, kPageCount> used_units_{};  // a bit for each unit of a page
-  std::array<std::atomic<bool>, kPageCount> is_page_resident_{};
+  void (*report_first_use_)() = nullptr;
+  std::array<std::atomic<uint64_t>, kPageCount> used_units_{};    // a bit for each unit of a page
+  std::array<std::atomic<bool>, kPageCount> is_page_resident_{};  // because of a buffer
+  std::array<std::atomic<bool>, kPageCount> is_page_prefaulted_{};
   std::array<uint8_t, kPageCount * kUnitsPerPage> unit_counts_{};  // of the buffer that starts at each unit
 };
 

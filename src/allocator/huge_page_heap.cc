@@ -33,6 +33,11 @@ constinit std::array<std::atomic<bool>, kArenaPageCount> is_page_used{};
 constinit std::atomic<uint32_t> used_page_count = 0;
 constinit BufferPool buffer_pool;
 
+void wake_prefault_thread() {
+  ++used_page_count;
+  used_page_count.notify_one();
+}
+
 // mimalloc does not ask for transparent huge pages itself, and Linux's default is to give them only on request.
 char* create_arena() {
   mi_option_set_default(mi_option_minimal_purge_size, kHugePageBytes / kKibibyte);
@@ -43,7 +48,8 @@ char* create_arena() {
   mi_manage_os_memory(arena, kArenaBytes, /*is_committed=*/true, /*is_pinned=*/false, /*is_zero=*/true,
                       /*numa_node=*/-1);
   char* const arena_end = static_cast<char*>(arena) + kArenaBytes;
-  buffer_pool.set_region(arena_end + kHugePageBytes - std::bit_cast<uintptr_t>(arena_end) % kHugePageBytes);
+  buffer_pool.set_region(arena_end + kHugePageBytes - std::bit_cast<uintptr_t>(arena_end) % kHugePageBytes,
+                         wake_prefault_thread);
   return static_cast<char*>(arena);
 }
 
@@ -62,6 +68,7 @@ void prefault_pages(size_t initial_page_count) {
   std::bitset<kArenaPageCount> is_page_prefaulted;
   for (;;) {
     const uint32_t known_page_count = used_page_count;
+    buffer_pool.prefault_pages(kPrefaultedPageCount);
     for (size_t page = 0, end_page = initial_page_count; page < kArenaPageCount; ++page) {
       if (is_page_used[page].load(std::memory_order_relaxed)) {
         end_page = std::max(end_page, page + 1 + kPrefaultedPageCount);
@@ -95,8 +102,7 @@ void* allocate_heap_block(size_t size) {
   const size_t page = (std::bit_cast<uintptr_t>(block) - arena_address) / kHugePageBytes;
   if (page < kArenaPageCount && !is_page_used[page].load(std::memory_order_relaxed)) [[unlikely]] {
     is_page_used[page] = true;
-    ++used_page_count;
-    used_page_count.notify_one();
+    wake_prefault_thread();
   }
   return block;
 }

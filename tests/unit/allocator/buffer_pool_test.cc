@@ -33,6 +33,26 @@ TEST_F(BufferPoolTest, FullPoolReusesFreedBuffersForOtherSizes) {
   EXPECT_FALSE(pool_.contains_address(region_ + BufferPool::kRegionBytes));
 }
 
+TEST_F(BufferPoolTest, PrefaultsThePagesAfterAUsedOneAgainAfterTheirRelease) {
+  constexpr size_t kPageBytes = 2 << 20;
+  const auto is_resident = [&](size_t page) {
+    unsigned char flags = 0;
+    return mincore(region_ + page * kPageBytes, 1, &flags) == 0 && (flags & 1) != 0;
+  };
+  ASSERT_EQ(pool_.allocate_buffer(kPageBytes / 4), static_cast<void*>(region_));
+  pool_.prefault_pages(2);
+  EXPECT_TRUE(is_resident(1) && is_resident(2));
+  EXPECT_FALSE(is_resident(4));
+
+  void* buffer = nullptr;
+  while (buffer != region_ + kPageBytes) buffer = pool_.allocate_buffer(kPageBytes / 4);
+  pool_.free_buffer(buffer);
+  pool_.release_free_pages();
+  EXPECT_FALSE(is_resident(1));
+  pool_.prefault_pages(2);
+  EXPECT_TRUE(is_resident(1));
+}
+
 TEST_F(BufferPoolTest, BuffersKeepTheirContentsWhileOtherThreadsAllocateAndRelease) {
   std::vector<std::jthread> threads;
   for (char marker = 1; marker <= 4; ++marker) {
