@@ -3,6 +3,7 @@
 
 #include <absl/types/span.h>
 
+#include <atomic>
 #include <string>
 #include <vector>
 
@@ -129,9 +130,10 @@ class SessionSettings {
   TextOptions text_options_;
   Duration statement_timeout_{};
   Duration lock_timeout_{};
-  Duration idle_in_transaction_timeout_{};
-  Duration idle_session_timeout_{};
-  Duration transaction_timeout_{};
+  // The connection's timer reads these three while set_config() may run in a DetachableSection.
+  std::atomic<Duration> idle_in_transaction_timeout_{};
+  std::atomic<Duration> idle_session_timeout_{};
+  std::atomic<Duration> transaction_timeout_{};
   uint64_t row_budget_ = 0;
   SearchPath search_path_;
   uint64_t search_path_hash_ = 0;

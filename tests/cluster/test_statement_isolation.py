@@ -8,6 +8,7 @@ import psycopg
 import pytest
 from support.cluster import run_cluster, wait_until
 from support.loading import run_load
+from support.sanitizers import requires_own_allocator
 
 MEBIBYTE = 1 << 20
 MEMORY_BYTES = 64 * MEBIBYTE
@@ -54,13 +55,13 @@ def read_sqlstates(connection):
 @pytest.mark.parametrize("kind", ENDLESS_STATEMENTS)
 def test_other_sessions_and_cancel_requests_are_served_during_a_statement(single_loop_cluster, kind):
     with single_loop_cluster.connect_primary() as heavy, single_loop_cluster.connect_primary() as light:
-        send_query(heavy, ENDLESS_STATEMENTS[kind])
-        wait_until(lambda: get_primary_metric(single_loop_cluster, "session_memory_bytes") > 0, "the statement runs")
+        send_query(heavy, f"SELECT pg_advisory_xact_lock(1); {ENDLESS_STATEMENTS[kind]}")
+        wait_until(lambda: not light.execute("SELECT pg_try_advisory_xact_lock(1)").fetchone()[0], "the statement runs")
         for number in range(200):
             assert light.execute("SELECT %s", [number]).fetchone() == (number,)
         assert not has_reply(heavy)
         heavy.cancel_safe()
-        assert read_sqlstates(heavy) == [b"57014"]
+        assert read_sqlstates(heavy) == [None, b"57014"]
 
 
 @pytest.mark.parametrize("kind", ENDLESS_STATEMENTS)
@@ -69,6 +70,16 @@ def test_statement_timeout_ends_a_statement_that_has_left_its_loop(single_loop_c
         connection.execute("SET statement_timeout = '200ms'")
         with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
             connection.execute(ENDLESS_STATEMENTS[kind])
+
+
+def test_set_config_changes_a_timeout_while_the_loop_checks_it(single_loop_cluster):
+    """ThreadSanitizer reports a race here unless the timeouts are thread-safe."""
+    assignment = "set_config('idle_session_timeout', (3600000 + g)::text, false)"
+    with single_loop_cluster.connect_primary() as connection:
+        connection.execute("SET statement_timeout = '1s'")
+        calls = ", ".join([f"{SLOW_CALL} + length({assignment})"] * 20)
+        with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+            connection.execute(f"SELECT sum(greatest({calls})) FROM generate_series(1, 1000) g")
 
 
 def build_rows_query(size_bytes):
@@ -123,7 +134,13 @@ OVERSIZED_STATEMENTS = {
 }
 
 
-@pytest.mark.parametrize("kind", OVERSIZED_STATEMENTS)
+@pytest.mark.parametrize(
+    "kind",
+    [
+        pytest.param(kind, marks=[requires_own_allocator] if kind == "arguments" else [])
+        for kind in OVERSIZED_STATEMENTS
+    ],
+)
 def test_statement_beyond_the_memory_budget_fails_and_keeps_its_session(small_cluster, kind):
     with small_cluster.connect_primary() as connection:
         with pytest.raises(psycopg.errors.OutOfMemory, match="memory_bytes"):

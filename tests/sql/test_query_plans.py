@@ -1,6 +1,7 @@
 """The primary's plans read few rows where an index allows it, stay within their bounds, and are explained."""
 
 import pytest
+from support.sanitizers import requires_release_stack_frames
 from support.sql_results import run_simple_query
 
 SCHEMA = """
@@ -102,7 +103,9 @@ def nest_with_queries(count, template):
         (f"SELECT greatest({', '.join(f'sum(id + {i})' for i in range(6000))}) FROM users", "54001"),
         (nest_with_queries(2000, "TABLE {}"), "54001"),
         (nest_with_queries(200, "SELECT (TABLE {})" + " + 1" * 400), "54001"),
-        (nest_with_queries(200, "SELECT greatest(a, a) FROM {}"), None),
+        pytest.param(
+            nest_with_queries(200, "SELECT greatest(a, a) FROM {}"), None, marks=requires_release_stack_frames
+        ),
         (nest_with_queries(100, "SELECT a FROM {0} x JOIN {0} y USING (a)"), None),
         ("SELECT 1 FROM users u0" + "".join(f" JOIN users u{i} USING (id)" for i in range(1, 64)) + " LIMIT 1", None),
         (
