@@ -42,6 +42,11 @@ bool EpollEventLoop::change_watch(int operation, const FileDescriptor& descripto
   return epoll_ctl(epoll_.get_number(), operation, descriptor.get_number(), &event) == 0;
 }
 
+Executor& EpollEventLoop::get_resolver() {
+  if (resolver_ == nullptr) resolver_ = &get_environment().create_thread_pool("resolver", 1, Priority::kForeground);
+  return *resolver_;
+}
+
 void EpollEventLoop::run_until_handover() {
   TimePoint now;
   for (TimePoint next_poll_time; !is_stopped_.load(std::memory_order_relaxed);) {

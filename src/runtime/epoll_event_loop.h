@@ -38,6 +38,8 @@ class EpollEventLoop final : public EventLoop {
   DiskReadQueue& get_disk_read_queue() { return disk_read_queue_ ? *disk_read_queue_ : disk_read_queue_.emplace(); }
   // Call it before destroy_coroutines(), which frees the buffers of pending reads.
   void stop_disk_reads() { disk_read_queue_.reset(); }
+  // A thread for this loop's blocking lookups of host names, which the first call starts.
+  Executor& get_resolver();
 
  private:
   // Returns after stop(), or when a detached thread is due to get the loop back.
@@ -69,6 +71,7 @@ class EpollEventLoop final : public EventLoop {
   const std::function<LoopMonitor&()> start_monitor_;
   LoopMonitor* monitor_ = nullptr;  // null without time slices
   std::optional<DiskReadQueue> disk_read_queue_;
+  Executor* resolver_ = nullptr;
 
   // What other threads write.
   alignas(64) std::mutex mutex_;

@@ -12,6 +12,7 @@
 #include <array>
 #include <atomic>
 
+#include "runtime/epoll_event_loop.h"
 #include "runtime/future.h"
 #include "runtime/open_file_limit.h"
 #include "runtime/tls_stream.h"
@@ -109,7 +110,7 @@ std::optional<SocketAddress> find_local_alias(const SocketAddress& address) {
 
 Task<Result<SocketAddress>> resolve_without_blocking(const Address& address) {
   if (Result<SocketAddress> numeric = resolve_address(address, AI_NUMERICHOST)) co_return numeric;
-  thread_local Executor& resolver = get_environment().create_thread_pool("resolver", 1, Priority::kForeground);
+  Executor& resolver = get_current_epoll_loop().get_resolver();
   co_return co_await run_blocking(resolver, [&] { return resolve_address(address, AI_ADDRCONFIG); });
 }
 

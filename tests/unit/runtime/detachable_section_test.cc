@@ -3,11 +3,14 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
 
+#include <filesystem>
+#include <fstream>
 #include <latch>
 #include <thread>
 
 #include "runtime/computation.h"
 #include "runtime/future.h"
+#include "runtime/network.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {
@@ -89,6 +92,34 @@ TEST_F(DetachableSectionTest, LoopContinuesAfterTheSectionIfNoThreadCanBeCreated
     set_default_stack_size(size_t{8} << 20);
     co_await sleep_for(1ms);
   });
+}
+
+size_t count_threads(std::string_view name) {
+  size_t thread_count = 0;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string task_name;
+    std::ifstream(task.path() / "comm") >> task_name;
+    if (task_name == name) ++thread_count;
+  }
+  return thread_count;
+}
+
+TEST_F(DetachableSectionTest, ThreadsOfALoopShareOneResolver) {
+  std::latch connected(1);
+  run_synchronously(loop_, [&]() -> Task<> {
+    Network& network = environment_->get_network();
+    const Address listen_address{"127.0.0.1", 0};
+    const std::unique_ptr<Listener> listener = *network.listen(listen_address);
+    const Address address{"localhost", listener->get_port()};
+    EXPECT_TRUE(co_await network.connect(address, 60s));
+    spawn_on(loop_, [&]() -> Task<> {
+      EXPECT_TRUE(co_await network.connect(address, 60s));
+      connected.count_down();
+    });
+    const DetachableSection section;
+    connected.wait();
+  });
+  EXPECT_EQ(count_threads("resolver"), 1);
 }
 
 TEST_F(DetachableSectionTest, StopWaitsForADetachedSection) {
