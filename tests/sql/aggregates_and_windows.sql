@@ -63,10 +63,3 @@ SELECT 1 FROM sales WHERE rank() OVER () = 1; -- error 42P20
 SELECT sum(rank() OVER ()) FROM sales; -- error 42803
 SELECT rank() OVER (ORDER BY amount) FROM sales GROUP BY shop; -- error 42803
 SELECT rank() OVER w FROM sales; -- error 42704
-
--- A key under a cast to a wider integer type does not group the column itself.
-SELECT n FROM generate_series(1, 3) n GROUP BY n::bigint; -- error 42803
-SELECT count(*) FROM generate_series(1, 3) n GROUP BY n::bigint HAVING n > 1; -- error 42803
-SELECT a.n FROM generate_series(1, 3) a (n) LEFT JOIN generate_series(1::bigint, 2) b (n) USING (n) GROUP BY n; -- error 42803
-SELECT n::bigint + 1, n::bigint::int, sum(n) FROM generate_series(1, 3) n GROUP BY n::bigint ORDER BY n::bigint;
-SELECT n, n::bigint FROM generate_series(1, 3) n GROUP BY n::bigint, n;

@@ -97,8 +97,13 @@ bool Grouping::is_in_every_set(size_t key) const {
 
 ExpressionPointer Grouping::substitute_keys(const ExpressionPointer& expression) {
   if (!expression || (!expression->reads_slots && expression->volatility != Volatility::kVolatile)) return expression;
-  if (const std::optional<size_t> key = find_key(*expression))
+  if (const std::optional<size_t> key = find_key(*expression)) {
+    // The key id::bigint has the slot of id, but does not group id itself. The row executor's binder checks that.
+    if (is_integer_type(expression->type.id) &&
+        get_type_size(expression->type.id) < get_type_size(keys_[*key].expression->type.id))
+      context_.refuse_shape("a column that is grouped as a wider type");
     return make_slot_reference(expression->type, keys_[*key].column->index);
+  }
   if (expression->kind == ExpressionKind::kSlot) return substitute_slot(expression);
   Expression node = *expression;
   for (ExpressionPointer& argument : node.arguments) argument = substitute_keys(argument);

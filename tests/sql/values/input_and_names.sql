@@ -59,3 +59,12 @@ SET tenant."bad-name" = 1; -- error 42602
 SET search_path = missing, pg_catalog, public;
 SELECT current_schema;
 SET search_path = DEFAULT;
+
+-- A key under a cast to a wider integer type does not group the column itself.
+SELECT n FROM generate_series(1, 3) n GROUP BY n::bigint; -- error 42803
+SELECT count(*) FROM generate_series(1, 3) n GROUP BY n::bigint HAVING n > 1; -- error 42803
+SELECT a.n FROM generate_series(1, 3) a (n) LEFT JOIN generate_series(1::bigint, 2) b (n) USING (n) GROUP BY n; -- error 42803
+SELECT n::bigint + 1, n::bigint::int, sum(n) FROM generate_series(1, 3) n GROUP BY n::bigint ORDER BY n::bigint;
+SELECT n, n::bigint FROM generate_series(1, 3) n GROUP BY n::bigint, n;
+SELECT ship FROM voyages GROUP BY ship::bigint; -- error 42803
+SELECT id, ship FROM voyages GROUP BY id, ship::bigint;
