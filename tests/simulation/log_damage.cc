@@ -15,7 +15,7 @@ void damage_last_write(SimulatedDisk& disk, const std::string& directory, TailDa
   for (const std::string& file_name : *file_names) {
     const std::optional<LogFileName> name = parse_log_file_name(file_name);
     if (!name) continue;
-    log_paths.push_back(directory + "/" + file_name);
+    log_paths.push_back(fmt::format("{}/{}", directory, file_name));
     const LogFile file{*name, *file_system->open_file(log_paths.back(), OpenMode::kRead, Caching::kDirect)};
     SIDEDB_CHECK(scan_log_file(file, 0, *file.file->get_size(), [&](const ScannedEntry& scanned) {
       path = log_paths.back();

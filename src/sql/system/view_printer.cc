@@ -102,6 +102,7 @@ Result<std::string> print_view_query(const SystemCatalog& catalog, const Relatio
   SIDEDB_ASSIGN(const bool needs_column_list, has_renamed_columns(catalog, *view.view));
   if (!needs_column_list) return fmt::format(" {};", text);
   std::vector<std::string> names;
+  names.reserve(view.view->columns.size());
   for (const Column& column : view.view->columns) names.push_back(quote_identifier(column.name));
   return fmt::format(" SELECT * FROM ({}) {} ({});", text, quote_identifier(view.name), fmt::join(names, ", "));
 }

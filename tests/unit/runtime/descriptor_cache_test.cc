@@ -99,6 +99,7 @@ TEST_F(DescriptorCacheTest, FileThatHasDisappearedIsCorruptAndCanBeRemoved) {
 TEST_F(DescriptorCacheTest, ConcurrentReadsGetTheirOwnFileDuringRenames) {
   create_files(12);
   std::vector<std::jthread> threads;
+  threads.reserve(4);
   for (uint32_t seed = 0; seed < 4; ++seed) {
     threads.emplace_back([this, seed] {
       std::mt19937 random(seed);
