@@ -15,7 +15,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from compression import zstd
 from load_benchmark.measured_cluster import MeasuredCluster
 from support.cluster import WORKLOAD_DIRECTORY, run_program, run_psql
 from support.parquet import write_parquet
@@ -89,7 +88,7 @@ class Measurement:
     def write_other_formats(self) -> list[Path]:
         paths = [self.csv_path.with_suffix(suffix) for suffix in (".csv.gz", ".csv.zst", ".jsonl", ".parquet")]
         paths[0].write_bytes(gzip.compress(self.csv_path.read_bytes(), 6))
-        paths[1].write_bytes(zstd.compress(self.csv_path.read_bytes()))
+        run_program("zstd", "--force", "-o", paths[1], self.csv_path)
         run_psql(self.postgres_url, "-Ato", paths[2], "-c", "SELECT row_to_json(shipments) FROM shipments")
         write_parquet(paths[3], f"FROM '{self.csv_path}'")
         return paths
