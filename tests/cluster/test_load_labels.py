@@ -9,7 +9,7 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from support.loading import read_rows, run_failing_load, run_load
+from support.loading import read_rows, run_failing_load, run_load, write_csv
 
 TABLE_NUMBERS = itertools.count()
 # More than the 4 MiB that are hashed when a file is listed, and several splits.
@@ -67,6 +67,17 @@ def test_every_byte_counts_wherever_the_input_is_read(cluster, primary, table, f
         assert load_from_source(cluster, table, source, contents) == "already_published"
         assert "from different input" in load_from_source(cluster, table, source, corrected_contents)
     assert read_rows(primary, f"{table} WHERE id = {CORRECTED_ID}") == [(CORRECTED_ID, 2 * 10**12)]
+
+
+def test_a_published_load_of_many_imported_files_can_run_again(cluster, table):
+    """From 16 tasks on, a load selects its loaders differently."""
+    directory = cluster.import_directory / table
+    paths = [write_csv(directory / f"{index}.csv", [(index, 0)], ("id", "price")) for index in range(40)]
+    arguments = ["--on-workers", "--label", table, "--table", table, *paths]
+    assert run_load(cluster, *arguments)["state"] == "published"
+    assert run_load(cluster, *arguments)["state"] == "already_published"
+    write_csv(paths[-1], [(39, 1)], ("id", "price"))
+    assert "from different input" in run_failing_load(cluster, *arguments)
 
 
 @pytest.fixture

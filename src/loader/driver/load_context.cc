@@ -13,11 +13,11 @@ Task<Ok> end_load_on_error(LoadContext& context, Task<Status> task) {
 }  // namespace
 
 // Small loads start at different loaders, so that concurrent ones spread over all of them. The large loads of a table
-// use the same loaders, whose memory the previous one has mapped.
+// use the same loaders, whose memory the previous one has mapped. The rerun of a published load binds no tables.
 void LoadContext::use_loaders(size_t loader_count) {
   if (loaders) return loaders->set_preferred_count(loader_count);
   std::vector<const NodeConfig*> nodes = loader_nodes;
-  const uint64_t first_loader = loader_count >= kLargeLoadLoaderCount
+  const uint64_t first_loader = loader_count >= kLargeLoadLoaderCount && !plan.tables.empty()
                                     ? compute_checksum(plan.tables.front().table->name)
                                     : get_environment().draw_random();
   std::ranges::rotate(nodes, nodes.begin() + static_cast<ptrdiff_t>(first_loader % nodes.size()));
