@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,6 +30,11 @@ class LocalCluster:
 
 def sum_metric(status: dict[str, Any], role: str, name: str) -> int:
     return sum(node["metrics"].get(name, 0) for node in status["nodes"] if node["role"] == role)
+
+
+def read_cpu_seconds(process_id: int) -> float:
+    """Includes the threads that have ended."""
+    return time.clock_gettime(~process_id << 3 | 2)  # Linux's clock_getcpuclockid()
 
 
 def format_page_cache_setting(table_rows: int, page_server_count: int) -> str:

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import booking_driver as driver
-from local_cluster import LocalCluster, format_page_cache_setting, run_local_cluster, sum_metric
+from local_cluster import LocalCluster, format_page_cache_setting, read_cpu_seconds, run_local_cluster, sum_metric
 
 ROWS_PER_BATCH = 10_000_000
 FILES_PER_BATCH = 32
@@ -77,11 +77,13 @@ def read_counters(cluster: LocalCluster, nodes: list[dict[str, Any]], client_pro
     """CPU nanoseconds by role and of the SQL loops, and the counts behind the miss rates."""
     counters: Counter[str] = Counter()
     for role, process_id in [("pgbench", client_process_id), *((node["role"], node["pid"]) for node in nodes)]:
-        for thread in list_threads(process_id):
+        counters[role] += round(read_cpu_seconds(process_id) * 1e9)
+        # The threads of a SQL loop start and end, so their CPU time is the primary's less that of its other threads.
+        for thread in list_threads(process_id) if role == "primary" else []:
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # the thread has ended
-                nanoseconds = int((thread / "schedstat").read_text().split()[0])
-                counters[role] += nanoseconds
-                counters["sql_loops"] += nanoseconds if (thread / "comm").read_text().startswith("sql-") else 0
+                if not (thread / "comm").read_text().startswith("sql-"):
+                    counters["sql_loops"] -= int((thread / "schedstat").read_text().split()[0])
+    counters["sql_loops"] += counters["primary"]
     status = cluster.get_status()
     for name in ("transactions", "transactions_with_page_reads"):
         counters[name] = sum_metric(status, "primary", name)

@@ -20,7 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 import psycopg
 from duckdb_peer import DuckDb, Rows
-from local_cluster import format_page_cache_setting
+from local_cluster import format_page_cache_setting, read_cpu_seconds
 from support.cluster import SIDEDB, WORKLOAD_DIRECTORY, Cluster
 
 CORE_COUNT = len(os.sched_getaffinity(0))
@@ -64,10 +64,6 @@ class Cost:
     cpu_seconds: float
     wall_seconds: float
     disk_bytes: int = 0
-
-
-def read_cpu_seconds(process_id: int) -> float:
-    return time.clock_gettime(~process_id << 3 | 2)  # Linux's clock_getcpuclockid()
 
 
 def are_values_equal(actual: str | None, expected: str | None) -> bool:

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import support.cluster
+from local_cluster import read_cpu_seconds
 from support.cluster import Cluster, run_program, run_psql, wait_until
 
 PAGE_SERVER_COUNT = 12
@@ -58,8 +59,7 @@ class MeasuredCluster(Cluster):
         children = resource.getrusage(resource.RUSAGE_CHILDREN)
         usage = Usage(0, children.ru_utime + children.ru_stime, 0, 0)
         for process_id in self.process_ids:
-            # The id of the process's CPU clock, as clock_getcpuclockid() computes it.
-            usage.cpu_seconds += time.clock_gettime(~process_id << 3 | 2)
+            usage.cpu_seconds += read_cpu_seconds(process_id)
             usage.read_bytes += read_process_field(process_id, "io", "read_bytes")
             usage.written_bytes += read_process_field(process_id, "io", "write_bytes")
         return usage
