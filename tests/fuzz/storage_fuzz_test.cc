@@ -31,6 +31,7 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
   }
 
   void mutate_chunk(std::string& bytes, size_t offset, size_t size, uint64_t page, ColumnId column) {
+    if (size == 0) return;  // all cells of the chunk are absent
     const std::span payload = std::span(bytes).subspan(offset, size - kChunkChecksumBytes);
     mutator.overwrite_bytes(payload);
     store_fixed(&bytes[offset + payload.size()],
