@@ -78,10 +78,56 @@ normal priority, without which they hardly advanced on that machine.
 | 6f7180b | ASan, UBSan | 365 Python tests: the five `test_scan_*` files, index sweep, standby cache, load, gateway, pgbench, SQL scripts, concurrent sessions, node failures and random faults | No report, no failure |
 | 6f7180b | TSan | `runtime_test` (26), `allocator_test` (2), and `primary_test` without that model test (56) | No report, no failure |
 
-Time ran out for the rest at 6f7180b: the other unit tests, the simulations, the fuzz tests, and any cluster under TSan.
-Later commits, among them the new encoders and loader of 1ece6b1, have run under no sanitizer. Sanitizer builds use their
-own allocator, so only `allocator_test` reaches the buffer pool there.
-
-The other C++ unit tests have not been run under TSan.
+Sanitizer builds use their own allocator, so only `allocator_test` reaches the buffer pool there.
 The seed that found the log file defect no longer replays, because the
 simulated workload has changed, so that fix is checked only by reading.
+
+## After detached statements, TLS and the new publish
+
+The load average was 70 to 240 on 32 cores, and bulk threads kept their idle priority, so tests with loads hardly
+advanced and three runs were stopped. Source files were compiled in groups of up to 8. Every run on 995e175 included the
+fix of the hang below.
+
+| Commit | Sanitizer | Run | Result |
+| --- | --- | --- | --- |
+| 995e175 | ASan, UBSan | 1,283 of 1,484 Python tests passed before the stop; most of `tests/faults` remained | No report; 7 failures, below |
+| 995e175 | ASan, UBSan | All 476 C++ tests other than the seeded ones, `runtime_test` and `pgwire_test`; 281 of the 590 seeded ones, in random order | No report, no failure |
+| 995e175 | ASan, UBSan | Fuzz seeds 5001 to 5020: catalog, CSV, segments and RPC; 12 of them for scan batches and 6 for log files | A defect of the batch mutator |
+| 995e175 | TSan | 388 Python tests: statement isolation, limits, concurrent sessions and constraints, cursors, COPY, logins, roles, large commits, DDL on large tables, load modes and constraints | The OpenSSL report; 4 failures, below |
+| 995e175 | TSan | `python -m faults --seed 7 --duration 40`: 32 faults, 3,389 commits, 10 publishes | No report, no violation |
+| 995e175 and the timeout fix | TSan | 244 Python tests of sessions, with a monitor changed to detach every section that it sees, sampling after sleeps of 1 µs | No report |
+| fd08321 and the timeout and resolver fixes | Both | `make sanitizer-test`: 138 C++ and 552 Python tests | No report, no failure |
+
+No sanitizer has run later commits, among them the time slices of the scan worker's session loop.
+
+The three defects of the product came from reading the code around detached sections. The existing tests showed none.
+
+| Defect | Evidence |
+| --- | --- |
+| A COPY hung once in about 120 runs. A lost wake-up in the hand-over of a loop was the wrong guess. The check for a lost client had read the last message and begun another read, which the session then awaited. | Release 0.1.0 hangs too, on a query that is pipelined 100 ms into `pg_sleep(1)`. |
+| `set_config()` in a detached section wrote the timeouts that the connection's timer reads. | TSan reports it in a new test. A first version with 2,000 calls in one expression gave no report; the one with 20 does. |
+| The resolver thread was `thread_local`, so each new thread of a loop could leave one behind. | A new test counted 2 before the fix. |
+
+| Other result | Decision |
+| --- | --- |
+| TSan reported `ossl_ht_get` once, between two first handshakes. It is OpenSSL's lock-free table, whose atomics TSan cannot see. | Suppressed by that function's name. The report is too rare to show that the suppression matches. |
+| The batch mutator overran its buffer on a chunk of size 0 (seed 5013). | Fixed in the test. |
+| Two cases of detached statements waited for memory that only SideDB's allocator counts. | They wait for an advisory lock, in every build. |
+| A statement with 30 large arguments is not refused without that allocator. | Skipped under sanitizers. |
+| 200 nested `WITH` queries reach the stack depth limit under ASan. | Skipped under sanitizers. A 32 MiB stack was worse: a deeper statement passed the limit and overflowed the stack while its coroutines returned, probably because instrumented symmetric transfer is no tail call. |
+
+Not fixed, each seen once:
+
+- A client that sent a 129 MiB message saw its connection close without the error. Probably the server read nothing in one
+  200 ms interval, after which it stops discarding the message.
+- `node remove` was refused after a successful `node drain`, because the page server held 512 KiB of an open load.
+- The test of a paused load with a successor timed out after 120 s. Under TSan, 2,000 queued scans exceeded
+  `scan_queue_timeout_ms`.
+
+## The job in CI
+
+One source file took 19.6 s of CPU with ASan and UBSan at `-O1`, 18.3 s at `-Og` and 20.6 s at `-O0`, against 15.2 s in the
+release build. So a lower level saves nothing, and each instrumented executable costs more than the release one. CI builds
+only one, and TSan gets `runtime_test`, which has the loop hand-over. The build runs at idle priority beside `make test`. The
+tests run afterwards, so that the two suites cannot delay each other. With 2 workers at a load average above 120 they took
+5.5 minutes; their time on an idle machine is not measured. A planted heap overflow in `create_savepoint()` fails the job.
