@@ -13,8 +13,10 @@ export PATH := $(DEPENDENCY_DIRECTORY)/env/bin:$(PATH)
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := true
 # Abseil's headers poison hash table slots that its library, which is built without sanitizers, does not unpoison.
-export ASAN_OPTIONS ?= allow_user_poisoning=0
-export UBSAN_OPTIONS ?= print_stacktrace=1
+# A report exits with 66, as under ThreadSanitizer, because tests expect the default of 1 from a refused command.
+export ASAN_OPTIONS ?= allow_user_poisoning=0:exitcode=66
+export UBSAN_OPTIONS ?= print_stacktrace=1:exitcode=66
+export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/support/thread_sanitizer_suppressions.txt
 export SIDEDB_SANITIZER := $(SANITIZER)
 ifeq ($(SANITIZER),thread)
 # ThreadSanitizer cannot see DuckDB hand a task to another thread, so each query stays on one.
@@ -26,7 +28,15 @@ CTEST_ARGUMENTS ?= --exclude-regex 'Simulation|Seed'
 endif
 CPP_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
 
-.PHONY: dependencies configure compile build test unit-test cluster-test lint format demo package install clean
+# What sanitizer-test runs. Apart from the executable, these C++ tests need few libraries.
+SHORT_ADDRESS_TESTS := runtime_test pgwire_test
+SHORT_THREAD_TESTS := runtime_test
+SHORT_CLUSTER_TESTS := tests/cluster/test_authentication.py tests/cluster/test_load_formats.py \
+  tests/cluster/test_load_parquet.py tests/cluster/test_scan_sql.py tests/sql/test_concurrent_sessions.py \
+  tests/sql/test_statement_views.py
+
+.PHONY: dependencies configure compile build test unit-test cluster-test sanitizer-build sanitizer-test lint format demo \
+  package install clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target sidedb
@@ -45,11 +55,22 @@ compile: configure
 
 test: unit-test cluster-test
 
+# Runs the test executables in TARGETS (default: all).
 unit-test: compile
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout 900 --output-on-failure $(CTEST_ARGUMENTS)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --timeout 900 --output-on-failure --no-tests=error \
+	  $(if $(TARGETS),--label-regex '^($(subst $() ,|,$(TARGETS)))$$') $(CTEST_ARGUMENTS)
 
 cluster-test: build
 	SIDEDB_EXECUTABLE=$(INSTALL_DIRECTORY)/bin/sidedb pytest --numprocesses $$(( ($(JOBS) + 7) / 8 )) $(PYTEST_ARGUMENTS)
+
+sanitizer-build:
+	$(MAKE) compile SANITIZER=address,undefined TARGETS='sidedb $(SHORT_ADDRESS_TESTS)'
+	$(MAKE) compile SANITIZER=thread TARGETS='$(SHORT_THREAD_TESTS)'
+
+# A short selection of the tests, for CI. `make test SANITIZER=...` runs all of them.
+sanitizer-test: sanitizer-build
+	$(MAKE) unit-test SANITIZER=thread TARGETS='$(SHORT_THREAD_TESTS)'
+	$(MAKE) test SANITIZER=address,undefined TARGETS='$(SHORT_ADDRESS_TESTS)' PYTEST_ARGUMENTS='$(SHORT_CLUSTER_TESTS)'
 
 # FILES restricts clang-tidy to the given source files.
 lint: configure

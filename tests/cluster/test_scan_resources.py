@@ -1,12 +1,12 @@
 """A scan that would exhaust a worker's memory, disk or threads fails alone."""
 
-import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg import errors
 from support.cluster import run_cluster, wait_until
+from support.sanitizers import requires_own_allocator
 
 SPILLING_QUERY = "SELECT count(*) FROM (SELECT DISTINCT i, i + 1 FROM generate_series(1, 30000000) i) pairs"
 NESTED_QUERY = "SELECT " + "(SELECT " * 40 + "id" + " FROM notes WHERE id = 1)" * 40
@@ -18,9 +18,6 @@ SLOW_FUNCTION_QUERY = "SELECT max(split_part(repeat('a', 15000000), 'a' || id, 2
 ROW_EXECUTOR_JOIN = "SELECT sum(random()) FROM notes a, notes b, notes c"
 ROW_EXECUTOR_SLOW_FUNCTION = (
     "SELECT sum(random()) FROM notes WHERE repeat('a', 5000000 + id) LIKE '%' || repeat('a', 2500000) || 'b'"
-)
-requires_allocation_hook = pytest.mark.skipif(
-    bool(os.environ.get("SIDEDB_SANITIZER")), reason="sanitizers replace operator new, which interrupts planning"
 )
 
 
@@ -62,7 +59,7 @@ def test_query_beyond_a_budget_fails(cluster, query, error, setting):
     "query",
     [
         pytest.param(NESTED_QUERY, id="nested subqueries"),
-        pytest.param(JOINED_QUERY, marks=requires_allocation_hook, id="joins"),
+        pytest.param(JOINED_QUERY, marks=requires_own_allocator, id="joins"),
         pytest.param(SLOW_FUNCTION_QUERY, id="slow function"),
         pytest.param(ROW_EXECUTOR_JOIN, id="join on the row executor"),
         pytest.param(ROW_EXECUTOR_SLOW_FUNCTION, id="slow function on the row executor"),
