@@ -36,6 +36,10 @@ Under load a read costs as much as a write, because it shares an append and so w
 costs 0.3 ms. Pipelined writes show no difference. A transaction of single statements pays one round for its first
 statement that reads before it has a lock.
 
+With the night's own client at 8,000/s, pipelined, the primary used 109-125 µs per transaction with the quorum and 111-124
+with the lease; the log nodes used 46-53 and 47-59. `night-after-the-release.md` has the method. That machine was saturated
+too: the latency at 30,000/s on a quiet machine has not been measured, pipelined or interactive.
+
 ## Decision
 
 The quorum is the default: the commit latency of the booking mix is unchanged, and a stale read is a wrong answer. The
