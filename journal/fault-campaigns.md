@@ -1,4 +1,113 @@
-# Fault campaigns before the release
+# Campaigns after release 0.1.0
+
+Log recovery, cluster identity, read confirmation, commits in parts, labels, repair, queue tables, authentication and the
+publish had changed. The campaigns ran on twelve 8-core virtual machines, by a tester who had written none of that. No
+run lost data or returned a wrong answer. They found one hang, one crash and one log that needed an operator.
+
+## Failures
+
+| Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| Checker 5109, and 8 of 5301-5372 | A final read of 1,000 rows was never answered, also on a new connection | The server sent TLS records of 16 KiB, of which libpq may read only 8. The end of the result stayed in the client's TLS library, while the client waited on its socket. psycopg reads again after 0.1 s, which hid it | b161e0f: records of 8 KiB |
+| Checker 5150, 5158 | A deposed primary aborted instead of restarting | Linux refuses new threads during `execv()`, and a long section was detached at that moment | 3245246: the loop waits for its section, and an exception during `execv()` no longer aborts |
+| Log 500320 | The log waited for an operator after the second of two rebuilds | The first node restarted before it had caught up with what its lost disk had acknowledged, and took that for a rollback | 8f80505: an acknowledgment names its incarnation |
+| Membership 700323, 700441, 702349 | DDL failed with `40001` at `READ COMMITTED` | Its page server was removed before it committed. Release 0.1.0 has the same refusal, which the oracle does not allow | None. The error is retryable and now documented; the oracle is unchanged |
+| Directed 700034 | `SealOfLostObjects...` found no open load | The scenario's precondition: its load had been aborted | None |
+| Directed 700041 | `ShardsOfAPageServerWhoseDiskStaysFull...` saw no eviction | The primary logged one, and loads continued. The server seems to have had only joining replicas, which the test does not count | None |
+
+For the hang we suspected the new empty ranges, a shard that moved at that moment, and a lost wake-up of the event loop.
+All three were wrong. A temporary recorder that paused its clients and read whole ranges after each recovery raised the
+rate from 1 in 108 runs to 8 in 72, and kept those clusters running. In each, one more `PQconsumeInput()` completed the result.
+
+## Sizes
+
+The history checker ran with `--faults 60`, three clusters on a machine, and a third to a half of the runs with `--namespaces`.
+
+| Commit | Seeds | Faults | Failed runs |
+| --- | --- | --- | --- |
+| 30070ca, before the new publish | 5001-5036 | 2,589 | None |
+| The same, with large commits and queues | 5101-5172 | 5,365 | 3 |
+| f6d64f3 | 5201-5272 | 5,182 | None |
+| 30070ca and 69a4bc9, with the temporary recorder | 5301-5372 | 4,746 in the runs that ended | 8 |
+| 37c75ed, with all three fixes | 7001-7108 | 7,835 | None |
+| eb2c4e0 | 8001-8072 | 5,308 | None |
+| 1380a8d | 9001-9036 | 2,651 | None |
+
+The last three had 3,012,879 committed transactions on the primary, 159,997 scans and 24,894 published loads.
+
+| Simulation | Commit | Seeds | Failing seeds |
+| --- | --- | --- | --- |
+| Cluster | f6d64f3 | 4,800 from 500,001 | None |
+| | 69a4bc9 with the log's fix | 9,600 from 600,001 | None |
+| | 37c75ed | 24,000 from 700,001 | None |
+| | eb2c4e0 | 4,800 from 800,001 | None |
+| Membership | f6d64f3 | 960 from 500,001 | None |
+| | 37c75ed | 2,400 from 700,001 | 3 |
+| Log | f6d64f3 | 19,200 from 500,001 | 1 |
+| | 69a4bc9 with the fix | 38,400 from 500,001 | None |
+| | 37c75ed | 19,200 from 700,001 | None |
+| Directed faults and cluster identity | 37c75ed | 192 from 700,001 | 2 |
+| Engine model, loads, page server | 37c75ed | 9,600, 960 and 480 from 700,001 | None |
+
+On separate machines, three log nodes, three page servers, the primary and the standby had one each, the other roles
+shared one, and the recorder had another. All three runs used the same data directories, with credentials and TLS.
+
+| Commit | Faults | Commits on the primary | Scans | Loads | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 30070ca | 36, drawn at random | 44,942 | 8,342 | 1,119 | None |
+| 69a4bc9 | 16 | 32,674 | 6,290 | 889 | None |
+| 37c75ed | 22 | 44,823 | 9,310 | 1,279 | None |
+
+The last had power losses of all nine machines, of all log nodes (four times, once with slow disks), of all page servers
+(twice, once during a rebuild), of both primaries, and of two log nodes after which only one returned beside a stale one.
+It also had one-way and two-way partitions, pauses, and an emptied log node and page server.
+
+## Planted bugs
+
+Each patch was applied and built by hand, and run with the commands of `run.sh`. All patches apply to 1380a8d.
+
+| Bug | Found by |
+| --- | --- |
+| A page server joins any log | `ClusterIdentityTest`, seed 1 |
+| Reads under a stopped clock | The cluster simulation, first with seed 182 of the default 200 |
+| An inserted row stays in an empty range | The history checker, seed 1 |
+| A damaged tail passes for a torn one | The history checker, as a lost commit in 1 of seeds 2-13, and in 5 after eb31d4d. In 3, and then 4, more the cluster did not recover |
+
+The round for the last bug killed the late log node first. The primary then sent one more write, to the damaged node
+alone, so the damage hit no commit. It now kills the primary first.
+
+## Review of the changed tests
+
+| Change since 3262d73 | Verdict |
+| --- | --- |
+| A refused label in the simulation's load client | As strict. The refusal passes only if one of the label's tables is gone, and the label's row count and LSN are still checked. That it must be refused is left to `test_load_labels.py` |
+| The injector of processes | Stricter: an old log directory may now coincide with other outages. Its new round was nearly without effect; see above |
+| `SERIALIZABLE` and savepoints in the checker | Stricter. The one edge that it now omits leads from a commit to itself |
+| Constrained tables in the checker | New, but any refusal of such a load passed. Now it needs a reason |
+| The simulation accepts a data loss if one log node is lost and another has an uncertain tail, or a single node has one | **Weaker in liveness, by design**: the product used to guess, and now waits. A lost commit still fails the run. `docs/guarantees.md` now names the case |
+| A frozen writer is exempt from the check of leases | As strict: frozen writers are new, and their confirmed reads are checked instead |
+| Old and damaged log disks in both simulations | Stricter: copies and damage run with default settings instead of an hour's grace. Snapshots remain, in half of the cluster's rollbacks |
+| Large corrupt pages became unreadable instead | Weaker: this fault no longer flipped their bytes. Half of them are flipped again |
+| The model's range reads ignore a tombstone of an absent key | Sound: the result is the same without that tombstone. The deletion of the last row must still be durable, and point reads are unchanged |
+| The model lets a load rewrite a locked row | As strict: the row's bytes must still be the same when the lock ends, and locking it again may no longer fail |
+| `PublishTest` no longer requires a publish beside overlapping long transactions, nor a wait for `FOR KEY SHARE` | A changed promise, in `docs/loading.md`. The limit on a transaction's wait fell from 250 to 10 ms |
+| The oversized result row needs a larger `memory_bytes`; CSV tests pass new options; some refusals changed their SQLSTATE or became results | Changed behaviour, with equally exact expectations |
+
+The additions to the checker, the new order of the kills and the flipped pages have had no second review.
+
+## Promises that no recorded history checks
+
+| Promise | Its tests |
+| --- | --- |
+| Commit p99 within twice its idle value; a publish holds transactions for less than 10 ms | The benchmarks; `PublishTest` in simulated time |
+| A load that leaves a locked row's bytes unchanged does not wait. Every version in a history names its writer | `EngineModelTest`, `PublishTest` |
+| A label is compared by its bytes, options and tables, and a generated one expires; `--since` with a timestamp; `COPY` loads | `test_load_labels.py`, `test_load_modes.py` |
+| Grants, passwords and revocations, also across a failover | `test_roles.py` and `test_authentication.py`; none under random faults |
+| A stopped clock, another cluster's directory, `EIO`, volume snapshots, `accept-data-loss`, added and removed nodes | The simulations, `test_log_recovery.py` |
+| The parts of an unread commit stay in the log | `test_large_commits.py` |
+| Snapshots of dropped tables; `SKIP LOCKED`; the sessions of vanished clients | `test_dropped_history.py`, `test_queue_tables.py`, `test_client_partitions.py` |
+
+# Campaigns before release 0.1.0
 
 ## Problem
 

@@ -39,8 +39,19 @@ The checker was written from the interface and the documents, by a model that ha
 - The graph needs each load's version to name itself, and neither a deletion nor an `update` of a missing row does. One
   could enumerate the orders of each row, but constraints relate rows, and `replace-table` touches all of them. So two
   small tables have a checker of their own. A counter that is locked just before COMMIT orders the transactions, LSNs
-  order the loads, and a search merges the two sequences over whole states. It checks only what succeeded: whether a
-  refusal was needed is not decided.
+  order the loads, and a search merges the two sequences over whole states. A refused load needs a reason in some state
+  that may have been current during its attempts; a transaction's violations are not judged. Each read of these tables
+  is matched by itself, so two reads that overlap the same write may see it in the wrong order.
+
+### Large commits and queues
+
+- The checker's `log_file_bytes` makes a part 2 KiB, which its transactions of at most five rows did not reach. Two
+  clients now write 15 to 60 rows or delete 80, which needs no new rule.
+- They do so in a range of 160 ids, whose first or last row two other clients read. The recorder ends the range of such a
+  read at the row that it returned, which makes it an ordinary predicate read. A planted bug, an insert that leaves its
+  key in a remembered empty range, is reported 6 s into seed 1.
+- Removing the limit that keeps the parts of an unread commit in the log was found by none of 13 runs. A commit of a few
+  milliseconds rarely spans a truncation. Only `tests/cluster/test_large_commits.py` covers that limit.
 
 ## Campaign
 
