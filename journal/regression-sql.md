@@ -16,29 +16,56 @@ the role and the user-defined settings.
 
 ## Counts
 
-All 227 files. The exclusions are model-labelled: patterns by cause, over the statements of the reports.
+All 227 files, each column from one run.
 
-| Verdict | Primary, 3262d73 | Scan, 3262d73 | Primary, after | Scan, after |
+| Verdict | Primary, 3262d73 | Scan, 3262d73 | Primary, 9637321 | Scan, 9637321 |
 | --- | --- | --- | --- | --- |
-| Equal result | 17,300 | 5,989 | 18,726 | 6,182 |
-| Same error | 10,724 | 5,779 | 11,289 | 5,947 |
-| Refused with `0A000` | 15,738 | 5,104 | 15,550 | 5,860 |
-| Unspecified, by a rule | 46 | 53 | 42 | 53 |
-| Different error | 550 | 310 | 186 | 18 |
-| Other error where PostgreSQL succeeds | 1,224 | 691 | 63 | 50 |
-| Other result, before exclusions | 475 | 370 | 201 | 180 |
-| of which excluded as unspecified | | | 161 | 150 |
-| of which excluded as documented | | | 33 | 29 |
-| of which wrong | | | 7 | 1 |
+| Equal result | 17,300 | 5,989 | 18,718 | 6,188 |
+| Same error | 10,724 | 5,779 | 11,303 | 5,945 |
+| Refused with `0A000` | 15,738 | 5,104 | 15,569 | 5,863 |
+| Unspecified, by a rule | 46 | 53 | 45 | 54 |
+| Different error | 550 | 310 | 171 | 19 |
+| Other error where PostgreSQL succeeds | 1,224 | 691 | 64 | 47 |
+| Other result, before exclusions | 475 | 370 | 187 | 174 |
+| of which wrong | | | 0 | 0 |
 
-"After" is 41c764a with the commit "Show hints, dropped columns and sequence values in the catalogs". The three files with
-the 8 wrong answers ran again after their fixes. One wrong answer was left, which an earlier one had hidden:
-`autovacuum_analyze_scale_factor = 110` is accepted, because autovacuum parameters have no upper bounds.
+9637321 had no internal error. The machine was busy, so a few statements exceeded the timeout of 5 s on either server.
 
-Most unspecified exclusions are the text of a view's definition, built-in catalog rows, TOAST and sizes. The documented
-ones are results that PostgreSQL does specify: 21 on the primary say that a view is not updatable, which is true here, and
-most others are statements that 0.1.0 accepts and PostgreSQL rejects, such as `COPY view TO`. Rejecting those would break
-programs and help nobody.
+| Exclusion | Verdict | Primary | Scan |
+| --- | --- | --- | --- |
+| The text of a view's definition | unspecified | 72 | 72 |
+| Built-in objects, settings and databases | unspecified | 40 | 39 |
+| TOAST, file numbers, sizes, statistics | unspecified | 27 | 22 |
+| OIDs | unspecified | 7 | 6 |
+| Foreign keys are no triggers | unspecified | 6 | 6 |
+| The order of window peers, of a cursor's rows, or under `DISTINCT ON` | unspecified | 6 | 5 |
+| The complexity limit of regular expressions | unspecified | 1 | 1 |
+| `information_schema` says that no view is updatable, which is true here | documented | 21 | 21 |
+| `COPY FREEZE` for any table and `COPY view TO`, which 0.1.0 documented | documented | 7 | 2 |
+
+With `--autocommit`, which changes the scripts, the same commit had no internal error and two statements with another
+result. One selects an OID, and is now excluded. The other is not fixed: a `DROP OWNED` succeeds where PostgreSQL fails
+with `42501`, because SideDB skips the grants that the current role cannot revoke.
+
+## Review of the exclusions
+
+The first exclusions were assigned by pattern. The review, which is model-labelled, read each excluded statement with both
+results, long ones only in part. It allowed results that PostgreSQL leaves open, statements that ask the server to describe
+itself, and leniencies that 0.1.0 documented. These did not qualify:
+
+| Difference | Now |
+| --- | --- |
+| `CREATE TABLE AS` found the new table in `pg_class`; a pattern for TOAST had hidden this | PostgreSQL's rows |
+| `pg_shdepend` was empty although roles own objects | PostgreSQL's rows |
+| `SELECT id ... GROUP BY id::bigint` was accepted | `42803` |
+| A `COPY` without rows ignored an invalid default | PostgreSQL's error, on the primary |
+| Any text was an `aclitem`, `restrict_nonsystem_relation_kind` had no effect, and `pg_typeof` said `record[]` | `0A000` |
+| In a scan, `pg_sequences.last_value` was the end of the reserved range | `0A000` once the sequence has been used |
+
+A cast that changes no value keeps its column's slot, so that the planner still recognizes key columns. Grouping now
+compares the widths of the integer types. That cannot tell `varchar` from `text`, where the leniency remains.
+
+Two runs hung in the tool: it waited on the socket for the result of a `COPY` whose error libpq had already read.
 
 ## Date and interval input
 
