@@ -85,17 +85,19 @@ simulated workload has changed, so that fix is checked only by reading.
 ## After detached statements, TLS and the new publish
 
 The load average was 70 to 240 on 32 cores, and bulk threads kept their idle priority, so tests with loads hardly
-advanced and three runs were stopped. Source files were compiled in groups of up to 8. Every run on 995e175 included the
+advanced and the long runs were stopped. Source files were compiled in groups of up to 8. Every run on 995e175 included the
 fix of the hang below.
 
 | Commit | Sanitizer | Run | Result |
 | --- | --- | --- | --- |
 | 995e175 | ASan, UBSan | 1,283 of 1,484 Python tests passed before the stop; most of `tests/faults` remained | No report; 7 failures, below |
 | 995e175 | ASan, UBSan | All 476 C++ tests other than the seeded ones, `runtime_test` and `pgwire_test`; 281 of the 590 seeded ones, in random order | No report, no failure |
-| 995e175 | ASan, UBSan | Fuzz seeds 5001 to 5020: catalog, CSV, segments and RPC; 12 of them for scan batches and 6 for log files | A defect of the batch mutator |
+| 995e175 | ASan, UBSan | Fuzz seeds 5001 to 5020: catalog, CSV, segments, scan batches and RPC; 17 of them for log files | A defect of the batch mutator |
+| 995e175 | ASan, UBSan | 91 Python tests in a second run: SQL fuzz seeds 5001 and 5002, scripts, schemas, views, privileges, random queries, drivers, released formats and the open-file limit | No report, no failure |
 | 995e175 | TSan | 388 Python tests: statement isolation, limits, concurrent sessions and constraints, cursors, COPY, logins, roles, large commits, DDL on large tables, load modes and constraints | The OpenSSL report; 4 failures, below |
+| 995e175 | TSan | The 5 tests of the open-file limit | No report, no failure |
 | 995e175 | TSan | `python -m faults --seed 7 --duration 40`: 32 faults, 3,389 commits, 10 publishes | No report, no violation |
-| 995e175 and the timeout fix | TSan | 244 Python tests of sessions, with a monitor changed to detach every section that it sees, sampling after sleeps of 1 µs | No report |
+| 995e175 and the timeout fix | TSan | 244 Python tests of sessions, with a monitor changed to detach every section that it sees, sampling after sleeps of 1 µs | No report; the same 2 cases waited for counted memory |
 | fd08321 and the timeout and resolver fixes | Both | `make sanitizer-test`: 138 C++ and 552 Python tests | No report, no failure |
 
 No sanitizer has run later commits, among them the time slices of the scan worker's session loop.
