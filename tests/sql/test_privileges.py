@@ -28,6 +28,7 @@ def test_script_matches_postgres(cluster, postgres):
         "GRANT USAGE ON SCHEMA public TO sidedb WITH GRANT OPTION",
         "CREATE TABLE refused (id int); GRANT SELECT (id) ON refused TO PUBLIC",
         "GRANT EXECUTE ON FUNCTION now() TO PUBLIC",
+        "CREATE ROLE guest; CREATE TABLE kept (); GRANT SELECT ON kept TO guest; SET ROLE guest; DROP OWNED BY guest",
         "REVOKE CONNECT ON DATABASE sidedb FROM PUBLIC",
     ],
 )

@@ -144,6 +144,10 @@ Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& state
     return std::erase_if(grants, [&](const auto& grant) { return is_listed(grant.first); }) > 0;
   };
   const EffectiveRoles current_roles = get_authorization(context.get_session()).get_current_roles();
+  const auto check_may_revoke = [&](RoleId grantor) -> Status {
+    if (current_roles.has_privileges_of(grantor)) return Ok{};
+    return make_unsupported_error("DROP OWNED for a role with a privilege that the current role cannot revoke");
+  };
   // Without the entries of dropped objects.
   const AccessPointer access = apply_access_change(*context.get_catalog(), {});
   ChangeAccess change;
@@ -153,14 +157,16 @@ Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& state
       error.hint = "Drop them by name, or run REASSIGN OWNED first.";
       co_return error;
     }
-    if (object.grants && current_roles.has_privileges_of(object.owner) && remove_grants(*object.grants)) {
+    if (object.grants && remove_grants(*object.grants)) {
+      SIDEDB_CO_TRY(check_may_revoke(object.owner));
       change.objects[id] = std::move(object);
     }
   }
   for (auto [key, grants] : access->default_privileges) {
     if (is_listed(key.creator)) {
       change.default_privileges[key] = {};
-    } else if (current_roles.has_privileges_of(key.creator) && remove_grants(grants)) {
+    } else if (remove_grants(grants)) {
+      SIDEDB_CO_TRY(check_may_revoke(key.creator));
       change.default_privileges[key] = std::move(grants);
     }
   }
