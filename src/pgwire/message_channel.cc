@@ -11,6 +11,8 @@ namespace {
 // A buffer that one large message has grown beyond this size is freed afterwards.
 constexpr size_t kRetainedBufferBytes = 256 << 10;
 constexpr size_t kMaximumBackgroundInputBytes = 256 << 10;
+// A client reads the error for an oversized message only after it has sent the rest, and a busy one may pause.
+constexpr Duration kDiscardTimeout = 2s;
 
 Error make_closed_error() {
   return make_error(ErrorCode::kConnectionFailure, "the connection to the client is closed");
@@ -120,7 +122,7 @@ Task<Ok> MessageChannel::read_in_background() {
 void MessageChannel::close(std::optional<Error> fatal_error) {
   if (!std::exchange(is_closed_, true) && fatal_error && !is_writing_) {
     fatal_error_write_ = start_task(send_error_and_close(*std::move(fatal_error)));
-  } else if (!std::exchange(has_discarded_input_, false)) {
+  } else if (get_monotonic_time() >= discard_deadline_) {
     stream_->close();
   }
 }
@@ -137,10 +139,10 @@ Task<> MessageChannel::discard_refused_message() {
   std::vector<char> buffer(kRetainedBufferBytes);
   // The margin is for the messages that follow in the same request.
   for (size_t discarded_bytes = 0; discarded_bytes < refused_message_bytes_ + buffer.size();) {
+    discard_deadline_ = get_monotonic_time() + kDiscardTimeout;
     const Result<size_t> size = co_await stream_->read_some(buffer);
     if (!size) break;
     discarded_bytes += *size;
-    has_discarded_input_ = true;
     co_await yield_to_foreground();
   }
 }

@@ -27,7 +27,7 @@ class MessageChannel {
   // Reads in the background while the connection is not reading, so that is_closed() notices a disconnected client.
   void start_background_read();
   // After it, reads and writes fail. fatal_error is sent instead of the buffered output, unless a write is pending.
-  // A second call gives up on sending it, unless the client has sent more of a refused message since the first.
+  // A second call gives up on sending it, unless the client is still sending a refused message.
   void close(std::optional<Error> fatal_error = std::nullopt);
   bool is_waiting_for_client() const { return is_reading_ || is_writing_; }
   bool is_closed() const { return is_closed_; }
@@ -59,7 +59,7 @@ class MessageChannel {
   std::optional<Future<>> background_read_;
   std::optional<Future<>> fatal_error_write_;
   size_t refused_message_bytes_ = 0;
-  bool has_discarded_input_ = false;  // since the last close()
+  TimePoint discard_deadline_;  // for the next part of the refused message
   bool is_reading_ = false;
   bool is_writing_ = false;
   bool is_closed_ = false;
