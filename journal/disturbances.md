@@ -3,7 +3,7 @@
 ## The problem
 
 Each way in which one client, query or load stopped the bookings had been fixed by itself, on a saturated machine. Nothing
-showed that the bookings' p99 stays within twice its idle value beside each. `bench/measure_disturbances.py` now does;
+showed that the bookings' p99 stays within twice its idle value beside each. `bench/measure_disturbances.py` now measures that;
 its figures are in `docs/benchmarks.md`.
 
 ## Measuring on a busy machine
@@ -42,6 +42,16 @@ kernel's clearing of a huge page. Log entries of 255 KiB come from the buffer po
 mimalloc's arena. With the pool covered, one such stall was left.
 
 ## Not fixed
+
+On a quiet machine, eight sorts that exhaust the primary's memory gave ratios of 1.94, 2.05 and 2.42, and a scan that exhausts its
+worker's 1.60 to 1.97. Both touch gigabytes of fresh memory each second, and the primary's long runs of samples were mostly the clearing
+of huge pages and `repeat()`. The cause of the bookings' delay was not traced. Candidates are the virtual machine's page faults, which
+took 8 ms for a huge page, and the return of freed memory, which interrupts the process's other cores. The scan's ratio also
+weakens the reason for not pacing DuckDB's threads.
+
+100 concurrent loads into a table with `UNIQUE` took 12 to 19 s at a load average near 100. Once, near 200, only 81 published in
+60 s, and a large load beside small ones failed too. A delay of other transactions in their first 0.6 s also occurs without the
+constraint, while the 100 processes start.
 
 `DROP INDEX CONCURRENTLY` never ended beside eight sessions whose transactions of 1 s always overlap, because it needs a moment
 without any. It delays no booking meanwhile. The benchmark drops its index after those sessions have ended.

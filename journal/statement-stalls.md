@@ -75,4 +75,5 @@ At 2,000 bookings/s, in four pairs of simultaneous runs, the SQL loops took 207,
 before, and 201, 206, 185 and 185 after. The monitor added 5 to 6, which is 1% of a core whatever the rate.
 
 `bench/measure_disturbances.py` could not settle the p99 on that machine, whose idle p99 moved between 6 and 26 ms. Seven
-of ten ratios were between 0.6 and 1.5. The long script had 2.1, the sort 3.3 and the range update 5.2.
+of ten ratios were between 0.6 and 1.5. The long script had 2.1, the sort 3.3 and the range update 5.2. Those
+were noise; see `disturbances.md`.
