@@ -49,9 +49,11 @@ of huge pages and `repeat()`. The cause of the bookings' delay was not traced. C
 took 8 ms for a huge page, and the return of freed memory, which interrupts the process's other cores. The scan's ratio also
 weakens the reason for not pacing DuckDB's threads.
 
-100 concurrent loads into a table with `UNIQUE` took 12 to 19 s at a load average near 100. Once, near 200, only 81 published in
-60 s, and a large load beside small ones failed too. A delay of other transactions in their first 0.6 s also occurs without the
-constraint, while the 100 processes start.
+100 concurrent loads into a table with `UNIQUE` took 12 to 19 s at a load average near 100. Once, on an overloaded machine, only 81
+published in 60 s. In the same minutes a load of a million rows into such a table took more than 120 s even without other loads,
+against 22 s in a later run; that was not traced.
+A delay of other transactions in the first 0.6 s of the 100 loads also occurs without the
+constraint, while their processes start.
 
 `DROP INDEX CONCURRENTLY` never ended beside eight sessions whose transactions of 1 s always overlap, because it needs a moment
 without any. It delays no booking meanwhile. The benchmark drops its index after those sessions have ended.
