@@ -92,7 +92,7 @@ void ReplicaStore::advance_idle_replicas() {
 
 void ReplicaStore::reset_catalog(Lsn lsn, CatalogPointer catalog) {
   recovered_position_ = lsn;
-  catalog_history_ = CatalogHistory(lsn, std::move(catalog));
+  catalog_history_ = CatalogHistory(lsn, catalog);
 }
 
 Task<> ReplicaStore::collect_history() {
