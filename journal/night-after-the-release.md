@@ -4,9 +4,9 @@
 
 Since the release, 3262d73, the transaction path has gained a flush mark in the log, reads confirmed by a quorum, a cluster
 id in each request, detachable sections, memory accounts, privilege checks and node authentication. Each had been timed
-only on a saturated machine. Whether they cost speed together is still open: the first comparison failed, as follows.
+only on a saturated machine. The first comparison on a quiet one failed; the second shows a small loss.
 
-## Three nights each
+## The first comparison
 
 One otherwise idle virtual machine with 32 AMD EPYC cores, on a shared host. Both commits were built with `make build`, and
 alternated, the release first, with nothing shortened:
@@ -25,9 +25,6 @@ benchmark's process after the second idle period, so they have no latencies, loa
 | Transactions/s in the last progress lines | | 29,800-30,200 |
 | Cores while idle: primary; log nodes; page servers | 3.8; 1.3; 2.6 | |
 
-The new code appears to need about one core more, and longer for the same bulk work. That is a reason to measure again and
-no result, because the runs did not cover the same phases. The loop monitor is one unverified suspect: for a second after
-any long statement it wakes every 100 µs.
 
 ## The crash
 
@@ -37,6 +34,29 @@ binds no table. So `sidedb load --on-workers` crashed on any rerun of 16 or more
 
 Nights of 50,000, 1 million and 3 million rows did not crash, nor did the tests of labels, which used at most two files. The
 first guesses were the number of nodes and the end of the client's threads. `test_load_labels.py` now reruns 40 files.
+
+## The second comparison
+
+3262d73 against 53a2ecf, by the same method, but with 10 million rows, two refreshes and idle periods of 12 s. All six runs
+passed. `docs/benchmarks.md` has the main figures; these are the others, as ranges of three runs.
+
+| | 3262d73 | 53a2ecf |
+| --- | --- | --- |
+| p50, ms: first idle period; loaded; second idle period | 1.55-1.58; 1.68-1.77; 1.47-1.53 | 1.74-1.77; 1.88-1.94; 1.61-1.65 |
+| Commit p50 in the first idle period, ms | 1.18-1.22 | 1.31 |
+| p99 of the first idle period, ms | 2.90-3.14 | 3.23-3.34 |
+| Cores while idle: primary; log nodes; page servers | 3.82-3.89; 1.27-1.31; 2.42-2.65 | 4.02-4.09; 1.33-1.36; 2.49-2.66 |
+| Cores of the scan workers while loaded | 1.00-1.09 | 1.18-1.34 |
+
+Idle p99 (the lower of the two periods), ratio, refresh rate and scan rate have medians within the release's range, the ratio only
+because of the release's stalled run. The median latency, the primary's and log nodes' CPU and the scan workers' CPU are outside it.
+
+The loss is not removed. Confirmed reads explain about 0.07 ms of the median's 0.15-0.2 ms and none of the CPU
+(`read-confirmation.md`). The commit itself is about 0.1 ms slower; the log's flush mark is an unverified suspect. No change
+was measured by itself apart from confirmed reads.
+
+The release stalled in three of its six nights, with a worst 10 s of 61, 348 and 1,208 ms, and the new code reached 27 ms in one
+of three. One stall also fell in an idle period. The cause is unknown: the host's CPUs were not short, and its disk was not observed.
 
 ## CPU per transaction on a saturated machine
 

@@ -36,12 +36,24 @@ Under load a read costs as much as a write, because it shares an append and so w
 costs 0.3 ms. Pipelined writes show no difference. A transaction of single statements pays one round for its first
 statement that reads before it has a lock.
 
-With the night's own client at 8,000/s, pipelined, the primary used 109-125 µs per transaction with the quorum and 111-124
-with the lease; the log nodes used 46-53 and 47-59. `night-after-the-release.md` has the method. That machine was saturated
-too: the latency at 30,000/s on a quiet machine has not been measured, pipelined or interactive.
+### 30,000 transactions/s on a quiet machine
+
+Commit 53a2ecf on 32 otherwise idle cores, with `run_night.py --table-rows 2000000 --loaders 8 --analysts 0 --refreshes 1
+--idle-seconds 5`. Each row is one run, and gives its two idle periods, in ms from a transaction's scheduled arrival.
+
+| Traffic | Variant | p50 | p99 | p99.9 | Cores: primary, log nodes |
+| --- | --- | --- | --- | --- | --- |
+| Pipelined | lease | 1.64, 1.54 | 2.87, 2.88 | 3.7, 5.2 | 4.04, 1.35 |
+| | quorum | 1.73, 1.61 | 3.02, 2.90 | 4.0, 4.5 | 4.02, 1.33 |
+| `--interactive` | lease | 2.44, 2.17 | 5.86, 4.68 | 10.6, 6.2 | 6.24, 1.33 |
+| | quorum | 3.51, 3.32 | 8.19, 12.8 | 37, 35 | 6.09, 1.27 |
+
+The quorum costs no CPU. Pipelined, it adds under 0.1 ms to the median. With one statement per round trip it adds 1.1 ms,
+about one commit, to the median, and 2-8 ms to the p99. So it alone takes such clients from about 5 ms to well above it.
 
 ## Decision
 
 The quorum is the default: the commit latency of the booking mix is unchanged, and a stale read is a wrong answer. The
 lease alone remains as `disable_read_confirmation`. Confirming every statement of a transaction that holds row locks, and
-sending rounds on the heartbeat connection so that they skip the sync, were not measured.
+sending rounds on the heartbeat connection so that they skip the sync, were not measured. The latter is the next thing to
+try for interactive clients.
