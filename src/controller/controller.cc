@@ -8,7 +8,7 @@
 #include "controller/page_server_monitor.h"
 #include "controller/placement_planner.h"
 #include "log_client/log_reader.h"
-#include "primary/placement_messages.h"
+#include "protocol/placement_messages.h"
 #include "runtime/failover_channel.h"
 #include "runtime/synchronization.h"
 

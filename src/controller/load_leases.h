@@ -3,7 +3,7 @@
 #pragma once
 
 #include "catalog/catalog.h"
-#include "controller/messages.h"
+#include "protocol/controller_messages.h"
 #include "runtime/environment.h"
 
 namespace sidedb {

@@ -1,8 +1,8 @@
 // Splits a map's shards in advance for the keys of a load.
 #pragma once
 
-#include "controller/messages.h"
 #include "controller/placement_input.h"
+#include "protocol/controller_messages.h"
 
 namespace sidedb {
 

@@ -6,7 +6,7 @@
 
 #include "catalog/placement_summary.h"
 #include "controller/cluster_observer.h"
-#include "primary/messages.h"
+#include "protocol/primary_messages.h"
 #include "runtime/node.h"
 
 namespace sidedb {

@@ -7,7 +7,7 @@
 
 #include "common/failure_domain.h"
 #include "common/settings.h"
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 
 namespace sidedb {
 

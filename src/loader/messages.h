@@ -7,7 +7,7 @@
 #include "catalog/shard_map.h"
 #include "loader/input/file_split.h"
 #include "loader/input/table_split.h"
-#include "page_server/load_manifest.h"
+#include "protocol/load_manifest.h"
 #include "storage/segment_metadata.h"
 
 namespace sidedb {

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "log_node/log_entry.h"
+#include "protocol/log_entry.h"
 
 namespace sidedb {
 

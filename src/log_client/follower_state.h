@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log_node/log_entry.h"
+#include "protocol/log_entry.h"
 #include "runtime/log_identity.h"
 #include "runtime/node.h"
 

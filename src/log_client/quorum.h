@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "log_node/messages.h"
+#include "protocol/log_messages.h"
 #include "runtime/rpc.h"
 #include "runtime/synchronization.h"
 

@@ -10,7 +10,7 @@
 #include <mutex>
 #include <optional>
 
-#include "log_node/log_entry.h"
+#include "protocol/log_entry.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {

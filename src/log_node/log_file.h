@@ -11,7 +11,7 @@
 
 #include <optional>
 
-#include "log_node/log_entry.h"
+#include "protocol/log_entry.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {

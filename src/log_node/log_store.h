@@ -5,8 +5,8 @@
 
 #include "log_node/extent_index.h"
 #include "log_node/log_directory.h"
-#include "log_node/messages.h"
 #include "log_node/term_history.h"
+#include "protocol/log_messages.h"
 
 namespace sidedb {
 

@@ -6,7 +6,7 @@
 #include <deque>
 #include <mutex>
 
-#include "log_node/messages.h"
+#include "protocol/log_messages.h"
 
 namespace sidedb {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "log_node/log_entry.h"
+#include "protocol/log_entry.h"
 
 namespace sidedb {
 

@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "common/cluster_config.h"
-#include "page_server/load_preview_messages.h"
-#include "page_server/row_export_messages.h"
+#include "protocol/load_preview_messages.h"
+#include "protocol/row_export_messages.h"
 #include "runtime/task.h"
 
 namespace sidedb {

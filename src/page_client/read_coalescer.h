@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 #include "runtime/rpc.h"
 
 namespace sidedb {

@@ -4,7 +4,7 @@
 
 #include "page_client/read_coalescer.h"
 #include "page_client/replica_selector.h"
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 #include "runtime/rpc.h"
 
 namespace sidedb {

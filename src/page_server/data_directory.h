@@ -11,8 +11,8 @@
 #pragma once
 
 #include "common/cluster_config.h"
-#include "page_server/load_manifest.h"
 #include "page_server/monitored_file_system.h"
+#include "protocol/load_manifest.h"
 #include "storage/compaction.h"
 
 namespace sidedb {

@@ -5,7 +5,7 @@
 #include <list>
 #include <map>
 
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 #include "runtime/environment.h"
 
 namespace sidedb {

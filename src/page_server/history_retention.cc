@@ -1,6 +1,6 @@
 #include "page_server/history_retention.h"
 
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 
 namespace sidedb {
 

@@ -1,9 +1,9 @@
 // The effect of a load on one replica, for its publish and for PreviewLoad.
 #pragma once
 
-#include "page_server/load_preview_messages.h"
 #include "page_server/prepared_loads.h"
 #include "page_server/replica_store.h"
+#include "protocol/load_preview_messages.h"
 
 namespace sidedb {
 

@@ -4,8 +4,8 @@
 
 #include "page_server/checkpointer.h"
 #include "page_server/file_transfer.h"
-#include "page_server/messages.h"
 #include "page_server/prepared_loads.h"
+#include "protocol/page_server_messages.h"
 #include "runtime/memory_quota.h"
 
 namespace sidedb {

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "page_server/checkpointer.h"
-#include "page_server/messages.h"
 #include "page_server/prepared_loads.h"
 #include "page_server/replica_verifier.h"
 #include "page_server/report_tracker.h"
+#include "protocol/page_server_messages.h"
 
 namespace sidedb {
 

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "catalog/catalog.h"
-#include "page_server/load_manifest.h"
+#include "protocol/load_manifest.h"
 #include "storage/shard_view.h"
 
 namespace sidedb {

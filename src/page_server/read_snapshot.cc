@@ -1,6 +1,6 @@
 #include "page_server/read_snapshot.h"
 
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 
 namespace sidedb {
 

@@ -13,8 +13,8 @@
 #include "page_server/checkpointer.h"
 #include "page_server/file_transfer.h"
 #include "page_server/flusher.h"
-#include "page_server/messages.h"
 #include "page_server/run_salvage.h"
+#include "protocol/page_server_messages.h"
 
 namespace sidedb {
 

@@ -1,7 +1,7 @@
 // Reduces a page server's replica reports to what has changed since the controller's previous poll.
 #pragma once
 
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 
 namespace sidedb {
 

@@ -1,7 +1,7 @@
 // Answers the requests of row_export_messages.h from one replica. The calls block.
 #pragma once
 
-#include "page_server/row_export_messages.h"
+#include "protocol/row_export_messages.h"
 #include "storage/shard_view.h"
 
 namespace sidedb {

@@ -3,9 +3,9 @@
 #pragma once
 
 #include "page_server/load_preview.h"
-#include "page_server/messages.h"
 #include "page_server/prepared_loads.h"
 #include "page_server/read_snapshot.h"
+#include "protocol/page_server_messages.h"
 #include "storage/page_fetcher.h"
 
 namespace sidedb {

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "page_server/disk_turns.h"
-#include "page_server/load_preview_messages.h"
 #include "page_server/prepared_loads.h"
 #include "page_server/read_snapshot.h"
 #include "page_server/scan_history.h"
+#include "protocol/load_preview_messages.h"
 
 namespace sidedb {
 

@@ -5,7 +5,7 @@
 
 #include "common/cluster_config.h"
 #include "primary/engine_state.h"
-#include "primary/messages.h"
+#include "protocol/primary_messages.h"
 
 namespace sidedb {
 

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "common/cluster_config.h"
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 
 namespace sidedb {
 

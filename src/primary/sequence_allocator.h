@@ -4,8 +4,8 @@
 
 #include <array>
 
-#include "primary/messages.h"
 #include "primary/sequencer.h"
+#include "protocol/primary_messages.h"
 
 namespace sidedb {
 

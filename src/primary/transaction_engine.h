@@ -7,7 +7,7 @@
 #include "log_client/log_writer.h"
 #include "page_client/page_client.h"
 #include "primary/metrics.h"
-#include "primary/placement_messages.h"
+#include "protocol/placement_messages.h"
 #include "sql/engine.h"
 
 namespace sidedb {

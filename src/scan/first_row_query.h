@@ -1,7 +1,7 @@
 // Answers FindFirstRow.
 #pragma once
 
-#include "scan/messages.h"
+#include "protocol/scan_messages.h"
 #include "scan/scan_session.h"
 
 namespace sidedb {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "catalog/table_copy.h"
+#include "protocol/scan_messages.h"
 #include "runtime/task.h"
-#include "scan/messages.h"
 #include "types/key_encoding.h"
 
 namespace sidedb {

@@ -1,14 +1,14 @@
 // Mutated RPC requests and log files for the nodes of a simulated cluster. A node may refuse them, or end itself with
 // an error, but no input may fail a check or reach undefined behavior. The requests are variations of the cluster's own
 // traffic, so they name loads, shards and LSNs that exist.
-#include "controller/messages.h"
 #include "fuzz/mutator.h"
 #include "loader/messages.h"
 #include "log_node/log_file.h"
-#include "log_node/messages.h"
-#include "page_server/messages.h"
 #include "page_server/peer_messages.h"
-#include "primary/messages.h"
+#include "protocol/controller_messages.h"
+#include "protocol/log_messages.h"
+#include "protocol/page_server_messages.h"
+#include "protocol/primary_messages.h"
 #include "runtime/frame_connection.h"
 #include "runtime/rpc.h"
 #include "simulation/cluster/fault_injector.h"

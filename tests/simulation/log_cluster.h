@@ -2,7 +2,7 @@
 // follow the log, and a client that pins positions. All report to one LogChecker.
 #pragma once
 
-#include "log_node/messages.h"
+#include "protocol/log_messages.h"
 #include "runtime/rpc.h"
 #include "simulation/log_checker.h"
 #include "simulator/simulation.h"

@@ -3,7 +3,7 @@
 
 #include "log_client/log_reader.h"
 #include "page_client/page_client.h"
-#include "primary/messages.h"
+#include "protocol/primary_messages.h"
 #include "runtime/failover_channel.h"
 
 namespace sidedb {

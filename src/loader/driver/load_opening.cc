@@ -1,7 +1,7 @@
 #include "loader/driver/load_opening.h"
 
-#include "controller/messages.h"
 #include "loader/driver/input_source.h"
+#include "protocol/controller_messages.h"
 #include "types/datetime.h"
 
 namespace sidedb {

@@ -1,8 +1,8 @@
 #include "loader/driver/planning_stage.h"
 
-#include "controller/messages.h"
 #include "loader/driver/map_stage.h"
-#include "page_server/messages.h"
+#include "protocol/controller_messages.h"
+#include "protocol/page_server_messages.h"
 #include "storage/shared_symbols.h"
 
 namespace sidedb {

@@ -1,6 +1,6 @@
 #include "loader/driver/resumption.h"
 
-#include "controller/messages.h"
+#include "protocol/controller_messages.h"
 
 namespace sidedb {
 namespace {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 
 namespace sidedb {
 namespace {

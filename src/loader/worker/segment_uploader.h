@@ -2,7 +2,7 @@
 #pragma once
 
 #include "catalog/shard_map.h"
-#include "page_server/load_manifest.h"
+#include "protocol/load_manifest.h"
 #include "runtime/rpc.h"
 
 namespace sidedb {

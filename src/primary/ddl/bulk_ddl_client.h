@@ -5,8 +5,8 @@
 
 #include "catalog/table_copy.h"
 #include "common/cluster_config.h"
+#include "protocol/scan_messages.h"
 #include "runtime/task.h"
-#include "scan/messages.h"
 
 namespace sidedb {
 

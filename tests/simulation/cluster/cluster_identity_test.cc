@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 #include "runtime/rpc.h"
 #include "simulation/cluster/simulated_cluster.h"
 

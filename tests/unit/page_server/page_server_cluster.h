@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 #include "runtime/rpc.h"
 #include "simulator/simulation.h"
 #include "unit/page_server/fake_log.h"

@@ -1,7 +1,7 @@
 // The RPC by which the controller changes shard maps, on the primary's RPC address. A standby answers kNotPrimary.
 #pragma once
 
-#include "primary/messages.h"
+#include "protocol/primary_messages.h"
 
 namespace sidedb {
 

@@ -2,7 +2,7 @@
 // messages.h do. Each is answered from the shard at the start of its range, in its direction.
 #pragma once
 
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 #include "types/key_encoding.h"
 
 namespace sidedb {

@@ -6,7 +6,7 @@
 #include "catalog/catalog_update.h"
 #include "catalog/placement_summary.h"
 #include "log_client/log_reader.h"
-#include "log_node/log_entry.h"
+#include "protocol/log_entry.h"
 #include "runtime/log_identity.h"
 
 namespace sidedb {

@@ -8,7 +8,7 @@
 #include "catalog/catalog_update.h"
 #include "catalog/placement_summary.h"
 #include "common/lsn_set.h"
-#include "page_server/load_manifest.h"
+#include "protocol/load_manifest.h"
 #include "storage/scan_request.h"
 #include "storage/segment_metadata.h"
 

@@ -1,7 +1,7 @@
 // The RPC with which the constraints of a sealed load are checked. PreviewPriority decides the address.
 #pragma once
 
-#include "page_server/messages.h"
+#include "protocol/page_server_messages.h"
 
 namespace sidedb {
 
