@@ -95,7 +95,9 @@ class NanAwareQuery final : public Query {
     const Cell absent_value = scan.table->columns[scan.table->get_column_index(column)].absent_value.get_cell();
     if (absent_value.kind == CellKind::kInteger && absent_value.integer == kScaledNumericNan) return true;
     const std::unique_ptr<BatchStream> batches = request_.tables->start_scan(
-        scan.table->id, {.range = scan.range, .columns = {column}, .bounds = {{column, kScaledNumericNan}}});
+        {scan.table->id,
+         {.range = scan.range, .columns = {column}, .bounds = {{column, kScaledNumericNan}}},
+         scan.ranges});
     const BulkThreadWait wait;
     while (true) {
       SIDEDB_TRY(check_interruption());

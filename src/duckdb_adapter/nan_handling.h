@@ -18,6 +18,7 @@ struct DecimalScan {
   std::shared_ptr<const Table> table;
   std::vector<ColumnId> columns;
   KeyRange range;
+  std::vector<KeyRange> ranges{KeyRange()};  // as in TableScan
   std::atomic<bool> has_started = false;
   std::atomic<int64_t> unfinished_thread_count = 0;
 };

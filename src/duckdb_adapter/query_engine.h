@@ -33,6 +33,8 @@ struct QueryRequest {
   std::function<Result<std::string>(std::string_view name)> get_setting;
   // start() calls it, if it is set, before it reads anything.
   std::function<Status(std::span<const PrivilegeRequirement> requirements)> check_privileges;
+  // The table scan sidedb_scan(table, n) reads only the keys of element n, whose ranges are disjoint.
+  std::vector<std::vector<KeyRange>> scan_ranges;
   // The engine sets these two: see nan_handling.h.
   bool reads_exact_numerics = false;
   std::function<void(std::shared_ptr<DecimalScan>)> add_decimal_scan;

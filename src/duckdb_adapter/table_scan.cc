@@ -30,6 +30,7 @@ constexpr auto kAllRows = [] {
 
 struct TableBinding : duckdb::TableFunctionData {
   std::shared_ptr<const Table> table;
+  std::vector<KeyRange> ranges{KeyRange()};
   uint64_t estimated_row_count = 0;
   std::shared_ptr<DecimalScan> progress = std::make_shared<DecimalScan>();
 };
@@ -177,6 +178,7 @@ duckdb::unique_ptr<duckdb::FunctionData> bind_scan(ClientContext& context, duckd
   auto binding = duckdb::make_uniq<TableBinding>();
   binding->table = tables.get_catalog().find_table(MapId(input.inputs[0].GetValue<uint32_t>()));
   binding->estimated_row_count = tables.estimate_row_count(binding->table->id);
+  if (input.inputs.size() > 1) binding->ranges = request.scan_ranges.at(input.inputs[1].GetValue<uint32_t>());
   for (const Column& column : binding->table->columns) {
     types.push_back(get_logical_type(get_scanned_type(request, column)));
     names.push_back(column.name);
@@ -210,12 +212,14 @@ duckdb::unique_ptr<duckdb::GlobalTableFunctionState> start_scan(ClientContext& c
     }
   }
   request.range = compute_key_range(table, request.bounds);
-  scan->batches = QueryState::get_request(context).tables->start_scan(table.id, std::move(request));
+  scan->batches = QueryState::get_request(context).tables->start_scan(
+      {table.id, std::move(request), input.bind_data->Cast<TableBinding>().ranges});
   return scan;
 }
 
 duckdb::TableFunction make_scan_function() {
   duckdb::TableFunction function(kTableScanFunction, {duckdb::LogicalType::BIGINT}, nullptr, bind_scan, start_scan);
+  function.varargs = duckdb::LogicalType::BIGINT;
   function.init_local =
       [](duckdb::ExecutionContext& context, duckdb::TableFunctionInitInput&,
          duckdb::GlobalTableFunctionState* scan) -> duckdb::unique_ptr<duckdb::LocalTableFunctionState> {
@@ -245,28 +249,33 @@ duckdb::TableFunction make_scan_function() {
   return function;
 }
 
-void report_decimal_scans(duckdb::OptimizerExtensionInput& input, duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
-  for (auto& child : plan->children) report_decimal_scans(input, child);
-  if (plan->type != duckdb::LogicalOperatorType::LOGICAL_GET) return;
-  const auto& scan = plan->Cast<duckdb::LogicalGet>();
-  if (scan.function.name != kTableScanFunction) return;
-  const auto& binding = scan.bind_data->Cast<TableBinding>();
-  const Table& table = *binding.table;
-  for (const duckdb::ColumnIndex& column : scan.GetColumnIds()) {
-    if (!column.IsVirtualColumn() && scan.GetColumnType(column).id() == duckdb::LogicalTypeId::DECIMAL)
-      binding.progress->columns.push_back(table.columns[column.GetPrimaryIndex()].id);
-  }
-  if (binding.progress->columns.empty()) return;
+}  // namespace
+
+ScanTarget get_scan_target(const duckdb::LogicalGet& scan) {
+  const std::shared_ptr<const Table>& table = scan.bind_data->Cast<TableBinding>().table;
   std::vector<ColumnBounds> bounds;
   bounds.reserve(scan.table_filters.filters.size());
   for (const auto& [position, filter] : scan.table_filters.filters)
-    bounds.push_back(compute_filter_bounds(table.columns[position], *filter).bounds);
-  binding.progress->table = binding.table;
-  binding.progress->range = compute_key_range(table, bounds);
-  QueryState::get_request(input.context).add_decimal_scan(binding.progress);
+    bounds.push_back(compute_filter_bounds(table->columns[position], *filter).bounds);
+  return {table, compute_key_range(*table, bounds)};
 }
 
-}  // namespace
+void report_decimal_scans(ClientContext& context, duckdb::LogicalOperator& plan) {
+  for (auto& child : plan.children) report_decimal_scans(context, *child);
+  if (plan.type != duckdb::LogicalOperatorType::LOGICAL_GET) return;
+  const auto& scan = plan.Cast<duckdb::LogicalGet>();
+  if (scan.function.name != kTableScanFunction) return;
+  const auto& binding = scan.bind_data->Cast<TableBinding>();
+  for (const duckdb::ColumnIndex& column : scan.GetColumnIds()) {
+    if (!column.IsVirtualColumn() && scan.GetColumnType(column).id() == duckdb::LogicalTypeId::DECIMAL)
+      binding.progress->columns.push_back(binding.table->columns[column.GetPrimaryIndex()].id);
+  }
+  if (binding.progress->columns.empty()) return;
+  binding.progress->table = binding.table;
+  binding.progress->range = get_scan_target(scan).range;
+  binding.progress->ranges = binding.ranges;
+  QueryState::get_request(context).add_decimal_scan(binding.progress);
+}
 
 SqlType get_scanned_type(const QueryRequest& request, const Column& column) {
   return request.reads_exact_numerics && column.type.id == TypeId::kNumeric ? SqlType{TypeId::kNumeric} : column.type;
@@ -275,7 +284,10 @@ SqlType get_scanned_type(const QueryRequest& request, const Column& column) {
 void register_table_scan(duckdb::ExtensionLoader& loader) {
   loader.RegisterFunction(make_scan_function());
   duckdb::OptimizerExtension rule;
-  rule.optimize_function = report_decimal_scans;
+  rule.optimize_function = [](duckdb::OptimizerExtensionInput& input,
+                              duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
+    report_decimal_scans(input.context, *plan);
+  };
   duckdb::DBConfig::GetConfig(loader.GetDatabaseInstance()).optimizer_extensions.push_back(rule);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
 
 #include "duckdb_adapter/query_engine.h"
 
@@ -12,7 +13,18 @@ constexpr const char* kTableScanFunction = "sidedb_scan";
 // The type as which a scan of request yields column.
 SqlType get_scanned_type(const QueryRequest& request, const Column& column);
 
-// The function's argument is the name of a table in the catalog of the query's TableSource.
+struct ScanTarget {
+  std::shared_ptr<const Table> table;
+  KeyRange range;  // holds the key of every row that passes the scan's filters
+};
+
+// scan calls kTableScanFunction.
+ScanTarget get_scan_target(const duckdb::LogicalGet& scan);
+// Passes the plan's scans of DECIMAL columns to QueryRequest::add_decimal_scan. An optimizer rule calls it.
+void report_decimal_scans(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+
+// The function's arguments are the id of a table in the catalog of the query's TableSource, and optionally an index in
+// QueryRequest::scan_ranges.
 void register_table_scan(duckdb::ExtensionLoader& loader);
 
 }  // namespace sidedb

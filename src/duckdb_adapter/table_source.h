@@ -22,6 +22,12 @@ class BatchStream {
   virtual std::optional<Result<ScanBatchPointer>> read_batch(Duration timeout) = 0;
 };
 
+struct TableScan {
+  MapId table;
+  ScanRequest request;                       // TableSource fills in its lsn
+  std::vector<KeyRange> ranges{KeyRange()};  // disjoint; the scan reads their keys that are in request.range
+};
+
 // Thread-safe.
 class TableSource {
  public:
@@ -30,8 +36,7 @@ class TableSource {
   virtual Lsn get_lsn() const = 0;
   virtual const Catalog& get_catalog() const = 0;
   virtual uint64_t estimate_row_count(MapId table) const = 0;
-  // Fills in request.lsn.
-  virtual std::unique_ptr<BatchStream> start_scan(MapId table, ScanRequest request) const = 0;
+  virtual std::unique_ptr<BatchStream> start_scan(TableScan scan) const = 0;
 };
 
 }  // namespace sidedb

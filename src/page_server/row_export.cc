@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "page_server/row_distribution.h"
 #include "runtime/bulk_pacing.h"
 #include "types/unique_prefix.h"
 
@@ -9,6 +10,8 @@ namespace sidedb {
 namespace {
 
 constexpr uint64_t kRowsPerMemtablePoint = 256;
+// A shard with fewer stripes is sampled by pages and memtable keys.
+constexpr size_t kMinimumStripePointCount = 8;
 constexpr uint64_t kResponseBytes = uint64_t{4} << 20;
 // A request for more rows reads whole stripes.
 constexpr uint64_t kMaximumPageWiseRows = 256;
@@ -51,7 +54,9 @@ Result<RangeReadResult> answer_request(const ShardView& view, const ExportRows& 
 
 Result<MapSample> answer_request(const ShardView& view, const SampleMap& request) {
   const KeyRange range = intersect_ranges(request.range, view.range);
-  std::vector<MapSamplePoint> points = list_all_points(view, range);
+  std::vector<MapSamplePoint> points;
+  if (request.items == SampledItems::kRows) points = list_row_points(view, range);
+  if (points.size() < kMinimumStripePointCount) points = list_all_points(view, range);
   const size_t stride = points.size() / std::max<size_t>(request.point_count, 1) + 1;
   MapSample sample;
   for (size_t i = 0; i < points.size(); ++i) {

@@ -30,6 +30,9 @@ struct MapSample {
   std::optional<KeyRange> remaining;
 };
 
+// kRows estimates the distinct keys, more cheaply, and may leave stored_bytes zero.
+enum class SampledItems : uint8_t { kVersions, kRows };
+
 // Chooses about point_count evenly spaced keys, from metadata and memtables.
 struct SampleMap {
   static constexpr std::string_view kMethod = "page_server.sample_map";
@@ -38,6 +41,7 @@ struct SampleMap {
   KeyRange range;
   Lsn lsn;
   uint32_t point_count = 0;
+  SampledItems items = SampledItems::kVersions;
 };
 
 struct DuplicateSearch {

@@ -155,8 +155,12 @@ Error describe_read_failure(Error error) {
   return error;
 }
 
-std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards, ScanRange scan) {
-  ScanSchedule schedule(shards, scan.request.range, context.loop.get_environment().draw_random());
+std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards,
+                                            const TableScan& table_scan) {
+  ScanRange scan{table_scan.table, table_scan.request};
+  std::vector<KeyRange> ranges = table_scan.ranges;
+  for (KeyRange& range : ranges) range = intersect_ranges(range, scan.request.range);
+  ScanSchedule schedule(shards, ranges, context.loop.get_environment().draw_random());
   scan.scan_id = context.loop.get_environment().draw_random();
   auto queue = std::make_shared<BatchQueue>(std::move(schedule), context.concurrent_server_count * kBatchesPerServer);
   spawn_on(context.loop, [context, queue, scan] { return fetch_batches(context, queue, scan); });

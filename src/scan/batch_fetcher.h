@@ -21,6 +21,7 @@ struct FetchContext {
 Error describe_read_failure(Error error);
 
 // Thread-safe. At most two batches per concurrent server are requested and not yet taken.
-std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards, ScanRange scan);
+std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards,
+                                            const TableScan& table_scan);
 
 }  // namespace sidedb

@@ -17,8 +17,8 @@ class RedefinedTables final : public TableSource {
   Lsn get_lsn() const override { return snapshot_->get_lsn(); }
   const Catalog& get_catalog() const override { return catalog_; }
   uint64_t estimate_row_count(MapId table) const override { return snapshot_->estimate_row_count(table); }
-  std::unique_ptr<BatchStream> start_scan(MapId table, ScanRequest request) const override {
-    return snapshot_->start_scan(table, std::move(request));
+  std::unique_ptr<BatchStream> start_scan(TableScan scan) const override {
+    return snapshot_->start_scan(std::move(scan));
   }
 
  private:

@@ -80,20 +80,23 @@ Status ServerScan::remove_keys(const std::string& begin_key, const std::string& 
   return Ok{};
 }
 
-ScanSchedule::ScanSchedule(const ShardMap& shards, const KeyRange& range, uint64_t first_server) {
-  if (range.is_empty()) return;
+ScanSchedule::ScanSchedule(const ShardMap& shards, const std::vector<KeyRange>& ranges, uint64_t first_server) {
   const ReplicaAssignment assignment(shards.shards);
   std::map<std::string_view, size_t> server_indexes;
-  const ShardRange scanned_shards = shards.find_overlapping_shards(range);
-  for (size_t index = scanned_shards.begin() - shards.shards.begin(); const Shard& shard : scanned_shards) {
-    const uint32_t replica_index = assignment.get_replica_index(index++);
-    const auto [entry, is_new] = server_indexes.try_emplace(shard.replicas[replica_index], idle_servers_.size());
-    if (is_new) idle_servers_.push_back({.name = shard.replicas[replica_index]});
-    const auto shard_index = static_cast<uint32_t>(replicas_by_shard_.size());
-    replicas_by_shard_.push_back(shard.replicas);
-    idle_servers_[entry->second].ranges.push_back({intersect_ranges(shard.range, range), replica_index, shard_index});
+  for (const KeyRange& range : ranges) {
+    if (range.is_empty()) continue;
+    const ShardRange scanned_shards = shards.find_overlapping_shards(range);
+    for (size_t index = scanned_shards.begin() - shards.shards.begin(); const Shard& shard : scanned_shards) {
+      const uint32_t replica_index = assignment.get_replica_index(index++);
+      const auto [entry, is_new] = server_indexes.try_emplace(shard.replicas[replica_index], idle_servers_.size());
+      if (is_new) idle_servers_.push_back({.name = shard.replicas[replica_index]});
+      const auto shard_index = static_cast<uint32_t>(replicas_by_shard_.size());
+      replicas_by_shard_.push_back(shard.replicas);
+      idle_servers_[entry->second].ranges.push_back({intersect_ranges(shard.range, range), replica_index, shard_index});
+    }
   }
-  std::ranges::rotate(idle_servers_, idle_servers_.begin() + first_server % idle_servers_.size());
+  if (!idle_servers_.empty())
+    std::ranges::rotate(idle_servers_, idle_servers_.begin() + first_server % idle_servers_.size());
 }
 
 std::optional<ServerScan> ScanSchedule::take_server() {

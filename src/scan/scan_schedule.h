@@ -38,7 +38,7 @@ struct ServerScan {
 class ScanSchedule {
  public:
   // first_server is any number; it selects the server of the first batch.
-  ScanSchedule(const ShardMap& shards, const KeyRange& range, uint64_t first_server);
+  ScanSchedule(const ShardMap& shards, const std::vector<KeyRange>& ranges, uint64_t first_server);
 
   // Takes the next server for one batch. Returns nullopt if every unfinished server is taken.
   std::optional<ServerScan> take_server();

@@ -28,9 +28,9 @@ class SnapshotSource::Snapshot final : public TableSource {
     return std::max<uint64_t>(row_count * shard_count / replica_count, 1);
   }
 
-  std::unique_ptr<BatchStream> start_scan(MapId table, ScanRequest request) const override {
-    request.lsn = get_lsn();
-    return start_fetching(source_.fetch_context_, *catalog_->find_map(table), {table, std::move(request)});
+  std::unique_ptr<BatchStream> start_scan(TableScan scan) const override {
+    scan.request.lsn = get_lsn();
+    return start_fetching(source_.fetch_context_, *catalog_->find_map(scan.table), scan);
   }
 
  private:

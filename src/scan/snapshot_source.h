@@ -4,6 +4,7 @@
 #include "log_client/log_reader.h"
 #include "page_client/read_lease.h"
 #include "scan/batch_fetcher.h"
+#include "scan/scan_unit_cache.h"
 #include "scan/snapshot_row_reader.h"
 
 namespace sidedb {
@@ -23,6 +24,11 @@ class SnapshotSource {
   // Refreshes the snapshots' row count estimates, unless they are recent and no load was published since. It waits
   // only briefly for page servers.
   Task<> refresh_row_counts(const Catalog& catalog);
+  // See assign_scan_units(). catalog must stay valid during the call.
+  Task<ScanUnitsPointer> get_scan_units(const Catalog& catalog, MapId table, std::vector<NodeName> workers,
+                                        uint64_t minimum_row_count = kMinimumUnitRowCount) {
+    return unit_cache_.get_units(catalog, table, std::move(workers), minimum_row_count);
+  }
   SnapshotRowReader create_row_reader(SnapshotPointer snapshot, StatementPacer& pacer) {
     return {std::move(snapshot), *page_client_, copy_budget_, pacer};
   }
@@ -35,6 +41,7 @@ class SnapshotSource {
   ReadLease& lease_;
   std::unique_ptr<LogReader> log_reader_;
   std::unique_ptr<PageClient> page_client_;
+  ScanUnitCache unit_cache_{*page_client_};
   ChunkCache chunk_cache_;
   FetchContext fetch_context_;
   MapCopyBudget copy_budget_;

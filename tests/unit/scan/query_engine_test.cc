@@ -42,7 +42,8 @@ class ViewSource : public TableSource {
   const Catalog& get_catalog() const override { return catalog_; }
   uint64_t estimate_row_count(MapId /*table*/) const override { return 1000; }
 
-  std::unique_ptr<BatchStream> start_scan(MapId /*table*/, ScanRequest request) const override {
+  std::unique_ptr<BatchStream> start_scan(TableScan scan) const override {
+    ScanRequest& request = scan.request;
     request.lsn = get_lsn();
     request.target_bytes = 32 << 10;
     last_request = request;

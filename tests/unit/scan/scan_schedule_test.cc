@@ -27,7 +27,7 @@ std::vector<std::string> format_ranges(const ServerScan& server) {
 
 TEST(ScanScheduleTest, ServersGetEqualSharesAndAlternate) {
   const ShardMap map = make_shard_map({{"y", "z"}, {"y", "z"}, {"x", "z"}, {"x", "z"}, {"x", "y"}, {"x", "y"}});
-  ScanSchedule schedule(map, {}, 0);
+  ScanSchedule schedule(map, {KeyRange()}, 0);
   std::string servers;
   while (std::optional<ServerScan> server = schedule.take_server()) {
     const UnreadRange first = server->ranges.front();
@@ -43,7 +43,7 @@ TEST(ScanScheduleTest, ServersGetEqualSharesAndAlternate) {
 
 TEST(ScanScheduleTest, FinishedServerTakesTheLastShardOfASlowOne) {
   const ShardMap map = make_shard_map({{"x", "y"}, {"x", "y"}, {"x", "y"}, {"x", "y"}});
-  ScanSchedule schedule(map, {}, 0);
+  ScanSchedule schedule(map, {KeyRange()}, 0);
   ServerScan slow = schedule.take_server().value();
   ServerScan fast = schedule.take_server().value();
   ASSERT_THAT(format_ranges(slow), ElementsAre("-b", "b-c"));
@@ -63,7 +63,7 @@ TEST(ScanScheduleTest, FinishedServerTakesTheLastShardOfASlowOne) {
 }
 
 TEST(ScanScheduleTest, ScanContinuesAfterTheBatchAndWrapsAround) {
-  ServerScan server = ScanSchedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {}, 0).take_server().value();
+  ServerScan server = ScanSchedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {KeyRange()}, 0).take_server().value();
   ASSERT_TRUE(server.remove_keys("", "a1"));
   ASSERT_TRUE(server.remove_keys("b5", "b7"));
   EXPECT_THAT(format_ranges(server), ElementsAre("b7-c", "c-", "a1-b", "b-b5"));
@@ -72,7 +72,8 @@ TEST(ScanScheduleTest, ScanContinuesAfterTheBatchAndWrapsAround) {
 }
 
 TEST(ScanScheduleTest, BatchOutsideTheUnreadRangesIsRefused) {
-  ServerScan server = ScanSchedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {"a1", "c"}, 0).take_server().value();
+  ServerScan server =
+      ScanSchedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {KeyRange{"a1", "c"}}, 0).take_server().value();
   for (const KeyRange& batch : std::vector<KeyRange>{{"a0", "a2"}, {"c", ""}, {"a1", "b1"}, {"a2", "a2"}}) {
     EXPECT_TRUE(server.remove_keys(batch.begin, batch.end).has_error(ErrorCode::kProtocolViolation));
   }
@@ -80,7 +81,7 @@ TEST(ScanScheduleTest, BatchOutsideTheUnreadRangesIsRefused) {
 }
 
 TEST(ScanScheduleTest, EmptyRangeIsFinished) {
-  EXPECT_EQ(ScanSchedule(make_shard_map({{"x"}}), {"b", "a"}, 7).get_unfinished_server_count(), 0);
+  EXPECT_EQ(ScanSchedule(make_shard_map({{"x"}}), {KeyRange{"b", "a"}}, 7).get_unfinished_server_count(), 0);
 }
 
 }  // namespace
