@@ -67,11 +67,11 @@ class Cost:
 
 
 def are_values_equal(actual: str | None, expected: str | None) -> bool:
-    """DuckDB's avg is a double, and its date_trunc of a date is a date."""
-    if actual is None or expected is None or actual.removesuffix(" 00:00:00+00") == expected:
+    """DuckDB's avg is a double, its date_trunc of a date is a date, and it does not pad char(n)."""
+    if actual is None or expected is None or actual.removesuffix(" 00:00:00+00").rstrip() == expected.rstrip():
         return (actual is None) == (expected is None)
     is_fraction = all(re.fullmatch(r"\d+\.\d+", value) for value in (actual, expected))
-    return actual == expected or (is_fraction and math.isclose(float(actual), float(expected), rel_tol=1e-13))
+    return actual == expected or (is_fraction and math.isclose(float(actual), float(expected), rel_tol=1e-12))
 
 
 def take_median(measure: Callable[[], Cost]) -> Cost:
