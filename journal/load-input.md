@@ -1,6 +1,6 @@
 # Input formats of loads
 
-Code: `src/loader/formats`, `src/loader/input`, `src/duckdb_adapter/parquet_reader.cc`.
+Code: `src/bulk_load/formats`, `src/bulk_load/input`, `src/duckdb_adapter/parquet_reader.cc`.
 
 ## Which readers
 

@@ -1,6 +1,6 @@
 # Labels of loads
 
-Code: `src/catalog/published_loads.cc`, `src/loader/driver/load_identity.cc`, `src/loader/formats/file_digest.cc`.
+Code: `src/catalog/published_loads.cc`, `src/bulk_load/driver/load_identity.cc`, `src/bulk_load/formats/file_digest.cc`.
 
 ## What identifies a load
 

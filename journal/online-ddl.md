@@ -1,6 +1,6 @@
 # DDL on large tables
 
-Code: `src/sql/ddl/staged_building.cc`, `src/primary/ddl`, `src/loader/table_copy_source.cc`. Tests:
+Code: `src/sql/ddl/staged_building.cc`, `src/primary/ddl`, `src/bulk_load/table_copy_source.cc`. Tests:
 `tests/cluster/test_large_table_ddl.py`. Benchmark: `bench/measure_schema_changes.py`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Parquet types
 
-Code: `src/loader/formats/parquet`, `src/duckdb_adapter/parquet_reader.cc`.
+Code: `src/bulk_load/formats/parquet`, `src/duckdb_adapter/parquet_reader.cc`.
 
 DuckDB read the file and cast each value to text. Against PyArrow as a second reader, that published wrong values:
 

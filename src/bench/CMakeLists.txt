@@ -1,4 +1,4 @@
-sidedb_add_library(bench sidedb_controller sidedb_loader pq absl::random_random absl::random_distributions)
+sidedb_add_library(bench sidedb_cluster_admin sidedb_bulk_load pq absl::random_random absl::random_distributions)
 
 set(schema_path "${CMAKE_SOURCE_DIR}/bench/workload/schema.sql")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS "${schema_path}")

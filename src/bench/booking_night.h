@@ -4,7 +4,7 @@
 #include "bench/analyst_pool.h"
 #include "bench/fault_monitor.h"
 #include "bench/night_loader.h"
-#include "controller/cluster_observer.h"
+#include "cluster_admin/cluster_observer.h"
 
 namespace sidedb {
 

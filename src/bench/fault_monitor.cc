@@ -1,6 +1,6 @@
 #include "bench/fault_monitor.h"
 
-#include "controller/cluster_observer.h"
+#include "cluster_admin/cluster_observer.h"
 #include "runtime/rpc.h"
 #include "runtime/system_environment.h"
 

@@ -3,7 +3,7 @@
 
 #include "bench/night_state.h"
 #include "bench/task_dispatcher.h"
-#include "loader/load_driver.h"
+#include "bulk_load/load_driver.h"
 
 namespace sidedb {
 

@@ -1,6 +1,6 @@
 #include "bench/task_dispatcher.h"
 
-#include "loader/driver/loader_pool.h"
+#include "bulk_load/driver/loader_pool.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {

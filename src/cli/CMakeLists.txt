@@ -7,6 +7,7 @@ target_link_libraries(sidedb PRIVATE
   sidedb_runtime
   sidedb_pgwire
   sidedb_bench
+  sidedb_cluster_admin
   sidedb_controller
   sidedb_primary
   sidedb_scan

@@ -7,7 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/node_process.h"
-#include "controller/cluster_observer.h"
+#include "cluster_admin/cluster_observer.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {

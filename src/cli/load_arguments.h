@@ -1,8 +1,8 @@
 // The command line of `sidedb load`.
 #pragma once
 
+#include "bulk_load/load_driver.h"
 #include "cli/command.h"
-#include "loader/load_driver.h"
 
 namespace sidedb {
 

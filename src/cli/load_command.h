@@ -1,8 +1,8 @@
 // The `sidedb load` command.
 #pragma once
 
+#include "bulk_load/load_driver.h"
 #include "cli/command.h"
-#include "loader/load_driver.h"
 
 namespace sidedb {
 

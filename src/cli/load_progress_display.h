@@ -1,7 +1,7 @@
 // Shows a load's progress on stderr: as a bar on a terminal, and otherwise only the reasons for which the load waits.
 #pragma once
 
-#include "loader/load_driver.h"
+#include "bulk_load/load_driver.h"
 
 namespace sidedb {
 

@@ -1,6 +1,6 @@
 #include "cli/log_command.h"
 
-#include "controller/loss_acceptance.h"
+#include "cluster_admin/loss_acceptance.h"
 
 namespace sidedb {
 

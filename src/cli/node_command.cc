@@ -6,7 +6,7 @@
 #include "cli/cluster_directory.h"
 #include "cli/local_cluster_layout.h"
 #include "cli/node_process.h"
-#include "controller/membership_editor.h"
+#include "cluster_admin/membership_editor.h"
 #include "runtime/file_system.h"
 
 namespace sidedb {

@@ -1,7 +1,7 @@
 // Standard input and named pipes as the input of a load.
 #pragma once
 
-#include "loader/load_driver.h"
+#include "bulk_load/load_driver.h"
 
 namespace sidedb {
 

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "cli/node_process.h"
-#include "controller/cluster_observer.h"
+#include "cluster_admin/cluster_observer.h"
 #include "runtime/bulk_messages.h"
 
 namespace sidedb {

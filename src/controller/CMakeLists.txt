@@ -1,1 +1,1 @@
-sidedb_add_library(controller sidedb_log_client)
+sidedb_add_library(controller sidedb_log_client sidedb_placement)

@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "controller/dropped_shards.h"
 #include "controller/load_leases.h"
 #include "controller/load_splits.h"
 #include "controller/page_server_monitor.h"
-#include "controller/placement_planner.h"
 #include "log_client/log_reader.h"
+#include "placement/dropped_shards.h"
+#include "placement/placement_planner.h"
 #include "protocol/placement_messages.h"
 #include "runtime/failover_channel.h"
 #include "runtime/synchronization.h"

@@ -1,7 +1,7 @@
 // Splits a map's shards in advance for the keys of a load.
 #pragma once
 
-#include "controller/placement_input.h"
+#include "placement/placement_input.h"
 #include "protocol/controller_messages.h"
 
 namespace sidedb {

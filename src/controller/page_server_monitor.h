@@ -1,7 +1,7 @@
 // Polls every page server for the changes of its replicas, and judges which servers are alive.
 #pragma once
 
-#include "controller/placement_input.h"
+#include "placement/placement_input.h"
 #include "runtime/rpc.h"
 
 namespace sidedb {

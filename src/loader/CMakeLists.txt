@@ -1,2 +1,1 @@
-sidedb_add_library(loader sidedb_catalog sidedb_duckdb_adapter sidedb_log_client sidedb_page_client sidedb_sql
-                   sidedb_storage sidedb_types iconv lz4 simdjson z-ng zstd)
+sidedb_add_library(loader sidedb_bulk_load)

@@ -1,9 +1,9 @@
 #include "loader/loader.h"
 
-#include "loader/constraints/constraint_checker.h"
-#include "loader/driver/cluster_clients.h"
-#include "loader/formats/file_digest.h"
-#include "loader/input/file_listing.h"
+#include "bulk_load/constraints/constraint_checker.h"
+#include "bulk_load/driver/cluster_clients.h"
+#include "bulk_load/formats/file_digest.h"
+#include "bulk_load/input/file_listing.h"
 #include "loader/worker/file_tasks.h"
 #include "loader/worker/shuffle_store.h"
 #include "loader/worker/table_tasks.h"

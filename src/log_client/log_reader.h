@@ -4,49 +4,10 @@
 #include "catalog/placement_summary.h"
 #include "common/cluster_config.h"
 #include "log_client/follower_state.h"
+#include "protocol/log_read_results.h"
 #include "runtime/task.h"
 
 namespace sidedb {
-
-struct MapRange {
-  MapId map;
-  KeyRange range;
-
-  bool operator==(const MapRange&) const = default;
-};
-
-// A committed record, reduced to the mutations that pass the reader's filter.
-struct FilteredRecord {
-  Lsn lsn;
-  std::string mutations;  // for MutationReader
-};
-
-struct LogBatch {
-  std::vector<FilteredRecord> records;
-  // If not empty, the serialized changes of the record at end_lsn. A batch ends at a record with catalog changes, and
-  // that record's mutations are not filtered, because the changes may alter the reader's ranges.
-  std::string catalog_changes;
-  Lsn end_lsn;    // the batch covers the log up to here; it advances even when no record passes the filter
-  Term end_term;  // of the record at end_lsn, unless the batch is empty
-};
-
-struct LabelPage {
-  std::map<std::string, PublishedLoad> loads;
-  Term term;  // these two are of the catalog that was read
-  std::string last_expired_label;
-
-  // Null if the page lacks label.
-  const PublishedLoad* find_load(const std::string& label) const {
-    return loads.contains(label) ? &loads.at(label) : nullptr;
-  }
-};
-
-// The records up to lower were written at or before a time, and those after upper later. Of the records between, that
-// is not known.
-struct LsnBounds {
-  Lsn lower;
-  Lsn upper;
-};
 
 // Belongs to the event loop that created it and lives as long as its node. It fails over between log nodes by itself.
 class LogReader {

@@ -6,17 +6,9 @@
 #include "log_client/cluster_identity.h"
 #include "log_client/log_reader.h"
 #include "page_server/server_checkpoint.h"
+#include "protocol/recovery_messages.h"
 
 namespace sidedb {
-
-// For `sidedb log accept-data-loss`: makes the server forget the commits after position, which is in its last term.
-// The server restarts to do so, and success is kUnavailable. kObjectNotInPrerequisiteState if its files have them.
-struct DiscardLostCommits {
-  static constexpr std::string_view kMethod = "page.discard_lost_commits";
-  static constexpr bool kIsForAnyCluster = true;
-  using Response = Ok;
-  LogPosition position;
-};
 
 // Belongs to the apply loop, except where noted.
 class LogBinding {

@@ -5,8 +5,8 @@
 
 #include "catalog/catalog_update.h"
 #include "catalog/placement_summary.h"
-#include "log_client/log_reader.h"
 #include "protocol/log_entry.h"
+#include "protocol/log_read_results.h"
 #include "runtime/log_identity.h"
 
 namespace sidedb {

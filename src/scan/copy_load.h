@@ -1,7 +1,7 @@
 // COPY FROM STDIN on the scan endpoint: a bulk load whose input is the client's data.
 #pragma once
 
-#include "loader/load_driver.h"
+#include "bulk_load/load_driver.h"
 #include "pgwire/session_handler.h"
 #include "sql/parser/parse_tree.h"
 

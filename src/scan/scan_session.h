@@ -1,8 +1,8 @@
 // One SQL connection to a scan worker.
 #pragma once
 
+#include "bulk_load/load_driver.h"
 #include "duckdb_adapter/query_engine.h"
-#include "loader/load_driver.h"
 #include "pgwire/session_handler.h"
 #include "runtime/synchronization.h"
 #include "scan/snapshot_source.h"

@@ -1,7 +1,7 @@
 // Mutated text files with a column of every type, through the header parser, the key sampler and the map task.
+#include "bulk_load/input/file_description.h"
+#include "bulk_load/input/key_sampler.h"
 #include "fuzz/mutator.h"
-#include "loader/input/file_description.h"
-#include "loader/input/key_sampler.h"
 #include "loader/worker/map_task.h"
 #include "types/utf8.h"
 

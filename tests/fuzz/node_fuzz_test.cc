@@ -2,10 +2,10 @@
 // an error, but no input may fail a check or reach undefined behavior. The requests are variations of the cluster's own
 // traffic, so they name loads, shards and LSNs that exist.
 #include "fuzz/mutator.h"
-#include "loader/messages.h"
 #include "log_node/log_file.h"
 #include "page_server/peer_messages.h"
 #include "protocol/controller_messages.h"
+#include "protocol/loader_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/page_server_messages.h"
 #include "protocol/primary_messages.h"

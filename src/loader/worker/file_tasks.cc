@@ -1,8 +1,8 @@
 #include "loader/worker/file_tasks.h"
 
+#include "bulk_load/input/file_listing.h"
+#include "bulk_load/input/key_sampler.h"
 #include "common/serialization.h"
-#include "loader/input/file_listing.h"
-#include "loader/input/key_sampler.h"
 #include "loader/request_checks.h"
 #include "loader/worker/map_task.h"
 

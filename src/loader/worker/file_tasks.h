@@ -1,7 +1,7 @@
 // The tasks of a loader whose input is a file.
 #pragma once
 
-#include "loader/input/spooled_file.h"
+#include "bulk_load/input/spooled_file.h"
 #include "loader/worker/build_task.h"
 #include "loader/worker/entry_partitioner.h"
 

@@ -1,7 +1,7 @@
 #include "loader/worker/map_task.h"
 
+#include "bulk_load/input/record_encoder.h"
 #include "common/serialization.h"
-#include "loader/input/record_encoder.h"
 
 namespace sidedb {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
-#include "loader/memory_budget.h"
+#include "bulk_load/memory_budget.h"
 
 namespace sidedb {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <deque>
 
+#include "bulk_load/spill_file.h"
 #include "loader/worker/key_prefix.h"
 #include "loader/worker/shuffle_block.h"
-#include "loader/worker/spill_file.h"
 
 namespace sidedb {
 

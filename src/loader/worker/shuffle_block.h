@@ -5,7 +5,7 @@
 //   entry   length-prefixed key | length-prefixed row | varint split | varint line offset
 #pragma once
 
-#include "loader/messages.h"
+#include "protocol/loader_messages.h"
 
 namespace sidedb {
 

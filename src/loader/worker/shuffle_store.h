@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "bulk_load/spill_file.h"
 #include "loader/worker/entry_partitioner.h"
-#include "loader/worker/spill_file.h"
 #include "runtime/synchronization.h"
 
 namespace sidedb {

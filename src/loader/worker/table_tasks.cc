@@ -1,6 +1,6 @@
 #include "loader/worker/table_tasks.h"
 
-#include "loader/input/row_copier.h"
+#include "bulk_load/input/row_copier.h"
 #include "loader/request_checks.h"
 
 namespace sidedb {

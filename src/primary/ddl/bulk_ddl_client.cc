@@ -1,6 +1,6 @@
 #include "primary/ddl/bulk_ddl_client.h"
 
-#include "loader/table_copy_source.h"
+#include "bulk_load/table_copy_source.h"
 #include "runtime/node.h"
 #include "runtime/rpc.h"
 

@@ -1,6 +1,6 @@
 #include "primary/publish/conflict_checker.h"
 
-#include "loader/constraints/constraint_checker.h"
+#include "bulk_load/constraints/constraint_checker.h"
 
 namespace sidedb {
 namespace {

@@ -2,7 +2,7 @@
 // policy is kFail, and its constraints. It follows them in log order, off the path of transactions.
 #pragma once
 
-#include "loader/constraints/preview_reader.h"
+#include "bulk_load/constraints/preview_reader.h"
 #include "primary/engine_state.h"
 #include "primary/publish/published_rows.h"
 #include "primary/publish/write_batch.h"

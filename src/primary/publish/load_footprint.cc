@@ -1,6 +1,6 @@
 #include "primary/publish/load_footprint.h"
 
-#include "loader/constraints/load_constraints.h"
+#include "bulk_load/constraints/load_constraints.h"
 #include "primary/rows/cache_entry.h"
 
 namespace sidedb {

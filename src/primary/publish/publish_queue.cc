@@ -1,6 +1,6 @@
 #include "primary/publish/publish_queue.h"
 
-#include "loader/constraints/load_constraints.h"
+#include "bulk_load/constraints/load_constraints.h"
 #include "runtime/environment.h"
 
 namespace sidedb {

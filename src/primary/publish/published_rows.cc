@@ -1,6 +1,6 @@
 #include "primary/publish/published_rows.h"
 
-#include "loader/constraints/preview_reader.h"
+#include "bulk_load/constraints/preview_reader.h"
 #include "sql/constraints/table_constraints.h"
 
 namespace sidedb {

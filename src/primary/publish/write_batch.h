@@ -1,7 +1,7 @@
 // Sorts the writes after the seal of a load by the check that each needs. Most need none, or only a lookup in the load.
 #pragma once
 
-#include "loader/constraints/load_constraints.h"
+#include "bulk_load/constraints/load_constraints.h"
 #include "primary/publish/published_rows.h"
 #include "primary/rows/write_set.h"
 

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "loader/load_driver.h"
+#include "bulk_load/load_driver.h"
 #include "primary/primary.h"
 #include "simulation/cluster/workload_schema.h"
 

@@ -1,4 +1,4 @@
-#include "loader/load_driver.h"
+#include "bulk_load/load_driver.h"
 #include "runtime/file_system.h"
 #include "simulation/cluster/clients.h"
 

@@ -1,4 +1,4 @@
-#include "controller/membership_editor.h"
+#include "cluster_admin/membership_editor.h"
 #include "simulation/cluster/clients.h"
 
 namespace sidedb {

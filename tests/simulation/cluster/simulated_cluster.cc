@@ -1,7 +1,7 @@
 #include "simulation/cluster/simulated_cluster.h"
 
+#include "cluster_admin/loss_acceptance.h"
 #include "controller/controller.h"
-#include "controller/loss_acceptance.h"
 #include "loader/loader.h"
 #include "log_client/membership_follower.h"
 #include "log_client/quorum.h"

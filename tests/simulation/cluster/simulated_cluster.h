@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "controller/cluster_observer.h"
+#include "cluster_admin/cluster_observer.h"
 #include "simulation/cluster/clients.h"
 #include "simulator/simulation.h"
 

@@ -1,4 +1,4 @@
-#include "controller/dropped_shards.h"
+#include "placement/dropped_shards.h"
 
 #include <gtest/gtest.h>
 

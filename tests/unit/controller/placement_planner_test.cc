@@ -1,4 +1,4 @@
-#include "controller/placement_planner.h"
+#include "placement/placement_planner.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <random>
 
-#include "loader/formats/text_split.h"
+#include "bulk_load/formats/text_split.h"
 #include "loader_fixture.h"
 #include "records/csv_tokenizer.h"
 

@@ -1,7 +1,7 @@
 #include <sys/stat.h>
 
-#include "loader/input/file_listing.h"
-#include "loader/input/row_layout.h"
+#include "bulk_load/input/file_listing.h"
+#include "bulk_load/input/row_layout.h"
 #include "loader_fixture.h"
 
 namespace sidedb {

@@ -1,6 +1,6 @@
-#include "loader/driver/load_plan.h"
+#include "bulk_load/driver/load_plan.h"
 
-#include "loader/driver/file_source.h"
+#include "bulk_load/driver/file_source.h"
 #include "loader_fixture.h"
 
 namespace sidedb {

@@ -1,9 +1,9 @@
 // Runs whole loads on a simulated cluster while its nodes, and the driver, fail at random.
 #include <spdlog/spdlog.h>
 
+#include "bulk_load/driver/cluster_clients.h"
+#include "bulk_load/load_driver.h"
 #include "controller/controller.h"
-#include "loader/driver/cluster_clients.h"
-#include "loader/load_driver.h"
 #include "loader/loader.h"
 #include "loader_fixture.h"
 #include "log_node/log_node.h"

@@ -7,8 +7,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "bulk_load/input/file_description.h"
 #include "catalog/schema.h"
-#include "loader/input/file_description.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {

@@ -1,4 +1,4 @@
-#include "loader/driver/loader_pool.h"
+#include "bulk_load/driver/loader_pool.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 #include "loader/worker/map_task.h"
 
+#include "bulk_load/input/key_sampler.h"
+#include "bulk_load/input/record_encoder.h"
 #include "common/serialization.h"
-#include "loader/input/key_sampler.h"
-#include "loader/input/record_encoder.h"
 #include "loader/worker/shuffle_block.h"
 #include "loader_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "loader/driver/task_runner.h"
+#include "bulk_load/driver/task_runner.h"
 
 #include <gtest/gtest.h>
 

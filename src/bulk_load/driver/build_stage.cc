@@ -1,0 +1,226 @@
+#include "bulk_load/driver/build_stage.h"
+
+#include <set>
+
+#include "bulk_load/input/record_encoder.h"
+
+namespace sidedb {
+namespace {
+
+// The loader that holds at least half of a partition's map outputs, as one does if the input is in key order.
+std::optional<size_t> find_partition_home(const std::optional<std::vector<LocatedSource>>& sources) {
+  if (!sources) return std::nullopt;
+  size_t output_count = 0;
+  for (const LocatedSource& source : *sources) output_count += source.outputs.size();
+  for (const LocatedSource& source : *sources) {
+    if (source.outputs.size() * 2 >= output_count) return source.loader.index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+BuildStage::BuildStage(LoadContext& context)
+    : context_(context),
+      map_stage_(context, MapStage::Mode::kPartitionRecords),
+      partitions_(context.plan.partitions.size(), {.attempt_count = context.first_attempt}) {}
+
+Task<Result<LoadManifest>> BuildStage::run() {
+  for (auto unbuilt = list_unbuilt_partitions(); !unbuilt.empty(); unbuilt = list_unbuilt_partitions()) {
+    SIDEDB_CO_TRY(co_await map_stage_.run(unbuilt));
+    context_.progress.estimated_row_count = context_.progress.mapped_row_count;
+    context_.enter_phase(LoadPhase::kBuilding);
+
+    // The largest go first, so that the last tasks to end are short.
+    std::ranges::stable_sort(unbuilt, std::greater(),
+                             [&](size_t index) { return map_stage_.get_partition_size(index).entry_bytes; });
+    std::vector<Task<Status>> attempts;
+    for (const size_t index : unbuilt) {
+      if (map_stage_.get_partition_size(index).entry_count == 0) {
+        partitions_[index].objects.emplace();
+      } else {
+        attempts.push_back(run_attempt(index));
+      }
+    }
+    // Map tasks are not limited, because their outputs need the memory of many loaders.
+    context_.loaders->set_core_limit(true);
+    SIDEDB_CO_TRY(co_await run_load_tasks(context_, std::move(attempts)));
+    context_.loaders->set_core_limit(false);
+    SIDEDB_CO_TRY(co_await retry_limit_.end_round());
+  }
+  if (!context_.identity) {
+    context_.identity = context_.source->compute_identity(context_, map_stage_.list_split_digests());
+    if (const uint64_t skipped_count = map_stage_.count_skipped_records()) {
+      context_.report_notice(fmt::format("empty lines or records that were skipped: {}", skipped_count));
+    }
+  }
+  co_return make_manifest();
+}
+
+void BuildStage::discard_objects(uint32_t task) {
+  if (task >= partitions_.size() || !partitions_[task].objects) return;
+  std::set<NodeName> failed_holders;
+  for (const LoadObject& object : *partitions_[task].objects) {
+    failed_holders.insert(object.holders.begin(), object.holders.end());
+  }
+  const auto is_lost = [&](const LoadObject& object) {
+    return std::ranges::all_of(object.holders, [&](const NodeName& holder) { return failed_holders.contains(holder); });
+  };
+  for (PartitionState& partition : partitions_) {
+    if (partition.objects && std::ranges::any_of(*partition.objects, is_lost)) partition.objects.reset();
+  }
+  count_built_rows();
+}
+
+Task<Result<std::string>> BuildStage::locate_record(MapId table, std::string key) {
+  const std::vector<PlannedPartition>& partitions = context_.plan.partitions;
+  const auto has_key = [&](const auto& partition) { return partition.map == table && partition.range.contains(key); };
+  const size_t index = std::ranges::find_if(partitions, has_key) - partitions.begin();
+  if (index == partitions.size()) co_return std::string();
+  SIDEDB_CO_TRY(co_await map_stage_.run(std::span(&index, 1)));
+  SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context_.loaders->acquire_slot({}));
+  const std::optional<std::vector<LocatedSource>> sources = map_stage_.locate_sources(index);
+  if (!sources) co_return make_error(ErrorCode::kUnavailable, "a map output of partition {} was lost", index);
+  SIDEDB_CO_ASSIGN(BuildPartition request, co_await make_request(index, *sources, partitions_[index].attempt_count++));
+  request.located_key = std::move(key);
+  SIDEDB_CO_ASSIGN(const BuildResult result,
+                   co_await context_.loaders->call(LoaderPool::get_loader(slot), std::move(request)));
+  co_return result.located_record ? map_stage_.format_origin(*result.located_record) : std::string();
+}
+
+LoadCheckpoint BuildStage::make_checkpoint() const {
+  LoadCheckpoint checkpoint{context_.command_hash, context_.plan, map_stage_.get_progress()};
+  for (uint32_t i = 0; i < partitions_.size(); ++i) {
+    const PartitionState& partition = partitions_[i];
+    if (partition.objects) checkpoint.built_partitions[i] = {*partition.objects, partition.dropped_entry_count};
+  }
+  return checkpoint;
+}
+
+Task<Result<bool>> BuildStage::restore_progress(const LoadCheckpoint& checkpoint) {
+  SIDEDB_CO_ASSIGN(const bool is_restored, co_await map_stage_.restore_progress(checkpoint.map_progress));
+  if (!is_restored) co_return false;
+  for (const auto& [index, built] : checkpoint.built_partitions) {
+    partitions_[index].objects = built.objects;
+    partitions_[index].dropped_entry_count = built.dropped_entry_count;
+  }
+  count_built_rows();
+  co_return true;
+}
+
+std::vector<size_t> BuildStage::list_unbuilt_partitions() const {
+  std::vector<size_t> indexes;
+  for (size_t i = 0; i < partitions_.size(); ++i) {
+    if (!partitions_[i].objects) indexes.push_back(i);
+  }
+  return indexes;
+}
+
+Task<Status> BuildStage::run_attempt(size_t partition_index) {
+  LoaderPool& loaders = *context_.loaders;
+  const std::optional<size_t> home_index = find_partition_home(map_stage_.locate_sources(partition_index));
+  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await loaders.acquire_slot({}, home_index));
+  const std::optional<std::vector<LocatedSource>> sources = map_stage_.locate_sources(partition_index);
+  if (!sources) co_return Ok{};
+  const auto make_attempt_request =
+      std::bind_front(&BuildStage::make_request, this, partition_index, std::span(*sources));
+  SIDEDB_CO_ASSIGN(auto outcome,
+                   co_await task_runner_.run_task(std::move(slot), {}, partitions_[partition_index].attempt_count,
+                                                  make_attempt_request));
+  Result<BuildResult>& result = outcome.result;
+
+  if (!result) {
+    if (!LoaderPool::is_task_retryable(result.get_error().code)) co_return result.get_error();
+    retry_limit_.record_failure(result.get_error());
+  } else if (const std::optional<DuplicateKey>& duplicate = result->duplicate_key) {
+    const Table& table = *context_.plan.tables[context_.plan.partitions[partition_index].table_index].table;
+    const std::string key_text = format_primary_key(table, duplicate->row);
+    Error error = make_error(
+        ErrorCode::kUniqueViolation, "{}: key {} of table \"{}\" occurs twice in the input, first at {}",
+        map_stage_.format_origin(duplicate->second), key_text, table.name, map_stage_.format_origin(duplicate->first));
+    error.hint = "--duplicates last keeps the last record of each key.";
+    co_return context_.source->describe_duplicate_key(std::move(error), key_text);
+  } else if (result->upload_error) {
+    const std::optional<Error>& error = result->upload_error;
+    if (error->code == ErrorCode::kLoadAborted || error->code == ErrorCode::kDiskFull) co_return *error;
+    context_.progress.delay_reason = error->message;
+    retry_limit_.record_failure(*error);
+  } else if (!result->failed_sources.empty()) {
+    for (const uint32_t source : result->failed_sources) {
+      if (source < sources->size()) loaders.report_failure((*sources)[source].loader);
+    }
+    retry_limit_.record_failure(make_error(ErrorCode::kUnavailable, "loaders cannot fetch from each other"));
+  } else {
+    if (context_.options.keeps_last_duplicate)
+      partitions_[partition_index].dropped_entry_count = result->dropped_entry_count;
+    partitions_[partition_index].objects = std::move(result->objects);
+    context_.progress.delay_reason.clear();
+    retry_limit_.record_success();
+    count_built_rows();
+  }
+  co_return Ok{};
+}
+
+Task<Result<BuildPartition>> BuildStage::make_request(size_t partition_index, std::span<const LocatedSource> sources,
+                                                      uint32_t attempt) {
+  const PlannedPartition& partition = context_.plan.partitions[partition_index];
+  const PlannedTable& table = context_.plan.tables[partition.table_index];
+  const Catalog& catalog = *context_.resources.clients.get_cached_catalog();
+  SIDEDB_CO_TRY(context_.check_is_open(catalog));
+  const ShardRange shards = catalog.find_map(partition.map)->find_overlapping_shards(partition.range);
+
+  BuildPartition request{.load = context_.load,
+                         .task = static_cast<uint32_t>(partition_index),
+                         .attempt = attempt,
+                         .map = partition.map,
+                         .is_index = partition.map != table.table->id,
+                         .partition = static_cast<uint32_t>(partition_index - table.first_partition),
+                         .size = map_stage_.get_partition_size(partition_index),
+                         .shards = {shards.begin(), shards.end()},
+                         .keeps_last_duplicate = context_.options.keeps_last_duplicate,
+                         .writes_tombstones = context_.options.mode == LoadMode::kDelete};
+  if (!request.is_index) request.shared_dictionaries = table.shared_dictionaries;
+  for (const LocatedSource& source : sources) {
+    request.sources.push_back({context_.loaders->get_name(source.loader), source.outputs});
+  }
+  co_return request;
+}
+
+void BuildStage::count_built_rows() {
+  context_.progress.built_row_count = 0;
+  for (size_t i = 0; i < partitions_.size(); ++i) {
+    const PlannedPartition& partition = context_.plan.partitions[i];
+    if (partitions_[i].objects && partition.map == context_.plan.tables[partition.table_index].table->id) {
+      context_.progress.built_row_count += map_stage_.get_partition_size(i).entry_count;
+    }
+  }
+}
+
+Result<LoadManifest> BuildStage::make_manifest() const {
+  const LoadPlan& plan = context_.plan;
+  LoadManifest manifest{context_.load};
+  std::map<MapId, uint64_t> built_counts;
+  for (size_t i = 0; i < partitions_.size(); ++i) {
+    built_counts[plan.partitions[i].map] += partitions_[i].dropped_entry_count;
+    for (const LoadObject& object : *partitions_[i].objects) {
+      manifest.objects.push_back(object);
+      built_counts[object.map] += object.row_count;
+    }
+  }
+  std::ranges::stable_sort(manifest.objects, {}, &LoadObject::map);
+
+  std::vector<uint64_t> record_counts(plan.tables.size());
+  for (size_t i = 0; i < plan.splits.size(); ++i) {
+    record_counts[plan.splits[i].table_index] += map_stage_.get_record_count(i);
+  }
+  for (size_t i = 0; i < plan.tables.size(); ++i) {
+    for (const MapId map : plan.tables[i].table->list_maps()) {
+      if (built_counts[map] == record_counts[i]) continue;
+      return make_error(ErrorCode::kInternalError, "map {} of table \"{}\" has {} entries for {} input records", map,
+                        plan.tables[i].table->name, built_counts[map], record_counts[i]);
+    }
+  }
+  return manifest;
+}
+
+}  // namespace sidedb

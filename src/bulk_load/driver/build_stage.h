@@ -1,0 +1,47 @@
+// Runs a load's build tasks, and the map tasks whose outputs they need, and assembles the manifest.
+#pragma once
+
+#include "bulk_load/driver/map_stage.h"
+
+namespace sidedb {
+
+class BuildStage {
+ public:
+  explicit BuildStage(LoadContext& context);
+
+  // Builds every partition that has no objects. Succeeds only if each map has exactly one entry per input record, apart
+  // from the duplicates that the load may drop.
+  Task<Result<LoadManifest>> run();
+
+  // Makes the next run() build the task again, and every other task that has an object on no further page server.
+  void discard_objects(uint32_t task);
+
+  // After run(): the file and line of the record with a primary key of table, or an empty string if there is none.
+  Task<Result<std::string>> locate_record(MapId table, std::string key);
+
+  LoadCheckpoint make_checkpoint() const;
+  // Before run(), with the plan of checkpoint. Returns false, without any effect, if the input has changed.
+  Task<Result<bool>> restore_progress(const LoadCheckpoint& checkpoint);
+
+ private:
+  struct PartitionState {
+    uint32_t attempt_count = 0;
+    std::optional<std::vector<LoadObject>> objects;
+    uint64_t dropped_entry_count = 0;
+  };
+
+  std::vector<size_t> list_unbuilt_partitions() const;
+  Task<Status> run_attempt(size_t partition_index);
+  Task<Result<BuildPartition>> make_request(size_t partition_index, std::span<const LocatedSource> sources,
+                                            uint32_t attempt);
+  void count_built_rows();
+  Result<LoadManifest> make_manifest() const;
+
+  LoadContext& context_;
+  MapStage map_stage_;
+  std::vector<PartitionState> partitions_;
+  RetryLimit retry_limit_;
+  TaskRunner<BuildPartition> task_runner_;
+};
+
+}  // namespace sidedb

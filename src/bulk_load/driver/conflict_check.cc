@@ -1,0 +1,78 @@
+#include "bulk_load/driver/conflict_check.h"
+
+#include "bulk_load/input/record_encoder.h"
+#include "page_client/read_lease.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kConcurrentCheckCount = 32;
+constexpr Duration kLeaseRenewalInterval = 1s;
+constexpr Duration kLeaseRenewalTimeout = 500ms;
+
+Task<Status> check_range(PageClient& page_client, std::shared_ptr<Semaphore> concurrency, const Table& table,
+                         FindLoadConflict request) {
+  const Semaphore::Permit permit = co_await concurrency->acquire();
+  const Result<std::optional<KeyedVersion>> conflict = co_await page_client.find_load_conflict(std::move(request));
+  SIDEDB_CO_TRY(conflict);
+  if (!*conflict) co_return Ok{};
+  co_return add_policy_explanation(make_error(ErrorCode::kUniqueViolation, "key {} already exists in table \"{}\"",
+                                              format_primary_key(table, (*conflict)->version.row), table.name));
+}
+
+// A conflict takes precedence over other errors.
+Task<Status> combine_checks(std::vector<Task<Status>> checks) {
+  Status result = Ok{};
+  for (const Status& status : co_await wait_for_all(std::move(checks))) {
+    if (status.has_error(ErrorCode::kUniqueViolation)) co_return status;
+    if (!status) result = status;
+  }
+  co_return result;
+}
+
+}  // namespace
+
+Task<Status> check_for_conflicts(LoadContext& context, const Catalog& catalog, const LoadManifest& manifest,
+                                 Lsn seal_lsn) {
+  PageClient& page_client = context.resources.clients.get_page_client();
+  const auto concurrency = std::make_shared<Semaphore>(kConcurrentCheckCount);
+  std::vector<Task<Status>> checks;
+  for (const PlannedTable& planned : context.plan.tables) {
+    const Table& table = *planned.table;
+    const auto objects = std::ranges::equal_range(manifest.objects, table.id, {}, &LoadObject::map);
+    for (const Shard& shard : catalog.find_map(table.id)->shards) {
+      if (std::ranges::none_of(objects, [&](const LoadObject& object) { return object.range.overlaps(shard.range); })) {
+        continue;
+      }
+      checks.push_back(check_range(page_client, concurrency, table, {context.load, table.id, shard.range, seal_lsn}));
+    }
+  }
+  co_return co_await run_check_at_seal(context, seal_lsn, combine_checks(std::move(checks)));
+}
+
+Task<Status> run_check_at_seal(LoadContext& context, Lsn seal_lsn, Task<Status> check) {
+  PageClient& page_client = context.resources.clients.get_page_client();
+  // A page server that the lease does not reach in time answers kSnapshotTooOld at worst, so nothing waits for it.
+  const uint64_t lease_holder = get_environment().draw_random();
+  const Future<Status> running_check = start_task(std::move(check));
+  std::optional<Status> status;
+  while (!status) {
+    start_task(page_client.renew_read_lease(make_lease_request(lease_holder, {seal_lsn}), kLeaseRenewalTimeout));
+    status = co_await running_check.wait_for(kLeaseRenewalInterval);
+  }
+  start_task(page_client.renew_read_lease({lease_holder, Lsn{}}, kLeaseRenewalTimeout));
+  // A new seal is at a position whose history and maps exist.
+  if (status->has_error(ErrorCode::kSnapshotTooOld) || status->has_error(ErrorCode::kUndefinedTable)) {
+    co_return Error{ErrorCode::kLoadNotSealed, status->get_error().message};
+  }
+  co_return *status;
+}
+
+Error add_policy_explanation(Error error) {
+  error.hint =
+      "Nothing was loaded. --on-conflict replace overwrites existing rows; --on-conflict keep-newer overwrites only "
+      "those that have not changed since --since (default: the load's begin).";
+  return error;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,234 @@
+#include "bulk_load/driver/file_source.h"
+
+#include "bulk_load/driver/decoding_stage.h"
+#include "bulk_load/driver/load_identity.h"
+#include "bulk_load/input/check_evaluator.h"
+#include "bulk_load/input/input_errors.h"
+#include "bulk_load/input/key_sampler.h"
+#include "catalog/name_resolution.h"
+
+namespace sidedb {
+namespace {
+
+using Tables = std::vector<std::shared_ptr<const Table>>;
+
+// name is a table's exact name in the default schema, or else it has the spelling of SQL.
+Result<std::shared_ptr<const Table>> find_table(const Catalog& catalog, const std::string& name) {
+  if (std::shared_ptr<const Table> table = find_relation(catalog, QualifiedName{"", name}).table;
+      table && table->name == name)
+    return table;
+  SIDEDB_ASSIGN(const QualifiedName qualified_name, parse_qualified_name(name));
+  return resolve_table(catalog, qualified_name);
+}
+
+// Refuses a CHECK constraint that the load would need and cannot evaluate. written_table has the columns of the input.
+Status check_conditions_are_supported(const std::shared_ptr<const Table>& table, const Table& written_table,
+                                      LoadMode mode) {
+  const auto is_written = [&](ColumnId id) { return std::ranges::count(written_table.columns, id, &Column::id) > 0; };
+  for (const CheckConstraint& check : table->checks) {
+    if (mode != LoadMode::kDelete && (check.columns.empty() || std::ranges::any_of(check.columns, is_written))) {
+      SIDEDB_TRY(CheckEvaluator::create(table, std::span(&check, 1), 0, {}));
+    }
+  }
+  return Ok{};
+}
+
+class FileSource final : public InputSource {
+ public:
+  explicit FileSource(SpooledStreams streams) : streams_(std::move(streams)) {}
+
+  Task<Result<uint64_t>> list_input(LoadContext& context) override {
+    SIDEDB_CO_ASSIGN(files_, co_await list_input_files(context, streams_));
+    streams_.clear();
+    co_return compute_input_fingerprint(files_);
+  }
+
+  Task<Status> check_published_load(LoadContext& context, const Catalog& catalog,
+                                    const PublishedLoad& published) override {
+    FileTables tables;
+    for (const ListedFile& listed : files_) {
+      SIDEDB_CO_ASSIGN(tables.emplace_back(), find_table(catalog, listed.table));
+    }
+    co_return co_await check_load_identity(context, files_, tables, published);
+  }
+
+  Result<Tables> bind_tables(LoadContext& context, const Catalog& catalog) override {
+    const LoadOptions& options = context.options;
+    const BindingOptions binding_options{options.read_options, options.mode, options.policy};
+    Tables tables;
+    bindings_.clear();
+    for (const ListedFile& listed : files_) {
+      SIDEDB_ASSIGN(const std::shared_ptr<const Table> table, find_table(catalog, listed.table));
+      SIDEDB_ASSIGN(RowLayout layout, bind_header(*listed.file, table, binding_options));
+      const size_t table_index = std::ranges::find(tables, table->id, &Table::id) - tables.begin();
+      if (table_index == tables.size()) {
+        SIDEDB_TRY(check_conditions_are_supported(table, *layout.table, options.mode));
+        tables.push_back(layout.table);
+      } else if (!std::ranges::equal(tables[table_index]->columns, layout.table->columns, {}, &Column::id,
+                                     &Column::id)) {
+        return make_error(ErrorCode::kBadCopyFileFormat,
+                          "{}: with --mode update, all files of table \"{}\" must have the same columns",
+                          listed.file->path, table->name);
+      }
+      layout.table = tables[table_index];
+      bindings_.push_back({table_index, std::move(layout)});
+    }
+    return tables;
+  }
+
+  Task<Status> plan_splits(LoadContext& context) override {
+    for (size_t i = 0; i < files_.size(); ++i) {
+      if (!files_[i].file->parquet_rows) continue;
+      const auto file = std::make_shared<InputFile>(*files_[i].file);
+      file->parquet_rows->column_types = list_field_types(*file, bindings_[i].layout);
+      files_[i].file = file;
+    }
+    SIDEDB_CO_TRY(co_await decode_files(context, files_));
+    LoadPlan& plan = context.plan;
+    for (size_t i = 0; i < files_.size(); ++i)
+      plan.tables[bindings_[i].table_index].input_bytes += files_[i].file->data_end;
+    const uint64_t split_bytes = context.choose_task_sizes();
+    for (size_t i = 0; i < files_.size(); ++i) {
+      for (const SplitRange& range : divide_file(*files_[i].file, split_bytes)) {
+        splits_.push_back({i, range});
+        PlannedSplit& split = plan.splits.emplace_back(bindings_[i].table_index, range.end - range.begin);
+        split.is_sent_by_driver = files_[i].readers.empty();
+        split.continues_previous = !range.starts_at_record;
+        split.first_line = files_[i].file->first_line;
+        for (const ColumnSource& source : bindings_[i].layout.sources) {
+          if (source.sequence_values) split.sequence_values.push_back(*source.sequence_values);
+        }
+      }
+    }
+    co_return Ok{};
+  }
+
+  // The active loaders, and the draining ones without which an imported file could not be read.
+  std::vector<const NodeConfig*> list_usable_loaders(const ClusterConfig& cluster) const override {
+    const auto is_active = [&](const NodeName& name) { return cluster.get_state(name) == MemberState::kActive; };
+    std::vector<const NodeConfig*> loaders = cluster.list_nodes(Role::kLoader);
+    std::erase_if(loaders, [&](const NodeConfig* loader) {
+      return !is_active(loader->name) && std::ranges::none_of(files_, [&](const ListedFile& file) {
+        return std::ranges::count(file.readers, loader->name) > 0 && std::ranges::none_of(file.readers, is_active);
+      });
+    });
+    return loaders;
+  }
+
+  std::vector<NodeName> list_readers(LoadContext& context, size_t split_index) const override {
+    const ListedFile& listed = get_file(split_index);
+    if (listed.decoder) return {context.loaders->get_name(*listed.decoder)};
+    return listed.readers;
+  }
+
+  // The tasks of a decoded file stay on the loader that has its text. After a failure, another one decodes it again.
+  Task<Result<LoaderPool::Slot>> acquire_slot(LoadContext& context, size_t split_index) override {
+    ListedFile& listed = files_[splits_[split_index].file_index];
+    if (!listed.decoder) co_return co_await InputSource::acquire_slot(context, split_index);
+    while (true) {
+      if (LoaderPool::Slot slot = co_await context.loaders->acquire_slot_on(*listed.decoder)) co_return std::move(slot);
+      SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context.loaders->acquire_slot(listed.readers));
+      if (!context.loaders->is_responsive(*listed.decoder)) {
+        listed.decoder = LoaderPool::get_loader(slot);
+      }
+    }
+  }
+
+  Task<Result<SplitInput>> make_input(LoadContext& context, size_t split_index,
+                                      std::optional<bool> starts_in_quotes) override {
+    FileSplit split = make_split(context.plan, split_index);
+    split.range.starts_in_quotes = starts_in_quotes;
+    if (!context.plan.splits[split_index].is_sent_by_driver) co_return std::move(split);
+    SIDEDB_CO_TRY(context.check_is_running());
+    Result<SplitText> text = co_await run_blocking(context.resources.file_pool, [&]() -> Result<SplitText> {
+      SIDEDB_ASSIGN(const std::shared_ptr<File> file, get_file(split_index).open_on_driver());
+      return read_split(*file, split.file->syntax, split.range);
+    });
+    // Another loader would not remove an error of the driver's own disk.
+    if (!text) context.end_load(text.get_error());
+    SIDEDB_CO_ASSIGN(split.text, std::move(text));
+    co_return std::move(split);
+  }
+
+  Task<Result<SplitSample>> sample_split(LoadContext& context, size_t split_index, SampleSize size) override {
+    if (!context.plan.splits[split_index].is_sent_by_driver) {
+      co_return co_await InputSource::sample_split(context, split_index, size);
+    }
+    const FileSplit split = make_split(context.plan, split_index);
+    co_return co_await run_blocking(context.resources.file_pool, [&]() -> Result<SplitSample> {
+      SIDEDB_ASSIGN(const std::shared_ptr<File> file, get_file(split_index).open_on_driver());
+      return sidedb::sample_split(*file, split, size);
+    });
+  }
+
+  std::optional<LoadIdentity> compute_identity(const LoadContext& context,
+                                               std::span<const uint64_t> split_digests) const override {
+    FileTables tables;
+    std::vector<uint64_t> digests;
+    for (size_t i = 0; i < files_.size(); ++i) {
+      tables.push_back(bindings_[i].layout.table);
+      digests.push_back(files_[i].file->digest.value_or(0));
+    }
+    for (size_t i = 0; i < splits_.size(); ++i) {
+      if (!get_file(i).file->needs_decoding()) digests[splits_[i].file_index] += split_digests[i];
+    }
+    return compute_load_identity(context.options, files_, tables, digests);
+  }
+
+  std::string format_origin(size_t split_index, uint64_t line) const override {
+    return format_record_location(*get_file(split_index).file, line);
+  }
+
+ private:
+  struct Binding {
+    size_t table_index = 0;
+    RowLayout layout;
+  };
+  struct Split {
+    size_t file_index = 0;
+    SplitRange range;
+  };
+
+  const ListedFile& get_file(size_t split_index) const { return files_[splits_[split_index].file_index]; }
+
+  FileSplit make_split(const LoadPlan& plan, size_t split_index) const {
+    const auto& [file_index, range] = splits_[split_index];
+    FileSplit split{files_[file_index].file, range, bindings_[file_index].layout};
+    split.layout.seed = plan.seed;
+    split.layout.seed.split = static_cast<uint32_t>(split_index);
+    auto assigned_values = plan.splits[split_index].sequence_values.begin();
+    for (ColumnSource& source : split.layout.sources) {
+      if (source.sequence_values) source.sequence_values = *assigned_values++;
+    }
+    return split;
+  }
+
+  SpooledStreams streams_;
+  std::vector<ListedFile> files_;
+  std::vector<Binding> bindings_;  // per file
+  std::vector<Split> splits_;      // parallel to LoadPlan::splits
+};
+
+}  // namespace
+
+Task<Result<std::shared_ptr<InputSource>>> create_file_source(LoadContext& context) {
+  SIDEDB_CO_ASSIGN(SpooledStreams streams, co_await spool_streams(context));
+  co_return std::make_shared<FileSource>(std::move(streams));
+}
+
+std::vector<SplitRange> divide_file(const InputFile& file, uint64_t split_bytes) {
+  const uint64_t data_bytes = file.data_end - file.data_begin;
+  const uint64_t split_count = (data_bytes + split_bytes - 1) / split_bytes;
+  const auto get_offset = [&](uint64_t index) {
+    return file.data_begin + data_bytes / split_count * index + std::min(index, data_bytes % split_count);
+  };
+  std::vector<SplitRange> ranges;
+  ranges.reserve(split_count);
+  for (uint64_t i = 0; i < split_count; ++i) {
+    ranges.push_back(
+        {.begin = get_offset(i), .end = get_offset(i + 1), .data_end = file.data_end, .starts_at_record = i == 0});
+  }
+  return ranges;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,170 @@
+#include "bulk_load/driver/input_listing.h"
+
+#include "bulk_load/input/file_description.h"
+#include "bulk_load/input/file_listing.h"
+#include "runtime/node.h"
+#include "runtime/rpc.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kStatusTimeout = 2s;
+constexpr Duration kListingTimeout = 60s;
+
+using Files = std::vector<InputFile>;
+// Loaders with the same host and import directories, which therefore see the same files.
+using LoaderGroup = std::vector<const NodeConfig*>;
+
+std::vector<LoaderGroup> group_loaders(const ClusterConfig& cluster) {
+  std::map<std::pair<std::string, std::vector<std::string>>, size_t> group_indexes;
+  std::vector<LoaderGroup> groups;
+  for (const NodeConfig* loader : cluster.list_nodes(Role::kLoader)) {
+    if (loader->import_directories.empty()) continue;
+    const auto [entry, is_new] = group_indexes.try_emplace({loader->host, loader->import_directories}, groups.size());
+    if (is_new) groups.emplace_back();
+    groups[entry->second].push_back(loader);
+  }
+  return groups;
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> call_group(const LoaderGroup& group, Request request) {
+  RpcChannelPool channels;
+  for (const NodeConfig* loader : group) {
+    if (!co_await channels.get_channel(loader->get_rpc_address()).call(GetNodeStatus{}, kStatusTimeout)) continue;
+    auto response = co_await channels.get_channel(loader->get_bulk_address()).call(request, kListingTimeout);
+    if (response || !is_retryable(response.get_error().code)) co_return response;
+  }
+  co_return make_error(ErrorCode::kUnavailable, "{} does not respond, so the files that only it can see are unknown",
+                       group.front()->name);
+}
+
+// Two groups have a file of one name, size and sampled contents, and only its whole contents can tell them apart.
+Task<Status> check_copies_are_equal(const ClusterConfig& cluster, const ListedFile& listed,
+                                    std::shared_ptr<const InputFile> copy, const LoaderGroup& copy_group) {
+  LoaderGroup group = cluster.list_nodes(Role::kLoader);
+  std::erase_if(group, [&](const NodeConfig* loader) { return std::ranges::count(listed.readers, loader->name) == 0; });
+  for (uint64_t begin = 0; begin < copy->size_bytes; begin += kDigestTaskBytes) {
+    std::vector<Task<Result<uint64_t>>> calls;
+    calls.push_back(call_group(group, DigestImportFile{listed.file, begin, begin + kDigestTaskBytes}));
+    calls.push_back(call_group(copy_group, DigestImportFile{copy, begin, begin + kDigestTaskBytes}));
+    const std::vector<Result<uint64_t>> digests = co_await wait_for_all(std::move(calls));
+    for (const Result<uint64_t>& digest : digests) SIDEDB_CO_TRY(digest);
+    if (*digests[0] == *digests[1]) continue;
+    co_return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} and {} have different versions of {}",
+                         listed.readers.front(), copy_group.front()->name, copy->relative_path);
+  }
+  co_return Ok{};
+}
+
+// A file that another group has listed too gains readers, if they know it by the same path.
+Task<Status> add_imported_file(const ClusterConfig& cluster, std::vector<ListedFile>& listed_files,
+                               const std::string& table, std::shared_ptr<InputFile> file, const LoaderGroup& group) {
+  auto listed = std::ranges::find_if(listed_files, [&](const ListedFile& other) {
+    return other.file->content_hash == file->content_hash && other.table == table &&
+           other.file->get_first_row() == file->get_first_row() &&
+           (other.file->path == file->path ||
+            (other.file->relative_path == file->relative_path && !std::ranges::count(other.readers, group[0]->name)));
+  });
+  if (listed == listed_files.end()) {
+    listed = listed_files.insert(listed, {table, file});
+  } else if (std::ranges::count(listed->readers, group[0]->name) > 0) {
+    co_return Ok{};
+  } else if (listed->file->modification_time != file->modification_time) {
+    if (file->size_bytes > kMaximumFullyHashedBytes && file->get_first_row() == 0) {
+      SIDEDB_CO_TRY(co_await check_copies_are_equal(cluster, *listed, file, group));
+    }
+    file->modification_time = 0;
+    if (listed->file->path == file->path) listed->file = file;
+  }
+  if (listed->file->path != file->path) co_return Ok{};
+  for (const NodeConfig* loader : group) listed->readers.push_back(loader->name);
+  co_return Ok{};
+}
+
+Task<Status> add_imported_files(const ClusterConfig& cluster, const std::string& table, const ListImportFiles& request,
+                                std::vector<ListedFile>& listed_files) {
+  const std::vector<LoaderGroup> groups = group_loaders(cluster);
+  if (groups.empty()) {
+    co_return make_error(ErrorCode::kConfigFileError, "--on-workers needs a loader with import_directories");
+  }
+  std::vector<Task<Result<Files>>> listings;
+  listings.reserve(groups.size());
+  for (const LoaderGroup& group : groups) listings.push_back(call_group(group, request));
+  std::vector<Result<Files>> results = co_await wait_for_all(std::move(listings));
+
+  bool has_match = false;
+  for (size_t i = 0; i < groups.size(); ++i) {
+    SIDEDB_CO_TRY(results[i]);
+    has_match |= !results[i]->empty();
+    for (InputFile& file : *results[i]) {
+      const auto shared_file = std::make_shared<InputFile>(std::move(file));
+      SIDEDB_CO_TRY(co_await add_imported_file(cluster, listed_files, table, shared_file, groups[i]));
+    }
+  }
+  if (has_match) co_return Ok{};
+  co_return make_error(ErrorCode::kUndefinedFile, "no file inside the loaders' import_directories matches {}",
+                       request.pattern);
+}
+
+Task<Status> add_local_files(Executor& file_pool, const std::string& table, const ListImportFiles& request,
+                             std::vector<ListedFile>& listed_files) {
+  SIDEDB_CO_ASSIGN(Files files, co_await run_blocking(file_pool, [&] {
+                     return list_local_files(get_environment().get_file_system(), request.pattern, request.options);
+                   }));
+  if (files.empty()) co_return make_error(ErrorCode::kUndefinedFile, "no file matches {}", request.pattern);
+  for (InputFile& file : files) listed_files.push_back({table, std::make_shared<InputFile>(std::move(file))});
+  co_return Ok{};
+}
+
+Task<Status> add_stream(LoadContext& context, const LoadInput& input, std::shared_ptr<File> stream,
+                        std::vector<ListedFile>& listed_files) {
+  SIDEDB_CO_ASSIGN(Files files, co_await run_blocking(context.resources.file_pool, [&] {
+                     return describe_input_file(*stream, input.stream_name, context.options.read_options);
+                   }));
+  for (InputFile& file : files) {
+    listed_files.push_back(
+        {.table = input.table, .file = std::make_shared<InputFile>(std::move(file)), .spooled_file = stream});
+  }
+  co_return Ok{};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<File>> ListedFile::open_on_driver() const {
+  if (spooled_file) return spooled_file;
+  SIDEDB_ASSIGN(std::shared_ptr<File> opened, open_local_file(get_environment().get_file_system(), *file));
+  return opened;
+}
+
+Task<Result<std::vector<ListedFile>>> list_input_files(LoadContext& context, const SpooledStreams& streams) {
+  const LoadOptions& options = context.options;
+  const ClusterConfig& cluster = context.resources.clients.get_cluster();
+  std::vector<ListedFile> files;
+  for (size_t i = 0; i < options.inputs.size(); ++i) {
+    const LoadInput& input = options.inputs[i];
+    if (streams[i]) {
+      SIDEDB_CO_TRY(co_await add_stream(context, input, streams[i], files));
+      continue;
+    }
+    for (const std::string& pattern : input.patterns) {
+      const ListImportFiles request{pattern, options.read_options};
+      Task<Status> listing = options.is_on_workers
+                                 ? add_imported_files(cluster, input.table, request, files)
+                                 : add_local_files(context.resources.file_pool, input.table, request, files);
+      SIDEDB_CO_TRY(co_await listing);
+    }
+  }
+  if (files.empty()) co_return make_error(ErrorCode::kInvalidParameterValue, "the load has no input files");
+  co_return files;
+}
+
+uint64_t compute_input_fingerprint(std::span<const ListedFile> files) {
+  uint64_t fingerprint = 0;
+  for (const ListedFile& listed : files) {
+    if (listed.file->get_first_row() == 0) fingerprint += compute_checksum(listed.table, listed.file->content_hash);
+  }
+  return fingerprint;
+}
+
+}  // namespace sidedb

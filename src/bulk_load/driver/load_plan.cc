@@ -1,0 +1,113 @@
+#include "bulk_load/driver/load_plan.h"
+
+#include <cmath>
+
+#include "bulk_load/memory_budget.h"
+
+namespace sidedb {
+namespace {
+
+constexpr uint64_t kMinimumSplitBytes = uint64_t{1} << 20;
+// It yields a segment of about 5 MiB, which is many times the size of its dictionaries.
+constexpr uint64_t kMinimumPartitionBytes = uint64_t{24} << 20;
+// Every loader of a load fetches from every other, so their number is limited to give each pair this much input.
+constexpr double kInputBytesPerLoaderPair = 1 << 20;
+
+uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) { return (dividend + divisor - 1) / divisor; }
+
+std::vector<std::string> choose_boundaries(const ShardMap& map, std::span<const SampledKey> sorted_keys,
+                                           uint64_t partition_bytes) {
+  std::vector<std::string> boundaries;
+  if (sorted_keys.empty()) return boundaries;
+  for (const Shard& shard : map.shards) {
+    if (!shard.range.begin.empty()) boundaries.push_back(shard.range.begin);
+    const auto shard_end = std::ranges::partition_point(
+        sorted_keys, [&](const SampledKey& sample) { return shard.range.is_before_end(sample.key); });
+    const std::span shard_keys(sorted_keys.begin(), shard_end);
+    sorted_keys = sorted_keys.subspan(shard_keys.size());
+    const uint64_t part_count = divide_rounding_up(sum_represented_bytes(shard_keys), partition_bytes);
+    std::ranges::move(choose_quantile_keys(shard_keys, part_count), std::back_inserter(boundaries));
+  }
+  boundaries.erase(std::ranges::unique(boundaries).begin(), boundaries.end());
+  return boundaries;
+}
+
+}  // namespace
+
+std::optional<size_t> LoadPlan::find_split_home(size_t split_index) const {
+  // The driver keeps a split's result until those of the preceding splits have arrived.
+  constexpr uint64_t kMaximumConsecutiveSplits = 24;
+  if (shuffle_encoding == ShuffleEncoding::kPlain || loader_count == 0) return std::nullopt;
+  const uint64_t group_count =
+      divide_rounding_up(splits.size(), loader_count * kMaximumConsecutiveSplits) * loader_count;
+  return split_index * group_count / splits.size() % loader_count;
+}
+
+std::vector<MapId> LoadPlan::list_tables() const {
+  std::vector<MapId> ids;
+  ids.reserve(tables.size());
+  for (const PlannedTable& planned : tables) ids.push_back(planned.table->id);
+  return ids;
+}
+
+uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> loaders, const LoadOptions& options) {
+  uint64_t input_bytes = 0;
+  for (const PlannedTable& table : plan.tables) input_bytes += table.input_bytes;
+  const auto useful_count = static_cast<size_t>(std::sqrt(static_cast<double>(input_bytes) / kInputBytesPerLoaderPair));
+  plan.loader_count = std::min(useful_count + 1, loaders.size());
+
+  const Settings& settings = (*std::ranges::min_element(loaders, {}, [](const NodeConfig* loader) {
+                               return MemoryBudget(loader->settings).task_bytes;
+                             }))->settings;
+  const MemoryBudget budget(settings);
+  // Compression pays only for bytes that cross a network. A loader also compresses what it spills.
+  if (std::ranges::all_of(loaders, [&](const NodeConfig* loader) { return loader->host == loaders[0]->host; })) {
+    plan.shuffle_encoding = ShuffleEncoding::kPlain;
+  }
+  const uint64_t bytes_per_thread = input_bytes / (plan.loader_count * std::max<uint64_t>(settings.thread_count, 1));
+  const auto choose_size = [](uint64_t requested, uint64_t preferred, uint64_t maximum) {
+    return requested != 0 ? requested : std::max<uint64_t>(std::min(preferred, maximum), 1);
+  };
+  plan.partition_bytes = choose_size(options.partition_bytes, std::max(bytes_per_thread / 2, kMinimumPartitionBytes),
+                                     budget.get_partition_bytes());
+  return choose_size(options.split_bytes, std::max(bytes_per_thread / 2, kMinimumSplitBytes), budget.get_split_bytes());
+}
+
+void plan_partitions(LoadPlan& plan, const Catalog& catalog, std::span<const TableSample> samples) {
+  for (size_t table_index = 0; table_index < plan.tables.size(); ++table_index) {
+    PlannedTable& table = plan.tables[table_index];
+    table.first_partition = plan.partitions.size();
+    PartitionBoundaries boundaries;
+    for (const MapId map : table.table->list_maps()) {
+      const std::vector<SampledKey>& keys = samples[table_index][boundaries.size()];
+      boundaries.push_back(choose_boundaries(*catalog.find_map(map), keys, plan.partition_bytes));
+      plan.partitions.push_back({table_index, map});
+      for (const std::string& boundary : boundaries.back()) {
+        plan.partitions.back().range.end = boundary;
+        plan.partitions.push_back({table_index, map, {boundary}});
+      }
+    }
+    table.boundaries = std::make_shared<PartitionBoundaries>(std::move(boundaries));
+  }
+}
+
+std::vector<std::string> choose_quantile_keys(std::span<const SampledKey> sorted_keys, uint64_t part_count) {
+  std::vector<std::string> keys;
+  if (part_count == 0) return keys;
+  const uint64_t part_bytes = std::max<uint64_t>(sum_represented_bytes(sorted_keys) / part_count, 1);
+  uint64_t preceding_bytes = 0;
+  for (const SampledKey& sample : sorted_keys) {
+    while (keys.size() + 1 < part_count && preceding_bytes >= (keys.size() + 1) * part_bytes)
+      keys.push_back(sample.key);
+    preceding_bytes += sample.represented_bytes;
+  }
+  return keys;
+}
+
+uint64_t sum_represented_bytes(std::span<const SampledKey> keys) {
+  uint64_t total_bytes = 0;
+  for (const SampledKey& sample : keys) total_bytes += sample.represented_bytes;
+  return total_bytes;
+}
+
+}  // namespace sidedb

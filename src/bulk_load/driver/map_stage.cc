@@ -1,0 +1,210 @@
+#include "bulk_load/driver/map_stage.h"
+
+#include "bulk_load/input/input_errors.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kMaskWordBits = 64;
+
+}  // namespace
+
+MapStage::MapStage(LoadContext& context, Mode mode)
+    : context_(context),
+      mode_(mode),
+      splits_(context.plan.splits.size()),
+      partition_sizes_(context.plan.partitions.size()) {
+  for (size_t i = 0; i < splits_.size(); ++i) {
+    splits_[i].attempt_count = context.first_attempt;
+    if (context.plan.splits[i].continues_previous) continue;
+    splits_[i].starts_in_quotes = false;
+    splits_[i].first_line = context.plan.splits[i].first_line;
+  }
+}
+
+Task<Status> MapStage::run(std::span<const size_t> needed_partitions) {
+  while (true) {
+    std::vector<Task<Status>> attempts;
+    for (size_t i = 0; i < splits_.size(); ++i) {
+      if (needs_attempt(i, needed_partitions)) attempts.push_back(run_attempt(i));
+    }
+    if (attempts.empty()) co_return Ok{};
+    SIDEDB_CO_TRY(co_await run_load_tasks(context_, std::move(attempts)));
+    SIDEDB_CO_TRY(co_await retry_limit_.end_round());
+  }
+}
+
+MapProgress MapStage::get_progress() const {
+  MapProgress progress{.partition_sizes = partition_sizes_};
+  for (uint32_t i = 0; i < splits_.size(); ++i) {
+    const SplitState& split = splits_[i];
+    if (!split.input_checksum) continue;
+    progress.splits[i] = {*split.input_checksum, split.record_count,
+                          split.partition_mask,  context_.loaders->get_name(split.loader),
+                          split.attempt,         split.skipped_record_count};
+  }
+  return progress;
+}
+
+Task<Result<bool>> MapStage::restore_progress(const MapProgress& progress) {
+  // The quote state of a split follows from all earlier ones.
+  MapStage verification(context_, Mode::kCountRecords);
+  verification.splits_.resize(progress.splits.empty() ? 0 : progress.splits.rbegin()->first + 1);
+  SIDEDB_CO_TRY(co_await verification.run({}));
+  for (const auto& [index, mapped] : progress.splits) {
+    if (verification.splits_[index].input_checksum != mapped.input_checksum) co_return false;
+  }
+  for (size_t i = 0; i < verification.splits_.size(); ++i) {
+    splits_[i].summary = verification.splits_[i].summary;
+    SIDEDB_CO_TRY(verify_attempts_from(i));
+  }
+  for (const auto& [index, mapped] : progress.splits) {
+    SplitState& split = splits_[index];
+    split.input_checksum = mapped.input_checksum;
+    split.record_count = mapped.record_count;
+    split.skipped_record_count = mapped.skipped_record_count;
+    split.digest = verification.splits_[index].digest;
+    split.partition_mask = mapped.partition_mask;
+    split.loader = context_.loaders->adopt_loader(mapped.loader);
+    split.attempt = mapped.attempt;
+    context_.progress.mapped_row_count += mapped.record_count;
+  }
+  partition_sizes_ = progress.partition_sizes;
+  co_return true;
+}
+
+std::vector<uint64_t> MapStage::list_split_digests() const {
+  std::vector<uint64_t> digests(splits_.size());
+  std::ranges::transform(splits_, digests.begin(), &SplitState::digest);
+  return digests;
+}
+
+uint64_t MapStage::count_skipped_records() const {
+  uint64_t record_count = 0;
+  for (const SplitState& split : splits_) record_count += split.skipped_record_count;
+  return record_count;
+}
+
+std::optional<std::vector<LocatedSource>> MapStage::locate_sources(size_t partition_index) const {
+  std::map<size_t, LocatedSource> sources_by_loader;
+  for (uint32_t i = 0; i < splits_.size(); ++i) {
+    if (!has_entries(i, partition_index)) continue;
+    const SplitState& split = splits_[i];
+    if (!context_.loaders->is_current(split.loader)) return std::nullopt;
+    LocatedSource& source = sources_by_loader[split.loader.index];
+    source.loader = split.loader;
+    source.outputs.push_back({i, split.attempt});
+  }
+  std::vector<LocatedSource> sources;
+  sources.reserve(sources_by_loader.size());
+  for (auto& [index, source] : sources_by_loader) sources.push_back(std::move(source));
+  return sources;
+}
+
+std::string MapStage::format_origin(const RecordOrigin& origin) const {
+  if (origin.split >= splits_.size()) return fmt::format("unknown split {}", origin.split);
+  return context_.source->format_origin(origin.split, splits_[origin.split].first_line + origin.line_offset);
+}
+
+bool MapStage::has_entries(size_t split_index, size_t partition_index) const {
+  const size_t table_index = get_table_index(split_index);
+  if (context_.plan.partitions[partition_index].table_index != table_index) return false;
+  const size_t bit = partition_index - context_.plan.tables[table_index].first_partition;
+  return (splits_[split_index].partition_mask[bit / kMaskWordBits] >> bit % kMaskWordBits & 1) != 0;
+}
+
+bool MapStage::needs_attempt(size_t split_index, std::span<const size_t> needed_partitions) const {
+  const SplitState& split = splits_[split_index];
+  if (!split.input_checksum) return !split.unverified_attempt;
+  return !context_.loaders->is_current(split.loader) &&
+         std::ranges::any_of(needed_partitions, [&](size_t partition) { return has_entries(split_index, partition); });
+}
+
+Task<Status> MapStage::run_attempt(size_t split_index) {
+  const PlannedSplit& planned = context_.plan.splits[split_index];
+  SIDEDB_CO_ASSIGN(LoaderPool::Slot slot, co_await context_.source->acquire_slot(context_, split_index));
+  Semaphore::Permit memory;
+  if (planned.is_sent_by_driver) memory = co_await context_.resources.streaming_memory.acquire(planned.input_bytes);
+  std::vector<NodeName> readers = context_.source->list_readers(context_, split_index);
+  SplitState& split = splits_[split_index];
+  SIDEDB_CO_ASSIGN(auto outcome,
+                   co_await task_runner_.run_task(std::move(slot), std::move(readers), split.attempt_count,
+                                                  std::bind_front(&MapStage::make_request, this, split_index)));
+  auto& [loader, attempt, result] = outcome;
+  if (!result) {
+    if (!LoaderPool::is_task_retryable(result.get_error().code)) co_return result.get_error();
+    retry_limit_.record_failure(result.get_error());
+    co_return Ok{};
+  }
+  retry_limit_.record_success();
+  context_.loaders->set_host_core_count(loader, result->host_core_count);
+  split.summary = result->summary;
+  split.unverified_attempt = {loader, attempt, *std::move(result)};
+  co_return verify_attempts_from(split_index);
+}
+
+Task<Result<MapSplit>> MapStage::make_request(size_t split_index, uint32_t attempt) {
+  MapSplit request{context_.load, {static_cast<uint32_t>(split_index), attempt}};
+  if (mode_ == Mode::kPartitionRecords)
+    request.boundaries = context_.plan.tables[get_table_index(split_index)].boundaries;
+  request.shared_dictionaries = context_.plan.tables[get_table_index(split_index)].shared_dictionaries;
+  request.encoding = context_.plan.shuffle_encoding;
+  SIDEDB_CO_ASSIGN(request.input,
+                   co_await context_.source->make_input(context_, split_index, splits_[split_index].starts_in_quotes));
+  co_return std::move(request);
+}
+
+// Passes the quote state and the line number along the file, as far as summaries are known.
+Status MapStage::verify_attempts_from(size_t split_index) {
+  for (size_t i = split_index; splits_[i].starts_in_quotes && splits_[i].summary; ++i) {
+    SplitState& split = splits_[i];
+    const std::optional<Attempt> attempt = std::exchange(split.unverified_attempt, std::nullopt);
+    if (attempt && attempt->result.summary.starts_in_quotes == *split.starts_in_quotes) {
+      SIDEDB_TRY(accept_attempt(i, *attempt));
+    }
+    if (i + 1 == splits_.size() || splits_[i + 1].starts_in_quotes) break;
+    splits_[i + 1].starts_in_quotes = *split.starts_in_quotes != split.summary->has_odd_quote_count;
+    splits_[i + 1].first_line = split.first_line + split.summary->line_count;
+  }
+  return Ok{};
+}
+
+Status MapStage::accept_attempt(size_t split_index, const Attempt& attempt) {
+  const MapResult& result = attempt.result;
+  const auto format_line = [&](uint64_t line_offset) {
+    return format_origin({static_cast<uint32_t>(split_index), line_offset});
+  };
+  if (const std::optional<RecordError>& invalid = result.record_error) {
+    return add_location(invalid->error, format_line(invalid->line_offset));
+  }
+  SplitState& split = splits_[split_index];
+  if (split.input_checksum.value_or(result.input_checksum) != result.input_checksum ||
+      context_.plan.splits[split_index].maximum_record_count.value_or(result.record_count) < result.record_count) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}: the file changed during the load", format_line(0));
+  }
+  split.loader = attempt.loader;
+  split.attempt = attempt.number;
+  if (std::exchange(split.input_checksum, result.input_checksum)) return Ok{};
+
+  split.record_count = result.record_count;
+  split.skipped_record_count = result.skipped_record_count;
+  split.digest = result.summary.digest;
+  if (mode_ == Mode::kCountRecords) return Ok{};
+  context_.progress.mapped_row_count += result.record_count;
+  const size_t table_index = get_table_index(split_index);
+  for (size_t i = context_.plan.tables[table_index].first_partition;
+       i < partition_sizes_.size() && context_.plan.partitions[i].table_index == table_index; ++i) {
+    const size_t bit = i - context_.plan.tables[table_index].first_partition;
+    if (bit == result.partition_sizes.size()) {
+      return make_error(ErrorCode::kProtocolViolation, "the result of split {} lacks partitions", split_index);
+    }
+    const PartitionSize& size = result.partition_sizes[bit];
+    partition_sizes_[i].entry_count += size.entry_count;
+    partition_sizes_[i].entry_bytes += size.entry_bytes;
+    if (bit % kMaskWordBits == 0) split.partition_mask.push_back(0);
+    split.partition_mask.back() |= uint64_t{size.entry_count > 0} << bit % kMaskWordBits;
+  }
+  return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,73 @@
+#include "bulk_load/input/default_evaluator.h"
+
+#include <absl/algorithm/container.h>
+
+#include "bulk_load/input/sessionless_expression.h"
+#include "sql/binder/assignment_binder.h"
+#include "sql/expression/evaluator.h"
+#include "types/random_values.h"
+
+namespace sidedb {
+namespace {
+
+constexpr std::string_view kRandomFunctions[] = {"random", "gen_random_uuid"};
+
+class ExpressionEvaluator final : public DefaultEvaluator {
+ public:
+  ExpressionEvaluator(const Column& column, GenerationSeed seed)
+      : column_(column.id), type_(column.type), seed_(std::move(seed)) {}
+
+  Status bind_expression(const Column& column, TimeZone time_zone) {
+    const Catalog empty_catalog;
+    Plan plan;
+    BindContext binder(empty_catalog, {.time_zone = time_zone}, plan);
+    SIDEDB_ASSIGN(const ExpressionPointer expression, bind_column_default(binder, column));
+    const auto replace_random_call = [&](const Expression& call) -> ExpressionPointer {
+      if (!call.arguments.empty() || !absl::c_linear_search(kRandomFunctions, call.function->name)) return nullptr;
+      random_slots_.emplace_back(binder.allocate_slots(), call.type.id);
+      return make_slot_reference(call.type, random_slots_.back().first);
+    };
+    SIDEDB_ASSIGN(expression_, make_sessionless_expression(*expression, seed_.timestamp, replace_random_call));
+    context_.frame.slots.resize(binder.allocate_slots(0));
+    context_.sessionless_text_options.time_zone = time_zone;
+    return Ok{};
+  }
+
+  Result<Cell> evaluate_default(uint64_t record_index, CellArena& arena) override {
+    if (!value_ || !random_slots_.empty()) {
+      for (const auto& [slot, type] : random_slots_) context_.frame.slots[slot] = draw_value(type, slot, record_index);
+      SIDEDB_ASSIGN(value_, evaluate_synchronously(*expression_, context_));
+    }
+    Cell cell = convert_value_to_cell(type_, *value_, arena);
+    if (cell.kind == CellKind::kBytes) cell.bytes = arena.allocate_string().append(cell.bytes);
+    return cell;
+  }
+
+ private:
+  Value draw_value(TypeId type, size_t slot, uint64_t record_index) const {
+    const std::array<uint64_t, 4> position = {seed_.split, record_index, column_.value, slot};
+    const std::string_view position_bytes(reinterpret_cast<const char*>(position.data()), sizeof(position));
+    const uint64_t first_bits = compute_checksum(position_bytes, seed_.random_bits.first);
+    if (type != TypeId::kUuid) return make_random_fraction(first_bits);
+    return make_random_uuid(first_bits, compute_checksum(position_bytes, seed_.random_bits.second));
+  }
+
+  const ColumnId column_;
+  const SqlType type_;
+  const GenerationSeed seed_;
+  ExpressionPointer expression_;
+  std::vector<std::pair<size_t, TypeId>> random_slots_;
+  ExecutionContext context_;
+  std::optional<Value> value_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DefaultEvaluator>> DefaultEvaluator::create(const Column& column, const GenerationSeed& seed,
+                                                                   TimeZone time_zone) {
+  auto evaluator = std::make_unique<ExpressionEvaluator>(column, seed);
+  SIDEDB_TRY(evaluator->bind_expression(column, time_zone));
+  return evaluator;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,21 @@
+// Evaluates a column's default expression for the records of one split, without a session.
+#pragma once
+
+#include "bulk_load/input/row_layout.h"
+#include "types/cell.h"
+
+namespace sidedb {
+
+// The clock functions return seed.timestamp, and random values are a function of seed and the record's index.
+class DefaultEvaluator {
+ public:
+  virtual ~DefaultEvaluator() = default;
+  // Fails if the expression needs a session or the catalog, as current_user and nextval() do.
+  static Result<std::unique_ptr<DefaultEvaluator>> create(const Column& column, const GenerationSeed& seed,
+                                                          TimeZone time_zone);
+
+  // The cell views arena.
+  virtual Result<Cell> evaluate_default(uint64_t record_index, CellArena& arena) = 0;
+};
+
+}  // namespace sidedb

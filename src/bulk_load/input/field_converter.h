@@ -1,0 +1,45 @@
+// Converts the fields of a record to the cells of a row, by the input rules of the columns' types, and checks the row.
+#pragma once
+
+#include "bulk_load/input/check_evaluator.h"
+#include "bulk_load/input/default_evaluator.h"
+
+namespace sidedb {
+
+// Allocates nothing per record for the usual values.
+class FieldConverter {
+ public:
+  // layout must outlive the converter.
+  static Result<FieldConverter> create(const RowLayout& layout, const InputFile& file);
+
+  // record_index counts the rows of the split. is_valid_utf8 is true if the fields are known to be valid text. The
+  // cells view fields' texts or arena. An error's message names the column and the value.
+  Status convert_fields(std::span<const TextField> fields, bool is_valid_utf8, uint64_t record_index,
+                        std::span<Cell> cells, CellArena& arena);
+
+ private:
+  static constexpr uint32_t kNoField = UINT32_MAX;
+  enum class Spelling : uint8_t { kStandard, kDeclared, kJsonArray };
+  // A copy of what convert_fields() needs for most fields, in few cache lines.
+  struct Conversion {
+    uint32_t field_index = kNoField;
+    SqlType type;
+    uint32_t maximum_text_bytes = 0;  // valid text up to this size is its own cell
+    Spelling spelling = Spelling::kStandard;
+  };
+
+  explicit FieldConverter(const RowLayout& layout) : layout_(layout) {}
+
+  Status check_fields(std::span<const TextField> fields) const;
+  Result<Cell> parse_other_spelling(const Conversion& conversion, std::string_view text, CellArena& arena) const;
+  Result<Cell> compute_default(size_t column_index, uint64_t record_index, CellArena& arena);
+  Error make_value_error(size_t column_index, std::span<const TextField> fields, Error error) const;
+
+  const RowLayout& layout_;
+  TimeZone time_zone_;
+  std::vector<Conversion> conversions_;                        // per column
+  std::vector<std::unique_ptr<DefaultEvaluator>> evaluators_;  // per column; null unless it evaluates its default
+  std::unique_ptr<CheckEvaluator> checks_;                     // null if the table has no CHECK constraint
+};
+
+}  // namespace sidedb

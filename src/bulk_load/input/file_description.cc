@@ -1,0 +1,261 @@
+#include "bulk_load/input/file_description.h"
+
+#include <absl/strings/ascii.h>
+
+#include <filesystem>
+
+#include "bulk_load/formats/file_digest.h"
+#include "bulk_load/formats/json_lines.h"
+#include "bulk_load/formats/parquet/parquet_file.h"
+#include "bulk_load/formats/text_split.h"
+#include "bulk_load/formats/tokenizer_factory.h"
+#include "bulk_load/input/input_errors.h"
+#include "common/bytes.h"
+#include "common/serialization.h"
+#include "records/character_mask.h"
+#include "records/copy_text.h"
+#include "types/utf8.h"
+
+namespace sidedb {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+constexpr uint64_t kSignatureBytes = 4;
+// Holds the longest header: 1,600 names of 63 bytes.
+constexpr uint64_t kHeadBytes = uint64_t{128} << 10;
+constexpr uint64_t kMaximumHeaderBytes = uint64_t{1} << 20;
+constexpr uint64_t kJsonHeadBytes = uint64_t{1} << 20;
+// Labels store content hashes, so these two constants are a stored format.
+constexpr uint64_t kHashSampleCount = 32;
+constexpr uint64_t kHashSampleBytes = 4096;
+// Opening a Parquet file takes as long as decoding several thousand rows.
+constexpr uint64_t kMinimumParquetRangeRows = 100'000;
+
+Result<uint64_t> compute_content_hash(File& file, uint64_t size_bytes) {
+  std::string sample;
+  if (size_bytes <= kMaximumFullyHashedBytes) {
+    SIDEDB_TRY(append_file_bytes(sample, file, 0, size_bytes));
+  } else {
+    for (uint64_t i = 0; i < kHashSampleCount; ++i) {
+      const uint64_t offset = (size_bytes - kHashSampleBytes) * i / (kHashSampleCount - 1);
+      SIDEDB_TRY(append_file_bytes(sample, file, offset, kHashSampleBytes));
+    }
+  }
+  return compute_checksum(sample, size_bytes);
+}
+
+// The first size_bytes of the file's text, or all of a shorter one.
+Result<std::string> read_head(File& file, const InputFile& input, uint64_t size_bytes) {
+  std::string head;
+  const Status status = decode_text(file, input.compression, input.encoding, [&](std::string_view text) -> Status {
+    if (head.append(text).size() < size_bytes) return Ok{};
+    return Error{ErrorCode::kQueryCanceled};
+  });
+  if (head.size() < size_bytes) SIDEDB_TRY(status);
+  head.resize(std::min<uint64_t>(head.size(), size_bytes));
+  return head;
+}
+
+Compression identify_compression(std::string_view signature) {
+  if (signature.starts_with("\x1f\x8b")) return Compression::kGzip;
+  // The second one starts a skippable frame, which parallel compressors write first.
+  return signature == "\x28\xb5\x2f\xfd" || signature == "\x50\x2a\x4d\x18" ? Compression::kZstd : Compression::kNone;
+}
+
+std::string choose_encoding(std::string_view signature, const ReadOptions& options) {
+  if (signature.starts_with(kByteOrderMark)) return "";
+  if (signature == "\xff\xfe\0\0"sv || signature == "\0\0\xfe\xff"sv) return "UTF-32";
+  if (signature.starts_with("\xff\xfe") || signature.starts_with("\xfe\xff")) return "UTF-16";
+  return is_utf8_encoding(options.encoding) ? "" : options.encoding;
+}
+
+QuotePlacement choose_quote_placement(const ReadOptions& options) {
+  if (options.has_loose_quotes) return QuotePlacement::kAnywhere;
+  return options.value_format.trims_fields ? QuotePlacement::kAroundTrimmedField : QuotePlacement::kAroundField;
+}
+
+TextSyntax choose_syntax(const std::string& path, const ReadOptions& options) {
+  std::filesystem::path name = absl::AsciiStrToLower(path);
+  if (name.extension() == ".gz" || name.extension() == ".zst" || name.extension() == ".zstd") name = name.stem();
+  const std::string extension = name.extension();
+  const bool has_json_name = extension == ".jsonl" || extension == ".ndjson" || extension == ".json";
+  const FileFormat format = options.format.value_or(has_json_name ? FileFormat::kJsonLines : FileFormat::kCsv);
+  const bool is_copy_text = format == FileFormat::kText;
+  return {.format = format,
+          .delimiter = options.delimiter.value_or(is_copy_text || extension == ".tsv" ? '\t' : ','),
+          .null_text = options.null_text.value_or(std::string(is_copy_text ? kCopyTextNull : "")),
+          .quote_placement = choose_quote_placement(options)};
+}
+
+// As in PostgreSQL, the first line's terminator is that of all lines.
+char find_line_terminator(std::string_view text, bool has_quotes) {
+  bool is_in_quotes = false;
+  for (size_t i = 0; i < text.size(); ++i) {
+    is_in_quotes ^= has_quotes && text[i] == '"';
+    if (is_in_quotes) continue;
+    if (text[i] == '\n' || text.substr(i).starts_with("\r\n")) break;
+    if (text[i] == '\r') return '\r';
+  }
+  return '\n';
+}
+
+// Moves input's data_begin past the next line of head.
+void skip_line(std::string_view head, InputFile& input) {
+  input.data_begin = std::min(head.find(input.syntax.line_terminator, input.data_begin), head.size() - 1) + 1;
+  ++input.first_line;
+}
+
+bool starts_with_space(const TextField& field) { return field.text.starts_with(' '); }
+
+Error make_header_size_error() {
+  return make_error(ErrorCode::kProgramLimitExceeded, "the header has more than {} bytes, which is the limit",
+                    kMaximumHeaderBytes);
+}
+
+// Sets input's header, and moves its data_begin past it.
+Status read_header(std::string& head, InputFile& input, const ReadOptions& options) {
+  const size_t content_begin =
+      head.find_first_not_of(std::string(" \t\r\n") + input.syntax.delimiter, input.data_begin);
+  while (options.empty_record_policy != EmptyRecordPolicy::kSkipNone &&
+         head.find(input.syntax.line_terminator, input.data_begin) < content_begin) {
+    skip_line(head, input);
+  }
+  input.header_line = input.first_line;
+  if (input.data_begin == head.size()) {
+    if (!options.columns.empty()) return Ok{};
+    return make_error(ErrorCode::kBadCopyFileFormat, "no header line: the input is empty");
+  }
+  const std::string_view rest = std::string_view(head).substr(input.data_begin);
+  if (!validate_utf8(rest.substr(0, rest.find_first_of("\r\n")))) {
+    return Error{ErrorCode::kBadCopyFileFormat, "the header is not UTF-8 text", "",
+                 fmt::format("{} Of binary formats, only Parquet, gzip and zstd are read.", kEncodingHint)};
+  }
+  if (rest.starts_with('{') && !options.format) {
+    return Error{ErrorCode::kBadCopyFileFormat, "the header starts with \"{\"", "",
+                 "For JSON Lines, pass --format jsonl."};
+  }
+  std::string header_text(rest.substr(0, kMaximumHeaderBytes + 1));
+  const std::unique_ptr<Tokenizer> tokenizer = create_tokenizer(input.syntax);
+  tokenizer->start_text(header_text);
+  SIDEDB_ASSIGN(const auto fields, tokenizer->read_record());
+  if (tokenizer->get_record_offset() > kMaximumHeaderBytes) return make_header_size_error();
+  for (const TextField& field : fields) input.header.emplace_back(field.text);
+  for (uint64_t i = 0; i < tokenizer->get_line_offset(); ++i) skip_line(head, input);
+  if (tokenizer->is_at_end()) {
+    input.data_begin = head.size();
+  } else if (!options.value_format.trims_fields && options.columns.empty() && fields.size() > 1 &&
+             std::ranges::all_of(fields.subspan(1), starts_with_space)) {
+    // Some writers leave out the space before a quote.
+    if (const auto record = tokenizer->read_record(); record && std::ranges::any_of(*record, starts_with_space)) {
+      return Error{ErrorCode::kBadCopyFileFormat, "spaces follow the delimiters, in the header and in the first record",
+                   "", "Pass --trim to remove such spaces, or --columns to load them as data."};
+    }
+  }
+  return Ok{};
+}
+
+Status describe_text(File& file, InputFile& input, const ReadOptions& options) {
+  SIDEDB_ASSIGN(const std::string signature, read_head(file, input, kSignatureBytes));
+  input.encoding = choose_encoding(signature, options);
+  input.syntax = choose_syntax(input.path, options);
+  const bool is_json = input.syntax.format == FileFormat::kJsonLines;
+  uint64_t head_bytes = is_json ? kJsonHeadBytes : kHeadBytes;
+  SIDEDB_ASSIGN(std::string head, read_head(file, input, head_bytes));
+  if (head.size() == head_bytes && head.find_first_of("\r\n") >= head.size() - 1) {
+    head_bytes = kMaximumRecordBytes;
+    SIDEDB_ASSIGN(head, read_head(file, input, head_bytes));
+  }
+  const bool has_quotes = input.syntax.format == FileFormat::kCsv && options.skipped_line_count == 0;
+  input.syntax.line_terminator = find_line_terminator(head, has_quotes);
+  if (head.starts_with(kByteOrderMark)) input.data_begin = kByteOrderMark.size();
+  for (uint64_t i = 0; i < options.skipped_line_count && input.data_begin < head.size(); ++i) skip_line(head, input);
+
+  if (is_json) {
+    if (head.size() == kMaximumRecordBytes && head.find(input.syntax.line_terminator) == std::string::npos) {
+      input.header_line = input.first_line;
+      return make_record_size_error();
+    }
+    const auto keys = list_json_keys(std::string_view(head).substr(input.data_begin), input.syntax.line_terminator);
+    if (!keys) input.header_line = input.first_line;
+    SIDEDB_ASSIGN(input.header, keys);
+    if (serialize(input.header).size() > kMaximumHeaderBytes) return make_header_size_error();
+  } else if (options.has_header) {
+    SIDEDB_TRY(read_header(head, input, options));
+  }
+  if (input.data_begin == head_bytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "the header and the lines before it exceed {} bytes",
+                      head_bytes);
+  }
+  if (input.needs_decoding()) return Ok{};
+  SIDEDB_TRY(measure_text(file, input));
+  SIDEDB_ASSIGN(input.digest, read_range_digest(file, 0, input.data_begin, input.data_end));
+  return Ok{};
+}
+
+Result<std::vector<InputFile>> describe_parquet_ranges(File& file, InputFile input) {
+  SIDEDB_ASSIGN(const ParquetDescription description, describe_parquet_file(file));
+  input.syntax = {FileFormat::kText, kCopyTextDelimiter, '\n', std::string(kCopyTextNull)};
+  input.header = description.column_names;
+  if (serialize(input.header).size() > kMaximumHeaderBytes) return make_header_size_error();
+  input.parquet_rows.emplace();
+  std::vector<InputFile> ranges = {input};
+  for (const uint64_t row_count : description.group_row_counts) {
+    if (ranges.back().parquet_rows->row_count >= kMinimumParquetRangeRows) ranges.push_back(input);
+    ranges.back().parquet_rows->row_count += row_count;
+    input.parquet_rows->first_row += row_count;
+    input.first_line += row_count;
+  }
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    ranges[i].parquet_rows->digest_begin = input.size_bytes * i / ranges.size();
+    ranges[i].parquet_rows->digest_end = input.size_bytes * (i + 1) / ranges.size();
+  }
+  return ranges;
+}
+
+Result<std::vector<InputFile>> read_description(File& file, InputFile& input, const ReadOptions& options) {
+  SIDEDB_ASSIGN(input.size_bytes, file.get_size());
+  SIDEDB_ASSIGN(input.modification_time, file.get_modification_time());
+  SIDEDB_ASSIGN(input.content_hash, compute_content_hash(file, input.size_bytes));
+  std::string signature;
+  SIDEDB_TRY(append_file_bytes(signature, file, 0, std::min(input.size_bytes, kSignatureBytes)));
+  if (options.format ? options.format == FileFormat::kParquet : signature == "PAR1" || signature == "PARE") {
+    return describe_parquet_ranges(file, input);
+  }
+  input.compression = identify_compression(signature);
+  SIDEDB_TRY(describe_text(file, input, options));
+  return std::vector{input};
+}
+
+}  // namespace
+
+Result<std::vector<InputFile>> describe_input_file(File& file, const std::string& path, const ReadOptions& options) {
+  InputFile input{.path = path};
+  Result<std::vector<InputFile>> description = read_description(file, input, options);
+  if (!description) return add_location(description.get_error(), format_header_location(input));
+  return description;
+}
+
+Status measure_text(File& text, InputFile& input) {
+  SIDEDB_ASSIGN(input.data_end, text.get_size());
+  if (input.data_end < input.data_begin) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "the file changed during the load");
+  }
+  const uint64_t data_bytes = input.data_end - input.data_begin;
+  const char terminator = input.syntax.line_terminator;
+  std::string head;
+  SIDEDB_TRY(append_file_bytes(head, text, input.data_begin, std::min(data_bytes, kHeadBytes)));
+  input.estimated_record_bytes = head.size() / std::max<uint64_t>(count_occurrences(head, terminator), 1);
+
+  // The last line may be the end-of-data marker of COPY, or the end-of-file character of DOS.
+  std::string tail(1, terminator);
+  const uint64_t tail_bytes = std::min<uint64_t>(data_bytes, kBlockSize);
+  SIDEDB_TRY(append_file_bytes(tail, text, input.data_end - tail_bytes, tail_bytes));
+  for (const std::string marker : {"\\.", "\\.\n", "\\.\r\n", "\\.\r", "\x1a"}) {
+    if (tail.ends_with(terminator + marker)) input.data_end -= marker.size();
+  }
+  return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,179 @@
+#include "bulk_load/input/file_listing.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "bulk_load/input/file_description.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kMaximumDirectoryDepth = 16;
+
+using Path = std::filesystem::path;
+using DirectoryFilter = std::function<Result<bool>(const Path&)>;
+
+// The paths that pattern can denote; those that end in literal components may not exist.
+Result<std::vector<Path>> expand_wildcards(FileSystem& file_system, const Path& pattern,
+                                           const DirectoryFilter& may_list) {
+  std::vector<Path> paths(1);
+  for (const Path& component : pattern) {
+    if (component.native().find_first_of("*?[") == std::string::npos) {
+      for (Path& path : paths) path /= component;
+      continue;
+    }
+    for (const Path& directory : std::exchange(paths, {})) {
+      SIDEDB_ASSIGN(const bool is_listable, may_list(directory));
+      if (!is_listable) continue;
+      const auto names = file_system.list_directory(directory.empty() ? Path(".") : directory);
+      if (names.has_error(ErrorCode::kUndefinedFile)) continue;
+      SIDEDB_TRY(names);
+      // A name that the shell has already expanded is literal, whatever characters it has.
+      const bool is_literal = std::ranges::binary_search(*names, component.native());
+      for (const std::string& name : *names) {
+        if (is_literal ? name == component : fnmatch(component.c_str(), name.c_str(), FNM_PERIOD) == 0) {
+          paths.push_back(directory / name);
+        }
+      }
+    }
+  }
+  return paths;
+}
+
+// Adds path, or the files below it if it is a directory.
+Status add_files_below(FileSystem& file_system, const Path& path, const DirectoryFilter& may_list, size_t depth,
+                       std::vector<Path>& files) {
+  SIDEDB_ASSIGN(const bool is_listable, may_list(path));
+  if (!is_listable) return Ok{};
+  const auto names = file_system.list_directory(path);
+  if (names.has_error(ErrorCode::kUndefinedFile)) {
+    files.push_back(path);
+    return Ok{};
+  }
+  SIDEDB_TRY(names);
+  if (depth == kMaximumDirectoryDepth) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "{} is more than {} directories deep", path.native(), depth);
+  }
+  for (const std::string& name : *names) {
+    if (name.starts_with('.') || name.starts_with('_')) continue;
+    SIDEDB_TRY(add_files_below(file_system, path / name, may_list, depth + 1, files));
+  }
+  return Ok{};
+}
+
+Result<std::vector<Path>> expand_pattern(FileSystem& file_system, const Path& pattern,
+                                         const DirectoryFilter& may_list) {
+  SIDEDB_ASSIGN(const auto paths, expand_wildcards(file_system, pattern, may_list));
+  std::vector<Path> files;
+  for (const Path& path : paths) SIDEDB_TRY(add_files_below(file_system, path, may_list, 0, files));
+  return files;
+}
+
+// file is the result of opening path. Empty if there is no such file.
+Result<std::vector<InputFile>> describe_path(const Result<std::unique_ptr<File>>& file, const std::string& path,
+                                             const ReadOptions& options) {
+  if (file.has_error(ErrorCode::kUndefinedFile)) return std::vector<InputFile>();
+  SIDEDB_TRY(file);
+  return describe_input_file(**file, path, options);
+}
+
+std::optional<Path> get_path_below(const Path& path, const Path& directory) {
+  Path relative_path = path.lexically_normal().lexically_relative(directory.lexically_normal());
+  if (relative_path.empty() || *relative_path.begin() == "..") return std::nullopt;
+  return relative_path;
+}
+
+struct ImportPath {
+  std::string resolved_path;
+  std::string relative_path;
+};
+
+// nullopt if path does not exist or does not name a location inside import_directories.
+Result<std::optional<ImportPath>> resolve_import_path(FileSystem& file_system, const Path& path,
+                                                      std::span<const std::string> import_directories) {
+  const Result<std::string> resolved_path = file_system.resolve_path(path);
+  if (resolved_path.has_error(ErrorCode::kUndefinedFile)) return std::nullopt;
+  SIDEDB_TRY(resolved_path);
+  for (const std::string& directory : import_directories) {
+    const Result<std::string> resolved_directory = file_system.resolve_path(directory);
+    if (resolved_directory.has_error(ErrorCode::kUndefinedFile)) continue;
+    SIDEDB_TRY(resolved_directory);
+    if (const auto relative_path = get_path_below(*resolved_path, *resolved_directory)) {
+      return ImportPath{*resolved_path, *relative_path};
+    }
+  }
+  if (std::ranges::none_of(import_directories, [&](const Path& root) { return !!get_path_below(path, root); })) {
+    return std::nullopt;
+  }
+  return make_error(ErrorCode::kInsufficientPrivilege, "{} is a link to a location outside import_directories",
+                    path.native());
+}
+
+Status check_file_is_unchanged(File& file, const InputFile& input) {
+  SIDEDB_ASSIGN(const uint64_t size_bytes, file.get_size());
+  if (size_bytes != input.size_bytes) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} changed from {} to {} bytes during the load",
+                      input.path, input.size_bytes, size_bytes);
+  }
+  SIDEDB_ASSIGN(const int64_t modification_time, file.get_modification_time());
+  if (input.modification_time == 0 || input.modification_time == modification_time) return Ok{};
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} changed during the load", input.path);
+}
+
+}  // namespace
+
+Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern,
+                                                const ReadOptions& options) {
+  SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, pattern, [](const Path&) { return true; }));
+  std::vector<InputFile> files;
+  for (const Path& path : paths) {
+    const auto file = file_system.open_file(path, OpenMode::kRead, Caching::kBuffered);
+    SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_path(file, path, options));
+    std::ranges::move(ranges, std::back_inserter(files));
+  }
+  return files;
+}
+
+Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const std::string& pattern,
+                                                 const ReadOptions& options,
+                                                 std::span<const std::string> import_directories) {
+  const auto may_list = [&](const Path& directory) -> Result<bool> {
+    SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, directory, import_directories));
+    return import_path.has_value();
+  };
+  std::vector<InputFile> files;
+  for (const std::string& directory : import_directories) {
+    SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, Path(directory) / pattern, may_list));
+    for (const Path& path : paths) {
+      SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, path, import_directories));
+      if (!import_path || std::ranges::count(files, import_path->resolved_path, &InputFile::path) > 0) continue;
+      const auto file = file_system.open_file_without_links(import_path->resolved_path, OpenMode::kRead);
+      SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_path(file, import_path->resolved_path, options));
+      for (InputFile& range : ranges) files.emplace_back(std::move(range)).relative_path = import_path->relative_path;
+    }
+  }
+  return files;
+}
+
+Result<std::unique_ptr<File>> open_local_file(FileSystem& file_system, const InputFile& input) {
+  SIDEDB_ASSIGN(auto file, file_system.open_file(input.path, OpenMode::kRead, Caching::kBuffered));
+  SIDEDB_TRY(check_file_is_unchanged(*file, input));
+  return file;
+}
+
+Result<std::unique_ptr<File>> open_import_file(FileSystem& file_system, const InputFile& input,
+                                               std::span<const std::string> import_directories) {
+  SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, input.path, import_directories));
+  if (!import_path) {
+    return make_error(ErrorCode::kInsufficientPrivilege, "{} does not exist inside import_directories", input.path);
+  }
+  SIDEDB_ASSIGN(auto file, file_system.open_file_without_links(import_path->resolved_path, OpenMode::kRead));
+  SIDEDB_TRY(check_file_is_unchanged(*file, input));
+  return file;
+}
+
+}  // namespace sidedb

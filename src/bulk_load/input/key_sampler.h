@@ -1,0 +1,11 @@
+// Samples the keys of a split, from which the driver chooses shard and partition boundaries.
+#pragma once
+
+#include "protocol/loader_messages.h"
+
+namespace sidedb {
+
+// Blocks. file is the text of split.file.
+Result<SplitSample> sample_split(File& file, const FileSplit& split, SampleSize size);
+
+}  // namespace sidedb

@@ -1,0 +1,221 @@
+#include "bulk_load/input/row_layout.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
+#include <set>
+
+#include "bulk_load/input/default_evaluator.h"
+#include "bulk_load/input/input_errors.h"
+
+namespace sidedb {
+namespace {
+
+constexpr size_t kMaximumReportedNameBytes = 100;
+
+// The index of the field of each column that has one.
+using FieldIndexes = std::map<ColumnId, uint32_t>;
+
+std::string normalize_name(std::string_view name) {
+  return absl::StrReplaceAll(absl::AsciiStrToLower(absl::StripAsciiWhitespace(name)), {{" ", "_"}, {"-", "_"}});
+}
+
+Error make_unknown_column_error(const InputFile& file, const Table& table, std::string_view name) {
+  Error error = make_error(ErrorCode::kUndefinedColumn, "{} {:?} is not a column of table \"{}\"",
+                           file.header_line != 0 ? "header name" : "field", name.substr(0, kMaximumReportedNameBytes),
+                           table.name);
+  error.detail =
+      fmt::format("The columns are: {}.", fmt::join(table.columns | std::views::transform(&Column::name), ", "));
+  std::set<std::string> column_names;
+  for (const Column& column : table.columns) column_names.insert(normalize_name(column.name));
+  const auto names_column = [&](std::string_view field) { return column_names.contains(normalize_name(field)); };
+  if (file.header_line == 0 || std::ranges::any_of(file.header, names_column)) {
+    error.hint = "To skip the field, pass its name to --ignore-column.";
+    return error;
+  }
+  const size_t offset = name.find_first_of(";\t|,");
+  if (offset == std::string_view::npos || !names_column(name.substr(0, offset))) {
+    error.hint =
+        "If other lines precede the header, pass --skip-lines N; if there is no header, pass --no-header. --columns "
+        "replaces the header's names, and --delimiter sets the character between them.";
+    return error;
+  }
+  return {ErrorCode::kBadCopyFileFormat,
+          fmt::format("the header uses {:?} as its delimiter, not {:?}", name[offset], file.syntax.delimiter), "",
+          fmt::format("Pass --delimiter {:?}.", name[offset])};
+}
+
+Result<const Column*> find_column(const InputFile& file, const Table& table, std::string_view name) {
+  if (const Column* column = table.find_column(name)) return column;
+  const std::string normalized_name = normalize_name(name);
+  std::vector<const Column*> matches;
+  for (const Column& column : table.columns) {
+    if (normalize_name(column.name) == normalized_name) matches.push_back(&column);
+  }
+  if (matches.empty()) return make_unknown_column_error(file, table, name);
+  if (matches.size() > 1) {
+    return make_error(ErrorCode::kAmbiguousColumn, "header name {:?} matches both \"{}\" and \"{}\"", name,
+                      matches[0]->name, matches[1]->name);
+  }
+  return matches.front();
+}
+
+bool takes_defaults(const BindingOptions& options) {
+  return options.mode == LoadMode::kReplaceTable ||
+         (options.mode == LoadMode::kUpsert && options.policy == ConflictPolicy::kFail);
+}
+
+Result<std::vector<std::string>> list_field_names(const InputFile& file, const Table& table,
+                                                  const ReadOptions& options) {
+  if (!options.columns.empty()) return options.columns;
+  if (!file.header.empty()) return file.header;
+  if (file.syntax.format == FileFormat::kJsonLines) {
+    return make_error(ErrorCode::kBadCopyFileFormat, "no record names the columns; pass --columns to load it anyway");
+  }
+  const auto names = table.columns | std::views::transform(&Column::name);
+  return std::vector(names.begin(), names.end());
+}
+
+Result<FieldIndexes> match_field_names(const InputFile& file, const Table& table, std::span<const std::string> names,
+                                       const ReadOptions& options) {
+  FieldIndexes indexes;
+  for (uint32_t i = 0; i < names.size(); ++i) {
+    if (names[i].empty() || std::ranges::count(options.ignored_columns, names[i]) > 0) continue;
+    SIDEDB_ASSIGN(const Column* column, find_column(file, table, names[i]));
+    if (!indexes.emplace(column->id, i).second) {
+      return make_error(ErrorCode::kDuplicateColumn, "the header names column \"{}\" twice", column->name);
+    }
+  }
+  return indexes;
+}
+
+// The part of table that a load in mode kUpdate or kDelete writes.
+Result<Table> project_table(const Table& table, const FieldIndexes& fields, LoadMode mode) {
+  const auto is_in_primary_key = [&](ColumnId id) {
+    return std::ranges::count(table.primary_key, id, &KeyColumn::column) > 0;
+  };
+  const auto is_missing = [&](const KeyColumn& part) { return !fields.contains(part.column); };
+  const auto is_updated = [&](ColumnId id) {
+    return mode == LoadMode::kUpdate && fields.contains(id) && !is_in_primary_key(id);
+  };
+  if (table.primary_key.empty()) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "--mode update and delete find rows by their primary key, and table \"{}\" has none", table.name);
+  }
+  if (const auto part = std::ranges::find_if(table.primary_key, is_missing); part != table.primary_key.end()) {
+    return make_error(ErrorCode::kBadCopyFileFormat, "the header lacks column \"{}\" of the primary key",
+                      table.get_column(part->column).name);
+  }
+  Table projected = table;
+  std::erase_if(projected.columns,
+                [&](const Column& column) { return !is_in_primary_key(column.id) && !is_updated(column.id); });
+  std::erase_if(projected.indexes, [&](const Index& index) {
+    return std::ranges::none_of(index.columns, is_updated, &KeyColumn::column);
+  });
+  // A check that also reads other columns needs the existing rows: see LoadConstraints.
+  std::erase_if(projected.checks, [&](const CheckConstraint& check) {
+    return mode == LoadMode::kDelete ||
+           !std::ranges::all_of(check.columns, [&](ColumnId id) { return fields.contains(id); });
+  });
+  if (mode == LoadMode::kUpdate && projected.columns.size() == table.primary_key.size()) {
+    return make_error(ErrorCode::kBadCopyFileFormat, "--mode update needs a column outside the primary key");
+  }
+  // Its other value is known only at the publish, and a missing index entry would hide the row.
+  for (const Index& index : projected.indexes) {
+    const auto part = std::ranges::find_if(index.columns, is_missing);
+    if (part == index.columns.end()) continue;
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "the header lacks column \"{}\"; --mode update must set all columns of index \"{}\" or none",
+                      table.get_column(part->column).name, index.name);
+  }
+  return projected;
+}
+
+Result<ColumnSource> bind_missing_column(const InputFile& file, const Column& column, const BindingOptions& options) {
+  const std::string problem = fmt::format("the header lacks column \"{}\"", column.name);
+  if (file.path.find(fmt::format("/{}=", column.name)) != std::string::npos) {
+    return make_error(ErrorCode::kFeatureNotSupported, "{}, and taking it from a directory name is not supported",
+                      problem);
+  }
+  if (!takes_defaults(options)) {
+    Error error =
+        make_error(ErrorCode::kBadCopyFileFormat,
+                   "{}; --on-conflict replace and keep-newer write whole rows, which would reset it", problem);
+    error.hint = "--mode update changes only the file's columns, in rows that exist.";
+    return error;
+  }
+  const ColumnDefault& default_value = column.default_value;
+  switch (default_value.kind) {
+    case DefaultKind::kNone:
+      if (!column.is_not_null) return ColumnSource{};
+      return make_error(ErrorCode::kNotNullViolation, "{}, which is NOT NULL and has no default", problem);
+    case DefaultKind::kConstant:
+      return ColumnSource{.constant_text = default_value.constant_text};
+    case DefaultKind::kSequence:
+      return ColumnSource{.sequence_values = SequenceValues{default_value.sequence}};
+    default:
+      const auto evaluator = DefaultEvaluator::create(column, {}, {});
+      if (evaluator) return ColumnSource{.evaluates_default = true};
+      return make_error(ErrorCode::kFeatureNotSupported, "{}, and evaluating its default {} in a load is not supported",
+                        problem, default_value.expression);
+  }
+}
+
+Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const Table>& table,
+                              const BindingOptions& options) {
+  const ReadOptions& read_options = options.read_options;
+  const bool is_json = file.syntax.format == FileFormat::kJsonLines;
+  RowLayout layout{.table = table,
+                   .value_format = read_options.value_format,
+                   .empty_record_policy =
+                       is_json || file.parquet_rows ? EmptyRecordPolicy::kSkipNone : read_options.empty_record_policy,
+                   .requires_all_fields = options.mode == LoadMode::kUpdate};
+  SIDEDB_ASSIGN(layout.field_names, list_field_names(file, *table, read_options));
+  SIDEDB_ASSIGN(const FieldIndexes fields, match_field_names(file, *table, layout.field_names, read_options));
+  for (uint32_t i = 0; i < layout.field_names.size(); ++i) {
+    if (layout.field_names[i].empty() && std::ranges::count(read_options.ignored_columns, "") == 0)
+      layout.unnamed_fields.push_back(i);
+  }
+  if (options.mode == LoadMode::kUpdate || options.mode == LoadMode::kDelete) {
+    SIDEDB_ASSIGN(Table projected, project_table(*table, fields, options.mode));
+    layout.table = std::make_shared<Table>(std::move(projected));
+  }
+  for (const Column& column : layout.table->columns) {
+    ColumnSource& source = layout.sources.emplace_back();
+    if (fields.contains(column.id)) {
+      source.field_index = fields.at(column.id);
+      continue;
+    }
+    SIDEDB_ASSIGN(source, bind_missing_column(file, column, options));
+    if (is_json && read_options.columns.empty() && column.default_value.kind == DefaultKind::kNone) {
+      source.field_index = layout.field_names.size();  // a later record may have the key
+      layout.field_names.push_back(column.name);
+    }
+  }
+  return layout;
+}
+
+}  // namespace
+
+Result<RowLayout> bind_header(const InputFile& file, const std::shared_ptr<const Table>& table,
+                              const BindingOptions& options) {
+  Result<RowLayout> layout = bind_fields(file, table, options);
+  if (!layout) return add_location(layout.get_error(), format_header_location(file));
+  return layout;
+}
+
+std::vector<TypeId> list_field_types(const InputFile& file, const RowLayout& layout) {
+  std::vector<TypeId> types(layout.field_names.size());
+  for (const uint32_t index : layout.unnamed_fields) types[index] = TypeId::kText;
+  for (size_t i = 0; i < layout.sources.size(); ++i) {
+    if (const std::optional<uint32_t>& index = layout.sources[i].field_index) {
+      types[*index] = layout.table->columns[i].type.id;
+    }
+  }
+  types.resize(file.header.size());
+  return types;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,1 @@
+sidedb_add_library(cluster_admin sidedb_log_client sidedb_placement)

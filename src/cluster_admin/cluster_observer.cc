@@ -1,0 +1,122 @@
+#include "cluster_admin/cluster_observer.h"
+
+#include "runtime/rpc.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kResponseTimeout = 1s;
+constexpr Duration kLogTimeout = 2s;
+constexpr size_t kMaximumCountAttempts = 3;
+
+template <typename Request>
+Task<Result<typename Request::Response>> call_node(const NodeConfig& node, Request request) {
+  RpcChannel channel(node.get_rpc_address());
+  co_return co_await channel.call(request, kResponseTimeout);
+}
+
+template <typename Request, typename Response = Result<typename Request::Response>>
+Task<std::map<NodeName, Response>> call_nodes(const std::vector<NodeConfig>& nodes, Request request) {
+  std::vector<Task<Response>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeConfig& node : nodes) calls.push_back(call_node(node, request));
+  std::vector<Response> responses = co_await wait_for_all(std::move(calls));
+  std::map<NodeName, Response> responses_by_node;
+  for (size_t i = 0; i < nodes.size(); ++i) responses_by_node.emplace(nodes[i].name, std::move(responses[i]));
+  co_return responses_by_node;
+}
+
+// Omits the nodes that do not answer or that refuse.
+template <typename Request, typename Response = typename Request::Response>
+Task<std::map<NodeName, Response>> collect_answers(const std::vector<NodeConfig>& nodes, Request request) {
+  auto responses = co_await call_nodes(nodes, request);
+  std::map<NodeName, Response> answers;
+  for (auto& [name, response] : responses) {
+    if (response) answers.emplace(name, *std::move(response));
+  }
+  co_return answers;
+}
+
+std::vector<NodeConfig> list_responsive_page_servers(const ClusterSummary& summary) {
+  std::vector<NodeConfig> servers;
+  std::ranges::copy_if(summary.nodes, std::back_inserter(servers), [&](const NodeConfig& node) {
+    return node.role == Role::kPageServer && summary.statuses.at(node.name);
+  });
+  return servers;
+}
+
+// A shard that is split or moved between the reports and their evaluation can seem to lack a replica, so it then counts
+// again.
+Task<Result<PlacementSummary>> count_shards(const ClusterSummary& summary, LogReader& log_reader) {
+  SIDEDB_CO_ASSIGN(PlacementSummary placement,
+                   co_await log_reader.summarize_placement(summary.commit_lsn, {}, kLogTimeout));
+  const std::vector<NodeConfig> page_servers = list_responsive_page_servers(summary);
+  for (size_t attempt = 0; attempt < kMaximumCountAttempts; ++attempt) {
+    const Lsn catalog_lsn = placement.catalog_lsn;
+    auto servers = co_await collect_answers(page_servers, ListIncompleteReplicas{catalog_lsn});
+    Lsn report_lsn = catalog_lsn;
+    for (const auto& [name, server] : servers) report_lsn = std::max(report_lsn, server.applied_lsn);
+    SIDEDB_CO_ASSIGN(placement, co_await log_reader.summarize_placement(report_lsn, std::move(servers), kLogTimeout));
+    if (placement.under_replicated_shard_count == 0 || placement.catalog_lsn == catalog_lsn) break;
+  }
+  const DroppedReplicasByServer dropped_replicas = co_await poll_dropped_replicas(page_servers, placement.catalog_lsn);
+  placement.under_replicated_shard_count +=
+      count_under_replicated_dropped_shards(dropped_replicas, placement.catalog_lsn);
+  co_return placement;
+}
+
+// Makes summary.nodes the current members, and polls those that have no status yet.
+Task<> poll_members(const ClusterConfig& cluster, ClusterSummary& summary) {
+  summary.nodes.clear();
+  std::vector<NodeConfig> new_nodes;
+  for (const NodeConfig* node : cluster.list_nodes()) {
+    summary.nodes.push_back(*node);
+    if (!summary.statuses.contains(node->name)) new_nodes.push_back(*node);
+  }
+  std::erase_if(summary.statuses,
+                [&](const auto& entry) { return cluster.get_state(entry.first) == MemberState::kRemoved; });
+  summary.statuses.merge(co_await poll_node_statuses(new_nodes));
+}
+
+}  // namespace
+
+Task<NodeStatuses> poll_node_statuses(const std::vector<NodeConfig>& nodes) {
+  return call_nodes(nodes, GetNodeStatus{});
+}
+
+Task<std::map<NodeName, ProcessUsage>> poll_process_usage(const std::vector<NodeConfig>& nodes) {
+  return collect_answers(nodes, GetProcessUsage{});
+}
+
+Task<DroppedReplicasByServer> poll_dropped_replicas(const std::vector<NodeConfig>& servers, Lsn minimum_lsn) {
+  return collect_answers(servers, ListDroppedReplicas{minimum_lsn});
+}
+
+Task<ClusterSummary> summarize_cluster(const ClusterConfig& cluster, LogReader& log_reader) {
+  ClusterSummary summary;
+  co_await poll_members(cluster, summary);
+  for (const auto& [name, status] : summary.statuses) {
+    if (status) summary.commit_lsn = std::max(summary.commit_lsn, Lsn(status->get_metric("commit_lsn")));
+  }
+  const Status log_status = co_await log_reader.refresh_members(summary.commit_lsn, kLogTimeout);
+  co_await poll_members(cluster, summary);
+  for (const NodeConfig& node : summary.nodes) {
+    const Result<NodeStatus>& status = summary.statuses.at(node.name);
+    if (!status) continue;
+    if (node.role == Role::kLogNode) summary.end_lsn = std::max(summary.end_lsn, Lsn(status->get_metric("flush_lsn")));
+    if (node.role == Role::kPageServer) {
+      summary.stored_bytes += status->get_metric("stored_bytes");
+      summary.staged_bytes += status->get_metric("staged_bytes");
+    }
+  }
+  if (!log_status) co_return summary;
+  if (Result<PlacementSummary> placement = co_await count_shards(summary, log_reader)) {
+    summary.primary = placement->primary;
+    summary.shard_count = placement->shard_count;
+    summary.under_replicated_shard_count = placement->under_replicated_shard_count;
+    summary.replica_counts = std::move(placement->replica_counts);
+  }
+  co_return summary;
+}
+
+}  // namespace sidedb

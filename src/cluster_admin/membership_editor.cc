@@ -1,0 +1,188 @@
+#include "cluster_admin/membership_editor.h"
+
+#include <absl/strings/ascii.h>
+
+#include <set>
+
+#include "catalog/placement_summary.h"
+#include "cluster_admin/cluster_observer.h"
+#include "protocol/primary_messages.h"
+#include "runtime/node.h"
+
+namespace sidedb {
+namespace {
+
+constexpr Duration kAttemptTimeout = 2s;
+constexpr Duration kTotalTimeout = 10s;
+constexpr size_t kMaximumNameLength = 63;
+
+// A name becomes part of file names and of systemd unit names.
+Status check_name(const NodeName& name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("-_.").find(character) != std::string_view::npos;
+  };
+  if (!name.empty() && name.size() <= kMaximumNameLength && absl::ascii_isalnum(name.front()) &&
+      std::ranges::all_of(name, is_allowed)) {
+    return Ok{};
+  }
+  return make_error(ErrorCode::kInvalidParameterValue,
+                    "node name {:?} must start with a letter or digit, and have at most {} letters, digits, \"-\", "
+                    "\"_\" and \".\"",
+                    name, kMaximumNameLength);
+}
+
+size_t count_distinct_values(const std::vector<const NodeConfig*>& nodes, std::string NodeConfig::* field) {
+  std::set<std::string_view> values;
+  for (const NodeConfig* node : nodes) values.insert(node->*field);
+  return values.size();
+}
+
+Error make_refusal(std::string message, std::string hint) {
+  return {ErrorCode::kObjectNotInPrerequisiteState, std::move(message), "", std::move(hint)};
+}
+
+}  // namespace
+
+Task<Status> MembershipEditor::refresh_catalog() {
+  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await log_reader_->read_latest_lsn(kTotalTimeout));
+  SIDEDB_CO_ASSIGN(catalog_, co_await log_reader_->read_catalog(lsn, kTotalTimeout));
+  co_return Ok{};
+}
+
+Task<Status> MembershipEditor::add_node(NodeConfig node) {
+  SIDEDB_CO_TRY(co_await refresh_catalog());
+  const NodeConfig* existing = cluster_.find_node(node.name);
+  if (!existing) {
+    SIDEDB_CO_TRY(check_name(node.name));
+  } else if (existing->role != node.role || existing->get_rpc_address() != node.get_rpc_address()) {
+    co_return make_error(ErrorCode::kDuplicateObject, "the name {} belongs to the {} at {}", node.name,
+                         format_role(existing->role), existing->get_rpc_address());
+  }
+  SIDEDB_CO_TRY(check_address_is_unused(node));
+  co_return co_await propose_state(node, MemberState::kActive);
+}
+
+Task<Status> MembershipEditor::drain_node(NodeName name) {
+  SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await get_elastic_node(name));
+  SIDEDB_CO_TRY(check_node_is_dispensable(*node));
+  co_return co_await propose_state(*node, MemberState::kDraining);
+}
+
+Task<Result<std::string>> MembershipEditor::describe_remaining_work(NodeName name) {
+  SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await get_elastic_node(name));
+  if (std::string replicas = describe_replicas(*node); !replicas.empty()) co_return replicas;
+  co_return co_await describe_running_work(*node);
+}
+
+Task<Status> MembershipEditor::remove_node(NodeName name, bool interrupts_work) {
+  SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await get_elastic_node(name));
+  if (cluster_.get_state(name) == MemberState::kRemoved) co_return Ok{};
+  SIDEDB_CO_TRY(check_node_is_dispensable(*node));
+  if (const std::string replicas = describe_replicas(*node); !replicas.empty()) {
+    co_return make_refusal(fmt::format("{} {}; removing it would lose data or redundancy", name, replicas),
+                           "Run \"sidedb node drain\" first; it also works for a node that is down.");
+  }
+  if (!interrupts_work) {
+    if (const std::string work = co_await describe_running_work(*node); !work.empty()) {
+      co_return make_refusal(fmt::format("{} {}", name, work),
+                             "Run \"sidedb node drain\" first, or pass --force to interrupt that work.");
+    }
+  }
+  co_return co_await propose_state(*node, MemberState::kRemoved);
+}
+
+Task<Result<const NodeConfig*>> MembershipEditor::get_elastic_node(NodeName name) {
+  SIDEDB_CO_TRY(co_await refresh_catalog());
+  SIDEDB_CO_ASSIGN(const NodeConfig* node, cluster_.get_node(name));
+  SIDEDB_CO_TRY(check_role_is_elastic(node->role));
+  co_return node;
+}
+
+Status MembershipEditor::check_address_is_unused(const NodeConfig& node) const {
+  for (const NodeConfig* other : cluster_.list_nodes()) {
+    if (other->name == node.name || other->host != node.host) continue;
+    if (std::abs(other->port - node.port) < NodeConfig::kPortsPerNode) {
+      return make_error(ErrorCode::kDuplicateObject, "{} uses the {} ports from {}", other->name,
+                        NodeConfig::kPortsPerNode, other->get_rpc_address());
+    }
+    if (other->data_directory == node.data_directory) {
+      return make_error(ErrorCode::kDuplicateObject, "{} uses data directory {} on {}", other->name,
+                        node.data_directory, node.host);
+    }
+  }
+  return Ok{};
+}
+
+Status MembershipEditor::check_node_is_dispensable(const NodeConfig& node) const {
+  std::vector<const NodeConfig*> others = cluster_.list_active_nodes(node.role);
+  std::erase(others, &node);
+  const std::string hint = fmt::format("Add another {} first, with \"sidedb node add\".", format_role(node.role));
+  if (others.empty()) {
+    return make_refusal(fmt::format("{} is the last active {}", node.name, format_role(node.role)), hint);
+  }
+  if (node.role != Role::kPageServer || describe_replicas(node).empty()) return Ok{};
+
+  size_t replica_count = 0;
+  for (const auto& [id, map] : catalog_->maps) replica_count = std::max<size_t>(replica_count, map->replica_count);
+  std::vector<const NodeConfig*> servers = others;
+  servers.push_back(&node);
+  for (const auto& [field, unit] : {std::pair(&NodeConfig::name, "page servers"), std::pair(&NodeConfig::host, "hosts"),
+                                    std::pair(&NodeConfig::zone, "zones")}) {
+    const size_t remaining_count = count_distinct_values(others, field);
+    if (remaining_count >= std::min(replica_count, count_distinct_values(servers, field))) continue;
+    return make_refusal(fmt::format("without {}, the number of {} would be {}, but each shard has {} replicas",
+                                    node.name, unit, remaining_count, replica_count),
+                        hint);
+  }
+  return Ok{};
+}
+
+std::string MembershipEditor::describe_replicas(const NodeConfig& node) const {
+  const uint64_t replica_count = count_replicas_by_server(*catalog_)[node.name];
+  return replica_count == 0 ? "" : fmt::format("holds replicas of {} shards", replica_count);
+}
+
+Task<std::string> MembershipEditor::describe_running_work(const NodeConfig& node) {
+  if (node.role == Role::kLoader) {
+    const bool is_draining = cluster_.get_state(node.name) == MemberState::kDraining;
+    const auto member = catalog_->members->find(node.name);
+    for (const auto& [id, load] : catalog_->open_loads) {
+      if (is_draining && member != catalog_->members->end() && id.value > member->second->version.value) continue;
+      co_return fmt::format("may run tasks of the open load \"{}\"", load.begin.label);
+    }
+  }
+  // A node that is down runs nothing.
+  const Result<NodeStatus> status =
+      co_await channels_.get_channel(node.get_rpc_address()).call(GetNodeStatus{}, kAttemptTimeout);
+  if (!status) co_return "";
+  if (const uint64_t connection_count = status->get_metric("connections")) {
+    co_return fmt::format("has {} open sessions", connection_count);
+  }
+  if (const uint64_t replica_count = status->get_metric("replica_count")) {
+    const size_t redundant_count = co_await count_redundant_replicas(node);
+    if (replica_count > redundant_count) co_return "holds rows that open snapshots may read";
+  }
+  const uint64_t load_bytes = status->get_metric("staged_bytes") + status->get_metric("shuffle_memory_bytes") +
+                              status->get_metric("spill_file_bytes");
+  co_return load_bytes == 0 ? "" : fmt::format("holds {} bytes of an open load", load_bytes);
+}
+
+Task<size_t> MembershipEditor::count_redundant_replicas(const NodeConfig& node) {
+  std::vector<NodeConfig> servers = {node};
+  for (const NodeConfig* other : cluster_.list_active_nodes(Role::kPageServer)) {
+    if (other != &node) servers.push_back(*other);
+  }
+  DroppedReplicasByServer replicas = co_await poll_dropped_replicas(servers, catalog_->lsn);
+  const std::vector<DroppedReplica> own_replicas = std::exchange(replicas[node.name], {});
+  co_return count_redundant_dropped_replicas(own_replicas, replicas);
+}
+
+Task<Status> MembershipEditor::propose_state(const NodeConfig& node, MemberState state) {
+  const auto logged = catalog_->members->find(node.name);
+  PutMember change{logged == catalog_->members->end() ? make_member(node) : *logged->second};
+  change.member.state = state;
+  SIDEDB_CO_TRY(co_await primary_.call(ProposeChange{std::move(change)}, kAttemptTimeout, kTotalTimeout));
+  co_return Ok{};
+}
+
+}  // namespace sidedb

@@ -1,0 +1,1 @@
+sidedb_add_library(placement sidedb_catalog sidedb_runtime)
