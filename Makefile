@@ -76,6 +76,7 @@ sanitizer-test: sanitizer-build
 lint: configure
 	clang-format --dry-run --Werror $(CPP_FILES)
 	python scripts/check_conditional_await.py $(CPP_FILES)
+	python scripts/check_include_graph.py src
 	ruff check .
 	ruff format --check .
 	printf '%s\n' $(or $(FILES),$(filter %.cc,$(CPP_FILES))) | \
