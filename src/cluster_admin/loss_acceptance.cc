@@ -5,6 +5,7 @@
 #include "log_client/follower_state.h"
 #include "log_client/quorum.h"
 #include "protocol/recovery_messages.h"
+#include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
@@ -54,16 +55,15 @@ Task<Result<bool>> rewind_page_server(const NodeConfig& server, const NodeStatus
   const bool is_member = log.cluster_id ? state.may_belong_to_cluster(log.cluster_id) : !state.cluster_id;
   if (state.position <= log.end || !is_member) co_return false;
   RpcChannel channel(server.get_rpc_address());
-  for (;; co_await sleep_for(kRetryInterval)) {
-    const Status discarded = co_await channel.call(DiscardLostCommits{log.end}, kRequestTimeout);
-    if (discarded) co_return true;
-    Error error = discarded.get_error();
-    if (error.code == ErrorCode::kObjectNotInPrerequisiteState) {
-      error.message += "; start a log node that has a longer log, or empty that page server's directory";
-      co_return error;
-    }
-    if (get_monotonic_time() >= deadline) co_return error;
-  }
+  const auto is_retried = [](const Error& error) { return error.code != ErrorCode::kObjectNotInPrerequisiteState; };
+  const RetryPolicy policy{kRetryInterval, kRetryInterval, deadline - get_monotonic_time(), is_retried};
+  const Status discarded =
+      co_await retry_with_backoff(policy, [&] { return channel.call(DiscardLostCommits{log.end}, kRequestTimeout); });
+  if (discarded) co_return true;
+  Error error = discarded.get_error();
+  if (!is_retried(error))
+    error.message += "; start a log node that has a longer log, or empty that page server's directory";
+  co_return error;
 }
 
 }  // namespace

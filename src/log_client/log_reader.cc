@@ -1,6 +1,7 @@
 #include "log_client/log_reader.h"
 
 #include "log_client/cluster_identity.h"
+#include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
@@ -20,12 +21,10 @@ uint32_t convert_to_milliseconds(Duration duration) { return static_cast<uint32_
 template <typename Function>
 std::invoke_result_t<Function, Duration> retry_until_timeout(Duration timeout, Function make_attempt) {
   const TimePoint deadline = get_monotonic_time() + timeout;
-  for (;;) {
+  const auto is_retried = [](const Error& error) { return error.code != ErrorCode::kObjectNotInPrerequisiteState; };
+  for (Backoff backoff({kRetryInterval, kRetryInterval, timeout, is_retried});; co_await backoff.wait_for_retry()) {
     auto result = co_await make_attempt(std::clamp(deadline - get_monotonic_time(), kRetryInterval, kAttemptTimeout));
-    if (result || result.has_error(ErrorCode::kObjectNotInPrerequisiteState) || get_monotonic_time() >= deadline) {
-      co_return result;
-    }
-    co_await sleep_for(kRetryInterval);
+    if (!backoff.should_retry(result)) co_return result;
   }
 }
 

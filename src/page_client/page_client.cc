@@ -2,15 +2,14 @@
 
 #include <ranges>
 
+#include "common/error_reason.h"
 #include "page_client/replica_selector.h"
 #include "page_client/row_read_batcher.h"
+#include "runtime/retry.h"
 #include "runtime/synchronization.h"
 
 namespace sidedb {
 namespace {
-
-constexpr Duration kRetryTimeout = 30s;
-constexpr Duration kMaximumRetryDelay = 100ms;
 
 // One class of requests, with connections and latency statistics of its own.
 struct RequestClass {
@@ -26,7 +25,9 @@ bool is_transient(const Error& error) {
          error.code == ErrorCode::kIoError || error.code == ErrorCode::kInsufficientResources;
 }
 
-bool is_history_missing(const Error& error) { return error.detail == kMissingHistoryDetail; }
+constexpr RetryPolicy kRetryPolicy{1ms, 100ms, 30s, is_transient};
+
+bool is_history_missing(const Error& error) { return has_reason(error, kHistoryMissing); }
 
 // Of the errors of several servers, the one with the greatest rank tells the most.
 int rank_error(const Error& error) {
@@ -214,7 +215,7 @@ class RoutingPageClient final : public PageClient {
   struct Attempts {
     Notifier attempt_ended;
     size_t pending_count = 0;
-    size_t missing_history_count = 0;  // of answers with kMissingHistoryDetail
+    size_t missing_history_count = 0;  // of answers with kHistoryMissing
     std::optional<ResultOf<Request>> best_result;
 
     // A load that one replica has discarded is closed, so no other needs to be asked.
@@ -277,10 +278,8 @@ class RoutingPageClient final : public PageClient {
   template <typename Attempt, typename AttemptTask = std::invoke_result_t<Attempt, const Error*>>
   static AttemptTask retry_transient_errors(Attempt attempt) {
     auto result = co_await attempt(nullptr);
-    const TimePoint deadline = get_monotonic_time() + kRetryTimeout;
-    for (Duration delay = 1ms; !result && is_transient(result.get_error()) && get_monotonic_time() < deadline;
-         delay = std::min(2 * delay, kMaximumRetryDelay)) {
-      co_await sleep_for(delay);
+    for (Backoff backoff(kRetryPolicy); backoff.should_retry(result);) {
+      co_await backoff.wait_for_retry();
       const Error error = result.get_error();
       result = co_await attempt(&error);
     }

@@ -4,6 +4,7 @@
 
 #include "catalog/log_record.h"
 #include "page_server/replica_placement.h"
+#include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
@@ -38,11 +39,9 @@ Task<> LogApplier::follow_log() {
 Task<> LogApplier::detect_catch_up() {
   const uint64_t catch_up_number = ++catch_up_count_;
   checkpointer_.set_caught_up(false);
-  Result<Lsn> latest_lsn = co_await log_reader_->read_latest_lsn(kLogRequestTimeout);
-  while (!latest_lsn) {
-    co_await sleep_for(kRetryDelay);
-    latest_lsn = co_await log_reader_->read_latest_lsn(kLogRequestTimeout);
-  }
+  const Result<Lsn> latest_lsn =
+      co_await retry_with_backoff({kRetryDelay, kRetryDelay, std::nullopt, is_any_error},
+                                  [this] { return log_reader_->read_latest_lsn(kLogRequestTimeout); });
   while (!co_await store_.wait_until_applied(*latest_lsn, 10s)) {
     spdlog::info("applied LSN {} of {}", store_.get_applied_lsn(), *latest_lsn);
   }

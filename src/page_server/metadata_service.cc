@@ -1,5 +1,7 @@
 #include "page_server/metadata_service.h"
 
+#include "common/error_reason.h"
+
 #include "storage/shared_symbols.h"
 
 namespace sidedb {
@@ -19,9 +21,9 @@ Task<Result<CatalogUpdate>> MetadataService::get_catalog_at(GetCatalogAt request
   Result<CatalogUpdate> update = store_.get_catalog_history().make_update(request.known_lsn, request.lsn);
   if (update || request.lsn < store_.get_history_horizon()) co_return update;
   // The catalog was not collected: this server skipped that part of the log, and another may still have it.
-  co_return Error{ErrorCode::kWrongServer,
-                  fmt::format("page server {} has no catalog at LSN {}", store_.get_config().name, request.lsn),
-                  std::string(kMissingHistoryDetail)};
+  co_return add_reason(make_error(ErrorCode::kWrongServer, "page server {} has no catalog at LSN {}",
+                                  store_.get_config().name, request.lsn),
+                       kHistoryMissing);
 }
 
 Task<Result<ServerReport>> MetadataService::get_server_report(GetServerReport request) {

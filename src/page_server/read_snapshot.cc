@@ -1,5 +1,6 @@
 #include "page_server/read_snapshot.h"
 
+#include "common/error_reason.h"
 #include "protocol/page_server_messages.h"
 
 namespace sidedb {
@@ -18,8 +19,7 @@ Result<const ShardView*> ReadSnapshot::check_replica(const Replica* replica, Map
     }
     Error error =
         make_error(ErrorCode::kWrongServer, "page server {} has no complete replica of the key in map {}", server, map);
-    if (is_dropped) error.detail = kMissingHistoryDetail;
-    return error;
+    return is_dropped ? add_reason(std::move(error), kHistoryMissing) : error;
   }
   if (replica->drop_lsn && lsn >= replica->drop_lsn) {
     return make_error(ErrorCode::kUndefinedTable, "map {} was dropped at LSN {}", map, replica->drop_lsn);

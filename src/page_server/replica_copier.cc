@@ -1,5 +1,7 @@
 #include "page_server/replica_copier.h"
 
+#include "runtime/retry.h"
+
 #include <spdlog/spdlog.h>
 
 #include <bit>
@@ -83,7 +85,7 @@ bool ReplicaCopier::needs_copy(const Replica& replica) const {
 
 Task<> ReplicaCopier::restore_replica(ShardId shard) {
   FetchedSegments fetched;
-  Duration retry_delay = kMinimumRetryDelay;
+  Backoff backoff({kMinimumRetryDelay, kMaximumRetryDelay});
   for (uint64_t attempt = 1; const ReplicaPointer replica = find_incomplete_replica(shard); ++attempt) {
     const std::vector<const NodeConfig*> peers = list_peers(*replica);
     Status status = make_error(ErrorCode::kUnavailable, "no other page server has the shard");
@@ -98,8 +100,7 @@ Task<> ReplicaCopier::restore_replica(ShardId shard) {
       status = co_await repair_replica(shard, fetched);
       if (!status) spdlog::warn("cannot repair the corrupt key ranges of shard {}: {}", shard, status.get_error());
     }
-    co_await sleep_for(retry_delay);
-    retry_delay = std::min(2 * retry_delay, kMaximumRetryDelay);
+    co_await backoff.wait_for_retry();
   }
   for (const auto& [peer_file_name, segment] : fetched) checkpointer_.track_file(get_file_name(*segment));
   active_shards_.erase(shard);

@@ -21,10 +21,6 @@ struct ReadPosition {
   Lsn not_modified_since;
 };
 
-// The detail of kWrongServer for history that no shard map locates: a dropped map, or an earlier catalog. Any other
-// server may have it. If every server gives this answer, it is gone.
-constexpr std::string_view kMissingHistoryDetail = "The page server does not have this part of the history.";
-
 // ---- On the RPC address ----
 
 struct RowRead {

@@ -1,6 +1,7 @@
 // Calls whichever of several nodes currently holds a role, such as the primary or the active controller.
 #pragma once
 
+#include "runtime/retry.h"
 #include "runtime/rpc.h"
 
 namespace sidedb {
@@ -15,22 +16,26 @@ class FailoverChannel {
   template <typename Request>
   Task<Result<typename Request::Response>> call(Request request, Duration attempt_timeout, Duration total_timeout) {
     if (candidates_.empty()) co_return make_error(ErrorCode::kUnavailable, "no node serves {}", Request::kMethod);
-    const TimePoint deadline = get_monotonic_time() + total_timeout;
+    Backoff backoff({kInitialRoundDelay, kMaximumRoundDelay, total_timeout, is_failover_error});
     for (size_t attempt = 1;; ++attempt) {
       const size_t index = current_index_;
       auto result =
           co_await channels_.get_channel(candidates_[index]->get_rpc_address()).call(request, attempt_timeout);
-      if (!result.has_error(ErrorCode::kNotPrimary) && !result.has_error(ErrorCode::kUnavailable) &&
-          !result.has_error(ErrorCode::kTimeout)) {
-        co_return result;
-      }
-      current_index_ = (index + 1) % candidates_.size();
-      if (get_monotonic_time() >= deadline) co_return result;
-      if (attempt % candidates_.size() == 0) co_await sleep_for(50ms);
+      if (!result && is_failover_error(result.get_error())) current_index_ = (index + 1) % candidates_.size();
+      if (!backoff.should_retry(result)) co_return result;
+      if (attempt % candidates_.size() == 0) co_await backoff.wait_for_retry();
     }
   }
 
  private:
+  static constexpr Duration kInitialRoundDelay = 25ms;
+  static constexpr Duration kMaximumRoundDelay = 50ms;
+
+  static bool is_failover_error(const Error& error) {
+    return error.code == ErrorCode::kNotPrimary || error.code == ErrorCode::kUnavailable ||
+           error.code == ErrorCode::kTimeout;
+  }
+
   std::vector<const NodeConfig*> candidates_;
   size_t current_index_ = 0;
   RpcChannelPool channels_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "runtime/retry.h"
 #include "scan/scan_metrics.h"
 
 namespace sidedb {
@@ -27,7 +28,7 @@ Task<> BackendPool::probe_members() {
 }
 
 Task<BackendPool::Reservation> BackendPool::reserve_backend(Duration timeout) {
-  const TimePoint deadline = get_monotonic_time() + timeout;
+  Backoff backoff({kRetryInterval, kRetryInterval, timeout});
   while (true) {
     if (Backend* backend = find_least_busy_backend()) {
       ++backend->connection_count;
@@ -35,8 +36,8 @@ Task<BackendPool::Reservation> BackendPool::reserve_backend(Duration timeout) {
       co_await probe_backend(*backend);
       if (backend->is_serving) co_return reservation;
     } else {
-      if (get_monotonic_time() >= deadline) co_return nullptr;
-      co_await sleep_for(kRetryInterval);
+      if (backoff.has_expired()) co_return nullptr;
+      co_await backoff.wait_for_retry();
     }
   }
 }

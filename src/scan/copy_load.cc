@@ -1,6 +1,7 @@
 #include "scan/copy_load.h"
 
 #include "catalog/relation_privileges.h"
+#include "common/error_reason.h"
 #include "records/copy_text.h"
 #include "sql/copy/copy_reader.h"
 #include "sql/parser/quoting.h"
@@ -50,8 +51,10 @@ PrivilegeSet get_required_privileges(const LoadOptions& options) {
   return options.policy == ConflictPolicy::kFail ? kInsertPrivilege : kInsertPrivilege | kUpdatePrivilege;
 }
 
+// The hints of these errors name options of `sidedb load`.
 Error replace_command_line_hint(Error error) {
-  if (error.hint.find("--") == std::string::npos) return error;
+  const bool is_input_error = is_data_exception(error.code) || error.code == ErrorCode::kUndefinedColumn;
+  if (error.hint.empty() || (!is_input_error && error.code != ErrorCode::kUniqueViolation)) return error;
   error.hint.clear();
   if (error.code == ErrorCode::kUniqueViolation) {
     error.hint = fmt::format("{} decides about keys that the table has, and {} about repeated ones.", kPolicySetting,

@@ -6,6 +6,7 @@
 
 #include "bulk_load/driver/conflict_check.h"
 #include "bulk_load/driver/constraint_stage.h"
+#include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
@@ -25,7 +26,7 @@ class PublishStage {
       : context_(context), clients_(context.resources.clients), build_stage_(build_stage) {}
 
   Task<Result<LoadResult>> run() {
-    while (true) {
+    for (Backoff backoff({kRetryInterval, kRetryInterval});; co_await backoff.wait_for_retry()) {
       SIDEDB_CO_ASSIGN(manifest_, co_await build_stage_.run());
       const Result<LoadResult> result = co_await try_to_publish();
       if (result) co_return result;
@@ -38,7 +39,6 @@ class PublishStage {
       }
       if (unavailable_since_ && get_monotonic_time() > *unavailable_since_ + kUnavailabilityTimeout) co_return error;
       context_.progress.delay_reason = error.message;
-      co_await sleep_for(kRetryInterval);
     }
   }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/page_server_messages.h"
+#include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
@@ -11,16 +12,12 @@ namespace {
 constexpr size_t kPartsInFlight = 2;
 // Page servers pace uploads, so a part may wait behind those of every other loader.
 constexpr Duration kUploadTimeout = 15s;
-constexpr Duration kMaximumRetryDelay = 200ms;
+constexpr RetryPolicy kFullQueuePolicy{
+    5ms, 200ms, kUploadTimeout, [](const Error& error) { return error.code == ErrorCode::kInsufficientResources; }};
 
 // Repeats the part while the server's queue is full.
 Task<Status> upload_part(RpcChannel& channel, UploadPart request) {
-  const TimePoint deadline = get_monotonic_time() + kUploadTimeout;
-  for (Duration delay = 5ms;; delay = std::min(2 * delay, kMaximumRetryDelay)) {
-    Status status = co_await channel.call(request, kUploadTimeout);
-    if (!status.has_error(ErrorCode::kInsufficientResources) || get_monotonic_time() >= deadline) co_return status;
-    co_await sleep_for(delay);
-  }
+  co_return co_await retry_with_backoff(kFullQueuePolicy, [&] { return channel.call(request, kUploadTimeout); });
 }
 
 Task<Status> upload_to_server(const ClusterConfig& cluster, RpcChannelPool& channels, LoadId load,

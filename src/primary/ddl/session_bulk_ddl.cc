@@ -4,6 +4,7 @@
 
 #include "primary/ddl/bulk_ddl_client.h"
 #include "primary/session.h"
+#include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 constexpr size_t kMaximumSmallTableRows = 20'000;
 constexpr size_t kMaximumSmallTableBytes = size_t{16} << 20;
 constexpr size_t kProbeBatchRows = 2048;
-constexpr Duration kDropRetryInterval = 1s;
+constexpr RetryPolicy kDropRetryPolicy{500ms, 2s};
 
 // Afterwards no transaction uses the map of index.
 Task<Status> remove_pending_index(Session& session, MapId table, MapId index) {
@@ -43,11 +44,10 @@ Task<Status> try_drop_staging_table(SharedState& shared, LoopState& loop, MapId 
 }
 
 Task<> drop_staging_table(SharedState& shared, LoopState& loop, MapId staging_table) {
-  while (true) {
+  for (Backoff backoff(kDropRetryPolicy);; co_await backoff.wait_for_retry()) {
     const Status status = co_await try_drop_staging_table(shared, loop, staging_table);
     if (status) co_return;
     spdlog::warn("dropping staging table {} failed and will be repeated: {}", staging_table, status.get_error());
-    co_await sleep_for(kDropRetryInterval);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "primary/rows/write_set.h"
 
+#include "common/error_reason.h"
 #include "runtime/detachable_section.h"
 
 namespace sidedb {
@@ -29,7 +30,7 @@ Status WriteSet::add_write(MapState& map, std::string_view key, RowPointer row) 
     Error error = make_error(ErrorCode::kProgramLimitExceeded, "transaction writes more than the limit of {} bytes",
                              kMaximumMutationBytes);
     error.hint = "Use several transactions, or \"sidedb load\".";
-    return error;
+    return add_reason(std::move(error), kTransactionTooLarge);
   }
   VersionMap* versions = find_map_writes(map.get_id());
   if (versions == nullptr)

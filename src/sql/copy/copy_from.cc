@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "common/error_reason.h"
 #include "sql/access/access_checks.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/copy/copy_reader.h"
@@ -87,15 +88,15 @@ class CopySource {
   Status check_transaction_size() const {
     const uint64_t limit_bytes = kTransactionMemoryFactor * session_.settings.memory_bytes;
     if (session_.engine.get_transaction_bytes() <= limit_bytes) return Ok{};
-    return make_error(ErrorCode::kProgramLimitExceeded,
-                      "transaction with COPY holds more than {} bytes ({} times memory_bytes) of the primary",
-                      limit_bytes, kTransactionMemoryFactor);
+    return add_reason(
+        make_error(ErrorCode::kProgramLimitExceeded,
+                   "transaction with COPY holds more than {} bytes ({} times memory_bytes) of the primary", limit_bytes,
+                   kTransactionMemoryFactor),
+        kTransactionTooLarge);
   }
 
   static Error add_bulk_hint(Error error) {
-    const bool is_too_large =
-        error.code == ErrorCode::kProgramLimitExceeded && error.message.starts_with("transaction");
-    if (is_too_large || error.code == ErrorCode::kOutOfMemory) {
+    if (has_reason(error, kTransactionTooLarge) || error.code == ErrorCode::kOutOfMemory) {
       error.message += "; run this COPY on the scan endpoint, where it is a bulk load";
       error.hint = R"("sidedb status" prints the scan endpoint's URL. "sidedb load" loads files.)";
     }
