@@ -35,6 +35,7 @@ struct Settings {
 
   // Primary.
   uint64_t statement_row_budget = 100'000;
+  uint64_t slow_transaction_ms = 1000;    // a slower one is logged with its time by cause; 0 logs none
   uint64_t latency_target_percent = 125;  // the accepted p95 during bulk work, relative to the unloaded one
   uint64_t publish_warmup_ms = 5'000;     // before a publish, cached keys are checked against the load for this long
   uint64_t publish_timeout_ms = 10'000;   // after it, a publish that transactions still block is kLockNotAvailable

@@ -50,8 +50,7 @@ void BulkGovernor::add_nodes(const ClusterConfig& cluster) {
   for (const NodeConfig* member : cluster.list_nodes()) {
     const NodeConfig& node = *member;
     Machine& machine = machines_[node.host];
-    machine.serves_transactions |=
-        node.role != Role::kLoader && node.role != Role::kScanWorker && node.role != Role::kController;
+    machine.serves_transactions |= serves_transactions(node.role);
     machine_of_node_[node.name] = &machine;
   }
 }
@@ -103,7 +102,7 @@ void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now)
         std::max({greatest_demand, add_up_classes(machine.add_up_demands()),
                   add_up_classes(machine.add_up_demands(&NodeDemand::disk_demands)) * machine.core_count});
   }
-  budget_.run_tick({latencies.requests, latencies.commits}, greatest_demand);
+  budget_.run_tick({latencies.transactions, latencies.commits}, greatest_demand);
   if (std::isfinite(budget_.get_thread_count())) network_budget_.run_tick(budget_.get_last_step(), greatest_traffic);
   for (QueueDelay& delay : queue_delays_) {
     delay = {delay.job_count * kQueueDelayDecay, delay.microseconds * kQueueDelayDecay};

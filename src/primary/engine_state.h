@@ -57,6 +57,8 @@ struct LoopState {
   RowFetcher fetcher;
   RowAccess rows;
   RangeReader ranges;
+  TailSelector tail;
+  TimePoint next_slow_message_time;
   std::string record_buffer;  // for building a commit record; never in use across a suspension
 };
 

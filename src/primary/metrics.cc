@@ -29,6 +29,11 @@ Duration LatencyHistogram::get_upper_bound(size_t bucket) {
   return std::chrono::microseconds(((bucket - (shift << kMantissaBits) + 1) << shift) - 1);
 }
 
+void LoopMetrics::add_slow_transaction(const TransactionDelays& delays) {
+  slow_transactions.add();
+  for (size_t i = 0; i < kDelayCauseCount; ++i) slow_microseconds[i].add(delays.durations[i] / 1us);
+}
+
 void LoopMetrics::add_to_metrics(MetricValues& metrics) const {
   metrics["transactions"] += transactions.get_value();
   metrics["committed_transactions"] += committed_transactions.get_value();
@@ -40,6 +45,10 @@ void LoopMetrics::add_to_metrics(MetricValues& metrics) const {
   metrics["publish_probes"] += publish_probes.get_value();
   metrics["warmed_keys"] += warmed_keys.get_value();
   metrics["publish_delayed_transactions"] += publish_delayed_transactions.get_value();
+  metrics["slow_transactions"] += slow_transactions.get_value();
+  for (size_t i = 0; i < kDelayCauseCount; ++i) {
+    metrics[fmt::format("slow_{}_us", kDelayCauseNames[i])] += slow_microseconds[i].get_value();
+  }
   commit_latency.add_to_metrics("commit_latency_us_le_", metrics);
 }
 

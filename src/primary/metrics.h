@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/environment.h"
+#include "primary/delay_trace.h"
 
 namespace sidedb {
 
@@ -42,7 +42,7 @@ class LatencyHistogram {
 
 // The totals of all loops.
 struct ForegroundLatencies {
-  LatencyCounts requests;
+  LatencyCounts transactions;
   LatencyCounts commits;
 };
 
@@ -58,8 +58,12 @@ struct LoopMetrics {
   Counter warmed_keys;
   Counter publish_delayed_transactions;
   LatencyHistogram commit_latency;
-  LatencyHistogram request_latency;  // from the first statement of a round trip until its replies may be sent
+  LatencyHistogram transaction_latency;  // until the last reply may be sent, without the waits for the client
+  // The slowest 1% of transactions, and the sums of their times, indexed by DelayCause.
+  Counter slow_transactions;
+  std::array<Counter, kDelayCauseCount> slow_microseconds;
 
+  void add_slow_transaction(const TransactionDelays& delays);
   void add_to_metrics(MetricValues& metrics) const;
 };
 

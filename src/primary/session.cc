@@ -1,5 +1,7 @@
 #include "primary/session.h"
 
+#include <spdlog/spdlog.h>
+
 #include "catalog/log_record.h"
 #include "primary/ddl/session_bulk_ddl.h"
 #include "primary/part_writer.h"
@@ -24,6 +26,7 @@ constexpr uint64_t kReadSetMemoryDivisor = 16;  // of memory_bytes
 constexpr uint64_t kLargeTransactionBytes = uint64_t{512} << 10;
 constexpr size_t kLocksPerStep = 256;
 constexpr Duration kPacingPeriod = 1ms;
+constexpr Duration kSlowMessageInterval = 1s;  // for each loop
 
 TableLockMode get_lock_mode(const AdvisoryLock& lock) {
   return lock.is_shared ? TableLockMode::kShare : TableLockMode::kAccessExclusive;
@@ -63,7 +66,7 @@ void Session::set_isolation_level(IsolationLevel level) {
 }
 
 void Session::begin_statement() {
-  if (!request_start_time_) request_start_time_ = get_monotonic_time();
+  owner_.get_trace().set_cause(DelayCause::kExecution, get_monotonic_time());
   has_unconfirmed_statement_ = true;
   if (snapshot_ && has_transaction_snapshot(isolation_level_)) return;
   if (views_ && views_->has_open_view()) {
@@ -94,6 +97,7 @@ Task<Status> Session::commit() {
   Status status = Ok{};
   if (transaction_.writes || catalog_.has_changes()) {
     const TimePoint start_time = get_monotonic_time();
+    owner_.get_trace().set_cause(DelayCause::kExecution, start_time);
     if (is_log_backlogged()) status = co_await wait_for_log_backlog();
     if (status && (reads_ || reserved_bytes_ > kLargeTransactionBytes || needs_parts())) {
       status = co_await append_commit_record_in_steps();
@@ -184,6 +188,7 @@ bool Session::needs_parts() const {
 }
 
 Task<Status> Session::wait_for_log_backlog() {
+  const TracedWait wait(owner_.get_trace(), DelayCause::kLog);
   while (is_log_backlogged()) {
     SIDEDB_CO_TRY(owner_.check_interrupt());
     co_await owner_.wait_for_notification(2ms);
@@ -290,12 +295,14 @@ Task<Status> Session::wait_until_durable() {
   transaction_.observe_lsn(catalog_.get_schema_lsn());
   // A round trip would prolong the row locks, so a transaction that has some is confirmed when it ends.
   const bool needs_quorum = has_unconfirmed_statement_ && transaction_.row_locks.empty();
+  DelayTrace& trace = owner_.get_trace();
+  if (trace.is_started()) trace.set_cause(DelayCause::kLog, get_monotonic_time());
   SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(
       transaction_.observed_lsn, needs_quorum ? PrimaryProof::kQuorum : PrimaryProof::kLease));
   if (needs_quorum) has_unconfirmed_statement_ = false;
   const TimePoint now = get_monotonic_time();
-  if (request_start_time_) loop_.metrics.request_latency.record_latency(now - *request_start_time_);
-  request_start_time_.reset();
+  if (trace.is_started() && is_in_transaction_) trace.set_cause(DelayCause::kClient, now);
+  if (trace.is_started() && !is_in_transaction_) record_delays(trace.finish(now), now);
   for (const TimePoint start_time : unconfirmed_commit_times_) {
     loop_.metrics.commit_latency.record_latency(now - start_time);
   }
@@ -303,8 +310,19 @@ Task<Status> Session::wait_until_durable() {
   co_return Ok{};
 }
 
+void Session::record_delays(const TransactionDelays& delays, TimePoint now) {
+  const Duration server_time = delays.get_server_time();
+  loop_.metrics.transaction_latency.record_latency(server_time);
+  if (loop_.tail.select_latency(server_time)) loop_.metrics.add_slow_transaction(delays);
+  const uint64_t threshold_ms = shared_.settings.slow_transaction_ms;
+  if (threshold_ms == 0 || server_time < threshold_ms * 1ms || now < loop_.next_slow_message_time) return;
+  loop_.next_slow_message_time = now + kSlowMessageInterval;
+  spdlog::warn("slow transaction of session {}: {}", owner_.get_session_number(), delays.format_causes());
+}
+
 Task<Status> Session::lock_table(MapId table, TableLockMode mode, LockWaitPolicy policy) {
   if (is_weak_mode(mode) && shared_.table_locks.try_acquire_weak(owner_, table, mode)) co_return Ok{};
+  const TracedWait wait(owner_.get_trace(), DelayCause::kTableLock);
   SIDEDB_CO_ASSIGN(const bool is_acquired, co_await locks_.acquire_lock(table, mode, LockScope::kTransaction, policy));
   if (!is_acquired) co_return make_error(ErrorCode::kLockNotAvailable, "could not obtain lock on relation");
   // A statement that took its snapshot before the lock must see what the previous holder committed.
@@ -328,7 +346,8 @@ Status Session::change_catalog(CatalogChange change) {
 }
 
 Task<Result<bool>> Session::acquire_advisory_lock(AdvisoryLock lock, LockScope scope, LockWaitPolicy policy) {
-  return locks_.acquire_lock(lock.key, get_lock_mode(lock), scope, policy);
+  const TracedWait wait(owner_.get_trace(), DelayCause::kTableLock);
+  co_return co_await locks_.acquire_lock(lock.key, get_lock_mode(lock), scope, policy);
 }
 
 bool Session::release_advisory_lock(AdvisoryLock lock) {

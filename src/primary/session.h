@@ -117,6 +117,7 @@ class Session final : public EngineSession {
   Status finish_commit(const Result<Lsn>& lsn, const CatalogCommit& catalog_commit);
   void release_transaction_resources();
   void end_transaction();
+  void record_delays(const TransactionDelays& delays, TimePoint now);
 
   SharedState& shared_;
   LoopState& loop_;
@@ -134,8 +135,7 @@ class Session final : public EngineSession {
   MemoryQuota::Reservation memory_;
   uint64_t reserved_bytes_ = 0;
   bool is_in_transaction_ = false;
-  bool has_unconfirmed_statement_ = false;       // no majority of log nodes has answered since a statement began
-  std::optional<TimePoint> request_start_time_;  // of the first statement whose reply has not been sent
+  bool has_unconfirmed_statement_ = false;  // no majority of log nodes has answered since a statement began
   std::vector<TimePoint> unconfirmed_commit_times_;
   // For yield_to_transactions(): the start of the current period, and the loop's transaction count then.
   TimePoint pacing_start_time_;

@@ -147,7 +147,7 @@ ForegroundLatencies TransactionEngine::get_latencies() const {
   ForegroundLatencies latencies;
   const std::scoped_lock lock(components_->loops_mutex);
   for (const auto& [loop, state] : components_->loops) {
-    state->metrics.request_latency.add_to_counts(latencies.requests);
+    state->metrics.transaction_latency.add_to_counts(latencies.transactions);
     state->metrics.commit_latency.add_to_counts(latencies.commits);
   }
   return latencies;

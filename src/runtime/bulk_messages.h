@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/ids.h"
+#include "common/cluster_config.h"
 
 namespace sidedb {
 
@@ -16,6 +16,11 @@ enum class BulkClass : uint8_t { kRepair, kCompaction, kLoad, kScan };
 // Indexed by BulkClass.
 constexpr auto kBulkClassNames = std::to_array<std::string_view>({"repair", "compaction", "load", "scan"});
 constexpr size_t kBulkClassCount = kBulkClassNames.size();
+
+// Bulk work is limited only on the machines that have a node of such a role.
+inline bool serves_transactions(Role role) {
+  return role != Role::kLoader && role != Role::kScanWorker && role != Role::kController;
+}
 
 // A duty cycle is the fraction of the time in which a thread that has a job may run it. The minimum keeps requests
 // within their timeouts. Zero is allowed too, for the moments in which the primary measures its unloaded latency.

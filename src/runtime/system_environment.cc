@@ -16,6 +16,7 @@
 #include "runtime/epoll_event_loop.h"
 #include "runtime/memory_pressure.h"
 #include "runtime/node.h"
+#include "runtime/scheduler_statistics.h"
 #include "runtime/socket_network.h"
 #include "runtime/system_clock.h"
 #include "runtime/thread_priority.h"
@@ -156,8 +157,12 @@ class LinuxEnvironment final : public SystemEnvironment {
       return time.tv_sec * 1'000'000 + time.tv_usec;
     };
     return {count_microseconds(usage.ru_utime) + count_microseconds(usage.ru_stime),
-            static_cast<uint64_t>(usage.ru_maxrss) * 1024, usage.ru_inblock * kSectorBytes,
-            usage.ru_oublock * kSectorBytes, count_sent_bytes()};
+            static_cast<uint64_t>(usage.ru_maxrss) * 1024,
+            usage.ru_inblock * kSectorBytes,
+            usage.ru_oublock * kSectorBytes,
+            count_sent_bytes(),
+            static_cast<uint64_t>(read_foreground_cpu_usage().wait_time / 1us),
+            static_cast<uint64_t>(read_stolen_time() / 1us)};
   }
 
   uint64_t get_resident_bytes() override { return read_anonymous_resident_bytes(); }

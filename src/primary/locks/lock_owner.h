@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include "primary/delay_trace.h"
 #include "primary/locks/spinning_mutex.h"
 #include "runtime/synchronization.h"
 #include "sql/lock_modes.h"
@@ -59,6 +60,9 @@ class LockOwner {
   // The id of the current transaction if is_conflicting() holds for one of its weak locks, else zero.
   TransactionId find_weak_lock_holder(absl::FunctionRef<bool(const WeakTableLock&)> is_conflicting) const;
 
+  DelayTrace& get_trace() { return trace_; }
+  const DelayTrace& get_trace() const { return trace_; }
+
   void interrupt(Error error);
   void clear_interrupt();
   Status check_interrupt() const;
@@ -78,6 +82,7 @@ class LockOwner {
   std::atomic<Lsn> commit_lsn_;
   std::atomic<bool> is_interrupted_ = false;
   Notifier notifier_;
+  DelayTrace trace_;
 
   mutable SpinningMutex mutex_;
   Error interrupt_error_;

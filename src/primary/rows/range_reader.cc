@@ -145,6 +145,7 @@ Task<Result<RowBatch>> RangeReader::read_range(TransactionState& transaction, Ma
   if (row_limit == 0) co_return RowBatch{{}, std::move(range)};
   PendingRange read{range, direction, row_limit};
   if (auto page_read = begin_read(transaction, map, read, snapshot)) {
+    const TracedWait wait(transaction.owner->get_trace(), DelayCause::kMiss);
     SIDEDB_CO_ASSIGN(RangeReadResult stored, co_await await_interruptibly(transaction.owner, *std::move(page_read)));
     read.merge_stored_rows(std::move(stored));
   }
@@ -163,6 +164,7 @@ Task<Result<std::vector<RowBatch>>> RangeReader::read_ranges(TransactionState& t
     page_reads.push_back(*std::move(page_read));
     read_indexes.push_back(reads.size() - 1);
   }
+  const TracedWait wait(transaction.owner->get_trace(), DelayCause::kMiss);
   SIDEDB_CO_ASSIGN(auto results,
                    co_await await_interruptibly(transaction.owner, read_concurrently(std::move(page_reads))));
   for (size_t i = 0; i < results.size(); ++i) {

@@ -29,6 +29,23 @@ bool try_pass_guard(const LockOwnerPointer& owner, const MapState& map, std::str
   return !guard || publish->try_add_holder(owner, {*guard, map.get_id(), key});
 }
 
+// Returns when it is worth trying again.
+Task<Status> wait_for_publish(LockOwner& owner) {
+  SIDEDB_CO_TRY(owner.check_interrupt());
+  const TracedWait wait(owner.get_trace(), DelayCause::kPublish);
+  co_await owner.wait_for_notification(StagedPublish::kRetryInterval);
+  co_return Ok{};
+}
+
+// For a transaction that starts to wait for lock. With several holders, one of them decides.
+DelayCause find_wait_cause(const RowLock& lock, const LockOwner& waiter) {
+  DelayCause cause = DelayCause::kLockExecution;
+  lock.visit_holders([&](const RowLock::Holder& holder) {
+    if (holder.owner.get() != &waiter) cause = holder.owner->get_trace().get_waiter_cause();
+  });
+  return cause;
+}
+
 }  // namespace
 
 Task<Result<VisibleVersion>> RowAccess::read_version(TransactionState& transaction, MapState& map, std::string_view key,
@@ -82,6 +99,7 @@ Task<Result<VisibleVersion>> RowAccess::read_uncached(TransactionState& transact
   if (lookup.version) co_return *std::move(lookup.version);
   transaction.has_read_pages = true;
   metrics_.cache_misses.add();
+  const TracedWait wait(transaction.owner->get_trace(), DelayCause::kMiss);
   co_return co_await await_interruptibly(
       transaction.owner, fetcher_.read_stored_version(map.get_id(), std::string(key), snapshot, lookup.base_lsn));
 }
@@ -118,8 +136,7 @@ Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transacti
     metrics_.cache_hits.add();
   }
   while (mode == RowLockMode::kUpdate && !try_pass_guard(owner, map, key)) {
-    SIDEDB_CO_TRY(owner->check_interrupt());
-    co_await owner->wait_for_notification(StagedPublish::kRetryInterval);
+    SIDEDB_CO_TRY(co_await wait_for_publish(*owner));
   }
   if (map.is_index()) co_return VisibleVersion{};
   for (;; attempt.reset()) {
@@ -132,8 +149,7 @@ Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transacti
     if (attempt->fetch) {
       SIDEDB_CO_TRY(co_await RowFetcher::wait_for_fetch(attempt->fetch, *owner));
     } else {
-      SIDEDB_CO_TRY(owner->check_interrupt());
-      co_await owner->wait_for_notification(StagedPublish::kRetryInterval);
+      SIDEDB_CO_TRY(co_await wait_for_publish(*owner));
     }
   }
 }
@@ -175,6 +191,8 @@ Task<Status> RowAccess::wait_for_row_lock(TransactionState& transaction, RowLock
   metrics_.lock_waits.add();
   LockOwner& owner = *transaction.owner;
   CacheEntry& pinned_entry = *transaction.row_locks.back().entry;
+  const DelayCause cause = find_wait_cause(cache_.access_entry(pinned_entry)->lock, owner);
+  const TracedWait wait(owner.get_trace(), cause);
   // The release of the last conflicting lock grants the request.
   Status status = co_await wait_graph_.wait_for_lock(
       owner, [&] { return cache_.access_entry(pinned_entry)->lock.list_blockers(owner, mode); });

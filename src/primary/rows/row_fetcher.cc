@@ -59,6 +59,7 @@ std::shared_ptr<RowFetch> RowFetcher::join_fetch(MapState& map, CacheEntry& entr
 
 Task<Result<std::optional<VisibleVersion>>> RowFetcher::wait_for_fetch(std::shared_ptr<RowFetch> fetch,
                                                                        LockOwner& waiter) {
+  const TracedWait wait(waiter.get_trace(), DelayCause::kMiss);
   SIDEDB_CO_TRY(co_await waiter.wait_until([&] { return fetch->is_done.load(); }));
   co_return fetch->result;
 }

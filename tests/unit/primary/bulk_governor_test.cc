@@ -115,7 +115,7 @@ TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNo
   const auto run_tick = [&] {
     histogram.record_latency(1ms);
     ForegroundLatencies latencies;
-    histogram.add_to_counts(latencies.requests);
+    histogram.add_to_counts(latencies.transactions);
     governor.run_tick(latencies, now);
   };
   const auto report_load = [&](const NodeName& node, double demand) {
@@ -149,7 +149,7 @@ TEST(BulkGovernorTest, GrowsTheBudgetForWorkThatOnlyWaitsForTheDiskUntilALargePu
     disk_share = governor.accept_report({"page", {{}, {0.1, 4}, {}, {}}, 8}, TimePoint())->disk_share;
     histogram.record_latency(1ms);
     ForegroundLatencies latencies;
-    histogram.add_to_counts(latencies.requests);
+    histogram.add_to_counts(latencies.transactions);
     governor.run_tick(latencies, TimePoint());
   }
   EXPECT_GE(disk_share, 4);

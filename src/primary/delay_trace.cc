@@ -1,0 +1,58 @@
+#include "primary/delay_trace.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+#include <utility>
+
+namespace sidedb {
+namespace {
+
+constexpr double kTailFraction = 0.01;
+// The threshold doubles within 14 slow latencies, and halves within 1,400 fast ones.
+constexpr double kThresholdStep = 0.05;
+constexpr Duration kSmallestReportedDuration = 100us;
+
+}  // namespace
+
+Duration TransactionDelays::get_server_time() const {
+  return std::accumulate(durations.begin(), durations.end(), -get_duration(DelayCause::kClient));
+}
+
+std::string TransactionDelays::format_causes() const {
+  std::string text;
+  for (size_t i = 0; i < kDelayCauseCount; ++i) {
+    if (durations[i] < kSmallestReportedDuration) continue;
+    text += fmt::format("{}{} {:.1f} ms", text.empty() ? "" : ", ", kDelayCauseNames[i], durations[i] / 1.0ms);
+  }
+  return text;
+}
+
+void DelayTrace::set_cause(DelayCause cause, TimePoint now) {
+  if (std::exchange(is_started_, true)) {
+    delays_.durations[static_cast<size_t>(cause_.load(std::memory_order_relaxed))] += now - cause_start_time_;
+  }
+  cause_start_time_ = now;
+  cause_.store(cause, std::memory_order_relaxed);
+}
+
+TransactionDelays DelayTrace::finish(TimePoint now) {
+  set_cause(DelayCause::kExecution, now);
+  is_started_ = false;
+  return std::exchange(delays_, {});
+}
+
+DelayCause DelayTrace::get_waiter_cause() const {
+  const DelayCause cause = std::min(cause_.load(std::memory_order_relaxed), DelayCause::kTableLock);
+  return static_cast<DelayCause>(static_cast<int>(DelayCause::kLockExecution) + static_cast<int>(cause));
+}
+
+bool TailSelector::select_latency(Duration latency) {
+  const bool is_slow = latency.count() > threshold_nanoseconds_;
+  threshold_nanoseconds_ *= 1 + kThresholdStep * (is_slow ? 1 - kTailFraction : -kTailFraction);
+  // The simulator's transactions may take no time, and a threshold near zero would take long to rise again.
+  threshold_nanoseconds_ = std::max(threshold_nanoseconds_, 1e3);
+  return is_slow;
+}
+
+}  // namespace sidedb
