@@ -21,7 +21,7 @@ PAGE_SERVER_COUNT = 12
 SNAPSHOT_QUERY = "SELECT (SELECT sum(booked_containers) FROM voyages), count(*), max(refresh_id) FROM shipments"
 SUMMARY_KEYS = [
     ["achieved_rate", "failed_transactions", "failed_queries", "wrong_answers", "page_cache_percent"],
-    ["p99_ratio", "commit_p99_ratio", "worst_window_p99_ms", "publish_second_p99_ms"],
+    ["p99_ratio", "refresh_p99_ratio", "commit_p99_ratio", "worst_window_p99_ms", "publish_second_p99_ms"],
     ["initial_load_rows_per_second", "load_rows_per_second", "scan_rows_per_second", "slowest_query_seconds"],
     ["stored_bytes_per_row", "final_stored_bytes_per_row"],
 ]
@@ -29,7 +29,7 @@ SUMMARY_KEYS = [
 
 def print_summary(figures: dict[str, Any]) -> None:
     for keys in SUMMARY_KEYS:
-        print(*(f"{key}={figures[key]}" for key in keys))
+        print(*(f"{key}={figures.get(key)}" for key in keys))
     for name, period in figures["periods"].items():
         latencies = [
             "/".join(str(period[f"{prefix}{percentile}_ms"]) for percentile in ("p50", "p99", "p999", "max"))
@@ -37,6 +37,7 @@ def print_summary(figures: dict[str, Any]) -> None:
         ]
         print(f"{name}: {period['seconds']} s, ms {latencies[0]}, commit {latencies[1]}", end=", ")
         print(f"page reads {period['page_read_percent']}%")
+        print("  tail:", *(f"{key}={value:.2f}" for key, value in period.get("tail", {}).items() if value >= 0.02))
     for name in ("idle_roles", "loaded_roles"):
         roles = figures[name]
         print(f"{name}: cores", *(f"{role}={usage['cores']}" for role, usage in roles.items() if usage["cores"] > 0.05))

@@ -13,7 +13,10 @@
 namespace sidedb {
 namespace {
 
-constexpr double kRatePerThread = 8'000;
+// These keep a thread about a quarter busy. A thread near saturation delays the statements of transactions that hold
+// row locks, and the client then measures its own queue; see journal/interactive-cliffs.md.
+constexpr double kPipelinedRatePerThread = 8'000;
+constexpr double kInteractiveRatePerThread = 3'000;
 // A transaction that waits this long for a connection fails, which bounds the client's queue. So does one that
 // waits this long for its reply.
 constexpr double kTransactionTimeoutSeconds = 30;
@@ -87,6 +90,7 @@ class BookingClient::Worker {
   void run(const std::stop_token& stop_token) {
     prctl(PR_SET_TIMERSLACK, 1000);
     // The analysts' checks share this process, and must not delay arrivals.
+    set_thread_name("booking-client");
     set_thread_priority(Priority::kInteractive);
     double next_arrival = night_.get_time();
     while (!stop_token.stop_requested() || !waiting_.empty() || !busy_.empty()) {
@@ -94,6 +98,7 @@ class BookingClient::Worker {
       for (; next_arrival <= now && !stop_token.stop_requested();
            next_arrival += workload_.draw_arrival_gap(options_.rate)) {
         waiting_.emplace_back(workload_.draw_transaction()).record.scheduled_time = next_arrival;
+        ++client_.pending_count_;
       }
       replace_lost_connections(now);
       start_waiting_transactions(now);
@@ -197,6 +202,7 @@ class BookingClient::Worker {
     record.outcome = outcome;
     record.end_time = night_.get_time();
     history.push_back(record);
+    --client_.pending_count_;
     if (outcome != TransactionOutcome::kCommitted) return client_.failures_.add_problem(failure_message);
     night_.acknowledged_writes.add_transaction(record);
     ++client_.committed_count_;
@@ -219,7 +225,8 @@ BookingClient::BookingClient(NightState& night) : night_(night) {}
 BookingClient::~BookingClient() = default;
 
 Status BookingClient::start(const BookingClientOptions& options) {
-  const size_t thread_count = std::min<size_t>(1 + options.rate / kRatePerThread, options.connection_count);
+  const double thread_rate = options.is_interactive ? kInteractiveRatePerThread : kPipelinedRatePerThread;
+  const size_t thread_count = std::min<size_t>(1 + options.rate / thread_rate, options.connection_count);
   BookingClientOptions share = options;
   share.rate /= thread_count;
   share.connection_count /= thread_count;

@@ -28,6 +28,8 @@ class BookingClient {
 
   // Thread-safe.
   uint64_t get_committed_count() const { return committed_count_; }
+  // The transactions that have arrived and not ended.
+  uint64_t get_pending_count() const { return pending_count_; }
   const ProblemLog& get_failures() const { return failures_; }
 
  private:
@@ -36,6 +38,7 @@ class BookingClient {
   NightState& night_;
   ProblemLog failures_;
   std::atomic<uint64_t> committed_count_ = 0;
+  std::atomic<uint64_t> pending_count_ = 0;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::jthread> threads_;
 };

@@ -6,6 +6,7 @@
 
 #include "bench/booking_client.h"
 #include "bench/final_verifier.h"
+#include "bench/timeline_sampler.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {
@@ -15,6 +16,10 @@ constexpr double kCompactionTimeoutSeconds = 1800;
 constexpr double kServerSilenceSeconds = 30;
 constexpr double kRepairTimeoutSeconds = 600;
 constexpr double kCollectionTimeoutSeconds = 120;
+// The cluster is overloaded if the arrivals of kOverloadBacklogSeconds wait for a connection throughout
+// kOverloadSeconds.
+constexpr double kOverloadBacklogSeconds = 0.5;
+constexpr double kOverloadSeconds = 10;
 
 // Prints the current step and the transaction rate: in place on a terminal, and otherwise as a line now and then.
 class ProgressPrinter {
@@ -161,11 +166,13 @@ class BookingNight {
     SIDEDB_TRY(client_.start(
         {cluster_.format_primary_url(), options_.rate, options_.connection_count, options_.is_interactive}));
     progress_.set_step("warming up");
-    sleep_seconds(options_.idle_seconds / 2);
+    SIDEDB_TRY(run_without_bulk_work(options_.idle_seconds / 2));
     SIDEDB_TRY(wait_for_compaction("pending_compactions"));
-    measurements_.first_idle = measure_idle_period("idle, before the refreshes");
+    TimelineSampler sampler(night_, cluster_, loop_);
+    SIDEDB_ASSIGN(measurements_.first_idle, measure_idle_period("idle, before the refreshes"));
     SIDEDB_TRY(measure_loaded_period(checker, fault_monitor));
-    measurements_.second_idle = measure_idle_period("idle, after the refreshes");
+    SIDEDB_ASSIGN(measurements_.second_idle, measure_idle_period("idle, after the refreshes"));
+    measurements_.timeline = sampler.stop();
     measurements_.transactions = client_.stop();
     measurements_.faults = fault_monitor.list_faults();
     return Ok{};
@@ -195,10 +202,27 @@ class BookingNight {
     return Ok{};
   }
 
-  NightPeriod measure_idle_period(const std::string& step) {
+  // Before the refreshes, it fails if the cluster does not keep up with the bookings alone: no ratio would mean
+  // anything.
+  Status run_without_bulk_work(double seconds) {
+    double recovery_time = night_.get_time();
+    const auto is_overloaded = [&] {
+      if (client_.get_pending_count() <= options_.rate * kOverloadBacklogSeconds + options_.connection_count) {
+        recovery_time = night_.get_time();
+      }
+      return measurements_.refreshes.empty() && night_.get_time() - recovery_time > kOverloadSeconds;
+    };
+    if (!wait_until(seconds, is_overloaded)) return Ok{};
+    return make_error(ErrorCode::kInsufficientResources,
+                      "overloaded without any bulk work: {} transactions are waiting after {} s of backlog; lower "
+                      "--rate ({}) or raise --connections ({})",
+                      client_.get_pending_count(), kOverloadSeconds, options_.rate, options_.connection_count);
+  }
+
+  Result<NightPeriod> measure_idle_period(const std::string& step) {
     progress_.set_step(step);
     NightPeriod period{sample_cluster()};
-    sleep_seconds(options_.idle_seconds);
+    SIDEDB_TRY(run_without_bulk_work(options_.idle_seconds));
     period.end = sample_cluster();
     return period;
   }

@@ -47,6 +47,7 @@ struct NightMeasurements {
   std::vector<LoadRecord> refreshes;
   std::vector<QueryRecord> queries;
   std::vector<FaultRecord> faults;
+  std::vector<ClusterSample> timeline;  // see TimelineSampler
   NightPeriod scans_alone;
   std::vector<QueryRecord> queries_alone;
   NightPeriod load_alone;

@@ -5,6 +5,8 @@
 #include <cmath>
 
 #include "bench/night_report.h"
+#include "protocol/delay_causes.h"
+#include "runtime/bulk_messages.h"
 
 namespace sidedb {
 namespace {
@@ -56,6 +58,67 @@ double compute_commit_percentile(const ClusterConfig& cluster, const NightPeriod
   return kInfinity;
 }
 
+// The mean time that the client's slowest 1% waited for a connection or for the client itself.
+double compute_tail_queue_ms(const TransactionHistory& history, const NightPeriod& period) {
+  const double p99 = LatencyDistribution(history, period.begin.time, period.end.time).get_percentile(99);
+  double total_seconds = 0;
+  uint64_t slow_count = 0;
+  for (auto record = std::ranges::lower_bound(history, period.begin.time, {}, &TransactionRecord::scheduled_time);
+       record != history.end() && period.contains(record->scheduled_time); ++record) {
+    if (record->sent_time == 0 || (record->end_time - record->scheduled_time) * 1e3 < p99) continue;
+    total_seconds += record->sent_time - record->scheduled_time;
+    ++slow_count;
+  }
+  return total_seconds * 1e3 / std::max<uint64_t>(slow_count, 1);
+}
+
+// The mean milliseconds of the slowest 1% by cause, and the mean cores that waited or were stolen.
+NightFigures describe_tail(const ClusterConfig& cluster, const NightMeasurements& night, const NightPeriod& period) {
+  NightFigures figures{{"queue_ms", round_figure(compute_tail_queue_ms(night.transactions, period))}};
+  auto primary = subtract_metrics(cluster.list_primary_candidates(), period);
+  for (const std::string_view cause : kDelayCauseNames) {
+    figures[fmt::format("{}_ms", cause)] = round_figure(primary[fmt::format("slow_{}_us", cause)] / 1e3 /
+                                                        std::max<uint64_t>(primary["slow_transactions"], 1));
+  }
+  uint64_t wait_microseconds = 0;
+  uint64_t stolen_microseconds = 0;
+  for (const NodeConfig& node : cluster.nodes) {
+    const auto begin = period.begin.usage.find(node.name);
+    const auto end = period.end.usage.find(node.name);
+    if (!serves_transactions(node.role) || begin == period.begin.usage.end() || end == period.end.usage.end()) continue;
+    // The total falls when a thread ends.
+    wait_microseconds += end->second.cpu_wait_microseconds -
+                         std::min(begin->second.cpu_wait_microseconds, end->second.cpu_wait_microseconds);
+    stolen_microseconds = std::max(
+        stolen_microseconds, subtract_counter(end->second.stolen_microseconds, begin->second.stolen_microseconds));
+  }
+  figures["cpu_wait_cores"] = round_figure(wait_microseconds / 1e6 / period.get_seconds());
+  figures["stolen_cores"] = round_figure(stolen_microseconds / 1e6 / period.get_seconds());
+  return figures;
+}
+
+// One entry for each second.
+NightFigures describe_timeline(const ClusterConfig& cluster, const NightMeasurements& night) {
+  NightFigures figures = NightFigures::array();
+  for (size_t i = 1; i < night.timeline.size(); ++i) {
+    const NightPeriod period{night.timeline[i - 1], night.timeline[i]};
+    const LatencyDistribution latencies(night.transactions, period.begin.time, period.end.time);
+    NightFigures& second = figures.emplace_back();
+    second["second"] = std::lround(period.begin.time - night.first_idle.begin.time);
+    second["is_loaded"] = night.loaded.contains(period.begin.time);
+    second["p50_ms"] = round_figure(latencies.get_percentile(50));
+    second["p99_ms"] = round_figure(latencies.get_percentile(99));
+    second.update(describe_tail(cluster, night, period));
+    for (const auto& [node, status] : period.end.statuses) {
+      if (!status || !status->is_active) continue;
+      for (const auto& [name, value] : status->metrics) {
+        if (name.starts_with("bulk_limit_")) second[name] = value;
+      }
+    }
+  }
+  return figures;
+}
+
 NightFigures describe_period(const ClusterConfig& cluster, const NightMeasurements& night, const NightPeriod& period) {
   const LatencyDistribution latencies(night.transactions, period.begin.time, period.end.time);
   NightFigures figures{{"seconds", round_figure(period.get_seconds())}};
@@ -66,6 +129,7 @@ NightFigures describe_period(const ClusterConfig& cluster, const NightMeasuremen
   auto primary = subtract_metrics(cluster.list_primary_candidates(), period);
   figures["page_read_percent"] =
       round_figure(100.0 * primary["transactions_with_page_reads"] / primary["transactions"]);
+  figures["tail"] = describe_tail(cluster, night, period);
   return figures;
 }
 
@@ -122,11 +186,19 @@ void add_latency_figures(const ClusterConfig& cluster, const NightMeasurements& 
     figures["loaded_" + name + "_ms"] = round_figure(loaded);
     figures[name + "_ratio"] = round_figure(loaded / idle);
   };
-  add_comparison("p99", [&](const NightPeriod& period) {
+  const auto compute_transaction_p99 = [&](const NightPeriod& period) {
     return LatencyDistribution(night.transactions, period.begin.time, period.end.time).get_percentile(99);
-  });
+  };
+  add_comparison("p99", compute_transaction_p99);
   add_comparison("commit_p99",
                  [&](const NightPeriod& period) { return compute_commit_percentile(cluster, period, 99); });
+  // A long and quiet compaction after the last publish lowers the p99 of the whole loaded period, but not this one.
+  const double refresh_p99 =
+      LatencyDistribution(night.transactions, night.loaded.begin.time, night.refreshes.back().publish.end_time)
+          .get_percentile(99);
+  figures["refresh_p99_ms"] = round_figure(refresh_p99);
+  figures["refresh_p99_ratio"] = round_figure(
+      refresh_p99 / std::min(compute_transaction_p99(night.first_idle), compute_transaction_p99(night.second_idle)));
   figures["worst_window_p99_ms"] = round_figure(find_worst_window_p99(night));
   figures["publish_second_p99_ms"] = NightFigures::array();
   for (const LoadRecord& refresh : night.refreshes) {
@@ -212,6 +284,7 @@ void add_night_figures(const ClusterConfig& cluster, const NightOptions& options
   figures["idle_roles"] = describe_roles(cluster, night.first_idle);
   figures["loaded_roles"] = describe_roles(cluster, night.loaded);
   figures["faults"] = describe_faults(night);
+  figures["timeline"] = describe_timeline(cluster, night);
 }
 
 }  // namespace

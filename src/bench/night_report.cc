@@ -40,6 +40,44 @@ std::string format_bulk_lines(const NightFigures& figures, const std::string& la
                                  get("completed_queries"), get("slowest_query_seconds")));
 }
 
+// One line for each of rows, which have the keys of describe_tail(). The lock column adds up the kinds of row lock
+// waits.
+std::string format_tail_table(std::string_view title, NightFigures rows) {
+  for (NightFigures& row : rows) {
+    double lock_ms = 0;
+    for (const auto& [key, value] : row.items()) lock_ms += key.starts_with("lock_") ? value.get<double>() : 0;
+    row["lock_ms"] = lock_ms;
+  }
+  return format_table(title, rows,
+                      {{"p99", "p99_ms"},
+                       {"queue", "queue_ms"},
+                       {"execution", "execution_ms"},
+                       {"client", "client_ms"},
+                       {"miss", "miss_ms"},
+                       {"log", "log_ms"},
+                       {"publish", "publish_ms"},
+                       {"row lock", "lock_ms"},
+                       {"CPU wait", "cpu_wait_cores"},
+                       {"stolen", "stolen_cores"}});
+}
+
+std::string format_period_tails(const NightFigures& figures) {
+  NightFigures rows;
+  for (const auto& [name, period] : figures["periods"].items()) {
+    rows[name] = period["tail"];
+    rows[name]["p99_ms"] = period["p99_ms"];
+  }
+  return format_tail_table("Slowest 1%, ms", rows);
+}
+
+std::string format_timeline(const NightFigures& figures) {
+  NightFigures rows = NightFigures::object();
+  for (const NightFigures& second : figures.value("timeline", NightFigures::array())) {
+    rows[fmt::format("second {}{}", second["second"].get<int64_t>(), second["is_loaded"] ? ", loaded" : "")] = second;
+  }
+  return rows.empty() ? "" : format_tail_table("Slowest 1%, ms", rows);
+}
+
 std::string format_night_sections(const NightFigures& figures) {
   const auto get = [&](const char* key) { return format_figure(figures[key]); };
   std::string report = format_line(
@@ -49,6 +87,8 @@ std::string format_night_sections(const NightFigures& figures) {
                                                   get("idle_commit_p99_ms"), get("commit_p99_ratio")));
   std::string publish_figures;
   for (const NightFigures& value : figures["publish_second_p99_ms"]) publish_figures += format_figure(value) + " ";
+  report += format_line("During refreshes, p99",
+                        fmt::format("{} ms = {} times idle", get("refresh_p99_ms"), get("refresh_p99_ratio")));
   report += format_line("Worst 10 s, p99", get("worst_window_p99_ms") + " ms");
   report += format_line("Publish seconds, p99", publish_figures + "ms");
   report +=
@@ -65,6 +105,7 @@ std::string format_night_sections(const NightFigures& figures) {
                           {"commit p99", "commit_p99_ms"},
                           {"miss %", "page_read_percent"},
                           {"seconds", "seconds"}});
+  report += format_period_tails(figures);
   report += format_table("Resources, loaded", figures["loaded_roles"],
                          {{"nodes", "nodes"},
                           {"cores", "cores"},
@@ -101,14 +142,15 @@ std::string format_text_report(const NightFigures& figures) {
 }
 
 std::string format_html_report(const NightFigures& figures, const NightMeasurements& night) {
-  return fmt::format(R"(<!doctype html>
+  return fmt::format(
+      R"(<!doctype html>
 <html lang="en"><meta charset="utf-8"><title>SideDB booking night</title>
-<body style="font: 14px sans-serif; max-width: 960px; margin: 2em auto"><h1>SideDB booking night</h1>
+<body style="font: 14px sans-serif; max-width: 1240px; margin: 2em auto"><h1>SideDB booking night</h1>
 {}
 <pre>{}</pre></body></html>
 )",
-                     format_latency_chart(night),
-                     absl::StrReplaceAll(format_text_report(figures), {{"&", "&amp;"}, {"<", "&lt;"}}));
+      format_latency_chart(night),
+      absl::StrReplaceAll(format_text_report(figures) + format_timeline(figures), {{"&", "&amp;"}, {"<", "&lt;"}}));
 }
 
 }  // namespace sidedb

@@ -40,12 +40,21 @@ def test_booking_night_succeeds_and_can_be_repeated(create_cluster, tmp_path):
             "stored_bytes_per_row",
         ):
             assert figures[name] > 0, name
+        assert len(figures["timeline"]) >= 3 and all(second["p99_ms"] > 0 for second in figures["timeline"])
+        assert sum(second["log_ms"] + second["miss_ms"] for second in figures["timeline"]) > 0
     assert figures["alone"]["load_rows_per_second"] > 0 and figures["alone"]["completed_queries"] >= 18
     assert "<polyline" in report.read_text()
     assert not list(cluster.import_directory.iterdir())
     network = json.loads(cluster.run_command("bench network", "--seconds=0.5", "--rate=200").stdout)
     assert 0 < network["round_trip_p50_ms"] <= network["round_trip_p99_ms"]
     assert network.keys() >= {"download_mb_per_second", "upload_mb_per_second"}
+
+
+def test_booking_night_stops_if_the_bookings_alone_overload_the_cluster(create_cluster, tmp_path):
+    cluster = create_cluster(settings=FAST_SETTINGS)
+    options = ["--table-rows=100000", "--rate=100000", "--connections=1", "--idle-seconds=600"]
+    result = cluster.run_command("bench booking-night", *options, "--report", tmp_path / "report.html", check=False)
+    assert result.returncode != 0 and "overloaded without any bulk work" in result.stderr
 
 
 @pytest.mark.parametrize(
