@@ -158,12 +158,11 @@ Task<Result<PreviewBatch>> ScanService::preview_load(PreviewLoad request) {
 }
 
 Task<Result<ProbeLoad::Response>> ScanService::probe_load(ProbeLoad request) {
-  if (request.keys.empty() || !std::ranges::is_sorted(request.keys)) {
-    co_return make_error(ErrorCode::kInvalidParameterValue, "the keys of a probe are empty or not sorted");
-  }
+  if (request.keys.empty()) co_return make_error(ErrorCode::kInvalidParameterValue, "the probe has no keys");
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.seal_lsn, kApplyTimeout));
   const ReadSnapshot snapshot(store_);
-  const KeyRange range{request.keys.front(), make_next_key(request.keys.back())};
+  const auto [first_key, last_key] = std::ranges::minmax_element(request.keys);
+  const KeyRange range{*first_key, make_next_key(*last_key)};
   SIDEDB_CO_ASSIGN(RunPointer run,
                    prepared_loads_.make_staged_run(snapshot.get_catalog(), request.load, request.map, range));
   if (!request.reads_pages) {

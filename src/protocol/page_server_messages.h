@@ -250,7 +250,7 @@ struct ProbeLoad {
   LoadId load;
   Lsn seal_lsn;
   MapId map;
-  std::vector<std::string> keys;  // ascending, not empty, and inside one shard
+  std::vector<std::string> keys;  // not empty, and inside one shard
   bool reads_pages = true;        // otherwise only the keys that the key filters exclude become known
 };
 

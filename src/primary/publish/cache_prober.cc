@@ -2,54 +2,101 @@
 
 #include <ranges>
 
+#include "primary/publish/key_filter_probe.h"
+
 namespace sidedb {
 namespace {
 
-constexpr size_t kKeysPerFilterRound = 32'768;
+// Of the entries that only one transaction has used, this many per millisecond of the timeout are checked before the
+// publish. They are most of a large cache and get few of its hits, so the others need not delay it.
+constexpr int64_t kColdKeysPerMillisecond = 8;
 constexpr size_t kKeysPerRowRound = 256;
-constexpr size_t kKeysPerRequest = 4096;
 // Each row costs a disk read, as its miss would. So rows get only a small part of the time and memory.
-constexpr int kRowTimeoutDivisor = 10;
-constexpr size_t kMaximumRowsPerFrequency = 4096;
+constexpr int kRowTimeoutDivisor = 20;
+constexpr size_t kMaximumRowsPerFrequency = 1024;
+// Frequencies saturate, so the hottest keys are among many others of the greatest.
+constexpr size_t kMaximumRowsOfGreatestFrequency = 16'384;
 constexpr size_t kConcurrentMisses = 32;
 constexpr size_t kShardsPerYield = 16;
-// The minimum access frequency of each pass over the cache.
-constexpr std::array<uint8_t, 2> kPassFrequencies = {1, 0};
+// Page servers stop answering a few seconds after the publish.
+constexpr Duration kRestorationTimeout = 30s;
+
+MapState* find_map_state(std::span<const MapStatePointer> maps, MapId id) {
+  const auto found = std::ranges::find(maps, id, &MapState::get_id);
+  return found == maps.end() ? nullptr : found->get();
+}
 
 }  // namespace
 
+Task<> restore_unchecked_entries(SharedState& shared, LoopState& loop, OpenLoad load,
+                                 std::vector<MapStatePointer> tables) {
+  std::map<MapId, AppliedPublish> publishes;
+  for (const MapId table : load.begin.tables) publishes[table] = find_map_state(tables, table)->get_last_publish();
+  // Such an entry was valid until this publish. A newer one may hold the check of a later load.
+  const auto is_unchecked = [&](const CacheEntry& entry) {
+    const AppliedPublish& publish = publishes.at(entry.map);
+    return entry.valid_lsn && entry.valid_lsn >= publish.previous_publish_lsn &&
+           entry.valid_lsn < publish.stamp.visibility && !entry.is_checked_against(load) && !entry.is_pinned() &&
+           find_map_state(tables, entry.map)->get_publish_lsn() == publish.stamp.visibility;
+  };
+  const auto needs_probe = [&](CacheEntry& entry) {
+    return is_unchecked(entry) && !RowFetcher::check_load_locally(load, entry);
+  };
+  const auto store_result = [&](CacheEntry& entry, bool may_be_in_load) {
+    if (may_be_in_load || !is_unchecked(entry)) return;
+    loop.metrics.publish_probes.add();
+    entry.set_load_check(load, std::nullopt);
+  };
+  KeyFilterProbe probe(shared, *loop.page_client, load, {needs_probe, store_result});
+  co_await probe.run(get_monotonic_time() + kRestorationTimeout);
+}
+
 Task<> CacheProber::probe_cached_keys(Duration timeout) {
   const Duration row_timeout = timeout / kRowTimeoutDivisor;
-  co_await probe_key_filters(get_monotonic_time() + timeout - row_timeout);
+  co_await probe_key_filters(timeout - row_timeout);
   const TimePoint deadline = get_monotonic_time() + row_timeout;
-  for (std::vector<CachedKey>& keys : loaded_keys_ | std::views::reverse) {
-    while (!keys.empty()) {
-      std::vector<CachedKey> round(keys.end() - std::min(keys.size(), kKeysPerRowRound), keys.end());
-      keys.resize(keys.size() - round.size());
-      if (!co_await probe_in_bulk(std::move(round), /*reads_pages=*/true, deadline)) co_return;
-    }
+  for (std::vector<CachedKey> keys = rank_loaded_keys(); !keys.empty();) {
+    std::vector<CachedKey> round(keys.end() - std::min(keys.size(), kKeysPerRowRound), keys.end());
+    keys.resize(keys.size() - round.size());
+    if (!co_await fetch_rows(std::move(round), deadline)) co_return;
   }
 }
 
-Task<> CacheProber::probe_key_filters(TimePoint deadline) {
-  uint8_t maximum_frequency = CacheEntry::kMaximumFrequency;
-  const size_t shard_count = shared_.cache.get_shard_count();
-  for (const uint8_t minimum_frequency : kPassFrequencies) {
-    const auto needs_probe = [&](MapState& table, CacheEntry& entry) {
-      if (std::ranges::count(publish_.get_load().begin.tables, entry.map) == 0) return false;
-      return entry.frequency >= minimum_frequency && entry.frequency <= maximum_frequency && entry.revalidate(table) &&
-             !RowFetcher::check_load_locally(publish_.get_load(), entry);
-    };
-    std::vector<CachedKey> keys;
-    for (size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
-      if (get_monotonic_time() >= deadline) co_return;
-      collect_keys(shard_index, needs_probe, keys);
-      if (shard_index % kShardsPerYield == 0) co_await yield_to_loop();
-      if (keys.size() < kKeysPerFilterRound && shard_index + 1 < shard_count) continue;
-      if (!co_await probe_in_bulk(std::exchange(keys, {}), /*reads_pages=*/false, deadline)) co_return;
+Task<> CacheProber::probe_key_filters(Duration timeout) {
+  const OpenLoad& load = publish_.get_load();
+  int64_t remaining_cold_count = timeout / 1ms * kColdKeysPerMillisecond;
+  const auto needs_probe = [&](CacheEntry& entry) {
+    if (!entry.revalidate(*find_table(entry.map)) || RowFetcher::check_load_locally(load, entry)) return false;
+    return entry.frequency > 0 || --remaining_cold_count >= 0;
+  };
+  const auto store_result = [&](CacheEntry& entry, bool may_be_in_load) {
+    if (!entry.revalidate(*find_table(entry.map))) return;
+    if (!may_be_in_load) {
+      loop_.metrics.publish_probes.add();
+      return entry.set_load_check(load, std::nullopt);
     }
-    maximum_frequency = minimum_frequency - 1;
+    const bool is_hot = entry.frequency == CacheEntry::kMaximumFrequency;
+    std::vector<LoadedKey>& keys = loaded_keys_[entry.frequency];
+    if (keys.size() < (is_hot ? kMaximumRowsOfGreatestFrequency : kMaximumRowsPerFrequency)) {
+      keys.push_back({{entry.map, entry.key}, entry.last_reader});
+    }
+  };
+  KeyFilterProbe probe(shared_, *loop_.page_client, load, {needs_probe, store_result});
+  const bool is_complete = co_await probe.run(get_monotonic_time() + timeout);
+  has_checked_all_keys_ = is_complete && remaining_cold_count >= 0;
+}
+
+std::vector<CacheProber::CachedKey> CacheProber::rank_loaded_keys() {
+  std::vector<CachedKey> keys;
+  std::vector<CachedKey> active_keys;  // read during the pass over the cache
+  for (std::vector<LoadedKey>& loaded_keys : loaded_keys_) {
+    for (auto& [key, last_reader] : std::exchange(loaded_keys, {})) {
+      const bool is_active = shared_.cache.access_key(key.first, key.second)->last_reader != last_reader;
+      (is_active ? active_keys : keys).push_back(std::move(key));
+    }
   }
+  std::ranges::move(active_keys, std::back_inserter(keys));
+  return keys;
 }
 
 Task<Status> CacheProber::register_earlier_holders() {
@@ -82,10 +129,7 @@ Task<Status> CacheProber::register_earlier_holders() {
   co_return Ok{};
 }
 
-MapState* CacheProber::find_table(MapId map) const {
-  const auto found = std::ranges::find(tables_, map, &MapState::get_id);
-  return found == tables_.end() ? nullptr : found->get();
-}
+MapState* CacheProber::find_table(MapId map) const { return find_map_state(tables_, map); }
 
 void CacheProber::collect_keys(size_t shard_index, absl::FunctionRef<bool(MapState&, CacheEntry&)> needs_probe,
                                std::vector<CachedKey>& keys) {
@@ -95,8 +139,8 @@ void CacheProber::collect_keys(size_t shard_index, absl::FunctionRef<bool(MapSta
   });
 }
 
-Task<bool> CacheProber::probe_in_bulk(std::vector<CachedKey> keys, bool reads_pages, TimePoint deadline) {
-  const std::vector<ProbeLoad> requests = build_requests(std::move(keys), reads_pages);
+Task<bool> CacheProber::fetch_rows(std::vector<CachedKey> keys, TimePoint deadline) {
+  const std::vector<ProbeLoad> requests = build_requests(std::move(keys));
   std::vector<Future<Result<ProbeLoad::Response>>> responses;
   responses.reserve(requests.size());
   for (const ProbeLoad& request : requests) responses.push_back(start_task(loop_.page_client->probe_load(request)));
@@ -111,10 +155,10 @@ Task<bool> CacheProber::probe_in_bulk(std::vector<CachedKey> keys, bool reads_pa
     store_results(requests[i], **response);
   }
   if (unanswered_keys.empty()) co_return true;
-  co_return co_await probe_in_bulk(std::move(unanswered_keys), reads_pages, deadline);
+  co_return co_await fetch_rows(std::move(unanswered_keys), deadline);
 }
 
-std::vector<ProbeLoad> CacheProber::build_requests(std::vector<CachedKey> keys, bool reads_pages) const {
+std::vector<ProbeLoad> CacheProber::build_requests(std::vector<CachedKey> keys) const {
   std::ranges::sort(keys);
   const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
   std::vector<ProbeLoad> requests;
@@ -123,8 +167,8 @@ std::vector<ProbeLoad> CacheProber::build_requests(std::vector<CachedKey> keys, 
     const ShardMap* shard_map = catalog->find_map(map);
     if (shard_map == nullptr) continue;
     const Shard* shard = &shard_map->find_shard_for_key(key);
-    if (std::exchange(previous_shard, shard) != shard || requests.back().keys.size() == kKeysPerRequest) {
-      requests.push_back({publish_.get_load().id, publish_.get_load().seal_lsn, map, {}, reads_pages});
+    if (std::exchange(previous_shard, shard) != shard) {
+      requests.push_back({publish_.get_load().id, publish_.get_load().seal_lsn, map});
     }
     requests.back().keys.push_back(std::move(key));
   }
@@ -137,12 +181,7 @@ void CacheProber::store_results(const ProbeLoad& request, const ProbeLoad::Respo
   for (size_t i = 0; i < std::min(results.size(), request.keys.size()); ++i) {
     std::optional<RowPointer> loaded_row = convert_staged_version(results[i].version);
     const RowCache::EntryGuard entry = shared_.cache.access_key(request.map, request.keys[i]);
-    if (!results[i].is_known) {
-      std::vector<CachedKey>& keys = loaded_keys_[entry->frequency];
-      if (!request.reads_pages && keys.size() < kMaximumRowsPerFrequency)
-        keys.emplace_back(request.map, request.keys[i]);
-      continue;
-    }
+    if (!results[i].is_known) continue;
     loop_.metrics.publish_probes.add();
     // An absence without a precedence may be inferred, and hide a tombstone that wins against the loaded row.
     if (!entry->revalidate(table) || (loaded_row && needs_precedence && !entry->version.stamp.precedence)) continue;

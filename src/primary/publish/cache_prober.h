@@ -13,24 +13,32 @@ class CacheProber {
               LockOwnerPointer owner)
       : shared_(shared), loop_(loop), publish_(publish), tables_(std::move(tables)), owner_(std::move(owner)) {}
 
-  // Checks cached keys against the load's key filters, which reads no disk, and then fetches the load's rows for the
-  // most frequently used of the others. It ends early if a probe fails, or after timeout. The rest become misses at the
-  // publish.
+  // Checks the keys that transactions have read repeatedly against the load's key filters, and some of the others. Then
+  // fetches the load's rows for the most frequently used of those that pass. It ends early if a probe fails, or after
+  // timeout.
   Task<> probe_cached_keys(Duration timeout);
+  bool has_checked_all_keys() const { return has_checked_all_keys_; }
   // In kTracking: registers the transactions that locked a key of the load before that phase.
   Task<Status> register_earlier_holders();
 
  private:
   using CachedKey = std::pair<MapId, std::string>;
 
-  Task<> probe_key_filters(TimePoint deadline);
+  struct LoadedKey {
+    CachedKey key;
+    TransactionId last_reader;  // when the key passed the filter
+  };
+
+  Task<> probe_key_filters(Duration timeout);
+  // Empties loaded_keys_. The keys whose rows are most useful come last.
+  std::vector<CachedKey> rank_loaded_keys();
   MapState* find_table(MapId map) const;
   // Appends the keys of one cache shard for which needs_probe() is true, in no particular order.
   void collect_keys(size_t shard_index, absl::FunctionRef<bool(MapState&, CacheEntry&)> needs_probe,
                     std::vector<CachedKey>& keys);
-  // Sends keys in bulk requests, which no transaction waits for. Returns false after a failure or at deadline.
-  Task<bool> probe_in_bulk(std::vector<CachedKey> keys, bool reads_pages, TimePoint deadline);
-  std::vector<ProbeLoad> build_requests(std::vector<CachedKey> keys, bool reads_pages) const;
+  // Fetches rows in bulk requests, which no transaction waits for. Returns false after a failure or at deadline.
+  Task<bool> fetch_rows(std::vector<CachedKey> keys, TimePoint deadline);
+  std::vector<ProbeLoad> build_requests(std::vector<CachedKey> keys) const;
   void store_results(const ProbeLoad& request, const ProbeLoad::Response& results);
   // Probes keys as misses do. A transaction that locks one of them shares its probe.
   Task<Status> probe_as_misses(std::vector<CachedKey> keys);
@@ -40,8 +48,14 @@ class CacheProber {
   StagedPublish& publish_;
   const std::vector<MapStatePointer> tables_;
   const LockOwnerPointer owner_;
+  bool has_checked_all_keys_ = false;
   // Some of the keys that the key filters do not exclude, by access frequency.
-  std::array<std::vector<CachedKey>, CacheEntry::kMaximumFrequency + 1> loaded_keys_;
+  std::array<std::vector<LoadedKey>, CacheEntry::kMaximumFrequency + 1> loaded_keys_;
 };
+
+// After the publish of load into tables: makes the entries valid again that were not checked before it, if the load's
+// key filters exclude their keys. Until then they are misses. Runs on the maintenance loop.
+Task<> restore_unchecked_entries(SharedState& shared, LoopState& loop, OpenLoad load,
+                                 std::vector<MapStatePointer> tables);
 
 }  // namespace sidedb

@@ -78,7 +78,11 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
   for (const MapStatePointer& map : maps) map->set_staged_publish(publish);
 
   const TimePoint start_time = get_monotonic_time();
-  Result<Lsn> result = co_await run_phases(attempt, *publish, maps, owner);
+  CacheProber prober(shared_, loop_, *publish, maps, owner);
+  co_await prober.probe_cached_keys(shared_.settings.publish_warmup_ms * 1ms);
+  const Duration warmup_time = get_monotonic_time() - start_time;
+  Result<Lsn> result = co_await run_phases(attempt, *publish, prober, owner);
+  if (result && !prober.has_checked_all_keys()) spawn(restore_unchecked_entries(shared_, loop_, load, maps));
   // The primary's read lease has expired during a probe. The driver repeats the publish, which probes at a newer LSN.
   if (result.has_error(ErrorCode::kSnapshotTooOld))
     result = Error{ErrorCode::kLoadNotSealed, result.get_error().message};
@@ -88,17 +92,15 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
   shared_.table_locks.release_weak_locks(*owner);
   for (const MapStatePointer& map : maps) map->set_staged_publish(nullptr);
   loop_.metrics.publish_delayed_transactions.add(publish->get_delayed_transaction_count());
-  spdlog::info("publish of load \"{}\" took {} ms and delayed {} transactions: {}", load.begin.label,
-               (get_monotonic_time() - start_time) / 1ms, publish->get_delayed_transaction_count(),
+  spdlog::info("publish of load \"{}\" took {} ms ({} ms for cached keys) and delayed {} transactions: {}",
+               load.begin.label, (get_monotonic_time() - start_time) / 1ms, warmup_time / 1ms,
+               publish->get_delayed_transaction_count(),
                result ? fmt::format("LSN {}", *result) : result.get_error().message);
   co_return result;
 }
 
-Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& publish,
-                                        const std::vector<MapStatePointer>& maps, const LockOwnerPointer& owner) {
-  CacheProber prober(shared_, loop_, publish, maps, owner);
-  co_await prober.probe_cached_keys(shared_.settings.publish_warmup_ms * 1ms);
-
+Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& publish, CacheProber& prober,
+                                        const LockOwnerPointer& owner) {
   // DDL reads a table under its exclusive lock, for example to fill an index, and must not miss the loaded rows.
   const TimePoint deadline = get_deadline(shared_.settings.publish_timeout_ms);
   for (const MapId table : attempt.tables) {

@@ -6,6 +6,8 @@
 
 namespace sidedb {
 
+class CacheProber;
+
 // Belongs to the maintenance loop. Publishes that write or check a common table run one at a time.
 class Publisher {
  public:
@@ -28,8 +30,8 @@ class Publisher {
 
   Task<Result<Lsn>> try_to_publish(PublishLoad request, const Catalog& catalog);
   Task<Result<Lsn>> stage_and_publish(const Attempt& attempt);
-  // publish is staged in maps.
-  Task<Result<Lsn>> run_phases(const Attempt& attempt, StagedPublish& publish, const std::vector<MapStatePointer>& maps,
+  // Those after kWarming.
+  Task<Result<Lsn>> run_phases(const Attempt& attempt, StagedPublish& publish, CacheProber& prober,
                                const LockOwnerPointer& owner);
   Status check_preconditions(const PublishLoad& request) const;
   Status check_definitions(const Attempt& attempt) const;

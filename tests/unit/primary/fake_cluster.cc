@@ -56,7 +56,6 @@ class FakeCluster::Client final : public PageClient {
     abort_process("unexpected call");
   }
   Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad probe) override {
-    SIDEDB_CHECK(std::ranges::is_sorted(probe.keys));
     ProbeLoad::Response versions;
     for (const std::string& key : probe.keys) {
       SIDEDB_CO_ASSIGN(std::optional<RowVersion> version, read_staged_row(probe.load, probe.map, key));

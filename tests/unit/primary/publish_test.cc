@@ -89,6 +89,30 @@ TEST(PublishTest, CheckedEntriesStayCachedAcrossThePublish) {
   });
 }
 
+TEST(PublishTest, UncheckedEntriesAreRestoredAfterThePublish) {
+  simulate_engine(
+      [](EngineFixture& fixture) -> Task<> {
+        constexpr int kKeyCount = 200;
+        std::map<std::string, std::string> rows;
+        for (int i = 0; i < kKeyCount; ++i) {
+          co_await fixture.commit_row(std::to_string(i), "old");
+          if (i % 10 == 9) rows[std::to_string(i)] = "loaded";
+        }
+        EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)));
+        EXPECT_EQ(fixture.get_metric("publish_probes"), 0);
+        co_await fixture.commit_row("0", "new");
+        co_await sleep_for(1s);
+        const uint64_t read_count = fixture.get_cluster().row_read_count;
+        for (int i = 1; i < kKeyCount; ++i) {
+          EXPECT_EQ(co_await fixture.read_newest(std::to_string(i)), i % 10 == 9 ? "loaded" : "old");
+        }
+        EXPECT_EQ(co_await fixture.read_newest("0"), "new");
+        // The loaded keys, and the false positives of the key filter.
+        EXPECT_LT(fixture.get_cluster().row_read_count - read_count, kKeyCount / 2);
+      },
+      {.publish_warmup_ms = 0});
+}
+
 TEST(PublishTest, ProbesDoNotGrowWithTheLoad) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     co_await fixture.commit_row("5", "old");
