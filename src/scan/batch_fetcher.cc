@@ -1,170 +1,350 @@
 #include "scan/batch_fetcher.h"
 
-#include <condition_variable>
-#include <deque>
+#include <absl/container/flat_hash_set.h>
 
-#include "runtime/synchronization.h"
-#include "scan/scan_schedule.h"
+#include <list>
+
+#include "scan/batch_queue.h"
+#include "scan/server_load.h"
+#include "storage/chunk_cache.h"
 
 namespace sidedb {
 namespace {
 
-constexpr size_t kBatchesPerServer = 2;
-// While page servers send less than this fraction of a batch, the next one covers this many times the stored bytes.
-constexpr uint32_t kSelectiveBatchFactor = 4;
+constexpr size_t kBatchesPerRequest = 2;
+// A scan that joins the steps of others queues up to this many times its own read-ahead.
+constexpr size_t kSharedReadAheadFactor = 4;
+// A step's first request chooses where it ends. The others may be this much larger, so that they get as far.
+constexpr uint32_t kJoinedBatchFactor = 2;
+// While page servers filter the rows, a batch covers this many times the stored bytes.
+constexpr uint32_t kFilteredBatchFactor = 4;
 constexpr uint64_t kMaximumSparseRowCount = 32;
-// Bounds a page server's search for cached keys.
-constexpr size_t kMaximumOfferedRanges = 64;
+// Bounds the work of choosing a step.
+constexpr size_t kMaximumCandidateRanges = 32;
 
-// Shared by the fetching coroutines and the readers.
-class BatchQueue {
+// Everything but the queue belongs to the loop.
+struct Scan {
+  Scan(const TableScan& scan, ScanSchedule unread_ranges)
+      : table(scan.table), request(scan.request), schedule(std::move(unread_ranges)) {}
+
+  size_t count_common_columns(const Scan& other) const {
+    return std::ranges::count_if(
+        request.columns, [&](ColumnId column) { return std::ranges::count(other.request.columns, column) > 0; });
+  }
+  // Whether it gains about as much from the other scan's batches as it may wait for them.
+  bool needs_most_columns_of(const Scan& other) const {
+    return 2 * other.count_common_columns(*this) > other.request.columns.size();
+  }
+
+  const MapId table;
+  const ScanRequest request;
+  ScanSchedule schedule;
+  BatchQueue queue;
+  std::deque<KeyRange> queued_ranges;  // of the batches in queue
+  size_t step_count = 0;
+  size_t own_step_count = 0;  // those of its steps that count toward its read-ahead
+  bool has_ended = false;     // it has failed, or its reader is gone
+
+  // These three describe its latest batch.
+  DictionaryMap dictionaries;
+  bool is_filtered = false;  // the server sent its matches as rows, so there were no chunks to share
+  bool has_sparse_matches = false;
+  ChunkCache::UsedColumns used_columns;
+};
+using ScanPointer = std::shared_ptr<Scan>;
+
+// Counts the bytes of one step in ScanMetrics::scan_buffer_bytes until all its batches are destroyed.
+class BufferReservation {
  public:
-  BatchQueue(ScanSchedule schedule, size_t capacity)
-      : capacity_(capacity),
-        schedule_(std::move(schedule)),
-        has_last_batch_(schedule_.get_unfinished_server_count() == 0) {}
+  explicit BufferReservation(ScanMetrics& metrics) : metrics_(metrics) {}
+  BufferReservation(const BufferReservation&) = delete;
+  ~BufferReservation() { metrics_.scan_buffer_bytes -= size_bytes_; }
 
-  // For the loop only.
-  ScanSchedule& get_schedule() { return schedule_; }
-  size_t& get_fetcher_count() { return fetcher_count_; }
-  Task<Semaphore::Permit> reserve_slot() { return capacity_.acquire(); }
-
-  void add_batch(ScanBatchPointer batch, Semaphore::Permit slot) {
-    {
-      const std::scoped_lock lock(mutex_);
-      if (!error_) batches_.emplace_back(std::move(batch), std::move(slot));
-      has_last_batch_ = schedule_.get_unfinished_server_count() == 0;
-    }
-    has_last_batch_ ? changed_.notify_all() : changed_.notify_one();
-  }
-
-  // Ends the scan. Dropping the batches wakes the coroutines that wait for a slot.
-  void fail_scan(Error error) {
-    const std::scoped_lock lock(mutex_);
-    if (!error_) error_ = std::move(error);
-    batches_.clear();
-    changed_.notify_all();
-  }
-
-  bool has_failed() {
-    const std::scoped_lock lock(mutex_);
-    return error_.has_value();
-  }
-
-  std::optional<Result<ScanBatchPointer>> read_batch(Duration timeout) {
-    std::unique_lock lock(mutex_);
-    if (!changed_.wait_for(lock, timeout, [&] { return error_ || !batches_.empty() || has_last_batch_; })) {
-      return std::nullopt;
-    }
-    if (error_) return *error_;
-    if (batches_.empty()) return ScanBatchPointer();
-    const auto [batch, slot] = std::move(batches_.front());
-    batches_.pop_front();
-    lock.unlock();
-    return batch;
+  void add_bytes(uint64_t size_bytes) {
+    size_bytes_ += size_bytes;
+    metrics_.scan_buffer_bytes += size_bytes;
   }
 
  private:
-  Semaphore capacity_;
-  ScanSchedule schedule_;
-  size_t fetcher_count_ = 1;
-
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::deque<std::pair<ScanBatchPointer, Semaphore::Permit>> batches_;
-  bool has_last_batch_;
-  std::optional<Error> error_;
+  ScanMetrics& metrics_;
+  uint64_t size_bytes_ = 0;
 };
 
-// Returns null if the server deferred the request.
-Task<Result<ScanBatchPointer>> fetch_batch(const FetchContext& context, ScanSchedule& schedule, ScanRange& scan,
-                                           ServerScan server) {
-  scan.request.range = server.ranges.front().range;
-  scan.request.known_dictionaries = list_dictionary_ids(server.dictionaries);
-  const ChunkCache::Source source{server.name, scan.map};
-  const KnownChunks known_chunks = context.chunk_cache.find_chunks(source, scan.request.columns);
-  scan.request.known_columns = list_known_columns(known_chunks);
-  scan.replica_index = server.ranges.front().replica_index;
-  scan.unread_ranges.clear();
-  for (size_t i = 0; i < std::min(server.ranges.size(), kMaximumOfferedRanges); ++i) {
-    scan.unread_ranges.push_back(server.ranges[i].range);
-  }
-  const TimePoint start_time = get_monotonic_time();
-  SIDEDB_CO_ASSIGN(ScanResponse response, co_await context.page_client.scan_range(scan));
-  if (response.is_deferred) {
-    schedule.return_server(std::move(server));
-    co_return ScanBatchPointer();
-  }
-  server.fetch_duration += get_monotonic_time() - start_time;
-  ++server.batch_count;
-  const bool is_selective =
-      !scan.request.bounds.empty() && response.batch.size() < ScanRequest().target_bytes / kSelectiveBatchFactor;
-  scan.request.target_bytes = ScanRequest().target_bytes * (is_selective ? kSelectiveBatchFactor : 1);
-  context.metrics.received_bytes += response.batch.size();
-  SIDEDB_CO_ASSIGN(ScanBatchPointer batch,
-                   ScanBatch::parse_bytes(std::move(response.batch), server.dictionaries, known_chunks));
-  context.chunk_cache.add_batch(source, *batch, get_monotonic_time());
-  context.metrics.chunk_cache_bytes = context.chunk_cache.get_size_bytes();
+struct Step {
+  struct Member {
+    ScanPointer scan;
+    UnreadRange unread;  // taken from the scan's schedule
+    bool counts_as_own = false;
+    bool has_started = false;
+  };
+
+  KeyRange range;
+  uint32_t replica_index = 0;
+  NodeName server;
+  ScanPointer first_scan;
+  std::list<Member> members;  // those without a response
+  bool has_end = false;       // a response has decided where the step ends
+  std::set<ColumnId> requested_columns;
+  std::set<ColumnId> received_columns;
+  std::vector<ScanBatchPointer> batches;  // they keep their chunks alive for the other members
+  absl::flat_hash_set<const ChunkSpan*> counted_spans;
+  std::shared_ptr<BufferReservation> reservation;
+};
+using StepPointer = std::shared_ptr<Step>;
+using MemberIterator = std::list<Step::Member>::iterator;
+
+struct FetchedBatch {
+  ScanBatchPointer batch;
+  std::string resume_key;
+  uint64_t received_bytes = 0;
   uint64_t row_count = 0;
-  for (size_t block = 0; block < batch->get_block_count(); ++block) row_count += batch->get_row_count(block);
-  scan.has_sparse_matches = is_selective && row_count <= kMaximumSparseRowCount;
-  context.metrics.scanned_rows += row_count;
-  if (row_count > 0) server.dictionaries = batch->get_dictionaries();
-  SIDEDB_CO_TRY(server.remove_keys(response.begin_key, response.resume_key));
-  schedule.return_server(std::move(server));
-  co_return batch;
-}
+};
 
-// Starts more fetchers while servers lack one. Ends when the other fetchers have taken all servers that are left.
-Task<> fetch_batches(FetchContext context, std::shared_ptr<BatchQueue> queue, ScanRange scan) {
-  size_t& fetcher_count = queue->get_fetcher_count();
-  while (!queue->has_failed()) {
-    if (fetcher_count <
-        std::min(queue->get_schedule().get_unfinished_server_count(), context.concurrent_server_count)) {
-      ++fetcher_count;
-      spawn_on(context.loop, [context, queue, scan] { return fetch_batches(context, queue, scan); });
-    }
-    Semaphore::Permit slot = co_await queue->reserve_slot();
-    std::optional<ServerScan> server = queue->get_schedule().take_server();
-    if (!server || queue->has_failed()) break;
-    Result<ScanBatchPointer> batch = co_await fetch_batch(context, queue->get_schedule(), scan, *std::move(server));
-    if (batch) {
-      if (*batch) queue->add_batch(*std::move(batch), std::move(slot));
-    } else {
-      queue->fail_scan(describe_read_failure(batch.get_error()));
-    }
-  }
-  --fetcher_count;
-}
-
-class QueueReader final : public BatchStream {
+class SharingBatchFetcher final : public BatchFetcher {
  public:
-  explicit QueueReader(std::shared_ptr<BatchQueue> queue) : queue_(std::move(queue)) {}
-  ~QueueReader() override { queue_->fail_scan({ErrorCode::kQueryCanceled, "the scan was abandoned"}); }
+  SharingBatchFetcher(PageClient& page_client, ScanMetrics& metrics, const FetchLimits& limits)
+      : page_client_(page_client), metrics_(metrics), limits_(limits), cache_(limits.cache_bytes) {}
 
-  std::optional<Result<ScanBatchPointer>> read_batch(Duration timeout) override { return queue_->read_batch(timeout); }
+  std::unique_ptr<BatchStream> start_scan(const ShardMap& shards, const TableScan& table_scan) override {
+    std::vector<KeyRange> ranges = table_scan.ranges;
+    for (KeyRange& range : ranges) range = intersect_ranges(range, table_scan.request.range);
+    const auto scan = std::make_shared<Scan>(table_scan, ScanSchedule(shards, ranges));
+    loop_.post([this, scan] {
+      scans_.push_back(scan);
+      advance_scan(scan);
+    });
+    return std::make_unique<Reader>(*this, scan);
+  }
 
  private:
-  std::shared_ptr<BatchQueue> queue_;
+  class Reader final : public BatchStream {
+   public:
+    Reader(SharingBatchFetcher& fetcher, ScanPointer scan) : fetcher_(fetcher), scan_(std::move(scan)) {}
+    Reader(const Reader&) = delete;
+    ~Reader() override {
+      fetcher_.loop_.post([&fetcher = fetcher_, scan = scan_] {
+        fetcher.end_scan(scan, {ErrorCode::kQueryCanceled, "the scan was abandoned"});
+      });
+    }
+
+    std::optional<Result<ScanBatchPointer>> read_batch(Duration timeout) override {
+      std::optional<Result<ScanBatchPointer>> batch = scan_->queue.read_batch(timeout);
+      if (batch && *batch && **batch) {
+        fetcher_.loop_.post([&fetcher = fetcher_, scan = scan_] {
+          scan->queued_ranges.pop_front();
+          fetcher.advance_scan(scan);
+        });
+      }
+      return batch;
+    }
+
+   private:
+    SharingBatchFetcher& fetcher_;
+    ScanPointer scan_;
+  };
+
+  size_t get_read_ahead() const { return limits_.request_count * kBatchesPerRequest; }
+
+  void end_scan(const ScanPointer& scan, Error error) {
+    scan->has_ended = true;
+    scan->queue.fail_scan(std::move(error));
+    std::erase(scans_, scan);
+  }
+
+  // Joins or starts steps until the scan has read enough ahead.
+  void advance_scan(const ScanPointer& scan) {
+    if (scan->has_ended) return;
+    while (!scan->schedule.is_empty() && scan->own_step_count < limits_.request_count &&
+           scan->own_step_count + scan->queued_ranges.size() < get_read_ahead()) {
+      const auto running_step = std::ranges::find_if(steps_, [&](const StepPointer& step) {
+        return step->first_scan->table == scan->table && scan->needs_most_columns_of(*step->first_scan) &&
+               scan->schedule.find_range(step->range.begin) != nullptr;
+      });
+      if (running_step != steps_.end()) add_member(**running_step, scan);
+      start_requests(running_step != steps_.end() ? *running_step : create_step(scan));
+    }
+    if (scan->schedule.is_empty() && scan->step_count == 0) scan->queue.finish_scan();
+  }
+
+  bool can_read_further_ahead(const Scan& scan) const {
+    const bool has_buffer = metrics_.scan_buffer_bytes < limits_.buffer_bytes;
+    return scan.step_count + scan.queued_ranges.size() < get_read_ahead() * (has_buffer ? kSharedReadAheadFactor : 1);
+  }
+
+  // Prefers keys whose chunks are in the queues of other scans, then keys that the oldest scans can read too, and then
+  // the least busy server.
+  KeyRange choose_range(const Scan& scan, std::span<const ScanPointer> related_scans) {
+    const KeyRange all_keys;
+    std::vector<KeyRange> candidates;
+    for (const ScanPointer& other : related_scans) {
+      if (!candidates.empty() || !scan.needs_most_columns_of(*other)) continue;
+      const std::vector<KeyRange> queued_ranges(other->queued_ranges.begin(), other->queued_ranges.end());
+      candidates = scan.schedule.list_unread_parts(queued_ranges, 1);
+    }
+    for (const ScanPointer& other : related_scans) {
+      if (!can_read_further_ahead(*other)) continue;
+      std::vector<KeyRange> common_ranges =
+          candidates.empty()
+              ? scan.schedule.list_unread_parts(
+                    other->schedule.list_unread_parts({&all_keys, 1}, kMaximumCandidateRanges), kMaximumCandidateRanges)
+              : other->schedule.list_unread_parts(candidates, kMaximumCandidateRanges);
+      if (!common_ranges.empty()) candidates = std::move(common_ranges);
+    }
+    if (candidates.empty()) candidates = scan.schedule.list_unread_parts({&all_keys, 1}, kMaximumCandidateRanges);
+    return std::ranges::min(candidates, {}, [&](const KeyRange& range) {
+      return server_loads_.count_requests(*scan.schedule.find_range(range.begin)->shard);
+    });
+  }
+
+  StepPointer create_step(const ScanPointer& scan) {
+    std::vector<ScanPointer> related_scans;
+    std::ranges::copy_if(scans_, std::back_inserter(related_scans), [&](const ScanPointer& other) {
+      return other != scan && other->table == scan->table && other->count_common_columns(*scan) > 0;
+    });
+    const auto step = std::make_shared<Step>(choose_range(*scan, related_scans));
+    const ScannedShard& shard = *scan->schedule.find_range(step->range.begin)->shard;
+    step->replica_index = server_loads_.choose_replica(shard);
+    step->server = shard.replicas[step->replica_index];
+    step->first_scan = scan;
+    step->reservation = std::make_shared<BufferReservation>(metrics_);
+    add_member(*step, scan);
+    for (const ScanPointer& other : related_scans) {
+      if (can_read_further_ahead(*other) && other->schedule.find_range(step->range.begin)) add_member(*step, other);
+    }
+    return steps_.emplace_back(step);
+  }
+
+  static void add_member(Step& step, const ScanPointer& scan) {
+    const bool counts_as_own = scan == step.first_scan || scan->needs_most_columns_of(*step.first_scan);
+    step.members.push_back({scan, scan->schedule.take_range(step.range), counts_as_own});
+    ++scan->step_count;
+    scan->own_step_count += counts_as_own;
+  }
+
+  // A member waits until the step has an end, and while another member is receiving one of its columns.
+  void start_requests(const StepPointer& step) {
+    for (auto member = step->members.begin(); member != step->members.end(); ++member) {
+      if (!step->has_end && member != step->members.begin()) return;
+      if (member->has_started) continue;
+      const Scan& scan = *member->scan;
+      if (!scan.is_filtered) {
+        const auto is_in_flight = [&](ColumnId column) {
+          return step->requested_columns.contains(column) && !step->received_columns.contains(column);
+        };
+        if (std::ranges::any_of(scan.request.columns, is_in_flight)) continue;
+        step->requested_columns.insert(scan.request.columns.begin(), scan.request.columns.end());
+      }
+      member->has_started = true;
+      server_loads_.record_start(step->server);
+      // Posted, because a request may end without suspending, and then changes the members.
+      spawn_on(loop_, [this, step, member] { return run_member(step, member); });
+    }
+  }
+
+  Task<Result<FetchedBatch>> fetch_batch(Scan& scan, KeyRange range, const Step& step) {
+    if (scan.has_ended) co_return make_error(ErrorCode::kQueryCanceled, "the scan has ended");
+    ScanRange message{.map = scan.table,
+                      .request = scan.request,
+                      .has_sparse_matches = scan.has_sparse_matches,
+                      .replica_index = step.replica_index};
+    ScanRequest& request = message.request;
+    request.range = range;
+    request.target_bytes *= (scan.is_filtered ? kFilteredBatchFactor : 1) * (step.has_end ? kJoinedBatchFactor : 1);
+    const KnownChunks known_chunks = cache_.find_chunks(scan.table, request);
+    DictionaryMap dictionaries = scan.dictionaries;
+    declare_known_chunks(known_chunks, dictionaries, request);
+    SIDEDB_CO_ASSIGN(ScanResponse response, co_await page_client_.scan_range(std::move(message)));
+    FetchedBatch fetched{nullptr, std::move(response.resume_key), response.batch.size()};
+    if (!fetched.resume_key.empty()) {
+      if (fetched.resume_key <= range.begin || !range.contains(fetched.resume_key)) {
+        co_return make_error(ErrorCode::kProtocolViolation, "resume key {:?} is outside the range from {:?} to {:?}",
+                             fetched.resume_key, range.begin, range.end);
+      }
+      range.end = fetched.resume_key;
+    }
+    SIDEDB_CO_ASSIGN(fetched.batch,
+                     ScanBatch::parse_bytes(std::move(response.batch), std::move(dictionaries), known_chunks));
+    const ScanBatch& batch = *fetched.batch;
+    cache_.remove_segments(scan.table, response.obsolete_segments);
+    cache_.add_batch(scan.table, range, batch, get_monotonic_time(), scan.used_columns);
+    for (size_t block = 0; block < batch.get_block_count(); ++block) fetched.row_count += batch.get_row_count(block);
+    if (!batch.get_dictionaries().empty()) scan.dictionaries = batch.get_dictionaries();
+    scan.is_filtered = !scan.request.bounds.empty() && batch.get_segment_spans().empty();
+    scan.has_sparse_matches = scan.is_filtered && fetched.row_count <= kMaximumSparseRowCount;
+    metrics_.received_bytes += fetched.received_bytes;
+    metrics_.scanned_rows += fetched.row_count;
+    metrics_.chunk_cache_bytes = cache_.get_size_bytes();
+    co_return fetched;
+  }
+
+  // Returns the member's keys from end_key on to its scan. An empty end_key is unbounded.
+  static void shorten_range(Step::Member& member, const std::string& end_key) {
+    KeyRange& range = member.unread.range;
+    if (end_key.empty() || !range.contains(end_key)) return;
+    member.scan->schedule.return_range({{end_key, std::exchange(range.end, end_key)}, member.unread.shard});
+  }
+
+  static void deliver_batch(Step& step, Step::Member& member, const FetchedBatch& fetched) {
+    shorten_range(member, fetched.resume_key);
+    if (!std::exchange(step.has_end, true)) {
+      step.range.end = member.unread.range.end;
+      for (Step::Member& other : step.members) shorten_range(other, step.range.end);
+    }
+    if (fetched.row_count == 0) return;
+    uint64_t chunk_bytes = 0;
+    for (const ChunkSpanPointer& span : fetched.batch->get_segment_spans()) {
+      if (step.counted_spans.insert(span.get()).second) chunk_bytes += span->get_size_bytes();
+    }
+    step.reservation->add_bytes(std::max(chunk_bytes, fetched.received_bytes));
+    step.batches.push_back(fetched.batch);
+    const auto owner = std::make_shared<std::pair<ScanBatchPointer, std::shared_ptr<BufferReservation>>>(
+        fetched.batch, step.reservation);
+    member.scan->queued_ranges.push_back(member.unread.range);
+    member.scan->queue.add_batch({owner, fetched.batch.get()});
+  }
+
+  Task<> run_member(StepPointer step, MemberIterator member) {
+    const ScanPointer scan = member->scan;
+    const TimePoint start_time = get_monotonic_time();
+    const Result<FetchedBatch> fetched = co_await fetch_batch(*scan, member->unread.range, *step);
+    server_loads_.record_end(step->server, get_monotonic_time() - start_time);
+    if (fetched) {
+      deliver_batch(*step, *member, *fetched);
+    } else {
+      end_scan(scan, describe_read_failure(fetched.get_error()));
+    }
+    // After a failure too, so that no member waits for these columns.
+    for (const ColumnId column : scan->request.columns) {
+      if (step->requested_columns.contains(column)) step->received_columns.insert(column);
+    }
+    --scan->step_count;
+    scan->own_step_count -= member->counts_as_own;
+    step->members.erase(member);
+    if (step->members.empty()) std::erase(steps_, step);
+    start_requests(step);
+    advance_scan(scan);
+  }
+
+  EventLoop& loop_ = get_current_loop();
+  PageClient& page_client_;
+  ScanMetrics& metrics_;
+  const FetchLimits limits_;
+  ChunkCache cache_;
+  ServerLoads server_loads_;
+  std::vector<ScanPointer> scans_;  // oldest first
+  std::vector<StepPointer> steps_;  // those that have members
 };
 
 }  // namespace
 
+std::unique_ptr<BatchFetcher> BatchFetcher::create(PageClient& page_client, ScanMetrics& metrics,
+                                                   const FetchLimits& limits) {
+  return std::make_unique<SharingBatchFetcher>(page_client, metrics, limits);
+}
+
 Error describe_read_failure(Error error) {
   error.message = fmt::format("cannot read from the page servers: {}", error.message);
   return error;
-}
-
-std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards,
-                                            const TableScan& table_scan) {
-  ScanRange scan{table_scan.table, table_scan.request};
-  std::vector<KeyRange> ranges = table_scan.ranges;
-  for (KeyRange& range : ranges) range = intersect_ranges(range, scan.request.range);
-  ScanSchedule schedule(shards, ranges, context.loop.get_environment().draw_random());
-  scan.scan_id = context.loop.get_environment().draw_random();
-  auto queue = std::make_shared<BatchQueue>(std::move(schedule), context.concurrent_server_count * kBatchesPerServer);
-  spawn_on(context.loop, [context, queue, scan] { return fetch_batches(context, queue, scan); });
-  return std::make_unique<QueueReader>(std::move(queue));
 }
 
 }  // namespace sidedb

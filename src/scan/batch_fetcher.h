@@ -1,27 +1,35 @@
-// Fetches the batches of one scan ahead of the threads that decode them.
+// Fetches the batches of all scans of a worker ahead of the threads that decode them. See journal/shared-scans.md.
+//
+// A scan that needs more batches starts a step: a key range that it and as many other scans as possible have yet to
+// read. Those scans join the step. Each requests the range at its own LSN, but only the first to need a column receives
+// its chunks; the others list them as known. So a new scan joins the running ones and reads the skipped keys last. No
+// scan waits for another's reader: one whose queue is full does not join, and reads that range later.
 #pragma once
 
 #include "duckdb_adapter/table_source.h"
 #include "page_client/page_client.h"
 #include "scan/scan_metrics.h"
-#include "storage/chunk_cache.h"
 
 namespace sidedb {
 
-// Everything that it refers to lives as long as the node.
-struct FetchContext {
-  EventLoop& loop;  // page_client's
-  PageClient& page_client;
-  ScanMetrics& metrics;
-  ChunkCache& chunk_cache;             // belongs to the loop
-  size_t concurrent_server_count = 1;  // per scan
+struct FetchLimits {
+  uint64_t cache_bytes = 0;   // of chunks that no running scan needs
+  uint64_t buffer_bytes = 0;  // while all queued batches take more, scans read ahead only for themselves
+  size_t request_count = 1;   // in flight for one scan, which reads twice as many batches ahead
+};
+
+// Lives as long as its node, as do the arguments of create().
+class BatchFetcher {
+ public:
+  virtual ~BatchFetcher() = default;
+  // Call it on page_client's event loop.
+  static std::unique_ptr<BatchFetcher> create(PageClient& page_client, ScanMetrics& metrics, const FetchLimits& limits);
+
+  // Thread-safe. scan.request.lsn is set.
+  virtual std::unique_ptr<BatchStream> start_scan(const ShardMap& shards, const TableScan& scan) = 0;
 };
 
 // A PageClient's error as an analyst sees it. It keeps its code.
 Error describe_read_failure(Error error);
-
-// Thread-safe. At most two batches per concurrent server are requested and not yet taken.
-std::unique_ptr<BatchStream> start_fetching(const FetchContext& context, const ShardMap& shards,
-                                            const TableScan& table_scan);
 
 }  // namespace sidedb

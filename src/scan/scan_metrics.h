@@ -17,6 +17,7 @@ struct ScanMetrics {
   std::atomic<uint64_t> scanned_rows = 0;
   std::atomic<uint64_t> received_bytes = 0;
   std::atomic<uint64_t> chunk_cache_bytes = 0;
+  std::atomic<uint64_t> scan_buffer_bytes = 0;  // of the batches that running scans have yet to decode
 
   std::map<std::string, uint64_t> list_values() const {
     return {{"connections", connections},
@@ -24,7 +25,8 @@ struct ScanMetrics {
             {"completed_queries", completed_queries},
             {"scanned_rows", scanned_rows},
             {"received_bytes", received_bytes},
-            {"chunk_cache_bytes", chunk_cache_bytes}};
+            {"chunk_cache_bytes", chunk_cache_bytes},
+            {"scan_buffer_bytes", scan_buffer_bytes}};
   }
 };
 

@@ -9,10 +9,6 @@
 namespace sidedb {
 namespace {
 
-// The other replica of a shard has not cached it, so a shard is taken only from a server that is clearly slow.
-constexpr Duration kMinimumSlowLatency = 50ms;
-constexpr int kSlowLatencyFactor = 2;
-
 // Assigns each shard to one of its replicas, so that the busiest server has as few as possible. Older shards are
 // assigned first and moved only when necessary, so that a split changes few choices and caches stay useful.
 class ReplicaAssignment {
@@ -63,75 +59,58 @@ class ReplicaAssignment {
 
 }  // namespace
 
-Status ServerScan::remove_keys(const std::string& begin_key, const std::string& resume_key) {
-  const auto found =
-      std::ranges::find_if(ranges, [&](const UnreadRange& other) { return other.range.contains(begin_key); });
-  if (found == ranges.end() ||
-      (!resume_key.empty() && (resume_key <= begin_key || !found->range.contains(resume_key)))) {
-    return make_error(ErrorCode::kProtocolViolation, "the batch from key {:?} to {:?} was not requested", begin_key,
-                      resume_key);
-  }
-  std::ranges::rotate(ranges, found);
-  if (const UnreadRange& first = ranges.front(); first.range.begin != begin_key) {
-    ranges.push_back({{first.range.begin, begin_key}, first.replica_index, first.shard_index});
-  }
-  ranges.front().range.begin = resume_key;
-  if (resume_key.empty()) ranges.pop_front();
-  return Ok{};
-}
-
-ScanSchedule::ScanSchedule(const ShardMap& shards, const std::vector<KeyRange>& ranges, uint64_t first_server) {
+ScanSchedule::ScanSchedule(const ShardMap& shards, const std::vector<KeyRange>& ranges) {
   const ReplicaAssignment assignment(shards.shards);
-  std::map<std::string_view, size_t> server_indexes;
+  std::map<size_t, std::shared_ptr<const ScannedShard>> scanned_shards;
   for (const KeyRange& range : ranges) {
     if (range.is_empty()) continue;
-    const ShardRange scanned_shards = shards.find_overlapping_shards(range);
-    for (size_t index = scanned_shards.begin() - shards.shards.begin(); const Shard& shard : scanned_shards) {
-      const uint32_t replica_index = assignment.get_replica_index(index++);
-      const auto [entry, is_new] = server_indexes.try_emplace(shard.replicas[replica_index], idle_servers_.size());
-      if (is_new) idle_servers_.push_back({.name = shard.replicas[replica_index]});
-      const auto shard_index = static_cast<uint32_t>(replicas_by_shard_.size());
-      replicas_by_shard_.push_back(shard.replicas);
-      idle_servers_[entry->second].ranges.push_back({intersect_ranges(shard.range, range), replica_index, shard_index});
+    const ShardRange overlapping_shards = shards.find_overlapping_shards(range);
+    for (size_t index = overlapping_shards.begin() - shards.shards.begin(); const Shard& shard : overlapping_shards) {
+      std::shared_ptr<const ScannedShard>& scanned = scanned_shards[index];
+      if (!scanned) scanned = std::make_shared<const ScannedShard>(shard.replicas, assignment.get_replica_index(index));
+      return_range({intersect_ranges(shard.range, range), scanned});
+      ++index;
     }
   }
-  if (!idle_servers_.empty())
-    std::ranges::rotate(idle_servers_, idle_servers_.begin() + first_server % idle_servers_.size());
 }
 
-std::optional<ServerScan> ScanSchedule::take_server() {
-  if (idle_servers_.empty()) return std::nullopt;
-  ServerScan server = std::move(idle_servers_.front());
-  idle_servers_.pop_front();
-  ++taken_server_count_;
-  return server;
+const UnreadRange* ScanSchedule::find_range(std::string_view key) const {
+  const auto next = ranges_.upper_bound(key);
+  return next != ranges_.begin() && std::prev(next)->second.range.contains(key) ? &std::prev(next)->second : nullptr;
 }
 
-void ScanSchedule::return_server(ServerScan server) {
-  --taken_server_count_;
-  if (server.ranges.empty()) {
-    finished_servers_[server.name] = server.get_mean_latency();
-    return;
+std::vector<KeyRange> ScanSchedule::list_unread_parts(std::span<const KeyRange> ranges, size_t maximum_count) const {
+  std::vector<KeyRange> parts;
+  for (const KeyRange& range : ranges) {
+    auto unread = ranges_.upper_bound(range.begin);
+    if (unread != ranges_.begin()) --unread;
+    for (; unread != ranges_.end() && range.is_before_end(unread->first) && parts.size() < maximum_count; ++unread) {
+      if (unread->second.range.overlaps(range)) parts.push_back(intersect_ranges(unread->second.range, range));
+    }
   }
-  if (server.get_mean_latency() >= kMinimumSlowLatency) reassign_ranges(server);
-  idle_servers_.push_back(std::move(server));
+  return parts;
 }
 
-// The server keeps the shard that it is reading, and gives away those that it would read last.
-void ScanSchedule::reassign_ranges(ServerScan& server) {
-  for (size_t i = server.ranges.size() - 1; i > 0 && !finished_servers_.empty(); --i) {
-    UnreadRange& range = server.ranges[i];
-    if (range.shard_index == server.ranges.front().shard_index) continue;
-    const std::vector<NodeName>& replicas = replicas_by_shard_[range.shard_index];
-    const auto replica = std::ranges::find_if(replicas, [&](const NodeName& name) {
-      const auto finished = finished_servers_.find(name);
-      return finished != finished_servers_.end() && finished->second * kSlowLatencyFactor < server.get_mean_latency();
-    });
-    if (replica == replicas.end()) continue;
-    finished_servers_.erase(*replica);
-    range.replica_index = replica - replicas.begin();
-    idle_servers_.push_back({.ranges = {std::move(range)}, .name = *replica});
-    server.ranges.erase(server.ranges.begin() + i);
+UnreadRange ScanSchedule::take_range(const KeyRange& range) {
+  const UnreadRange whole = std::move(ranges_.extract(std::prev(ranges_.upper_bound(range.begin))).mapped());
+  UnreadRange taken{intersect_ranges(whole.range, range), whole.shard};
+  if (whole.range.begin != taken.range.begin) return_range({{whole.range.begin, taken.range.begin}, whole.shard});
+  if (whole.range.end != taken.range.end) return_range({{taken.range.end, whole.range.end}, whole.shard});
+  return taken;
+}
+
+// Adjacent ranges are joined, since each boundary costs a request and cuts pages.
+void ScanSchedule::return_range(UnreadRange unread) {
+  auto next = ranges_.upper_bound(unread.range.begin);
+  if (next != ranges_.end() && next->first == unread.range.end && next->second.shard == unread.shard) {
+    unread.range.end = next->second.range.end;
+    next = ranges_.erase(next);
+  }
+  UnreadRange* const previous = next == ranges_.begin() ? nullptr : &std::prev(next)->second;
+  if (previous != nullptr && previous->range.end == unread.range.begin && previous->shard == unread.shard) {
+    previous->range.end = std::move(unread.range.end);
+  } else {
+    ranges_.emplace_hint(next, unread.range.begin, unread);
   }
 }
 

@@ -1,57 +1,42 @@
-// Decides in which order one scan reads its shards, and from which replicas. See journal/shared-scans.md.
+// The keys that one scan has yet to request, and the replicas that it reads them from. See journal/shared-scans.md.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "catalog/shard_map.h"
-#include "runtime/environment.h"
-#include "storage/scan_batch.h"
 
 namespace sidedb {
 
-// A part of one shard that is still to be read.
+struct ScannedShard {
+  std::vector<NodeName> replicas;
+  uint32_t replica_index = 0;  // the one that scans prefer
+};
+
+// A part of one shard.
 struct UnreadRange {
   KeyRange range;
-  uint32_t replica_index = 0;  // in Shard::replicas
-  uint32_t shard_index = 0;    // among the shards of the scan
+  std::shared_ptr<const ScannedShard> shard;
 };
 
-// The part of a scan that one page server serves.
-struct ServerScan {
-  // Removes the keys of a batch, which are a part of one range; an empty resume_key is that range's end. The cycle
-  // continues after them. kProtocolViolation if they are not unread.
-  Status remove_keys(const std::string& begin_key, const std::string& resume_key);
-
-  std::deque<UnreadRange> ranges;  // in cyclic key order, from the end of the previous batch
-  DictionaryMap dictionaries;      // of the previous batch
-  NodeName name;
-  uint64_t batch_count = 0;
-  Duration fetch_duration{};  // of all its batches
-
-  Duration get_mean_latency() const { return fetch_duration / std::max<int64_t>(batch_count, 1); }
-};
-
-// All scans of a table read a shard from the same replica, take one batch from each page server in turn, and cycle
-// through a server's shards in key order. So they load the servers evenly and share their caches. A server that has
-// finished its part takes unread shards from much slower ones. Not thread-safe.
+// All scans of a table prefer the same replica of a shard, and every page server is preferred for about equally many
+// shards. Not thread-safe.
 class ScanSchedule {
  public:
-  // first_server is any number; it selects the server of the first batch.
-  ScanSchedule(const ShardMap& shards, const std::vector<KeyRange>& ranges, uint64_t first_server);
+  // ranges are disjoint.
+  ScanSchedule(const ShardMap& shards, const std::vector<KeyRange>& ranges);
 
-  // Takes the next server for one batch. Returns nullopt if every unfinished server is taken.
-  std::optional<ServerScan> take_server();
-  void return_server(ServerScan server);
-  size_t get_unfinished_server_count() const { return idle_servers_.size() + taken_server_count_; }
+  bool is_empty() const { return ranges_.empty(); }
+  // Null if key is not unread.
+  const UnreadRange* find_range(std::string_view key) const;
+  // The unread parts of the disjoint ranges, each inside one shard, up to maximum_count of them.
+  std::vector<KeyRange> list_unread_parts(std::span<const KeyRange> ranges, size_t maximum_count) const;
+  // Removes and returns the longest unread prefix of range inside one shard. range.begin is unread.
+  UnreadRange take_range(const KeyRange& range);
+  // Makes a part of a result of take_range() unread again.
+  void return_range(UnreadRange unread);
 
  private:
-  void reassign_ranges(ServerScan& server);
-
-  std::vector<std::vector<NodeName>> replicas_by_shard_;
-  std::map<NodeName, Duration> finished_servers_;  // with their mean latencies
-  std::deque<ServerScan> idle_servers_;
-  size_t taken_server_count_ = 0;
+  std::map<std::string, UnreadRange, std::less<>> ranges_;  // by their first keys
 };
 
 }  // namespace sidedb

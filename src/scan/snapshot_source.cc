@@ -7,6 +7,7 @@ constexpr Duration kLogTimeout = 30s;
 constexpr Duration kRoutingTimeout = 2s;
 constexpr Duration kReportTimeout = 200ms;
 constexpr Duration kRowCountLifetime = 10s;
+constexpr uint64_t kBufferMemoryDivisor = 8;
 // For a shard that no page server has reported yet.
 constexpr uint64_t kDefaultShardRowCount = 100'000;
 
@@ -30,7 +31,7 @@ class SnapshotSource::Snapshot final : public TableSource {
 
   std::unique_ptr<BatchStream> start_scan(TableScan scan) const override {
     scan.request.lsn = get_lsn();
-    return start_fetching(source_.fetch_context_, *catalog_->find_map(scan.table), scan);
+    return source_.fetcher_->start_scan(*catalog_->find_map(scan.table), scan);
   }
 
  private:
@@ -44,8 +45,10 @@ SnapshotSource::SnapshotSource(const ClusterConfig& cluster, const Settings& set
     : lease_(lease),
       log_reader_(LogReader::create(cluster)),
       page_client_(PageClient::create(cluster, std::bind_front(&SnapshotSource::get_routing_catalog, this))),
-      chunk_cache_(settings.chunk_cache_bytes),
-      fetch_context_{get_current_loop(), *page_client_, metrics, chunk_cache_, settings.thread_count + 1},
+      fetcher_(BatchFetcher::create(*page_client_, metrics,
+                                    {.cache_bytes = settings.chunk_cache_bytes,
+                                     .buffer_bytes = settings.memory_bytes / kBufferMemoryDivisor,
+                                     .request_count = settings.thread_count + 1})),
       copy_budget_{settings.memory_bytes / 4} {}
 
 Task<Result<Lsn>> SnapshotSource::read_latest_lsn() { return log_reader_->read_latest_lsn(kLogTimeout); }

@@ -42,8 +42,7 @@ class SnapshotSource {
   std::unique_ptr<LogReader> log_reader_;
   std::unique_ptr<PageClient> page_client_;
   ScanUnitCache unit_cache_{*page_client_};
-  ChunkCache chunk_cache_;
-  FetchContext fetch_context_;
+  std::unique_ptr<BatchFetcher> fetcher_;
   MapCopyBudget copy_budget_;
   // The newest catalog seen, and the catalogs of the snapshots, which may have tables that it has lost.
   CatalogPointer newest_catalog_ = std::make_shared<Catalog>();

@@ -1,54 +1,65 @@
-// A scan worker's cache of the chunks that it has received. Segments are immutable, so an entry is never stale: the
+// A scan worker's index of the chunks that it has in memory. Segments are immutable, so an entry is never stale: the
 // page server still selects the rows, and leaves out the chunks that the request lists. See journal/chunk-cache.md.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "runtime/environment.h"
 #include "storage/scan_batch.h"
-#include "storage/scan_request.h"
 
 namespace sidedb {
 
-// The value of ScanRequest::known_columns.
-std::vector<KnownColumn> list_known_columns(const KnownChunks& chunks);
-
-// Scans are cyclic, so a full cache keeps its contents, and evicts only what no scan has used for kMaximumIdleTime.
-// Not thread-safe.
+// It finds the chunks of every batch that is still alive, and retains up to capacity_bytes of them beyond that. Scans
+// are cyclic, so recency predicts nothing: a full cache replaces a segment's column only with one that clearly more
+// scans have used in the last minutes. Not thread-safe.
 class ChunkCache {
  public:
-  static constexpr Duration kMaximumIdleTime = 60s;
-
-  // Where chunks come from. It only limits what a request lists, so a wrong server costs hits and nothing else.
-  struct Source {
-    std::string server;
-    MapId map;
-
-    auto operator<=>(const Source&) const = default;
-  };
+  // The columns for which one scan has been counted.
+  using UsedColumns = std::set<SegmentColumnId>;
 
   explicit ChunkCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
-  // The result keeps its chunks through an eviction. Only the cache's thread may use it.
-  KnownChunks find_chunks(const Source& source, std::span<const ColumnId> columns) const;
-  // Records the batch's use of cached chunks, and copies its other chunks while there is room.
-  void add_batch(const Source& source, const ScanBatch& batch, TimePoint now);
+  // The chunks of the request's columns near the start of its range. The result keeps them through an eviction.
+  KnownChunks find_chunks(MapId map, const ScanRequest& request);
+  // range holds the batch's keys. used_columns belongs to the batch's scan.
+  void add_batch(MapId map, const KeyRange& range, const ScanBatch& batch, TimePoint now, UsedColumns& used_columns);
+  // Takes ScanResponse::obsolete_segments.
+  void remove_segments(MapId map, std::span<const uint64_t> segment_ids);
 
+  // Of the retained chunks.
   uint64_t get_size_bytes() const { return size_bytes_; }
 
  private:
-  struct Entry {
-    std::shared_ptr<StripeColumnMap> stripes = std::make_shared<StripeColumnMap>();  // it only grows
-    uint64_t size_bytes = 0;
-    TimePoint use_time;
+  struct IndexedSpan {
+    uint32_t end_page = 0;
+    KeyRange range;  // contains the ranges of the batches that have used it
+    std::weak_ptr<const ChunkSpan> span;
+    ChunkSpanPointer retained_span;  // null or equal to span
   };
+  // One column of one segment.
+  struct Entry {
+    absl::btree_map<uint32_t, IndexedSpan> spans;  // by first page; their end pages ascend too
+    KeyRange range;                                // contains the ranges of the spans
+    uint64_t size_bytes = 0;                       // of the retained spans and their dictionary
+    // The logarithm of the decayed number of its scans, extrapolated to the clock's epoch, so that it stays constant.
+    double rank = -INFINITY;
+  };
+  using EntryKey = std::tuple<MapId, ColumnId, uint64_t>;  // ends with the segment id
 
-  void evict_idle_entries(TimePoint now);
+  void count_use(const EntryKey& key, Entry& entry, TimePoint now);
+  // Returns null if a live span has all pages of span, and is not span itself.
+  IndexedSpan* index_span(Entry& entry, const ChunkSpanPointer& span, const KeyRange& range);
+  void try_retain_span(const EntryKey& key, Entry& entry, IndexedSpan& indexed, TimePoint now);
+  void release_span(Entry& entry, IndexedSpan& indexed);
+  void release_spans(const EntryKey& key, Entry& entry);
+  void remove_unused_entries(TimePoint now);
 
   uint64_t capacity_bytes_;
   uint64_t size_bytes_ = 0;
-  TimePoint next_eviction_time_;
-  std::map<Source, absl::btree_map<SegmentColumnId, Entry>> entries_;
+  TimePoint next_cleanup_time_;
+  std::map<EntryKey, Entry> entries_;
+  std::set<std::pair<double, EntryKey>> retaining_entries_;  // those that may have retained spans, by rank
 };
 
 }  // namespace sidedb

@@ -2,7 +2,6 @@
 
 #include "common/serialization.h"
 #include "storage/bit_unpacking.h"
-#include "storage/chunk_checksum.h"
 #include "storage/column_chunk.h"
 #include "storage/memory_prefetch.h"
 #include "storage/scan_batch_format.h"
@@ -64,36 +63,24 @@ struct ScanBatch::Contents {
   struct Page {
     uint32_t number = 0;  // in its segment
     uint32_t row_count = 0;
-    uint32_t stripe = 0;  // in stripes
-    uint32_t page_in_stripe = 0;
     RowSelection rows;
   };
-  struct Stripe {
-    BatchStripe location;
-    std::optional<uint64_t> segment_id;
-    bool has_all_pages = true;
-  };
-  // One column of one stripe.
-  struct Chunks {
-    const char* data = nullptr;  // null if the column is constant
-    const uint32_t* end_offsets = nullptr;
+  // One column of one page.
+  struct PageChunk {
+    const ChunkSpan* span = nullptr;  // null if the column is constant
     int64_t constant = 0;
-
-    std::string_view get_chunk(size_t page_in_stripe) const {
-      return {data + (page_in_stripe == 0 ? 0 : end_offsets[page_in_stripe - 1]), data + end_offsets[page_in_stripe]};
-    }
   };
 
-  std::string bytes;
+  std::shared_ptr<const std::string> bytes;
   std::string_view unassigned_bytes;  // the chunks of the sections that have not been added
-  BatchDirectory directory;           // its chunk sizes become Chunks::end_offsets
+  BatchDirectory directory;
   DictionaryMap dictionaries;
   std::vector<const Dictionary*> section_dictionaries;  // by section and column index
   std::vector<Block> blocks;
   std::vector<Page> pages;
-  std::vector<Stripe> stripes;
-  std::vector<Chunks> stripe_chunks;  // by stripe and column index
-  std::vector<StripeColumnPointer> known_columns;
+  std::vector<PageChunk> page_chunks;  // by page and column index
+  std::vector<ChunkSpanPointer> segment_spans;
+  std::vector<ChunkSpanPointer> row_spans;    // of the pages that were encoded from single rows
   std::unique_ptr<uint16_t[]> selected_rows;  // the storage of Page::rows
   size_t selected_row_count = 0;
 
@@ -131,110 +118,127 @@ struct ScanBatch::Contents {
     return Ok{};
   }
 
-  // Call it after add_dictionaries().
-  Status add_pages(const BatchSection& section) {
-    const size_t first_dictionary = section_dictionaries.size() - directory.columns.size();
-    const size_t first_page = pages.size();
-    ByteReader selection_reader(section.selections);
-    std::span remaining_pages = section.pages;
-    for (const BatchStripe& stripe : section.stripes) {
-      const std::span stripe_pages = take_elements(remaining_pages, stripe.page_count);
-      if (stripe_pages.empty() || stripe_pages.size() < stripe.page_count)
-        return make_batch_error("a stripe lacks pages");
-      stripes.push_back({stripe, section.segment_id});
-      for (uint32_t i = 0; i < stripe.page_count; ++i) {
-        const BatchPage& page = stripe_pages[i];
-        stripes.back().has_all_pages &= page.row_count > 0;
-        if (page.row_count == 0) continue;
-        const RowSelection rows =
-            page.row_count > kMaximumPageRows ? RowSelection() : read_selection(page, selection_reader);
-        if (rows.count == 0) return make_batch_error("a row selection is invalid");
-        if (pages.size() == first_page || blocks.back().row_count + rows.count > kMaximumBlockRows) {
-          blocks.push_back({pages.size(), pages.size(), first_dictionary});
-        }
-        pages.emplace_back(stripe.first_page + i, page.row_count, stripes.size() - 1, i, rows);
-        blocks.back().end_page = pages.size();
-        blocks.back().row_count += rows.count;
-      }
+  // Omits the pages without a selected row.
+  Status add_pages(const BatchStripe& stripe, std::span<const BatchPage> stripe_pages, ByteReader& selection_reader) {
+    if (stripe_pages.empty() || stripe_pages.size() < stripe.page_count ||
+        stripe.first_page > UINT32_MAX - stripe.page_count) {
+      return make_batch_error("a stripe lacks pages");
     }
+    const size_t first_dictionary = section_dictionaries.size() - directory.columns.size();
+    for (uint32_t i = 0; i < stripe.page_count; ++i) {
+      const BatchPage& page = stripe_pages[i];
+      if (page.row_count == 0) continue;
+      const RowSelection rows =
+          page.row_count > kMaximumPageRows ? RowSelection() : read_selection(page, selection_reader);
+      if (rows.count == 0) return make_batch_error("a row selection is invalid");
+      if (blocks.empty() || blocks.back().first_dictionary != first_dictionary ||
+          blocks.back().row_count + rows.count > kMaximumBlockRows) {
+        blocks.push_back({pages.size(), pages.size(), first_dictionary});
+      }
+      pages.emplace_back(stripe.first_page + i, page.row_count, rows);
+      blocks.back().end_page = pages.size();
+      blocks.back().row_count += rows.count;
+    }
+    page_chunks.resize(pages.size() * directory.columns.size());
     return Ok{};
   }
 
-  Status add_sent_chunks(std::span<uint32_t> sizes, const BatchStripe& stripe) {
+  Result<ChunkSpanPointer> take_sent_chunks(const BatchSection& section, size_t column_index, const BatchStripe& stripe,
+                                            std::span<const uint32_t> sizes) {
+    const auto span = std::make_shared<ChunkSpan>();
     uint64_t offset = 0;
-    for (uint32_t& size : sizes) size = offset += size;
+    span->end_offsets.reserve(sizes.size());
+    for (const uint32_t size : sizes) span->end_offsets.push_back(offset += size);
     if (sizes.size() < stripe.page_count || offset > std::min<uint64_t>(unassigned_bytes.size(), UINT32_MAX)) {
       return make_batch_error("a stripe lacks chunks");
     }
-    stripe_chunks.push_back({unassigned_bytes.data(), sizes.data()});
+    span->id = {section.segment_id.value_or(0), directory.columns[column_index]};
+    span->first_page = stripe.first_page;
+    span->buffer = bytes;
+    span->data = unassigned_bytes.data();
+    if (const uint64_t id = section.dictionary_ids[column_index]; id != 0) span->dictionary = dictionaries.at(id);
     unassigned_bytes.remove_prefix(offset);
+    return (section.segment_id ? segment_spans : row_spans).emplace_back(span);
+  }
+
+  // Sets the chunks of the pages from first_page on.
+  Status find_known_chunks(const KnownChunks& known_chunks, uint64_t segment_id, size_t column_index,
+                           size_t first_page) {
+    const auto column = known_chunks.find({segment_id, directory.columns[column_index]});
+    const std::span spans = column == known_chunks.end() ? std::span<const ChunkSpanPointer>() : column->second;
+    const ChunkSpan* span = nullptr;
+    for (size_t page = first_page; page < pages.size(); ++page) {
+      const uint32_t number = pages[page].number;
+      if (span == nullptr || number >= span->get_end_page()) {
+        const auto next = std::ranges::upper_bound(spans, number, {}, &ChunkSpan::first_page);
+        if (next == spans.begin() || number >= next[-1]->get_end_page()) {
+          return make_batch_error(
+              fmt::format("column {} of page {} is not cached", directory.columns[column_index], number));
+        }
+        span = segment_spans.emplace_back(next[-1]).get();
+      }
+      get_page_chunk(page, column_index).span = span;
+    }
     return Ok{};
   }
 
-  Status add_known_chunks(const KnownChunks& known_chunks, const SegmentColumnId& id, const BatchStripe& stripe) {
-    if (const auto column = known_chunks.find(id); column != known_chunks.end()) {
-      const auto found = column->second->find(stripe.index);
-      if (found != column->second->end() && found->second->end_offsets.size() == stripe.page_count) {
-        const StripeColumn& chunks = *known_columns.emplace_back(found->second);
-        stripe_chunks.push_back({chunks.bytes.data(), chunks.end_offsets.data()});
-        return Ok{};
-      }
-    }
-    return make_batch_error(fmt::format("column {} of stripe {} is not cached", id.column, stripe.index));
-  }
-
-  Status add_chunks(BatchSection& section, const KnownChunks& known_chunks) {
+  // Call it after add_dictionaries().
+  Status add_stripes(const BatchSection& section, const KnownChunks& known_chunks) {
     if (section.sources.size() != directory.columns.size() * section.stripes.size() ||
         std::ranges::count(section.sources, ChunkSource::kConstant) != std::ssize(section.constants)) {
       return make_batch_error("a section has the wrong number of columns");
     }
+    ByteReader selection_reader(section.selections);
+    std::span remaining_pages = section.pages;
     std::span sizes = section.chunk_sizes;
     auto source = section.sources.begin();
     auto constant = section.constants.begin();
     for (const BatchStripe& stripe : section.stripes) {
-      for (const ColumnId column : directory.columns) {
-        if (*source == ChunkSource::kConstant) {
-          stripe_chunks.push_back({.constant = *constant++});
-        } else if (*source == ChunkSource::kKnownColumn && section.segment_id) {
-          SIDEDB_TRY(add_known_chunks(known_chunks, {*section.segment_id, column}, stripe));
-        } else {
-          SIDEDB_TRY(add_sent_chunks(take_elements(sizes, stripe.page_count), stripe));
+      const size_t first_page = pages.size();
+      SIDEDB_TRY(add_pages(stripe, take_elements(remaining_pages, stripe.page_count), selection_reader));
+      for (size_t column_index = 0; column_index < directory.columns.size(); ++column_index, ++source) {
+        if (*source == ChunkSource::kKnownColumn && section.segment_id) {
+          SIDEDB_TRY(find_known_chunks(known_chunks, *section.segment_id, column_index, first_page));
+          continue;
         }
-        ++source;
+        PageChunk chunk;
+        if (*source == ChunkSource::kConstant) {
+          chunk.constant = *constant++;
+        } else {
+          SIDEDB_ASSIGN(const ChunkSpanPointer span,
+                        take_sent_chunks(section, column_index, stripe, take_elements(sizes, stripe.page_count)));
+          chunk.span = span.get();
+        }
+        for (size_t page = first_page; page < pages.size(); ++page) get_page_chunk(page, column_index) = chunk;
       }
     }
     return Ok{};
   }
 
-  const Chunks& get_chunks(size_t stripe, size_t column_index) const {
-    return stripe_chunks[stripe * directory.columns.size() + column_index];
+  PageChunk& get_page_chunk(size_t page, size_t column_index) {
+    return page_chunks[page * directory.columns.size() + column_index];
   }
 
   // Chunks are verified here rather than on receipt, so that their bytes enter the processor's cache only once.
   Status decode_pages(const Block& block, size_t column_index, std::span<const RowSelection> selections,
-                      DecodedColumn& output) const {
+                      DecodedColumn& output) {
     if (column_index >= directory.columns.size()) return make_batch_error("it lacks a requested column");
-    const ColumnId column = directory.columns[column_index];
-    for (const Page& page : std::span(pages).subspan(block.first_page, selections.size())) {
-      const Chunks& source = get_chunks(page.stripe, column_index);
-      if (source.data != nullptr) prefetch_bytes(source.get_chunk(page.page_in_stripe));
-    }
     absl::InlinedVector<ColumnChunk, LocatedRows::kTypicalPageCount> chunks;
     chunks.reserve(selections.size());
     absl::InlinedVector<ColumnChunk::Slice, LocatedRows::kTypicalPageCount> slices;
     for (size_t i = 0; i < selections.size(); ++i) {
       if (selections[i].count == 0) continue;
       const Page& page = pages[block.first_page + i];
-      const Chunks& source = get_chunks(page.stripe, column_index);
-      if (source.data == nullptr) {
-        slices.push_back({&chunks.emplace_back(source.constant), selections[i]});
+      const auto [span, constant] = get_page_chunk(block.first_page + i, column_index);
+      if (span == nullptr) {
+        slices.push_back({&chunks.emplace_back(constant), selections[i]});
         continue;
       }
-      const std::string_view chunk = source.get_chunk(page.page_in_stripe);
-      if (!chunks.emplace_back().assign_bytes(chunk, page.row_count,
-                                              section_dictionaries[block.first_dictionary + column_index]) ||
-          (!chunk.empty() && !is_chunk_intact(chunk, page.number, column))) {
-        return make_batch_error(fmt::format("column {} of page {} is invalid", column, page.number));
+      prefetch_bytes(span->get_chunk(page.number));
+      if (!span->verify_chunks() ||
+          !chunks.emplace_back().assign_bytes(span->get_chunk(page.number), page.row_count,
+                                              section_dictionaries[block.first_dictionary + column_index])) {
+        return make_batch_error(fmt::format("column {} near page {} is invalid", span->id.column, page.number));
       }
       slices.push_back({&chunks.back(), selections[i]});
     }
@@ -250,8 +254,8 @@ Result<std::shared_ptr<const ScanBatch>> ScanBatch::parse_bytes(std::string byte
                                                                 const KnownChunks& known_chunks) {
   std::shared_ptr<ScanBatch> batch(new ScanBatch());
   Contents& contents = *batch->contents_;
-  contents.bytes = std::move(bytes);
-  contents.unassigned_bytes = contents.bytes;
+  contents.bytes = std::make_shared<const std::string>(std::move(bytes));
+  contents.unassigned_bytes = *contents.bytes;
   BatchDirectory& directory = contents.directory;
   SIDEDB_ASSIGN(directory, parse_directory(contents.unassigned_bytes));
 
@@ -268,10 +272,9 @@ Result<std::shared_ptr<const ScanBatch>> ScanBatch::parse_bytes(std::string byte
   }
   contents.selected_rows = std::make_unique_for_overwrite<uint16_t[]>(selection_bits);
   contents.pages.reserve(page_count);
-  for (BatchSection& section : directory.sections) {
+  for (const BatchSection& section : directory.sections) {
     SIDEDB_TRY(contents.add_dictionaries(section, available));
-    SIDEDB_TRY(contents.add_pages(section));
-    SIDEDB_TRY(contents.add_chunks(section, known_chunks));
+    SIDEDB_TRY(contents.add_stripes(section, known_chunks));
   }
   if (!contents.unassigned_bytes.empty()) return make_batch_error("its chunk sizes do not add up");
   return batch;
@@ -282,6 +285,21 @@ std::vector<uint64_t> list_dictionary_ids(const DictionaryMap& dictionaries) {
   ids.reserve(dictionaries.size());
   for (const auto& [id, dictionary] : dictionaries) ids.push_back(id);
   return ids;
+}
+
+void declare_known_chunks(const KnownChunks& chunks, DictionaryMap& dictionaries, ScanRequest& request) {
+  request.known_columns.clear();
+  for (const auto& [id, spans] : chunks) {
+    std::vector<PageRange>& pages = request.known_columns.emplace_back(id).pages;
+    for (const ChunkSpanPointer& span : spans) {
+      if (pages.empty() || pages.back().end < span->first_page) pages.push_back({span->first_page});
+      pages.back().end = span->get_end_page();
+    }
+    if (const DictionaryPointer& dictionary = spans.front()->dictionary) {
+      dictionaries.emplace(dictionary->get_id(), dictionary);
+    }
+  }
+  request.known_dictionaries = list_dictionary_ids(dictionaries);
 }
 
 const DictionaryMap& ScanBatch::get_dictionaries() const { return contents_->dictionaries; }
@@ -333,36 +351,16 @@ Status ScanBatch::decode_rows(const LocatedRows& rows, size_t column_index, Deco
 }
 
 std::optional<int64_t> ScanBatch::find_constant(size_t block, size_t column_index) const {
-  const Contents& contents = *contents_;
-  if (column_index >= contents.directory.columns.size()) return std::nullopt;
-  const size_t last_stripe = contents.pages[contents.blocks[block].end_page - 1].stripe;
-  const int64_t constant = contents.get_chunks(last_stripe, column_index).constant;
-  for (size_t stripe = contents.pages[contents.blocks[block].first_page].stripe; stripe <= last_stripe; ++stripe) {
-    const Contents::Chunks& chunks = contents.get_chunks(stripe, column_index);
-    if (chunks.data != nullptr || chunks.constant != constant) return std::nullopt;
+  if (column_index >= contents_->directory.columns.size()) return std::nullopt;
+  const Contents::Block& pages = contents_->blocks[block];
+  const int64_t constant = contents_->get_page_chunk(pages.first_page, column_index).constant;
+  for (size_t page = pages.first_page; page < pages.end_page; ++page) {
+    const Contents::PageChunk& chunk = contents_->get_page_chunk(page, column_index);
+    if (chunk.span != nullptr || chunk.constant != constant) return std::nullopt;
   }
   return constant;
 }
 
-void ScanBatch::visit_stripe_columns(StripeColumnVisitor visit) const {
-  auto next_chunks = contents_->stripe_chunks.begin();
-  for (const Contents::Stripe& stripe : contents_->stripes) {
-    const BatchStripe& location = stripe.location;
-    for (const ColumnId column : contents_->directory.columns) {
-      const Contents::Chunks& chunks = *next_chunks++;
-      if (!stripe.segment_id || chunks.data == nullptr || location.index > kMaximumCachedStripeIndex) continue;
-      const std::span end_offsets(chunks.end_offsets, location.page_count);
-      visit({*stripe.segment_id, column}, location.index, end_offsets.back(), [&]() -> StripeColumnPointer {
-        if (!stripe.has_all_pages) return nullptr;
-        for (size_t i = 0; i < location.page_count; ++i) {
-          const std::string_view chunk = chunks.get_chunk(i);
-          if (!chunk.empty() && !is_chunk_intact(chunk, location.first_page + i, column)) return nullptr;
-        }
-        return std::make_shared<StripeColumn>(std::string(chunks.data, end_offsets.back()),
-                                              std::vector(end_offsets.begin(), end_offsets.end()));
-      });
-    }
-  }
-}
+std::span<const ChunkSpanPointer> ScanBatch::get_segment_spans() const { return contents_->segment_spans; }
 
 }  // namespace sidedb

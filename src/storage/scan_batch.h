@@ -11,7 +11,6 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <memory>
@@ -19,10 +18,10 @@
 #include <vector>
 
 #include "common/result.h"
+#include "storage/chunk_span.h"
 #include "storage/decoded_column.h"
 #include "storage/packed_integers.h"
 #include "storage/scan_request.h"
-#include "storage/stripe_column.h"
 
 namespace sidedb {
 
@@ -33,8 +32,12 @@ using DictionaryMap = absl::btree_map<uint64_t, DictionaryPointer>;  // by id
 // The value of ScanRequest::known_dictionaries.
 std::vector<uint64_t> list_dictionary_ids(const DictionaryMap& dictionaries);
 
-using StripeColumnMap = absl::btree_map<uint32_t, StripeColumnPointer>;  // by stripe index; not empty
-using KnownChunks = absl::btree_map<SegmentColumnId, std::shared_ptr<const StripeColumnMap>>;
+// The spans of a column, of which there is at least one, ascend by their first pages and by their end pages, and may
+// overlap.
+using KnownChunks = absl::btree_map<SegmentColumnId, std::vector<ChunkSpanPointer>>;
+
+// Sets the request's known_columns and known_dictionaries, after adding the dictionaries of chunks to dictionaries.
+void declare_known_chunks(const KnownChunks& chunks, DictionaryMap& dictionaries, ScanRequest& request);
 
 // Some rows of one block, as rows of its pages. It points into itself and into the batch.
 struct LocatedRows {
@@ -51,7 +54,7 @@ struct LocatedRows {
 class ScanBatch {
  public:
   // available and known_chunks hold the request's known_dictionaries and known_columns. A chunk's checksum is verified
-  // when it is decoded.
+  // when it is first decoded.
   static Result<std::shared_ptr<const ScanBatch>> parse_bytes(std::string bytes, DictionaryMap available = {},
                                                               const KnownChunks& known_chunks = {});
   ~ScanBatch();
@@ -68,12 +71,8 @@ class ScanBatch {
   // If there is a result, it is the cell of every row of the block.
   std::optional<int64_t> find_constant(size_t block, size_t column_index) const;
 
-  // Takes a column, a stripe index, the size of the chunks, and a function that copies them. That returns null if they
-  // are damaged or the batch lacks some.
-  using StripeColumnVisitor =
-      absl::FunctionRef<void(const SegmentColumnId&, uint32_t, size_t, absl::FunctionRef<StripeColumnPointer()>)>;
-  // Visits the columns that a ChunkCache can hold.
-  void visit_stripe_columns(StripeColumnVisitor visit) const;
+  // The chunks of segments that the batch has received or refers to, which other batches can share.
+  std::span<const ChunkSpanPointer> get_segment_spans() const;
 
  private:
   struct Contents;

@@ -12,18 +12,15 @@
 
 namespace sidedb {
 
-constexpr uint32_t kScanBatchFormatVersion = 2;
-
-// Bounds the size of KnownColumn::stripes.
-constexpr uint32_t kMaximumCachedStripeIndex = 1 << 16;
+constexpr uint32_t kScanBatchFormatVersion = 3;
 
 struct BatchPage {
-  uint32_t row_count = 0;      // zero if no row is selected; the page's chunks then have size zero
+  uint32_t row_count = 0;      // zero if no row is selected
   bool has_selection = false;  // false: all rows are selected
 };
 
+// Consecutive pages of one stripe.
 struct BatchStripe {
-  uint32_t index = 0;       // in its segment
   uint32_t first_page = 0;  // in its segment; page numbers seed the chunk checksums
   uint32_t page_count = 0;
 };

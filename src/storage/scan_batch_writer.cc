@@ -50,37 +50,14 @@ void ScanBatchWriter::begin_section(const Segment* segment) {
   }
 }
 
-bool ScanBatchWriter::is_column_known(const SegmentColumnId& id, size_t stripe) const {
-  const auto found = std::ranges::lower_bound(request_.known_columns, id, {}, &KnownColumn::id);
-  return found != request_.known_columns.end() && found->id == id && test_bitmap_bit(found->stripes, stripe);
-}
-
-void ScanBatchWriter::append_chunks(const StripeColumn& column, std::span<const BatchPage> pages) {
-  std::vector<uint32_t>& chunk_sizes = directory_.sections.back().chunk_sizes;
-  // Adjacent chunks are copied together.
-  uint32_t begin = 0;
-  uint32_t end = 0;
-  for (size_t i = 0; i < pages.size(); ++i) {
-    if (pages[i].row_count == 0) {
-      bytes_.append(column.bytes, begin, end - begin);
-      begin = end = column.end_offsets[i];
-    }
-    chunk_sizes.push_back(column.end_offsets[i] - end);
-    end = column.end_offsets[i];
-  }
-  bytes_.append(column.bytes, begin, end - begin);
-}
-
-void ScanBatchWriter::append_stripe(const Segment& segment, size_t stripe, std::span<const StripeColumnPointer> columns,
-                                    std::span<const PageSelection> selections) {
-  const auto has_rows = [](const PageSelection& rows) {
-    return rows && (rows->empty() || count_selected_rows(*rows) > 0);
-  };
+void ScanBatchWriter::append_pages(const Segment& segment, size_t stripe, std::span<const StripeColumnPointer> columns,
+                                   size_t first_index, std::span<const PageSelection> selections) {
+  const auto has_rows = [](const PageSelection& rows) { return rows->empty() || count_selected_rows(*rows) > 0; };
   if (std::ranges::none_of(selections, has_rows)) return;
   if (section_segment_ != &segment) begin_section(&segment);
   BatchSection& section = directory_.sections.back();
-  const size_t first_page = segment.get_first_page(stripe);
-  section.stripes.emplace_back(stripe, first_page, selections.size());
+  const size_t first_page = segment.get_first_page(stripe) + first_index;
+  section.stripes.emplace_back(first_page, selections.size());
   for (size_t i = 0; i < selections.size(); ++i) {
     BatchPage& page = section.pages.emplace_back();
     if (!has_rows(selections[i])) continue;
@@ -89,15 +66,27 @@ void ScanBatchWriter::append_stripe(const Segment& segment, size_t stripe, std::
     if (page.has_selection) section.selections += *selections[i];
   }
   for (size_t i = 0; i < request_.columns.size(); ++i) {
-    if (columns[i]->constant) {
+    if (request_.has_known_pages({segment.get_id(), request_.columns[i]}, first_page, first_page + selections.size())) {
+      section.sources.push_back(ChunkSource::kKnownColumn);
+    } else if (columns[i]->constant) {
       section.sources.push_back(ChunkSource::kConstant);
       section.constants.push_back(*columns[i]->constant);
-    } else if (is_column_known({segment.get_id(), request_.columns[i]}, stripe)) {
-      section.sources.push_back(ChunkSource::kKnownColumn);
     } else {
       section.sources.push_back(ChunkSource::kBatch);
-      append_chunks(*columns[i], std::span(section.pages).last(selections.size()));
+      const size_t end_index = first_index + selections.size();
+      for (size_t index = first_index; index < end_index; ++index) {
+        section.chunk_sizes.push_back(columns[i]->get_chunk(index).size());
+      }
+      bytes_.append(columns[i]->get_chunk(first_index).begin(), columns[i]->get_chunk(end_index - 1).end());
     }
+  }
+}
+
+void ScanBatchWriter::append_stripe(const Segment& segment, size_t stripe, std::span<const StripeColumnPointer> columns,
+                                    std::span<const PageSelection> selections) {
+  for (size_t begin = 0, end = 0; begin < selections.size(); begin = end + 1) {
+    for (end = begin; end < selections.size() && selections[end];) ++end;
+    append_pages(segment, stripe, columns, begin, selections.subspan(begin, end - begin));
   }
 }
 
@@ -164,6 +153,17 @@ Result<std::string> ScanBatchWriter::finish_batch() {
   append_fixed(bytes_, BatchTrailer{compute_checksum(directory), static_cast<uint32_t>(directory.size()),
                                     kScanBatchFormatVersion});
   return std::move(bytes_);
+}
+
+std::vector<uint64_t> list_obsolete_segments(const ShardView& view, const ScanRequest& request) {
+  std::vector<uint64_t> ids;
+  for (const KnownColumn& column : request.known_columns) {
+    if (ids.empty() || ids.back() != column.id.segment_id) ids.push_back(column.id.segment_id);
+  }
+  for (const RunPointer& run : view.runs) {
+    for (const SegmentPointer& segment : run->segments) std::erase(ids, segment->get_id());
+  }
+  return ids;
 }
 
 }  // namespace sidedb

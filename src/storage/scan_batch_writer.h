@@ -5,7 +5,7 @@
 
 #include "storage/scan_batch_format.h"
 #include "storage/scan_request.h"
-#include "storage/segment.h"
+#include "storage/shard_view.h"
 
 namespace sidedb {
 
@@ -14,9 +14,10 @@ class ScanBatchWriter {
   // request must outlive the writer.
   ScanBatchWriter(const ScanRequest& request, size_t expected_bytes);
 
-  // A bitmap of a page's rows, which is empty if all are selected; or nullopt if none is.
+  // A bitmap of a page's rows, which is empty if all are selected; or nullopt if the batch omits the page.
   using PageSelection = std::optional<std::string_view>;
-  // columns starts with the request's columns for the stripe. selections has an element per page of the stripe.
+  // columns starts with the request's columns for the stripe; one whose pages the request knows may be null. selections
+  // has an element per page of the stripe.
   void append_stripe(const Segment& segment, size_t stripe, std::span<const StripeColumnPointer> columns,
                      std::span<const PageSelection> selections);
   // These three add single rows, which are encoded as pages at the end. A row has the format of common/row.h; that of
@@ -30,8 +31,9 @@ class ScanBatchWriter {
 
  private:
   void begin_section(const Segment* segment);
-  bool is_column_known(const SegmentColumnId& id, size_t stripe) const;
-  void append_chunks(const StripeColumn& column, std::span<const BatchPage> pages);
+  // selections are those of the stripe's pages from first_index on, and have values.
+  void append_pages(const Segment& segment, size_t stripe, std::span<const StripeColumnPointer> columns,
+                    size_t first_index, std::span<const PageSelection> selections);
   Status encode_rows(std::span<const std::string_view> rows);
 
   const ScanRequest& request_;
@@ -43,5 +45,8 @@ class ScanBatchWriter {
   std::vector<uint64_t> known_dictionaries_;
   const Segment* section_segment_ = nullptr;
 };
+
+// The value of ScanResponse::obsolete_segments.
+std::vector<uint64_t> list_obsolete_segments(const ShardView& view, const ScanRequest& request);
 
 }  // namespace sidedb

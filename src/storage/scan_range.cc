@@ -129,8 +129,10 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
   }
   for (const std::string_view row : selections.list_memtable_rows()) writer.add_row(row);
   SIDEDB_ASSIGN(std::string batch, writer.finish_batch());
-  return ScanResponse{std::move(batch), request.range.begin,
-                      plan.range.end == request.range.end ? std::string() : plan.range.end};
+  return ScanResponse{.batch = std::move(batch),
+                      .begin_key = request.range.begin,
+                      .resume_key = plan.range.end == request.range.end ? std::string() : plan.range.end,
+                      .obsolete_segments = list_obsolete_segments(view, request)};
 }
 
 }  // namespace sidedb

@@ -30,9 +30,15 @@ struct SegmentColumnId {
   auto operator<=>(const SegmentColumnId&) const = default;
 };
 
+// The pages [begin, end) of a segment.
+struct PageRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+};
+
 struct KnownColumn {
   SegmentColumnId id;
-  std::string stripes;  // a bitmap by stripe index
+  std::vector<PageRange> pages;  // ascending, with gaps between them
 };
 
 struct ScanRequest {
@@ -45,6 +51,14 @@ struct ScanRequest {
   std::vector<uint64_t> known_dictionaries;
   // The chunks that the caller has cached, ascending by id: these are not sent either.
   std::vector<KnownColumn> known_columns;
+
+  // Whether known_columns has the pages [begin_page, end_page) of the column.
+  bool has_known_pages(const SegmentColumnId& id, size_t begin_page, size_t end_page) const {
+    const auto column = std::ranges::lower_bound(known_columns, id, {}, &KnownColumn::id);
+    if (column == known_columns.end() || column->id != id) return false;
+    const auto pages = std::ranges::lower_bound(column->pages, end_page, {}, &PageRange::end);
+    return pages != column->pages.end() && pages->begin <= begin_page;
+  }
 };
 
 // Every row that exists at the LSN in [begin_key, resume_key), each once, in no particular order.
@@ -53,6 +67,8 @@ struct ScanResponse {
   std::string begin_key;     // range.begin, unless the page server chose the range: see ScanRange::unread_ranges
   std::string resume_key;    // empty: the batch reaches the end of the range
   bool is_deferred = false;  // there is no batch, because the disk is busy; ask other servers, and this one again
+  // The segments of ScanRequest::known_columns that the shard does not have, such as the inputs of a compaction.
+  std::vector<uint64_t> obsolete_segments;
 
   static constexpr auto kBulkField = &ScanResponse::batch;  // see runtime/rpc.h
 };

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "scan/server_load.h"
+
 namespace sidedb {
 namespace {
 
@@ -18,70 +20,43 @@ ShardMap make_shard_map(const std::vector<std::vector<NodeName>>& replicas) {
   return map;
 }
 
-std::vector<std::string> format_ranges(const ServerScan& server) {
+std::vector<std::string> format_unread_ranges(const ScanSchedule& schedule, const KeyRange& range = {}) {
   std::vector<std::string> ranges;
-  ranges.reserve(server.ranges.size());
-  for (const UnreadRange& unread : server.ranges) ranges.push_back(unread.range.begin + "-" + unread.range.end);
+  for (const KeyRange& part : schedule.list_unread_parts({&range, 1}, 100))
+    ranges.push_back(part.begin + "-" + part.end);
   return ranges;
 }
 
-TEST(ScanScheduleTest, ServersGetEqualSharesAndAlternate) {
+TEST(ScanScheduleTest, ServersGetEqualShares) {
   const ShardMap map = make_shard_map({{"y", "z"}, {"y", "z"}, {"x", "z"}, {"x", "z"}, {"x", "y"}, {"x", "y"}});
-  ScanSchedule schedule(map, {KeyRange()}, 0);
+  const ScanSchedule schedule(map, {KeyRange()});
   std::string servers;
-  while (std::optional<ServerScan> server = schedule.take_server()) {
-    const UnreadRange first = server->ranges.front();
-    servers += map.find_shard_for_key(first.range.begin).replicas[first.replica_index];
-    ASSERT_TRUE(server->remove_keys(first.range.begin, ""));
-    EXPECT_GT(schedule.get_unfinished_server_count(), 0);
-    schedule.return_server(*std::move(server));
-  }
-  EXPECT_EQ(schedule.get_unfinished_server_count(), 0);
-  EXPECT_EQ(servers.substr(0, 3), servers.substr(3));
-  EXPECT_THAT(servers.substr(3), testing::UnorderedElementsAre('x', 'y', 'z'));
+  for (const Shard& shard : map.shards)
+    servers += shard.replicas[schedule.find_range(shard.range.begin)->shard->replica_index];
+  EXPECT_THAT(servers, testing::UnorderedElementsAre('x', 'x', 'y', 'y', 'z', 'z'));
 }
 
-TEST(ScanScheduleTest, FinishedServerTakesTheLastShardOfASlowOne) {
-  const ShardMap map = make_shard_map({{"x", "y"}, {"x", "y"}, {"x", "y"}, {"x", "y"}});
-  ScanSchedule schedule(map, {KeyRange()}, 0);
-  ServerScan slow = schedule.take_server().value();
-  ServerScan fast = schedule.take_server().value();
-  ASSERT_THAT(format_ranges(slow), ElementsAre("-b", "b-c"));
-  fast.ranges.clear();
-  schedule.return_server(std::move(fast));
-  ASSERT_TRUE(slow.remove_keys("", "a1"));
-  schedule.return_server(std::move(slow));
-  ASSERT_EQ(schedule.get_unfinished_server_count(), 1);
-  slow = schedule.take_server().value();
-  slow.fetch_duration = 1s;
-  schedule.return_server(std::move(slow));
-
-  fast = schedule.take_server().value();
-  ASSERT_THAT(format_ranges(fast), ElementsAre("b-c"));
-  EXPECT_EQ(fast.ranges.front().replica_index, 1);
-  EXPECT_THAT(format_ranges(schedule.take_server().value()), ElementsAre("a1-b"));
+TEST(ScanScheduleTest, RangesAreDividedAtShardsAndJoinedWithinThem) {
+  ScanSchedule schedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {{"b5", ""}, {"a1", "a2"}, {"a2", "b1"}, {"b3", "b2"}});
+  EXPECT_THAT(format_unread_ranges(schedule), ElementsAre("a1-b", "b-b1", "b5-c", "c-"));
+  EXPECT_THAT(format_unread_ranges(schedule, {"b0", "b6"}), ElementsAre("b0-b1", "b5-b6"));
+  EXPECT_EQ(schedule.find_range("b1"), nullptr);
+  EXPECT_EQ(schedule.take_range({"b7", ""}).range, (KeyRange{"b7", "c"}));
+  const UnreadRange taken = schedule.take_range({"c3", "c4"});
+  EXPECT_THAT(format_unread_ranges(schedule, {"b5", ""}), ElementsAre("b5-b7", "c-c3", "c4-"));
+  schedule.return_range(taken);
+  EXPECT_THAT(format_unread_ranges(schedule, {"b5", ""}), ElementsAre("b5-b7", "c-"));
 }
 
-TEST(ScanScheduleTest, ScanContinuesAfterTheBatchAndWrapsAround) {
-  ServerScan server = ScanSchedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {KeyRange()}, 0).take_server().value();
-  ASSERT_TRUE(server.remove_keys("", "a1"));
-  ASSERT_TRUE(server.remove_keys("b5", "b7"));
-  EXPECT_THAT(format_ranges(server), ElementsAre("b7-c", "c-", "a1-b", "b-b5"));
-  ASSERT_TRUE(server.remove_keys("c3", ""));
-  EXPECT_THAT(format_ranges(server), ElementsAre("a1-b", "b-b5", "b7-c", "c-c3"));
-}
-
-TEST(ScanScheduleTest, BatchOutsideTheUnreadRangesIsRefused) {
-  ServerScan server =
-      ScanSchedule(make_shard_map({{"x"}, {"x"}, {"x"}}), {KeyRange{"a1", "c"}}, 0).take_server().value();
-  for (const KeyRange& batch : std::vector<KeyRange>{{"a0", "a2"}, {"c", ""}, {"a1", "b1"}, {"a2", "a2"}}) {
-    EXPECT_TRUE(server.remove_keys(batch.begin, batch.end).has_error(ErrorCode::kProtocolViolation));
-  }
-  EXPECT_THAT(format_ranges(server), ElementsAre("a1-b", "b-c"));
-}
-
-TEST(ScanScheduleTest, EmptyRangeIsFinished) {
-  EXPECT_EQ(ScanSchedule(make_shard_map({{"x"}}), {KeyRange{"b", "a"}}, 7).get_unfinished_server_count(), 0);
+TEST(ScanScheduleTest, SlowBusyServerLosesRequestsToAnIdleReplica) {
+  const ScannedShard shard{{"x", "y"}, 0};
+  ServerLoads loads;
+  loads.record_start("x");
+  EXPECT_EQ(loads.choose_replica(shard), 0);
+  loads.record_end("x", 5s);
+  EXPECT_EQ(loads.choose_replica(shard), 0);
+  loads.record_start("x");
+  EXPECT_EQ(loads.choose_replica(shard), 1);
 }
 
 }  // namespace

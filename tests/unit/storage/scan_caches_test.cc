@@ -13,8 +13,9 @@ std::vector<std::string> sort_rows(std::vector<std::string> rows) {
   return rows;
 }
 
-size_t measure_first_batch(const ShardView& view, ScanRequest request, const ChunkCache& chunk_cache) {
-  request.known_columns = list_known_columns(chunk_cache.find_chunks({}, request.columns));
+size_t measure_first_batch(const ShardView& view, ScanRequest request, ChunkCache& chunk_cache) {
+  DictionaryMap dictionaries;
+  declare_known_chunks(chunk_cache.find_chunks({}, request), dictionaries, request);
   return scan_range(view, request)->batch.size();
 }
 
@@ -57,25 +58,42 @@ TEST_F(ScanCachesTest, CachedChunksAreNotSentAndStillLoseToNewerVersions) {
 
   view.runs.push_back(build_load(0, 20'000, 5, 20));
   EXPECT_EQ(sort_rows(*scan_all_rows(view, request, &chunk_cache)), sort_rows(*scan_all_rows(view, request)));
-  request.known_columns = list_known_columns(chunk_cache.find_chunks({}, request.columns));
+  DictionaryMap dictionaries;
+  declare_known_chunks(chunk_cache.find_chunks({}, request), dictionaries, request);
   EXPECT_TRUE(ScanBatch::parse_bytes(scan_range(view, request)->batch).has_error(ErrorCode::kDataCorrupted));
 }
 
-TEST_F(ScanCachesTest, FullChunkCacheKeepsItsColumnsUntilTheyAreIdle) {
+TEST_F(ScanCachesTest, FullChunkCacheKeepsTheColumnsThatMoreScansUse) {
   constexpr uint64_t kCapacityBytes = 600 << 10;
-  const ShardView first{{}, {}, {build_load(0, 100'000, 1, 10)}};
-  const ShardView second{{}, {}, {build_load(0, 100'000, 1, 20)}};
-  const ScanRequest request{{}, kLatest, {ColumnId(3)}};
+  const ShardView view{{}, {}, {build_load(0, 100'000, 1, 10), build_load(100'000, 200'000, 1, 20)}};
+  const ScanRequest first{{"", make_integer_key(100'000)}, kLatest, {ColumnId(3)}, {}, 100 << 10};
+  const ScanRequest second{{make_integer_key(100'000), ""}, kLatest, {ColumnId(3)}, {}, 100 << 10};
   ChunkCache chunk_cache(kCapacityBytes);
-  const auto is_cached = [&](const ShardView& view) {
-    return measure_first_batch(view, request, chunk_cache) < measure_first_batch(view, request, ChunkCache(0));
+  const auto scan_and_list_cached = [&](const ScanRequest& request, Duration time) {
+    EXPECT_TRUE(scan_all_rows(view, request, &chunk_cache, TimePoint(time)));
+    EXPECT_LE(chunk_cache.get_size_bytes(), kCapacityBytes);
+    return std::pair(!chunk_cache.find_chunks({}, first).empty(), !chunk_cache.find_chunks({}, second).empty());
   };
-  ASSERT_TRUE(scan_all_rows(first, request, &chunk_cache, TimePoint()));
-  ASSERT_TRUE(scan_all_rows(second, request, &chunk_cache, TimePoint(ChunkCache::kMaximumIdleTime)));
-  EXPECT_TRUE(is_cached(first) && !is_cached(second));
-  ASSERT_TRUE(scan_all_rows(second, request, &chunk_cache, TimePoint(2 * ChunkCache::kMaximumIdleTime)));
-  EXPECT_TRUE(!is_cached(first) && is_cached(second));
-  EXPECT_LE(chunk_cache.get_size_bytes(), kCapacityBytes);
+  for (int round = 0; round < 5; ++round) {
+    EXPECT_EQ(scan_and_list_cached(first, 0s), std::pair(true, false));
+    EXPECT_EQ(scan_and_list_cached(second, 0s), std::pair(true, false));
+  }
+  for (int round = 0; round < 3; ++round) scan_and_list_cached(second, 0s);
+  EXPECT_EQ(scan_and_list_cached(second, 0s), std::pair(false, true));
+  EXPECT_EQ(scan_and_list_cached(first, 8min), std::pair(true, false));
+}
+
+TEST_F(ScanCachesTest, PagesOfACutStripeAreCachedUntilTheirSegmentIsReplaced) {
+  ShardView view{{}, {}, {build_load(0, 20'000, 1, 10)}};
+  const ScanRequest request{{make_integer_key(3000), make_integer_key(5500)}, kLatest, {ColumnId(3)}};
+  ChunkCache chunk_cache(16 << 20);
+  const size_t uncached_bytes = measure_first_batch(view, request, chunk_cache);
+  ASSERT_TRUE(scan_all_rows(view, request, &chunk_cache));
+  EXPECT_LT(measure_first_batch(view, request, chunk_cache), uncached_bytes / 8);
+  const uint64_t size_bytes = chunk_cache.get_size_bytes();
+  view.runs = {build_load(0, 20'000, 1, 10)};
+  ASSERT_TRUE(scan_all_rows(view, request, &chunk_cache));
+  EXPECT_EQ(chunk_cache.get_size_bytes(), size_bytes);
 }
 
 TEST_F(ScanCachesTest, IndexPagesOfARemovedSegmentGiveUpTheirRoom) {

@@ -80,19 +80,23 @@ Result<std::vector<std::string>> scan_all_rows(const ShardView& view, ScanReques
                                                TimePoint now) {
   std::vector<std::string> rows;
   std::shared_ptr<const ScanBatch> batch;
+  ChunkCache::UsedColumns used_columns;
   do {
-    const KnownChunks known_chunks = chunk_cache ? chunk_cache->find_chunks({}, request.columns) : KnownChunks();
-    request.known_columns = list_known_columns(known_chunks);
+    const KnownChunks known_chunks = chunk_cache ? chunk_cache->find_chunks({}, request) : KnownChunks();
+    DictionaryMap dictionaries = batch ? batch->get_dictionaries() : DictionaryMap();
+    declare_known_chunks(known_chunks, dictionaries, request);
     SIDEDB_ASSIGN(ScanResponse response, scan_range(view, request));
-    SIDEDB_ASSIGN(batch, ScanBatch::parse_bytes(std::move(response.batch),
-                                                batch ? batch->get_dictionaries() : DictionaryMap(), known_chunks));
-    if (chunk_cache) chunk_cache->add_batch({}, *batch, now);
+    SIDEDB_ASSIGN(batch, ScanBatch::parse_bytes(std::move(response.batch), std::move(dictionaries), known_chunks));
+    if (chunk_cache) {
+      chunk_cache->remove_segments({}, response.obsolete_segments);
+      const KeyRange range{request.range.begin, response.resume_key.empty() ? request.range.end : response.resume_key};
+      chunk_cache->add_batch({}, range, *batch, now, used_columns);
+    }
     for (size_t block = 0; block < batch->get_block_count(); ++block) {
       SIDEDB_TRY(append_block_rows(*batch, block, request.columns.size(), rows));
     }
     SIDEDB_CHECK(response.resume_key.empty() || response.resume_key > request.range.begin);
     request.range.begin = response.resume_key;
-    request.known_dictionaries = list_dictionary_ids(batch->get_dictionaries());
   } while (!request.range.begin.empty() && request.range.begin != view.range.end);
   return rows;
 }
