@@ -57,11 +57,8 @@ struct Settings {
   uint64_t large_merge_bytes = uint64_t{4} << 20;  // from this size on, one replica merges and the others copy
 
   // Scan workers.
-  uint64_t scan_queue_timeout_ms = 60'000;  // a statement that waits this long for a thread is refused
-  // Keeps received column chunks, beside memory_bytes, so that page servers do not send them again. Off because it
-  // saves only the fraction of the scanned columns that one worker can hold. Turn it on if that is large and the
-  // network limits scans. See journal/chunk-cache.md.
-  uint64_t chunk_cache_bytes = 0;
+  uint64_t scan_queue_timeout_ms = 60'000;          // a statement that waits this long for a thread is refused
+  uint64_t chunk_cache_bytes = uint64_t{64} << 20;  // for received column chunks, beside memory_bytes
 
   // Controller.
   uint64_t load_lease_ms = 10'000;
