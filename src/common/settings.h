@@ -57,6 +57,9 @@ struct Settings {
   uint64_t large_merge_bytes = uint64_t{4} << 20;  // from this size on, one replica merges and the others copy
 
   // Scan workers.
+  // 1 divides even the smallest scan among all workers. Off because that only adds to its cost; the tests turn it on.
+  // See journal/distributed-queries.md.
+  uint64_t force_distribution = 0;
   uint64_t scan_queue_timeout_ms = 60'000;          // a statement that waits this long for a thread is refused
   uint64_t chunk_cache_bytes = uint64_t{64} << 20;  // for received column chunks, beside memory_bytes
 
