@@ -7,7 +7,8 @@
 namespace sidedb {
 namespace {
 
-uint64_t match_special_characters(std::span<const char> text, size_t offset, char delimiter, char quote) {
+[[gnu::always_inline]] inline uint64_t match_special_characters(std::span<const char> text, size_t offset,
+                                                                char delimiter, char quote) {
   return match_characters({text.data(), text.size()}, offset, delimiter, quote, '\n', '\r');
 }
 
@@ -88,9 +89,22 @@ Result<std::span<const TextField>> CsvTokenizer::read_record() {
   bool has_carriage_return = false;
 
   while (true) {
-    while (mask == 0 && block_offset + kCharacterMaskBytes < text.size()) {
+    // Most fields have no quote, and end with a delimiter.
+    if (quote_count == 0) {
+      TextField* field = fields_.data() + field_count;
+      for (const TextField* const end = fields_.data() + fields_.size(); mask != 0 && field != end; mask &= mask - 1) {
+        const size_t position = block_offset + std::countr_zero(mask);
+        if (text[position] != delimiter) break;
+        const std::string_view value(&text[field_begin], position - field_begin);
+        *field++ = {value, value == null_text};
+        field_begin = position + 1;
+      }
+      field_count = field - fields_.data();
+    }
+    if (mask == 0 && block_offset + kCharacterMaskBytes < text.size()) {
       block_offset += kCharacterMaskBytes;
       mask = match_special_characters(text, block_offset, delimiter, quote);
+      continue;
     }
     const bool is_end_of_text = mask == 0;
     const size_t position = is_end_of_text ? text.size() : block_offset + std::countr_zero(mask);

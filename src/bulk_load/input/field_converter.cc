@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "bulk_load/input/canonical_values.h"
 #include "bulk_load/input/json_arrays.h"
 #include "bulk_load/input/value_spelling.h"
 #include "types/input_error.h"
@@ -28,16 +29,17 @@ Result<FieldConverter> FieldConverter::create(const RowLayout& layout, const Inp
   FieldConverter converter(layout);
   if (!layout.value_format.time_zone.empty()) {
     SIDEDB_ASSIGN(converter.time_zone_, load_time_zone(layout.value_format.time_zone));
+    converter.is_utc_ = converter.time_zone_ == TimeZone();
   }
   converter.evaluators_.resize(layout.sources.size());
   for (size_t i = 0; i < layout.sources.size(); ++i) {
     const Column& column = layout.table->columns[i];
-    Conversion conversion{layout.sources[i].field_index.value_or(kNoField), column.type,
-                          get_maximum_text_bytes(column.type)};
+    Conversion conversion{layout.sources[i].field_index.value_or(kNoField), column.type};
     if (has_declared_spelling(layout.value_format, column.type.id)) conversion.spelling = Spelling::kDeclared;
     if (is_array_type(column.type.id) && (file.parquet_rows || file.syntax.format == FileFormat::kJsonLines)) {
       conversion.spelling = Spelling::kJsonArray;
     }
+    choose_fast_path(conversion);
     converter.conversions_.push_back(conversion);
     if (!layout.sources[i].evaluates_default) continue;
     SIDEDB_ASSIGN(converter.evaluators_[i], DefaultEvaluator::create(column, layout.seed, converter.time_zone_));
@@ -49,38 +51,108 @@ Result<FieldConverter> FieldConverter::create(const RowLayout& layout, const Inp
   return converter;
 }
 
-Status FieldConverter::convert_fields(std::span<const TextField> fields, bool is_valid_utf8, uint64_t record_index,
-                                      std::span<Cell> cells, CellArena& arena) {
+void FieldConverter::choose_fast_path(Conversion& conversion) {
+  const SqlType type = conversion.type;
+  const auto set_fast_path = [&](FastPath path, uint64_t maximum = 0) {
+    conversion.fast_path = path;
+    conversion.maximum = maximum;
+  };
+  if (conversion.field_index == kNoField || conversion.spelling != Spelling::kStandard) return;
+  if (get_maximum_text_bytes(type) > 0) set_fast_path(FastPath::kText, get_maximum_text_bytes(type));
+  if (type.id == TypeId::kSmallint) set_fast_path(FastPath::kInteger, INT16_MAX);
+  if (type.id == TypeId::kInteger) set_fast_path(FastPath::kInteger, INT32_MAX);
+  if (type.id == TypeId::kBigint) set_fast_path(FastPath::kInteger, INT64_MAX);
+  if (type.id == TypeId::kBoolean) set_fast_path(FastPath::kBoolean);
+  if (type.id == TypeId::kDate) set_fast_path(FastPath::kDate);
+  if (type.id == TypeId::kUuid) set_fast_path(FastPath::kUuid);
+  if (type.id == TypeId::kTimestamp) set_fast_path(FastPath::kTimestamp);
+  if (type.id == TypeId::kTimestampTz) set_fast_path(FastPath::kTimestampTz);
+  if (is_scaled_numeric(type)) {
+    set_fast_path(FastPath::kDecimal, static_cast<uint64_t>(get_power_of_ten(get_numeric_precision(type)) - 1));
+    conversion.scale = get_numeric_scale(type);
+  }
+}
+
+inline bool FieldConverter::try_fast_path(const Conversion& conversion, std::string_view text, bool is_valid_utf8,
+                                          Cell& cell, CellArena& arena) const {
+  int64_t value = 0;
+  const auto store_value_if = [&](bool is_canonical) {
+    cell = Cell::make_integer(value);
+    return is_canonical;
+  };
+  switch (conversion.fast_path) {
+    case FastPath::kNone:
+      return false;
+    case FastPath::kText:
+      cell = Cell::make_bytes(text);
+      return is_valid_utf8 && text.size() <= conversion.maximum;
+    case FastPath::kInteger:
+      return store_value_if(parse_canonical_integer(text, conversion.maximum, value));
+    case FastPath::kDecimal:
+      return store_value_if(parse_canonical_decimal(text, conversion.scale, conversion.maximum, value));
+    case FastPath::kBoolean:
+      return store_value_if(parse_canonical_boolean(text, value));
+    case FastPath::kDate:
+      return store_value_if(parse_canonical_date(text, value));
+    case FastPath::kTimestamp:
+    case FastPath::kTimestampTz: {
+      std::optional<int64_t> utc_offset;
+      if (!parse_canonical_timestamp(text, value, utc_offset)) return false;
+      const bool has_time_zone = conversion.fast_path == FastPath::kTimestampTz;
+      if (has_time_zone) value -= utc_offset.value_or(0);
+      if (conversion.type.modifier >= 0) value = round_timestamp(value, conversion.type.modifier);
+      return store_value_if(!has_time_zone || utc_offset || is_utc_);
+    }
+    case FastPath::kUuid: {
+      std::array<char, 16> bytes;
+      if (!parse_canonical_uuid(text, bytes)) return false;
+      cell = Cell::make_bytes(arena.allocate_string().append(bytes.data(), bytes.size()));
+      return true;
+    }
+  }
+  return false;
+}
+
+[[gnu::flatten]] Status FieldConverter::convert_fields(std::span<const TextField> fields, bool is_valid_utf8,
+                                                       uint64_t record_index, std::span<Cell> cells, CellArena& arena) {
   if (fields.size() != layout_.field_names.size() || !layout_.unnamed_fields.empty()) [[unlikely]]
     SIDEDB_TRY(check_fields(fields));
+  const Conversion* const conversions = conversions_.data();
   for (size_t i = 0; i < cells.size(); ++i) {
-    const Conversion& conversion = conversions_[i];
-    const TextField* const field = conversion.field_index == kNoField ? nullptr : &fields[conversion.field_index];
-    if (field != nullptr && field->is_null) {
-      cells[i] = Cell::make_null();
-    } else if (field != nullptr && is_valid_utf8 && field->text.size() - 1 < conversion.maximum_text_bytes) {
-      cells[i] = Cell::make_bytes(field->text);
-      continue;
-    } else {
-      const Result<Cell> cell = field == nullptr ? compute_default(i, record_index, arena)
-                                : conversion.spelling == Spelling::kStandard
-                                    ? parse_cell(conversion.type, field->text, time_zone_, arena)
-                                    : parse_other_spelling(conversion, field->text, arena);
-      if (!cell) [[unlikely]]
-        return make_value_error(i, fields, cell.get_error());
-      // A copy of the whole cell would wait for the narrower stores that have just written it.
-      cells[i] = cell->kind == CellKind::kInteger ? Cell::make_integer(cell->integer) : *cell;
-      if (cell->kind != CellKind::kNull) continue;
+    const Conversion& conversion = conversions[i];
+    if (conversion.field_index != kNoField) [[likely]] {
+      const TextField& field = fields[conversion.field_index];
+      if (!field.is_null && try_fast_path(conversion, field.text, is_valid_utf8, cells[i], arena)) [[likely]]
+        continue;
     }
-    if (layout_.table->columns[i].is_not_null) [[unlikely]] {
-      return make_value_error(i, fields, {ErrorCode::kNotNullViolation, "violates not-null constraint"});
-    }
+    SIDEDB_TRY(convert_other_field(i, fields, record_index, cells[i], arena));
   }
   if (checks_) return checks_->check_row(cells);
   return Ok{};
 }
 
-Status FieldConverter::check_fields(std::span<const TextField> fields) const {
+[[gnu::noinline]] Status FieldConverter::convert_other_field(size_t column_index, std::span<const TextField> fields,
+                                                             uint64_t record_index, Cell& cell, CellArena& arena) {
+  const Conversion& conversion = conversions_[column_index];
+  const TextField* const field = conversion.field_index == kNoField ? nullptr : &fields[conversion.field_index];
+  if (field != nullptr && field->is_null) {
+    cell = Cell::make_null();
+  } else {
+    const Result<Cell> result = field == nullptr ? compute_default(column_index, record_index, arena)
+                                : conversion.spelling == Spelling::kStandard
+                                    ? parse_cell(conversion.type, field->text, time_zone_, arena)
+                                    : parse_other_spelling(conversion, field->text, arena);
+    if (!result) [[unlikely]]
+      return make_value_error(column_index, fields, result.get_error());
+    // A copy of the whole cell would wait for the narrower stores that have just written it.
+    cell = result->kind == CellKind::kInteger ? Cell::make_integer(result->integer) : *result;
+    if (result->kind != CellKind::kNull) return Ok{};
+  }
+  if (!layout_.table->columns[column_index].is_not_null) return Ok{};
+  return make_value_error(column_index, fields, {ErrorCode::kNotNullViolation, "violates not-null constraint"});
+}
+
+[[gnu::noinline]] Status FieldConverter::check_fields(std::span<const TextField> fields) const {
   const std::vector<std::string>& names = layout_.field_names;
   for (const uint32_t index : layout_.unnamed_fields) {
     if (index >= fields.size() || fields[index].text.empty()) continue;

@@ -20,16 +20,26 @@ class FieldConverter {
  private:
   static constexpr uint32_t kNoField = UINT32_MAX;
   enum class Spelling : uint8_t { kStandard, kDeclared, kJsonArray };
+  // The values that need no parse_cell(); see canonical_values.h.
+  enum class FastPath : uint8_t { kNone, kText, kInteger, kDecimal, kBoolean, kDate, kTimestamp, kTimestampTz, kUuid };
   // A copy of what convert_fields() needs for most fields, in few cache lines.
   struct Conversion {
     uint32_t field_index = kNoField;
     SqlType type;
-    uint32_t maximum_text_bytes = 0;  // valid text up to this size is its own cell
     Spelling spelling = Spelling::kStandard;
+    FastPath fast_path = FastPath::kNone;
+    uint8_t scale = 0;
+    uint64_t maximum = 0;  // the size of a kText that is its own cell, or the magnitude of a number
   };
 
   explicit FieldConverter(const RowLayout& layout) : layout_(layout) {}
 
+  static void choose_fast_path(Conversion& conversion);
+  bool try_fast_path(const Conversion& conversion, std::string_view text, bool is_valid_utf8, Cell& cell,
+                     CellArena& arena) const;
+  // For a field that is missing, NULL or not canonical.
+  Status convert_other_field(size_t column_index, std::span<const TextField> fields, uint64_t record_index, Cell& cell,
+                             CellArena& arena);
   Status check_fields(std::span<const TextField> fields) const;
   Result<Cell> parse_other_spelling(const Conversion& conversion, std::string_view text, CellArena& arena) const;
   Result<Cell> compute_default(size_t column_index, uint64_t record_index, CellArena& arena);
@@ -37,6 +47,7 @@ class FieldConverter {
 
   const RowLayout& layout_;
   TimeZone time_zone_;
+  bool is_utc_ = true;
   std::vector<Conversion> conversions_;                        // per column
   std::vector<std::unique_ptr<DefaultEvaluator>> evaluators_;  // per column; null unless it evaluates its default
   std::unique_ptr<CheckEvaluator> checks_;                     // null if the table has no CHECK constraint

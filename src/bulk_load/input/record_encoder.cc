@@ -1,13 +1,13 @@
 #include "bulk_load/input/record_encoder.h"
 
 #include <absl/strings/ascii.h>
+#include <simdjson.h>
 
 #include "bulk_load/formats/json_lines.h"
 #include "bulk_load/formats/tokenizer_factory.h"
 #include "bulk_load/input/input_errors.h"
 #include "records/character_mask.h"
 #include "types/big_endian.h"
-#include "types/utf8.h"
 
 namespace sidedb {
 namespace {
@@ -66,7 +66,8 @@ void RecordEncoder::set_coded_columns(const CodedColumns& columns) {
 void RecordEncoder::start_text(SplitText& text) {
   const std::string_view bytes = text.bytes;
   is_truncated_ = text.is_truncated;
-  is_valid_utf8_ = validate_utf8(bytes.substr(text.records_offset)).is_ok();
+  const std::string_view records = bytes.substr(text.records_offset);
+  is_valid_utf8_ = simdjson::validate_utf8(records) && records.find('\0') == std::string_view::npos;
   skipped_line_count_ = count_occurrences(bytes.substr(0, text.records_offset), tokenizer_->get_line_terminator());
   tokenizer_->start_text(std::span(text.bytes).subspan(text.records_offset));
   next_record_ = line_offsets_.size();
