@@ -208,10 +208,8 @@ class Controller final : public Node {
 
     const std::set<MapId> changing_maps = list_changed_maps(records);
     for (Preparation& preparation : std::exchange(preparations_, {})) {
-      const ShardMap* map = catalog_->find_map(preparation.request.map);
       const bool is_changing =
-          changing_maps.contains(preparation.request.map) ||
-          (map && std::ranges::any_of(map->shards, [](const Shard& shard) { return !shard.joining.empty(); }));
+          changing_maps.contains(preparation.request.map) || is_spreading_shards(input, preparation.request);
       const bool is_finished =
           !is_changing && std::exchange(preparation.stage, SplitStage::kFinal) == SplitStage::kFinal;
       if (is_finished || get_monotonic_time() >= preparation.deadline) {

@@ -17,4 +17,8 @@ enum class SplitStage : uint8_t { kBeforeSpreading, kFinal };
 std::vector<CatalogChange> plan_load_splits(const PlacementInput& input, const PrepareShards& request,
                                             SplitStage stage);
 
+// True while a nearly empty shard that request's load will fill is being moved. The load does not wait for other moves,
+// which copy at the pace of bulk work.
+bool is_spreading_shards(const PlacementInput& input, const PrepareShards& request);
+
 }  // namespace sidedb

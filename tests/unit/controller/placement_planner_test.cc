@@ -109,6 +109,30 @@ TEST_F(PlacementPlannerTest, DoesNotSplitForASmallLoad) {
   EXPECT_EQ(get_shards().size(), 1);
 }
 
+TEST_F(PlacementPlannerTest, CutsAFilledShardAtTheFirstSampleOnlyIfTheLoadExtendsIt) {
+  create_cluster(2);
+  shard_sizes_[get_shards().front().id] = uint64_t{200} << 20;
+  apply_changes({BeginLoad{"night", {kTable}}});
+  for (const char* name : {"page-00", "page-01"}) servers_.at(name).replicas.begin()->second.middle_key = "m";
+  const auto plan_splits = [&](std::vector<std::string> sample_keys) {
+    return plan_load_splits(get_input(), {kTable, std::move(sample_keys), uint64_t{64} << 20}, SplitStage::kFinal);
+  };
+  EXPECT_TRUE(plan_splits({"b", "x"}).empty());
+  EXPECT_EQ(std::get<SplitShard>(plan_splits({"w", "x"}).at(0)).split_keys, std::vector<std::string>{"w"});
+}
+
+TEST_F(PlacementPlannerTest, ALoadWaitsOnlyForTheMoveOfAnEmptyShard) {
+  create_cluster(3);
+  const Shard shard = get_shards().front();
+  const PrepareShards request{kTable, {"a"}, uint64_t{64} << 20};
+  EXPECT_FALSE(is_spreading_shards(get_input(), request));
+  apply_changes({ChangeReplicas{kTable, shard.id, shard.version, shard.replicas, {"page-02"}}});
+  EXPECT_TRUE(is_spreading_shards(get_input(), request));
+  shard_sizes_[shard.id] = settings_.minimum_shard_bytes;
+  apply_changes({BeginLoad{"night", {kTable}}});
+  EXPECT_FALSE(is_spreading_shards(get_input(), request));
+}
+
 TEST_F(PlacementPlannerTest, MovesShardsOfAnOpenLoadOnlyWhileItPrepares) {
   create_cluster(4);
   apply_changes({BeginLoad{"night", {kTable}}});
