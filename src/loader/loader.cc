@@ -17,8 +17,10 @@ namespace {
 constexpr size_t kIoThreadCount = 2;
 // A check holds up to three batches of rows, and the values that it looks up.
 constexpr uint64_t kCheckTaskBytes = uint64_t{48} << 20;
+constexpr Duration kPlanFetchTimeout = 1s;
 constexpr Duration kCollectionInterval = 3s;
-// The next load then needs no page faults. On a virtual machine, returning memory can also stall the disk.
+// The next load then needs no page faults and no handshakes. On a virtual machine, returning memory can also stall the
+// disk.
 constexpr std::chrono::milliseconds kMemoryRetention = 60s;
 
 // Except for the status handler, everything runs on bulk_loop_ and the two pools.
@@ -47,6 +49,10 @@ class Loader : public Node {
     bulk_server_.add_handler<DecodeImportFile>([this](auto request) { return decode_file(std::move(request)); });
     bulk_server_.add_handler<DigestImportFile>([this](auto request) { return digest_file(std::move(request)); });
     bulk_server_.add_handler<SampleSplit>([this](auto request) { return sample_keys(std::move(request)); });
+    bulk_server_.add_handler<StoreTablePlan>([this](auto request) { return store_plan(std::move(request)); });
+    bulk_server_.add_handler<FetchTablePlan>([this](FetchTablePlan request) -> Task<Result<TablePlanPointer>> {
+      co_return find_plan(request.load, request.plan_hash);
+    });
     bulk_server_.add_handler<MapSplit>([this](auto request) { return map_split(std::move(request)); });
     bulk_server_.add_handler<FetchShuffleBlocks>(
         [this](auto request) { return shuffle_store_.read_blocks(std::move(request)); });
@@ -56,6 +62,7 @@ class Loader : public Node {
       release_load(request.load);
       co_return Ok{};
     });
+    bulk_server_.set_stream_wrapper(gate_->make_stream_pacer(/*is_repair=*/false));
     SIDEDB_TRY(bulk_server_.listen(config_.get_bulk_address(), {&bulk_loop_}));
     return status_server_.listen(config_.get_rpc_address());
   }
@@ -63,8 +70,8 @@ class Loader : public Node {
  private:
   // What the tasks of one load share.
   struct LoadState {
-    RpcChannelPool channels;  // to other loaders and to page servers
     FileTasks files;
+    std::map<uint64_t, TablePlanPointer> plans;  // by hash
 
     LoadState(TaskResources& resources, const NodeConfig& config) : files(resources, config.import_directories) {}
   };
@@ -101,17 +108,19 @@ class Loader : public Node {
   static Task<Result<SplitSample>> sample_input(LoadState& load, const SampleSplit& request, const FileSplit& split) {
     return load.files.sample_input(request, split);
   }
-  static Task<Result<MapOutput>> map_input(LoadState& load, const MapSplit& request, FileSplit& split) {
-    return load.files.map_input(request, split);
+  static Task<Result<MapOutput>> map_input(LoadState& load, const MapSplit& request, const TablePlan* plan,
+                                           FileSplit& split) {
+    return load.files.map_input(request, plan, split);
   }
 
   Task<Result<SplitSample>> sample_input(LoadState& /*load*/, const SampleSplit& request, const TableSplit& split) {
     SIDEDB_CO_ASSIGN(PageClient* const pages, co_await get_page_client(split.lsn));
     co_return co_await sample_table_split(resources_, *pages, request, split);
   }
-  Task<Result<MapOutput>> map_input(LoadState& /*load*/, const MapSplit& request, TableSplit& split) {
+  Task<Result<MapOutput>> map_input(LoadState& /*load*/, const MapSplit& request, const TablePlan* plan,
+                                    TableSplit& split) {
     SIDEDB_CO_ASSIGN(PageClient* const pages, co_await get_page_client(split.lsn));
-    co_return co_await map_table_split(resources_, *pages, request, split);
+    co_return co_await map_table_split(resources_, *pages, request, plan, split);
   }
 
   // One that knows the shard maps at lsn, which is that of a catalog change.
@@ -124,25 +133,64 @@ class Loader : public Node {
 
   Task<Result<SplitSample>> sample_keys(SampleSplit request) {
     const std::shared_ptr<LoadState> load = track_load(request.load);
-    co_return co_await std::visit([&](auto& input) { return sample_input(*load, request, input); }, request.input);
+    SIDEDB_CO_ASSIGN(
+        SplitSample sample,
+        co_await std::visit([&](auto& input) { return sample_input(*load, request, input); }, request.input));
+    sample.host_core_count = count_shared_cores();
+    co_return sample;
+  }
+
+  // Zero if the loader is confined to cores of its own.
+  uint64_t count_shared_cores() const { return config_.settings.core_count == 0 ? count_allowed_cores() : 0; }
+
+  Task<Status> store_plan(StoreTablePlan request) {
+    const std::shared_ptr<LoadState> load = track_load(request.load);
+    if (const NodeName* source = std::get_if<NodeName>(&request.source)) {
+      const Result<TablePlanPointer> plan = co_await fetch_plan(*source, {request.load, request.plan_hash});
+      if (!plan) co_return Error{ErrorCode::kUndefinedObject, plan.get_error().message};
+      request.source = *plan;
+    }
+    load->plans[request.plan_hash] = std::get<TablePlanPointer>(request.source);
+    co_return Ok{};
+  }
+
+  Task<Result<TablePlanPointer>> fetch_plan(NodeName source, FetchTablePlan request) {
+    SIDEDB_CO_ASSIGN(const NodeConfig* node, resources_.cluster.get_node(source));
+    // A timeout on a shared connection could close it under a build task.
+    RpcChannel channel(node->get_bulk_address());
+    co_return co_await channel.call(request, kPlanFetchTimeout);
+  }
+
+  Result<TablePlanPointer> find_plan(LoadId load, uint64_t plan_hash) const {
+    const auto state = tracked_loads_.find(load);
+    if (state != tracked_loads_.end() && state->second->plans.contains(plan_hash))
+      return state->second->plans.at(plan_hash);
+    return make_error(ErrorCode::kUnavailable, "{} does not have plan {:x} of load {}", config_.name, plan_hash, load);
   }
 
   Task<Result<MapResult>> map_split(MapSplit request) {
     const std::shared_ptr<LoadState> load = track_load(request.load);
-    SIDEDB_CO_ASSIGN(MapOutput output,
-                     co_await std::visit([&](auto& input) { return map_input(*load, request, input); }, request.input));
+    TablePlanPointer plan;
+    if (request.plan_hash) {
+      SIDEDB_CO_ASSIGN(plan, find_plan(request.load, *request.plan_hash));
+    }
+    SIDEDB_CO_ASSIGN(
+        MapOutput output,
+        co_await std::visit([&](auto& input) { return map_input(*load, request, plan.get(), input); }, request.input));
     if (!output.blocks.empty()) {
       mapped_row_count_ += output.result.record_count;
       track_load(request.load);
       SIDEDB_CO_TRY(co_await shuffle_store_.add_output(request.load, request.output, std::move(output.blocks)));
     }
-    if (config_.settings.core_count == 0) output.result.host_core_count = count_allowed_cores();
+    output.result.host_core_count = count_shared_cores();
     co_return std::move(output.result);
   }
 
   Task<Result<BuildResult>> build_partition(BuildPartition request) {
-    const std::shared_ptr<LoadState> load = track_load(request.load);
-    SIDEDB_CO_ASSIGN(BuildResult result, co_await run_build_task(resources_, load->channels, std::move(request)));
+    SIDEDB_CO_ASSIGN(const TablePlanPointer plan, find_plan(request.load, request.plan_hash));
+    const std::shared_ptr<RpcChannelPool> channels = channels_;
+    SIDEDB_CO_ASSIGN(BuildResult result,
+                     co_await run_build_task(resources_, *channels, shuffle_store_, *plan, std::move(request)));
     built_segment_count_ += result.objects.size();
     co_return result;
   }
@@ -195,6 +243,7 @@ class Loader : public Node {
     co_await sleep_for(kMemoryRetention +
                        1ms * static_cast<int64_t>(get_environment().draw_random() % kMemoryRetention.count()));
     if (is_collecting_ || idle_period != idle_period_count_) co_return;
+    channels_ = std::make_shared<RpcChannelPool>();
     // The allocator keeps freed memory per thread. An idle pool is likely to give each of its threads one job.
     const auto release_free_memory = [] { get_environment().release_free_memory(); };
     for (size_t i = 0; i < config_.settings.thread_count; ++i) resources_.compute_pool.post(release_free_memory);
@@ -209,6 +258,8 @@ class Loader : public Node {
   TaskResources resources_;
   ShuffleStore shuffle_store_;
   std::map<LoadId, std::shared_ptr<LoadState>> tracked_loads_;
+  // To other loaders and to page servers. Build tasks share its ownership.
+  std::shared_ptr<RpcChannelPool> channels_ = std::make_shared<RpcChannelPool>();
   bool is_collecting_ = false;
   uint64_t idle_period_count_ = 0;
   std::unique_ptr<LogReader> log_reader_;

@@ -57,9 +57,9 @@ Status check_split(const FileSplit& split) {
   return Ok{};
 }
 
-Status check_map_request(const MapSplit& request, const FileSplit& split) {
+Status check_map_request(const MapSplit& request, const TablePlan* plan, const FileSplit& split) {
   SIDEDB_TRY(check_split(split));
-  if ((request.boundaries && (*request.boundaries)->size() != 1 + split.layout.table->indexes.size()) ||
+  if ((plan != nullptr && plan->boundaries.size() != 1 + split.layout.table->indexes.size()) ||
       (split.text && split.text->records_offset > split.text->bytes.size())) {
     return make_error(ErrorCode::kProtocolViolation, "the request for split {} is inconsistent", request.output.split);
   }
@@ -78,10 +78,11 @@ Status check_split(const TableSplit& split) {
   return make_error(ErrorCode::kProtocolViolation, "the split's tables are invalid");
 }
 
-Status check_map_request(const MapSplit& request, const TableSplit& split) {
+Status check_map_request(const MapSplit& request, const TablePlan* plan, const TableSplit& split) {
   SIDEDB_TRY(check_split(split));
-  if (request.boundaries && (*request.boundaries)->size() == 1 + split.copy.target->indexes.size()) return Ok{};
-  return make_error(ErrorCode::kProtocolViolation, "the boundaries for split {} do not match its table", split.number);
+  if (plan != nullptr && plan->boundaries.size() == 1 + split.copy.target->indexes.size()) return Ok{};
+  return make_error(ErrorCode::kProtocolViolation, "the boundaries for split {} do not match its table",
+                    request.output.split);
 }
 
 }  // namespace sidedb

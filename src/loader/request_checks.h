@@ -7,8 +7,8 @@ namespace sidedb {
 
 Status check_split(const FileSplit& split);
 Status check_split(const TableSplit& split);
-// split is the input of request.
-Status check_map_request(const MapSplit& request, const FileSplit& split);
-Status check_map_request(const MapSplit& request, const TableSplit& split);
+// split is the input of request. plan is null if the task only counts records.
+Status check_map_request(const MapSplit& request, const TablePlan* plan, const FileSplit& split);
+Status check_map_request(const MapSplit& request, const TablePlan* plan, const TableSplit& split);
 
 }  // namespace sidedb

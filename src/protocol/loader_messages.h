@@ -1,7 +1,8 @@
 // The RPCs that loaders offer, on their bulk address, to load drivers and to each other.
 //
-// A request carries everything that its task needs, so any loader can run any task, any number of times. The only state
-// of a loader is the output of its map tasks and the text of the files that it has decoded, and it may lose both.
+// Any loader that has the plan of a table can run any of its tasks, any number of times. The only state
+// of a loader is the output of its map tasks, the text of the files that it has decoded and the plans of the tables,
+// and it may lose all of them.
 #pragma once
 
 #include "bulk_load/input/file_split.h"
@@ -52,6 +53,7 @@ struct SplitSample {
   uint64_t estimated_row_count = 0;
   std::vector<std::vector<SampledKey>> keys;  // per map, in the order of Table::list_maps()
   std::vector<std::string> rows;
+  uint64_t host_core_count = 0;  // as in MapResult
 };
 
 struct SampleSize {
@@ -91,6 +93,32 @@ struct RecordError {
 
 enum class ShuffleEncoding : uint8_t { kCompressed, kPlain };
 
+// What all tasks of a table share. Its dictionaries have hundreds of KiB, so a loader receives it once, and tasks name
+// it by its hash. They fail with kUnavailable on a loader that lacks it.
+struct TablePlan {
+  PartitionBoundaries boundaries;
+  std::vector<StoredDictionary> shared_dictionaries;  // shuffled rows hold coded strings in these columns
+  ShuffleEncoding encoding = ShuffleEncoding::kCompressed;
+};
+using TablePlanPointer = std::shared_ptr<const TablePlan>;
+
+// Keeps a plan until the load is no longer open. kUndefinedObject if it cannot be fetched.
+struct StoreTablePlan {
+  static constexpr std::string_view kMethod = "loader.store_table_plan";
+  static constexpr bool kIsCompressible = true;
+  using Response = Ok;
+  LoadId load;
+  uint64_t plan_hash = 0;
+  std::variant<TablePlanPointer, NodeName> source;  // the plan, or a loader that has it
+};
+
+struct FetchTablePlan {
+  static constexpr std::string_view kMethod = "loader.fetch_table_plan";
+  using Response = TablePlanPointer;
+  LoadId load;
+  uint64_t plan_hash = 0;
+};
+
 struct MapResult {
   SplitSummary summary;         // only of a file
   uint64_t input_checksum = 0;  // equal in all attempts
@@ -108,16 +136,21 @@ struct MapSplit {
   LoadId load;
   MapOutputId output;
   SplitInput input;
-  std::optional<std::shared_ptr<const PartitionBoundaries>> boundaries;  // nullopt: only count the records
-  ShuffleEncoding encoding = ShuffleEncoding::kCompressed;
-  std::vector<StoredDictionary> shared_dictionaries;  // the rows hold coded strings in these columns
+  std::optional<uint64_t> plan_hash;  // nullopt: only count the records
+};
+
+struct ShuffleBlocks {
+  std::string bytes;
+  std::vector<uint64_t> block_sizes;  // they divide bytes
+
+  static constexpr auto kBulkField = &ShuffleBlocks::bytes;
 };
 
 // In any order, the partition's block (worker/shuffle_block.h) of each of a non-empty prefix of outputs.
 // kUndefinedObject if the loader does not have one of them.
 struct FetchShuffleBlocks {
   static constexpr std::string_view kMethod = "loader.fetch_shuffle_blocks";
-  using Response = std::vector<std::string>;
+  using Response = ShuffleBlocks;
   LoadId load;
   uint32_t partition = 0;
   std::vector<MapOutputId> outputs;
@@ -163,9 +196,10 @@ struct BuildPartition {
   uint32_t partition = 0;
   PartitionSize size;
   std::vector<ShuffleSource> sources;
-  std::vector<Shard> shards;                          // those that overlap the partition
-  std::vector<StoredDictionary> shared_dictionaries;  // as in MapSplit
-  bool keeps_last_duplicate = false;                  // by RecordOrigin
+  std::vector<Shard> shards;  // those that overlap the partition
+  uint64_t plan_hash = 0;
+  bool ends_segments_at_shards = false;  // otherwise a segment may span several, and all their replicas store it
+  bool keeps_last_duplicate = false;     // by RecordOrigin
   bool writes_tombstones = false;
   std::string located_key;  // if not empty, the task builds nothing and only finds the last record with this key
 };

@@ -61,7 +61,7 @@ class CsvFuzzTest : public testing::Test, public FuzzTest {
     const InputFile& input = inputs.front();
     SIDEDB_ASSIGN(const RowLayout layout, bind_header(input, table, {}));
     FileSplit split{std::make_shared<InputFile>(input), {0, input.data_begin, input.data_end, false}, layout};
-    const MapSplit request{.boundaries = std::make_shared<PartitionBoundaries>(2)};
+    const TablePlan plan{PartitionBoundaries(2)};
     SplitRange& range = split.range;
     uint64_t record_count = 0;
     const uint64_t boundary = input.data_begin + mutator.draw_integer(input.data_end - input.data_begin + 1);
@@ -71,7 +71,7 @@ class CsvFuzzTest : public testing::Test, public FuzzTest {
       if (range.begin == range.end) continue;
       SIDEDB_TRY(sample_split(*file, split, {3}));
       SIDEDB_ASSIGN(SplitText split_text, read_split(*file, input.syntax, range));
-      SIDEDB_ASSIGN(const MapOutput output, run_map_task(request, split, std::move(split_text)));
+      SIDEDB_ASSIGN(const MapOutput output, run_map_task({}, &plan, split, std::move(split_text)));
       const MapResult& result = output.result;
       if (result.record_error) return result.record_error->error;
       record_count += result.record_count;

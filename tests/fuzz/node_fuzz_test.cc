@@ -42,7 +42,7 @@ const std::map<uint32_t, PayloadMutator> kPayloadMutators =
                            RenewReadLease, GetCatalogAt, GetServerReport, ScanRange, UploadPart, FinishUpload,
                            PrepareLoad, ProbeLoad, FindLoadConflict, ExportReplica, ReleaseExport, ReadFilePart,
                            ProposeChange, RenewLoadLease, SaveLoadCheckpoint, GetLapsedLoad, PrepareShards, MapSplit,
-                           FetchShuffleBlocks, BuildPartition, ReleaseLoad>();
+                           StoreTablePlan, FetchTablePlan, FetchShuffleBlocks, BuildPartition, ReleaseLoad>();
 
 struct RecordedWrite {
   Address server;

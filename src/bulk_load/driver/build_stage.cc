@@ -27,7 +27,9 @@ BuildStage::BuildStage(LoadContext& context)
 
 Task<Result<LoadManifest>> BuildStage::run() {
   for (auto unbuilt = list_unbuilt_partitions(); !unbuilt.empty(); unbuilt = list_unbuilt_partitions()) {
+    context_.loaders->limit_loaders_to_cores(context_.plan.shuffle_loader_count);
     SIDEDB_CO_TRY(co_await map_stage_.run(unbuilt));
+    if (const auto preparation = std::exchange(context_.shard_preparation, std::nullopt)) co_await *preparation;
     context_.progress.estimated_row_count = context_.progress.mapped_row_count;
     context_.enter_phase(LoadPhase::kBuilding);
 
@@ -42,10 +44,8 @@ Task<Result<LoadManifest>> BuildStage::run() {
         attempts.push_back(run_attempt(index));
       }
     }
-    // Map tasks are not limited, because their outputs need the memory of many loaders.
-    context_.loaders->set_core_limit(true);
+    context_.loaders->limit_loaders_to_cores(0);
     SIDEDB_CO_TRY(co_await run_load_tasks(context_, std::move(attempts)));
-    context_.loaders->set_core_limit(false);
     SIDEDB_CO_TRY(co_await retry_limit_.end_round());
   }
   if (!context_.identity) {
@@ -83,6 +83,7 @@ Task<Result<std::string>> BuildStage::locate_record(MapId table, std::string key
   if (!sources) co_return make_error(ErrorCode::kUnavailable, "a map output of partition {} was lost", index);
   SIDEDB_CO_ASSIGN(BuildPartition request, co_await make_request(index, *sources, partitions_[index].attempt_count++));
   request.located_key = std::move(key);
+  co_await get_plan_distributor(index)->send_plan(LoaderPool::get_loader(slot));
   SIDEDB_CO_ASSIGN(const BuildResult result,
                    co_await context_.loaders->call(LoaderPool::get_loader(slot), std::move(request)));
   co_return result.located_record ? map_stage_.format_origin(*result.located_record) : std::string();
@@ -126,7 +127,7 @@ Task<Status> BuildStage::run_attempt(size_t partition_index) {
       std::bind_front(&BuildStage::make_request, this, partition_index, std::span(*sources));
   SIDEDB_CO_ASSIGN(auto outcome,
                    co_await task_runner_.run_task(std::move(slot), {}, partitions_[partition_index].attempt_count,
-                                                  make_attempt_request));
+                                                  make_attempt_request, get_plan_distributor(partition_index)));
   Result<BuildResult>& result = outcome.result;
 
   if (!result) {
@@ -177,9 +178,10 @@ Task<Result<BuildPartition>> BuildStage::make_request(size_t partition_index, st
                          .partition = static_cast<uint32_t>(partition_index - table.first_partition),
                          .size = map_stage_.get_partition_size(partition_index),
                          .shards = {shards.begin(), shards.end()},
+                         .plan_hash = get_plan_distributor(partition_index)->get_plan_hash(),
+                         .ends_segments_at_shards = table.is_sampled,
                          .keeps_last_duplicate = context_.options.keeps_last_duplicate,
                          .writes_tombstones = context_.options.mode == LoadMode::kDelete};
-  if (!request.is_index) request.shared_dictionaries = table.shared_dictionaries;
   for (const LocatedSource& source : sources) {
     request.sources.push_back({context_.loaders->get_name(source.loader), source.outputs});
   }

@@ -30,6 +30,9 @@ class BuildStage {
     uint64_t dropped_entry_count = 0;
   };
 
+  const std::shared_ptr<PlanDistributor>& get_plan_distributor(size_t partition_index) const {
+    return map_stage_.get_plan_distributor(context_.plan.partitions[partition_index].table_index);
+  }
   std::vector<size_t> list_unbuilt_partitions() const;
   Task<Status> run_attempt(size_t partition_index);
   Task<Result<BuildPartition>> make_request(size_t partition_index, std::span<const LocatedSource> sources,

@@ -34,6 +34,7 @@ struct LoadContext {
   std::optional<LoadIdentity> identity;         // set once every split has been mapped, if the source has one
   std::vector<const NodeConfig*> loader_nodes;  // not empty once the load is open
   std::shared_ptr<LoaderPool> loaders;          // null until use_loaders()
+  std::optional<Future<>> shard_preparation;    // the controller splits and spreads the shards during the map stage
   bool has_proposed_publish = false;
   bool is_taken_over = false;           // another driver has resumed the load
   std::atomic<bool> has_ended = false;  // pool threads may read it

@@ -7,9 +7,15 @@
 namespace sidedb {
 namespace {
 
-constexpr uint64_t kMinimumSplitBytes = uint64_t{1} << 20;
-// It yields a segment of about 5 MiB, which is many times the size of its dictionaries.
-constexpr uint64_t kMinimumPartitionBytes = uint64_t{24} << 20;
+struct TaskSizes {
+  uint64_t minimum_bytes;
+  uint64_t efficient_bytes;  // at this size a task's fixed costs no longer matter
+};
+constexpr TaskSizes kSplitSizes{uint64_t{1} << 20, uint64_t{8} << 20};
+// The smallest yields a segment of about 5 MiB, which is many times the size of its dictionaries.
+constexpr TaskSizes kPartitionSizes{uint64_t{24} << 20, uint64_t{48} << 20};
+// With fewer, the threads of a large load fetch, compute and upload in step, and a slow machine prolongs each phase.
+constexpr uint64_t kTasksPerThread = 8;
 // Every loader of a load fetches from every other, so their number is limited to give each pair this much input.
 constexpr double kInputBytesPerLoaderPair = 1 << 20;
 
@@ -65,12 +71,13 @@ uint64_t choose_task_sizes(LoadPlan& plan, std::span<const NodeConfig* const> lo
     plan.shuffle_encoding = ShuffleEncoding::kPlain;
   }
   const uint64_t bytes_per_thread = input_bytes / (plan.loader_count * std::max<uint64_t>(settings.thread_count, 1));
-  const auto choose_size = [](uint64_t requested, uint64_t preferred, uint64_t maximum) {
+  const auto choose_size = [&](uint64_t requested, const TaskSizes& sizes, uint64_t maximum) {
+    const uint64_t preferred = std::max({sizes.minimum_bytes, std::min(bytes_per_thread / 2, sizes.efficient_bytes),
+                                         bytes_per_thread / kTasksPerThread});
     return requested != 0 ? requested : std::max<uint64_t>(std::min(preferred, maximum), 1);
   };
-  plan.partition_bytes = choose_size(options.partition_bytes, std::max(bytes_per_thread / 2, kMinimumPartitionBytes),
-                                     budget.get_partition_bytes());
-  return choose_size(options.split_bytes, std::max(bytes_per_thread / 2, kMinimumSplitBytes), budget.get_split_bytes());
+  plan.partition_bytes = choose_size(options.partition_bytes, kPartitionSizes, budget.get_partition_bytes());
+  return choose_size(options.split_bytes, kSplitSizes, budget.get_split_bytes());
 }
 
 void plan_partitions(LoadPlan& plan, const Catalog& catalog, std::span<const TableSample> samples) {
@@ -87,7 +94,9 @@ void plan_partitions(LoadPlan& plan, const Catalog& catalog, std::span<const Tab
         plan.partitions.push_back({table_index, map, {boundary}});
       }
     }
-    table.boundaries = std::make_shared<PartitionBoundaries>(std::move(boundaries));
+    table.is_sampled = !samples[table_index].front().empty();
+    table.shared.boundaries = std::move(boundaries);
+    table.shared.encoding = plan.shuffle_encoding;
   }
 }
 

@@ -7,12 +7,12 @@
 namespace sidedb {
 
 struct PlannedTable {
-  std::shared_ptr<const Table> table;                 // with the columns and indexes that the load writes
-  uint64_t input_bytes = 0;                           // as text, or an estimate of that
-  std::vector<StoredDictionary> shared_dictionaries;  // set by choose_partitions()
-  // Set by plan_partitions().
-  std::shared_ptr<const PartitionBoundaries> boundaries;
+  std::shared_ptr<const Table> table;  // with the columns and indexes that the load writes
+  uint64_t input_bytes = 0;            // as text, or an estimate of that
+  // Set by choose_partitions().
+  TablePlan shared;
   size_t first_partition = 0;  // index into LoadPlan::partitions
+  bool is_sampled = false;
 };
 
 struct PlannedSplit {
@@ -40,7 +40,8 @@ struct LoadPlan {
   GenerationSeed seed;
   size_t loader_count = 0;
   ShuffleEncoding shuffle_encoding = ShuffleEncoding::kCompressed;
-  uint64_t partition_bytes = 0;  // the intended sort memory of a partition
+  uint64_t partition_bytes = 0;     // the intended sort memory of a partition
+  size_t shuffle_loader_count = 0;  // the map outputs fit into the memory of this many loaders
 
   std::vector<MapId> list_tables() const;
   // The index of the loader that should map a split, if the shuffle crosses a network. Consecutive splits share one, so

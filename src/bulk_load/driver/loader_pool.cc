@@ -112,6 +112,7 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const SlotRequest& req
   size_t responsive_count = 0;
   TimePoint last_failure_time = TimePoint::min();
   std::vector<uint64_t> host_thread_counts(host_core_counts_.size());
+  std::vector<size_t> host_loader_counts(host_core_counts_.size());
   for (LoaderState& state : loaders_) {
     if (!sorted_candidates.empty() && !std::ranges::binary_search(sorted_candidates, state.config->name)) continue;
     if (state.failure_time) {
@@ -119,10 +120,14 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const SlotRequest& req
       continue;
     }
     const uint64_t core_count = host_core_counts_[state.host_index];
-    if (is_core_limited_ && core_count != 0 && host_thread_counts[state.host_index] >= core_count) continue;
+    if (core_count != 0 && host_thread_counts[state.host_index] >= core_count &&
+        host_loader_counts[state.host_index] * host_core_counts_.size() >= minimum_loader_count_) {
+      continue;
+    }
+    ++host_loader_counts[state.host_index];
     host_thread_counts[state.host_index] += state.config->settings.thread_count;
-    // One task more than threads keeps them busy while another task waits for the network.
-    if (state.running_task_count <= state.config->settings.thread_count &&
+    // More tasks than threads keep those busy while some tasks wait for the network.
+    if (state.running_task_count <= state.config->settings.thread_count * 3 / 2 &&
         (least_busy == nullptr || state.running_task_count < least_busy->running_task_count)) {
       least_busy = &state;
     }

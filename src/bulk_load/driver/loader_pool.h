@@ -44,9 +44,10 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   void set_host_core_count(LoaderHandle loader, uint64_t count) {
     host_core_counts_[loaders_[loader.index].host_index] = count;
   }
-  // While it is set, a host's tasks go to as few of its loaders as its cores keep busy. Those reuse their memory,
-  // whereas each further loader would take page faults.
-  void set_core_limit(bool is_limited) { is_core_limited_ = is_limited; }
+  // From now on, a host's tasks go to as few of its loaders as its cores keep busy, but all tasks to at least
+  // minimum_loader_count. Those reuse their memory and connections, whereas each further loader would take page faults
+  // and handshakes.
+  void limit_loaders_to_cores(size_t minimum_loader_count) { minimum_loader_count_ = minimum_loader_count; }
 
   // Waits as long as the loader passes its health checks. An error for which is_task_retryable() holds is recorded.
   template <typename Request>
@@ -119,7 +120,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   size_t preferred_count_;
   std::map<SlotRequest, std::deque<Waiter>> waiters_;
   std::vector<uint64_t> host_core_counts_;  // zero if unknown
-  bool is_core_limited_ = false;
+  size_t minimum_loader_count_ = SIZE_MAX;
   bool is_closed_ = false;
 };
 

@@ -12,8 +12,13 @@ constexpr size_t kMaskWordBits = 64;
 MapStage::MapStage(LoadContext& context, Mode mode)
     : context_(context),
       mode_(mode),
+      plans_(context.plan.tables.size()),
       splits_(context.plan.splits.size()),
       partition_sizes_(context.plan.partitions.size()) {
+  for (size_t i = 0; mode == Mode::kPartitionRecords && i < plans_.size(); ++i) {
+    const auto plan = std::make_shared<const TablePlan>(context.plan.tables[i].shared);
+    plans_[i] = std::make_shared<PlanDistributor>(*context.loaders, context.load, plan);
+  }
   for (size_t i = 0; i < splits_.size(); ++i) {
     splits_[i].attempt_count = context.first_attempt;
     if (context.plan.splits[i].continues_previous) continue;
@@ -129,7 +134,8 @@ Task<Status> MapStage::run_attempt(size_t split_index) {
   SplitState& split = splits_[split_index];
   SIDEDB_CO_ASSIGN(auto outcome,
                    co_await task_runner_.run_task(std::move(slot), std::move(readers), split.attempt_count,
-                                                  std::bind_front(&MapStage::make_request, this, split_index)));
+                                                  std::bind_front(&MapStage::make_request, this, split_index),
+                                                  plans_[planned.table_index]));
   auto& [loader, attempt, result] = outcome;
   if (!result) {
     if (!LoaderPool::is_task_retryable(result.get_error().code)) co_return result.get_error();
@@ -145,10 +151,7 @@ Task<Status> MapStage::run_attempt(size_t split_index) {
 
 Task<Result<MapSplit>> MapStage::make_request(size_t split_index, uint32_t attempt) {
   MapSplit request{context_.load, {static_cast<uint32_t>(split_index), attempt}};
-  if (mode_ == Mode::kPartitionRecords)
-    request.boundaries = context_.plan.tables[get_table_index(split_index)].boundaries;
-  request.shared_dictionaries = context_.plan.tables[get_table_index(split_index)].shared_dictionaries;
-  request.encoding = context_.plan.shuffle_encoding;
+  if (const auto& plan = plans_[get_table_index(split_index)]) request.plan_hash = plan->get_plan_hash();
   SIDEDB_CO_ASSIGN(request.input,
                    co_await context_.source->make_input(context_, split_index, splits_[split_index].starts_in_quotes));
   co_return std::move(request);

@@ -22,6 +22,9 @@ class MapStage {
   // needed_partitions holds indexes into LoadPlan::partitions.
   Task<Status> run(std::span<const size_t> needed_partitions);
 
+  // Requires kPartitionRecords.
+  const std::shared_ptr<PlanDistributor>& get_plan_distributor(size_t table_index) const { return plans_[table_index]; }
+
   MapProgress get_progress() const;
   // Before run(). Reads the splits of progress again, and accepts their outputs unless one of them has changed.
   Task<Result<bool>> restore_progress(const MapProgress& progress);
@@ -70,6 +73,7 @@ class MapStage {
 
   LoadContext& context_;
   const Mode mode_;
+  std::vector<std::shared_ptr<PlanDistributor>> plans_;  // per table; null for kCountRecords
   std::vector<SplitState> splits_;
   std::vector<PartitionSize> partition_sizes_;
   RetryLimit retry_limit_;

@@ -1,6 +1,7 @@
 #include "bulk_load/driver/planning_stage.h"
 
 #include "bulk_load/driver/map_stage.h"
+#include "bulk_load/memory_budget.h"
 #include "protocol/controller_messages.h"
 #include "protocol/page_server_messages.h"
 #include "storage/shared_symbols.h"
@@ -16,6 +17,8 @@ constexpr uint64_t kMaximumRowSampleSplits = 64;
 constexpr uint64_t kRowSampleBytes = uint64_t{2} << 20;
 constexpr uint64_t kMaximumControllerSampleSize = 65'536;
 constexpr uint64_t kSortBytesPerStoredByte = 4;
+// Of the sampled size. The margin is for loaders that map more than others.
+constexpr uint64_t kShuffleMemoryPercent = 125;
 constexpr Duration kPrepareShardsTimeout = 30s;
 constexpr Duration kSharedSymbolsTimeout = 1s;
 constexpr Duration kControllerSearchTimeout = 2s;
@@ -71,10 +74,10 @@ Task<CodedColumns> read_current_symbols(ClusterClients& clients, MapId table) {
 
 Task<> train_table_symbols(LoadContext& context, PlannedTable& planned, std::span<const std::string> rows) {
   const CodedColumns current = co_await read_current_symbols(context.resources.clients, planned.table->id);
-  planned.shared_dictionaries =
+  planned.shared.shared_dictionaries =
       co_await run_blocking(context.resources.file_pool, [&] { return train_shared_dictionaries(rows, current); });
   // The report of a duplicate key reads the key columns from a shuffled row.
-  std::erase_if(planned.shared_dictionaries, [&](const StoredDictionary& dictionary) {
+  std::erase_if(planned.shared.shared_dictionaries, [&](const StoredDictionary& dictionary) {
     return std::ranges::count(planned.table->primary_key, dictionary.column, &KeyColumn::column) > 0;
   });
 }
@@ -104,19 +107,37 @@ Task<Status> sample_table(LoadContext& context, size_t table_index, TableSample&
   co_return Ok{};
 }
 
-// A load is correct on any shard map, so a failure is ignored.
-Task<Status> prepare_shards(LoadContext& context, MapId map, std::span<const SampledKey> sorted_keys) {
-  ClusterClients& clients = context.resources.clients;
+std::optional<PrepareShards> make_shard_request(const ClusterConfig& cluster, MapId map,
+                                                std::span<const SampledKey> sorted_keys) {
   const uint64_t added_bytes = sum_represented_bytes(sorted_keys) / kSortBytesPerStoredByte;
-  const std::vector<const NodeConfig*> controllers = clients.get_cluster().list_nodes(Role::kController);
-  if (controllers.empty() || added_bytes < controllers.front()->settings.minimum_shard_bytes) co_return Ok{};
-
+  const std::vector<const NodeConfig*> controllers = cluster.list_nodes(Role::kController);
+  if (controllers.empty() || added_bytes < controllers.front()->settings.minimum_shard_bytes) return std::nullopt;
   const uint64_t sample_size = std::min<uint64_t>(sorted_keys.size(), kMaximumControllerSampleSize);
-  PrepareShards request{map, choose_quantile_keys(sorted_keys, sample_size + 1), added_bytes};
-  if (co_await clients.get_controller().call(std::move(request), kPrepareShardsTimeout, kControllerSearchTimeout)) {
-    SIDEDB_CO_TRY(co_await clients.read_latest_catalog());
+  return PrepareShards{map, choose_quantile_keys(sorted_keys, sample_size + 1), added_bytes};
+}
+
+// A load is correct on any shard map, so a failure is ignored.
+Task<Ok> prepare_shards(ClusterClients& clients, std::vector<PrepareShards> requests) {
+  std::vector<Task<Result<Lsn>>> calls;
+  calls.reserve(requests.size());
+  for (PrepareShards& request : requests) {
+    calls.push_back(clients.get_controller().call(std::move(request), kPrepareShardsTimeout, kControllerSearchTimeout));
   }
+  co_await wait_for_all(std::move(calls));
+  std::ignore = co_await clients.read_latest_catalog();
   co_return Ok{};
+}
+
+size_t count_shuffle_loaders(std::span<const NodeConfig* const> loaders, std::span<const TableSample> samples) {
+  uint64_t sampled_bytes = 0;
+  for (const TableSample& sample : samples) {
+    for (const std::vector<SampledKey>& keys : sample) sampled_bytes += sum_represented_bytes(keys);
+  }
+  uint64_t shuffle_bytes = UINT64_MAX;
+  for (const NodeConfig* loader : loaders) {
+    shuffle_bytes = std::min(shuffle_bytes, MemoryBudget(loader->settings).shuffle_bytes + 1);
+  }
+  return sampled_bytes * kShuffleMemoryPercent / 100 / shuffle_bytes + 1;
 }
 
 }  // namespace
@@ -152,16 +173,20 @@ Task<Status> choose_partitions(LoadContext& context) {
   for (size_t i = 0; i < samples.size(); ++i) samplings.push_back(sample_table(context, i, samples[i]));
   SIDEDB_CO_TRY(co_await run_load_tasks(context, std::move(samplings)));
 
-  std::vector<Task<Status>> preparations;
+  ClusterClients& clients = context.resources.clients;
+  std::vector<PrepareShards> requests;
   for (size_t table_index = 0; table_index < samples.size(); ++table_index) {
     const std::vector<MapId> maps = context.plan.tables[table_index].table->list_maps();
     for (size_t i = 0; i < maps.size(); ++i) {
-      preparations.push_back(prepare_shards(context, maps[i], samples[table_index][i]));
+      if (auto request = make_shard_request(clients.get_cluster(), maps[i], samples[table_index][i])) {
+        requests.push_back(*std::move(request));
+      }
     }
   }
-  SIDEDB_CO_TRY(co_await run_load_tasks(context, std::move(preparations)));
+  if (!requests.empty()) context.shard_preparation = start_task(prepare_shards(clients, std::move(requests)));
+  context.plan.shuffle_loader_count = count_shuffle_loaders(context.loader_nodes, samples);
 
-  const Catalog& catalog = *context.resources.clients.get_cached_catalog();
+  const Catalog& catalog = *clients.get_cached_catalog();
   SIDEDB_CO_TRY(context.check_is_open(catalog));
   plan_partitions(context.plan, catalog, samples);
   co_return Ok{};

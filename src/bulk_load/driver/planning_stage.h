@@ -9,8 +9,7 @@ namespace sidedb {
 // the values follow the input's order, and a repeated map task produces the same rows.
 Task<Status> assign_sequence_values(LoadContext& context);
 
-// Samples the input, trains its shared symbols, lets the controller split and spread the shards for its keys, and plans
-// the partitions.
+// Samples the input, trains its shared symbols and plans the partitions. Starts context.shard_preparation.
 Task<Status> choose_partitions(LoadContext& context);
 
 }  // namespace sidedb

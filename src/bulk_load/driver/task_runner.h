@@ -1,7 +1,7 @@
 // Runs the tasks of one stage on loaders, and gives a straggler a spare attempt on an idle one.
 #pragma once
 
-#include "bulk_load/driver/loader_pool.h"
+#include "bulk_load/driver/plan_distributor.h"
 
 namespace sidedb {
 
@@ -19,9 +19,10 @@ class TaskRunner {
   using Outcome = AttemptOutcome<Request>;
 
   // Returns the outcome of the attempt that ends first. make_request(attempt) returns a Task<Result<Request>>.
-  // attempt_count numbers the attempts. A spare runs on one of candidates, or on any loader if that is empty.
+  // attempt_count numbers the attempts. A spare runs on one of candidates, or on any loader if that is empty. If plan
+  // is not null, each attempt first sends it to its loader.
   Task<Result<Outcome>> run_task(LoaderPool::Slot slot, std::vector<NodeName> candidates, uint32_t& attempt_count,
-                                 auto make_request) {
+                                 auto make_request, std::shared_ptr<PlanDistributor> plan = nullptr) {
     LoaderPool& pool = *slot;
     const Future<Outcome> first_outcome;
     const TimePoint start_time = get_monotonic_time();
@@ -29,7 +30,7 @@ class TaskRunner {
       if (slot) {
         const uint32_t attempt = attempt_count++;
         SIDEDB_CO_ASSIGN(Request request, co_await make_request(attempt));
-        spawn(run_attempt(std::exchange(slot, {}), attempt, std::move(request), first_outcome));
+        spawn(run_attempt(std::exchange(slot, {}), attempt, std::move(request), plan, first_outcome));
         running_count_ += ++started_count == 1;
       }
       std::optional<Outcome> outcome = co_await first_outcome.wait_for(kCheckInterval);
@@ -47,8 +48,10 @@ class TaskRunner {
   static constexpr Duration kCheckInterval = 250ms;
   static constexpr Duration kMinimumStragglerTime = 2s;
 
-  static Task<> run_attempt(LoaderPool::Slot slot, uint32_t attempt, Request request, Future<Outcome> outcome) {
+  static Task<> run_attempt(LoaderPool::Slot slot, uint32_t attempt, Request request,
+                            std::shared_ptr<PlanDistributor> plan, Future<Outcome> outcome) {
     const LoaderHandle loader = LoaderPool::get_loader(slot);
+    if (plan) co_await plan->send_plan(loader);
     auto result = co_await slot->call(loader, std::move(request));
     outcome.set_value({loader, attempt, std::move(result)});
   }

@@ -3,6 +3,7 @@
 #include <absl/strings/resize_and_overwrite.h>
 
 #include "bulk_load/formats/file_digest.h"
+#include "common/bytes.h"
 #include "records/character_mask.h"
 
 namespace sidedb {
@@ -96,6 +97,10 @@ Result<SplitText> read_split(File& file, const TextSyntax& syntax, const SplitRa
   } else {
     text.bytes.clear();
   }
+  // The digest covers the bytes between these two parts.
+  const std::string_view bytes = text.bytes;
+  text.checksum = compute_checksum(bytes.substr(std::min<size_t>(bytes.size(), range.end - range.begin)),
+                                   compute_checksum(bytes.substr(0, kDigestBlockBytes), text.summary.digest));
   return text;
 }
 

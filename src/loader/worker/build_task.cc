@@ -2,6 +2,7 @@
 
 #include "loader/worker/partition_sorter.h"
 #include "loader/worker/segment_uploader.h"
+#include "loader/worker/shuffle_store.h"
 #include "runtime/bulk_pacing.h"
 #include "runtime/node.h"
 #include "storage/key_order.h"
@@ -46,15 +47,18 @@ class SegmentCollector : public SegmentSink {
 
 class BuildTask {
  public:
-  BuildTask(TaskResources& resources, RpcChannelPool& channels, BuildPartition request)
+  BuildTask(TaskResources& resources, RpcChannelPool& channels, ShuffleStore& shuffle_store, BuildPartition request)
       : resources_(resources),
         channels_(channels),
+        shuffle_store_(shuffle_store),
         request_(std::move(request)),
         builder_(collector_, {.target_segment_bytes = resources.budget.task_bytes / 4}) {}
 
-  Task<Result<BuildResult>> run() {
-    SIDEDB_CO_ASSIGN(CodedColumns coded_columns, parse_shared_dictionaries(request_.shared_dictionaries));
-    builder_.set_coded_columns(std::move(coded_columns));
+  Task<Result<BuildResult>> run(const TablePlan& plan) {
+    if (!request_.is_index) {
+      SIDEDB_CO_ASSIGN(CodedColumns coded_columns, parse_shared_dictionaries(plan.shared_dictionaries));
+      builder_.set_coded_columns(std::move(coded_columns));
+    }
     const uint64_t sort_bytes = std::min(request_.size.entry_bytes + request_.size.entry_count * kSortBytesPerEntry,
                                          resources_.budget.get_maximum_sort_bytes());
     SIDEDB_CO_ASSIGN(
@@ -81,36 +85,60 @@ class BuildTask {
   }
 
  private:
-  using FetchResult = Result<FetchShuffleBlocks::Response>;
+  using FetchResult = Result<ShuffleBlocks>;
+  struct PendingFetch {
+    uint32_t source = 0;
+    Future<FetchResult> response;
+  };
 
-  // Stops at the first round of fetches in which a source fails.
+  // Decodes responses while further fetches are under way. Starts no fetch after a source has failed.
   Task<Status> fetch_entries() {
     // Tasks start at different sources, so that they do not all queue at the same loader.
-    std::deque<uint32_t> pending_sources;
+    std::deque<uint32_t> waiting_sources;
     for (size_t i = 0; i < request_.sources.size(); ++i) {
-      pending_sources.push_back((request_.task * kConcurrentFetchCount + i) % request_.sources.size());
+      waiting_sources.push_back((request_.task * kConcurrentFetchCount + i) % request_.sources.size());
     }
-    while (!pending_sources.empty() && result_.failed_sources.empty()) {
-      std::vector<uint32_t> sources;
-      std::vector<Task<FetchResult>> fetches;
-      for (; !pending_sources.empty() && sources.size() < kConcurrentFetchCount; pending_sources.pop_front()) {
-        sources.push_back(pending_sources.front());
-        fetches.push_back(fetch_blocks(request_.sources[sources.back()]));
+    std::deque<PendingFetch> fetches;
+    Status status = Ok{};
+    const auto start_fetches = [&] {
+      for (; status && result_.failed_sources.empty() && !waiting_sources.empty() &&
+             fetches.size() < kConcurrentFetchCount;
+           waiting_sources.pop_front()) {
+        fetches.push_back(
+            {waiting_sources.front(), start_task(fetch_blocks(request_.sources[waiting_sources.front()]))});
       }
-      const std::vector<FetchResult> results = co_await wait_for_all(std::move(fetches));
-      SIDEDB_CO_TRY(co_await run_blocking(resources_.compute_pool, [&]() -> Status {
-        for (size_t i = 0; i < sources.size(); ++i) SIDEDB_TRY(add_blocks(sources[i], results[i]));
+    };
+    // The fetches use this object, so they are awaited after a failure too.
+    for (start_fetches(); !fetches.empty(); start_fetches()) {
+      std::vector<std::pair<uint32_t, ShuffleBlocks>> responses;
+      for (size_t count = 0;
+           !fetches.empty() && (count < kConcurrentFetchCount / 2 || fetches.front().response.is_ready());
+           ++count, fetches.pop_front()) {
+        const uint32_t source = fetches.front().source;
+        FetchResult blocks = co_await fetches.front().response;
+        std::vector<MapOutputId>& outputs = request_.sources[source].outputs;
+        if (!blocks || blocks->block_sizes.empty() || blocks->block_sizes.size() > outputs.size()) {
+          result_.failed_sources.push_back(source);
+          continue;
+        }
+        outputs.erase(outputs.begin(), outputs.begin() + std::ssize(blocks->block_sizes));
+        if (!outputs.empty()) waiting_sources.push_back(source);
+        responses.emplace_back(source, *std::move(blocks));
+      }
+      start_fetches();
+      if (!status) continue;
+      status = co_await run_blocking(resources_.compute_pool, [&]() -> Status {
+        for (auto& [source, blocks] : responses) SIDEDB_TRY(add_blocks(source, std::move(blocks)));
         return Ok{};
-      }));
-      std::ranges::copy_if(sources, std::back_inserter(pending_sources),
-                           [&](uint32_t source) { return !request_.sources[source].outputs.empty(); });
+      });
     }
-    co_return Ok{};
+    co_return status;
   }
 
   Task<FetchResult> fetch_blocks(const ShuffleSource& source) {
     SIDEDB_CO_ASSIGN(const NodeConfig* node, resources_.cluster.get_node(source.loader));
     const FetchShuffleBlocks request{request_.load, request_.partition, source.outputs};
+    if (source.loader == resources_.loader_name) co_return co_await shuffle_store_.read_blocks(request);
     const Future<FetchResult> response =
         start_task(channels_.get_channel(node->get_bulk_address()).call(request, kFetchTimeout));
     while (true) {
@@ -119,22 +147,19 @@ class BuildTask {
     }
   }
 
-  // Blocks. Removes the fetched outputs from the source's list, or records the source as failed.
-  Status add_blocks(uint32_t source, const FetchResult& blocks) {
-    std::vector<MapOutputId>& outputs = request_.sources[source].outputs;
-    if (!blocks || blocks->empty() || blocks->size() > outputs.size()) {
-      result_.failed_sources.push_back(source);
-      return Ok{};
-    }
-    outputs.erase(outputs.begin(), outputs.begin() + std::ssize(*blocks));
-    for (const std::string& block : *blocks) {
-      if (request_.sources[source].loader != resources_.loader_name) resources_.shuffled_bytes += block.size();
-      Result<std::string> entries = decode_shuffle_block(block);
+  // Blocks. Records the source as failed if a block is corrupt.
+  Status add_blocks(uint32_t source, ShuffleBlocks blocks) {
+    if (request_.sources[source].loader != resources_.loader_name) resources_.shuffled_bytes += blocks.bytes.size();
+    const auto response_buffer = std::make_shared<const std::string>(std::move(blocks.bytes));
+    ByteReader reader(*response_buffer);
+    for (const uint64_t block_size : blocks.block_sizes) {
+      const auto decoded_buffer = std::make_shared<std::string>();
+      const Result<std::string_view> entries = read_shuffle_block(reader.read_bytes(block_size), *decoded_buffer);
       if (!entries) {
         result_.failed_sources.push_back(source);
         break;
       }
-      SIDEDB_TRY(sorter_->add_entries(*std::move(entries)));
+      SIDEDB_TRY(sorter_->add_entries(*entries, decoded_buffer->empty() ? response_buffer : decoded_buffer));
     }
     return Ok{};
   }
@@ -189,6 +214,11 @@ class BuildTask {
 
   // Under previous_key_.
   Status append_row(std::string_view row) {
+    while (request_.ends_segments_at_shards && next_shard_index_ < request_.shards.size() &&
+           compare_keys(previous_key_, request_.shards[next_shard_index_].range.begin) >= 0) {
+      ++next_shard_index_;
+      SIDEDB_TRY(builder_.finish());
+    }
     if (request_.writes_tombstones) return builder_.append_row(previous_key_, VersionKind::kTombstone, {}, {});
     return builder_.append_row(previous_key_, VersionKind::kRow, {}, row);
   }
@@ -205,11 +235,13 @@ class BuildTask {
 
   TaskResources& resources_;
   RpcChannelPool& channels_;
+  ShuffleStore& shuffle_store_;
   BuildPartition request_;
   BuildResult result_;
   std::optional<PartitionSorter> sorter_;
   SegmentCollector collector_;
   SegmentBuilder builder_;
+  size_t next_shard_index_ = 1;
   std::string previous_key_;
   RecordOrigin previous_origin_;
   std::optional<std::string> held_row_;  // with keeps_last_duplicate: the last row of previous_key_ so far
@@ -227,9 +259,10 @@ Task<Result<Semaphore::Permit>> TaskResources::admit_task(LoadId load, uint64_t 
   co_return co_await working_memory.acquire(working_bytes);
 }
 
-Task<Result<BuildResult>> run_build_task(TaskResources& resources, RpcChannelPool& channels, BuildPartition request) {
-  BuildTask task(resources, channels, std::move(request));
-  co_return co_await task.run();
+Task<Result<BuildResult>> run_build_task(TaskResources& resources, RpcChannelPool& channels,
+                                         ShuffleStore& shuffle_store, const TablePlan& plan, BuildPartition request) {
+  BuildTask task(resources, channels, shuffle_store, std::move(request));
+  co_return co_await task.run(plan);
 }
 
 }  // namespace sidedb

@@ -10,6 +10,8 @@
 
 namespace sidedb {
 
+class ShuffleStore;
+
 // What the tasks of one loader share. It outlives them.
 struct TaskResources {
   const ClusterConfig& cluster;
@@ -26,6 +28,8 @@ struct TaskResources {
   Task<Result<Semaphore::Permit>> admit_task(LoadId load, uint64_t input_bytes, uint64_t working_bytes);
 };
 
-Task<Result<BuildResult>> run_build_task(TaskResources& resources, RpcChannelPool& channels, BuildPartition request);
+// shuffle_store is that of the same loader.
+Task<Result<BuildResult>> run_build_task(TaskResources& resources, RpcChannelPool& channels,
+                                         ShuffleStore& shuffle_store, const TablePlan& plan, BuildPartition request);
 
 }  // namespace sidedb

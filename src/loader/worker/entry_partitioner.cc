@@ -24,8 +24,9 @@ inline size_t EntryPartitioner::MapPartitions::find_partition(std::string_view k
   return first_partition_ + index;
 }
 
-EntryPartitioner::EntryPartitioner(const MapSplit& request, uint64_t expected_row_bytes) : request_(request) {
-  const PartitionBoundaries& boundaries = **request.boundaries;
+EntryPartitioner::EntryPartitioner(const TablePlan& plan, uint32_t split, uint64_t expected_row_bytes)
+    : encoding_(plan.encoding), split_(split) {
+  const PartitionBoundaries& boundaries = plan.boundaries;
   for (const std::vector<std::string>& map_boundaries : boundaries) {
     maps_.emplace_back(map_boundaries, partitions_.size());
     partitions_.resize(partitions_.size() + map_boundaries.size() + 1);
@@ -41,7 +42,7 @@ void EntryPartitioner::add_record(std::span<const std::string_view> keys, std::s
   if (record_count_++ % kRowsPerPacingCall == 0) pace_bulk_thread();
   for (size_t i = 0; i < maps_.size(); ++i) {
     ShuffleEntry entry{keys[i]};
-    if (i == 0) entry = {entry.key, row, {request_.output.split, line_offset}};
+    if (i == 0) entry = {entry.key, row, {split_, line_offset}};
     const size_t partition = maps_[i].find_partition(entry.key);
     append_shuffle_entry(partitions_[partition], entry);
     ++partition_sizes_[partition].entry_count;
@@ -54,8 +55,8 @@ MapOutput EntryPartitioner::take_output(MapResult result) {
     const std::string entries = std::move(partitions_[i]);
     partition_sizes_[i].entry_bytes = entries.size();
     pace_bulk_thread();
-    if (!entries.empty()) append_shuffle_block(blocks[i], entries, request_.encoding);
-    if (request_.encoding != ShuffleEncoding::kPlain) blocks[i].shrink_to_fit();
+    if (!entries.empty()) append_shuffle_block(blocks[i], entries, encoding_);
+    if (encoding_ != ShuffleEncoding::kPlain) blocks[i].shrink_to_fit();
   }
   result.record_count = record_count_;
   result.partition_sizes = std::move(partition_sizes_);

@@ -17,8 +17,8 @@ struct MapOutput {
 // For one pool thread at a time.
 class EntryPartitioner {
  public:
-  // request has boundaries, and must outlive the partitioner. expected_row_bytes is the memory to reserve.
-  EntryPartitioner(const MapSplit& request, uint64_t expected_row_bytes);
+  // plan must outlive the partitioner. expected_row_bytes is the memory to reserve.
+  EntryPartitioner(const TablePlan& plan, uint32_t split, uint64_t expected_row_bytes);
 
   // keys has one element per map of the table, and row belongs to the first.
   void add_record(std::span<const std::string_view> keys, std::string_view row, uint64_t line_offset);
@@ -39,7 +39,8 @@ class EntryPartitioner {
     size_t first_partition_;
   };
 
-  const MapSplit& request_;
+  const ShuffleEncoding encoding_;
+  const uint32_t split_;
   std::vector<MapPartitions> maps_;
   std::vector<std::string> partitions_;  // the entries of each
   std::vector<PartitionSize> partition_sizes_;

@@ -32,8 +32,8 @@ Task<Result<SplitSample>> FileTasks::sample_input(const SampleSplit& request, co
                                   [&] { return sample_split(*file.text, split, request.size); });
 }
 
-Task<Result<MapOutput>> FileTasks::map_input(const MapSplit& request, FileSplit& split) {
-  SIDEDB_CO_TRY(check_map_request(request, split));
+Task<Result<MapOutput>> FileTasks::map_input(const MapSplit& request, const TablePlan* plan, FileSplit& split) {
+  SIDEDB_CO_TRY(check_map_request(request, plan, split));
   DecodedFile file;
   if (!split.text) {
     SIDEDB_CO_ASSIGN(file, co_await open_text(split.file));
@@ -43,7 +43,8 @@ Task<Result<MapOutput>> FileTasks::map_input(const MapSplit& request, FileSplit&
   SIDEDB_CO_ASSIGN(const Semaphore::Permit memory,
                    co_await resources_.admit_task(request.load, request_bytes, input_bytes * kMapBytesPerInputByte));
   co_return co_await run_blocking(resources_.compute_pool, [&] {
-    return split.text ? run_map_task(request, split, *std::move(split.text)) : run_map_task(request, split, *file.text);
+    return split.text ? run_map_task(request, plan, split, *std::move(split.text))
+                      : run_map_task(request, plan, split, *file.text);
   });
 }
 

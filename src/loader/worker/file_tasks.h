@@ -18,7 +18,7 @@ class FileTasks {
 
   // split is the input of request.
   Task<Result<SplitSample>> sample_input(const SampleSplit& request, const FileSplit& split);
-  Task<Result<MapOutput>> map_input(const MapSplit& request, FileSplit& split);
+  Task<Result<MapOutput>> map_input(const MapSplit& request, const TablePlan* plan, FileSplit& split);
 
   // Makes the running decodings end.
   void cancel_tasks() { is_canceled_ = true; }

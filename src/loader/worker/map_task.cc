@@ -13,18 +13,20 @@ constexpr uint64_t kTextBytesPerRowByte = 2;
 
 class MapTask {
  public:
-  MapTask(const MapSplit& request, const FileSplit& split, RecordEncoder encoder, CodedColumns coded_columns)
+  MapTask(const MapSplit& request, const TablePlan* plan, const FileSplit& split, RecordEncoder encoder,
+          CodedColumns coded_columns)
       : coded_columns_(std::move(coded_columns)), encoder_(std::move(encoder)) {
     result_.input_checksum = compute_checksum(serialize(split.layout.field_names) + serialize(split.file->syntax));
     encoder_.set_coded_columns(coded_columns_);
-    if (request.boundaries) partitioner_.emplace(request, (split.range.end - split.range.begin) / kTextBytesPerRowByte);
+    if (plan != nullptr)
+      partitioner_.emplace(*plan, request.output.split, (split.range.end - split.range.begin) / kTextBytesPerRowByte);
   }
 
   // The texts of consecutive ranges must be added in order. After an invalid record they only extend the summary.
   void add_text(SplitText text) {
     SplitSummary& summary = result_.summary;
     if (!std::exchange(has_text_, true)) summary.starts_in_quotes = text.summary.starts_in_quotes;
-    result_.input_checksum = compute_checksum(text.bytes, result_.input_checksum + text.summary.digest);
+    result_.input_checksum = compute_checksum(serialize(text.checksum), result_.input_checksum);
     if (!partitioner_) {
       result_.record_count += encoder_.count_records(text);
     } else if (!result_.record_error) {
@@ -61,27 +63,32 @@ class MapTask {
 };
 
 // add_texts(MapTask&) returns a Status.
-Result<MapOutput> map_texts(const MapSplit& request, const FileSplit& split, const auto& add_texts) {
-  SIDEDB_ASSIGN(CodedColumns coded_columns, parse_shared_dictionaries(request.shared_dictionaries));
+Result<MapOutput> map_texts(const MapSplit& request, const TablePlan* plan, const FileSplit& split,
+                            const auto& add_texts) {
+  CodedColumns coded_columns;
+  if (plan != nullptr) {
+    SIDEDB_ASSIGN(coded_columns, parse_shared_dictionaries(plan->shared_dictionaries));
+  }
   SIDEDB_ASSIGN(RecordEncoder encoder, RecordEncoder::create(*split.file, split.layout));
-  MapTask task(request, split, std::move(encoder), std::move(coded_columns));
+  MapTask task(request, plan, split, std::move(encoder), std::move(coded_columns));
   SIDEDB_TRY(add_texts(task));
   return task.take_output();
 }
 
 }  // namespace
 
-Result<MapOutput> run_map_task(const MapSplit& request, const FileSplit& split, SplitText text) {
-  return map_texts(request, split, [&](MapTask& task) -> Status {
+Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, const FileSplit& split, SplitText text) {
+  return map_texts(request, plan, split, [&](MapTask& task) -> Status {
     task.add_text(std::move(text));
     return Ok{};
   });
 }
 
-Result<MapOutput> run_map_task(const MapSplit& request, const FileSplit& split, File& text_file) {
+Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, const FileSplit& split,
+                               File& text_file) {
   const uint64_t window_bytes =
       std::max(kMinimumWindowBytes, kMinimumWindowRecords * split.file->estimated_record_bytes);
-  return map_texts(request, split, [&](MapTask& task) -> Status {
+  return map_texts(request, plan, split, [&](MapTask& task) -> Status {
     SplitRange window = split.range;
     do {
       window.end = window.begin + std::min(window_bytes, split.range.end - window.begin);

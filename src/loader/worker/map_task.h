@@ -5,9 +5,9 @@
 
 namespace sidedb {
 
-// split is the input of request. Both functions ignore split.text.
-Result<MapOutput> run_map_task(const MapSplit& request, const FileSplit& split, SplitText text);
+// split is the input of request. If plan is null, the task only counts the records. Both functions ignore split.text.
+Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, const FileSplit& split, SplitText text);
 // Blocks. Reads the split from text_file, in windows that stay in the CPU cache.
-Result<MapOutput> run_map_task(const MapSplit& request, const FileSplit& split, File& text_file);
+Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, const FileSplit& split, File& text_file);
 
 }  // namespace sidedb

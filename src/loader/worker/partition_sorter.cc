@@ -26,10 +26,12 @@ PartitionSorter::PartitionSorter(SpillDirectory& directory, uint64_t budget_byte
   static_assert(sizeof(SortItem) == kSortBytesPerEntry);
 }
 
-[[gnu::flatten]] Status PartitionSorter::add_entries(std::string entries) {
+[[gnu::flatten]] Status PartitionSorter::add_entries(std::string_view entries,
+                                                     std::shared_ptr<const std::string> buffer) {
   if (!items_.empty() && memory_bytes_ + entries.size() > budget_bytes_) SIDEDB_TRY(spill_run());
   memory_bytes_ += entries.size();
-  for (ByteReader reader(buffers_.emplace_back(std::move(entries))); !reader.is_at_end();) {
+  buffers_.push_back(std::move(buffer));
+  for (ByteReader reader(entries); !reader.is_at_end();) {
     const char* entry = reader.get_remaining().data();
     const std::string_view key = read_shuffle_entry(reader).key;
     if (reader.has_failed() || key.empty()) return make_error(ErrorCode::kDataCorrupted, "malformed shuffle entry");

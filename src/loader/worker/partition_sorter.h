@@ -17,8 +17,8 @@ class PartitionSorter {
   void reserve_entries(uint64_t entry_count) {
     items_.reserve(std::min(entry_count, budget_bytes_ / sizeof(SortItem)));
   }
-  // entries is a decoded shuffle block.
-  Status add_entries(std::string entries);
+  // entries is a decoded shuffle block inside buffer.
+  Status add_entries(std::string_view entries, std::shared_ptr<const std::string> buffer);
   Status finish();
   // The entry stays valid until the next call.
   Result<const ShuffleEntry*> read_next();
@@ -46,7 +46,7 @@ class PartitionSorter {
   SpillDirectory& directory_;
   const uint64_t budget_bytes_;
 
-  std::deque<std::string> buffers_;
+  std::vector<std::shared_ptr<const std::string>> buffers_;
   std::vector<SortItem> items_;
   uint64_t memory_bytes_ = 0;
   size_t next_item_index_ = 0;

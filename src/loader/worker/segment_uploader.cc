@@ -9,7 +9,7 @@
 namespace sidedb {
 namespace {
 
-constexpr size_t kPartsInFlight = 2;
+constexpr size_t kPartsInFlight = 3;
 // Page servers pace uploads, so a part may wait behind those of every other loader.
 constexpr Duration kUploadTimeout = 15s;
 constexpr RetryPolicy kFullQueuePolicy{

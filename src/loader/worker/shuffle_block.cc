@@ -85,11 +85,18 @@ std::string_view compress_shuffle_block(std::string_view block, std::string& buf
 }
 
 Result<std::string> decode_shuffle_block(std::string_view block) {
+  std::string buffer;
+  SIDEDB_ASSIGN(const std::string_view entries, read_shuffle_block(block, buffer));
+  return buffer.empty() ? std::string(entries) : std::move(buffer);
+}
+
+Result<std::string_view> read_shuffle_block(std::string_view block, std::string& buffer) {
   if (const std::optional<BlockContents> contents = parse_block(block)) {
     const auto [entry_bytes, columnar_bytes, payload] = *contents;
+    if (columnar_bytes == 0 && payload.size() == entry_bytes) return payload;
     std::optional<std::string> bytes = decompress_payload(payload, columnar_bytes != 0 ? columnar_bytes : entry_bytes);
     if (bytes && columnar_bytes != 0) bytes = decode_columnar_entries(*bytes, entry_bytes);
-    if (bytes) return *std::move(bytes);
+    if (bytes) return std::string_view(buffer = *std::move(bytes));
   }
   return make_error(ErrorCode::kDataCorrupted, "a shuffle block of {} bytes is corrupt", block.size());
 }

@@ -27,7 +27,9 @@ inline ShuffleEntry read_shuffle_entry(ByteReader& reader) {
 void append_shuffle_block(std::string& output, std::string_view entries, ShuffleEncoding encoding);
 // Returns block itself unless it is valid and plain; otherwise its compressed form, in buffer.
 std::string_view compress_shuffle_block(std::string_view block, std::string& buffer);
-// Returns the entries, or kDataCorrupted.
+// Returns the entries, or kDataCorrupted. They view block if it is plain, and otherwise buffer.
+Result<std::string_view> read_shuffle_block(std::string_view block, std::string& buffer);
+// The same as a copy.
 Result<std::string> decode_shuffle_block(std::string_view block);
 
 }  // namespace sidedb

@@ -1,5 +1,6 @@
 #include "loader/worker/shuffle_store.h"
 
+#include "common/varint_writer.h"
 #include "loader/worker/shuffle_block.h"
 
 namespace sidedb {
@@ -76,19 +77,19 @@ Task<Status> ShuffleStore::spill_largest_load() {
   co_return Ok{};
 }
 
-Task<Result<std::vector<std::string>>> ShuffleStore::read_blocks(FetchShuffleBlocks request) {
+Task<Result<ShuffleBlocks>> ShuffleStore::read_blocks(FetchShuffleBlocks request) {
   const auto load = loads_.find(request.load);
   if (load == loads_.end()) co_return make_error(ErrorCode::kUndefinedObject, "no output of load {}", request.load);
   const std::shared_ptr<LoadOutputs> load_outputs = load->second;
 
-  std::vector<std::string> blocks;
+  std::vector<std::string_view> resident_blocks;
   std::vector<FileExtent> extents;
   uint64_t response_bytes = 0;
   for (const MapOutputId& id : request.outputs) {
     const auto entry = load_outputs->outputs.find(id);
     const Output* output = entry == load_outputs->outputs.end() ? nullptr : &entry->second;
     if (output && output->resident_blocks && request.partition < output->resident_blocks->size()) {
-      response_bytes += blocks.emplace_back((*output->resident_blocks)[request.partition]).size();
+      response_bytes += resident_blocks.emplace_back((*output->resident_blocks)[request.partition]).size();
     } else if (output && request.partition < output->spilled_blocks.size()) {
       response_bytes += extents.emplace_back(output->spilled_blocks[request.partition]).size;
     } else {
@@ -97,11 +98,19 @@ Task<Result<std::vector<std::string>>> ShuffleStore::read_blocks(FetchShuffleBlo
     }
     if (response_bytes >= kTargetResponseBytes) break;
   }
-  if (extents.empty()) co_return blocks;
-  SIDEDB_CO_ASSIGN(auto spilled_blocks,
+  ShuffleBlocks response;
+  // The message's other fields follow in the same buffer.
+  response.bytes.reserve(response_bytes + (resident_blocks.size() + extents.size() + 4) * kMaximumVarintBytes);
+  const auto append_block = [&](std::string_view block) {
+    response.bytes += block;
+    response.block_sizes.push_back(block.size());
+  };
+  std::ranges::for_each(resident_blocks, append_block);
+  if (extents.empty()) co_return response;
+  SIDEDB_CO_ASSIGN(const auto spilled_blocks,
                    co_await run_blocking(io_pool_, [&] { return load_outputs->spill_file->read_extents(extents); }));
-  std::ranges::move(spilled_blocks, std::back_inserter(blocks));
-  co_return blocks;
+  std::ranges::for_each(spilled_blocks, append_block);
+  co_return response;
 }
 
 void ShuffleStore::remove_load(LoadId load) {

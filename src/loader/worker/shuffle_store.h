@@ -16,7 +16,7 @@ class ShuffleStore {
 
   // Returns once the store is within its budget again.
   Task<Status> add_output(LoadId load, MapOutputId id, MapBlocks blocks);
-  Task<Result<std::vector<std::string>>> read_blocks(FetchShuffleBlocks request);
+  Task<Result<ShuffleBlocks>> read_blocks(FetchShuffleBlocks request);
   void remove_load(LoadId load);
 
   uint64_t get_resident_bytes() const { return resident_bytes_; }

@@ -37,13 +37,13 @@ Task<Result<SplitSample>> sample_table_split(TaskResources& resources, PageClien
 }
 
 Task<Result<MapOutput>> map_table_split(TaskResources& resources, PageClient& pages, const MapSplit& request,
-                                        const TableSplit& split) {
-  SIDEDB_CO_TRY(check_map_request(request, split));
+                                        const TablePlan* plan, const TableSplit& split) {
+  SIDEDB_CO_TRY(check_map_request(request, plan, split));
   SIDEDB_CO_ASSIGN(
       const Semaphore::Permit memory,
       co_await resources.admit_task(request.load, 0, split.estimated_output_bytes * kMapBytesPerInputByte));
   RowCopier copier(split.copy, {.load = request.load, .split = split.number});
-  EntryPartitioner partitioner(request, split.estimated_output_bytes);
+  EntryPartitioner partitioner(*plan, request.output.split, split.estimated_output_bytes);
   const auto start_read = [&](KeyRange range) {
     return start_task(pages.export_rows({split.copy.source->id, std::move(range), split.lsn}));
   };

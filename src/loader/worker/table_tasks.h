@@ -11,6 +11,6 @@ namespace sidedb {
 Task<Result<SplitSample>> sample_table_split(TaskResources& resources, PageClient& pages, const SampleSplit& request,
                                              const TableSplit& split);
 Task<Result<MapOutput>> map_table_split(TaskResources& resources, PageClient& pages, const MapSplit& request,
-                                        const TableSplit& split);
+                                        const TablePlan* plan, const TableSplit& split);
 
 }  // namespace sidedb

@@ -64,7 +64,7 @@ TEST_F(LoadPlanTest, RefinesShardsBySampledKeys) {
   const TableSample sample = {{{"a", 10}, {"f", 10}, {"g", 10}, {"h", 10}, {"i", 10}, {"j", 10}, {"k", 10}}, {}};
   plan_partitions(plan, catalog, {&sample, 1});
 
-  EXPECT_THAT(*plan.tables[0].boundaries, ElementsAre(ElementsAre("e", "h", "j", "x"), IsEmpty()));
+  EXPECT_THAT(plan.tables[0].shared.boundaries, ElementsAre(ElementsAre("e", "h", "j", "x"), IsEmpty()));
   ASSERT_EQ(plan.partitions.size(), 6);
   EXPECT_EQ(plan.partitions[1].range, (KeyRange{"e", "h"}));
   EXPECT_EQ(plan.partitions[4].range, (KeyRange{"x", ""}));
@@ -77,7 +77,7 @@ TEST_F(LoadPlanTest, RepeatedSampleKeysYieldDistinctBoundaries) {
   LoadPlan plan = plan_file(1000);
   const TableSample sample = {{{"e", 10}, {"e", 10}, {"e", 10}}, {}};
   plan_partitions(plan, catalog, {&sample, 1});
-  EXPECT_THAT(plan.tables[0].boundaries->front(), ElementsAre("e", "x"));
+  EXPECT_THAT(plan.tables[0].shared.boundaries.front(), ElementsAre("e", "x"));
 }
 
 }  // namespace

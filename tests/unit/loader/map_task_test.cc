@@ -21,8 +21,8 @@ class MapTaskTest : public LoaderFixture {
   }
 
   MapOutput map_split(const FileSplit& split, PartitionBoundaries boundaries = {{}, {}}) {
-    const MapSplit request{.boundaries = std::make_shared<PartitionBoundaries>(std::move(boundaries))};
-    return *run_map_task(request, split, *open_file(split.file->path));
+    const TablePlan plan{std::move(boundaries)};
+    return *run_map_task({}, &plan, split, *open_file(split.file->path));
   }
 
   // "line offset: message" of the first invalid record.
@@ -115,12 +115,30 @@ TEST_F(MapTaskTest, WindowsGiveTheOutputOfTheWholeText) {
   for (const std::string& csv : {text, fmt::format("{0}x,invalid\n{0}", text)}) {
     const FileSplit split = make_split(csv);
     const MapOutput output = map_split(split);
-    const MapSplit request{.boundaries = std::make_shared<PartitionBoundaries>(2)};
-    MapOutput expected = *run_map_task(request, split, *read_split(*open_file(split.file->path), {}, split.range));
+    const TablePlan plan{PartitionBoundaries(2)};
+    MapOutput expected = *run_map_task({}, &plan, split, *read_split(*open_file(split.file->path), {}, split.range));
     expected.result.input_checksum = output.result.input_checksum;
     EXPECT_EQ(output.result.record_count, 30'000);
     EXPECT_TRUE(serialize(output.result) == serialize(expected.result));
     EXPECT_TRUE(output.blocks == expected.blocks);
+  }
+}
+
+TEST_F(MapTaskTest, InputChecksumCoversEveryByteThatTheSplitParses) {
+  std::string text = "id,name\n";
+  for (int id = 0; id < 100; ++id) text += fmt::format("{},{}\n", id, std::string(id == 50 ? 12'000 : 200, 'x'));
+  const uint64_t long_name_offset = text.find("\n50,") + 4;
+  const auto compute_input_checksum = [&](std::string_view csv) {
+    FileSplit split = make_split(csv);
+    split.range = {1000, long_name_offset, split.file->data_end, false};
+    return map_split(split).result.input_checksum;
+  };
+  const uint64_t original_checksum = compute_input_checksum(text);
+  for (size_t offset = text.find('x', 1300); offset < long_name_offset + 12'000;
+       offset = text.find('x', offset + 500)) {
+    std::string changed_text = text;
+    changed_text[offset] = 'y';
+    EXPECT_NE(compute_input_checksum(changed_text), original_checksum) << offset;
   }
 }
 

@@ -94,7 +94,8 @@ TEST_P(PartitionSorterTest, ReturnsEveryEntryInKeyOrder) {
       expected_entries.emplace_back(key, std::string(random() % 200, 'r') + std::to_string(random()));
       append_shuffle_entry(entries, {key, expected_entries.back().second});
     }
-    ASSERT_TRUE(sorter.add_entries(std::move(entries)));
+    const auto buffer = std::make_shared<const std::string>(std::move(entries));
+    ASSERT_TRUE(sorter.add_entries(*buffer, buffer));
   }
   ASSERT_TRUE(sorter.finish());
 
@@ -124,9 +125,10 @@ class ShuffleStoreTest : public LoaderFixture {
     for (uint32_t split = 0; split < kOutputCount; ++split) request.outputs.push_back({split, 0});
     std::vector<std::string> blocks;
     while (!request.outputs.empty()) {
-      const std::vector<std::string> response = *co_await store.read_blocks(request);
-      blocks.insert(blocks.end(), response.begin(), response.end());
-      request.outputs.erase(request.outputs.begin(), request.outputs.begin() + std::ssize(response));
+      const ShuffleBlocks response = *co_await store.read_blocks(request);
+      ByteReader reader(response.bytes);
+      for (const uint64_t size : response.block_sizes) blocks.emplace_back(reader.read_bytes(size));
+      request.outputs.erase(request.outputs.begin(), request.outputs.begin() + std::ssize(response.block_sizes));
     }
     co_return blocks;
   }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "runtime/node.h"
 #include "simulator/simulation.h"
@@ -44,6 +45,15 @@ class TaskRunnerTest : public testing::Test {
       co_await sleep_for(task_durations[index]);
       co_return Ok{};
     });
+    loader->server.add_handler<StoreTablePlan>([this, index](StoreTablePlan request) -> Task<Status> {
+      const NodeName* source = std::get_if<NodeName>(&request.source);
+      if (source != nullptr && (!can_fetch_plans || !plan_holders.contains(*source))) {
+        co_return make_error(ErrorCode::kUndefinedObject, "{} does not send the plan", *source);
+      }
+      driver_transfer_count += source == nullptr;
+      EXPECT_TRUE(plan_holders.insert(loaders[index].name).second);
+      co_return Ok{};
+    });
     SIDEDB_CO_TRY(loader->server.listen(loaders[index].get_rpc_address()));
     SIDEDB_CO_TRY(loader->server.listen(loaders[index].get_bulk_address()));
     co_return std::unique_ptr<Node>(std::move(loader));
@@ -76,6 +86,22 @@ class TaskRunnerTest : public testing::Test {
     });
   }
 
+  // Sends a plan twice to each loader.
+  void distribute_plan() {
+    simulation.run_task(simulation.get_machine("loader-0"), [&]() -> Task<Ok> {
+      std::vector<const NodeConfig*> configs(kLoaderCount);
+      for (size_t i = 0; i < kLoaderCount; ++i) configs[i] = &loaders[i];
+      const auto pool = std::make_shared<LoaderPool>(configs, kLoaderCount);
+      PlanDistributor distributor(*pool, LoadId(1), std::make_shared<TablePlan>());
+      for (size_t i = 0; i < 2 * kLoaderCount; ++i) co_await distributor.send_plan({i % kLoaderCount});
+      pool->close();
+      co_return Ok{};
+    });
+  }
+
+  std::set<NodeName> plan_holders;
+  size_t driver_transfer_count = 0;
+  bool can_fetch_plans = true;
   std::vector<NodeConfig> loaders;
   std::vector<Duration> task_durations;
   std::vector<size_t> task_counts;
@@ -87,6 +113,18 @@ TEST_F(TaskRunnerTest, TasksOfASlowLoaderGetSpareAttempts) {
   const auto [duration, spare_count] = run_stage();
   EXPECT_LT(duration, 3s);
   EXPECT_EQ(spare_count, task_counts[1]);
+}
+
+TEST_F(TaskRunnerTest, LoadersCopyThePlanFromEachOther) {
+  distribute_plan();
+  EXPECT_EQ(plan_holders.size(), kLoaderCount);
+  EXPECT_EQ(driver_transfer_count, 1);
+}
+
+TEST_F(TaskRunnerTest, DriverSendsThePlanThatALoaderCannotFetch) {
+  can_fetch_plans = false;
+  distribute_plan();
+  EXPECT_EQ(driver_transfer_count, kLoaderCount);
 }
 
 TEST_F(TaskRunnerTest, UniformlySlowTasksGetNoSpareAttempt) {
