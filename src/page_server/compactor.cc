@@ -10,38 +10,23 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRetryDelay = 1s;
 constexpr size_t kReplicasPerSearch = 1024;
-constexpr CompactionPolicy kUrgentPolicy{.maximum_run_count = 2 * CompactionPolicy{}.maximum_run_count,
-                                         .maximum_obsolete_percent = UINT32_MAX};
-// Merges the overlay of a refresh, which replaces about a fifth of the rows.
-constexpr CompactionPolicy kLoadPolicy{.maximum_obsolete_percent = 15};
-// While the table's next load is open, whose rows would make the merge necessary again.
-constexpr CompactionPolicy kPostponedPolicy{.maximum_obsolete_percent = 55};
-constexpr uint64_t kLargeLoadPercent = 5;
-// A long snapshot defers the merge of at most this many loads.
-constexpr ptrdiff_t kMaximumLoadsAfterSnapshot = 2;
-
-bool has_open_load(const Catalog& catalog, MapId table) {
-  return std::ranges::any_of(
-      catalog.open_loads, [&](const auto& entry) { return std::ranges::count(entry.second.begin.tables, table) > 0; });
-}
-
-bool is_loaded_run(const RunPointer& run) { return run->load_stamp.has_value(); }
-
-bool contains_run(const std::vector<RunPointer>& runs, const RunPointer& run) {
-  return std::ranges::find(runs, run) != runs.end();
-}
-
-// A replica that is being copied keeps its runs as they are: the copy replaces exactly those that it started with.
-bool can_compact(const Replica& replica) { return replica.state == ReplicaState::kComplete && !replica.drop_lsn; }
-
-std::vector<RunPointer> pick_runs(const ShardView& view, const RetentionHorizons& horizons,
-                                  const CompactionPolicy& policy) {
-  std::vector<RunPointer> runs;
-  for (const size_t index : pick_compaction(view, horizons, policy)) runs.push_back(view.runs[index]);
-  return runs;
-}
+constexpr Duration kApplyTimeout = 3s;
+// Two replicas that offer each other a merge at the same moment both refuse, and try again after a random delay.
+constexpr uint64_t kMaximumRetryDelayMilliseconds = 400;
+// A peer that is busy for longer does not get the output.
+constexpr Duration kBusyPeerTimeout = 2 * kSharedMergeTimeout;
 
 }  // namespace
+
+Compactor::Compactor(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory,
+                     Checkpointer& checkpointer, Flusher& flusher, MergeClaims& claims, EventLoop& bulk_loop)
+    : cluster_(cluster),
+      store_(store),
+      directory_(directory),
+      checkpointer_(checkpointer),
+      flusher_(flusher),
+      claims_(claims),
+      channels_{bulk_loop} {}
 
 Task<> Compactor::run_worker(CompactionClass compaction_class, Executor& pool) {
   Search& search = searches_[compaction_class];
@@ -54,77 +39,15 @@ Task<> Compactor::run_worker(CompactionClass compaction_class, Executor& pool) {
       while (get_monotonic_time() < search.last_failure_time + kPollInterval) co_await sleep_for(kPollInterval);
       continue;
     }
-    previous_shard = compaction->shard;
-    running_compactions_.push_back(&*compaction);
-    const Status status = co_await run_compaction(*compaction, pool);
-    std::erase(running_compactions_, &*compaction);
+    previous_shard = compaction->claim->shard;
+    const Status status = co_await (compaction->is_large ? run_large_compaction(*compaction, pool)
+                                                         : run_local_compaction(*compaction, pool));
     compaction.reset();
     if (!status) {
       spdlog::warn("compaction of shard {} failed: {}", previous_shard, store_.report_read_error(status.get_error()));
       co_await sleep_for(kRetryDelay);
     }
   }
-}
-
-RetentionHorizons Compactor::compute_horizons(const Replica& replica, Lsn history_horizon, LsnSet gaps) const {
-  const Lsn base_lsn = find_deferred_base_lsn(replica.contents);
-  gaps.remove_range({base_lsn, Lsn::get_maximum()});
-  return replica.make_horizons(std::min(history_horizon, base_lsn), std::move(gaps),
-                               store_.get_view()->catalog->tombstone_horizon);
-}
-
-std::vector<RunPointer> Compactor::list_busy_runs(ShardId shard) const {
-  std::vector<RunPointer> runs;
-  for (const Compaction* compaction : running_compactions_) {
-    if (compaction->shard == shard) std::ranges::copy(compaction->inputs.runs, std::back_inserter(runs));
-  }
-  return runs;
-}
-
-// After a restart, the runs may be ahead of the log that has been applied.
-RunPointer Compactor::pick_deferred_run(const Replica& replica) const {
-  const Lsn base_lsn = find_deferred_base_lsn(replica.contents);
-  if (base_lsn >= store_.get_applied_lsn()) return nullptr;
-  return *std::ranges::find_if(replica.contents.runs, [&](const RunPointer& run) {
-    return run->is_deferred() && run->load_stamp->visibility.value == base_lsn.value + 1;
-  });
-}
-
-std::vector<RunPointer> Compactor::pick_bulk_runs(const Replica& replica, const RetentionHorizons& horizons,
-                                                  bool is_postponed) const {
-  if (RunPointer run = pick_deferred_run(replica)) return {std::move(run)};
-  ShardView candidates = replica.contents;
-  // Until the horizon passes a publish, a merge would keep every replaced row, and a second one would have to follow.
-  // But the loads after a long snapshot also replace each other's rows.
-  const auto follows_long_snapshot = [&](const RunPointer& run) {
-    return is_loaded_run(run) && run->load_stamp->visibility > horizons.history &&
-           run->load_stamp->visibility <= horizons.get_continuous_begin();
-  };
-  const bool has_many_loads =
-      std::ranges::count_if(candidates.runs, follows_long_snapshot) > kMaximumLoadsAfterSnapshot;
-  const Lsn publish_limit = has_many_loads ? horizons.get_continuous_begin() : horizons.history;
-  std::erase_if(candidates.runs, [&](const RunPointer& run) {
-    return run->is_deferred() || (is_loaded_run(run) && run->load_stamp->visibility > publish_limit);
-  });
-  // A large load that the horizon has yet to pass postpones the merge as an open one does.
-  is_postponed |= estimate_view_size(candidates).size_bytes * 100 <
-                  estimate_view_size(replica.contents).size_bytes * (100 - kLargeLoadPercent);
-  CompactionPolicy policy;
-  if (std::ranges::any_of(candidates.runs, is_loaded_run)) policy = is_postponed ? kPostponedPolicy : kLoadPolicy;
-  return pick_runs(candidates, horizons, policy);
-}
-
-std::vector<RunPointer> Compactor::pick_urgent_runs(const Replica& replica) const {
-  const std::vector<RunPointer> busy_runs = list_busy_runs(replica.shard);
-  ShardView candidates = replica.contents;
-  std::erase_if(candidates.runs,
-                [&](const RunPointer& run) { return run->is_deferred() || contains_run(busy_runs, run); });
-  // Deferred runs cannot be merged, and each costs a read as much as any other run.
-  if (busy_runs.empty() &&
-      replica.contents.runs.size() - candidates.runs.size() > CompactionPolicy{}.maximum_run_count) {
-    if (RunPointer run = pick_deferred_run(replica)) return {std::move(run)};
-  }
-  return pick_runs(candidates, {}, kUrgentPolicy);
 }
 
 std::vector<ReplicaPointer> Compactor::take_next_replicas(Search& search) const {
@@ -139,32 +62,45 @@ std::vector<ReplicaPointer> Compactor::take_next_replicas(Search& search) const 
 
 std::optional<Compactor::Compaction> Compactor::pick_next_compaction(std::vector<ReplicaPointer> replicas,
                                                                      CompactionClass compaction_class,
-                                                                     ShardId previous_shard) const {
-  const Lsn history_horizon = store_.get_retention().get_collection_horizon();
-  const LsnSet gaps = store_.get_retention().compute_collection_gaps();
+                                                                     ShardId previous_shard) {
+  const TimePoint now = get_monotonic_time();
+  std::erase_if(peer_retries_, [&](const auto& entry) { return entry.second.retry_time + kBusyPeerTimeout < now; });
+  MergePolicy policy(store_, claims_, MergeOutlook::kCurrent);
   std::ranges::sort(replicas, {}, [&](const ReplicaPointer& replica) {
     // Scans are slow while a replica has a deferred run.
-    return std::tuple(!pick_deferred_run(*replica), replica->shard <= previous_shard, replica->shard);
+    return std::tuple(!policy.pick_deferred_run(*replica), replica->shard <= previous_shard, replica->shard);
   });
+  const bool is_urgent = compaction_class == CompactionClass::kUrgent;
   for (const ReplicaPointer& replica : replicas) {
-    const bool is_urgent = compaction_class == CompactionClass::kUrgent;
-    if (!can_compact(*replica) || (!is_urgent && !list_busy_runs(replica->shard).empty())) continue;
-    // An open load does not postpone an index: it is small, and a lookup reads a page of each of its runs.
-    const bool is_postponed = has_open_load(*store_.get_view()->catalog, replica->map);
-    RetentionHorizons horizons = compute_horizons(*replica, history_horizon, gaps);
-    std::vector<RunPointer> runs =
-        is_urgent ? pick_urgent_runs(*replica) : pick_bulk_runs(*replica, horizons, is_postponed);
+    const std::vector<MergeClaims::ClaimPointer> claims = claims_.list_claims(replica->shard);
+    if (!replica->can_compact() || (!is_urgent && !claims.empty())) continue;
+    std::vector<RunPointer> runs = is_urgent ? policy.pick_urgent_runs(*replica) : policy.pick_bulk_runs(*replica);
     if (runs.empty()) continue;
-    ShardView others = replica->contents;
-    if (runs.front()->is_deferred()) return Compaction{replica->shard, {others.range, {}, std::move(runs)}, others};
-    std::erase_if(others.runs, [&](const RunPointer& run) { return contains_run(runs, run); });
-    return Compaction{
-        replica->shard, {replica->contents.range, {}, std::move(runs)}, std::move(others), std::move(horizons)};
+    const bool is_large = !is_urgent && !runs.front()->is_deferred() && policy.is_large_merge(*replica, runs);
+    const auto retry = peer_retries_.find(replica->shard);
+    if (is_large && retry != peer_retries_.end() && now < retry->second.retry_time) continue;
+    RetentionHorizons horizons = policy.compute_horizons(*replica);
+    // A peer's output may repeat a version that a tombstone in these runs hides.
+    if (std::ranges::any_of(claims, &MergeClaims::Claim::is_remote)) horizons.tombstone = Lsn();
+    Compaction compaction =
+        make_compaction(*replica, claims_.add_claim({replica->shard, std::move(runs)}), std::move(horizons));
+    compaction.is_large = is_large;
+    return compaction;
   }
   return std::nullopt;
 }
 
-Task<Status> Compactor::run_compaction(const Compaction& compaction, Executor& pool) {
+Compactor::Compaction Compactor::make_compaction(const Replica& replica, MergeClaims::ClaimPointer claim,
+                                                 RetentionHorizons horizons) {
+  const std::vector<RunPointer>& runs = claim->runs;
+  Compaction compaction{std::move(claim), {replica.contents.range, {}, runs}, replica.contents};
+  if (runs.front()->is_deferred()) return compaction;
+  std::erase_if(compaction.others.runs, [&](const RunPointer& run) { return std::ranges::count(runs, run) > 0; });
+  compaction.horizons = std::move(horizons);
+  return compaction;
+}
+
+Task<Status> Compactor::run_local_compaction(const Compaction& compaction, Executor& pool) {
   const auto merge_runs = [&]() -> Result<SortedRun> {
     const RunPointer& run = compaction.inputs.runs.front();
     SIDEDB_TRY(directory_.check_space_for_rewrite(
@@ -179,39 +115,103 @@ Task<Status> Compactor::run_compaction(const Compaction& compaction, Executor& p
     return directory_.write_run(compaction.inputs, compaction.others, compaction.horizons);
   };
   SIDEDB_CO_ASSIGN(SortedRun output, co_await run_blocking(pool, merge_runs));
-  checkpointer_.track_run(output);
-
-  const ServerViewPointer view = store_.get_view();
-  const Replica* current = view->find_replica(compaction.shard);
-  const auto is_input = [&](const RunPointer& run) { return contains_run(compaction.inputs.runs, run); };
-  if (!current || !can_compact(*current) ||
-      std::ranges::count_if(current->contents.runs, is_input) != std::ssize(compaction.inputs.runs)) {
-    co_return Ok{};  // a split, a removal or a copy made the output obsolete
-  }
-  Replica compacted = *current;
-  std::vector<RunPointer>& runs = compacted.contents.runs;
-  if (!output.segments.empty()) {
-    runs.insert(std::ranges::find_if(runs, is_input), std::make_shared<SortedRun>(std::move(output)));
-  }
-  std::erase_if(runs, is_input);
-  compacted.record_collected_history(compaction.horizons.history, compaction.horizons.gaps);
-  store_.replace_replica(std::move(compacted));
-  ++finished_count_;
+  install_output(compaction, std::move(output));
   co_return Ok{};
 }
 
+Task<Status> Compactor::run_large_compaction(Compaction& compaction, Executor& pool) {
+  const ShardId shard = compaction.claim->shard;
+  std::vector<Address> peers;
+  BeginSharedMerge offer{.shard = shard, .range = compaction.inputs.range, .horizons = compaction.horizons};
+  {
+    const ServerViewPointer view = store_.get_view();
+    const Replica& replica = *view->find_replica(shard);
+    offer.row_count = estimate_existing_row_bounds(replica.contents).second;
+    const Shard* placement = view->catalog->find_map(replica.map)->find_shard(shard);
+    for (const NodeConfig* node : cluster_.list_nodes(Role::kPageServer)) {
+      if (node->name == store_.get_config().name || !placement->has_replica(node->name)) continue;
+      peers.push_back(node->get_bulk_address());
+    }
+  }
+  SIDEDB_CO_TRY(co_await run_blocking(
+      pool, [&] { return directory_.check_space_for_rewrite(estimate_view_size(compaction.inputs).size_bytes); }));
+
+  std::optional<MergeSender> sender(std::in_place, channels_);
+  const Result<std::optional<Lsn>> cutoff_lsn = co_await sender->begin_merge(std::move(peers), offer);
+  Result<FinishSharedMerge> finish = make_error(ErrorCode::kUnavailable, "no replica takes the output");
+  if (!cutoff_lsn) finish = cutoff_lsn.get_error();
+  if (cutoff_lsn && *cutoff_lsn) finish = co_await extend_to_cutoff(compaction, **cutoff_lsn);
+  if (finish.has_error(ErrorCode::kLockNotAvailable) && schedule_peer_retry(shard)) co_return Ok{};
+  peer_retries_.erase(shard);
+  if (!finish) {
+    sender.reset();
+    co_return co_await run_local_compaction(compaction, pool);
+  }
+  SIDEDB_CO_ASSIGN(SortedRun output, co_await sender->write_run(directory_, compaction.inputs, compaction.others,
+                                                                compaction.horizons, pool));
+  finish->segment_count = output.segments.size();
+  install_output(compaction, std::move(output));
+  co_await sender->finish_merge(*std::move(finish));
+  co_return Ok{};
+}
+
+bool Compactor::schedule_peer_retry(ShardId shard) {
+  const TimePoint now = get_monotonic_time();
+  PeerRetry& retry = peer_retries_.try_emplace(shard, PeerRetry{now}).first->second;
+  retry.retry_time = now + (1 + get_environment().draw_random() % kMaximumRetryDelayMilliseconds) * 1ms;
+  return now < retry.first_refusal_time + kBusyPeerTimeout;
+}
+
+Task<Result<FinishSharedMerge>> Compactor::extend_to_cutoff(Compaction& compaction, Lsn cutoff_lsn) {
+  const ShardId shard = compaction.claim->shard;
+  const Error busy_error = make_error(ErrorCode::kLockNotAvailable, "the runs of shard {} are changing", shard);
+  // After a restart the runs may hold versions that are ahead of the applied position.
+  SIDEDB_CO_TRY(co_await store_.wait_until_applied(std::max(cutoff_lsn, store_.get_catalog_position()), kApplyTimeout));
+  const auto needs_flush = [&] {
+    const ServerViewPointer view = store_.get_view();
+    const Replica* replica = view->find_replica(shard);
+    return replica && replica->has_unflushed_mutations() && replica->flushed_lsn < cutoff_lsn;
+  };
+  if (needs_flush() && !co_await flusher_.flush_replica(shard)) co_return busy_error;
+
+  const ServerViewPointer view = store_.get_view();
+  const Replica* replica = view->find_replica(shard);
+  if (!replica || !replica->can_compact() || replica->contents.range != compaction.inputs.range ||
+      claims_.list_claims(shard).size() > 1) {
+    co_return busy_error;
+  }
+  std::vector<RunPointer> runs = replica->contents.runs;
+  std::erase_if(runs,
+                [&](const RunPointer& run) { return run->load_stamp && run->load_stamp->visibility > cutoff_lsn; });
+  if (runs.empty() || std::ranges::any_of(runs, &SortedRun::is_deferred)) co_return busy_error;
+  compaction.claim->runs = std::move(runs);
+  compaction = make_compaction(*replica, compaction.claim, compaction.horizons);
+  ReplicaMetadata merged = *replica;
+  merged.record_collected_history(compaction.horizons.history, compaction.horizons.gaps);
+  co_return FinishSharedMerge{.lsn = store_.get_applied_lsn(), .collected = merged.get_collected_history()};
+}
+
+void Compactor::install_output(const Compaction& compaction, SortedRun output) {
+  checkpointer_.track_run(output);
+  const ServerViewPointer view = store_.get_view();
+  const Replica* current = view->find_replica(compaction.claim->shard);
+  if (!current) return;
+  Replica compacted = *current;
+  if (!compacted.replace_runs(compaction.inputs.runs, std::move(output))) return;
+  compacted.record_collected_history(compaction.horizons.history, compaction.horizons.gaps);
+  store_.replace_replica(std::move(compacted));
+  ++finished_count_;
+}
+
 PendingCompactions Compactor::count_pending_compactions() const {
-  const Lsn history_horizon = store_.get_applied_lsn();
+  MergePolicy policy(store_, claims_, MergeOutlook::kEventual);
   PendingCompactions pending;
   const ServerViewPointer view = store_.get_view();
   for (const ReplicaPointer& replica : view->replicas) {
-    std::vector<RunPointer> runs = list_busy_runs(replica->shard);
-    if (can_compact(*replica)) {
-      const RetentionHorizons horizons = compute_horizons(*replica, history_horizon, {});
-      std::ranges::copy(pick_bulk_runs(*replica, horizons, /*is_postponed=*/false), std::back_inserter(runs));
-    }
+    std::vector<RunPointer> runs = claims_.list_claimed_runs(replica->shard);
+    if (replica->can_compact()) std::ranges::copy(policy.pick_bulk_runs(*replica), std::back_inserter(runs));
     pending.total_count += !runs.empty();
-    pending.load_count += std::ranges::any_of(runs, is_loaded_run);
+    pending.load_count += std::ranges::any_of(runs, [](const RunPointer& run) { return run->load_stamp.has_value(); });
   }
   return pending;
 }

@@ -1,7 +1,9 @@
 // Merges the runs of replicas in the background, and collects the history that no read can see.
 #pragma once
 
-#include "page_server/checkpointer.h"
+#include "page_server/flusher.h"
+#include "page_server/merge_policy.h"
+#include "page_server/merge_sender.h"
 
 namespace sidedb {
 
@@ -15,25 +17,27 @@ struct PendingCompactions {
   uint64_t load_count = 0;  // the part that merges a loaded run
 };
 
-// Belongs to the apply loop.
+// Belongs to the apply loop. bulk_loop sends the output of large merges to the other replicas.
 class Compactor {
  public:
-  Compactor(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer)
-      : store_(store), directory_(directory), checkpointer_(checkpointer) {}
+  Compactor(const ClusterConfig& cluster, ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer,
+            Flusher& flusher, MergeClaims& claims, EventLoop& bulk_loop);
 
   // Runs one compaction at a time on pool. Never returns. Several calls may be active.
   Task<> run_worker(CompactionClass compaction_class, Executor& pool);
 
   // Counts the replicas with a compaction that runs, is due, or waits only for the history horizon or for an open load.
+  // One that waits for a long snapshot does not count.
   PendingCompactions count_pending_compactions() const;
   uint64_t get_finished_count() const { return finished_count_; }
 
  private:
   struct Compaction {
-    ShardId shard;
+    MergeClaims::ClaimPointer claim;
     ShardView inputs;
     ShardView others;  // if the input is a deferred run: the whole replica
     RetentionHorizons horizons;
+    bool is_large = false;
   };
 
   // Shared by the workers of a class.
@@ -42,26 +46,38 @@ class Compactor {
     TimePoint last_failure_time;  // of a search that found nothing
   };
 
-  RetentionHorizons compute_horizons(const Replica& replica, Lsn history_horizon, LsnSet gaps) const;
-  // The inputs of the running compactions of shard.
-  std::vector<RunPointer> list_busy_runs(ShardId shard) const;
-  // The oldest deferred run, if its publish has been applied. Null otherwise.
-  RunPointer pick_deferred_run(const Replica& replica) const;
-  std::vector<RunPointer> pick_bulk_runs(const Replica& replica, const RetentionHorizons& horizons,
-                                         bool is_postponed) const;
-  std::vector<RunPointer> pick_urgent_runs(const Replica& replica) const;
+  // A large merge that waits because another replica was busy.
+  struct PeerRetry {
+    TimePoint first_refusal_time;
+    TimePoint retry_time;
+  };
+
   // The next few replicas, so that one search does not hold up the log on a server with many thousands.
   std::vector<ReplicaPointer> take_next_replicas(Search& search) const;
   // Takes the replicas in turn, starting after previous_shard.
   std::optional<Compaction> pick_next_compaction(std::vector<ReplicaPointer> replicas, CompactionClass compaction_class,
-                                                 ShardId previous_shard) const;
-  Task<Status> run_compaction(const Compaction& compaction, Executor& pool);
+                                                 ShardId previous_shard);
+  static Compaction make_compaction(const Replica& replica, MergeClaims::ClaimPointer claim,
+                                    RetentionHorizons horizons);
 
+  Task<Status> run_local_compaction(const Compaction& compaction, Executor& pool);
+  // Falls back to a local compaction if no other replica takes the output.
+  Task<Status> run_large_compaction(Compaction& compaction, Executor& pool);
+  // Returns false if the peers have been busy for too long to wait for them.
+  bool schedule_peer_retry(ShardId shard);
+  // Changes compaction to one of everything that is visible at the cutoff. Returns the rest of the final request.
+  Task<Result<FinishSharedMerge>> extend_to_cutoff(Compaction& compaction, Lsn cutoff_lsn);
+  void install_output(const Compaction& compaction, SortedRun output);
+
+  const ClusterConfig& cluster_;
   ReplicaStore& store_;
   DataDirectory& directory_;
   Checkpointer& checkpointer_;
-  std::vector<const Compaction*> running_compactions_;
+  Flusher& flusher_;
+  MergeClaims& claims_;
+  MergeChannels channels_;
   std::map<CompactionClass, Search> searches_;
+  std::map<ShardId, PeerRetry> peer_retries_;
   uint64_t finished_count_ = 0;
 };
 

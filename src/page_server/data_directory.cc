@@ -4,8 +4,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
-#include "storage/segment_file_sink.h"
-
 namespace sidedb {
 
 std::string make_object_file_name(LoadId load, const ObjectName& name) {
@@ -81,19 +79,9 @@ Result<SortedRun> DataDirectory::write_run(const ShardView& inputs, const ShardV
 }
 
 Result<SortedRun> DataDirectory::write_segments(absl::FunctionRef<Status(SegmentBuilder&)> append_versions) {
-  std::vector<std::string> file_names;
-  Result<SortedRun> result = [&]() -> Result<SortedRun> {
-    SegmentFileSink sink(file_system_, [&] { return get_path(file_names.emplace_back(make_run_file_name())); });
-    SegmentBuilder builder(sink);
-    SIDEDB_TRY(append_versions(builder));
-    SortedRun run;
-    for (const std::string& file_name : file_names) {
-      SIDEDB_ASSIGN(run.segments.emplace_back(), open_segment(file_name));
-    }
-    return run;
-  }();
-  if (!result) SIDEDB_TRY(remove_files(file_names));
-  return result;
+  RunFiles files(*this);
+  SegmentBuilder builder(files.get_sink());
+  return files.open_run(append_versions(builder));
 }
 
 Status DataDirectory::remove_files(const std::vector<std::string>& file_names) {
@@ -111,6 +99,24 @@ Status DataDirectory::check_free_space(uint64_t required_bytes) {
                       free_bytes, config_.data_directory, required_bytes);
   }
   return Ok{};
+}
+
+RunFiles::RunFiles(DataDirectory& directory)
+    : directory_(directory), sink_(directory.get_file_system(), [this] {
+        return directory_.get_path(file_names_.emplace_back(directory_.make_run_file_name()));
+      }) {}
+
+Result<SortedRun> RunFiles::open_run(const Status& write_status) {
+  Result<SortedRun> result = [&]() -> Result<SortedRun> {
+    SIDEDB_TRY(write_status);
+    SortedRun run;
+    for (const std::string& file_name : file_names_) {
+      SIDEDB_ASSIGN(run.segments.emplace_back(), directory_.open_segment(file_name));
+    }
+    return run;
+  }();
+  if (!result) SIDEDB_TRY(directory_.remove_files(file_names_));
+  return result;
 }
 
 }  // namespace sidedb

@@ -14,6 +14,7 @@
 #include "page_server/monitored_file_system.h"
 #include "protocol/load_manifest.h"
 #include "storage/compaction.h"
+#include "storage/segment_file_sink.h"
 
 namespace sidedb {
 
@@ -68,6 +69,22 @@ class DataDirectory {
   std::string segment_directory_;
   MonitoredFileSystem file_system_;
   PageCache page_cache_;
+};
+
+// The files of a run that is being written. Not thread-safe.
+class RunFiles {
+ public:
+  explicit RunFiles(DataDirectory& directory);
+  RunFiles(const RunFiles&) = delete;
+
+  SegmentSink& get_sink() { return sink_; }
+  // Blocks. Call it once, after the last write. If write_status or the result is an error, it removes the files.
+  Result<SortedRun> open_run(const Status& write_status);
+
+ private:
+  DataDirectory& directory_;
+  std::vector<std::string> file_names_;
+  SegmentFileSink sink_;
 };
 
 }  // namespace sidedb

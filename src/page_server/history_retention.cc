@@ -11,7 +11,8 @@ HistoryRetention::HistoryRetention(const Settings& settings, Lsn initial_horizon
       horizon_(initial_horizon),
       gaps_(std::move(initial_gaps)),
       window_begin_{std::chrono::milliseconds(settings.minimum_history_ms)},
-      gap_limit_{window_begin_.delay + lease_duration_} {}
+      gap_limit_{window_begin_.delay + lease_duration_},
+      long_snapshot_limit_{2 * gap_limit_.delay} {}
 
 Status HistoryRetention::renew_lease(uint64_t holder, Lsn lsn, const LsnSet& gaps, TimePoint now) {
   if (gaps.ranges.size() > kMaximumLeaseGaps) {
@@ -42,6 +43,7 @@ void HistoryRetention::update_horizon(Lsn applied_lsn, TimePoint now) {
   std::erase_if(leases_, [&](const auto& lease) { return lease.second.expiration_time <= now; });
   window_begin_.add_sample(applied_lsn, now);
   gap_limit_.add_sample(applied_lsn, now);
+  long_snapshot_limit_.add_sample(applied_lsn, now);
   is_collecting_ = now >= collection_start_time_;
   if (!is_collecting_) return;
   horizon_ = std::max(horizon_, std::min(window_begin_.lsn, get_oldest_lease_lsn()));
@@ -53,6 +55,17 @@ void HistoryRetention::update_horizon(Lsn applied_lsn, TimePoint now) {
 
 LsnSet HistoryRetention::compute_collection_gaps() const {
   return is_collecting_ ? remove_leased_positions(gaps_) : LsnSet{};
+}
+
+LsnSet HistoryRetention::predict_collected_positions(Lsn applied_lsn) const {
+  LsnSet positions;
+  positions.add_range({Lsn(), applied_lsn});
+  for (const auto& [holder, lease] : leases_) {
+    for (const LsnRange& range : lease.positions.ranges) {
+      if (range.begin < long_snapshot_limit_.lsn) positions.remove_range(range);
+    }
+  }
+  return positions;
 }
 
 LsnSet HistoryRetention::remove_leased_positions(LsnSet positions) const {

@@ -37,6 +37,9 @@ class HistoryRetention {
   const LsnSet& get_gaps() const { return gaps_; }
   // Versions that only these positions see may be collected now. A subset of get_gaps().
   LsnSet compute_collection_gaps() const;
+  // The positions before applied_lsn that no long snapshot keeps. A snapshot is long once the log has been ahead of it
+  // for twice the time after which gaps open.
+  LsnSet predict_collected_positions(Lsn applied_lsn) const;
 
  private:
   struct Lease {
@@ -65,6 +68,7 @@ class HistoryRetention {
   DelayedLsn window_begin_;
   // Trails the window by one lease length, within which the holder of a valid lease reports each of its new positions.
   DelayedLsn gap_limit_;
+  DelayedLsn long_snapshot_limit_;
   std::map<uint64_t, Lease> leases_;  // by holder
 };
 

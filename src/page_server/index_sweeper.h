@@ -28,6 +28,8 @@ class IndexSweeper {
 
   // Never returns.
   Task<> sweep_indexes();
+  // Call it when a peer's runs have replaced those of the shard, and with them the tombstones of its last sweep.
+  void forget_sweep(ShardId shard) { swept_publish_lsns_.erase(shard); }
 
   // Thread-safe.
   uint64_t get_sweep_count() const { return sweep_count_; }

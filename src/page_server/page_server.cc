@@ -7,6 +7,7 @@
 //   salvage pool                  verification before an eviction, and repairs by key range
 //   bulk loop, scan, load pools   scans and uploads, at idle priority
 //   compaction and sweep pools    compaction, scrubbing and index sweeps, at idle priority
+//   merge output pool             writes what other replicas have merged, as part of compaction
 //
 // The repair, salvage, scan, load, compaction and sweep pools go through the bulk gate.
 #include "page_server/page_server.h"
@@ -16,6 +17,7 @@
 #include "page_server/index_sweeper.h"
 #include "page_server/load_staging.h"
 #include "page_server/log_applier.h"
+#include "page_server/merge_receiver.h"
 #include "page_server/metadata_service.h"
 #include "page_server/replica_copier.h"
 #include "page_server/replica_exporter.h"
@@ -59,6 +61,8 @@ struct Executors {
         load_pool(gate->create_thread_pool("load", settings.thread_count, gate->get_priority(), BulkClass::kLoad)),
         compaction_pool(
             gate->create_thread_pool("compact", compaction_thread_count, gate->get_priority(), BulkClass::kCompaction)),
+        merge_output_pool(gate->create_thread_pool("merge-output", compaction_thread_count, gate->get_priority(),
+                                                   BulkClass::kCompaction)),
         sweep_pool(gate->create_thread_pool("sweep", 1, gate->get_priority(), BulkClass::kCompaction)) {
     for (size_t i = 0; i < std::max<size_t>(1, settings.thread_count / 2); ++i) {
       read_loops.push_back(&environment.create_event_loop("read", Priority::kInteractive));
@@ -81,6 +85,7 @@ struct Executors {
   Executor& scan_pool;
   Executor& load_pool;
   Executor& compaction_pool;
+  Executor& merge_output_pool;
   Executor& sweep_pool;
 };
 
@@ -140,6 +145,15 @@ void add_method(RpcServer& server, EventLoop& loop, Service& service, Task<Respo
   });
 }
 
+// As the previous one, for a handler that borrows its request, so that loop neither copies nor frees it.
+template <typename Service, typename Request, typename Response>
+void add_method(RpcServer& server, EventLoop& loop, Service& service,
+                Task<Response> (Service::*method)(const Request&)) {
+  server.add_handler<Request>([&loop, &service, method](Request request) -> Task<Response> {
+    co_return co_await run_on_loop(loop, [&] { return (service.*method)(request); });
+  });
+}
+
 class PageServer : public Node {
  public:
   PageServer(const ClusterConfig& cluster, const NodeConfig& config, const Executors& executors,
@@ -152,7 +166,10 @@ class PageServer : public Node {
         binding_(store_, *directory_, executors.checkpoint_pool, cluster_id),
         checkpointer_(store_, *directory_, executors.checkpoint_pool, std::move(orphan_files)),
         flusher_(store_, *directory_, checkpointer_, executors.flush_pool),
-        compactor_(store_, *directory_, checkpointer_),
+        compactor_(cluster, store_, *directory_, checkpointer_, flusher_, merge_claims_, executors.bulk_loop),
+        merge_receiver_(
+            store_, *directory_, checkpointer_, flusher_, merge_claims_, executors.merge_output_pool,
+            [this](ShardId shard) { executors_.repair_loop.post([this, shard] { sweeper_.forget_sweep(shard); }); }),
         sweeper_(cluster, store_, *directory_, checkpointer_, executors.apply_loop, executors.sweep_pool),
         transfer_(*directory_, executors.repair_loop, executors.repair_pool),
         exporter_(store_, *directory_, checkpointer_, flusher_, executors.salvage_pool),
@@ -211,6 +228,10 @@ class PageServer : public Node {
     add_method(bulk_server_, staging_, &LoadStaging::upload_part);
     add_method(bulk_server_, staging_, &LoadStaging::finish_upload);
     add_method(bulk_server_, staging_, &LoadStaging::prepare_load);
+    add_method(bulk_server_, apply_loop, merge_receiver_, &MergeReceiver::begin_merge);
+    add_method(bulk_server_, apply_loop, merge_receiver_, &MergeReceiver::write_output);
+    add_method(bulk_server_, apply_loop, merge_receiver_, &MergeReceiver::finish_merge);
+    add_method(bulk_server_, apply_loop, merge_receiver_, &MergeReceiver::cancel_merge);
     add_method(repair_server_, transfer_, &FileTransfer::serve_file_part);
   }
 
@@ -271,6 +292,7 @@ class PageServer : public Node {
         {"pinned_dropped_replicas", std::ranges::count_if(view->replicas, is_pinned)},
         {"range_repairs", copier_.get_range_repair_count()},
         {"compactions", compactor_.get_finished_count()},
+        {"received_compactions", merge_receiver_.get_installed_count()},
         {"pending_compactions", pending.total_count},
         {"pending_load_compactions", pending.load_count},
         {"index_sweeps", sweeper_.get_sweep_count()},
@@ -299,7 +321,9 @@ class PageServer : public Node {
   LogBinding binding_;
   Checkpointer checkpointer_;
   Flusher flusher_;
+  MergeClaims merge_claims_;
   Compactor compactor_;
+  MergeReceiver merge_receiver_;
   IndexSweeper sweeper_;
   FileTransfer transfer_;
   ReplicaExporter exporter_;

@@ -43,6 +43,17 @@ void Replica::add_run(const SortedRun& run) {
                                                   {segments.begin(), segments.end()}, run.load_stamp, run.kind}));
 }
 
+bool Replica::replace_runs(std::span<const RunPointer> inputs, SortedRun output) {
+  if (!can_compact() || !std::ranges::all_of(inputs, [&](const RunPointer& run) { return has_run(run); })) return false;
+  const auto is_input = [&](const RunPointer& run) { return std::ranges::find(inputs, run) != inputs.end(); };
+  std::vector<RunPointer>& runs = contents.runs;
+  if (!output.segments.empty()) {
+    runs.insert(std::ranges::find_if(runs, is_input), std::make_shared<SortedRun>(std::move(output)));
+  }
+  std::erase_if(runs, is_input);
+  return true;
+}
+
 Replica make_replica(ReplicaMetadata metadata, KeyRange range) {
   Replica replica{std::move(metadata), ShardView{std::move(range)}};
   replica.freeze_memtable();

@@ -31,6 +31,7 @@ struct ReplicaMetadata {
   uint32_t dropped_replica_count = 0;  // ShardMap::replica_count at drop_lsn
 
   bool has_history_at(Lsn lsn) const { return lsn >= history_horizon && !history_gaps.contains(lsn); }
+  RetentionHorizons get_collected_history() const { return {.history = history_horizon, .gaps = history_gaps}; }
   // Must accompany the addition of runs that may lack the versions for reads before horizon or in gaps.
   void record_collected_history(Lsn horizon, const LsnSet& gaps);
   // The horizons of a compaction that collects that history. load_horizon is Catalog::tombstone_horizon.
@@ -47,11 +48,16 @@ struct Replica : ReplicaMetadata {
   // Starts a new active memtable, unless the current one is empty.
   void freeze_memtable();
   bool has_unflushed_mutations() const { return contents.memtables.size() > 1 || !active_memtable->is_empty(); }
+  // A replica that is being copied keeps its runs as they are: the copy replaces exactly those that it started with.
+  bool can_compact() const { return state == ReplicaState::kComplete && !drop_lsn; }
   bool has_run(const RunPointer& run) const;
   // Null if no run has a segment in that file.
   SegmentPointer find_segment(std::string_view file_name) const;
   // Adds the segments of run that overlap the replica's range, if any, as the newest run.
   void add_run(const SortedRun& run);
+  // Puts output, unless it has no segment, in the position of inputs. Returns false, and changes nothing, if a split, a
+  // removal or a copy has replaced one of them.
+  [[nodiscard]] bool replace_runs(std::span<const RunPointer> inputs, SortedRun output);
 };
 using ReplicaPointer = std::shared_ptr<const Replica>;
 

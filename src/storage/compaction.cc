@@ -39,40 +39,63 @@ void select_winners(std::span<const VersionReference> versions, const RetentionH
 
 }  // namespace
 
+LsnSet RetentionHorizons::get_collected_positions() const {
+  LsnSet positions = gaps;
+  positions.add_range({Lsn(), history});
+  return positions;
+}
+
 Status merge_versions(const ShardView& inputs, const ShardView& others, const RetentionHorizons& horizons,
                       SegmentBuilder& output, const ProgressCallback& on_progress) {
-  CodedColumns coded_columns;
-  if (inputs.memtables.empty()) {
-    SIDEDB_ASSIGN(coded_columns, choose_shared_symbols(inputs));
+  SIDEDB_TRY(VersionMerger(inputs, others, horizons, output, on_progress).merge_keys([] { return false; }));
+  return Ok{};
+}
+
+VersionMerger::VersionMerger(const ShardView& inputs, const ShardView& others, const RetentionHorizons& horizons,
+                             SegmentBuilder& output, ProgressCallback on_progress)
+    : inputs_(inputs), others_(others), horizons_(horizons), output_(output), on_progress_(std::move(on_progress)) {}
+
+VersionMerger::~VersionMerger() = default;
+
+Status VersionMerger::open_inputs() {
+  if (inputs_.memtables.empty()) {
+    SIDEDB_ASSIGN(coded_columns_, choose_shared_symbols(inputs_));
   }
-  output.set_coded_columns(coded_columns);
-  SIDEDB_ASSIGN(const auto cursor, VersionCursor::open_cursor(inputs, {.access = PageAccess::kDecoded,
-                                                                       .minimum_lsn = horizons.history,
-                                                                       .on_stripe_read = on_progress,
-                                                                       .coded_columns = coded_columns}));
-  const Lsn tombstone_limit = std::min(horizons.get_continuous_begin(), horizons.tombstone);
+  output_.set_coded_columns(coded_columns_);
+  SIDEDB_ASSIGN(cursor_, VersionCursor::open_cursor(inputs_, {.access = PageAccess::kDecoded,
+                                                              .minimum_lsn = horizons_.history,
+                                                              .on_stripe_read = on_progress_,
+                                                              .coded_columns = coded_columns_}));
+  return Ok{};
+}
+
+Result<bool> VersionMerger::merge_keys(absl::FunctionRef<bool()> should_pause) {
+  if (cursor_ == nullptr) SIDEDB_TRY(open_inputs());
+  const Lsn tombstone_limit = std::min(horizons_.get_continuous_begin(), horizons_.tombstone);
   std::vector<const VersionReference*> winners;
-  size_t memtable_bytes = 0;  // since the last call of on_progress
-  while (cursor->has_next_key()) {
-    SIDEDB_TRY(cursor->read_next_key());
-    const std::string& key = cursor->get_key();
-    for (const VersionReference& version : cursor->get_versions()) {
+  size_t memtable_bytes = 0;  // since the last call of on_progress_
+  while (cursor_->has_next_key()) {
+    SIDEDB_TRY(cursor_->read_next_key());
+    const std::string& key = cursor_->get_key();
+    for (const VersionReference& version : cursor_->get_versions()) {
       if (version.page == nullptr) memtable_bytes += key.size() + version.memtable_row.size();
     }
-    select_winners(cursor->get_versions(), horizons, winners);
+    select_winners(cursor_->get_versions(), horizons_, winners);
     // A tombstone that hides no version is equivalent to the absence of its key.
     for (; !winners.empty(); winners.pop_back()) {
       const auto& [kind, stamp] = winners.back()->header;
       if (kind != VersionKind::kTombstone || stamp.visibility > tombstone_limit) break;
-      if (may_hold_older_version(others, key, stamp)) break;
+      if (may_hold_older_version(others_, key, stamp)) break;
     }
-    for (const VersionReference* version : winners) SIDEDB_TRY(append_version(key, *version, output));
-    if (memtable_bytes >= kSegmentPartBytes && on_progress) {
+    for (const VersionReference* version : winners) SIDEDB_TRY(append_version(key, *version, output_));
+    if (memtable_bytes >= kSegmentPartBytes && on_progress_) {
       memtable_bytes = 0;
-      SIDEDB_TRY(on_progress());
+      SIDEDB_TRY(on_progress_());
     }
+    if (should_pause()) return false;
   }
-  return output.finish();
+  SIDEDB_TRY(output_.finish());
+  return true;
 }
 
 }  // namespace sidedb

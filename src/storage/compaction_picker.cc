@@ -114,13 +114,44 @@ bool has_expired_versions(const ShardView& view, const RunProfile& run, const Re
 std::vector<size_t> pick_compaction(const ShardView& view, const RetentionHorizons& horizons,
                                     const CompactionPolicy& policy) {
   const std::vector<RunProfile> runs = profile_runs(view);
-  std::vector<size_t> picked = pick_overlapping_runs(runs, policy);
+  std::vector<size_t> picked = policy.limits_overlap ? pick_overlapping_runs(runs, policy) : std::vector<size_t>();
   if (picked.empty()) picked = pick_smallest_runs(runs, policy);
   for (const RunProfile& run : runs) {
     if (picked.empty() && has_expired_versions(view, run, horizons, policy)) picked.push_back(run.index);
   }
   std::ranges::sort(picked);
   return picked;
+}
+
+OverlapEstimate estimate_overlap(const ShardView& view, const RetentionHorizons& horizons) {
+  OverlapEstimate estimate;
+  uint64_t row_count = 0;  // without tombstones
+  for (const RunProfile& run : profile_runs(view)) {
+    uint64_t version_count = 0;
+    uint64_t tombstone_count = 0;
+    uint64_t superseded_count = 0;
+    for (const SegmentPointer& segment : run.segments) {
+      const SegmentMetadata& metadata = segment->get_metadata();
+      version_count += segment->get_summary().row_count;
+      tombstone_count += metadata.tombstone_count;
+      if (metadata.maximum_visibility > horizons.history) continue;
+      superseded_count +=
+          segment->get_summary().row_count - std::min(metadata.key_count, segment->get_summary().row_count);
+    }
+    const auto scale_to_range = [&](uint64_t count) {
+      return static_cast<uint64_t>(static_cast<double>(count) /
+                                   static_cast<double>(std::max<uint64_t>(version_count, 1)) *
+                                   static_cast<double>(run.size.row_count));
+    };
+    row_count += run.size.row_count - std::min(run.size.row_count, scale_to_range(tombstone_count));
+    if (!run.overlaps_other_run) continue;
+    estimate.run_indexes.push_back(run.index);
+    estimate.obsolete_count += run.overlapping_row_count + scale_to_range(superseded_count);
+  }
+  estimate.obsolete_count = std::min(estimate.obsolete_count, row_count);
+  estimate.live_count = row_count - estimate.obsolete_count;
+  std::ranges::sort(estimate.run_indexes);
+  return estimate;
 }
 
 std::pair<uint64_t, uint64_t> estimate_existing_row_bounds(const ShardView& view) {

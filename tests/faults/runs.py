@@ -37,6 +37,7 @@ def choose_settings(seed):
         "load_lease_ms=2000",
         "scrub_interval_ms=500",
         "index_sweep_percent=1",
+        "large_merge_bytes=1",
     ]
 
 

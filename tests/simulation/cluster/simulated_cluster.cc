@@ -37,6 +37,7 @@ Settings draw_settings(EventQueue& events) {
   settings.page_server_timeout_ms = draw_from({1500, 6000});
   settings.minimum_shard_bytes = draw_from({4 << 10, 16 << 10, 1 << 20});
   settings.index_sweep_percent = draw_from({1, 1, 110});
+  settings.large_merge_bytes = draw_from({1, 1, 4 << 20});
   return settings;
 }
 

@@ -192,5 +192,15 @@ TEST(PageServerRandomFaultTest, NoFaultChangesAnAnswerUnderLongSnapshots) {
   }
 }
 
+TEST(PageServerRandomFaultTest, NoFaultChangesAnAnswerWithSharedMerges) {
+  Settings settings = make_test_settings();
+  settings.large_merge_bytes = 1;
+  for (const uint64_t seed : list_simulation_seeds(5)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomFaultScenario(seed, settings).run_scenario(/*draws_modes=*/true, /*has_long_snapshots=*/seed % 2 == 0);
+    if (HasFailure()) break;
+  }
+}
+
 }  // namespace
 }  // namespace sidedb

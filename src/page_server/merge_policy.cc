@@ -1,0 +1,231 @@
+#include "page_server/merge_policy.h"
+
+#include "storage/deferred_runs.h"
+
+namespace sidedb {
+namespace {
+
+// The limits of obsolete versions, in percent of the live ones.
+// An index or a small table is merged after each refresh, which replaces about a fifth of the rows. A large table
+// replica is never merged for less.
+constexpr uint32_t kLoadObsoletePercent = 15;
+// While the table's next load is open, whose rows would make the merge necessary again.
+constexpr uint32_t kPostponedObsoletePercent = 55;
+// Bounds the cost of a scan, however much space the server's other tables leave.
+constexpr uint32_t kMaximumObsoletePercent = 90;
+// Replicas whose estimates differ by less are merged in the order of their ids, on which their servers agree.
+constexpr uint32_t kObsoletePercentStep = 10;
+
+constexpr uint64_t kLargeLoadPercent = 5;
+// The runs of large loads wait for a reclamation. Up to this many do not count towards a table's run limit.
+constexpr size_t kMaximumUncountedLoads = 5;
+// The run limit without them.
+constexpr size_t kOtherRunCount = 4;
+constexpr uint64_t kLargeMergePercent = 75;
+// A long snapshot defers the merge of at most this many loads.
+constexpr ptrdiff_t kMaximumLoadsAfterSnapshot = 2;
+
+bool has_open_load(const Catalog& catalog, MapId table) {
+  return std::ranges::any_of(
+      catalog.open_loads, [&](const auto& entry) { return std::ranges::count(entry.second.begin.tables, table) > 0; });
+}
+
+bool is_loaded_run(const RunPointer& run) { return run->load_stamp.has_value(); }
+
+uint64_t estimate_run_bytes(const ShardView& view) {
+  return estimate_view_size({view.range, {}, view.runs}).size_bytes;
+}
+
+size_t compute_table_run_limit(const ShardView& view) {
+  const uint64_t minimum_bytes = estimate_run_bytes(view) * kLargeLoadPercent / 100;
+  const size_t large_load_count = std::ranges::count_if(view.runs, [&](const RunPointer& run) {
+    return is_loaded_run(run) && estimate_run_size(*run, view.range).size_bytes >= minimum_bytes;
+  });
+  return std::max(CompactionPolicy{}.maximum_run_count,
+                  kOtherRunCount + std::min(large_load_count, kMaximumUncountedLoads));
+}
+
+std::vector<RunPointer> select_runs(const ShardView& view, const std::vector<size_t>& indexes) {
+  std::vector<RunPointer> runs;
+  runs.reserve(indexes.size());
+  for (const size_t index : indexes) runs.push_back(view.runs[index]);
+  return runs;
+}
+
+}  // namespace
+
+RetentionHorizons compute_merge_horizons(const Replica& replica, const Catalog& catalog, Lsn history_horizon,
+                                         LsnSet gaps) {
+  const Lsn base_lsn = find_deferred_base_lsn(replica.contents);
+  gaps.remove_range({base_lsn, Lsn::get_maximum()});
+  return replica.make_horizons(std::min(history_horizon, base_lsn), std::move(gaps), catalog.tombstone_horizon);
+}
+
+RetentionHorizons compute_merge_horizons(const Replica& replica, ReplicaStore& store) {
+  const HistoryRetention& retention = store.get_retention();
+  return compute_merge_horizons(replica, *store.get_view()->catalog, retention.get_collection_horizon(),
+                                retention.compute_collection_gaps());
+}
+
+MergePolicy::MergePolicy(ReplicaStore& store, const MergeClaims& claims, MergeOutlook outlook)
+    : claims_(claims),
+      settings_(store.get_config().settings),
+      outlook_(outlook),
+      view_(store.get_view()),
+      applied_lsn_(store.get_applied_lsn()) {
+  const HistoryRetention& retention = store.get_retention();
+  if (outlook == MergeOutlook::kCurrent) {
+    history_horizon_ = retention.get_collection_horizon();
+    gaps_ = retention.compute_collection_gaps();
+    return;
+  }
+  gaps_ = retention.predict_collected_positions(applied_lsn_);
+  if (gaps_.contains(Lsn())) history_horizon_ = gaps_.ranges.front().end;
+  gaps_.remove_range({Lsn(), history_horizon_});
+}
+
+RetentionHorizons MergePolicy::compute_horizons(const Replica& replica) const {
+  return compute_merge_horizons(replica, *view_->catalog, history_horizon_, gaps_);
+}
+
+// After a restart, the runs may be ahead of the log that has been applied.
+RunPointer MergePolicy::pick_deferred_run(const Replica& replica) const {
+  const Lsn base_lsn = find_deferred_base_lsn(replica.contents);
+  if (base_lsn >= applied_lsn_) return nullptr;
+  return *std::ranges::find_if(replica.contents.runs, [&](const RunPointer& run) {
+    return run->is_deferred() && run->load_stamp->visibility.value == base_lsn.value + 1;
+  });
+}
+
+bool MergePolicy::is_large_table_replica(const Replica& replica) const {
+  return !replica.is_index && estimate_run_bytes(replica.contents) >= settings_.large_merge_bytes;
+}
+
+bool MergePolicy::is_large_merge(const Replica& replica, std::vector<RunPointer> runs) const {
+  const uint64_t size_bytes = estimate_run_bytes({replica.contents.range, {}, std::move(runs)});
+  // An index has about a tenth of its table's bytes, but its merge takes a third of the time.
+  const uint64_t minimum_bytes = replica.is_index ? settings_.large_merge_bytes / 8 : settings_.large_merge_bytes;
+  return size_bytes >= minimum_bytes && size_bytes * 100 >= estimate_run_bytes(replica.contents) * kLargeMergePercent;
+}
+
+MergePolicy::Candidates MergePolicy::list_candidates(const Replica& replica, const RetentionHorizons& horizons) const {
+  Candidates candidates{replica.contents};
+  // Until the horizon passes a publish, a merge would keep every replaced row, and a second one would have to follow.
+  // But the loads after a long snapshot also replace each other's rows.
+  const auto follows_long_snapshot = [&](const RunPointer& run) {
+    return is_loaded_run(run) && run->load_stamp->visibility > horizons.history &&
+           run->load_stamp->visibility <= horizons.get_continuous_begin();
+  };
+  const bool has_many_loads =
+      std::ranges::count_if(replica.contents.runs, follows_long_snapshot) > kMaximumLoadsAfterSnapshot;
+  const Lsn publish_limit = has_many_loads ? horizons.get_continuous_begin() : horizons.history;
+  std::erase_if(candidates.view.runs, [&](const RunPointer& run) {
+    return run->is_deferred() || (is_loaded_run(run) && run->load_stamp->visibility > publish_limit);
+  });
+  // An open load does not postpone an index: it is small, and a lookup reads a page of each of its runs. A large load
+  // that the horizon has yet to pass postpones any merge.
+  candidates.is_postponed = (outlook_ == MergeOutlook::kCurrent && has_open_load(*view_->catalog, replica.map)) ||
+                            estimate_view_size(candidates.view).size_bytes * 100 <
+                                estimate_view_size(replica.contents).size_bytes * (100 - kLargeLoadPercent);
+  return candidates;
+}
+
+MergePolicy::Reclamation MergePolicy::plan_reclamation(const Replica& replica) const {
+  const RetentionHorizons horizons = compute_horizons(replica);
+  auto [older, is_postponed] = list_candidates(replica, horizons);
+  // A long snapshot needs the versions before it, so the runs after it are merged only with each other.
+  ShardView newer{older.range};
+  const auto follows_snapshot = [&](const RunPointer& run) {
+    return !horizons.gaps.ranges.empty() && std::ranges::none_of(run->segments, [&](const SegmentPointer& segment) {
+      return run->has_visible_version(*segment, horizons.history);
+    });
+  };
+  std::ranges::copy_if(older.runs, std::back_inserter(newer.runs), follows_snapshot);
+  std::erase_if(older.runs, follows_snapshot);
+
+  Reclamation best{
+      .shard = replica.shard, .is_postponed = is_postponed, .is_claimed = !claims_.list_claims(replica.shard).empty()};
+  for (const ShardView* group : {&older, &newer}) {
+    const OverlapEstimate overlap = estimate_overlap(*group, horizons);
+    if (overlap.obsolete_count == 0) continue;
+    const auto obsolete_bytes = static_cast<uint64_t>(static_cast<double>(estimate_run_bytes(*group)) *
+                                                      static_cast<double>(overlap.obsolete_count) /
+                                                      static_cast<double>(overlap.obsolete_count + overlap.live_count));
+    // The few versions after a snapshot are not worth a merge, however many of them are obsolete.
+    if (obsolete_bytes <= best.obsolete_bytes ||
+        obsolete_bytes * 100 < estimate_run_bytes(replica.contents) * kLargeLoadPercent) {
+      continue;
+    }
+    best.runs = select_runs(*group, overlap.run_indexes);
+    best.obsolete_bytes = obsolete_bytes;
+    best.obsolete_percent = overlap.obsolete_count * 100 / std::max<uint64_t>(overlap.live_count, 1);
+  }
+  return best;
+}
+
+std::map<ShardId, std::vector<RunPointer>> MergePolicy::select_reclamations() const {
+  std::vector<Reclamation> reclamations;
+  uint64_t live_bytes = 0;
+  uint64_t obsolete_bytes = 0;
+  for (const ReplicaPointer& replica : view_->replicas) {
+    if (!replica->can_compact() || !is_large_table_replica(*replica)) continue;
+    Reclamation reclamation = replica->contents.runs.size() > 1 ? plan_reclamation(*replica) : Reclamation();
+    // The loads that the horizon has yet to pass are neither.
+    live_bytes += estimate_run_bytes(list_candidates(*replica, compute_horizons(*replica)).view);
+    live_bytes -= reclamation.obsolete_bytes;
+    obsolete_bytes += reclamation.obsolete_bytes;
+    if (reclamation.obsolete_percent >= kLoadObsoletePercent) reclamations.push_back(std::move(reclamation));
+  }
+  // A merge costs the same whatever it frees, so the replica with the most obsolete versions goes first.
+  std::ranges::sort(reclamations, std::greater(), [](const Reclamation& reclamation) {
+    const uint64_t step = (reclamation.obsolete_percent + kObsoletePercentStep / 2) / kObsoletePercentStep;
+    return std::tuple(reclamation.is_claimed, step, reclamation.shard);
+  });
+  const double budget_bytes =
+      static_cast<double>(live_bytes) * static_cast<double>(settings_.obsolete_version_percent) / 100;
+  std::map<ShardId, std::vector<RunPointer>> selected;
+  for (Reclamation& reclamation : reclamations) {
+    if (static_cast<double>(obsolete_bytes) <= budget_bytes && reclamation.obsolete_percent < kMaximumObsoletePercent) {
+      continue;
+    }
+    obsolete_bytes -= reclamation.obsolete_bytes;
+    if (reclamation.is_postponed && reclamation.obsolete_percent < kPostponedObsoletePercent) continue;
+    selected.emplace(reclamation.shard, std::move(reclamation.runs));
+  }
+  return selected;
+}
+
+std::vector<RunPointer> MergePolicy::pick_bulk_runs(const Replica& replica) {
+  if (RunPointer run = pick_deferred_run(replica)) return {std::move(run)};
+  const RetentionHorizons horizons = compute_horizons(replica);
+  const auto [candidates, is_postponed] = list_candidates(replica, horizons);
+  CompactionPolicy policy;
+  if (is_large_table_replica(replica)) {
+    if (!reclamations_) reclamations_ = select_reclamations();
+    if (const auto found = reclamations_->find(replica.shard); found != reclamations_->end()) return found->second;
+    policy.maximum_run_count = compute_table_run_limit(candidates);
+    policy.limits_overlap = false;
+  } else if (std::ranges::any_of(candidates.runs, is_loaded_run)) {
+    policy.maximum_obsolete_percent = is_postponed ? kPostponedObsoletePercent : kLoadObsoletePercent;
+  }
+  return select_runs(candidates, pick_compaction(candidates, horizons, policy));
+}
+
+std::vector<RunPointer> MergePolicy::pick_urgent_runs(const Replica& replica) const {
+  constexpr size_t kRunLimit = CompactionPolicy{}.maximum_run_count;
+  if (replica.contents.runs.size() <= kRunLimit) return {};
+  const std::vector<RunPointer> claimed_runs = claims_.list_claimed_runs(replica.shard);
+  ShardView candidates = replica.contents;
+  std::erase_if(candidates.runs,
+                [&](const RunPointer& run) { return run->is_deferred() || std::ranges::count(claimed_runs, run) > 0; });
+  // Deferred runs cannot be merged, and each costs a read as much as any other run.
+  if (claimed_runs.empty() && replica.contents.runs.size() - candidates.runs.size() > kRunLimit) {
+    if (RunPointer run = pick_deferred_run(replica)) return {std::move(run)};
+  }
+  const size_t bulk_run_limit = is_large_table_replica(replica) ? compute_table_run_limit(candidates) : kRunLimit;
+  const CompactionPolicy policy{.maximum_run_count = bulk_run_limit + kRunLimit,
+                                .maximum_obsolete_percent = UINT32_MAX};
+  return select_runs(candidates, pick_compaction(candidates, {}, policy));
+}
+
+}  // namespace sidedb
