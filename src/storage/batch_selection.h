@@ -1,8 +1,8 @@
 // Decides which rows of a scan batch's stripes are current. See journal/selection-cache.md.
 //
-// A run is settled if all its versions are visible at the scan's LSN. Which rows of a page win among the settled runs
-// does not depend on the LSN, so that bitmap is cached. Keys are merged only for the pages that have no bitmap, and for
-// those that may share a key with such a page or with a memtable.
+// A run is settled if all its versions are visible at the scan's LSN. Which rows win among the settled runs does not
+// depend on the LSN, so those bitmaps are computed once and cached. Each scan then compares only the keys of the
+// memtables and of the other runs with the pages that may hold them.
 #pragma once
 
 #include "storage/key_merge.h"
@@ -26,40 +26,54 @@ class BatchSelection {
   std::vector<std::string_view> list_memtable_rows() const;
 
  private:
+  using Bitmap = std::array<uint64_t, kMaximumPageRows / 64>;
+
+  // What the cache holds for each page of a stripe.
+  struct SettledRows {
+    Bitmap known_rows{};  // those that have been in a batch's range
+    Bitmap winning_rows{};
+  };
   struct PageState {
     std::string_view minimum_key;  // at most its first key
     std::string_view last_key;
-    std::string_view selection;  // empty while it is unknown
     uint32_t stripe_index = 0;
     uint32_t page = 0;
-    uint32_t first_position = 0;  // in MergeSource::selection
-    bool is_cacheable = false;    // the merge will yield its bitmap, which is not cached yet
+    uint32_t row_count = 0;
+    uint32_t begin_row = 0;  // the rows in the plan's range
+    uint32_t end_row = 0;
     bool needs_merge = false;
-    bool is_in_source = false;
-  };
-  struct StripeState {
-    size_t first_page_index = 0;  // in its run's pages
-    StripeColumnPointer cached_selections;
+    Bitmap selection{};
   };
   struct RunState {
-    std::string signature;  // identifies the run and all settled runs; empty if its bitmaps are not cached
-    std::vector<PageState> pages;
+    std::optional<uint64_t> signature;  // set if it is settled; identifies the run and all settled runs
+    std::vector<PageState> pages;       // of the stripes whose needs_merge is set
   };
 
   void compute_signatures();
-  void add_stripe(size_t stripe_index);
-  Status add_source_pages(size_t run_index, KeyLoader load_keys);
-  void mark_competing_pages();
-  void combine_selections();
-  void cache_selections(size_t stripe_index) const;
+  Result<KeyChunk> parse_keys(const PageState& page, KeyLoader load_keys) const;
+  Status add_stripe(size_t stripe_index, KeyLoader load_keys);
+  std::span<PageState> get_stripe_pages(size_t stripe_index);
+  // Returns the pages of the run whose needs_merge is set.
+  Result<MergeSource> make_source(size_t run_index, KeyLoader load_keys) const;
+  // Removes from the selections of those pages the rows that have lost in source.
+  static void apply_merge(const MergeSource& source, RunState& run);
+
+  // One element per page of the stripe.
+  std::vector<SettledRows> find_settled_rows(size_t stripe_index) const;
+  size_t get_cache_index(const PlannedStripe& stripe) const;
+  // Returns false if the cache lacks a row.
+  bool try_apply_cached_rows(size_t stripe_index);
+  void cache_settled_rows(size_t stripe_index);
+  Status select_settled_rows(KeyLoader load_keys);
+  Status select_recent_rows(KeyLoader load_keys);
 
   const ShardView& view_;
   const ScanPlan& plan_;
   Lsn lsn_;
+  size_t settled_run_count_ = 0;
   std::vector<RunState> runs_;
-  std::vector<StripeState> stripes_;
-  std::vector<MergeSource> sources_;  // the runs, then the memtables
-  std::string merged_selections_;
+  std::vector<size_t> first_page_indexes_;  // of each stripe, in its run's pages
+  std::vector<MergeSource> sources_;        // of select_recent_rows(): the runs, then the memtables
 };
 
 }  // namespace sidedb

@@ -56,6 +56,7 @@ class Candidates {
     }
   }
 
+  bool is_settled() const { return source_->is_settled; }
   size_t get_count() const { return count_; }
   std::span<const Key> get_keys() const { return {keys_.get(), count_}; }
 
@@ -246,11 +247,15 @@ void merge_sources(std::span<MergeSource> sources, Lsn lsn) {
   std::erase_if(candidates, [](const Candidates<Key>& source) { return source.get_count() == 0; });
   std::ranges::stable_sort(candidates, {}, &Candidates<Key>::get_count);
   if constexpr (std::is_same_v<Key, int64_t>) {
-    for (Candidates<Key>& source : candidates) source.deselect_consecutive_losers(*largest);
-    if (candidates.size() > 1 && try_merge_dense_keys(candidates)) return;
+    for (Candidates<Key>& source : candidates) {
+      if (!source.is_settled() || !largest->is_settled) source.deselect_consecutive_losers(*largest);
+    }
+    if (candidates.size() > 1 && !candidates.back().is_settled() && try_merge_dense_keys(candidates)) return;
   }
   for (size_t i = 0; i < candidates.size(); ++i) {
-    for (size_t j = i + 1; j < candidates.size(); ++j) candidates[i].deselect_losers(candidates[j]);
+    for (size_t j = i + 1; j < candidates.size(); ++j) {
+      if (!candidates[i].is_settled() || !candidates[j].is_settled()) candidates[i].deselect_losers(candidates[j]);
+    }
   }
 }
 

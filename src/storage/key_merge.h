@@ -20,6 +20,7 @@ struct MergeSource {
   std::vector<MergePage> pages;
   std::optional<VersionStamp> load_stamp;
   std::span<const MemtableEntry> entries;
+  bool is_settled = false;  // two such sources need not be compared with each other
   // Bounds on all stamps.
   VersionStamp minimum_stamp{Lsn::get_maximum(), Lsn::get_maximum()};
   VersionStamp maximum_stamp;
