@@ -1,5 +1,7 @@
 #include "duckdb_adapter/column_bounds.h"
 
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_comparison_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
 #include <duckdb/planner/filter/conjunction_filter.hpp>
@@ -61,8 +63,28 @@ class BoundsCollector {
   const ColumnBounds& get_bounds() const { return bounds_; }
 
  private:
+  // A date column is compared with a timestamp, such as date + interval, after a cast in UTC.
+  bool add_date_comparison(const duckdb::BoundComparisonExpression& comparison) {
+    const duckdb::LogicalTypeId type = comparison.left->return_type.id();
+    if (type_.id != TypeId::kDate || comparison.left->type != ExpressionType::OPERATOR_CAST ||
+        (type != duckdb::LogicalTypeId::TIMESTAMP && type != duckdb::LogicalTypeId::TIMESTAMP_TZ) ||
+        comparison.left->Cast<duckdb::BoundCastExpression>().child->type != ExpressionType::BOUND_REF ||
+        comparison.right->type != ExpressionType::VALUE_CONSTANT) {
+      return false;
+    }
+    const duckdb::Value& constant = comparison.right->Cast<duckdb::BoundConstantExpression>().value;
+    if (constant.IsNull()) return false;
+    const auto time = constant.GetValueUnsafe<int64_t>();
+    if (time % kMicrosecondsPerDay != 0 || !is_date_in_range(time / kMicrosecondsPerDay - kUnixEpochOffsetDays))
+      return false;
+    return add_comparison(
+        {comparison.type, duckdb::Value::DATE(duckdb::date_t(static_cast<int32_t>(time / kMicrosecondsPerDay)))});
+  }
+
   // DuckDB's optimizer rewrites LIKE '%text%' as contains(), and LIKE '%text' as suffix().
   bool add_expression(const duckdb::Expression& expression) {
+    if (expression.expression_class == duckdb::ExpressionClass::BOUND_COMPARISON)
+      return add_date_comparison(expression.Cast<duckdb::BoundComparisonExpression>());
     if (expression.expression_class != duckdb::ExpressionClass::BOUND_FUNCTION) return false;
     const auto& call = expression.Cast<duckdb::BoundFunctionExpression>();
     const bool is_contains = call.function.name == "contains";
@@ -110,6 +132,30 @@ std::string encode_bound(const KeyPartFormat& format, const Bound& bound) {
   return key;
 }
 
+struct KeySearch {
+  KeyRange range;
+  size_t fixed_column_count = 0;  // the leading columns that have one value
+};
+
+KeySearch compute_key_search(const Table& table, std::span<const KeyColumn> key_columns,
+                             const std::vector<ColumnBounds>& bounds) {
+  KeySearch search;
+  for (std::string prefix; const KeyColumn& key_column : key_columns) {
+    const auto key_bounds = std::ranges::find(bounds, key_column.column, &ColumnBounds::column);
+    if (key_bounds == bounds.end()) break;
+    const KeyPartFormat format{table.columns[table.get_column_index(key_column.column)].type, key_column.is_nullable,
+                               key_column.is_descending};
+    const std::optional<Bound>& first = format.is_descending ? key_bounds->maximum : key_bounds->minimum;
+    const std::optional<Bound>& last = format.is_descending ? key_bounds->minimum : key_bounds->maximum;
+    if (first) search.range.begin = prefix + encode_bound(format, *first);
+    if (last) search.range.end = make_prefix_range(prefix + encode_bound(format, *last)).end;
+    if (!first || first != last) break;
+    prefix = search.range.begin;
+    ++search.fixed_column_count;
+  }
+  return search;
+}
+
 }  // namespace
 
 FilterBounds compute_filter_bounds(const Column& column, const duckdb::TableFilter& filter) {
@@ -121,15 +167,18 @@ FilterBounds compute_filter_bounds(const Column& column, const duckdb::TableFilt
 }
 
 KeyRange compute_key_range(const Table& table, const std::vector<ColumnBounds>& bounds) {
-  if (table.primary_key.empty()) return {};
-  const KeyColumn& key_column = table.primary_key.front();
-  const auto key_bounds = std::ranges::find(bounds, key_column.column, &ColumnBounds::column);
-  if (key_bounds == bounds.end()) return {};
-  const KeyPartFormat format{table.columns[table.get_column_index(key_column.column)].type, key_column.is_nullable,
-                             key_column.is_descending};
-  const std::optional<Bound>& first = format.is_descending ? key_bounds->maximum : key_bounds->minimum;
-  const std::optional<Bound>& last = format.is_descending ? key_bounds->minimum : key_bounds->maximum;
-  return {first ? encode_bound(format, *first) : "", last ? make_prefix_range(encode_bound(format, *last)).end : ""};
+  return compute_key_search(table, table.primary_key, bounds).range;
+}
+
+std::vector<IndexRange> list_index_ranges(const Table& table, const std::vector<ColumnBounds>& bounds) {
+  if (compute_key_search(table, table.primary_key, bounds).fixed_column_count > 0) return {};
+  std::multimap<size_t, IndexRange, std::greater<>> ranges;
+  for (const Index& index : table.indexes) {
+    KeySearch search = compute_key_search(table, index.columns, bounds);
+    if (search.range != KeyRange()) ranges.emplace(search.fixed_column_count, IndexRange{index.id, search.range});
+  }
+  const auto values = std::views::values(ranges);
+  return {values.begin(), values.end()};
 }
 
 }  // namespace sidedb

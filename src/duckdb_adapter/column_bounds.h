@@ -4,7 +4,7 @@
 #include <duckdb/planner/table_filter.hpp>
 
 #include "catalog/schema.h"
-#include "storage/scan_request.h"
+#include "duckdb_adapter/table_source.h"
 
 namespace sidedb {
 
@@ -19,5 +19,7 @@ FilterBounds compute_filter_bounds(const Column& column, const duckdb::TableFilt
 
 // A range that holds the key of every row within bounds.
 KeyRange compute_key_range(const Table& table, const std::vector<ColumnBounds>& bounds);
+// For TableScan::index_ranges. Empty if the bounds fix the first column of the primary key.
+std::vector<IndexRange> list_index_ranges(const Table& table, const std::vector<ColumnBounds>& bounds);
 
 }  // namespace sidedb

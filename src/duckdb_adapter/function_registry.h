@@ -31,6 +31,8 @@ void register_sum_aggregates(duckdb::ExtensionLoader& loader);
 void register_statistical_aggregates(duckdb::ExtensionLoader& loader);
 void register_datetime_functions(duckdb::ExtensionLoader& loader);
 void register_dense_join_rule(duckdb::ExtensionLoader& loader);
+void register_join_key_filter_rule(duckdb::ExtensionLoader& loader);
+void register_decimal_arithmetic_rule(duckdb::ExtensionLoader& loader);
 void register_partial_aggregation_rule(duckdb::ExtensionLoader& loader);
 
 }  // namespace sidedb

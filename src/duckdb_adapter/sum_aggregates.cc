@@ -4,10 +4,19 @@
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
 #include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/common/types/decimal.hpp>
 #include <duckdb/function/aggregate_function.hpp>
+#include <duckdb/function/function_binder.hpp>
+#include <duckdb/main/config.hpp>
+#include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/planner/expression/bound_aggregate_expression.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
+#include "duckdb_adapter/routine.h"
+#include "sql/functions/function.h"
 #include "storage/vectorization.h"
 
 namespace sidedb {
@@ -19,7 +28,7 @@ using duckdb::LogicalType;
 using duckdb::LogicalTypeId;
 using duckdb::Vector;
 
-enum class Aggregate : uint8_t { kSum, kAverage };
+enum class SumResult : uint8_t { kSum, kAverage };
 
 // The sum of integers or scaled integers. DuckDB aligns states to 8 bytes only.
 struct [[gnu::packed, gnu::aligned(8)]] IntegerSum {
@@ -32,6 +41,46 @@ struct [[gnu::packed, gnu::aligned(8)]] IntegerSum {
   Numeric get_sum(int32_t scale) const { return Numeric(sum, scale); }
 };
 
+// The sum of 128-bit integers, or of their products with 64-bit ones, as low + middle * 2^64 + high * 2^128. Each part
+// adds up pieces of 64 or 65 bits, so no carry is needed.
+struct [[gnu::packed, gnu::aligned(8)]] WideSum {
+  Int128 low = 0;
+  Int128 middle = 0;
+  Int128 high = 0;
+  int64_t row_count = 0;
+
+  void add_value(duckdb::hugeint_t value) {
+    low += value.lower;
+    middle += value.upper;
+  }
+  void add_product(duckdb::hugeint_t value, int64_t factor) {
+    const Int128 low_product = Int128{value.lower} * factor;
+    const Int128 high_product = Int128{value.upper} * factor;
+    low += static_cast<uint64_t>(low_product);
+    middle += (low_product >> 64) + static_cast<uint64_t>(high_product);
+    high += high_product >> 64;
+  }
+  void add_state(const WideSum& other) {
+    low += other.low;
+    middle += other.middle;
+    high += other.high;
+  }
+  Numeric get_sum(int32_t scale) const {
+    const Int128 base = Int128{1} << 64;
+    const Int128 carried_middle = middle + (low >> 64);
+    const Int128 carried_high = high + (carried_middle >> 64);
+    const Int128 lower_half = static_cast<uint64_t>(low);
+    if (carried_high == 0 || carried_high == -1) {
+      const Int128 upper_half = carried_high * base + static_cast<uint64_t>(carried_middle);
+      if (upper_half == static_cast<int32_t>(upper_half)) return Numeric(upper_half * base + lower_half, scale);
+    }
+    Numeric sum(carried_high, scale);
+    for (const Int128 digit : {Int128{static_cast<uint64_t>(carried_middle)}, lower_half})
+      sum = get_or_throw(add_numerics(get_or_throw(multiply_numerics(sum, Numeric(base))), Numeric(digit, scale)));
+    return sum;
+  }
+};
+
 // The sum of values of any size. The Numeric needs 16-byte alignment, so it is allocated.
 struct NumericSum {
   std::unique_ptr<Numeric> sum = std::make_unique<Numeric>();
@@ -39,9 +88,8 @@ struct NumericSum {
 
   void add_value(const Numeric& value) const { *sum = get_or_throw(add_numerics(*sum, value)); }
   void add_value(const duckdb::string_t& value) const { add_value(decode_exact_numeric(get_view(value))); }
-  void add_value(duckdb::hugeint_t value) const { add_value(Numeric(convert_hugeint(value))); }
   void add_state(const NumericSum& other) const { add_value(*other.sum); }
-  Numeric get_sum(int32_t scale) const { return get_or_throw(multiply_numerics(*sum, Numeric(1, scale))); }
+  Numeric get_sum(int32_t /*scale*/) const { return *sum; }
 };
 
 struct InputScale : duckdb::FunctionData {
@@ -133,10 +181,10 @@ void combine_states(Vector& sources, Vector& targets, AggregateInputData& /*data
 }
 
 template <typename State>
-Value compute_result(const State& state, Aggregate aggregate, int32_t scale, const LogicalType& result_type) {
+Value compute_result(const State& state, SumResult aggregate, int32_t scale, const LogicalType& result_type) {
   if (state.row_count == 0) return {};
   Numeric sum = state.get_sum(scale);
-  if (aggregate == Aggregate::kAverage) {
+  if (aggregate == SumResult::kAverage) {
     return Value::make_numeric(get_or_throw(divide_numerics(sum, Numeric(state.row_count))));
   }
   if (result_type.id() != LogicalTypeId::BIGINT) return Value::make_numeric(std::move(sum));
@@ -145,7 +193,7 @@ Value compute_result(const State& state, Aggregate aggregate, int32_t scale, con
   return Value::make_integer(*integer);
 }
 
-template <typename State, Aggregate Kind>
+template <typename State, SumResult Kind>
 void finalize_states(Vector& states, AggregateInputData& data, Vector& result, idx_t state_count, idx_t offset) {
   const int32_t scale = data.bind_data ? data.bind_data->Cast<InputScale>().scale : 0;
   const bool is_constant = states.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR;
@@ -163,11 +211,11 @@ void destroy_states(Vector& states, AggregateInputData& /*data*/, idx_t state_co
   for (idx_t i = 0; i < state_count; ++i) std::destroy_at(pointers[i]);
 }
 
-template <Aggregate Kind, typename State, typename Input>
+template <SumResult Kind, typename State, typename Input>
 duckdb::AggregateFunction make_overload(const LogicalType& input_type) {
-  const bool is_bigint = Kind == Aggregate::kSum && sizeof(Input) < sizeof(int64_t);
+  const bool is_bigint = Kind == SumResult::kSum && sizeof(Input) < sizeof(int64_t);
   duckdb::AggregateFunction function(
-      Kind == Aggregate::kSum ? "sum" : "avg", {input_type}, is_bigint ? LogicalType::BIGINT : get_exact_numeric_type(),
+      Kind == SumResult::kSum ? "sum" : "avg", {input_type}, is_bigint ? LogicalType::BIGINT : get_exact_numeric_type(),
       duckdb::AggregateFunction::StateSize<State>,
       [](const duckdb::AggregateFunction&, duckdb::data_ptr_t state) { new (state) State(); },
       update_groups<State, Input>, combine_states<State>, finalize_states<State, Kind>,
@@ -177,14 +225,14 @@ duckdb::AggregateFunction make_overload(const LogicalType& input_type) {
   return function;
 }
 
-template <Aggregate Kind>
+template <SumResult Kind>
 duckdb::unique_ptr<duckdb::FunctionData> bind_decimal(
     duckdb::ClientContext& /*context*/, duckdb::AggregateFunction& function,
     duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& arguments) {
   const LogicalType& type = arguments[0]->return_type;
   const uint8_t scale = duckdb::DecimalType::GetScale(type);
   if (type.InternalType() == duckdb::PhysicalType::INT128) {
-    function = make_overload<Kind, NumericSum, duckdb::hugeint_t>(type);
+    function = make_overload<Kind, WideSum, duckdb::hugeint_t>(type);
   } else {
     const bool is_int64 = type.InternalType() == duckdb::PhysicalType::INT64;
     function = make_overload<Kind, IntegerSum, int64_t>(is_int64 ? type : LogicalType::DECIMAL(18, scale));
@@ -192,7 +240,82 @@ duckdb::unique_ptr<duckdb::FunctionData> bind_decimal(
   return duckdb::make_uniq<InputScale>(scale);
 }
 
-template <Aggregate Kind>
+void add_products(Vector inputs[], idx_t row_count, auto get_state) {
+  duckdb::UnifiedVectorFormat values;
+  duckdb::UnifiedVectorFormat factors;
+  inputs[0].ToUnifiedFormat(row_count, values);
+  inputs[1].ToUnifiedFormat(row_count, factors);
+  for (idx_t row = 0; row < row_count; ++row) {
+    const idx_t value_index = values.sel->get_index(row);
+    const idx_t factor_index = factors.sel->get_index(row);
+    if (!values.validity.RowIsValid(value_index) || !factors.validity.RowIsValid(factor_index)) continue;
+    WideSum& state = get_state(row);
+    state.add_product(reinterpret_cast<const duckdb::hugeint_t*>(values.data)[value_index],
+                      reinterpret_cast<const int64_t*>(factors.data)[factor_index]);
+    ++state.row_count;
+  }
+}
+
+// The overload with two arguments aggregates the products of a 128-bit DECIMAL and a 64-bit one.
+template <SumResult Kind>
+duckdb::AggregateFunction make_product_overload() {
+  duckdb::AggregateFunction function = make_overload<Kind, WideSum, duckdb::hugeint_t>(LogicalTypeId::DECIMAL);
+  function.arguments.emplace_back(LogicalTypeId::DECIMAL);
+  function.update = [](Vector inputs[], AggregateInputData&, idx_t, Vector& states, idx_t row_count) {
+    Vector flat_states(states);
+    flat_states.Flatten(row_count);
+    auto* const* pointers = duckdb::FlatVector::GetData<WideSum*>(flat_states);
+    add_products(inputs, row_count, [=](idx_t row) -> WideSum& { return *pointers[row]; });
+  };
+  function.simple_update = [](Vector inputs[], AggregateInputData&, idx_t, duckdb::data_ptr_t state, idx_t row_count) {
+    add_products(inputs, row_count, [=](idx_t) -> WideSum& { return *reinterpret_cast<WideSum*>(state); });
+  };
+  function.bind = [](duckdb::ClientContext&, duckdb::AggregateFunction& bound,
+                     duckdb::vector<duckdb::unique_ptr<duckdb::Expression>>& arguments)
+      -> duckdb::unique_ptr<duckdb::FunctionData> {
+    const uint8_t factor_scale = duckdb::DecimalType::GetScale(arguments[1]->return_type);
+    bound.arguments = {arguments[0]->return_type, LogicalType::DECIMAL(duckdb::Decimal::MAX_WIDTH_INT64, factor_scale)};
+    return duckdb::make_uniq<InputScale>(duckdb::DecimalType::GetScale(arguments[0]->return_type) + factor_scale);
+  };
+  return function;
+}
+
+// A product of more than 38 digits is a routine, which takes a hundred times as long as that overload.
+void rewrite_product_sum(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::Expression>& expression) {
+  auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
+  if ((call.function.name != "sum" && call.function.name != "avg") || call.IsDistinct() || call.order_bys ||
+      call.children[0]->expression_class != duckdb::ExpressionClass::BOUND_FUNCTION) {
+    return;
+  }
+  auto& product = call.children[0]->Cast<duckdb::BoundFunctionExpression>();
+  if (product.function.name != kRoutineFunction || product.children.size() != 3) return;
+  const auto index = product.children[0]->Cast<duckdb::BoundConstantExpression>().value.GetValue<int32_t>();
+  const Expression& routine = *QueryState::get_routines(context).at(index).expression;
+  const auto is_wide = [&](size_t i) {
+    return product.children[i]->return_type.InternalType() == duckdb::PhysicalType::INT128;
+  };
+  const auto is_decimal = [&](size_t i) { return product.children[i]->return_type.id() == LogicalTypeId::DECIMAL; };
+  if (routine.kind != ExpressionKind::kCall || routine.function->name != "*" || !is_decimal(1) || !is_decimal(2) ||
+      is_wide(1) == is_wide(2)) {
+    return;
+  }
+  const size_t wide_index = is_wide(1) ? 1 : 2;
+  duckdb::vector<duckdb::unique_ptr<duckdb::Expression>> arguments;
+  arguments.push_back(std::move(product.children[wide_index]));
+  arguments.push_back(std::move(product.children[3 - wide_index]));
+  expression = duckdb::FunctionBinder(context).BindAggregateFunction(call.function.name == "sum"
+                                                                         ? make_product_overload<SumResult::kSum>()
+                                                                         : make_product_overload<SumResult::kAverage>(),
+                                                                     std::move(arguments), std::move(call.filter));
+}
+
+void optimize_product_sums(duckdb::OptimizerExtensionInput& input, duckdb::unique_ptr<duckdb::LogicalOperator>& plan) {
+  for (auto& child : plan->children) optimize_product_sums(input, child);
+  if (plan->type != duckdb::LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) return;
+  for (auto& expression : plan->expressions) rewrite_product_sum(input.context, expression);
+}
+
+template <SumResult Kind>
 void replace_overloads(duckdb::DatabaseInstance& database) {
   duckdb::AggregateFunction decimal = make_overload<Kind, IntegerSum, int64_t>(LogicalTypeId::DECIMAL);
   decimal.bind = bind_decimal<Kind>;
@@ -206,6 +329,7 @@ void replace_overloads(duckdb::DatabaseInstance& database) {
     return input != LogicalTypeId::DOUBLE && input != LogicalTypeId::INTERVAL;
   });
   overloads.push_back(std::move(decimal));
+  overloads.push_back(make_product_overload<Kind>());
   overloads.push_back(make_overload<Kind, IntegerSum, int16_t>(LogicalType::SMALLINT));
   overloads.push_back(make_overload<Kind, IntegerSum, int32_t>(LogicalType::INTEGER));
   overloads.push_back(make_overload<Kind, IntegerSum, int64_t>(LogicalType::BIGINT));
@@ -215,8 +339,12 @@ void replace_overloads(duckdb::DatabaseInstance& database) {
 }  // namespace
 
 void register_sum_aggregates(duckdb::ExtensionLoader& loader) {
-  replace_overloads<Aggregate::kSum>(loader.GetDatabaseInstance());
-  replace_overloads<Aggregate::kAverage>(loader.GetDatabaseInstance());
+  replace_overloads<SumResult::kSum>(loader.GetDatabaseInstance());
+  replace_overloads<SumResult::kAverage>(loader.GetDatabaseInstance());
+  duckdb::OptimizerExtension rule;
+  rule.pre_optimize_function = optimize_product_sums;
+  duckdb::DBConfig::GetConfig(loader.GetDatabaseInstance()).optimizer_extensions.push_back(rule);
+  register_decimal_arithmetic_rule(loader);
 }
 
 }  // namespace sidedb

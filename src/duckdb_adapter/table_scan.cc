@@ -5,6 +5,8 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <numeric>
 
+#include "duckdb_adapter/column_bounds.h"
+#include "duckdb_adapter/column_converter.h"
 #include "duckdb_adapter/column_filter.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/nan_handling.h"
@@ -28,9 +30,12 @@ constexpr auto kAllRows = [] {
   return rows;
 }();
 
+using KeyFilters = std::vector<std::pair<size_t, std::shared_ptr<const JoinKeySet>>>;
+
 struct TableBinding : duckdb::TableFunctionData {
   std::shared_ptr<const Table> table;
   std::vector<KeyRange> ranges{KeyRange()};
+  KeyFilters key_filters;  // by position in the table
   uint64_t estimated_row_count = 0;
   std::shared_ptr<DecimalScan> progress = std::make_shared<DecimalScan>();
 };
@@ -43,6 +48,7 @@ struct SharedScan : duckdb::GlobalTableFunctionState {
   // The column index of each output vector; nullopt for the placeholder of a query that needs no column.
   std::vector<std::optional<size_t>> outputs;
   std::vector<std::pair<size_t, const duckdb::TableFilter*>> filters;
+  KeyFilters key_filters;
   std::unique_ptr<BatchStream> batches;
   DecimalScan* progress = nullptr;
 };
@@ -58,9 +64,9 @@ class ScanThread : public duckdb::LocalTableFunctionState {
       return get_logical_type(get_scanned_type(QueryState::get_request(context), *scan.columns[column]));
     };
     for (const auto& [column, filter] : scan.filters) {
-      filters_.push_back(
-          {column, std::make_unique<ColumnFilter>(context, *scan.columns[column], get_type(column), *filter)});
+      filters_.push_back({column, create_column_filter(context, *scan.columns[column], get_type(column), *filter)});
     }
+    for (const auto& [column, keys] : scan.key_filters) filters_.push_back({column, create_key_filter(*keys)});
     for (size_t i = 0; i < scan.outputs.size(); ++i) {
       if (const auto column = scan.outputs[i])
         outputs_.push_back({*column, i, VectorBuilder(scan.columns[*column]->type, get_type(*column))});
@@ -118,7 +124,8 @@ class ScanThread : public duckdb::LocalTableFunctionState {
       located_row_count_ = 0;
       for (Cells& cells : cells_) cells.row_count = 0;
       for (const Filter& filter : filters_) {
-        if (!rows_.empty()) filter.evaluator->filter_rows(decode_rows(filter.column), rows_);
+        if (!rows_.empty() && filter.evaluator->is_worthwhile())
+          filter.evaluator->filter_rows(decode_rows(filter.column), rows_);
       }
       std::ranges::sort(filters_, {}, [](const Filter& filter) { return filter.evaluator->estimate_removal_cost(); });
     }
@@ -197,6 +204,9 @@ duckdb::unique_ptr<duckdb::GlobalTableFunctionState> start_scan(ClientContext& c
     column_indexes.emplace_back();
     if (duckdb::IsVirtualColumn(position)) continue;
     column_indexes.back() = scan->columns.size();
+    for (const auto& [key_position, keys] : input.bind_data->Cast<TableBinding>().key_filters) {
+      if (key_position == position) scan->key_filters.emplace_back(scan->columns.size(), keys);
+    }
     scan->columns.push_back(&table.columns[position]);
     request.columns.push_back(table.columns[position].id);
   }
@@ -212,8 +222,9 @@ duckdb::unique_ptr<duckdb::GlobalTableFunctionState> start_scan(ClientContext& c
     }
   }
   request.range = compute_key_range(table, request.bounds);
+  std::vector<IndexRange> index_ranges = list_index_ranges(table, request.bounds);
   scan->batches = QueryState::get_request(context).tables->start_scan(
-      {table.id, std::move(request), input.bind_data->Cast<TableBinding>().ranges});
+      {table.id, std::move(request), input.bind_data->Cast<TableBinding>().ranges, std::move(index_ranges)});
   return scan;
 }
 
@@ -258,6 +269,10 @@ ScanTarget get_scan_target(const duckdb::LogicalGet& scan) {
   for (const auto& [position, filter] : scan.table_filters.filters)
     bounds.push_back(compute_filter_bounds(table->columns[position], *filter).bounds);
   return {table, compute_key_range(*table, bounds)};
+}
+
+void add_key_filter(duckdb::LogicalGet& scan, size_t position, std::shared_ptr<const JoinKeySet> keys) {
+  scan.bind_data->Cast<TableBinding>().key_filters.emplace_back(position, std::move(keys));
 }
 
 void report_decimal_scans(ClientContext& context, duckdb::LogicalOperator& plan) {

@@ -4,6 +4,7 @@
 #include <duckdb/main/extension/extension_loader.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
+#include "duckdb_adapter/join_key_set.h"
 #include "duckdb_adapter/query_engine.h"
 
 namespace sidedb {
@@ -20,6 +21,9 @@ struct ScanTarget {
 
 // scan calls kTableScanFunction.
 ScanTarget get_scan_target(const duckdb::LogicalGet& scan);
+// Lets the scan drop the rows whose integer in the table's column at `position` is not in keys, once those are
+// complete.
+void add_key_filter(duckdb::LogicalGet& scan, size_t position, std::shared_ptr<const JoinKeySet> keys);
 // Passes the plan's scans of DECIMAL columns to QueryRequest::add_decimal_scan. An optimizer rule calls it.
 void report_decimal_scans(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
 

@@ -22,10 +22,17 @@ class BatchStream {
   virtual std::optional<Result<ScanBatchPointer>> read_batch(Duration timeout) = 0;
 };
 
+// The entries of a secondary index among which is one for every row within a scan's bounds.
+struct IndexRange {
+  MapId index;
+  KeyRange range;
+};
+
 struct TableScan {
   MapId table;
   ScanRequest request;                       // TableSource fills in its lsn
   std::vector<KeyRange> ranges{KeyRange()};  // disjoint; the scan reads their keys that are in request.range
+  std::vector<IndexRange> index_ranges;      // the most promising first
 };
 
 // Thread-safe.

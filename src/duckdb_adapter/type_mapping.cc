@@ -94,11 +94,11 @@ void write_decimal(duckdb::Vector& vector, size_t row, const Numeric& numeric) {
 }
 
 void write_exact_numeric(duckdb::Vector& vector, size_t row, const Numeric& numeric) {
-  std::string text;
-  numeric.append_text(text);
-  std::string bytes;
-  append_key_part(bytes, kNumericKeyFormat, Cell::make_bytes(text));
-  write_string(vector, row, bytes.append(text));
+  thread_local std::string bytes;
+  bytes.clear();
+  append_numeric_key(bytes, numeric);
+  numeric.append_text(bytes);
+  write_string(vector, row, bytes);
 }
 
 void write_interval(duckdb::Vector& vector, size_t row, const Interval& interval) {

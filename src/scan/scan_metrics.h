@@ -15,6 +15,7 @@ struct ScanMetrics {
   std::atomic<uint64_t> active_queries = 0;
   std::atomic<uint64_t> completed_queries = 0;
   std::atomic<uint64_t> scanned_rows = 0;
+  std::atomic<uint64_t> index_scans = 0;
   std::atomic<uint64_t> received_bytes = 0;
   std::atomic<uint64_t> chunk_cache_bytes = 0;
   std::atomic<uint64_t> scan_buffer_bytes = 0;  // of the batches that running scans have yet to decode
@@ -24,6 +25,7 @@ struct ScanMetrics {
             {kActiveQueriesMetric, active_queries},
             {"completed_queries", completed_queries},
             {"scanned_rows", scanned_rows},
+            {"index_scans", index_scans},
             {"received_bytes", received_bytes},
             {"chunk_cache_bytes", chunk_cache_bytes},
             {"scan_buffer_bytes", scan_buffer_bytes}};

@@ -21,6 +21,9 @@ class ScanUnitCache {
   Task<ScanUnitsPointer> get_units(const Catalog& catalog, MapId table, std::vector<NodeName> workers,
                                    uint64_t minimum_row_count);
 
+  // The sum of that histogram.
+  Task<uint64_t> estimate_row_count(const Catalog& catalog, MapId table);
+
  private:
   struct Entry {
     KeyHistogram histogram;
@@ -34,6 +37,7 @@ class ScanUnitCache {
     ScanUnitsPointer units;  // for the three fields above; null after the histogram has changed
   };
 
+  Task<std::shared_ptr<Entry>> get_entry(const Catalog& catalog, MapId table);
   Task<Result<KeyHistogram>> read_range_histogram(SampleMap request);
   Task<> refresh_histogram(std::shared_ptr<Entry> entry, MapId table, ShardList shards, Lsn lsn);
 

@@ -31,6 +31,7 @@ class SnapshotSource::Snapshot final : public TableSource {
 
   std::unique_ptr<BatchStream> start_scan(TableScan scan) const override {
     scan.request.lsn = get_lsn();
+    if (!scan.index_ranges.empty()) return start_index_scan(source_.index_context_, catalog_, std::move(scan));
     return source_.fetcher_->start_scan(*catalog_->find_map(scan.table), scan);
   }
 
@@ -49,6 +50,7 @@ SnapshotSource::SnapshotSource(const ClusterConfig& cluster, const Settings& set
                                     {.cache_bytes = settings.chunk_cache_bytes,
                                      .buffer_bytes = settings.memory_bytes / kBufferMemoryDivisor,
                                      .request_count = settings.thread_count + 1})),
+      index_context_{get_current_loop(), *page_client_, unit_cache_, *fetcher_, metrics},
       copy_budget_{settings.memory_bytes / 4} {}
 
 Task<Result<Lsn>> SnapshotSource::read_latest_lsn() { return log_reader_->read_latest_lsn(kLogTimeout); }

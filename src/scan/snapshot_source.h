@@ -4,6 +4,7 @@
 #include "log_client/log_reader.h"
 #include "page_client/read_lease.h"
 #include "scan/batch_fetcher.h"
+#include "scan/index_scan.h"
 #include "scan/scan_unit_cache.h"
 #include "scan/snapshot_row_reader.h"
 
@@ -43,6 +44,7 @@ class SnapshotSource {
   std::unique_ptr<PageClient> page_client_;
   ScanUnitCache unit_cache_{*page_client_};
   std::unique_ptr<BatchFetcher> fetcher_;
+  IndexScanContext index_context_;
   MapCopyBudget copy_budget_;
   // The newest catalog seen, and the catalogs of the snapshots, which may have tables that it has lost.
   CatalogPointer newest_catalog_ = std::make_shared<Catalog>();

@@ -35,18 +35,6 @@ void append_escaped_string(std::string& key, std::string_view bytes) {
   key.append(bytes).append({'\0', kTerminatorSuffix});
 }
 
-// After the class, a negative number has the inverted bytes of its absolute value.
-void append_decimal(std::string& key, const Numeric& number) {
-  if (number.get_sign() == 0)
-    return key.push_back(static_cast<char>(number.is_nan() ? NumericClass::kNan : NumericClass::kZero));
-  key.push_back(static_cast<char>(number.get_sign() < 0 ? NumericClass::kNegative : NumericClass::kPositive));
-  const size_t magnitude_offset = key.size();
-  const DecimalDigits decimal = number.get_significant_digits();
-  append_big_endian(key, static_cast<uint32_t>(decimal.exponent) ^ uint32_t{1} << 31);
-  key.append(decimal.digits).push_back('\0');
-  if (number.get_sign() < 0) invert_bytes(key, magnitude_offset);
-}
-
 void append_ascending_value(std::string& key, SqlType type, const Cell& cell) {
   SIDEDB_CHECK(cell.kind == get_cell_kind(type) && (cell.kind == CellKind::kInteger || is_key_type(type.id)));
   if (cell.kind == CellKind::kInteger) {
@@ -57,7 +45,7 @@ void append_ascending_value(std::string& key, SqlType type, const Cell& cell) {
   } else if (type.id == TypeId::kUuid) {
     key += cell.bytes;
   } else if (type.id == TypeId::kNumeric) {
-    append_decimal(key, convert_cell_to_value(type, cell).get_numeric());
+    append_numeric_key(key, convert_cell_to_value(type, cell).get_numeric());
   } else {
     append_escaped_string(key, type.id == TypeId::kChar ? strip_trailing_spaces(cell.bytes) : cell.bytes);
   }
@@ -92,6 +80,18 @@ void skip_value(ByteReader& reader, SqlType type, char mask) {
 
 bool is_key_type(TypeId type) {
   return !is_json_type(type) && type != TypeId::kInterval && type != TypeId::kXid && !is_array_type(type);
+}
+
+// After the class, a negative number has the inverted bytes of its absolute value.
+void append_numeric_key(std::string& key, const Numeric& number) {
+  if (number.get_sign() == 0)
+    return key.push_back(static_cast<char>(number.is_nan() ? NumericClass::kNan : NumericClass::kZero));
+  key.push_back(static_cast<char>(number.get_sign() < 0 ? NumericClass::kNegative : NumericClass::kPositive));
+  const size_t magnitude_offset = key.size();
+  const DecimalDigits decimal = number.get_significant_digits();
+  append_big_endian(key, static_cast<uint32_t>(decimal.exponent) ^ uint32_t{1} << 31);
+  key.append(decimal.digits).push_back('\0');
+  if (number.get_sign() < 0) invert_bytes(key, magnitude_offset);
 }
 
 void append_key_part(std::string& key, const KeyPartFormat& format, const Cell& cell) {

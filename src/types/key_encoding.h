@@ -29,6 +29,8 @@ bool is_key_type(TypeId type);
 
 // cell is NULL (or absent) only if format.is_nullable.
 void append_key_part(std::string& key, const KeyPartFormat& format, const Cell& cell);
+// The same for an ascending numeric part that is not nullable.
+void append_numeric_key(std::string& key, const Numeric& number);
 
 // The size of the part at the start of key, or nullopt if key ends within it.
 std::optional<size_t> get_key_part_size(std::string_view key, const KeyPartFormat& format);

@@ -74,6 +74,8 @@ size_t count_characters(std::string_view text) {
 std::string_view get_character_prefix(std::string_view text, size_t character_count) {
   if (text.size() <= character_count) return text;
   size_t size = 0;
+  // ASCII first, since each step of the next loop waits for the previous one.
+  for (; character_count > 0 && static_cast<uint8_t>(text[size]) < 0x80; --character_count) ++size;
   for (; character_count > 0 && size < text.size(); --character_count) size += get_sequence_size(text[size]);
   return text.substr(0, size);
 }
