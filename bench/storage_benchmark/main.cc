@@ -2,7 +2,7 @@
 //
 //   storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts]
 //
-// With `layouts` it compares page sizes and column groups. OUTPUT_DIRECTORY must exist; it is left empty.
+// With `layouts` it compares the layouts of a segment. OUTPUT_DIRECTORY must exist; it is left empty.
 #include <ctime>
 #include <map>
 #include <random>
@@ -19,6 +19,7 @@ namespace {
 constexpr Lsn kReadLsn{1'000'000'000};
 constexpr int kLookupCount = 5'000;
 constexpr int kRepeatCount = 5;
+constexpr uint64_t kScanCacheBytes = uint64_t{1} << 30;
 
 // The columns that the six analyst queries read from shipments.
 const std::vector<std::vector<std::string_view>> kQueryColumns{
@@ -105,20 +106,20 @@ class StorageBenchmark {
               [&](SegmentBuilder& builder) { *merge_versions({{}, {}, {index}}, {}, {kReadLsn}, builder); });
   }
 
-  // A column group is measured as a table of its own; a lookup in a layout with groups costs the sum of its groups.
   void compare_layouts() {
-    const std::pair<std::string_view, std::vector<ShipmentRow>> layouts[] = {
-        {"PAX", rows_},
-        {"narrow group", make_column_group(rows_, false)},
-        {"wide group", make_column_group(rows_, true)}};
-    for (const auto& [layout, rows] : layouts) {
-      for (const uint32_t page_kibibytes : {8, 16, 24, 32, 64}) {
-        const std::string name = fmt::format("{}, {} KiB", layout, page_kibibytes);
-        const ShardView view{{}, {}, {build_load(name, rows, {.target_page_bytes = page_kibibytes << 10}, Lsn(100))}};
-        measure_point_reads("  miss", view, rows.size());
-        if (layout != "wide group") measure_query("  query 1", view, kQueryColumns[0]);
-        if (layout != "narrow group") measure_query("  query 5", view, kQueryColumns[4]);
-      }
+    const std::pair<std::string_view, SegmentOptions> layouts[] = {
+        {"plain pages of 16 KiB", {.target_page_bytes = 16 << 10, .has_only_plain_pages = true}},
+        {"row blocks alone", {.copies = {.copies_narrow_columns = false, .maximum_bytes_per_row = 0}}},
+        {"row blocks and copies of narrow columns", {}},
+        {"row blocks and copies, 143 bytes", {.copies = {.maximum_bytes_per_row = 143}}},
+        {"row blocks and copies of all columns", {.copies = {.maximum_bytes_per_row = UINT32_MAX}}}};
+    for (const auto& [name, options] : layouts) {
+      const ShardView view{{}, {}, {build_load(name, rows_, options, Lsn(100))}};
+      measure_point_reads("  miss", view, rows_.size());
+      if (options.copies.maximum_bytes_per_row == UINT32_MAX) measure_columnar_misses(*view.runs[0]->segments[0]);
+      measure_queries(" ", view);
+      write_run("  compaction", rows_.size(), options, {},
+                [&](SegmentBuilder& builder) { *merge_versions(view, {}, {kReadLsn}, builder); });
     }
   }
 
@@ -190,6 +191,24 @@ class StorageBenchmark {
                (cache_.page_read_bytes - initial_bytes) / kLookupCount);
   }
 
+  // A lower bound for a replica without row blocks: one disk block of each column's copy, without any decoding.
+  void measure_columnar_misses(const Segment& segment) {
+    const std::vector<StripeMetadata>& stripes = segment.get_metadata().stripes;
+    constexpr int kMissCount = kLookupCount / 10;
+    size_t read_count = 0;
+    const Stopwatch stopwatch;
+    for (int i = 0; i < kMissCount; ++i) {
+      for (const ColumnCopy& copy : stripes[random_() % stripes.size()].copies) {
+        const uint64_t offset = copy.file_offset + random_() % copy.size_bytes;
+        *segment.read_bytes(offset, offset + 1);
+        ++read_count;
+      }
+    }
+    fmt::print("  miss in the copies alone: {:.1f} us, {:.1f} us of CPU, {} reads\n",
+               stopwatch.get_wall_nanoseconds() / kMissCount / 1e3, stopwatch.get_cpu_nanoseconds() / kMissCount / 1e3,
+               read_count / kMissCount);
+  }
+
   void measure_index_reads(const ShardView& view, const std::vector<ShipmentRow>& entries) {
     const Stopwatch stopwatch;
     for (int i = 0; i < kLookupCount; ++i) {
@@ -201,9 +220,11 @@ class StorageBenchmark {
                stopwatch.get_cpu_nanoseconds() / kLookupCount / 1e3);
   }
 
-  // Reports the first scan, which reads what is not cached, and the fastest of the repetitions.
+  // Reports a scan with an empty cache, and the fastest of the repetitions.
   void measure_query(std::string_view name, const ShardView& view, const std::vector<std::string_view>& column_names) {
     const std::vector<ColumnId> columns = find_shipment_columns(column_names);
+    cache_.stripe_columns.set_capacity(0);
+    cache_.stripe_columns.set_capacity(kScanCacheBytes);
     const uint64_t initial_bytes = cache_.scan_read_bytes;
     const ScanCost first = measure_scan(view, columns);
     const double disk_bytes = cache_.scan_read_bytes - initial_bytes;
@@ -216,7 +237,7 @@ class StorageBenchmark {
     }
     const double row_count = rows_.size();
     fmt::print(
-        "{}: per row: first {:.1f} ns and {:.1f} disk bytes; server {:.1f} ns, worker {:.1f} ns, {:.2f} batch bytes\n",
+        "{}: per row: cold {:.1f} ns and {:.1f} disk bytes; server {:.1f} ns, worker {:.1f} ns, {:.2f} batch bytes\n",
         name, first.server_nanoseconds / row_count, disk_bytes / row_count, best.server_nanoseconds / row_count,
         best.worker_nanoseconds / row_count, best.batch_bytes / row_count);
   }
@@ -232,7 +253,7 @@ class StorageBenchmark {
   uint64_t file_count_ = 0;
   std::mt19937_64 random_;
   // Point reads miss, and scans hit once they have read a column.
-  PageCache cache_{2 << 20, uint64_t{1} << 30};
+  PageCache cache_{2 << 20, kScanCacheBytes};
 };
 
 }  // namespace

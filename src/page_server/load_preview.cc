@@ -3,7 +3,7 @@
 #include "common/row_update.h"
 #include "page_server/read_snapshot.h"
 #include "runtime/bulk_pacing.h"
-#include "storage/ascending_page_loader.h"
+#include "storage/readahead_page_loader.h"
 #include "storage/version_cursor.h"
 
 namespace sidedb {
@@ -113,7 +113,7 @@ class BatchReader {
   ShardView view_;
   std::optional<ShardView> key_view_;  // if set, only its keys are read from view_
   const Lsn lsn_;                      // of the assumed publish; no record has it, because records are longer
-  AscendingPageLoader page_loader_;
+  ReadaheadPageLoader page_loader_;
   PreviewBatch batch_;
   uint64_t size_bytes_ = 0;
   uint64_t examined_key_count_ = 0;

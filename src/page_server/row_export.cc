@@ -4,6 +4,7 @@
 
 #include "page_server/row_distribution.h"
 #include "runtime/bulk_pacing.h"
+#include "storage/readahead_page_loader.h"
 #include "types/unique_prefix.h"
 
 namespace sidedb {
@@ -48,7 +49,7 @@ Result<RangeReadResult> answer_request(const ShardView& view, const ExportRows& 
                            .size_bytes = kResponseBytes,
                            .bypasses_cache = request.row_limit > kMaximumPageWiseRows};
   const Direction direction = request.direction == Direction::kForward ? Direction::kForward : Direction::kBackward;
-  SIDEDB_ASSIGN(RangeRows rows, read_range(view, request.range, request.lsn, direction, limits, read_uncached_page));
+  SIDEDB_ASSIGN(RangeRows rows, read_range(view, request.range, request.lsn, direction, limits, ReadaheadPageLoader()));
   return RangeReadResult{std::move(rows.rows), std::move(rows.remaining)};
 }
 

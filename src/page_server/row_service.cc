@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "storage/readahead_page_loader.h"
+
 namespace sidedb {
 namespace {
 
@@ -105,8 +107,10 @@ Task<Result<RangeReadResult>> RowService::read_range(ReadRange request) {
   const auto read_rows = [&](PageLoader load_page) {
     return sidedb::read_range(*contents, request.range, lsn, direction, limits, load_page);
   };
-  Task<Result<RangeRows>> read =
-      is_short ? page_fetcher_.run_read(read_rows) : run_blocking(pool_, [&] { return read_rows(read_segment_page); });
+  const auto read_long_range = [&] {
+    return read_rows(ReadaheadPageLoader(ReadaheadPageLoader::CacheUse::kReadAndFill));
+  };
+  Task<Result<RangeRows>> read = is_short ? page_fetcher_.run_read(read_rows) : run_blocking(pool_, read_long_range);
   Result<RangeRows> rows = co_await read;
   if (!rows) co_return store_.report_read_error(rows.get_error());
   co_return RangeReadResult{std::move(rows->rows), std::move(rows->remaining), std::move(rows->tombstone_marks)};

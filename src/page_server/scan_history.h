@@ -5,7 +5,7 @@
 #include <span>
 
 #include "runtime/environment.h"
-#include "storage/segment.h"
+#include "storage/stripe_reader.h"
 
 namespace sidedb {
 

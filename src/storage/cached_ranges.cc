@@ -6,8 +6,9 @@ namespace sidedb {
 namespace {
 
 // The stripes of a run that are checked for one result; more than most batches take.
-constexpr size_t kLookaheadStripeCount = 96;
-constexpr size_t kDiskBatchStripeCount = 16;
+constexpr size_t kLookaheadStripeCount = 48;
+// What one batch reads from each run.
+constexpr uint64_t kDiskBatchBytes = 4 << 20;
 // The keys of a range that are tried if its first key is not cached.
 constexpr size_t kProbeCount = 64;
 
@@ -23,7 +24,7 @@ std::optional<KeyRange> find_cached_prefix(const ShardView& view, const ScanRequ
       const StripeMetadata& stripe = segment.get_metadata().stripes[index];
       if (!least_key || stripe.first_key < *least_key) least_key = stripe.first_key;
       const bool is_skipped = is_stripe_skipped(stripe, request.bounds);
-      const bool is_cached = is_skipped || segment.has_cached_columns(index, request.columns);
+      const bool is_cached = is_skipped || list_uncached_columns(request, segment, index).empty();
       if (stripe.first_key <= range.begin) {
         is_first_key_cached = is_cached;
       } else if (!is_cached || cost > stripe_count * kSkippedStripeDiscount) {
@@ -57,9 +58,26 @@ std::vector<std::string_view> list_stripe_keys(const ShardView& view, const KeyR
 }  // namespace
 
 KeyRange limit_disk_range(const ShardView& view, const ScanRequest& request, const KeyRange& range) {
-  // A request without columns counts every stripe as cached.
-  return find_cached_prefix(view, {.lsn = request.lsn, .bounds = request.bounds}, range, kDiskBatchStripeCount)
-      .value_or(range);
+  KeyRange result = range;
+  for (const RunPointer& run : view.runs) {
+    uint64_t read_bytes = 0;
+    size_t stripe_count = 0;
+    visit_stripes(*run, result, request.lsn, [&](const Segment& segment, size_t index) {
+      const StripeMetadata& stripe = segment.get_metadata().stripes[index];
+      const bool is_full =
+          read_bytes >= kDiskBatchBytes || stripe_count > kLookaheadStripeCount * kSkippedStripeDiscount;
+      if (is_full && stripe.first_key > result.begin) {
+        result.end = stripe.first_key;
+        return false;
+      }
+      const bool is_skipped = is_stripe_skipped(stripe, request.bounds);
+      if (!is_skipped)
+        read_bytes += estimate_read_bytes(segment, index, list_uncached_columns(request, segment, index));
+      stripe_count += is_skipped ? 1 : kSkippedStripeDiscount;
+      return true;
+    });
+  }
+  return result;
 }
 
 std::optional<KeyRange> find_cached_range(const ShardView& view, const ScanRequest& request, const KeyRange& range) {

@@ -32,18 +32,38 @@ std::optional<ColumnChunk> ColumnChunk::parse_bytes(std::string_view chunk, size
   return result.assign_bytes(chunk, row_count, dictionary) ? std::optional(result) : std::nullopt;
 }
 
+void ColumnChunk::read_arrays(ByteReader& header_reader, ByteReader& bit_reader, size_t first_row, size_t row_count) {
+  const auto header = header_reader.read_fixed<uint8_t>();
+  kind_mask_ = header & 0xf;
+  encoding_ = static_cast<BytesEncoding>(header >> 4);
+  const auto read_array = [&] { return PackedIntegers(header_reader, bit_reader, first_row, row_count); };
+  if (!std::has_single_bit(kind_mask_)) kinds_ = read_array();
+  if (has_kind(CellKind::kInteger)) integers_ = read_array();
+  if (has_kind(CellKind::kBytes)) codes_or_sizes_ = read_array();
+}
+
 bool ColumnChunk::assign_bytes(std::string_view chunk, size_t row_count, const Dictionary* dictionary) {
   if (chunk.empty()) return true;
   ByteReader reader(get_chunk_payload(chunk));
-  const auto header = reader.read_fixed<uint8_t>();
-  kind_mask_ = header & 0xf;
-  encoding_ = static_cast<BytesEncoding>(header >> 4);
-  dictionary_ = dictionary;
-  if (!std::has_single_bit(kind_mask_)) kinds_ = PackedIntegers(reader, row_count);
-  if (has_kind(CellKind::kInteger)) integers_ = PackedIntegers(reader, row_count);
-  if (has_kind(CellKind::kBytes)) codes_or_sizes_ = PackedIntegers(reader, row_count);
+  read_arrays(reader, reader, 0, row_count);
   data_ = reader.get_remaining();
-  if (reader.has_failed() || kind_mask_ == 0) return false;
+  return !reader.has_failed() && set_dictionary(dictionary);
+}
+
+bool ColumnChunk::assign_slice(ByteReader& layout, ByteReader& cells, size_t first_row, size_t row_count,
+                               const Dictionary* dictionary) {
+  read_arrays(layout, cells, first_row, row_count);
+  if (has_kind(CellKind::kBytes) && encoding_ != BytesEncoding::kDictionary) {
+    const uint64_t header = cells.read_varint();
+    first_data_unit_ = header & 1;
+    data_ = cells.read_bytes(header >> 1);
+  }
+  return !layout.has_failed() && !cells.has_failed() && set_dictionary(dictionary);
+}
+
+bool ColumnChunk::set_dictionary(const Dictionary* dictionary) {
+  dictionary_ = dictionary;
+  if (kind_mask_ == 0) return false;
   switch (encoding_) {
     case BytesEncoding::kPlain:
       return true;
@@ -92,7 +112,7 @@ size_t ColumnChunk::get_data_unit_count() const {
 
 bool ColumnChunk::decode_offsets(size_t end_row, uint32_t* offsets) const {
   codes_or_sizes_.decode_values({nullptr, end_row}, offsets + 1);
-  uint64_t offset = offsets[0] = 0;
+  uint64_t offset = offsets[0] = first_data_unit_;
   for (size_t row = 1; row <= end_row; ++row) offsets[row] = offset += offsets[row];
   return offset <= get_data_unit_count();
 }
@@ -126,20 +146,22 @@ bool ColumnChunk::decode_strings(RowSelection rows, std::string_view* output, ch
 }
 
 std::optional<Cell> ColumnChunk::read_cell(size_t row, std::string& scratch) const {
-  const auto index = static_cast<uint16_t>(row);
-  const RowSelection selection{&index, 1};
-  Cell cell;
-  decode_kinds(selection, &cell.kind);
+  Cell cell{static_cast<CellKind>(std::countr_zero(kind_mask_))};
+  if (!std::has_single_bit(kind_mask_)) {
+    if (const auto kind = static_cast<CellKind>(kinds_.get_value(row) & 3); has_kind(kind)) cell.kind = kind;
+  }
   if (cell.kind == CellKind::kInteger) cell.integer = integers_.get_value(row);
   if (cell.kind != CellKind::kBytes) return cell;
-  if (encoding_ != BytesEncoding::kSymbols) {
-    char* unused_buffer = nullptr;
-    return decode_strings(selection, &cell.bytes, unused_buffer) ? std::optional(cell) : std::nullopt;
+  const size_t code_or_size = static_cast<uint32_t>(codes_or_sizes_.get_value(row));
+  if (encoding_ == BytesEncoding::kDictionary) {
+    if (code_or_size >= dictionary_->get_values().size()) return std::nullopt;
+    return Cell::make_bytes(dictionary_->get_values()[code_or_size]);
   }
-  uint32_t offsets[kMaximumPageRows + 1];
-  if (!decode_offsets(row + 1, offsets)) return std::nullopt;
+  const size_t begin = size_t{first_data_unit_} + codes_or_sizes_.sum_values(row);
+  if (begin + code_or_size > get_data_unit_count()) return std::nullopt;
+  if (encoding_ == BytesEncoding::kPlain) return Cell::make_bytes(data_.substr(begin, code_or_size));
   const SymbolTable& symbols = *dictionary_->get_symbol_table();
-  const SymbolCodes codes{data_.data(), offsets[row], offsets[row + 1]};
+  const SymbolCodes codes{data_.data(), begin, begin + code_or_size};
   scratch.resize(std::max(scratch.size(), symbols.get_decompressed_size(codes) + kMaximumSymbolBytes));
   return Cell::make_bytes({scratch.data(), symbols.decompress_codes(codes, scratch.data())});
 }

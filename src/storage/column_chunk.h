@@ -25,6 +25,10 @@ class ColumnChunk {
   static std::optional<ColumnChunk> parse_bytes(std::string_view chunk, size_t row_count, const Dictionary* dictionary);
   // As parse_bytes(), into a default-constructed object, which saves a copy. Returns false if chunk is malformed.
   bool assign_bytes(std::string_view chunk, size_t row_count, const Dictionary* dictionary);
+  // As assign_bytes(), for the rows of a row block, which start at first_row of its page. It reads the chunk's headers
+  // from the page's layout, and the slices of its arrays and string data from the block's cells.
+  bool assign_slice(ByteReader& layout, ByteReader& cells, size_t first_row, size_t row_count,
+                    const Dictionary* dictionary);
 
   // The cell may point into scratch. Returns nullopt if the chunk is malformed.
   std::optional<Cell> read_cell(size_t row, std::string& scratch) const;
@@ -40,6 +44,9 @@ class ColumnChunk {
   bool decode_coded_strings(size_t row_count, const CodedColumn& coded, DecodedColumn& output) const;
 
  private:
+  void read_arrays(ByteReader& header_reader, ByteReader& bit_reader, size_t first_row, size_t row_count);
+  // Returns false if the chunk's header is invalid, or needs what dictionary lacks.
+  bool set_dictionary(const Dictionary* dictionary);
   bool transcode_strings(size_t row_count, SymbolEncoder& encoder, DecodedColumn& output) const;
   bool has_kind(CellKind kind) const;
   static void prepare_output(std::span<const Slice> slices, DecodedColumn& output);
@@ -53,6 +60,7 @@ class ColumnChunk {
 
   uint8_t kind_mask_ = 1;
   BytesEncoding encoding_ = BytesEncoding::kPlain;
+  uint8_t first_data_unit_ = 0;  // of row 0
   PackedIntegers kinds_;
   PackedIntegers integers_;
   PackedIntegers codes_or_sizes_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <utility>
 
 #include "storage/bit_unpacking.h"
@@ -17,6 +18,7 @@ constexpr uint8_t kFullWidthCode = 0x3f;
 constexpr uint8_t kHasDivisor = 0x40;
 constexpr uint8_t kHasSlope = 0x80;
 constexpr size_t kMaximumUnpackedCount = 1024;
+constexpr size_t kMinimumUnpackedSumCount = 64;
 // A selection of fewer than one in this many rows locates its values instead of unpacking all.
 constexpr size_t kSparseSelectionRatio = 8;
 
@@ -121,15 +123,28 @@ PackedIntegers::PackedIntegers(int64_t constant) : base_(constant) {
   data_ = kPadding;
 }
 
-PackedIntegers::PackedIntegers(ByteReader& reader, size_t count) {
-  const auto header = reader.read_fixed<uint8_t>();
+PackedIntegers::PackedIntegers(ByteReader& header_reader, ByteReader& bit_reader, size_t first_index, size_t count) {
+  const auto header = header_reader.read_fixed<uint8_t>();
   width_ = header & kFullWidthCode;
   if (width_ > kMaximumPackedWidth) width_ = 64;
   mask_ = width_ == 64 ? UINT64_MAX : (uint64_t{1} << width_) - 1;
-  base_ = decode_zigzag(reader.read_varint());
-  if ((header & kHasDivisor) != 0) divisor_ = reader.read_varint();
-  if ((header & kHasSlope) != 0) slope_ = divisor_ * decode_zigzag(reader.read_varint());
-  data_ = reader.read_bytes((count * width_ + 7) / 8).data();
+  base_ = decode_zigzag(header_reader.read_varint());
+  if ((header & kHasDivisor) != 0) divisor_ = header_reader.read_varint();
+  if ((header & kHasSlope) != 0) slope_ = divisor_ * decode_zigzag(header_reader.read_varint());
+  base_ += slope_ * first_index;
+  first_bit_ = first_index * width_ % 8;
+  data_ = bit_reader.read_bytes((first_bit_ + count * width_ + 7) / 8).data();
+}
+
+uint32_t PackedIntegers::sum_values(size_t count) const {
+  if (count >= kMinimumUnpackedSumCount && count <= kMaximumUnpackedCount) {
+    uint32_t values[kMaximumUnpackedCount];
+    decode_values({nullptr, count}, values);
+    return std::reduce(values, values + count);
+  }
+  uint64_t packed_sum = 0;
+  for (size_t i = 0; i < count; ++i) packed_sum += get_packed_value(i);
+  return base_ * count + slope_ * (count * (count - 1) / 2) + divisor_ * packed_sum;
 }
 
 template <typename Output>
@@ -142,7 +157,7 @@ void PackedIntegers::decode_into(RowSelection rows, Output* output) const {
       output[i] = static_cast<Output>(value);
   } else if (is_constant()) {
     std::fill_n(output, rows.count, static_cast<Output>(base_));
-  } else if (width_ == 0 || width_ > kMaximumNarrowWidth ||
+  } else if (width_ == 0 || width_ > kMaximumNarrowWidth || first_bit_ != 0 ||
              end_row > std::min(kMaximumUnpackedCount, rows.count * kSparseSelectionRatio)) {
     for (size_t i = 0; i < rows.count; ++i) output[i] = static_cast<Output>(array.get_value(rows.get_row(i)));
   } else {

@@ -32,8 +32,11 @@ class PackedIntegers {
   // Any number of equal values.
   explicit PackedIntegers(int64_t constant);
   // Malformed input sets reader.has_failed(); the object must then not be used.
-  PackedIntegers(ByteReader& reader, size_t count);
+  PackedIntegers(ByteReader& reader, size_t count) : PackedIntegers(reader, reader, 0, count) {}
+  // A slice of an array, whose value 0 is the array's value first_index. bit_reader has the bytes that cover the slice.
+  PackedIntegers(ByteReader& header_reader, ByteReader& bit_reader, size_t first_index, size_t count);
 
+  uint32_t get_width() const { return width_; }
   bool is_constant() const { return width_ == 0 && slope_ == 0; }
 
   // Each value is the previous one plus 1.
@@ -43,13 +46,16 @@ class PackedIntegers {
     return static_cast<int64_t>(base_ + slope_ * index + divisor_ * get_packed_value(index));
   }
 
+  // The sum of the first count values, modulo 2^32.
+  uint32_t sum_values(size_t count) const;
+
   // Writes rows.count values, truncated to the output type.
   void decode_values(RowSelection rows, int64_t* output) const;
   void decode_values(RowSelection rows, uint32_t* output) const;
 
  private:
   uint64_t get_packed_value(size_t index) const {
-    const size_t bit = index * width_;
+    const size_t bit = index * width_ + first_bit_;
     return load_fixed<uint64_t>(data_ + bit / 8) >> bit % 8 & mask_;
   }
 
@@ -62,6 +68,7 @@ class PackedIntegers {
   uint64_t divisor_ = 1;
   uint64_t mask_ = 0;
   uint32_t width_ = 0;
+  uint32_t first_bit_ = 0;  // of value 0, in the first byte of data_
 };
 
 }  // namespace sidedb

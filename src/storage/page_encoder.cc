@@ -170,7 +170,7 @@ void PageEncoder::prepare_columns() {
   }
 }
 
-void PageEncoder::encode_page(size_t begin, size_t end, uint64_t page, std::string& output) {
+void PageEncoder::encode_page(size_t begin, size_t end, uint64_t page) {
   chunk_bytes_.clear();
   chunks_.clear();
   const auto end_chunk = [&](ColumnId column, size_t offset) {
@@ -184,9 +184,6 @@ void PageEncoder::encode_page(size_t begin, size_t end, uint64_t page, std::stri
     column->encoder.append_chunk({column->cells, begin, end - begin}, scratch_, chunk_bytes_, column->statistics);
     if (chunk_bytes_.size() > offset) column->statistics.size_bytes += end_chunk(column->id, offset);
   }
-  output.clear();
-  append_page_directory(chunks_, page, output);
-  output += chunk_bytes_;
   has_encoded_page_ = true;
 }
 

@@ -24,6 +24,8 @@ class PageEncoder {
 
   std::span<const std::string_view> get_keys() const { return keys_; }
   std::span<const VersionHeader> get_headers() const { return headers_; }
+  // False until a row with a cell has been added.
+  bool has_columns() const { return !columns_.empty(); }
   // The unencoded size of the first row_count buffered rows.
   size_t get_raw_bytes(size_t row_count) const {
     return row_count < keys_.size() ? raw_offsets_[row_count] : raw_bytes_;
@@ -31,8 +33,11 @@ class PageEncoder {
 
   // Call it once before encoding the buffered rows, which are the sample for columns that have no encoding yet.
   void prepare_columns();
-  // Replaces output with the page of the buffered rows [begin, end).
-  void encode_page(size_t begin, size_t end, uint64_t page, std::string& output);
+  // Encodes the buffered rows [begin, end) as the chunks of a page, which are valid until the next call.
+  void encode_page(size_t begin, size_t end, uint64_t page);
+  // Ascending, starting with the keys. The offsets are relative to get_chunk_bytes().
+  std::span<const ChunkLocation> get_chunks() const { return chunks_; }
+  std::string_view get_chunk_bytes() const { return chunk_bytes_; }
   void clear_rows();
 
   // The statistics of the pages encoded since the previous call.

@@ -25,7 +25,7 @@ class PageFetcher {
       for (const FetchedPage& fetched : fetched_pages) {
         if (fetched.segment == &segment && fetched.index == index) return fetched.page;
       }
-      if (PagePointer page = segment.find_cached_page(index)) return page;
+      if (PagePointer page = segment.find_cached_block(index)) return page;
       fetched_pages.push_back({&segment, index});
       return Error{ErrorCode::kUnavailable};
     };
@@ -33,8 +33,8 @@ class PageFetcher {
       auto result = read(load_page);
       if (fetched_pages.empty() || fetched_pages.back().page) co_return result;
       FetchedPage& missing = fetched_pages.back();
-      const uint64_t page_bytes =
-          missing.segment->get_page_offset(missing.index + 1) - missing.segment->get_page_offset(missing.index);
+      const BlockLocation location = missing.segment->locate_block(missing.index);
+      const uint64_t page_bytes = location.end_offset - location.begin_offset;
       // A read holds one permit, and none while it waits for another.
       if (page_bytes > kLargePageBytes && permit.get() != &large_page_bytes_) {
         if (is_batched || large_page_bytes_.get_waiter_count() >= kMaximumQueuedLargeReads) {
@@ -46,7 +46,7 @@ class PageFetcher {
       } else if (!permit) {
         permit = co_await small_read_slots_.acquire();
       }
-      SIDEDB_CO_ASSIGN(missing.page, co_await missing.segment->fetch_page(missing.index));
+      SIDEDB_CO_ASSIGN(missing.page, co_await missing.segment->fetch_block(missing.index));
     }
   }
 

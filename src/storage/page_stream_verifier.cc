@@ -1,6 +1,9 @@
 #include "storage/page_stream_verifier.h"
 
+#include <ranges>
+
 #include "storage/chunk_checksum.h"
+#include "storage/frame.h"
 #include "storage/page.h"
 
 namespace sidedb {
@@ -19,19 +22,39 @@ size_t measure_intact_page(size_t page, std::string_view bytes) {
 
 }  // namespace
 
+std::string_view PageStreamVerifier::verify_prefix(std::string_view bytes) {
+  for (;;) {
+    size_t size = read_frame_size(bytes);
+    if (size == 0) {
+      size = measure_intact_page(page_end_offsets_.size(), bytes);
+      if (size == 0) return bytes;
+      page_end_offsets_.push_back(verified_bytes_ + size);
+    } else if (!verify_frame(bytes.substr(0, size), verified_bytes_)) {
+      return bytes;
+    }
+    verified_bytes_ += size;
+    bytes.remove_prefix(size);
+  }
+}
+
 void PageStreamVerifier::append_bytes(std::string_view bytes) {
   if (has_stopped_) return;
-  std::string_view remaining = pending_bytes_.append(bytes);
-  while (const size_t size = measure_intact_page(page_end_offsets_.size(), remaining)) {
-    page_end_offsets_.push_back((page_end_offsets_.empty() ? 0 : page_end_offsets_.back()) + size);
-    remaining.remove_prefix(size);
+  // Completing a pending frame first saves copying the bytes after it.
+  if (const size_t frame_bytes = read_frame_size(pending_bytes_); frame_bytes > pending_bytes_.size()) {
+    const std::string_view frame_end = bytes.substr(0, frame_bytes - pending_bytes_.size());
+    bytes.remove_prefix(frame_end.size());
+    if (verify_prefix(pending_bytes_.append(frame_end)).empty()) pending_bytes_.clear();
   }
+  const std::string_view remaining = verify_prefix(pending_bytes_.empty() ? bytes : pending_bytes_.append(bytes));
   has_stopped_ = remaining.size() > kMaximumPendingBytes;
   std::string(has_stopped_ ? std::string_view() : remaining).swap(pending_bytes_);
 }
 
 bool PageStreamVerifier::has_verified_pages(const SegmentMetadata& metadata) const {
-  return std::ranges::equal(page_end_offsets_, metadata.pages, {}, {}, &PageMetadata::end_offset);
+  const auto is_plain = [](const PageMetadata& page) { return page.layout.empty(); };
+  return verified_bytes_ == metadata.pages.back().end_offset &&
+         std::ranges::equal(page_end_offsets_, metadata.pages | std::views::filter(is_plain), {}, {},
+                            &PageMetadata::end_offset);
 }
 
 }  // namespace sidedb

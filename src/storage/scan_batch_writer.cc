@@ -39,7 +39,7 @@ ScanBatchWriter::ScanBatchWriter(const ScanRequest& request, size_t expected_byt
 void ScanBatchWriter::begin_section(const Segment* segment) {
   section_segment_ = segment;
   BatchSection& section = directory_.sections.emplace_back();
-  if (segment != nullptr) section.segment_id = segment->get_id();
+  if (segment != nullptr) section.segment_id = segment->get_content_id();
   for (const ColumnId column : request_.columns) {
     const Dictionary* dictionary = segment == nullptr ? nullptr : segment->find_dictionary(column);
     section.dictionary_ids.push_back(dictionary == nullptr ? 0 : dictionary->get_id());
@@ -66,7 +66,8 @@ void ScanBatchWriter::append_pages(const Segment& segment, size_t stripe, std::s
     if (page.has_selection) section.selections += *selections[i];
   }
   for (size_t i = 0; i < request_.columns.size(); ++i) {
-    if (request_.has_known_pages({segment.get_id(), request_.columns[i]}, first_page, first_page + selections.size())) {
+    if (request_.has_known_pages({segment.get_content_id(), request_.columns[i]}, first_page,
+                                 first_page + selections.size())) {
       section.sources.push_back(ChunkSource::kKnownColumn);
     } else if (columns[i]->constant) {
       section.sources.push_back(ChunkSource::kConstant);
@@ -161,7 +162,7 @@ std::vector<uint64_t> list_obsolete_segments(const ShardView& view, const ScanRe
     if (ids.empty() || ids.back() != column.id.segment_id) ids.push_back(column.id.segment_id);
   }
   for (const RunPointer& run : view.runs) {
-    for (const SegmentPointer& segment : run->segments) std::erase(ids, segment->get_id());
+    for (const SegmentPointer& segment : run->segments) std::erase(ids, segment->get_content_id());
   }
   return ids;
 }

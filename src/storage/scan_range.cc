@@ -9,8 +9,8 @@
 namespace sidedb {
 namespace {
 
-// For at most this many matches in a stripe, their pages are read instead of the stripe.
-constexpr size_t kMaximumPageReadCount = 4;
+// A disk request costs about as much as transferring this many more bytes.
+constexpr uint64_t kRequestCostBytes = 64 << 10;
 // The matches of a page are sent as rows if at most one in this many rows matches.
 constexpr size_t kMinimumRowsPerSparseMatch = 40;
 
@@ -22,29 +22,56 @@ struct LoadedStripe {
   std::optional<StripeMatches> matches;  // nullopt if the rows were not filtered
 };
 
+// The end of the consecutive stripes of a segment, from plan.stripes[index] on, that need the same columns.
+size_t find_readahead_end(const ScanPlan& plan, size_t index) {
+  const PlannedStripe& first = plan.stripes[index];
+  size_t end_stripe = first.stripe;
+  for (const PlannedStripe& stripe : std::span(plan.stripes).subspan(index)) {
+    if (stripe.segment != first.segment || stripe.stripe != end_stripe || stripe.is_skipped != first.is_skipped) break;
+    ++end_stripe;
+  }
+  return end_stripe;
+}
+
 // Loads the columns that the filter tests, and the others if enough rows match.
-Status load_columns(const ScanRequest& request, StripeFilter& filter,
-                    std::span<const PrefetchedColumn> prefetched_columns, bool needs_keys, LoadedStripe& stripe) {
+Status load_columns(const ScanRequest& request, StripeFilter& filter, StripeReader& reader, size_t readahead_end,
+                    bool needs_keys, LoadedStripe& stripe) {
+  static const auto kKnownColumn = std::make_shared<const StripeColumn>();  // the writer does not read it
   const Segment& segment = *stripe.plan->segment;
   const size_t index = stripe.plan->stripe;
   std::vector<ColumnId> columns = request.columns;
   if (needs_keys) columns.push_back(kKeyColumn);
   stripe.columns.resize(columns.size());
-  const auto read_columns = [&](size_t begin) {
-    return segment.read_stripe_columns(index, std::span(columns).subspan(begin), prefetched_columns,
-                                       std::span(stripe.columns).subspan(begin));
+  const auto read_columns = [&](size_t begin, size_t end) {
+    return reader.read_columns(segment, index, readahead_end, std::span(columns).subspan(begin, end - begin),
+                               std::span(stripe.columns).subspan(begin, end - begin));
   };
-  if (stripe.plan->is_skipped) return read_columns(request.columns.size());
-  if (!filter.is_enabled()) return read_columns(0);
+  SIDEDB_TRY(read_columns(request.columns.size(), columns.size()));
+  if (stripe.plan->is_skipped) return Ok{};
 
-  segment.find_cached_columns(index, columns, stripe.columns);
-  if (std::ranges::any_of(filter.list_column_indexes(), [&](size_t i) { return stripe.columns[i] == nullptr; })) {
-    SIDEDB_TRY(read_columns(0));
+  const auto is_known = [&](ColumnId column) { return is_column_known(request, segment, index, column); };
+  const auto needs_transfer = [&](ColumnId column) {
+    return !is_known(column) && !find_constant(segment.get_metadata().stripes[index], column);
+  };
+  if (filter.is_enabled() && std::ranges::any_of(request.columns, needs_transfer)) {
+    for (const size_t i : filter.list_column_indexes()) SIDEDB_TRY(read_columns(i, i + 1));
+    SIDEDB_ASSIGN(stripe.matches, filter.match_rows(segment, index, stripe.columns));
   }
-  SIDEDB_ASSIGN(stripe.matches, filter.match_rows(segment, index, stripe.columns));
-  const bool has_few_matches = stripe.matches && stripe.matches->rows.size() <= kMaximumPageReadCount;
-  const bool has_keys = !needs_keys || stripe.columns.back() != nullptr;
-  return has_few_matches && has_keys ? Status(Ok{}) : read_columns(0);
+  if (stripe.matches) {
+    reader.find_columns(segment, index, columns, stripe.columns);
+    std::vector<ColumnId> missing_columns;
+    for (size_t i = 0; i < columns.size(); ++i) {
+      if (stripe.columns[i] == nullptr) missing_columns.push_back(columns[i]);
+    }
+    // Each match would cost a read of its block.
+    const uint64_t read_bytes = estimate_read_bytes(segment, index, missing_columns);
+    if (stripe.matches->rows.size() <= 1 + read_bytes / kRequestCostBytes) return Ok{};
+  } else {
+    for (size_t i = 0; i < request.columns.size(); ++i) {
+      if (is_known(columns[i])) stripe.columns[i] = kKnownColumn;
+    }
+  }
+  return read_columns(0, columns.size());
 }
 
 // Takes the matches of a page that are in selection, which is empty if all rows are. If they are few, it writes them as
@@ -58,9 +85,15 @@ Status write_matches(const LoadedStripe& stripe, size_t page, size_t page_in_str
   }
   if (rows.empty()) return Ok{};
   if (std::ranges::count(stripe.columns, nullptr) > 0) {
-    SIDEDB_ASSIGN(const PagePointer contents, segment.read_uncached_page(page));
+    PagePointer contents;
+    BlockLocation location;
     for (const uint16_t row : rows) {
-      SIDEDB_ASSIGN(std::string bytes, contents->read_row(row));
+      if (row >= location.end_row) {
+        const size_t block = segment.find_block_of_row(page, row);
+        location = segment.locate_block(block);
+        SIDEDB_ASSIGN(contents, segment.read_uncached_block(block));
+      }
+      SIDEDB_ASSIGN(std::string bytes, contents->read_row(row - location.first_row));
       writer.add_owned_row(std::move(bytes));
     }
     return Ok{};
@@ -107,9 +140,10 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
   const ScanPlan plan = plan_scan(view, request);
   std::vector<LoadedStripe> stripes(plan.stripes.size());
   StripeFilter filter(request);
+  StripeReader reader(request, prefetched_columns);
   const auto load_stripe = [&](size_t index, bool needs_keys) -> Status {
     if (std::exchange(stripes[index].plan, &plan.stripes[index]) != nullptr) return Ok{};
-    return load_columns(request, filter, prefetched_columns, needs_keys, stripes[index]);
+    return load_columns(request, filter, reader, find_readahead_end(plan, index), needs_keys, stripes[index]);
   };
   BatchSelection selections(view, plan, request.lsn);
   SIDEDB_TRY(selections.select_rows([&](size_t index) -> Result<const StripeColumn*> {

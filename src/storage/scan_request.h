@@ -24,7 +24,7 @@ struct ColumnBounds {
 };
 
 struct SegmentColumnId {
-  uint64_t segment_id = 0;  // distinct across page servers and their restarts
+  uint64_t segment_id = 0;  // Segment::get_content_id()
   ColumnId column;
 
   auto operator<=>(const SegmentColumnId&) const = default;

@@ -1,61 +1,13 @@
 #include "storage/segment.h"
 
+#include <ranges>
+
 #include "common/serialization.h"
-#include "runtime/bulk_pacing.h"
-#include "storage/chunk_checksum.h"
+#include "storage/frame.h"
 #include "storage/page.h"
+#include "storage/row_blocks.h"
 
 namespace sidedb {
-namespace {
-
-// Rereading a column costs a whole stripe however narrow the column is, so narrow columns save the most disk reads
-// per cached byte.
-constexpr uint64_t kNarrowColumnBytesPerRow = 5;
-
-// Checks what the readers rely on to stay within bounds.
-bool is_metadata_valid(const SegmentMetadata& metadata, uint64_t metadata_offset) {
-  const PageMetadata origin;
-  const PageMetadata* previous = &origin;
-  for (const PageMetadata& page : metadata.pages) {
-    if (page.end_offset <= previous->end_offset || page.end_row <= previous->end_row ||
-        page.end_row - previous->end_row > kMaximumPageRows || page.last_key < previous->last_key) {
-      return false;
-    }
-    previous = &page;
-  }
-  size_t end_page = 0;
-  for (const StripeMetadata& stripe : metadata.stripes) {
-    if (stripe.end_page <= std::exchange(end_page, stripe.end_page) || stripe.first_key.empty()) return false;
-    for (const ColumnStatistics& column : stripe.columns) {
-      if (column.size_bytes > metadata_offset) return false;
-    }
-  }
-  return end_page > 0 && end_page == metadata.pages.size() && previous->end_offset == metadata_offset;
-}
-
-std::optional<int64_t> find_constant(const StripeMetadata& stripe, ColumnId column) {
-  const ColumnStatistics* statistics = find_statistics(stripe, column);
-  if (statistics == nullptr || statistics->kind_mask != get_kind_bit(CellKind::kInteger) ||
-      statistics->minimum != statistics->maximum) {
-    return std::nullopt;
-  }
-  return static_cast<int64_t>(statistics->minimum ^ get_sort_prefix(int64_t{0}));
-}
-
-}  // namespace
-
-// The blocks that cover a range of the file.
-struct Segment::FileBytes {
-  uint64_t offset;
-  std::shared_ptr<AlignedBuffer> buffer;
-
-  FileBytes(uint64_t begin, uint64_t end)
-      : offset(round_down_to_block(begin)), buffer(std::make_shared<AlignedBuffer>(end - offset)) {}
-
-  std::string_view get_range(uint64_t begin, uint64_t end) const {
-    return buffer->get_view().substr(begin - offset, end - begin);
-  }
-};
 
 Segment::Segment(std::string path, std::unique_ptr<File> file, PageCache& cache)
     : path_(std::move(path)), file_(std::move(file)), cache_(cache), id_(cache.next_segment_id++) {}
@@ -71,7 +23,7 @@ Error Segment::make_corruption_error(std::string_view description) const {
   return {ErrorCode::kDataCorrupted, fmt::format("segment {} is corrupt: {}", path_, description), path_};
 }
 
-Result<Segment::FileBytes> Segment::read_bytes(uint64_t begin, uint64_t end) const {
+Result<FileBytes> Segment::read_bytes(uint64_t begin, uint64_t end) const {
   FileBytes bytes(begin, end);
   SIDEDB_ASSIGN(const size_t size, file_->read(bytes.offset, bytes.buffer->get_span()));
   SIDEDB_TRY(check_read_size(bytes, size, end));
@@ -101,15 +53,20 @@ Status Segment::read_metadata() {
   }
   const std::string_view footer = bytes.get_range(trailer.metadata_offset, size);
   if (compute_footer_checksum(footer) != trailer.checksum) return make_corruption_error("the footer checksum differs");
-  if (trailer.format_version != kSegmentFormatVersion) {
-    return make_error(ErrorCode::kFeatureNotSupported, "segment {} has format version {}, expected {}", path_,
-                      trailer.format_version, kSegmentFormatVersion);
+  format_version_ = trailer.format_version;
+  if (format_version_ < kOldestSegmentFormatVersion || format_version_ > kSegmentFormatVersion) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "segment {} has format version {}, and this release reads versions {} to {}", path_,
+                      format_version_, kOldestSegmentFormatVersion, kSegmentFormatVersion);
   }
   auto metadata = deserialize<SegmentMetadata>(footer.substr(0, trailer.metadata_bytes));
+  if (metadata && format_version_ == 1) derive_plain_blocks(*metadata);
   if (!metadata || !is_metadata_valid(*metadata, trailer.metadata_offset)) {
     return make_corruption_error("the page index is invalid");
   }
   metadata_ = *std::move(metadata);
+  metadata_.pages.shrink_to_fit();
+  metadata_.blocks.shrink_to_fit();
   footer_hash_ = compute_checksum(footer);
   for (StoredDictionary& stored : metadata_.dictionaries) {
     dictionaries_.push_back(Dictionary::parse_bytes(std::exchange(stored.bytes, {})));
@@ -134,16 +91,52 @@ size_t Segment::find_stripe_of_page(size_t page) const {
   return std::ranges::upper_bound(metadata_.stripes, page, {}, &StripeMetadata::end_page) - metadata_.stripes.begin();
 }
 
-std::string_view Segment::get_page_bytes(const FileBytes& bytes, size_t page) const {
-  return bytes.get_range(get_page_offset(page), get_page_offset(page + 1));
+size_t Segment::find_block(std::string_view key) const {
+  const size_t page = find_page(key);
+  if (page == metadata_.pages.size()) return metadata_.blocks.size();
+  // The page's last block needs no test, since its last key is the page's.
+  const auto blocks =
+      std::views::iota(static_cast<uint32_t>(get_first_block(page)), metadata_.pages[page].end_block - 1);
+  const auto is_before = [&](uint32_t block) { return get_block_key(metadata_, block) < key; };
+  return get_first_block(page) + (std::ranges::partition_point(blocks, is_before) - blocks.begin());
 }
 
-Result<std::shared_ptr<Page>> Segment::parse_page(const FileBytes& bytes, size_t page) const {
-  return Page::parse_bytes(*this, page, get_page_bytes(bytes, page), bytes.buffer);
+size_t Segment::find_block_of_row(size_t page, size_t row_in_page) const {
+  const auto blocks = metadata_.blocks.begin();
+  return std::ranges::upper_bound(blocks + get_first_block(page), blocks + get_first_block(page + 1), row_in_page, {},
+                                  &BlockMetadata::end_row) -
+         blocks;
 }
 
-PagePointer Segment::find_cached_page(size_t page) const {
-  return cache_.pages.find_value({id_, static_cast<uint32_t>(page)});
+BlockLocation Segment::locate_block(size_t page, size_t block) const {
+  const BlockMetadata previous = block == get_first_block(page) ? BlockMetadata() : metadata_.blocks[block - 1];
+  const uint64_t offset = metadata_.pages[page].file_offset;
+  return {page, previous.end_row, metadata_.blocks[block].end_row, offset + previous.end_offset,
+          offset + metadata_.blocks[block].end_offset};
+}
+
+BlockLocation Segment::locate_block(size_t block) const {
+  const auto page = std::ranges::upper_bound(metadata_.pages, block, {}, &PageMetadata::end_block);
+  return locate_block(page - metadata_.pages.begin(), block);
+}
+
+std::pair<uint64_t, uint64_t> Segment::locate_stripe(size_t stripe) const {
+  const size_t end_page = get_first_page(stripe + 1);
+  return {metadata_.pages[get_first_page(stripe)].file_offset,
+          locate_block(end_page - 1, get_first_block(end_page) - 1).end_offset};
+}
+
+Result<std::string_view> Segment::get_frame_payload(std::string_view frame, uint64_t file_offset) const {
+  if (const std::optional<std::string_view> payload = verify_frame(frame, file_offset)) return *payload;
+  return make_corruption_error(fmt::format("the frame at offset {} is invalid", file_offset));
+}
+
+Result<std::shared_ptr<Page>> Segment::parse_block(const FileBytes& bytes, const BlockLocation& location) const {
+  return Page::parse_block(*this, location, bytes.get_range(location.begin_offset, location.end_offset), bytes.buffer);
+}
+
+PagePointer Segment::find_cached_block(size_t block) const {
+  return cache_.pages.find_value({id_, static_cast<uint32_t>(block)});
 }
 
 void Segment::count_page_read(const FileBytes& bytes) const {
@@ -151,144 +144,96 @@ void Segment::count_page_read(const FileBytes& bytes) const {
   cache_.page_read_bytes.fetch_add(bytes.buffer->get_view().size(), std::memory_order_relaxed);
 }
 
-Result<std::shared_ptr<Page>> Segment::read_uncached_page(size_t page) const {
-  SIDEDB_ASSIGN(const FileBytes bytes, read_bytes(get_page_offset(page), get_page_offset(page + 1)));
+Result<FileBytes> Segment::read_block_bytes(uint64_t begin, uint64_t end) const {
+  SIDEDB_ASSIGN(FileBytes bytes, read_bytes(begin, end));
   count_page_read(bytes);
-  return parse_page(bytes, page);
+  return bytes;
 }
 
-// Caches a copy, because the whole blocks around a page are a quarter larger.
-Result<PagePointer> Segment::cache_page(const FileBytes& bytes, size_t page) const {
-  count_page_read(bytes);
-  const auto copy = std::make_shared<const std::string>(get_page_bytes(bytes, page));
-  SIDEDB_ASSIGN(PagePointer result, Page::parse_bytes(*this, page, *copy, copy));
+Result<std::shared_ptr<Page>> Segment::read_uncached_block(size_t block) const {
+  const BlockLocation location = locate_block(block);
+  SIDEDB_ASSIGN(const FileBytes bytes, read_block_bytes(location.begin_offset, location.end_offset));
+  return parse_block(bytes, location);
+}
+
+// Caches a copy, because bytes may be much larger than the block.
+Result<PagePointer> Segment::cache_block(const FileBytes& bytes, size_t block, const BlockLocation& location) const {
+  const auto copy = std::make_shared<const std::string>(bytes.get_range(location.begin_offset, location.end_offset));
+  SIDEDB_ASSIGN(PagePointer result, Page::parse_block(*this, location, *copy, copy));
   if (!result->has_columns() && !has_cached_index_page_.exchange(true)) {
-    cache_.track_index_segment(id_, metadata_.pages.size(), lifetime_);
+    cache_.track_index_segment(id_, metadata_.blocks.size(), lifetime_);
   }
-  cache_.pages.insert_value({id_, static_cast<uint32_t>(page)}, result, result->get_memory_bytes(),
+  cache_.pages.insert_value({id_, static_cast<uint32_t>(block)}, result, copy->size() + result->get_memory_bytes(),
                             result->has_columns() ? CachePriority::kLow : CachePriority::kHigh);
   return result;
 }
 
-Result<PagePointer> Segment::read_page(size_t page) const {
-  if (PagePointer cached = find_cached_page(page)) return cached;
-  SIDEDB_ASSIGN(const FileBytes bytes, read_bytes(get_page_offset(page), get_page_offset(page + 1)));
-  return cache_page(bytes, page);
+Result<PagePointer> Segment::read_block(size_t block) const {
+  if (PagePointer cached = find_cached_block(block)) return cached;
+  const BlockLocation location = locate_block(block);
+  SIDEDB_ASSIGN(const FileBytes bytes, read_block_bytes(location.begin_offset, location.end_offset));
+  return cache_block(bytes, block, location);
 }
 
-Task<Result<PagePointer>> Segment::fetch_page(size_t page) const {
-  const FileBytes bytes(get_page_offset(page), get_page_offset(page + 1));
+Task<Result<PagePointer>> Segment::fetch_block(size_t block) const {
+  const BlockLocation location = locate_block(block);
+  const FileBytes bytes(location.begin_offset, location.end_offset);
   SIDEDB_CO_ASSIGN(const size_t size, co_await file_->read_async(bytes.offset, bytes.buffer->get_span()));
-  SIDEDB_CO_TRY(check_read_size(bytes, size, get_page_offset(page + 1)));
-  co_return cache_page(bytes, page);
+  SIDEDB_CO_TRY(check_read_size(bytes, size, location.end_offset));
+  count_page_read(bytes);
+  co_return cache_block(bytes, block, location);
 }
 
-Result<Segment::FileBytes> Segment::read_stripe_bytes(size_t stripe) const {
-  return read_bytes(get_page_offset(get_first_page(stripe)), get_page_offset(get_first_page(stripe + 1)));
+Status Segment::add_row_blocks(const FileBytes& bytes, size_t page, ChunkAssembler& assembler) const {
+  bool is_valid = assembler.reset_page(metadata_.pages[page].layout);
+  for (size_t block = get_first_block(page); is_valid && block < get_first_block(page + 1); ++block) {
+    const BlockLocation location = locate_block(page, block);
+    SIDEDB_ASSIGN(
+        const std::string_view payload,
+        get_frame_payload(bytes.get_range(location.begin_offset, location.end_offset), location.begin_offset));
+    is_valid = assembler.add_block(RowBlockPayload::parse_bytes(payload).cells, location.end_row);
+  }
+  if (is_valid) return Ok{};
+  return make_corruption_error(fmt::format("the row blocks of page {} do not match its layout", page));
 }
 
-Result<std::vector<std::shared_ptr<Page>>> Segment::read_stripe_pages(size_t stripe) const {
-  SIDEDB_ASSIGN(const FileBytes bytes, read_stripe_bytes(stripe));
+Result<StripeColumnPointer> Segment::parse_copy(const FileBytes& bytes, size_t stripe, const ColumnCopy& copy) const {
+  const std::string_view frame = bytes.get_range(copy.file_offset, copy.file_offset + copy.size_bytes);
+  SIDEDB_ASSIGN(const std::string_view payload, get_frame_payload(frame, copy.file_offset));
+  StripeColumnPointer chunks = parse_column_copy(payload, get_first_page(stripe + 1) - get_first_page(stripe));
+  if (chunks == nullptr) return make_chunk_error(get_first_page(stripe), copy.column);
+  return chunks;
+}
+
+Result<std::vector<std::shared_ptr<Page>>> Segment::parse_stripe_pages(const FileBytes& bytes, size_t stripe) const {
+  StripeColumnPointer keys;  // null if the pages are plain
+  if (const ColumnCopy* copy = find_column_entry(metadata_.stripes[stripe].copies, kKeyColumn)) {
+    SIDEDB_ASSIGN(const FileBytes key_bytes, read_bytes(copy->file_offset, copy->file_offset + copy->size_bytes));
+    SIDEDB_ASSIGN(keys, parse_copy(key_bytes, stripe, *copy));
+  }
   std::vector<std::shared_ptr<Page>> pages;
+  ChunkAssembler assembler;
   for (size_t page = get_first_page(stripe); page < get_first_page(stripe + 1); ++page) {
-    SIDEDB_ASSIGN(pages.emplace_back(), parse_page(bytes, page));
+    if (keys == nullptr) {
+      SIDEDB_ASSIGN(pages.emplace_back(), parse_block(bytes, locate_block(page, get_first_block(page))));
+      continue;
+    }
+    SIDEDB_TRY(add_row_blocks(bytes, page, assembler));
+    const std::string_view key_chunk = keys->get_chunk(page - get_first_page(stripe));
+    SIDEDB_ASSIGN(pages.emplace_back(), Page::assemble_page(*this, page, key_chunk, assembler));
   }
   return pages;
 }
 
-struct Segment::StripePage {
-  size_t index;
-  std::string_view bytes;
-  std::vector<ChunkLocation> directory;
-};
-
-size_t Segment::count_column_bytes(std::span<const StripePage> pages, ColumnId column) {
-  size_t size_bytes = 0;
-  for (const StripePage& page : pages) {
-    if (const ChunkLocation* location = find_column_entry(page.directory, column)) size_bytes += location->size;
-  }
-  return size_bytes;
+Result<std::vector<std::shared_ptr<Page>>> Segment::read_stripe_pages(size_t stripe) const {
+  const auto [begin, end] = locate_stripe(stripe);
+  SIDEDB_ASSIGN(const FileBytes bytes, read_bytes(begin, end));
+  return parse_stripe_pages(bytes, stripe);
 }
 
-uint64_t Segment::get_narrow_column_bytes(size_t stripe) const {
-  return (get_first_row(get_first_page(stripe + 1)) - get_first_row(get_first_page(stripe))) * kNarrowColumnBytesPerRow;
-}
-
-Result<StripeColumnPointer> Segment::cache_column(size_t stripe, ColumnId column,
-                                                  std::span<const StripePage> pages) const {
-  const size_t size_bytes = count_column_bytes(pages, column);
-  auto result = std::make_shared<StripeColumn>();
-  result->bytes.reserve(size_bytes);
-  result->end_offsets.reserve(pages.size());
-  for (const StripePage& page : pages) {
-    if (const ChunkLocation* location = find_column_entry(page.directory, column)) {
-      const std::string_view chunk = page.bytes.substr(location->offset, location->size);
-      if (!is_chunk_intact(chunk, page.index, column)) return make_chunk_error(page.index, column);
-      result->bytes += chunk;
-    }
-    result->end_offsets.push_back(result->bytes.size());
-  }
-  cache_.stripe_columns.insert_column(
-      {id_, static_cast<uint32_t>(stripe), column.value}, result,
-      size_bytes <= get_narrow_column_bytes(stripe) ? CachePriority::kHigh : CachePriority::kLow, lifetime_);
-  return StripeColumnPointer(std::move(result));
-}
-
-// Fills the null entries of output from the disk.
-Status Segment::extract_columns(size_t stripe, std::span<const ColumnId> columns,
-                                std::span<const PrefetchedColumn> prefetched_columns,
-                                std::span<StripeColumnPointer> output) const {
-  SIDEDB_ASSIGN(const FileBytes bytes, read_stripe_bytes(stripe));
-  cache_.scan_read_bytes.fetch_add(bytes.buffer->get_view().size(), std::memory_order_relaxed);
-  std::vector<StripePage> pages;
-  for (size_t index = get_first_page(stripe); index < get_first_page(stripe + 1); ++index) {
-    StripePage& page = pages.emplace_back(index, get_page_bytes(bytes, index));
-    SIDEDB_ASSIGN(page.directory, parse_page_directory(*this, index, page.bytes));
-  }
-  for (size_t i = 0; i < columns.size(); ++i) {
-    if (output[i] != nullptr) continue;
-    SIDEDB_ASSIGN(output[i], cache_column(stripe, columns[i], pages));
-  }
-  const auto prefetch_column = [&](ColumnId column, bool is_in_use) -> Status {
-    if (!is_in_use && count_column_bytes(pages, column) > get_narrow_column_bytes(stripe)) return Ok{};
-    if (!has_cached_columns(stripe, {&column, 1})) SIDEDB_TRY(cache_column(stripe, column, pages));
-    return Ok{};
-  };
-  for (const auto [column, is_in_use] : prefetched_columns) SIDEDB_TRY(prefetch_column(column, is_in_use));
-  // A later flush or load may overlap the stripe, and scans then need its keys.
-  return prefetch_column(kKeyColumn, /*is_in_use=*/false);
-}
-
-Status Segment::read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
-                                    std::span<const PrefetchedColumn> prefetched_columns,
-                                    std::span<StripeColumnPointer> output) const {
-  if (find_cached_columns(stripe, columns, output)) return Ok{};
-  std::unique_lock lock(cache_.get_stripe_mutex(id_, stripe), std::defer_lock);
-  {
-    const BulkThreadWait wait;  // the holder may be paused
-    lock.lock();
-  }
-  if (find_cached_columns(stripe, columns, output)) return Ok{};
-  return extract_columns(stripe, columns, prefetched_columns, output);
-}
-
-bool Segment::find_cached_columns(size_t stripe, std::span<const ColumnId> columns,
-                                  std::span<StripeColumnPointer> output) const {
-  if (cache_.stripe_columns.find_columns(id_, stripe, columns, output)) return true;
-  for (size_t i = 0; i < columns.size(); ++i) {
-    if (output[i] != nullptr) continue;
-    if (const std::optional<int64_t> constant = find_constant(metadata_.stripes[stripe], columns[i])) {
-      output[i] = std::make_shared<StripeColumn>(StripeColumn{.constant = constant});
-    }
-  }
-  return std::ranges::count(output, nullptr) == 0;
-}
-
-bool Segment::has_cached_columns(size_t stripe, std::span<const ColumnId> columns) const {
-  return std::ranges::all_of(columns, [&](ColumnId column) {
-    return cache_.stripe_columns.contains_column({id_, static_cast<uint32_t>(stripe), column.value}) ||
-           find_constant(metadata_.stripes[stripe], column);
-  });
+void Segment::cache_column(size_t stripe, ColumnId column, StripeColumnPointer chunks, CachePriority priority) const {
+  cache_.stripe_columns.insert_column({id_, static_cast<uint32_t>(stripe), column.value}, std::move(chunks), priority,
+                                      lifetime_);
 }
 
 Result<ColumnChunk> Segment::parse_chunk(const StripeColumn& chunks, ColumnId column, size_t page,
@@ -307,35 +252,7 @@ StripeColumnPointer Segment::find_cached_selections(size_t stripe) const {
 }
 
 void Segment::cache_selections(size_t stripe, StripeColumnPointer selections) const {
-  cache_.stripe_columns.insert_column({id_, static_cast<uint32_t>(stripe), kSelectionColumn.value},
-                                      std::move(selections), CachePriority::kHigh, lifetime_);
-}
-
-Status Segment::verify_contents(const ProgressCallback& on_progress) const {
-  SIDEDB_ASSIGN(const FileBytes footer, read_bytes(metadata_.pages.back().end_offset, summary_.size_bytes));
-  if (compute_checksum(footer.get_range(metadata_.pages.back().end_offset, summary_.size_bytes)) != footer_hash_) {
-    return make_corruption_error("the footer changed after the file was opened");
-  }
-  std::string previous_key;
-  KeyBuffer buffer;
-  size_t page = 0;
-  for (size_t stripe = 0; stripe < metadata_.stripes.size(); ++stripe) {
-    if (on_progress) SIDEDB_TRY(on_progress());
-    SIDEDB_ASSIGN(const auto pages, read_stripe_pages(stripe));
-    bool is_valid = pages[0]->get_keys().get_key(0, buffer) == metadata_.stripes[stripe].first_key;
-    for (const auto& contents : pages) {
-      for (size_t row = 0; row < contents->get_keys().get_row_count(); ++row) {
-        const std::string_view key = contents->get_keys().get_key(row, buffer);
-        is_valid &= previous_key <= key;
-        previous_key = key;
-      }
-      if (!is_valid || previous_key != metadata_.pages[page].last_key) {
-        return make_corruption_error(fmt::format("the keys of page {} do not match the page index", page));
-      }
-      ++page;
-    }
-  }
-  return Ok{};
+  cache_column(stripe, kSelectionColumn, std::move(selections), CachePriority::kHigh);
 }
 
 }  // namespace sidedb

@@ -15,25 +15,44 @@
 
 namespace sidedb {
 
+class ChunkAssembler;
 class ColumnChunk;
 class Segment;
 using SegmentPointer = std::shared_ptr<const Segment>;
 using PagePointer = std::shared_ptr<const Page>;
-// Returns a page of a segment, by its index.
+// Returns a block of a segment, which is a row block or a plain page, by its index.
 using PageLoader = absl::FunctionRef<Result<PagePointer>(const Segment&, size_t)>;
 
-// Long operations call it after about every 256 KiB of input, and stop with its error. It may block, to pace them.
+// Long operations call it after at most about 1 MiB of input, and stop with its error. It may block, to pace them.
 using ProgressCallback = std::function<Status()>;
 
 // The row selections of a stripe are cached as this column.
 constexpr ColumnId kSelectionColumn = ColumnId::get_maximum();
 
-// A column that a disk read caches for other scans.
-struct PrefetchedColumn {
-  ColumnId column;
-  bool is_in_use = false;  // by a running scan; otherwise it is cached only where it is narrow
+// Where a row block or a plain page is.
+struct BlockLocation {
+  size_t page = 0;
+  size_t first_row = 0;  // in the page
+  size_t end_row = 0;
+  uint64_t begin_offset = 0;  // in the file
+  uint64_t end_offset = 0;
+};
 
-  bool operator==(const PrefetchedColumn&) const = default;
+// The disk blocks that cover a range of a file.
+struct FileBytes {
+  uint64_t offset = 0;
+  std::shared_ptr<AlignedBuffer> buffer;
+
+  FileBytes() = default;
+  FileBytes(uint64_t begin, uint64_t end)
+      : offset(round_down_to_block(begin)), buffer(std::make_shared<AlignedBuffer>(end - offset)) {}
+
+  bool contains_range(uint64_t begin, uint64_t end) const {
+    return buffer != nullptr && begin >= offset && end <= offset + buffer->get_view().size();
+  }
+  std::string_view get_range(uint64_t begin, uint64_t end) const {
+    return buffer->get_view().substr(begin - offset, end - begin);
+  }
 };
 
 // Thread-safe. It keeps the file open and its footer in memory, so it stays readable after the file is removed.
@@ -45,6 +64,7 @@ class Segment {
 
   const std::string& get_path() const { return path_; }
   const SegmentSummary& get_summary() const { return summary_; }
+  uint32_t get_format_version() const { return format_version_; }
   // For copying the segment. Reads must be aligned for direct I/O.
   File& get_file() const { return *file_; }
 
@@ -55,35 +75,52 @@ class Segment {
 
   // Distinct among all segments that have used its PageCache.
   uint64_t get_id() const { return id_; }
+  // Equal for the copies of a file on all servers, and distinct otherwise. For format 1 it is get_id().
+  uint64_t get_content_id() const { return format_version_ == 1 ? id_ : footer_hash_; }
   const SegmentMetadata& get_metadata() const { return metadata_; }
+  PageCache& get_cache() const { return cache_; }
   // Null if the column has none.
   const Dictionary* find_dictionary(ColumnId column) const;
+
   // The first page whose last key is at least key, or the page count.
   size_t find_page(std::string_view key) const;
   size_t find_stripe_of_page(size_t page) const;
   size_t get_first_page(size_t stripe) const { return stripe == 0 ? 0 : metadata_.stripes[stripe - 1].end_page; }
+  // The stored size of the preceding pages with their column copies, which is not a position in the file.
   uint64_t get_page_offset(size_t page) const { return page == 0 ? 0 : metadata_.pages[page - 1].end_offset; }
   uint64_t get_first_row(size_t page) const { return page == 0 ? 0 : metadata_.pages[page - 1].end_row; }
   uint32_t get_page_row_count(size_t page) const { return metadata_.pages[page].end_row - get_first_row(page); }
 
-  // Uses PageCache::pages. A page must not be used after its segment is destroyed.
-  Result<PagePointer> read_page(size_t page) const;
-  // The two halves of read_page() for an event loop. find_cached_page() returns null if the page is not cached.
-  PagePointer find_cached_page(size_t page) const;
-  Task<Result<PagePointer>> fetch_page(size_t page) const;
+  // The first block whose last key is at least key, or the block count.
+  size_t find_block(std::string_view key) const;
+  size_t find_block_of_row(size_t page, size_t row_in_page) const;
+  size_t get_first_block(size_t page) const { return page == 0 ? 0 : metadata_.pages[page - 1].end_block; }
+  BlockLocation locate_block(size_t block) const;
+  // The file offsets of the begin and the end of the stripe's blocks.
+  std::pair<uint64_t, uint64_t> locate_stripe(size_t stripe) const;
+
+  // Uses PageCache::pages. A Page must not be used after its segment is destroyed.
+  Result<PagePointer> read_block(size_t block) const;
+  // The two halves of read_block() for an event loop. find_cached_block() returns null if the block is not cached.
+  PagePointer find_cached_block(size_t block) const;
+  Task<Result<PagePointer>> fetch_block(size_t block) const;
   // These two bypass the cache.
-  Result<std::shared_ptr<Page>> read_uncached_page(size_t page) const;
+  Result<std::shared_ptr<Page>> read_uncached_block(size_t block) const;
   Result<std::vector<std::shared_ptr<Page>>> read_stripe_pages(size_t stripe) const;
-  // Fills the null elements of output, which is parallel to columns. It uses PageCache::stripe_columns, and reads the
-  // disk at most once; concurrent calls share that read. That read also caches prefetched_columns, and the keys where
-  // they are narrow. A column that the stripe's statistics show to be constant needs neither the cache nor the disk.
-  Status read_stripe_columns(size_t stripe, std::span<const ColumnId> columns,
-                             std::span<const PrefetchedColumn> prefetched_columns,
-                             std::span<StripeColumnPointer> output) const;
-  // As read_stripe_columns(), from the cache only. Returns true if no null element is left.
-  bool find_cached_columns(size_t stripe, std::span<const ColumnId> columns,
-                           std::span<StripeColumnPointer> output) const;
-  bool has_cached_columns(size_t stripe, std::span<const ColumnId> columns) const;
+
+  // These are the steps of the reads above, for readers that choose their own ranges of the file. read_block_bytes() is
+  // read_bytes() that counts as a page read in the metrics. bytes must contain the blocks or the copy in question.
+  Result<FileBytes> read_bytes(uint64_t begin, uint64_t end) const;
+  Result<FileBytes> read_block_bytes(uint64_t begin, uint64_t end) const;
+  Result<std::shared_ptr<Page>> parse_block(const FileBytes& bytes, const BlockLocation& location) const;
+  Result<PagePointer> cache_block(const FileBytes& bytes, size_t block, const BlockLocation& location) const;
+  // Resets assembler to the page, which must not be plain, and adds its row blocks.
+  Status add_row_blocks(const FileBytes& bytes, size_t page, ChunkAssembler& assembler) const;
+  Result<StripeColumnPointer> parse_copy(const FileBytes& bytes, size_t stripe, const ColumnCopy& copy) const;
+  Result<std::string_view> get_frame_payload(std::string_view frame, uint64_t file_offset) const;
+
+  // Adds a column to PageCache::stripe_columns. See stripe_reader.h for the reads of scans.
+  void cache_column(size_t stripe, ColumnId column, StripeColumnPointer chunks, CachePriority priority) const;
   // The result points into chunks, which belongs to the page's stripe.
   Result<ColumnChunk> parse_chunk(const StripeColumn& chunks, ColumnId column, size_t page,
                                   size_t page_in_stripe) const;
@@ -97,24 +134,14 @@ class Segment {
   }
 
  private:
-  struct FileBytes;
-  struct StripePage;
-
   Segment(std::string path, std::unique_ptr<File> file, PageCache& cache);
   Status read_metadata();
-  Result<FileBytes> read_bytes(uint64_t begin, uint64_t end) const;
   Status check_read_size(const FileBytes& bytes, size_t size, uint64_t end) const;
-  Result<PagePointer> cache_page(const FileBytes& bytes, size_t page) const;
   void count_page_read(const FileBytes& bytes) const;
-  Result<FileBytes> read_stripe_bytes(size_t stripe) const;
-  std::string_view get_page_bytes(const FileBytes& bytes, size_t page) const;
-  Result<std::shared_ptr<Page>> parse_page(const FileBytes& bytes, size_t page) const;
-  static size_t count_column_bytes(std::span<const StripePage> pages, ColumnId column);
-  uint64_t get_narrow_column_bytes(size_t stripe) const;
-  Result<StripeColumnPointer> cache_column(size_t stripe, ColumnId column, std::span<const StripePage> pages) const;
-  Status extract_columns(size_t stripe, std::span<const ColumnId> columns,
-                         std::span<const PrefetchedColumn> prefetched_columns,
-                         std::span<StripeColumnPointer> output) const;
+  BlockLocation locate_block(size_t page, size_t block) const;
+  Result<std::vector<std::shared_ptr<Page>>> parse_stripe_pages(const FileBytes& bytes, size_t stripe) const;
+  Status verify_stripe(size_t stripe, std::string& previous_key) const;
+  Status verify_copies(const ProgressCallback& on_progress) const;
 
   std::string path_;
   std::unique_ptr<File> file_;
@@ -122,6 +149,7 @@ class Segment {
   uint64_t id_;
   ColumnCache::SegmentLifetime lifetime_ = std::make_shared<bool>();
   mutable std::atomic<bool> has_cached_index_page_ = false;
+  uint32_t format_version_ = 0;
   uint64_t footer_hash_ = 0;
   SegmentSummary summary_;
   SegmentMetadata metadata_;

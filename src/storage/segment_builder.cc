@@ -3,6 +3,7 @@
 #include "common/serialization.h"
 #include "storage/key_order.h"
 #include "storage/page_encoder.h"
+#include "storage/row_blocks.h"
 
 namespace sidedb {
 namespace {
@@ -10,9 +11,13 @@ namespace {
 // The first rows of a segment are buffered up to these limits, as the sample from which encodings are chosen.
 constexpr size_t kSampleRawBytes = 2 << 20;
 constexpr size_t kSampleRows = 8192;
-// With pages of the default size, a stripe is one read of about 256 KiB.
-constexpr uint64_t kStripeBytes = 240 << 10;
-constexpr uint64_t kMaximumStripeRows = 16'384;
+// A stripe ends at one of these limits. Plain pages are read a stripe at a time, even for one column.
+constexpr uint64_t kStripeBytes = 1 << 20;
+constexpr uint64_t kPlainStripeBytes = 240 << 10;
+constexpr uint64_t kMaximumStripeRows = 8192;
+constexpr uint64_t kMaximumStripePages = 64;
+// Column copies are written at this size. It bounds the builder's memory, and the size of a scan's reads.
+constexpr uint64_t kPendingCopyBytes = 4 << 20;
 // Bounds the memory of the key filter's builder.
 constexpr uint64_t kMaximumSegmentRows = 4 << 20;
 // Bounds the decoded size of a page.
@@ -28,13 +33,16 @@ class SegmentBuilder::SegmentWriter {
       : sink_(sink),
         options_(options),
         encoder_(coded_columns, suggested_symbols),
-        page_raw_bytes_(options.target_page_bytes * 2) {
+        block_encoder_(options.block_bytes),
+        copy_writer_(options.copies) {
     metadata_.minimum_stamp = {Lsn::get_maximum(), Lsn::get_maximum()};
     metadata_.minimum_visibility = Lsn::get_maximum();
   }
 
   PageEncoder& get_encoder() { return encoder_; }
-  bool is_full() const { return size_bytes_ >= options_.target_segment_bytes || row_count_ >= kMaximumSegmentRows; }
+  bool is_full() const {
+    return get_stored_bytes() >= options_.target_segment_bytes || row_count_ >= kMaximumSegmentRows;
+  }
 
   Status add_version(std::string_view key, VersionHeader header, bool is_new_key, bool is_index_entry) {
     const size_t buffered_rows = encoder_.get_keys().size();
@@ -60,7 +68,8 @@ class SegmentBuilder::SegmentWriter {
 
   Status finish_file() {
     SIDEDB_TRY(write_buffered_rows());
-    if (is_stripe_open_) end_stripe();
+    SIDEDB_TRY(end_stripe());
+    SIDEDB_TRY(write_copies());
     metadata_.dictionaries = encoder_.serialize_dictionaries();
     if (key_filter_) metadata_.key_filter = key_filter_->build_filter();
 
@@ -79,17 +88,31 @@ class SegmentBuilder::SegmentWriter {
   }
 
  private:
+  uint64_t get_stored_bytes() const { return size_bytes_ + copy_writer_.get_pending_bytes(); }
+
+  // A plain page is unaligned, so one of at most a block's size takes a read of two.
+  uint64_t get_target_page_bytes() const {
+    if (encoder_.has_columns()) return options_.target_page_bytes;
+    return std::min(options_.target_page_bytes, options_.block_bytes - options_.block_bytes / 8);
+  }
+
   Status write_buffered_rows() {
     encoder_.prepare_columns();
+    const uint64_t target_bytes = get_target_page_bytes();
+    const bool has_row_blocks = encoder_.has_columns() && !options_.has_only_plain_pages;
+    if (metadata_.pages.empty() || has_row_blocks != has_row_blocks_) {
+      SIDEDB_TRY(end_stripe());
+      has_row_blocks_ = has_row_blocks;
+      page_raw_bytes_ = encoder_.has_columns() ? 2 * target_bytes : target_bytes;
+    }
     const size_t row_count = encoder_.get_keys().size();
     for (size_t begin = 0, end = 0; begin < row_count; begin = end) {
       const auto get_raw_bytes = [&] { return encoder_.get_raw_bytes(end) - encoder_.get_raw_bytes(begin); };
       while (end < row_count && end - begin < kMaximumPageRows && get_raw_bytes() < page_raw_bytes_) ++end;
       SIDEDB_TRY(write_page(begin, end));
       // The next page is sized by this page's compression ratio.
-      page_raw_bytes_ =
-          std::clamp<uint64_t>(get_raw_bytes() * options_.target_page_bytes / page_bytes_.size(),
-                               options_.target_page_bytes, options_.target_page_bytes * kMaximumCompressionRatio);
+      page_raw_bytes_ = std::clamp<uint64_t>(get_raw_bytes() * target_bytes / encoder_.get_chunk_bytes().size(),
+                                             target_bytes, target_bytes * kMaximumCompressionRatio);
     }
     encoder_.clear_rows();
     return Ok{};
@@ -103,6 +126,7 @@ class SegmentBuilder::SegmentWriter {
       metadata_.stripes.push_back({.first_key = std::string(keys.front())});
       stripe_offset_ = size_bytes_;
       stripe_first_row_ = first_row;
+      stripe_first_page_ = metadata_.pages.size();
     }
     StripeMetadata& stripe = metadata_.stripes.back();
     if (continues_key || (metadata_.key_count != row_count_ && std::ranges::adjacent_find(keys) != keys.end())) {
@@ -113,21 +137,58 @@ class SegmentBuilder::SegmentWriter {
       stripe.maximum_visibility = std::max(stripe.maximum_visibility, header.stamp.visibility);
     }
 
-    encoder_.encode_page(begin, end, metadata_.pages.size(), page_bytes_);
-    SIDEDB_TRY(write_bytes(page_bytes_));
-    const uint64_t end_row = first_row + keys.size();
-    metadata_.pages.push_back({size_bytes_, end_row, std::string(keys.back())});
-    if (size_bytes_ - stripe_offset_ >= std::min<uint64_t>(kStripeBytes, options_.target_page_bytes * 64) ||
-        end_row - stripe_first_row_ >= kMaximumStripeRows) {
-      end_stripe();
-    }
-    return Ok{};
+    encoder_.encode_page(begin, end, metadata_.pages.size());
+    PageMetadata page{
+        .end_row = first_row + keys.size(), .last_key = std::string(keys.back()), .file_offset = size_bytes_};
+    SIDEDB_TRY(has_row_blocks_ ? write_row_blocks(begin, end, page) : write_plain_page(begin, end));
+    page.end_offset = get_stored_bytes();
+    page.end_block = metadata_.blocks.size();
+    metadata_.pages.push_back(std::move(page));
+    const bool is_stripe_full = size_bytes_ - stripe_offset_ >= (has_row_blocks_ ? kStripeBytes : kPlainStripeBytes) ||
+                                first_row + keys.size() - stripe_first_row_ + kMaximumPageRows > kMaximumStripeRows ||
+                                metadata_.pages.size() - stripe_first_page_ >= kMaximumStripePages;
+    return is_stripe_full ? end_stripe() : Ok{};
   }
 
-  void end_stripe() {
+  Status write_plain_page(size_t begin, size_t end) {
+    page_bytes_.clear();
+    append_page_directory(encoder_.get_chunks(), metadata_.pages.size(), page_bytes_);
+    page_bytes_ += encoder_.get_chunk_bytes();
+    append_block(metadata_, page_bytes_.size(), end - begin, encoder_.get_keys()[end - 1]);
+    metadata_.data_checksum = compute_checksum(page_bytes_, metadata_.data_checksum);
+    return write_bytes(page_bytes_);
+  }
+
+  Status write_row_blocks(size_t begin, size_t end, PageMetadata& page) {
+    const auto keys = encoder_.get_keys().subspan(begin, end - begin);
+    Status status = Ok{};
+    const auto write_block = [&](std::string_view frame, size_t end_row) {
+      if (status) status = write_frame(frame);
+      append_block(metadata_, size_bytes_ - page.file_offset, end_row, keys[end_row - 1]);
+    };
+    page.layout =
+        block_encoder_.encode_blocks(keys, encoder_.get_headers().subspan(begin, end - begin), encoder_.get_chunks(),
+                                     encoder_.get_chunk_bytes(), page.file_offset, write_block);
+    copy_writer_.add_page(encoder_.get_chunks(), encoder_.get_chunk_bytes());
+    return status;
+  }
+
+  Status end_stripe() {
+    if (!std::exchange(is_stripe_open_, false)) return Ok{};
     metadata_.stripes.back().end_page = metadata_.pages.size();
     metadata_.stripes.back().columns = encoder_.take_statistics();
-    is_stripe_open_ = false;
+    if (has_row_blocks_) copy_writer_.end_stripe(metadata_);
+    return copy_writer_.get_pending_bytes() >= kPendingCopyBytes ? write_copies() : Ok{};
+  }
+
+  Status write_copies() {
+    return copy_writer_.write_frames(size_bytes_, metadata_,
+                                     [&](std::string_view frame) { return write_frame(frame); });
+  }
+
+  Status write_frame(std::string_view frame) {
+    metadata_.data_checksum = compute_checksum(frame.substr(frame.size() - sizeof(uint64_t)), metadata_.data_checksum);
+    return write_bytes(frame);
   }
 
   Status write_bytes(std::string_view bytes) {
@@ -146,20 +207,24 @@ class SegmentBuilder::SegmentWriter {
   SegmentSink& sink_;
   SegmentOptions options_;
   PageEncoder encoder_;
+  RowBlockEncoder block_encoder_;
+  ColumnCopyWriter copy_writer_;
   std::optional<KeyFilterBuilder> key_filter_{std::in_place};
   SegmentMetadata metadata_;
   AlignedBuffer part_{kSegmentPartBytes};
   std::string page_bytes_;
-  uint64_t page_raw_bytes_;  // a page ends at this unencoded size
+  uint64_t page_raw_bytes_ = 0;  // a page ends at this unencoded size
   uint64_t size_bytes_ = 0;
   uint64_t row_count_ = 0;
   bool is_stripe_open_ = false;
+  bool has_row_blocks_ = false;  // of the open stripe
   uint64_t stripe_offset_ = 0;
   uint64_t stripe_first_row_ = 0;
+  size_t stripe_first_page_ = 0;
 };
 
 SegmentBuilder::SegmentBuilder(SegmentSink& sink, const SegmentOptions& options) : sink_(sink), options_(options) {
-  SIDEDB_CHECK(options.target_page_bytes > 0 && options.target_segment_bytes > 0);
+  SIDEDB_CHECK(options.target_page_bytes > 0 && options.block_bytes > 0 && options.target_segment_bytes > 0);
 }
 
 SegmentBuilder::~SegmentBuilder() = default;

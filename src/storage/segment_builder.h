@@ -8,6 +8,7 @@
 #include "common/result.h"
 #include "common/row.h"
 #include "common/version.h"
+#include "storage/column_copies.h"
 #include "storage/decoded_page.h"
 #include "storage/shared_symbols.h"
 
@@ -34,14 +35,22 @@ class SegmentSink {
   virtual Status finish_segment(const SegmentSummary& summary) = 0;
 };
 
+// The reasons for the defaults are in journal/row-blocks.md.
 struct SegmentOptions {
   // A segment ends at the first new key after this size.
   uint64_t target_segment_bytes = uint64_t{64} << 20;
-  uint32_t target_page_bytes = 16 << 10;  // see journal/page-format.md
+  uint32_t target_page_bytes = 128 << 10;
+  // The alignment of row blocks, and about the size of a plain page of rows without cells.
+  uint32_t block_bytes = 4096;
+  ColumnCopyPolicy copies;
+  // Writes plain pages also for rows with cells, as format 1 did with a target_page_bytes of 16 KiB. That takes a fifth
+  // less space, and is off because a row miss then reads a page and a scan reads all columns. It suits a table that is
+  // rarely read. See journal/row-blocks.md.
+  bool has_only_plain_pages = false;
 };
 
 // Writes one run: zero or more segments with disjoint key ranges. Not thread-safe, but it may move between threads.
-// It holds a few MiB, the largest row, and 8 bytes per key of the current segment. After an error it is unusable.
+// It holds about 10 MiB, the largest row, and 8 bytes per key of the current segment. After an error it is unusable.
 class SegmentBuilder {
  public:
   // sink must outlive the builder.

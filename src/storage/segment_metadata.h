@@ -1,6 +1,9 @@
 // The footer of a segment file. Stored: see common/serialization.h before changing it.
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,7 +14,8 @@
 
 namespace sidedb {
 
-constexpr uint32_t kSegmentFormatVersion = 1;
+constexpr uint32_t kSegmentFormatVersion = 2;
+constexpr uint32_t kOldestSegmentFormatVersion = 1;
 constexpr uint32_t kSegmentMagic = 0x47455353;  // "SSEG"
 constexpr uint32_t kMaximumPageRows = 1024;
 // The chunk of a page that holds its keys, version kinds and stamps.
@@ -55,19 +59,39 @@ struct ColumnStatistics {
   uint64_t maximum = 0;
 };
 
+// A page is either cut into row blocks, or plain. A plain page is stored whole, and counts as its own only block.
 struct PageMetadata {
-  uint64_t end_offset = 0;  // a page starts at the end of the previous one
+  uint64_t end_offset = 0;  // the stored bytes up to and including this page, with their column copies
   uint64_t end_row = 0;     // the number of rows up to and including this page
   std::string last_key;
+  // Format 1 does not store the other fields. Segment derives them.
+  uint64_t file_offset = 0;  // of its first block; the blocks of a stripe are adjacent
+  uint32_t end_block = 0;
+  std::string layout;  // see row_blocks.h; empty if the page is plain
 };
 
-// Consecutive pages: the unit of a scan's disk reads, caching and skipping.
+// The unit of row and range reads.
+struct BlockMetadata {
+  uint32_t end_offset = 0;      // from the page's file_offset
+  uint32_t end_row = 0;         // from the page's first row
+  uint32_t key_end_offset = 0;  // of its last key in SegmentMetadata::block_keys
+};
+
+// The frame that holds the chunks of one column of one stripe.
+struct ColumnCopy {
+  ColumnId column;
+  uint32_t size_bytes = 0;
+  uint64_t file_offset = 0;
+};
+
+// Consecutive pages: the unit of a scan's caching and skipping.
 struct StripeMetadata {
   uint32_t end_page = 0;
   std::string first_key;
   bool has_only_live_rows = true;  // no tombstone, and no version that follows another of its key
   Lsn maximum_visibility;
   std::vector<ColumnStatistics> columns;  // ascending; without the columns that are absent from all rows
+  std::vector<ColumnCopy> copies;         // ascending, starting with kKeyColumn; empty if its pages are plain
 };
 
 struct StoredDictionary {
@@ -86,6 +110,10 @@ struct SegmentMetadata {
   VersionStamp maximum_stamp;
   Lsn minimum_visibility;
   Lsn maximum_visibility;
+  // Format 1 does not store the other fields.
+  std::vector<BlockMetadata> blocks;
+  std::string block_keys;
+  uint64_t data_checksum = 0;  // depends on every byte before the footer
 };
 
 inline KeyRange get_key_range(const SegmentMetadata& metadata) {
@@ -105,5 +133,33 @@ inline const ColumnStatistics* find_statistics(const StripeMetadata& stripe, Col
   if (index < stripe.columns.size() && stripe.columns[index].column == column) return &stripe.columns[index];
   return find_column_entry(stripe.columns, column);
 }
+
+// If there is a result, it is the cell of every row of the stripe.
+inline std::optional<int64_t> find_constant(const StripeMetadata& stripe, ColumnId column) {
+  const ColumnStatistics* statistics = find_statistics(stripe, column);
+  if (statistics == nullptr || statistics->kind_mask != get_kind_bit(CellKind::kInteger) ||
+      statistics->minimum != statistics->maximum) {
+    return std::nullopt;
+  }
+  return static_cast<int64_t>(statistics->minimum ^ get_sort_prefix(int64_t{0}));
+}
+
+// The last key of a block.
+inline std::string_view get_block_key(const SegmentMetadata& metadata, size_t block) {
+  const char* const keys = metadata.block_keys.data();
+  return {keys + (block == 0 ? 0 : metadata.blocks[block - 1].key_end_offset),
+          keys + metadata.blocks[block].key_end_offset};
+}
+
+// end_offset and end_row are relative to the block's page.
+inline void append_block(SegmentMetadata& metadata, uint32_t end_offset, uint32_t end_row, std::string_view last_key) {
+  metadata.block_keys += last_key;
+  metadata.blocks.push_back({end_offset, end_row, static_cast<uint32_t>(metadata.block_keys.size())});
+}
+
+// Fills the fields that format 1 does not store.
+void derive_plain_blocks(SegmentMetadata& metadata);
+// Checks what the readers rely on to stay within bounds.
+bool is_metadata_valid(const SegmentMetadata& metadata, uint64_t metadata_offset);
 
 }  // namespace sidedb

@@ -1,6 +1,7 @@
 #include "storage/segment_salvage.h"
 
 #include "storage/page.h"
+#include "storage/readahead_page_loader.h"
 
 namespace sidedb {
 
@@ -22,25 +23,28 @@ KeyRanges subtract_ranges(const KeyRange& range, KeyRanges excluded_ranges) {
   return parts;
 }
 
-KeyRange get_page_key_range(const Segment& segment, size_t page) {
+KeyRange get_block_key_range(const Segment& segment, size_t block) {
   const SegmentMetadata& metadata = segment.get_metadata();
-  const size_t stripe = segment.find_stripe_of_page(page);
-  std::string end = make_next_key(metadata.pages[page].last_key);
-  if (page == segment.get_first_page(stripe)) return {metadata.stripes[stripe].first_key, std::move(end)};
-  // The versions of the previous page's last key may continue in this page.
-  const std::string& previous_key = metadata.pages[page - 1].last_key;
+  const size_t stripe = segment.find_stripe_of_page(segment.locate_block(block).page);
+  std::string end = make_next_key(get_block_key(metadata, block));
+  if (block == segment.get_first_block(segment.get_first_page(stripe))) {
+    return {metadata.stripes[stripe].first_key, std::move(end)};
+  }
+  // The versions of the previous block's last key may continue in this block.
+  const std::string previous_key(get_block_key(metadata, block - 1));
   return {metadata.stripes[stripe].has_only_live_rows ? make_next_key(previous_key) : previous_key, std::move(end)};
 }
 
 KeyRanges find_corrupt_ranges(const Segment& segment, const KeyRange& range) {
   KeyRanges corrupt_ranges;
-  for (size_t page = 0; page < segment.get_metadata().pages.size(); ++page) {
-    KeyRange page_range = intersect_ranges(get_page_key_range(segment, page), range);
-    if (page_range.is_empty() || segment.read_uncached_page(page)) continue;
-    if (!corrupt_ranges.empty() && page_range.begin <= corrupt_ranges.back().end) {
-      corrupt_ranges.back().end = std::move(page_range.end);
+  const ReadaheadPageLoader load_block;
+  for (size_t block = 0; block < segment.get_metadata().blocks.size(); ++block) {
+    KeyRange block_range = intersect_ranges(get_block_key_range(segment, block), range);
+    if (block_range.is_empty() || load_block(segment, block)) continue;
+    if (!corrupt_ranges.empty() && block_range.begin <= corrupt_ranges.back().end) {
+      corrupt_ranges.back().end = std::move(block_range.end);
     } else {
-      corrupt_ranges.push_back(std::move(page_range));
+      corrupt_ranges.push_back(std::move(block_range));
     }
   }
   return corrupt_ranges;
@@ -48,9 +52,11 @@ KeyRanges find_corrupt_ranges(const Segment& segment, const KeyRange& range) {
 
 Status copy_versions(const Segment& segment, const KeyRanges& ranges, SegmentBuilder& output) {
   KeyBuffer buffer;
-  for (size_t page_index = 0; page_index < segment.get_metadata().pages.size(); ++page_index) {
-    if (!overlaps_any_range(get_page_key_range(segment, page_index), ranges)) continue;
-    SIDEDB_ASSIGN(const std::shared_ptr<Page> page, segment.read_uncached_page(page_index));
+  const ReadaheadPageLoader load_block;
+  for (size_t block = 0; block < segment.get_metadata().blocks.size(); ++block) {
+    if (!overlaps_any_range(get_block_key_range(segment, block), ranges)) continue;
+    SIDEDB_ASSIGN(const PagePointer contents, load_block(segment, block));
+    const auto page = std::make_shared<Page>(*contents);
     SIDEDB_TRY(page->decode_columns({}));
     const KeyChunk& keys = page->get_keys();
     for (size_t row = 0; row < keys.get_row_count(); ++row) {

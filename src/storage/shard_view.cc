@@ -2,7 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "storage/ascending_page_loader.h"
+#include "storage/readahead_page_loader.h"
 #include "storage/version_cursor.h"
 
 namespace sidedb {
@@ -71,10 +71,10 @@ class KeyLookup {
     return Ok{};
   }
 
-  // The stamps of a key descend, so its first visible version is the segment's best. They may span several pages.
+  // The stamps of a key descend, so its first visible version is the segment's best. They may span several blocks.
   Status search_segment(const SortedRun& run, const Segment& segment) {
     KeyBuffer buffer;
-    for (size_t index = segment.find_page(key_); index < segment.get_metadata().pages.size(); ++index) {
+    for (size_t index = segment.find_block(key_); index < segment.get_metadata().blocks.size(); ++index) {
       SIDEDB_ASSIGN(PagePointer page, load_page_(segment, index));
       const KeyChunk& keys = page->get_keys();
       for (size_t row = keys.find_row(key_); row < keys.get_row_count(); ++row) {
@@ -235,13 +235,13 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
 }
 
 Result<PagePointer> read_uncached_page(const Segment& segment, size_t index) {
-  SIDEDB_ASSIGN(PagePointer page, segment.read_uncached_page(index));
+  SIDEDB_ASSIGN(PagePointer page, segment.read_uncached_block(index));
   return page;
 }
 
 Result<std::optional<KeyedVersion>> find_first_common_key(const ShardView& view, const RunPointer& load,
                                                           const KeyRange& range, Lsn lsn) {
-  const AscendingPageLoader load_page;
+  const ReadaheadPageLoader load_page;
   // A load of new keys mostly lies outside the keys of the view, where it need not be read.
   const std::optional<KeyRange> occupied_range = find_occupied_range(view, intersect_ranges(range, view.range));
   if (!occupied_range) return std::nullopt;

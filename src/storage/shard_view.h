@@ -12,6 +12,7 @@
 #include "storage/memtable.h"
 #include "storage/scan_request.h"
 #include "storage/segment.h"
+#include "storage/stripe_reader.h"
 
 namespace sidedb {
 
@@ -30,6 +31,11 @@ struct SortedRun {
   RunKind kind = RunKind::kVersions;
 
   bool is_deferred() const { return kind != RunKind::kVersions && load_stamp; }
+  // Whether a segment has an older format, which a merge would replace.
+  bool has_outdated_segment() const {
+    return std::ranges::any_of(
+        segments, [](const SegmentPointer& segment) { return segment->get_format_version() < kSegmentFormatVersion; });
+  }
   // False if the run has no version in range.
   bool overlaps_range(const KeyRange& range) const {
     return kind == RunKind::kDeleteAll || !find_segments(range).empty();
@@ -63,7 +69,7 @@ struct ShardView {
 // ---- Foreground ----
 
 // The default PageLoader, which blocks. See page_fetcher.h for the other.
-inline Result<PagePointer> read_segment_page(const Segment& segment, size_t page) { return segment.read_page(page); }
+inline Result<PagePointer> read_segment_page(const Segment& segment, size_t block) { return segment.read_block(block); }
 
 Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn,
                             PageLoader load_page = read_segment_page);

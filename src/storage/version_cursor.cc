@@ -37,6 +37,9 @@ class VersionCursor::Source {
 
 namespace {
 
+// Merging this many pages takes a few milliseconds.
+constexpr size_t kPagesPerProgressCall = 2;
+
 class MemtableSource : public VersionCursor::Source {
  public:
   MemtableSource(const Memtable& memtable, const CursorOptions& options) : Source(options), memtable_(memtable) {
@@ -85,12 +88,12 @@ class RunSource : public VersionCursor::Source {
     const SegmentMetadata& metadata = segment_->get_metadata();
     const std::string& first_key = is_forward() ? metadata.stripes.front().first_key : metadata.pages.back().last_key;
     if (range.contains(first_key)) {
-      page_index_ = is_forward() ? 0 : metadata.pages.size() - 1;
+      page_index_ = is_forward() ? 0 : get_page_count() - 1;
       set_key(first_key);
       return Ok{};
     }
     const std::string& bound = is_forward() ? range.begin : range.end;
-    page_index_ = segment_->find_page(bound);
+    page_index_ = reads_blocks() ? segment_->find_block(bound) : segment_->find_page(bound);
     SIDEDB_TRY(load_page());
     row_ = page_->get_keys().find_row(bound);
     if (!is_forward()) return move_to_next_row();
@@ -109,15 +112,20 @@ class RunSource : public VersionCursor::Source {
   }
 
  private:
+  // If true, each block counts as a page here.
+  bool reads_blocks() const { return get_options().access == PageAccess::kCached; }
+  size_t get_page_count() const {
+    return reads_blocks() ? segment_->get_metadata().blocks.size() : segment_->get_metadata().pages.size();
+  }
+
   Status move_to_next_row() {
     if (row_ != (is_forward() ? page_->get_keys().get_row_count() - 1 : 0)) {
       row_ += is_forward() ? 1 : -1;
     } else {
       passed_pages_.push_back(std::exchange(page_, nullptr));
-      const std::vector<PageMetadata>& pages = segment_->get_metadata().pages;
-      if (page_index_ == (is_forward() ? pages.size() - 1 : 0)) return enter_next_segment();
+      if (page_index_ == (is_forward() ? get_page_count() - 1 : 0)) return enter_next_segment();
       if (!is_forward()) {
-        set_key(pages[--page_index_].last_key);
+        set_key(get_block_key(segment_->get_metadata(), --page_index_));
         return Ok{};
       }
       ++page_index_;
@@ -129,13 +137,17 @@ class RunSource : public VersionCursor::Source {
 
   // Loads page page_index_ and moves to its first row in the cursor's direction.
   Status load_page() {
-    row_ = is_forward() ? 0 : segment_->get_page_row_count(page_index_) - 1;
-    if (get_options().access == PageAccess::kCached) {
+    row_ = 0;
+    if (reads_blocks()) {
       SIDEDB_ASSIGN(page_, get_options().load_page(*segment_, page_index_));
+      if (!is_forward()) row_ = page_->get_keys().get_row_count() - 1;
       return Ok{};
     }
-    if (page_index_ - stripe_first_page_ >= stripe_pages_.size()) {
-      if (get_options().on_stripe_read) SIDEDB_TRY(get_options().on_stripe_read());
+    const bool needs_read = page_index_ - stripe_first_page_ >= stripe_pages_.size();
+    if (get_options().on_stripe_read && (needs_read || page_index_ % kPagesPerProgressCall == 0)) {
+      SIDEDB_TRY(get_options().on_stripe_read());
+    }
+    if (needs_read) {
       const size_t stripe = segment_->find_stripe_of_page(page_index_);
       stripe_first_page_ = segment_->get_first_page(stripe);
       SIDEDB_ASSIGN(stripe_pages_, segment_->read_stripe_pages(stripe));

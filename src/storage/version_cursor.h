@@ -21,7 +21,7 @@ struct VersionReference {
 };
 
 enum class PageAccess : uint8_t {
-  kCached,    // single pages through the cache
+  kCached,    // single blocks through CursorOptions::load_page
   kStreamed,  // whole stripes, bypassing the cache; forward only
   kDecoded,   // as kStreamed, and Page::get_decoded_page() is available
 };

@@ -1,6 +1,7 @@
 // Malformed segments and scan batches whose checksums are valid, as a faulty builder would produce them.
 #include "fuzz/mutator.h"
 #include "storage/chunk_checksum.h"
+#include "storage/frame.h"
 #include "storage/page.h"
 #include "storage/scan_batch.h"
 #include "storage/scan_batch_format.h"
@@ -16,6 +17,8 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
  protected:
   StorageFuzzTest() {
     options.target_page_bytes = 512 << mutator.draw_integer(4);
+    options.block_bytes = 256 << mutator.draw_integer(3);
+    options.copies.maximum_bytes_per_row = mutator.draw_integer(2) * 1000;
     const bool has_text_keys = mutator.draw_integer(2) == 0;
     const bool has_history = mutator.draw_integer(2) == 0;
     for (uint64_t i = 0; i < kKeyCount; ++i) {
@@ -28,6 +31,12 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
     }
     file = build_segments(versions).files.at(0);
     intact_segment = *open_segment(file);
+    SegmentOptions plain_options = options;
+    plain_options.has_only_plain_pages = true;
+    std::swap(options, plain_options);
+    plain_file = build_segments(versions).files.at(0);
+    plain_segment = *open_segment(plain_file);
+    options = plain_options;
   }
 
   void mutate_chunk(std::string& bytes, size_t offset, size_t size, uint64_t page, ColumnId column) {
@@ -38,12 +47,39 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
                 compute_chunk_checksum({payload.data(), payload.size()}, page, column));
   }
 
-  std::string mutate_page() {
-    const size_t page = mutator.draw_integer(intact_segment->get_metadata().pages.size());
-    const size_t offset = intact_segment->get_page_offset(page);
-    const std::string page_bytes = file.substr(offset, intact_segment->get_page_offset(page + 1) - offset);
-    std::vector<ChunkLocation> chunks = *parse_page_directory(*intact_segment, page, page_bytes);
+  // Changes a row block or a column copy.
+  std::string mutate_frame() {
+    const SegmentMetadata& metadata = intact_segment->get_metadata();
+    const BlockLocation block = intact_segment->locate_block(mutator.draw_integer(metadata.blocks.size()));
+    const size_t stripe = intact_segment->find_stripe_of_page(block.page);
     std::string bytes = file;
+    size_t offset = block.begin_offset;
+    if (mutator.draw_integer(3) != 0) {
+      mutator.overwrite_bytes(
+          std::span(bytes).subspan(offset + kFrameHeaderBytes, block.end_offset - offset - kFrameOverheadBytes));
+    } else {
+      const ColumnCopy copy = mutator.draw_element(metadata.stripes[stripe].copies);
+      offset = copy.file_offset;
+      const FileBytes frame = *intact_segment->read_bytes(offset, offset + copy.size_bytes);
+      const StripeColumnPointer chunks = *intact_segment->parse_copy(frame, stripe, copy);
+      const std::string_view chunk = chunks->get_chunk(block.page - intact_segment->get_first_page(stripe));
+      mutate_chunk(bytes, offset + kFrameHeaderBytes + (chunk.data() - chunks->bytes.data()), chunk.size(), block.page,
+                   copy.column);
+      if (mutator.draw_integer(8) == 0) {
+        mutator.overwrite_bytes(std::span(bytes).subspan(offset + kFrameHeaderBytes + chunks->bytes.size(),
+                                                         chunks->end_offsets.size() * sizeof(uint32_t)));
+      }
+    }
+    seal_frame(&bytes[offset], read_frame_size(std::string_view(bytes).substr(offset)), offset);
+    return bytes;
+  }
+
+  std::string mutate_plain_page() {
+    const size_t page = mutator.draw_integer(plain_segment->get_metadata().pages.size());
+    const size_t offset = plain_segment->get_page_offset(page);
+    const std::string page_bytes = plain_file.substr(offset, plain_segment->get_page_offset(page + 1) - offset);
+    std::vector<ChunkLocation> chunks = *parse_page_directory(*plain_segment, page, page_bytes);
+    std::string bytes = plain_file;
     if (mutator.draw_integer(8) == 0) {
       mutator.mutate_value(chunks);
       std::string directory;
@@ -55,11 +91,17 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
     return bytes;
   }
 
-  std::string mutate_footer() {
-    auto trailer = load_fixed<SegmentTrailer>(&file[file.size() - sizeof(SegmentTrailer)]);
-    auto metadata = *deserialize<SegmentMetadata>(file.substr(trailer.metadata_offset, trailer.metadata_bytes));
-    mutator.mutate_value(metadata);
-    std::string bytes = file.substr(0, trailer.metadata_offset) + serialize(metadata);
+  std::string mutate_footer(const std::string& intact_file, uint32_t format_version) {
+    auto trailer = load_fixed<SegmentTrailer>(&intact_file[intact_file.size() - sizeof(SegmentTrailer)]);
+    trailer.format_version = format_version;
+    auto metadata = *deserialize<SegmentMetadata>(intact_file.substr(trailer.metadata_offset, trailer.metadata_bytes));
+    if (std::string& layout = metadata.pages[mutator.draw_integer(metadata.pages.size())].layout;
+        !layout.empty() && mutator.draw_integer(2) == 0) {
+      mutator.overwrite_bytes(layout);
+    } else {
+      mutator.mutate_value(metadata);
+    }
+    std::string bytes = intact_file.substr(0, trailer.metadata_offset) + serialize(metadata);
     const size_t metadata_offset = trailer.metadata_offset;
     trailer.metadata_bytes = bytes.size() - metadata_offset;
     if (mutator.draw_integer(16) == 0) mutator.mutate_value(trailer);
@@ -69,6 +111,20 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
     trailer.checksum = compute_footer_checksum(std::string_view(bytes).substr(metadata_offset));
     store_fixed(trailer_bytes, trailer);
     return bytes;
+  }
+
+  std::string mutate_segment() {
+    switch (mutator.draw_integer(6)) {
+      case 0:
+        return mutate_plain_page();
+      case 1:
+        return mutate_footer(plain_file, kOldestSegmentFormatVersion);
+      case 2:
+      case 3:
+        return mutate_footer(file, kSegmentFormatVersion);
+      default:
+        return mutate_frame();
+    }
   }
 
   std::string mutate_batch(const std::string& batch) {
@@ -122,6 +178,8 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
   std::vector<KeyedVersion> versions;
   std::string file;
   SegmentPointer intact_segment;
+  std::string plain_file;
+  SegmentPointer plain_segment;
 };
 
 // A page server verifies each segment that it receives before it reads from it.
@@ -129,7 +187,7 @@ TEST_P(StorageFuzzTest, VerifiedSegmentIsSafeToRead) {
   const RunPointer other_run = build_load(1, 2 * kKeyCount, 9, 6);
   size_t verified_count = 0;
   for (size_t i = 0; i < kInputCount; ++i, disk.restore_image({})) {
-    const Result<SegmentPointer> segment = open_segment(i % 2 == 0 ? mutate_page() : mutate_footer());
+    const Result<SegmentPointer> segment = open_segment(mutate_segment());
     if (!segment || !(*segment)->verify_contents()) continue;
     ++verified_count;
     ShardView view{{}, {}, {std::make_shared<SortedRun>(std::vector{*segment})}};

@@ -9,11 +9,11 @@ namespace sidedb {
 namespace {
 
 void append_pages(const StoredReplica& replica, const Segment& segment, std::vector<StoredPage>& pages) {
-  for (size_t page = 0; page < segment.get_metadata().pages.size(); ++page) {
-    const KeyRange range = get_page_key_range(segment, page);
+  for (size_t block = 0; block < segment.get_metadata().blocks.size(); ++block) {
+    const KeyRange range = get_block_key_range(segment, block);
     if (!range.overlaps(replica.range)) continue;
-    const uint64_t begin = segment.get_page_offset(page);
-    const uint64_t end = segment.get_page_offset(page + 1);
+    const uint64_t begin = segment.locate_block(block).begin_offset;
+    const uint64_t end = segment.locate_block(block).end_offset;
     const uint64_t offset = std::midpoint(begin, end);
     pages.push_back({replica.metadata.map, replica.metadata.shard, range, segment.get_path(), offset,
                      begin <= round_down_to_block(offset) && round_down_to_block(offset) + kBlockSize <= end});

@@ -23,8 +23,8 @@ class PageServerCorruptionTest : public PageServerRecoveryTest {
     return *Segment::open_file(*file_system, path, cache_);
   }
 
-  void corrupt_page(const NodeName& server, const std::string& path, size_t page) {
-    get_machine(server).get_disk().corrupt_byte(path, open_segment(server, path)->get_page_offset(page));
+  void corrupt_page(const NodeName& server, const std::string& path, size_t block) {
+    get_machine(server).get_disk().corrupt_byte(path, open_segment(server, path)->locate_block(block).begin_offset);
   }
 
   void block_peer_links() {

@@ -3,7 +3,9 @@
 
 #include "storage/column_encoder.h"
 #include "storage/key_chunk.h"
+#include "storage/page_stream_verifier.h"
 #include "storage/scan_batch.h"
+#include "storage/segment_salvage.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace sidedb {
@@ -13,6 +15,8 @@ class CorruptionTest : public StorageTest {
  public:
   CorruptionTest() {
     options.target_page_bytes = 1024;
+    options.block_bytes = 512;
+    options.copies.maximum_bytes_per_row = 0;  // a scan of the text column reads the row blocks
     for (uint64_t i = 0; i < 450; ++i) {
       const std::string text = make_address(i);
       rows.push_back(make_row({Cell::make_integer(i * i), Cell::make_bytes(text),
@@ -37,6 +41,14 @@ class CorruptionTest : public StorageTest {
     ASSERT_TRUE(scanned.has_error(ErrorCode::kDataCorrupted) || *scanned == rows);
   }
 
+  static bool verify_stream(std::string_view bytes, size_t part_bytes, const Segment& segment) {
+    PageStreamVerifier verifier;
+    for (size_t offset = 0; offset < bytes.size(); offset += part_bytes) {
+      verifier.append_bytes(bytes.substr(offset, part_bytes));
+    }
+    return verifier.has_verified_pages(segment.get_metadata());
+  }
+
   std::vector<std::string> rows;
   std::vector<KeyedVersion> versions;
   std::string file;
@@ -44,14 +56,61 @@ class CorruptionTest : public StorageTest {
 };
 
 TEST_F(CorruptionTest, DetectsAFlippedBitInEveryByte) {
+  const uint64_t data_bytes = (*open_segment(file))->get_metadata().pages.back().end_offset;
   for (size_t offset = 0; offset < file.size() && !HasFailure(); ++offset) {
     SCOPED_TRACE(offset);
     std::string damaged = file;
     damaged[offset] ^= static_cast<char>(1 << offset % 8);
     const Result<SegmentPointer> segment = open_segment(damaged);
+    if (offset < data_bytes) {
+      ASSERT_FALSE(verify_stream(damaged, 1000, **segment));
+    }
     if (!segment.has_error(ErrorCode::kDataCorrupted)) check_damaged_segment(*segment);
     disk.restore_image({});
   }
+}
+
+TEST_F(CorruptionTest, StreamVerifierAcceptsAnIntactFileInPartsOfAnySize) {
+  for (const bool has_only_plain_pages : {false, true}) {
+    options.has_only_plain_pages = has_only_plain_pages;
+    file = build_segments(versions).files.at(0);
+    const SegmentPointer segment = *open_segment(file);
+    for (const size_t part_bytes : {1, 7, 512, 1000, 1 << 20}) EXPECT_TRUE(verify_stream(file, part_bytes, *segment));
+  }
+}
+
+TEST_F(CorruptionTest, DamagedColumnCopiesLoseNoRow) {
+  const SegmentPointer segment = *open_segment(file);
+  for (const ColumnCopy& copy : segment->get_metadata().stripes.at(0).copies) {
+    disk.corrupt_byte(segment->get_path(), copy.file_offset + copy.size_bytes / 2);
+  }
+  check_damaged_segment(segment);
+  EXPECT_THAT(find_corrupt_ranges(*segment, {}), testing::IsEmpty());
+  MemorySink sink;
+  SegmentBuilder builder(sink);
+  ASSERT_TRUE(copy_versions(*segment, {KeyRange()}, builder) && builder.finish());
+  EXPECT_EQ(*scan_all_rows({{}, {}, {open_run(sink)}}, request), rows);
+}
+
+TEST_F(CorruptionTest, UnreadableSectorLosesOnlyItsRowBlock) {
+  options = {};
+  for (uint64_t i = 1000; i < 3000; ++i) {
+    versions.push_back(make_row_version(i, make_stamp(1), make_row({Cell::make_bytes(make_address(i))})));
+  }
+  const SegmentPointer segment = *open_segment(build_segments(versions).files.at(0));
+  const size_t block = segment->find_block_of_row(1, 0) + 1;
+  ASSERT_EQ(segment->locate_block(block).begin_offset % kBlockSize, 0);
+  ASSERT_EQ(segment->locate_block(block).end_offset % kBlockSize, 0);
+  disk.make_unreadable(segment->get_path(), segment->locate_block(block).begin_offset);
+  EXPECT_THAT(find_corrupt_ranges(*segment, {}), testing::ElementsAre(get_block_key_range(*segment, block)));
+}
+
+TEST_F(CorruptionTest, DetectsAnIntactRowBlockAtTheWrongOffset) {
+  const SegmentPointer segment = *open_segment(file);
+  const BlockLocation location = segment->locate_block(0);
+  const std::string_view frame = std::string_view(file).substr(0, location.end_offset);
+  EXPECT_TRUE(segment->get_frame_payload(frame, 0));
+  EXPECT_TRUE(segment->get_frame_payload(frame, options.block_bytes).has_error(ErrorCode::kDataCorrupted));
 }
 
 TEST_F(CorruptionTest, VerificationRereadsTheFooter) {
@@ -91,7 +150,8 @@ TEST_F(CorruptionTest, RefusesANewerFormatVersion) {
   store_fixed(position, trailer);
   trailer.checksum = compute_footer_checksum(std::string_view(file).substr(trailer.metadata_offset));
   store_fixed(position, trailer);
-  EXPECT_TRUE(open_segment(file).has_error(ErrorCode::kFeatureNotSupported));
+  ASSERT_TRUE(open_segment(file).has_error(ErrorCode::kFeatureNotSupported));
+  EXPECT_THAT(open_segment(file).get_error().message, testing::HasSubstr("has format version 3"));
 }
 
 TEST_F(CorruptionTest, DetectsDamageAnywhereInAScanBatch) {

@@ -23,6 +23,9 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
   StorageModelTest() : random_(GetParam()), key_shape_(static_cast<KeyShape>(GetParam() % 5)) {
     key_count_ = std::array{12, 300, 4000}[GetParam() / 4 % 3];
     options.target_page_bytes = std::array{64, 200, 1024, 32 << 10}[draw_below(4)];
+    options.block_bytes = std::array{64, 256, 4096}[draw_below(3)];
+    options.copies = {draw_below(4) != 0, std::array{0u, 30u, 1000u}[draw_below(3)]};
+    options.has_only_plain_pages = draw_below(5) == 0;
     options.target_segment_bytes = std::array{8 << 10, 64 << 10, 1 << 20}[draw_below(3)];
     cache = std::make_unique<PageCache>(draw_below(2) == 0 ? 256 << 10 : 16 << 20);
     start_memtable(shards_.emplace_back());

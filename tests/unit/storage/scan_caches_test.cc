@@ -91,9 +91,9 @@ TEST_F(ScanCachesTest, PagesOfACutStripeAreCachedUntilTheirSegmentIsReplaced) {
   ASSERT_TRUE(scan_all_rows(view, request, &chunk_cache));
   EXPECT_LT(measure_first_batch(view, request, chunk_cache), uncached_bytes / 8);
   const uint64_t size_bytes = chunk_cache.get_size_bytes();
-  view.runs = {build_load(0, 20'000, 1, 10)};
+  view.runs = {build_load(0, 20'000, 1, 11)};
   ASSERT_TRUE(scan_all_rows(view, request, &chunk_cache));
-  EXPECT_EQ(chunk_cache.get_size_bytes(), size_bytes);
+  EXPECT_LT(chunk_cache.get_size_bytes(), size_bytes * 11 / 10);
 }
 
 TEST_F(ScanCachesTest, IndexPagesOfARemovedSegmentGiveUpTheirRoom) {

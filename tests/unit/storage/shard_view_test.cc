@@ -67,7 +67,8 @@ TEST_F(ShardViewTest, SkippedStripesStillHideOlderVersions) {
   EXPECT_EQ(*scan_all_rows(view, request), std::vector(500, make_row({Cell::make_integer(10)})));
 }
 
-TEST_F(ShardViewTest, WideScansEvictNeitherPagesNorNarrowColumns) {
+TEST_F(ShardViewTest, WideScansOfPlainPagesEvictNeitherPagesNorNarrowColumns) {
+  options = {.target_page_bytes = 16 << 10, .has_only_plain_pages = true};
   cache = std::make_unique<PageCache>(1 << 20);
   const ShardView view{{}, {}, {build_load(0, 100'000, 1, 10)}};
   ASSERT_TRUE(read_row(view, make_integer_key(5), kLatest));
@@ -162,7 +163,8 @@ TEST_F(ShardViewTest, CachedRangeIsTheEndOfThePreviousPassAndNeedsNoDiskRead) {
   EXPECT_EQ(cache->scan_read_bytes, 0);
 }
 
-TEST_F(ShardViewTest, ConcurrentScansReadEachStripeOnceAndPrefetchNarrowColumns) {
+TEST_F(ShardViewTest, ConcurrentScansOfPlainPagesReadEachStripeOnceAndPrefetchNarrowColumns) {
+  options = {.target_page_bytes = 16 << 10, .has_only_plain_pages = true};
   // The merge makes column 2 narrow but not constant.
   const ShardView loads{{}, {}, {build_load(0, 100'000, 2, 10), build_load(1, 100'000, 2, 20)}};
   const ShardView view{{}, {}, {merge_view(loads, {}, {})}};

@@ -43,7 +43,7 @@ class SharedSymbolsTest : public StorageTest {
   // Adds a run of every step-th key, built from coded strings or with symbols of its own.
   void add_run(uint64_t step, const TextGenerator& make_text, bool is_coded, CodedColumns suggested_symbols = {}) {
     MemorySink sink;
-    SegmentBuilder builder(sink, {.target_segment_bytes = 128 << 10});
+    SegmentBuilder builder(sink, {.target_segment_bytes = 128 << 10, .copies = {.maximum_bytes_per_row = 0}});
     builder.suggest_symbols(std::move(suggested_symbols));
     if (is_coded) builder.set_coded_columns(coded_columns);
     for (uint64_t key = 0; key < kRowCount; key += step) {

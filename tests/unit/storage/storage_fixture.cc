@@ -62,7 +62,7 @@ std::string make_address(uint64_t seed) {
 
 Result<std::optional<RowVersion>> read_cached_row(const ShardView& view, std::string_view key, Lsn lsn) {
   Result<RowVersion> version = read_row(view, key, lsn, [](const Segment& segment, size_t page) -> Result<PagePointer> {
-    if (PagePointer cached = segment.find_cached_page(page)) return cached;
+    if (PagePointer cached = segment.find_cached_block(page)) return cached;
     return Error{ErrorCode::kUnavailable};
   });
   if (version.has_error(ErrorCode::kUnavailable)) return std::nullopt;
