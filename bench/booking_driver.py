@@ -72,8 +72,17 @@ def split_cores(primary_core_count: int) -> tuple[list[int], list[int]]:
     return cores[:primary_core_count], cores[primary_core_count:]
 
 
-def build_pgbench_command(url: str, table_rows: int, *options: str) -> list[str]:
-    scripts = [f"--file={WORKLOAD_DIRECTORY}/{name}.pgbench@{weight}" for name, weight in SCRIPT_WEIGHTS.items()]
+def write_interactive_scripts(directory: Path) -> None:
+    """Copies the pgbench scripts without their pipelines, so that each statement is a round trip."""
+    for name in SCRIPT_WEIGHTS:
+        lines = (WORKLOAD_DIRECTORY / f"{name}.pgbench").read_text().splitlines(keepends=True)
+        (directory / f"{name}.pgbench").write_text("".join(line for line in lines if not line.endswith("pipeline\n")))
+
+
+def build_pgbench_command(
+    url: str, table_rows: int, *options: str, script_directory: Path = WORKLOAD_DIRECTORY
+) -> list[str]:
+    scripts = [f"--file={script_directory}/{name}.pgbench@{weight}" for name, weight in SCRIPT_WEIGHTS.items()]
     return [
         "pgbench",
         "--no-vacuum",
@@ -100,6 +109,7 @@ def measure_bookings(
     client_count: int,
     rate: int | None = None,
     read_counters: Callable[[int], Counter[str]] = lambda _: Counter(),
+    script_directory: Path = WORKLOAD_DIRECTORY,
 ) -> Measurement:
     """Runs closed-loop if rate is None. read_counters takes pgbench's process id. A failed transaction is an error."""
     thread_count = min(client_count, max(2, len(os.sched_getaffinity(0)) // 2))
@@ -107,7 +117,7 @@ def measure_bookings(
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         options = [f"--client={client_count}", f"--jobs={thread_count}", f"--time={UNMEASURED_SECONDS + seconds + 1}"]
         options += ["--log", f"--log-prefix={directory}/latency", *([f"--rate={rate}"] if rate else [])]
-        command = build_pgbench_command(url, table_rows, *options)
+        command = build_pgbench_command(url, table_rows, *options, script_directory=script_directory)
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as pgbench:
             time.sleep(UNMEASURED_SECONDS)
             start_time, start_counters = time.time(), read_counters(pgbench.pid)

@@ -6,6 +6,7 @@ transaction of each role; the share of transactions that read from a page server
 
 import argparse
 import contextlib
+import functools
 import os
 import subprocess
 import time
@@ -36,7 +37,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--warmup-seconds", type=int, default=70, help="closed-loop, before the measurements")
     parser.add_argument("--seconds", type=int, default=10, help="of each measurement")
     parser.add_argument("--clients", type=driver.parse_integers, default="256,512", help="of the closed-loop runs")
-    parser.add_argument("--rates", type=driver.parse_integers, default="100000,80000,60000,30000", help="per second")
+    parser.add_argument("--rates", type=driver.parse_integers, default="120000,100000,80000,30000", help="per second")
+    parser.add_argument(
+        "--interactive-rates",
+        type=driver.parse_integers,
+        default="60000,45000,30000",
+        help="per second, with one statement per round trip",
+    )
     parser.add_argument("--rate-clients", type=int, default=512, help="of the runs at a fixed rate")
     return parser.parse_args()
 
@@ -115,12 +122,24 @@ def run_measurements(cluster: LocalCluster, nodes: list[dict[str, Any]], argumen
     )
     warmup_options = [f"--client={arguments.rate_clients}", f"--jobs={max(2, len(os.sched_getaffinity(0)) // 2)}"]
     driver.run_program(*driver.build_pgbench_command(url, table_rows, *warmup_options, f"-T{arguments.warmup_seconds}"))
-    runs = [(count, None) for count in arguments.clients] + [(arguments.rate_clients, rate) for rate in arguments.rates]
-    for client_count, rate in runs:
+
+    def measure_run(label: str, client_count: int, rate: int | None, script_directory: Path) -> None:
+        count_events = functools.partial(read_counters, cluster, nodes)
         measurement = driver.measure_bookings(
-            url, table_rows, arguments.seconds, client_count, rate, lambda pid: read_counters(cluster, nodes, pid)
+            url, table_rows, arguments.seconds, client_count, rate, count_events, script_directory
         )
-        print(f"{f'rate {rate}' if rate else f'{client_count} clients'}: {format_measurement(measurement)}", flush=True)
+        load = f"rate {rate}" if rate else f"{client_count} clients"
+        print(f"{label}, {load}: {format_measurement(measurement)}", flush=True)
+
+    driver.write_interactive_scripts(cluster.directory)
+    for label, rates, script_directory in [
+        ("pipelined", arguments.rates, driver.WORKLOAD_DIRECTORY),
+        ("interactive", arguments.interactive_rates, cluster.directory),
+    ]:
+        for client_count in arguments.clients:
+            measure_run(label, client_count, None, script_directory)
+        for rate in rates:
+            measure_run(label, arguments.rate_clients, rate, script_directory)
     print(driver.check_container_invariant(status["scan_url"]))
 
 
