@@ -15,6 +15,9 @@ namespace {
 
 // While callbacks keep posting others, descriptors are polled this often.
 constexpr Duration kPollInterval = 100us;
+// The same on a loop with time slices, whose long work runs in background callbacks. A transaction is a chain of about
+// ten callbacks, and on a busy loop each link would otherwise wait for a poll's new requests.
+constexpr Duration kTimeSlicedPollInterval = 500us;
 // On a saturated loop, a background callback starts this often.
 constexpr Duration kBackgroundInterval = 1ms;
 constexpr Duration kLongWorkCpuTime = 1ms;
@@ -55,7 +58,6 @@ void EpollEventLoop::run_until_handover() {
     if (polls) {
       poll_descriptors();
       now = read_system_clock();
-      next_poll_time = now + kPollInterval;
     }
     take_remote_callbacks();
     if (!background_callbacks_.empty() && (ready_callbacks_.empty() || now >= background_deadline_)) {
@@ -68,6 +70,7 @@ void EpollEventLoop::run_until_handover() {
     // After the callbacks, so that a response that has arrived cancels its timeout.
     if (polls) run_expired_timers(now);
     if (!ready_callbacks_.empty()) now = read_system_clock();
+    if (polls) next_poll_time = now + (monitor_ != nullptr ? kTimeSlicedPollInterval : kPollInterval);
   }
 }
 
