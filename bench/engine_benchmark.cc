@@ -53,7 +53,8 @@ class DelayLog final : public LogWriter {
   Lsn get_end_lsn() const override { return Lsn(end_offset_); }
   LsnWatermark& get_commit_watermark() override { return commit_watermark_; }
   bool has_lease() const override { return true; }
-  Lsn request_confirmation(Lsn /*awaited_lsn*/) override { return {}; }
+  Lsn get_next_round() const override { return Lsn(1); }
+  Lsn request_confirmation(Lsn /*round*/, Lsn /*awaited_lsn*/) override { return {}; }
   LsnWatermark& get_confirmation_watermark() override { return get_commit_watermark(); }
   void set_truncation_lsn(Lsn) override {}
 

@@ -31,15 +31,16 @@ AppendBuffer::Appended AppendBuffer::append_record(std::string_view record) {
   }
   entries_.back().boundary_lsn = appended.lsn;
   is_last_entry_open_ = fragments.empty();
+  ++record_count_;
   end_lsn_.store(appended.lsn, std::memory_order_release);
   return appended;
 }
 
-std::vector<LogEntry> AppendBuffer::take_entries() {
+AppendBuffer::Batch AppendBuffer::take_entries() {
   const std::scoped_lock lock(mutex_);
   is_last_entry_open_ = false;
   is_consumer_idle_ = entries_.empty();
-  return std::exchange(entries_, {});
+  return {std::exchange(entries_, {}), std::exchange(record_count_, 0)};
 }
 
 }  // namespace sidedb

@@ -39,7 +39,10 @@ class ElectedLogWriter : public LogWriter {
   Lsn get_end_lsn() const override { return proposer_->get_end_lsn(); }
   LsnWatermark& get_commit_watermark() override { return proposer_->get_commit_watermark(); }
   bool has_lease() const override { return proposer_->has_lease(); }
-  Lsn request_confirmation(Lsn awaited_lsn) override { return proposer_->request_confirmation(awaited_lsn); }
+  Lsn get_next_round() const override { return proposer_->get_next_round(); }
+  Lsn request_confirmation(Lsn round, Lsn awaited_lsn) override {
+    return proposer_->request_confirmation(round, awaited_lsn);
+  }
   LsnWatermark& get_confirmation_watermark() override { return proposer_->get_confirmation_watermark(); }
   void set_truncation_lsn(Lsn lsn) override { proposer_->set_truncation_lsn(lsn); }
 

@@ -29,9 +29,11 @@ class LogWriter {
   // True if no other primary can have committed anything yet. Check it after reading and before replying.
   virtual bool has_lease() const = 0;
 
-  // Proves the same without a clock, which a frozen virtual machine may stop. Call it after reading, and reply once the
-  // commit watermark has reached awaited_lsn and the confirmation watermark the returned round number.
-  virtual Lsn request_confirmation(Lsn awaited_lsn) = 0;
+  // These prove the same without a clock, which a frozen virtual machine may stop. Call get_next_round() when a read
+  // begins, and request_confirmation() with its result after reading. Reply once the commit watermark has reached
+  // awaited_lsn and the confirmation watermark the round number that request_confirmation() returns.
+  virtual Lsn get_next_round() const = 0;
+  virtual Lsn request_confirmation(Lsn round, Lsn awaited_lsn) = 0;
   virtual LsnWatermark& get_confirmation_watermark() = 0;
 
   // Allows log nodes to drop records up to lsn.

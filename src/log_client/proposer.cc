@@ -6,13 +6,19 @@ namespace sidedb {
 namespace {
 
 // Per follower. Records that arrive while every follower has this many requests pending form the next entry together.
-constexpr size_t kMaximumPendingRequests = 8;
+constexpr size_t kMaximumPendingRequests = 16;
 // While earlier entries await their commit, new ones are sent at most this often. A request costs the primary and a log
 // node about 100 us of CPU whatever its size, and each commit wakes every SQL loop.
 constexpr Duration kMinimumSendInterval = 600us;
-// On a slower or congested network the interval grows with the latency of appends (journal/many-machines.md).
+// On a slower or congested network the interval may grow with the latency of appends (journal/many-machines.md). It
+// does so while records arrive more often than kIntervalPerRecord, since only then does the packet rate matter.
 constexpr int kSendsPerRoundTrip = 3;
+constexpr Duration kIntervalPerRecord = 60us;
 constexpr Duration kMaximumSendInterval = 2ms;
+// Rounds that only confirm reads are spaced likewise while the log is busy. See journal/read-confirmation.md.
+constexpr int kRoundsPerSendInterval = 2;
+// Per follower. A round that a majority is not asked for is confirmed by a later one, or by a heartbeat.
+constexpr size_t kMaximumPendingRounds = 64;
 constexpr int kLatencySmoothingSamples = 16;
 // A new commit LSN waits this long for entries that can carry it.
 constexpr Duration kCommitAnnouncementDelay = 1ms;
@@ -40,6 +46,7 @@ Proposer::Proposer(const ClusterConfig& cluster, const Settings& settings, Elect
       append_buffer_(election.term, election.start),
       retained_end_lsn_(election.start.lsn),
       send_interval_(kMinimumSendInterval),
+      maximum_send_interval_(kMinimumSendInterval),
       confirms_reads_(settings.disable_read_confirmation == 0) {}
 
 template <typename T>
@@ -66,19 +73,50 @@ Lsn Proposer::append_record(std::string_view record) {
   return appended.lsn;
 }
 
-Lsn Proposer::request_confirmation(Lsn awaited_lsn) {
+Lsn Proposer::request_confirmation(Lsn round, Lsn awaited_lsn) {
   // The commit of a record that has not been sent yet proves as much as a round.
   if (!confirms_reads_ || awaited_lsn > retained_end_lsn_.load()) return {};
-  const Lsn round(started_round_ + 1);
-  if (!is_round_requested_ && !is_round_requested_.exchange(true)) {
+  if (round.value > started_round_ && !is_round_requested_ && !is_round_requested_.exchange(true)) {
     loop_.post([self = shared_from_this()] { self->schedule_round(); });
   }
   return round;
 }
 
 void Proposer::schedule_round() {
-  if (is_stopped_ || !is_round_requested_ || confirmation_watermark_.get_lsn().value < started_round_) return;
-  if (get_end_lsn() == retained_end_lsn_.load()) send_retained_entries();
+  if (is_stopped_ || !is_round_requested_ || round_timer_) return;
+  const TimePoint start_time = last_round_time_ + send_interval_ / kRoundsPerSendInterval;
+  const bool is_log_idle = commit_watermark_.get_lsn() >= retained_end_lsn_.load() &&
+                           confirmation_watermark_.get_lsn().value >= started_round_;
+  if (is_log_idle || start_time <= get_monotonic_time()) {
+    start_requested_round();
+    return;
+  }
+  round_timer_ = loop_.start_timer(start_time, [self = shared_from_this()] { self->start_requested_round(); });
+}
+
+bool Proposer::start_requested_round() {
+  if (round_timer_) loop_.cancel_timer(*std::exchange(round_timer_, std::nullopt));
+  if (is_stopped_ || !is_round_requested_.exchange(false)) return false;
+  ++started_round_;
+  last_round_time_ = get_monotonic_time();
+  for (size_t index = 0; index < followers_.size(); ++index) {
+    if (followers_[index].pending_round_count < kMaximumPendingRounds) {
+      spawn(send_round_request(shared_from_this(), index));
+    }
+  }
+  return true;
+}
+
+Task<> Proposer::send_round_request([[maybe_unused]] std::shared_ptr<Proposer> self, size_t node_index) {
+  Follower& follower = followers_[node_index];
+  const uint64_t round = started_round_;
+  ++follower.pending_round_count;
+  auto result = co_await append_channels_[node_index].call(AppendEntries{election_.term, commit_watermark_.get_lsn()},
+                                                           2 * lease_duration_);
+  --follower.pending_round_count;
+  if (!result) co_return;
+  record_confirmation(follower, round, result->state);
+  record_state(node_index, std::move(result->state));
 }
 
 void Proposer::record_confirmation(Follower& follower, uint64_t round, const LogNodeState& state) {
@@ -125,10 +163,13 @@ void Proposer::send_to_all_followers() {
 }
 
 bool Proposer::take_new_entries() {
-  std::vector<LogEntry> entries = append_buffer_.take_entries();
+  auto [entries, record_count] = append_buffer_.take_entries();
   if (entries.empty()) return false;
+  send_interval_ = std::clamp(record_count * kIntervalPerRecord, kMinimumSendInterval, maximum_send_interval_);
   retained_end_lsn_ = entries.back().get_end().lsn;
   for (LogEntry& entry : entries) retained_entries_.add_entry(std::make_shared<LogEntry>(std::move(entry)));
+  // The requests of a round then share their packets with the entries.
+  if (!start_requested_round()) ++started_round_;
   last_entry_time_ = get_monotonic_time();
   cancel_send_timer();
   start_send_timer(last_entry_time_ + send_interval_);
@@ -136,7 +177,6 @@ bool Proposer::take_new_entries() {
 }
 
 void Proposer::send_retained_entries() {
-  if (is_round_requested_.exchange(false)) ++started_round_;
   for (size_t index = 0; index < followers_.size(); ++index) send_entries(index);
   while (retained_entries_.get_memory_bytes() > retention_bytes_ &&
          retained_entries_.get_first_entry().get_end().lsn <= commit_watermark_.get_lsn()) {
@@ -152,11 +192,9 @@ void Proposer::send_entries(size_t node_index) {
                           retained_entries_.list_entries(follower.next_lsn, kRequestBytes)};
     if (!request.entries.empty()) {
       follower.next_lsn = request.entries.back()->get_end().lsn;
-    } else if (follower.sent_round == started_round_ &&
-               (follower.pending_request_count > 0 || follower.sent_commit_lsn == request.commit_lsn)) {
+    } else if (follower.pending_request_count > 0 || follower.sent_commit_lsn == request.commit_lsn) {
       return;  // a request only for commit_lsn is sent when the stream is idle
     }
-    follower.sent_round = started_round_;
     follower.sent_commit_lsn = request.commit_lsn;
     ++follower.pending_request_count;
     spawn(send_request(shared_from_this(), node_index, std::move(request)));
@@ -180,7 +218,6 @@ Task<> Proposer::send_request([[maybe_unused]] std::shared_ptr<Proposer> self, s
     record_state(node_index, std::move(result->state));
   }
   schedule_send();
-  schedule_round();
 }
 
 void Proposer::record_latency(Follower& follower, Duration latency) {
@@ -190,7 +227,7 @@ void Proposer::record_latency(Follower& follower, Duration latency) {
   for (const Follower& other : followers_) {
     if (other.is_streaming) least_latency = std::min(least_latency, other.mean_latency);
   }
-  send_interval_ = std::max(least_latency / kSendsPerRoundTrip, kMinimumSendInterval);
+  maximum_send_interval_ = std::max(least_latency / kSendsPerRoundTrip, kMinimumSendInterval);
 }
 
 Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self, size_t node_index) {
@@ -221,7 +258,6 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
       resume_stream(node_index, state->end);
       record_state(node_index, *std::move(state));
       send_to_all_followers();
-      schedule_round();
     }
     const bool awaits_catch_up = has_responded && !follower.is_streaming;
     co_await sleep_for(lease_duration_ / (awaits_catch_up ? kResumeIntervalDivisor : kHeartbeatIntervalDivisor));

@@ -23,7 +23,8 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   Lsn get_end_lsn() const { return append_buffer_.get_end_lsn(); }
   LsnWatermark& get_commit_watermark() { return commit_watermark_; }
   bool has_lease() const { return environment_.get_monotonic_time() < lease_expiration_time_.load(); }
-  Lsn request_confirmation(Lsn awaited_lsn);
+  Lsn get_next_round() const { return Lsn(started_round_ + 1); }
+  Lsn request_confirmation(Lsn round, Lsn awaited_lsn);
   LsnWatermark& get_confirmation_watermark() { return confirmation_watermark_; }
   void set_truncation_lsn(Lsn lsn) { truncation_lsn_ = lsn; }
 
@@ -34,18 +35,21 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
     bool is_streaming = true;
     Lsn next_lsn;
     Lsn sent_commit_lsn;
-    uint64_t sent_round = 0;
     uint64_t confirmed_round = 0;
     Duration mean_latency{};  // of appends
     size_t pending_request_count = 0;
+    size_t pending_round_count = 0;
     TimePoint response_time;                        // of the last heartbeat
     TimePoint lease_start_time = TimePoint::min();  // when the last granted heartbeat was sent
   };
 
   Lsn get_first_retained_lsn() const;
   void schedule_send();
-  // Starts the requested round now, unless an append or the end of the previous round will.
+  // Starts the requested round now or after its interval, unless an append starts it earlier.
   void schedule_round();
+  // If a round is requested, starts it with requests that log nodes answer without waiting for their disks.
+  bool start_requested_round();
+  Task<> send_round_request(std::shared_ptr<Proposer> self, size_t node_index);
   void record_confirmation(Follower& follower, uint64_t round, const LogNodeState& state);
   void record_latency(Follower& follower, Duration latency);
   void start_send_timer(TimePoint send_time);
@@ -80,13 +84,17 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   std::atomic<Lsn> retained_end_lsn_;             // no later byte has been sent
   TimePoint last_entry_time_ = TimePoint::min();  // when entries were last taken from append_buffer_
   Duration send_interval_;
+  Duration maximum_send_interval_;  // at the current latency
   std::optional<EventLoop::TimerId> send_timer_;
   LsnWatermark commit_watermark_;
-  // Requests belong to the latest round that has started. A round is confirmed once a majority has answered one of its
-  // requests in this term, which proves that no later term had committed anything when the round started.
+  // Each batch of new entries starts a round, and requests belong to the latest round that has started. A round is
+  // confirmed once a majority has answered one of its requests in this term, which proves that no later term had
+  // committed anything when the round started.
   const bool confirms_reads_;
   std::atomic<bool> is_round_requested_ = false;
   std::atomic<uint64_t> started_round_ = 0;
+  TimePoint last_round_time_ = TimePoint::min();  // when a requested round last started
+  std::optional<EventLoop::TimerId> round_timer_;
   LsnWatermark confirmation_watermark_;
   std::atomic<TimePoint> lease_expiration_time_ = TimePoint::min();
   std::atomic<Lsn> truncation_lsn_;

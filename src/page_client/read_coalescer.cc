@@ -7,6 +7,8 @@ constexpr size_t kMaximumReadsPerMessage = 24;
 // So messages grow when the network is congested, and a fast network sees almost no delay.
 constexpr int kSendsPerRoundTrip = 2;
 constexpr Duration kMaximumSendInterval = 2ms;
+// Within that bound, each message delays the next ones by this much, so a low packet rate causes almost no delay.
+constexpr Duration kIntervalPerMessage = 170us;
 constexpr Duration kMaximumLatencySample = 10ms;
 constexpr int kLatencySmoothingSamples = 64;
 
@@ -26,12 +28,13 @@ Future<ReadCoalescer::Response> ReadCoalescer::read_rows(const NodeConfig& serve
 
 Task<> ReadCoalescer::send_queued_messages() {
   if (const Duration delay = next_send_time_ - get_monotonic_time(); delay > 0s) co_await sleep_for(delay);
-  next_send_time_ = get_monotonic_time() + std::min(mean_latency_ / kSendsPerRoundTrip, kMaximumSendInterval);
   std::vector<Message> messages;
   {
     const std::scoped_lock lock(mutex_);
     messages.swap(queued_messages_);
   }
+  next_send_time_ = get_monotonic_time() + std::min({mean_latency_ / kSendsPerRoundTrip, kMaximumSendInterval,
+                                                     std::ssize(messages) * kIntervalPerMessage});
   for (Message& message : messages) spawn(send_message(std::move(message)));
 }
 

@@ -8,8 +8,8 @@ constexpr Duration kLeasePollInterval = 10ms;
 
 }  // namespace
 
-Task<Status> DurabilityQueue::wait_until_durable(Lsn lsn, PrimaryProof proof) {
-  const Lsn round = proof == PrimaryProof::kQuorum ? log_.request_confirmation(lsn) : Lsn();
+Task<Status> DurabilityQueue::wait_until_durable(Lsn lsn, Lsn round) {
+  if (round) round = log_.request_confirmation(round, lsn);
   Waiter commit{commits_, lsn};
   bool is_confirmed = co_await commit;
   if (is_confirmed && round) {

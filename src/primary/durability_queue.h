@@ -6,20 +6,16 @@
 
 namespace sidedb {
 
-// What shows that no other primary had committed anything when a reply was computed.
-enum class PrimaryProof : uint8_t {
-  kLease,  // relies on the primary's clock
-  kQuorum  // the lease, and a round trip to a majority of log nodes
-};
-
 // Belongs to one event loop and lives as long as its node.
 class DurabilityQueue {
  public:
   explicit DurabilityQueue(LogWriter& log)
       : log_(log), commits_{log, log.get_commit_watermark()}, confirmations_{log, log.get_confirmation_watermark()} {}
 
-  // Waits until lsn is durable and proof holds. kOutcomeUnknown if the log makes no progress for 30 s.
-  Task<Status> wait_until_durable(Lsn lsn, PrimaryProof proof = PrimaryProof::kQuorum);
+  // Waits until lsn is durable, the lease holds, and a majority of log nodes has confirmed round, a result of
+  // LogWriter::get_next_round() or zero. kOutcomeUnknown if the log makes no progress for 30 s.
+  Task<Status> wait_until_durable(Lsn lsn, Lsn round);
+  Task<Status> wait_until_durable(Lsn lsn) { return wait_until_durable(lsn, log_.get_next_round()); }
 
  private:
   struct Waiter;

@@ -67,7 +67,9 @@ void Session::set_isolation_level(IsolationLevel level) {
 
 void Session::begin_statement() {
   owner_.get_trace().set_cause(DelayCause::kExecution, get_monotonic_time());
-  has_unconfirmed_statement_ = true;
+  unconfirmed_round_ = shared_.log.get_next_round();
+  if (std::exchange(may_show_writes_, true)) transaction_.observe_lsn(hidden_lsn_);
+  lsn_before_statement_ = transaction_.observed_lsn;
   if (snapshot_ && has_transaction_snapshot(isolation_level_)) return;
   if (views_ && views_->has_open_view()) {
     // The announced snapshot stays that of the oldest view.
@@ -81,6 +83,14 @@ void Session::begin_statement() {
   owner_.release_history();
   // Otherwise a scan that starts after this statement's reply could lack a commit that later statements will show.
   if (has_transaction_snapshot(isolation_level_)) transaction_.observe_lsn(snapshot_);
+}
+
+void Session::set_result_dependency(ResultDependency dependency) {
+  if (dependency == ResultDependency::kAnyRow || has_transaction_snapshot(isolation_level_)) return;
+  may_show_writes_ = false;
+  if (dependency != ResultDependency::kRowExistence) return;
+  hidden_lsn_ = std::max(hidden_lsn_, transaction_.observed_lsn);
+  transaction_.observed_lsn = std::max(lsn_before_statement_, transaction_.insertion_lsn);
 }
 
 std::shared_ptr<StatementView> Session::retain_statement_view() {
@@ -286,6 +296,7 @@ void Session::release_transaction_resources() {
 
 void Session::end_transaction() {
   release_transaction_resources();
+  transaction_.observe_lsn(hidden_lsn_);
   if (!std::exchange(is_in_transaction_, false)) return;
   loop_.metrics.transactions.add();
   if (std::exchange(transaction_.has_read_pages, false)) loop_.metrics.transactions_with_page_reads.add();
@@ -293,13 +304,13 @@ void Session::end_transaction() {
 
 Task<Status> Session::wait_until_durable() {
   transaction_.observe_lsn(catalog_.get_schema_lsn());
+  if (may_show_writes_) transaction_.observe_lsn(hidden_lsn_);
   // A round trip would prolong the row locks, so a transaction that has some is confirmed when it ends.
-  const bool needs_quorum = has_unconfirmed_statement_ && transaction_.row_locks.empty();
+  const Lsn round = transaction_.row_locks.empty() ? unconfirmed_round_ : Lsn();
   DelayTrace& trace = owner_.get_trace();
   if (trace.is_started()) trace.set_cause(DelayCause::kLog, get_monotonic_time());
-  SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(
-      transaction_.observed_lsn, needs_quorum ? PrimaryProof::kQuorum : PrimaryProof::kLease));
-  if (needs_quorum) has_unconfirmed_statement_ = false;
+  SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(transaction_.observed_lsn, round));
+  if (round) unconfirmed_round_ = Lsn();
   const TimePoint now = get_monotonic_time();
   if (trace.is_started() && is_in_transaction_) trace.set_cause(DelayCause::kClient, now);
   if (trace.is_started() && !is_in_transaction_) record_delays(trace.finish(now), now);

@@ -23,6 +23,7 @@ class Session final : public EngineSession {
   void begin_transaction() override;
   void set_isolation_level(IsolationLevel level) override;
   void begin_statement() override;
+  void set_result_dependency(ResultDependency dependency) override;
   std::shared_ptr<StatementView> retain_statement_view() override;
   Status enter_statement_view(StatementView& view) override;
   void leave_statement_view() override { views_->leave_view(); }
@@ -135,7 +136,12 @@ class Session final : public EngineSession {
   MemoryQuota::Reservation memory_;
   uint64_t reserved_bytes_ = 0;
   bool is_in_transaction_ = false;
-  bool has_unconfirmed_statement_ = false;  // no majority of log nodes has answered since a statement began
+  Lsn unconfirmed_round_;  // the first round after the last statement began; zero once it is confirmed
+  // The transaction's writes derive from commits up to hidden_lsn_, which its results have not shown. Waiting for those
+  // would hold a hot row's lock for a log sync. See journal/hot-rows.md.
+  Lsn hidden_lsn_;
+  Lsn lsn_before_statement_;      // observed_lsn when the last statement began
+  bool may_show_writes_ = false;  // the last statement's result may depend on hidden_lsn_
   std::vector<TimePoint> unconfirmed_commit_times_;
   // For yield_to_transactions(): the start of the current period, and the loop's transaction count then.
   TimePoint pacing_start_time_;

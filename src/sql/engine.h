@@ -29,6 +29,13 @@ constexpr bool has_transaction_snapshot(IsolationLevel level) {
   return level == IsolationLevel::kRepeatableRead || level == IsolationLevel::kSerializable;
 }
 
+// What the result of a successful statement shows of the rows that the statement has read.
+enum class ResultDependency : uint8_t {
+  kAnyRow,
+  kCommittedRows,  // nothing of the rows that its own transaction has written
+  kRowExistence,   // only that the keys that it has locked have rows
+};
+
 // A sequence is locked as a table is. No map has this id, because maps and sequences share one counter.
 constexpr MapId get_lock_id(SequenceId sequence) { return MapId(sequence.value); }
 
@@ -82,6 +89,8 @@ class EngineSession {
   virtual void set_isolation_level(IsolationLevel level) = 0;
   // Takes the snapshot: only for the first statement if has_transaction_snapshot().
   virtual void begin_statement() = 0;
+  // Optional, after a statement has succeeded. The reply then does not wait for commits that the result does not show.
+  virtual void set_result_dependency(ResultDependency /*dependency*/) {}
   // For a statement that writes nothing and continues after later ones have run. Its view stays readable while the
   // result exists, until the transaction ends. Null if the engine cannot do that.
   virtual std::shared_ptr<StatementView> retain_statement_view() { return nullptr; }
@@ -98,8 +107,9 @@ class EngineSession {
   virtual void roll_back_to_savepoint(size_t index) = 0;
   // Destroys the savepoint and later ones, keeping their effects.
   virtual void release_savepoint(size_t index) = 0;
-  // Waits until everything that this session has read or committed is durable, and confirms the primary's lease. No
-  // byte may be sent to the client before it succeeds; after an error the connection must be closed without a reply.
+  // Waits until everything that this session's results show, and its commits, are durable, and confirms the primary's
+  // lease. No byte may be sent to the client before it succeeds; after an error the connection must be closed without a
+  // reply.
   virtual Task<Status> wait_until_durable() = 0;
 
   // The memory that the open transaction's writes, locks and savepoints hold.

@@ -55,7 +55,10 @@ class LogCluster::WriterNode : public Node {
   Task<> confirm_reads() {
     for (;; co_await sleep_for(cluster_.simulation.get_events().draw_duration(0ms, 50ms))) {
       const Term latest_term = cluster_.checker.get_term();
-      const Lsn round = writer_->request_confirmation(writer_->get_commit_watermark().get_lsn());
+      const Lsn first_round = writer_->get_next_round();
+      EventQueue& events = cluster_.simulation.get_events();
+      if (events.draw_chance(0.2)) co_await sleep_for(events.draw_duration(0ms, 5ms));  // a cache miss
+      const Lsn round = writer_->request_confirmation(first_round, writer_->get_commit_watermark().get_lsn());
       if (!co_await writer_->get_confirmation_watermark().wait_until(round, 1s) || !writer_->has_lease()) continue;
       EXPECT_GE(writer_->get_initial_catalog()->term, latest_term) << config_.name << " answers a stale read";
       ++cluster_.confirmed_read_count;

@@ -70,6 +70,16 @@ TEST_P(LogElectionTest, ReadsAreConfirmedWithoutAppendsAndWithoutAMinority) {
   EXPECT_GT(cluster.confirmed_read_count, read_count + 150);
 }
 
+TEST_P(LogElectionTest, ReadsAreConfirmedWithoutWaitingForLogWrites) {
+  LogCluster& cluster = start_cluster();
+  cluster.workload.maximum_append_interval = 1ms;
+  cluster.simulation.scheduling.maximum_job_delay = 100ms;
+  const size_t read_count = cluster.confirmed_read_count;
+  cluster.run_for(5s);
+  // The reads are 25 ms apart on average, and a write takes 50 ms.
+  EXPECT_GT(cluster.confirmed_read_count, read_count + 130);
+}
+
 TEST_P(LogElectionTest, PageServerOfAnotherClusterBlocksNoFailover) {
   LogCluster& cluster = start_cluster();
   cluster.page_server_state = {ClusterId(7), {Term(9), Lsn(uint64_t{1} << 40)}};

@@ -142,7 +142,7 @@ Duration SimulatedNetwork::draw_latency() {
 
 void SimulatedNetwork::send_packet(const std::shared_ptr<Socket>& receiver, std::string bytes) {
   receiver->packets_in_flight.push_back(std::move(bytes));
-  if (receiver->packets_in_flight.size() > 1) return;
+  if (receiver->packets_in_flight.size() > 1 && !conditions.delays_each_write) return;
   events_.schedule(draw_latency(), [this, receiver] { deliver_packet(receiver); });
 }
 
@@ -153,7 +153,8 @@ void SimulatedNetwork::deliver_packet(const std::shared_ptr<Socket>& receiver) {
     return;
   }
   auto& packets = receiver->packets_in_flight;
-  for (size_t count = 1 + events_.draw_integer(packets.size()); count > 0; --count, packets.pop_front()) {
+  for (size_t count = conditions.delays_each_write ? 1 : 1 + events_.draw_integer(packets.size()); count > 0;
+       --count, packets.pop_front()) {
     receiver->is_peer_closed |= packets.front().empty();
     if (!receiver->is_closed) receiver->received_bytes += packets.front();
   }
@@ -162,7 +163,8 @@ void SimulatedNetwork::deliver_packet(const std::shared_ptr<Socket>& receiver) {
   if (const auto sender = receiver->peer.lock(); sender && receiver->is_closed && !receiver->is_peer_closed) {
     send_packet(sender, "");
   }
-  if (!packets.empty()) events_.schedule(draw_latency(), [this, receiver] { deliver_packet(receiver); });
+  if (packets.empty() || conditions.delays_each_write) return;
+  events_.schedule(draw_latency(), [this, receiver] { deliver_packet(receiver); });
 }
 
 }  // namespace sidedb

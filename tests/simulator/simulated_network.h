@@ -16,6 +16,8 @@ struct NetworkConditions {
   double long_delay_probability = 0;  // of a write, as for a retransmission
   Duration maximum_long_delay = 300ms;
   double reset_probability = 0;  // of a write
+  // Otherwise a write arrives with an earlier one, or a whole latency after it. For tests of latency.
+  bool delays_each_write = false;
 };
 
 class SimulatedNetwork {

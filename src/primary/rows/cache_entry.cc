@@ -28,16 +28,26 @@ bool CacheEntry::revalidate(const MapState& map_state) {
   if (valid_lsn >= map_state.get_publish_lsn()) return true;
   const AppliedPublish publish = map_state.get_last_publish();
   if (checked_seal_lsn != publish.seal_lsn || valid_lsn < publish.previous_publish_lsn) return false;
-  if (is_in_load) apply_loaded_row(publish, std::move(staged_row), version);
+  if (is_in_load) {
+    VisibleVersion published = version;
+    apply_loaded_row(publish, std::move(staged_row), published);
+    advance_version(std::move(published));
+  }
   valid_lsn = publish.stamp.visibility;
   clear_load_check();
   return true;
+}
+
+void CacheEntry::advance_version(VisibleVersion next_version) {
+  if (!version.row) insertion_lsn = next_version.stamp.visibility;
+  version = std::move(next_version);
 }
 
 void CacheEntry::set_version(VisibleVersion new_version, Lsn lsn) {
   if (lsn < valid_lsn) return;
   version = std::move(new_version);
   valid_lsn = lsn;
+  insertion_lsn = version.stamp.visibility;
 }
 
 void CacheEntry::clear_load_check() {

@@ -28,7 +28,8 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
 
   // version is the winner at valid_lsn, and no transaction has written the key since, apart from lock's writer.
   VisibleVersion version;
-  Lsn valid_lsn;  // zero if version is not set
+  Lsn valid_lsn;      // zero if version is not set
+  Lsn insertion_lsn;  // if version has a row, the key has had one ever since this position
   std::shared_ptr<RowFetch> fetch;
 
   // The load with this seal was searched for the key; staged_row is its row, if is_in_load. A load that replaces its
@@ -57,6 +58,8 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   // Returns whether version is the newest. If the entry was checked against the map's last published load, this first
   // applies that load to it.
   bool revalidate(const MapState& map_state);
+  // For the version that directly follows the entry's.
+  void advance_version(VisibleVersion next_version);
   // Ignored if the entry already reflects a later position than lsn.
   void set_version(VisibleVersion new_version, Lsn lsn);
   // loaded_row is nullopt if the load does not have the key.

@@ -12,7 +12,7 @@ bool is_cached(const MapState& map) { return !map.is_index() && !map.is_private(
 
 void store_committed_write(CacheEntry& entry, const RecentVersion& write, Lsn commit_lsn) {
   // Unconditionally: a publish may have followed the commit, and been applied to the previous version.
-  entry.version = {write.row, {commit_lsn, commit_lsn}};
+  entry.advance_version({write.row, {commit_lsn, commit_lsn}});
   entry.valid_lsn = commit_lsn;
 }
 
@@ -171,6 +171,7 @@ RowAccess::Attempt RowAccess::try_read_locked(TransactionState& transaction, Map
   const Lsn snapshot = transaction.owner->get_snapshot();
   Lsn& visibility = attempt.version->stamp.visibility;
   transaction.observe_lsn(visibility);
+  transaction.insertion_lsn = std::max(transaction.insertion_lsn, entry.insertion_lsn);
   // A load that has rewritten the locked row with the same bytes is no concurrent update.
   if (holder.has_snapshot_row) visibility = std::min(visibility, snapshot);
   holder.has_snapshot_row = holder.mode != RowLockMode::kKeyShare && visibility <= snapshot;

@@ -22,6 +22,7 @@ struct TransactionState {
   bool has_read_pages = false;
   // What the session has read or committed, in any transaction, depends on the log only up to here.
   Lsn observed_lsn;
+  Lsn insertion_lsn;  // the greatest CacheEntry::insertion_lsn of the rows that the session has locked
 
   void observe_lsn(Lsn lsn) { observed_lsn = std::max(observed_lsn, lsn); }
   RecentVersion* find_write(MapId map, std::string_view key) const {

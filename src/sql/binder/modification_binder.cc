@@ -5,11 +5,29 @@
 #include "sql/binder/clause_binder.h"
 #include "sql/binder/insert_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/constraints/table_constraints.h"
 #include "sql/executor/modification_nodes.h"
 #include "sql/executor/original_rows.h"
 
 namespace sidedb {
 namespace {
+
+// Of the expressions that have been bound so far.
+bool reads_only_primary_key(const TableReference& reference) {
+  const Table& table = *reference.table;
+  return std::ranges::all_of(reference.column_slots, [&](const ColumnSlot& slot) {
+    return std::ranges::count(table.primary_key, table.columns[slot.column_index].id, &KeyColumn::column) > 0;
+  });
+}
+
+// Through a constraint that the new row satisfies, or through the side effect of a function.
+bool may_reveal_old_values(const Table& table, const RowAssignments& assignments) {
+  const auto is_volatile = [](const ExpressionPointer& value) {
+    return value && value->volatility == Volatility::kVolatile;
+  };
+  return !table.checks.empty() || (assignments.changes_keys && has_constraints(table)) ||
+         std::ranges::any_of(assignments.column_values, is_volatile);
+}
 
 class ModificationBinder {
  public:
@@ -24,6 +42,8 @@ class ModificationBinder {
     if (const PgQuery__OnConflictClause* clause = statement.on_conflict_clause) {
       if (clause->infer != nullptr) require_privileges(kSelectPrivilege);
       if (clause->action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE) require_privileges(kUpdatePrivilege);
+    } else if (is_target_only_table()) {
+      context_.get_plan().result_dependency = ResultDependency::kCommittedRows;
     }
     return finish_statement(std::move(root), "Insert");
   }
@@ -31,11 +51,16 @@ class ModificationBinder {
   Result<BoundQuery> bind_statement(const PgQuery__UpdateStmt& statement) {
     SIDEDB_TRY(bind_target(statement, "UPDATE"));
     SIDEDB_TRY(bind_input(SIDEDB_NODE_LIST(statement, from_clause), statement.where_clause));
+    const bool is_selected_by_key = reads_only_primary_key(*target_);
     SIDEDB_ASSIGN(RowAssignments assignments,
                   bind_assignments(context_, scope_, *target_->table, SIDEDB_NODE_LIST(statement, target_list)));
     SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
     require_privileges(kUpdatePrivilege);
     SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(RowLockMode::kNoKeyUpdate));
+    if (is_selected_by_key && is_target_only_table() && context_.get_plan().key_prefetches.size() == 1 &&
+        !may_reveal_old_values(*target_->table, assignments)) {
+      context_.get_plan().result_dependency = ResultDependency::kRowExistence;
+    }
     return finish_statement(make_update_node(std::move(input), *target_, std::move(assignments)), "Update");
   }
 
@@ -55,9 +80,12 @@ class ModificationBinder {
     target_->lock_mode = TableLockMode::kRowExclusive;
     context_.get_plan().writing_command = command;
     context_.get_plan().must_run_to_completion = true;
+    context_.get_plan().result_dependency = ResultDependency::kAnyRow;  // a WITH query may have set it
     input_ = {make_row_source(BaseTableSource{target_}), list_table_names(*target_)};
     return Ok{};
   }
+
+  bool is_target_only_table() const { return context_.get_plan().table_references.size() == 1; }
 
   // Call it once all clauses are bound. It adds SELECT if any of them reads a column of the target.
   void require_privileges(PrivilegeSet privileges) const {

@@ -35,6 +35,7 @@ struct Plan {
   std::string_view command_tag;      // without the row count
   std::string_view writing_command;  // what a read-only transaction refuses; empty if the plan only reads
   bool returns_rows = false;
+  ResultDependency result_dependency = ResultDependency::kAnyRow;  // applies unless returns_rows or no row is written
   // It writes rows or reads the current catalog, so a cursor cannot leave a part of it for later.
   bool must_run_to_completion = false;
   std::vector<ResultColumn> columns;

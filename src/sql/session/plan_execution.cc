@@ -192,6 +192,7 @@ Task<Result<ExecutionResult>> execute_plan(SessionState& session, Portal& portal
     co_return Flow::kContinue;
   };
   SIDEDB_CO_TRY(co_await plan->root->produce_rows(context, kAllRows, write_row));
+  if (!plan->returns_rows && row_count > 0) session.engine.set_result_dependency(plan->result_dependency);
   co_return ExecutionResult{plan->command_tag, plan->description ? std::nullopt : std::optional(row_count)};
 }
 

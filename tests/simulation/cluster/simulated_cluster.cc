@@ -53,18 +53,6 @@ ClusterShape draw_shape(EventQueue& events) {
   return shape;
 }
 
-ClusterConfig make_cluster_config(const ClusterShape& shape) {
-  ClusterConfig cluster;
-  for (const auto& [role, count] : shape.node_counts) {
-    for (size_t number = 1; number <= count; ++number) {
-      const std::string name = fmt::format("{}-{}", format_role(role), number);
-      cluster.nodes.push_back({name, role, name, 1000, "/data", {}, shape.settings});
-      if (shape.zone_count > 0) cluster.nodes.back().zone = fmt::format("zone-{}", number % shape.zone_count);
-    }
-  }
-  return cluster;
-}
-
 Task<> terminate_after_removal(const ClusterConfig& cluster, NodeName name) {
   while (cluster.get_state(name) != MemberState::kRemoved) co_await sleep_for(kMembershipPollInterval);
   get_environment().terminate_node("the node was removed");
@@ -76,6 +64,18 @@ struct DriverNode : Node {
 };
 
 }  // namespace
+
+ClusterConfig make_cluster_config(const ClusterShape& shape) {
+  ClusterConfig cluster;
+  for (const auto& [role, count] : shape.node_counts) {
+    for (size_t number = 1; number <= count; ++number) {
+      const std::string name = fmt::format("{}-{}", format_role(role), number);
+      cluster.nodes.push_back({name, role, name, 1000, "/data", {}, shape.settings});
+      if (shape.zone_count > 0) cluster.nodes.back().zone = fmt::format("zone-{}", number % shape.zone_count);
+    }
+  }
+  return cluster;
+}
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, const std::function<void(ClusterShape&)>& adjust_shape)
     : simulation_(std::make_unique<Simulation>(seed)), workload_{simulation_->get_events()} {

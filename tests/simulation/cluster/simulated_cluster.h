@@ -17,6 +17,9 @@ struct ClusterShape {
   size_t replacement_count = 0;  // of page servers and loaders, one after the other
 };
 
+// Each node has a host of its own, and both are named as "log_node-1".
+ClusterConfig make_cluster_config(const ClusterShape& shape);
+
 class SimulatedCluster {
  public:
   // adjust_shape may override what the seed has chosen.

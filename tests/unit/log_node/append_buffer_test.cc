@@ -13,15 +13,15 @@ TEST(AppendBuffer, GroupsRecordsUntilTheyAreTaken) {
   AppendBuffer buffer(Term(3), make_position(1, 100));
   EXPECT_TRUE(buffer.append_record("abc").needs_wakeup);
   EXPECT_FALSE(buffer.append_record("de").needs_wakeup);
-  const std::vector<LogEntry> entries = buffer.take_entries();
+  const std::vector<LogEntry> entries = buffer.take_entries().entries;
   ASSERT_EQ(entries.size(), 1);
   EXPECT_EQ(entries[0].get_start(), make_position(1, 100));
   EXPECT_EQ(entries[0].get_boundary(), make_position(3, 105));
   EXPECT_EQ(entries[0].bytes, "abcde");
 
   EXPECT_FALSE(buffer.append_record("f").needs_wakeup);
-  EXPECT_EQ(buffer.take_entries().at(0).get_start(), make_position(3, 105));
-  EXPECT_TRUE(buffer.take_entries().empty());
+  EXPECT_EQ(buffer.take_entries().entries.at(0).get_start(), make_position(3, 105));
+  EXPECT_TRUE(buffer.take_entries().entries.empty());
   EXPECT_TRUE(buffer.append_record("g").needs_wakeup);
 }
 
@@ -31,7 +31,7 @@ TEST(AppendBuffer, GivesALargeRecordFragmentsOfItsOwn) {
   const Lsn large_lsn = buffer.append_record(std::string(2 * kMaximumLogEntryBytes + 1, 'x')).lsn;
   const Lsn last_lsn = buffer.append_record("de").lsn;
   std::vector<Lsn> boundary_lsns;
-  for (const LogEntry& entry : buffer.take_entries()) boundary_lsns.push_back(entry.boundary_lsn);
+  for (const LogEntry& entry : buffer.take_entries().entries) boundary_lsns.push_back(entry.boundary_lsn);
   EXPECT_EQ(boundary_lsns, (std::vector{Lsn(3), Lsn(3), Lsn(3), large_lsn, last_lsn}));
 }
 
@@ -49,7 +49,7 @@ TEST(AppendBuffer, StoresEachRecordAtItsLsnUnderConcurrentAppends) {
     }
   }
   std::string log;
-  for (const LogEntry& entry : buffer.take_entries()) {
+  for (const LogEntry& entry : buffer.take_entries().entries) {
     ASSERT_EQ(entry.start_lsn, Lsn(log.size()));
     ASSERT_LE(entry.bytes.size(), kMaximumLogEntryBytes);
     log += entry.bytes;

@@ -22,7 +22,8 @@ class FakeCluster final : public LogWriter {
   Lsn get_end_lsn() const override;
   LsnWatermark& get_commit_watermark() override { return commit_watermark_; }
   bool has_lease() const override { return is_lease_valid; }
-  Lsn request_confirmation(Lsn /*awaited_lsn*/) override { return {}; }
+  Lsn get_next_round() const override { return Lsn(1); }
+  Lsn request_confirmation(Lsn /*round*/, Lsn /*awaited_lsn*/) override { return {}; }
   LsnWatermark& get_confirmation_watermark() override { return get_commit_watermark(); }
   void set_truncation_lsn(Lsn lsn) override { truncation_lsn = lsn; }
 

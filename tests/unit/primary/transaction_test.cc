@@ -77,6 +77,58 @@ TEST(TransactionTest, ReplyWaitsOnlyForObservedCommits) {
   });
 }
 
+// Runs UPDATE on key, as a statement whose result is only its row count.
+Task<> update_by_key(EngineSession& session, std::string key) {
+  session.begin_statement();
+  const std::string old_row = co_await read_text(session, key);
+  co_await write_text(session, key, old_row + "+");
+  session.set_result_dependency(ResultDependency::kRowExistence);
+}
+
+// Pauses the log, and then commits an update of "hot" and the insertion of "new".
+Task<> commit_without_durability(EngineFixture& fixture) {
+  co_await fixture.commit_row("hot", "1");
+  fixture.get_cluster().is_log_paused = true;
+  const SessionPointer writer = fixture.begin_session();
+  co_await write_text(*writer, "hot", "2");
+  co_await write_text(*writer, "new", "1");
+  EXPECT_TRUE(co_await writer->commit());
+}
+
+TEST(TransactionTest, RowCountOfAnUpdateWaitsOnlyForTheInsertionOfItsRow) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    co_await commit_without_durability(fixture);
+    const SessionPointer session = fixture.begin_session();
+    co_await update_by_key(*session, "hot");
+    EXPECT_TRUE(co_await session->wait_until_durable());
+    session->begin_statement();
+    co_await write_text(*session, "inserted", "1");
+    session->set_result_dependency(ResultDependency::kCommittedRows);
+    EXPECT_TRUE(co_await session->wait_until_durable());
+    co_await update_by_key(*session, "new");
+    EXPECT_EQ(get_error_code(co_await session->wait_until_durable()), ErrorCode::kOutcomeUnknown);
+  });
+}
+
+TEST(TransactionTest, ResultsThatMayShowAnUpdatedRowWaitForItsPreviousVersion) {
+  enum class Continuation : uint8_t { kRead, kReadAndUpdate, kRollback };
+  for (const Continuation next : {Continuation::kRead, Continuation::kReadAndUpdate, Continuation::kRollback}) {
+    simulate_engine([next](EngineFixture& fixture) -> Task<> {
+      co_await commit_without_durability(fixture);
+      const SessionPointer session = fixture.begin_session();
+      co_await update_by_key(*session, "hot");
+      if (next == Continuation::kRollback) {
+        session->rollback();
+      } else {
+        session->begin_statement();
+        EXPECT_EQ(co_await read_text(*session, "hot"), "2+");
+      }
+      if (next == Continuation::kReadAndUpdate) co_await update_by_key(*session, "hot");
+      EXPECT_EQ(get_error_code(co_await session->wait_until_durable()), ErrorCode::kOutcomeUnknown);
+    });
+  }
+}
+
 TEST(TransactionTest, ReplyNeedsTheLease) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
     const SessionPointer session = fixture.begin_session();
