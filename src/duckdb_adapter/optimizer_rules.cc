@@ -5,6 +5,7 @@
 #include <duckdb/optimizer/deliminator.hpp>
 #include <duckdb/optimizer/filter_pushdown.hpp>
 #include <duckdb/optimizer/in_clause_rewriter.hpp>
+#include <duckdb/optimizer/join_filter_pushdown_optimizer.hpp>
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/optimizer/rule/in_clause_simplification.hpp>
@@ -16,6 +17,8 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <set>
 
+#include "duckdb_adapter/query_state.h"
+
 namespace sidedb {
 namespace {
 
@@ -25,12 +28,11 @@ using duckdb::OptimizerType;
 using PlanPointer = duckdb::unique_ptr<LogicalOperator>;
 
 // DuckDB runs these after run_first_passes().
-constexpr OptimizerType kLaterPasses[] = {OptimizerType::EMPTY_RESULT_PULLUP,  OptimizerType::JOIN_ORDER,
-                                          OptimizerType::UNUSED_COLUMNS,       OptimizerType::COMMON_SUBEXPRESSIONS,
-                                          OptimizerType::COLUMN_LIFETIME,      OptimizerType::BUILD_SIDE_PROBE_SIDE,
-                                          OptimizerType::LIMIT_PUSHDOWN,       OptimizerType::TOP_N,
-                                          OptimizerType::COMMON_AGGREGATE,     OptimizerType::REORDER_FILTER,
-                                          OptimizerType::JOIN_FILTER_PUSHDOWN, OptimizerType::EXTENSION};
+constexpr OptimizerType kLaterPasses[] = {
+    OptimizerType::EMPTY_RESULT_PULLUP,   OptimizerType::JOIN_ORDER,      OptimizerType::UNUSED_COLUMNS,
+    OptimizerType::COMMON_SUBEXPRESSIONS, OptimizerType::COLUMN_LIFETIME, OptimizerType::BUILD_SIDE_PROBE_SIDE,
+    OptimizerType::LIMIT_PUSHDOWN,        OptimizerType::TOP_N,           OptimizerType::COMMON_AGGREGATE,
+    OptimizerType::REORDER_FILTER,        OptimizerType::EXTENSION};
 
 template <typename... Rules>
 void replace_rules(duckdb::ExpressionRewriter& rewriter) {
@@ -113,6 +115,16 @@ std::set<const duckdb::DynamicTableFilterSet*> remove_join_filters_below_limits(
   return limited_sets;
 }
 
+// A join and the scans that it filters share an object, so they are connected only once the plan has been split.
+void run_last_passes(duckdb::OptimizerExtensionInput& input, PlanPointer& plan) {
+  if (QueryState::has_state(input.context)) {
+    if (const auto rewrite_plan = std::exchange(QueryState::get_state(input.context).rewrite_plan, nullptr))
+      rewrite_plan(input.optimizer.binder, plan);
+  }
+  duckdb::JoinFilterPushdownOptimizer(input.optimizer).VisitOperator(*plan);
+  remove_join_filters_below_limits(*plan);
+}
+
 }  // namespace
 
 void restrict_optimizer(duckdb::DBConfig& config) {
@@ -122,9 +134,7 @@ void restrict_optimizer(duckdb::DBConfig& config) {
   }
   duckdb::OptimizerExtension extension;
   extension.pre_optimize_function = run_first_passes;
-  extension.optimize_function = [](duckdb::OptimizerExtensionInput&, PlanPointer& plan) {
-    remove_join_filters_below_limits(*plan);
-  };
+  extension.optimize_function = run_last_passes;
   config.optimizer_extensions.push_back(extension);
 }
 

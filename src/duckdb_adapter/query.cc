@@ -1,47 +1,37 @@
 #include "duckdb_adapter/query.h"
 
 #include <deque>
-#include <duckdb/main/connection.hpp>
 #include <duckdb/main/stream_query_result.hpp>
-#include <thread>
+#include <duckdb/planner/operator/logical_explain.hpp>
 
-#include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/distribution/plan_splitter.h"
+#include "duckdb_adapter/distribution/stage_report.h"
+#include "duckdb_adapter/nan_handling.h"
 #include "duckdb_adapter/planning_guard.h"
-#include "duckdb_adapter/query_resources.h"
-#include "duckdb_adapter/query_state.h"
+#include "duckdb_adapter/query_connection.h"
 #include "duckdb_adapter/translation/query_translator.h"
 #include "duckdb_adapter/type_mapping.h"
 #include "pgwire/result_limits.h"
-#include "runtime/bulk_pacing.h"
 
 namespace sidedb {
 namespace {
 
 constexpr size_t kTargetFetchBytes = size_t{256} << 10;
 constexpr size_t kConvertedRowCount = 32;
-// A call that returns sooner has probably found no task. Trivial tasks are as short, so a few such calls are ignored.
-constexpr Duration kIdleCallDuration = 20us;
-constexpr int64_t kIdleCallsWithoutSleep = 32;
-constexpr Duration kIdleSleepStep = 20us;
-constexpr Duration kMaximumIdleSleep = 2ms;
 
 class DuckdbQuery final : public Query {
  public:
-  DuckdbQuery(duckdb::DuckDB& database, QueryRequest request) : request_(std::move(request)), database_(database) {}
-
-  // Closing the connection waits for the query's tasks.
-  ~DuckdbQuery() override {
-    if (connection_) connection_->Interrupt();
-  }
+  DuckdbQuery(duckdb::DuckDB& database, QueryRequest request)
+      : request_(std::move(request)), database_(database), connection_(database, request_, translation_.routines) {}
 
   Result<QueryDescription> describe(std::vector<TypeId> parameter_types) override {
-    return run_call([&]() -> Result<QueryDescription> {
+    return connection_.run_call([&]() -> Result<QueryDescription> {
       return run_planning([&] { return translate_query(request_, parameter_types).description; });
     });
   }
 
   Status start(std::vector<TypeId> parameter_types, std::span<const Value> parameters) override {
-    return run_call([&]() -> Status {
+    return connection_.run_call([&]() -> Status {
       translation_ = run_planning([&] { return translate_query(request_, parameter_types, parameters); });
       execute_statement();
       if (translation_.is_explain) split_plan_into_lines();
@@ -50,7 +40,7 @@ class DuckdbQuery final : public Query {
   }
 
   Result<EncodedRows> fetch_rows(const DataRowEncoder& encoder, uint64_t row_limit) override {
-    return run_call([&]() -> Result<EncodedRows> {
+    return connection_.run_call([&]() -> Result<EncodedRows> {
       EncodedRows rows;
       while (rows.row_count < row_limit && rows.messages.size() < kTargetFetchBytes) {
         rows.is_last = (!chunk_ || next_row_ == chunk_->size()) && !read_next_chunk();
@@ -61,77 +51,47 @@ class DuckdbQuery final : public Query {
         ++next_row_;
         ++rows.row_count;
       }
+      if (stages_.root_queues->is_complete()) {
+        for (const std::shared_ptr<DecimalScan>& scan : stages_.decimal_scans) scan->has_started = true;
+      }
       return rows;
     });
   }
 
-  void interrupt(const Error& error) override {
-    const std::scoped_lock lock(mutex_);
-    if (!interruption_) interruption_ = error;
-    if (connection_) connection_->Interrupt();
-  }
+  void interrupt(const Error& error) override { connection_.interrupt(error); }
 
  private:
   template <typename Function>
-  std::invoke_result_t<Function> run_call(Function function) {
-    SIDEDB_TRY(check_interruption());
-    auto result = catch_errors(function);
-    SIDEDB_TRY(check_interruption());
-    return result;
-  }
-
-  template <typename Function>
   std::invoke_result_t<Function> run_planning(Function function) {
-    const auto check = [this] { return check_interruption(); };
+    const auto check = [this] { return connection_.check_interruption(); };
     const PlanningGuard guard(database_.instance->config.options.maximum_memory, check);
     return function();
   }
 
-  Status check_interruption() {
-    const std::scoped_lock lock(mutex_);
-    if (interruption_) return *interruption_;
-    return Ok{};
-  }
-
-  duckdb::ClientContext& get_context() {
-    if (!connection_) {
-      auto connection = std::make_unique<duckdb::Connection>(database_);
-      QueryState::attach_request(*connection->context, request_, translation_.routines);
-      track_query_resources(*connection->context);
-      const std::scoped_lock lock(mutex_);
-      connection_ = std::move(connection);
-    }
-    return *connection_->context;
-  }
-
-  // Calls run_task until it returns true. DuckDB's own loops spin while other threads have all of the query's tasks.
-  void run_tasks(absl::FunctionRef<bool()> run_task) {
-    for (int64_t idle_count = 0;;) {
-      // The start of a statement clears DuckDB's interrupt flag.
-      get_or_throw(check_interruption());
-      const TimePoint start_time = std::chrono::steady_clock::now();
-      if (run_task()) return;
-      idle_count = std::chrono::steady_clock::now() - start_time < kIdleCallDuration ? idle_count + 1 : 0;
-      pace_bulk_thread();
-      const BulkThreadWait wait;
-      std::this_thread::sleep_for(std::min((idle_count - kIdleCallsWithoutSleep) * kIdleSleepStep, kMaximumIdleSleep));
-    }
-  }
-
   void execute_statement() {
-    duckdb::ClientContext& context = get_context();
+    duckdb::ClientContext& context = connection_.get_context();
+    if (request_.dispatcher)
+      connection_.get_state().rewrite_plan = std::bind_front(&DuckdbQuery::distribute_plan, this);
     const auto pending =
         run_planning([&] { return context.PendingQuery(translation_.sql, /*allow_stream_result=*/true); });
-    run_tasks([&] { return pending->HasError() || duckdb::PendingQueryResult::IsResultReady(pending->ExecuteTask()); });
-    if (pending->HasError()) pending->ThrowError();
-    result_ = pending->Execute();
-    if (result_->HasError()) result_->ThrowError();
+    if (connection_.get_state().exchange_inputs && runs_stages_ && !pending->HasError())
+      stage_execution_ = request_.dispatcher->start_stages(stages_.stages, stages_.root_inputs, stages_.root_queues);
+    result_ = connection_.execute_pending(*pending);
+  }
+
+  void distribute_plan(duckdb::Binder& binder, OperatorPointer& plan) {
+    runs_stages_ = plan->type != duckdb::LogicalOperatorType::LOGICAL_EXPLAIN ||
+                   plan->Cast<duckdb::LogicalExplain>().explain_type == duckdb::ExplainType::EXPLAIN_ANALYZE;
+    stages_ = split_plan(binder, plan, request_, translation_.routines);
+    if (!stages_.stages.empty()) connection_.get_state().exchange_inputs = stages_.root_queues;
   }
 
   // EXPLAIN returns the plan as one value.
   void split_plan_into_lines() {
-    const duckdb::Value plan = result_->Fetch()->GetValue(1, 0);
-    result_ = connection_->Query("SELECT unnest(string_split(rtrim($1, chr(10)), chr(10)))", plan);
+    const std::string plan =
+        result_->Fetch()->GetValue(1, 0).ToString() + format_stages(stages_, stage_execution_.get());
+    result_ = connection_.get_connection().Query("SELECT unnest(string_split(rtrim($1, chr(10)), chr(10)))",
+                                                 duckdb::Value(plan));
     if (result_->HasError()) result_->ThrowError();
   }
 
@@ -154,7 +114,8 @@ class DuckdbQuery final : public Query {
     next_row_ = 0;
     if (result_->type == duckdb::QueryResultType::STREAM_RESULT) {
       auto& stream = result_->Cast<duckdb::StreamQueryResult>();
-      run_tasks([&] { return !stream.IsOpen() || duckdb::StreamQueryResult::IsChunkReady(stream.ExecuteTask()); });
+      connection_.run_tasks(
+          [&] { return !stream.IsOpen() || duckdb::StreamQueryResult::IsChunkReady(stream.ExecuteTask()); });
     }
     if (!result_->HasError()) chunk_ = result_->Fetch();
     if (result_->HasError()) result_->ThrowError();
@@ -166,13 +127,13 @@ class DuckdbQuery final : public Query {
     return true;
   }
 
-  const QueryRequest request_;
+  QueryRequest request_;
   duckdb::DuckDB& database_;
   TranslatedQuery translation_;
-
-  std::mutex mutex_;  // for interruption_, and for setting connection_
-  std::optional<Error> interruption_;
-  std::unique_ptr<duckdb::Connection> connection_;
+  DistributedPlan stages_;
+  bool runs_stages_ = false;
+  QueryConnection connection_;
+  std::unique_ptr<StageExecution> stage_execution_;
 
   duckdb::unique_ptr<duckdb::QueryResult> result_;
   duckdb::unique_ptr<duckdb::DataChunk> chunk_;

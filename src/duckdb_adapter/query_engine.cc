@@ -3,6 +3,9 @@
 #include <duckdb/main/connection.hpp>
 #include <duckdb/main/extension_helper.hpp>
 
+#include "duckdb_adapter/distribution/aggregate_phases.h"
+#include "duckdb_adapter/distribution/exchange_operators.h"
+#include "duckdb_adapter/distribution/fragment.h"
 #include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
@@ -14,6 +17,9 @@
 
 namespace sidedb {
 namespace {
+
+// The outputs of fragments take this share of memory_bytes, in addition to it.
+constexpr uint64_t kExchangeMemoryDivisor = 4;
 
 void configure_database(duckdb::DBConfig& config, const QueryEngineOptions& options) {
   config.options.maximum_threads = std::max<uint64_t>(options.thread_count, 1);
@@ -38,11 +44,13 @@ void prepare_database(duckdb::DuckDB& database) {
   }
 
   restrict_optimizer(duckdb::DBConfig::GetConfig(*database.instance));
+  register_exchange_operators(duckdb::DBConfig::GetConfig(*database.instance));
   register_key_functions(loader);
   register_routine_function(loader);
   register_number_functions(loader);
   register_sum_aggregates(loader);
   register_statistical_aggregates(loader);
+  register_merge_aggregates(loader);
   register_datetime_functions(loader);
   register_dense_join_rule(loader);
   register_partial_aggregation_rule(loader);
@@ -54,14 +62,28 @@ void prepare_database(duckdb::DuckDB& database) {
 
 class DuckdbEngine final : public QueryEngine {
  public:
-  explicit DuckdbEngine(duckdb::DBConfig& config) : database_(nullptr, &config) { prepare_database(database_); }
+  DuckdbEngine(duckdb::DBConfig& config, const QueryEngineOptions& options)
+      : database_(nullptr, &config),
+        exchange_storage_{*database_.instance->config.file_system, options.spill_directory,
+                          options.memory_bytes / kExchangeMemoryDivisor} {
+    prepare_database(database_);
+  }
 
   std::unique_ptr<Query> create_query(QueryRequest request) override {
     return create_nan_aware_query(std::move(request), std::bind_front(create_duckdb_query, std::ref(database_)));
   }
 
+  std::unique_ptr<PlanFragment> create_fragment(FragmentRequest request) override {
+    return create_duckdb_fragment(database_, std::move(request));
+  }
+
+  std::unique_ptr<ExchangeBuffer> create_exchange_buffer() override {
+    return std::make_unique<ExchangeBuffer>(exchange_storage_);
+  }
+
  private:
   duckdb::DuckDB database_;
+  ExchangeStorage exchange_storage_;
 };
 
 }  // namespace
@@ -71,7 +93,7 @@ Result<std::unique_ptr<QueryEngine>> QueryEngine::create(const QueryEngineOption
   return catch_errors([&]() -> Result<std::unique_ptr<QueryEngine>> {
     duckdb::DBConfig config;
     configure_database(config, options);
-    return std::make_unique<DuckdbEngine>(config);
+    return std::make_unique<DuckdbEngine>(config, options);
   });
 }
 

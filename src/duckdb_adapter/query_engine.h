@@ -1,7 +1,7 @@
 // Runs read-only queries in embedded DuckDB, with PostgreSQL's types and semantics.
 //
-// Other libraries include only this header and table_source.h, which are free of DuckDB's. Inside this library, code
-// reports errors by exception; none leaves through this interface.
+// Other libraries include only this header and those that it includes, which are free of DuckDB's. Inside this library,
+// code reports errors by exception; none leaves through this interface.
 #pragma once
 
 #include <map>
@@ -10,6 +10,8 @@
 #include <functional>
 #include "catalog/name_resolution.h"
 #include "catalog/privileges.h"
+#include "duckdb_adapter/distribution/exchange_buffer.h"
+#include "duckdb_adapter/distribution/stages.h"
 #include "duckdb_adapter/table_source.h"
 #include "pgwire/backend_messages.h"
 #include "sql/parser/parse_tree.h"
@@ -33,6 +35,7 @@ struct QueryRequest {
   std::function<Result<std::string>(std::string_view name)> get_setting;
   // start() calls it, if it is set, before it reads anything.
   std::function<Status(std::span<const PrivilegeRequirement> requirements)> check_privileges;
+  std::shared_ptr<const StageDispatcher> dispatcher;  // null: the query runs on this worker alone
   // The table scan sidedb_scan(table, n) reads only the keys of element n, whose ranges are disjoint.
   std::vector<std::vector<KeyRange>> scan_ranges;
   // The engine sets these two: see nan_handling.h.
@@ -69,6 +72,25 @@ class Query {
   virtual void interrupt(const Error& error) = 0;
 };
 
+struct FragmentRequest {
+  std::shared_ptr<const std::string> plan;         // Stage::plan
+  std::shared_ptr<const TableSource> tables;       // null unless Stage::reads_tables
+  std::vector<std::vector<KeyRange>> scan_ranges;  // for each of Stage::divided_tables
+  std::shared_ptr<ExchangeInputs> inputs;
+  std::shared_ptr<ExchangeBuffer> output;
+};
+
+// One execution of a stage. Its destructor blocks, and it must not outlive its engine.
+class PlanFragment {
+ public:
+  virtual ~PlanFragment() = default;
+
+  // Blocks. After an error the output is incomplete.
+  virtual Status run_to_completion() = 0;
+  // Thread-safe. run_to_completion() then fails with error.
+  virtual void interrupt(const Error& error) = 0;
+};
+
 struct QueryEngineOptions {
   uint64_t thread_count = 1;  // per query, counting the caller's; the others inherit the priority of create()'s thread
   uint64_t memory_bytes = 0;
@@ -82,8 +104,10 @@ class QueryEngine {
   virtual ~QueryEngine() = default;
   static Result<std::unique_ptr<QueryEngine>> create(const QueryEngineOptions& options);
 
-  // Does not block.
+  // These do not block.
   virtual std::unique_ptr<Query> create_query(QueryRequest request) = 0;
+  virtual std::unique_ptr<PlanFragment> create_fragment(FragmentRequest request) = 0;
+  virtual std::unique_ptr<ExchangeBuffer> create_exchange_buffer() = 0;
 };
 
 }  // namespace sidedb

@@ -12,20 +12,27 @@ struct Routine;
 
 class QueryState : public duckdb::ClientContextState {
  public:
-  // request and routines must outlive the queries of context.
-  static void attach_request(duckdb::ClientContext& context, const QueryRequest& request,
-                             const std::vector<Routine>& routines) {
-    context.registered_state->Insert(kKey, duckdb::make_shared_ptr<QueryState>(request, routines));
+  static void attach_state(duckdb::ClientContext& context, duckdb::shared_ptr<QueryState> state) {
+    context.registered_state->Insert(kKey, std::move(state));
   }
-  static const QueryRequest& get_request(duckdb::ClientContext& context) {
-    return context.registered_state->Get<QueryState>(kKey)->request_;
+  static bool has_state(duckdb::ClientContext& context) {
+    return context.registered_state->Get<QueryState>(kKey) != nullptr;
   }
+  static QueryState& get_state(duckdb::ClientContext& context) {
+    return *context.registered_state->Get<QueryState>(kKey);
+  }
+  static const QueryRequest& get_request(duckdb::ClientContext& context) { return get_state(context).request_; }
   static const std::vector<Routine>& get_routines(duckdb::ClientContext& context) {
-    return context.registered_state->Get<QueryState>(kKey)->routines_;
+    return get_state(context).routines_;
   }
 
+  // request and routines must outlive the queries of the context.
   QueryState(const QueryRequest& request, const std::vector<Routine>& routines)
       : request_(request), routines_(routines) {}
+
+  // If it is set, it is called once: after DuckDB's passes over the next plan, and before the engine's own rules.
+  std::function<void(duckdb::Binder&, duckdb::unique_ptr<duckdb::LogicalOperator>&)> rewrite_plan;
+  std::shared_ptr<ExchangeInputs> exchange_inputs;  // null if the plan has no exchange reader
 
  private:
   static constexpr const char* kKey = "sidedb";

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "scan/copy_load.h"
+#include "scan/fragments/query_coordinator.h"
 #include "scan/running_query.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/expression_text.h"
@@ -16,6 +17,9 @@ namespace sidedb {
 namespace {
 
 constexpr std::string_view kSnapshotSetting = "sidedb.snapshot_lsn";
+constexpr std::string_view kDistributionSetting = "sidedb.distribution";
+// In the order of DistributionMode.
+constexpr std::string_view kDistributionModes[] = {"off", "auto", "always"};
 constexpr Duration kLsnPollInterval = 20ms;
 
 // One with a plan runs on the row executor of src/sql instead of DuckDB.
@@ -244,9 +248,12 @@ class ScanSession final : public BaseSession {
       statement.schema_version = catalog.schema_version;
       statement.search_path_hash = search_path_hash;
     }
-    // Only the order of joins depends on the estimates.
-    if (statement.table_reference_count > 1) co_await services_.snapshots.refresh_row_counts(catalog);
-    std::unique_ptr<RunningQuery> query = create_query(statement, snapshot);
+    std::shared_ptr<const StageDispatcher> dispatcher;
+    if (statement.table_reference_count > 0)
+      dispatcher = create_stage_dispatcher(services_.fragments, snapshot, get_distribution_mode());
+    // Only the order of joins and the distribution depend on the estimates.
+    if (statement.table_reference_count > 1 || dispatcher) co_await services_.snapshots.refresh_row_counts(catalog);
+    std::unique_ptr<RunningQuery> query = create_query(statement, snapshot, std::move(dispatcher));
     SIDEDB_CO_TRY(co_await run_query_call(
         *query, [&](Query& running) { return running.start(statement.parameter_types, parameters); }));
     co_return query;
@@ -258,7 +265,13 @@ class ScanSession final : public BaseSession {
                                       [&](Query& running) { return running.describe(statement.parameter_types); });
   }
 
-  std::unique_ptr<RunningQuery> create_query(const ScanStatement& statement, SnapshotPointer snapshot) {
+  DistributionMode get_distribution_mode() const {
+    const std::string name = get_connection().get_settings().get_setting(kDistributionSetting)->value;
+    return static_cast<DistributionMode>(std::ranges::find(kDistributionModes, name) - kDistributionModes);
+  }
+
+  std::unique_ptr<RunningQuery> create_query(const ScanStatement& statement, SnapshotPointer snapshot,
+                                             std::shared_ptr<const StageDispatcher> dispatcher = nullptr) {
     QueryRequest request{statement.tree, snapshot, get_connection().get_settings().get_text_options(),
                          list_session_functions(*snapshot)};
     request.get_setting = [this](std::string_view name) -> Result<std::string> {
@@ -269,6 +282,7 @@ class ScanSession final : public BaseSession {
                                         name));
       return std::move(setting.value);
     };
+    request.dispatcher = std::move(dispatcher);
     request.check_privileges = std::bind_front(&SessionAuthorization::check_requirements, &get_authorization());
     request.search_path = get_connection().get_settings().get_search_path();
     return std::make_unique<RunningQuery>(services_.engine.create_query(std::move(request)), services_.query_pool,
@@ -408,12 +422,17 @@ class ScanSession final : public BaseSession {
 
 }  // namespace
 
-std::vector<SettingDefinition> list_scan_settings() {
+std::vector<SettingDefinition> list_scan_settings(const Settings& settings) {
   std::vector<SettingDefinition> definitions = list_copy_load_settings();
   definitions.push_back({"default_transaction_read_only", "on", validate_boolean_setting, /*is_reported=*/true,
                          "The scan endpoint refuses writes other than COPY whatever its value."});
   definitions.push_back({kSnapshotSetting, "0", validate_unsigned_setting, /*is_reported=*/false,
                          "The log position that statements read; 0 for the latest."});
+  const auto validate_mode = [](std::string_view name, std::string_view value) {
+    return validate_choice_setting(name, value, kDistributionModes);
+  };
+  definitions.push_back({kDistributionSetting, settings.force_distribution != 0 ? "always" : "auto", validate_mode,
+                         /*is_reported=*/false, "Which queries use all scan workers: large ones, all or none."});
   return definitions;
 }
 

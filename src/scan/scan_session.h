@@ -5,6 +5,7 @@
 #include "duckdb_adapter/query_engine.h"
 #include "pgwire/session_handler.h"
 #include "runtime/synchronization.h"
+#include "scan/fragments/query_workers.h"
 #include "scan/snapshot_source.h"
 
 namespace sidedb {
@@ -20,9 +21,10 @@ struct ScanServices {
   LoadDriver& load_driver;
   const Settings& settings;
   BulkClassState* bulk_budget;  // of the row executor; null if bulk work is not paced
+  FragmentServices fragments;
 };
 
-std::vector<SettingDefinition> list_scan_settings();
+std::vector<SettingDefinition> list_scan_settings(const Settings& settings);
 std::unique_ptr<SessionHandler> create_scan_session(const ScanServices& services, SessionContext& connection);
 
 }  // namespace sidedb

@@ -13,6 +13,8 @@ namespace {
 
 // Statements beyond this number wait for a thread. One that waits for its client holds none.
 constexpr size_t kMaximumRunningQueries = 16;
+// They read and write the spill files of fragments' outputs.
+constexpr size_t kExchangeThreadCount = 2;
 constexpr uint32_t kMaximumConnections = 1000;
 
 // Sessions, scans and DuckDB run on bulk threads. The creating loop keeps status and lease renewal.
@@ -26,6 +28,10 @@ class ScanWorker final : public Node {
         session_loop_(get_environment().create_event_loop("scan-sessions", gate_->get_priority())),
         query_pool_(
             gate_->create_thread_pool("scan-query", kMaximumRunningQueries, gate_->get_priority(), BulkClass::kScan)),
+        fragment_pool_(gate_->create_thread_pool("scan-fragment", kMaximumRunningFragments, gate_->get_priority(),
+                                                 BulkClass::kScan)),
+        exchange_pool_(
+            gate_->create_thread_pool("scan-exchange", kExchangeThreadCount, gate_->get_priority(), BulkClass::kScan)),
         lease_client_(PageClient::create(cluster, /*catalog_source=*/nullptr)),
         wire_server_(make_server_options(std::move(credentials))) {
     session_loop_.enable_time_slices();  // for the row executor
@@ -35,7 +41,9 @@ class ScanWorker final : public Node {
     SIDEDB_CO_ASSIGN(std::unique_ptr<Listener> listener,
                      get_environment().get_network().listen(config_.get_sql_address()));
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) -> Task<Result<NodeStatus>> {
-      co_return NodeStatus{.is_recovering = !is_ready_, .metrics = metrics_.list_values()};
+      NodeStatus status{.is_recovering = !is_ready_, .metrics = metrics_.list_values()};
+      status.metrics.merge(fragment_metrics_.list_values());
+      co_return status;
     });
     rpc_server_.add_handler<FindFirstRow>([this](FindFirstRow request) -> Task<Result<FindFirstRow::Response>> {
       if (!is_ready_) co_return make_error(ErrorCode::kUnavailable, "{} is starting", config_.name);
@@ -43,11 +51,11 @@ class ScanWorker final : public Node {
     });
     SIDEDB_CO_TRY(rpc_server_.listen(config_.get_rpc_address()));
     SIDEDB_CO_ASSIGN(engine_, co_await run_blocking(query_pool_, [this] { return create_engine(); }));
-    co_await run_on_loop(session_loop_, [this]() -> Task<Ok> {
+    SIDEDB_CO_TRY(co_await run_on_loop(session_loop_, [this]() -> Task<Status> {
       snapshots_.emplace(cluster_, config_.settings, lease_, metrics_);
       load_driver_ = LoadDriver::create(cluster_, get_spill_directory(), &config_.settings);
-      co_return Ok{};
-    });
+      co_return serve_fragments();
+    }));
     spawn(lease_.renew_periodically(*lease_client_, config_.settings));
     spawn(accept_connections(std::move(listener), {&session_loop_},
                              std::bind_front(&WireServer::serve_connection, &wire_server_)));
@@ -57,6 +65,17 @@ class ScanWorker final : public Node {
 
  private:
   std::string get_spill_directory() const { return config_.data_directory + "/spill"; }
+
+  // On session_loop_.
+  Status serve_fragments() {
+    outputs_.emplace(cluster_, config_.name, *engine_, exchange_pool_);
+    fragment_runner_.emplace(*outputs_, *snapshots_, *engine_, fragment_pool_, fragment_metrics_,
+                             config_.settings.thread_count);
+    fragment_runner_->add_handlers(fragment_server_);
+    spawn(fragment_runner_->drop_expired_fragments());
+    fragment_server_.set_stream_wrapper(gate_->make_stream_pacer(/*is_repair=*/false));
+    return fragment_server_.listen(config_.get_bulk_address());
+  }
 
   Result<std::unique_ptr<QueryEngine>> create_engine() const {
     const std::string spill_directory = get_spill_directory();
@@ -76,7 +95,8 @@ class ScanWorker final : public Node {
             metrics_,
             *load_driver_,
             config_.settings,
-            gate_->get_class_state(BulkClass::kScan)};
+            gate_->get_class_state(BulkClass::kScan),
+            {cluster_, session_loop_, *snapshots_, *outputs_, *fragment_runner_, fragment_metrics_}};
   }
 
   WireServerOptions make_server_options(std::shared_ptr<const EndpointCredentials> credentials) {
@@ -85,7 +105,7 @@ class ScanWorker final : public Node {
     return {.create_handler = [this](SessionContext& context) -> Task<Result<std::unique_ptr<SessionHandler>>> {
               co_return create_scan_session(get_services(), context);
             },
-            .setting_definitions = list_scan_settings(),
+            .setting_definitions = list_scan_settings(config_.settings),
             .first_process_id = static_cast<uint32_t>(1 + worker_index * kMaximumConnections),
             .process_id_count = kMaximumConnections,
             .memory_bytes = config_.settings.memory_bytes,
@@ -101,13 +121,19 @@ class ScanWorker final : public Node {
   std::shared_ptr<BulkGate> gate_;
   EventLoop& session_loop_;
   Executor& query_pool_;
+  Executor& fragment_pool_;
+  Executor& exchange_pool_;
   Semaphore query_threads_{kMaximumRunningQueries};
   ScanMetrics metrics_;
+  FragmentMetrics fragment_metrics_;
   ReadLease lease_;
   std::unique_ptr<PageClient> lease_client_;
   std::optional<SnapshotSource> snapshots_;  // belongs to session_loop_
   std::unique_ptr<LoadDriver> load_driver_;  // too
   std::unique_ptr<QueryEngine> engine_;
+  std::optional<OutputStore> outputs_;             // belongs to session_loop_
+  std::optional<FragmentRunner> fragment_runner_;  // too
+  RpcServer fragment_server_;
   WireServer wire_server_;
   RpcServer rpc_server_;
   bool is_ready_ = false;

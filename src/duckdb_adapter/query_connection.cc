@@ -1,0 +1,73 @@
+#include "duckdb_adapter/query_connection.h"
+
+#include <thread>
+
+#include "duckdb_adapter/query_resources.h"
+#include "runtime/bulk_pacing.h"
+
+namespace sidedb {
+namespace {
+
+// A call that returns sooner has probably found no task. Trivial tasks are as short, so a few such calls are ignored.
+constexpr Duration kIdleCallDuration = 20us;
+constexpr int64_t kIdleCallsWithoutSleep = 32;
+constexpr Duration kIdleSleepStep = 20us;
+constexpr Duration kMaximumIdleSleep = 2ms;
+// How soon a plan that waits for other workers notices an interrupt, or the failure of one of its tasks.
+constexpr Duration kInputWaitInterval = 50ms;
+
+}  // namespace
+
+QueryConnection::~QueryConnection() {
+  if (connection_) connection_->Interrupt();
+}
+
+void QueryConnection::interrupt(const Error& error) {
+  const std::scoped_lock lock(mutex_);
+  if (!interruption_) interruption_ = error;
+  if (connection_) connection_->Interrupt();
+}
+
+Status QueryConnection::check_interruption() {
+  const std::scoped_lock lock(mutex_);
+  if (interruption_) return *interruption_;
+  return Ok{};
+}
+
+duckdb::Connection& QueryConnection::get_connection() {
+  if (!connection_) {
+    auto connection = std::make_unique<duckdb::Connection>(database_);
+    QueryState::attach_state(*connection->context, state_);
+    track_query_resources(*connection->context);
+    const std::scoped_lock lock(mutex_);
+    connection_ = std::move(connection);
+  }
+  return *connection_;
+}
+
+void QueryConnection::run_tasks(absl::FunctionRef<bool()> run_task) {
+  ExchangeInputs* const inputs = state_->exchange_inputs.get();
+  for (int64_t idle_count = 0;;) {
+    // The start of a statement clears DuckDB's interrupt flag.
+    get_or_throw(check_interruption());
+    if (inputs != nullptr && inputs->resume_tasks()) idle_count = 0;
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    if (run_task()) return;
+    idle_count = std::chrono::steady_clock::now() - start_time < kIdleCallDuration ? idle_count + 1 : 0;
+    pace_bulk_thread();
+    if (idle_count <= kIdleCallsWithoutSleep) continue;
+    const BulkThreadWait wait;
+    if (inputs != nullptr && inputs->wait_for_segments(kInputWaitInterval)) continue;
+    std::this_thread::sleep_for(std::min((idle_count - kIdleCallsWithoutSleep) * kIdleSleepStep, kMaximumIdleSleep));
+  }
+}
+
+duckdb::unique_ptr<duckdb::QueryResult> QueryConnection::execute_pending(duckdb::PendingQueryResult& pending) {
+  run_tasks([&] { return pending.HasError() || duckdb::PendingQueryResult::IsResultReady(pending.ExecuteTask()); });
+  if (pending.HasError()) pending.ThrowError();
+  duckdb::unique_ptr<duckdb::QueryResult> result = pending.Execute();
+  if (result->HasError()) result->ThrowError();
+  return result;
+}
+
+}  // namespace sidedb

@@ -1,0 +1,109 @@
+#include "scan/fragments/query_workers.h"
+
+namespace sidedb {
+namespace {
+
+// A fragment runs as long as its statement may. Probes and lease renewals find a worker that has failed.
+constexpr Duration kFragmentTimeout = 24h;
+constexpr Duration kNotificationTimeout = 3s;
+
+template <typename Request>
+Task<> notify_worker(WorkerLink& link, Request request) {
+  if (!co_await link.get_channel().call(request, kNotificationTimeout)) link.probe_worker();
+}
+
+}  // namespace
+
+QueryWorkers::QueryWorkers(const FragmentServices& services, SnapshotPointer snapshot)
+    : services_(services), snapshot_(std::move(snapshot)) {
+  std::vector<const NodeConfig*> workers = services.cluster.list_active_nodes(Role::kScanWorker);
+  member_count_ = workers.size();
+  const NodeName& own_name = services.outputs.get_own_name();
+  own_index_ = std::ranges::find(workers, own_name, &NodeConfig::name) - workers.begin();
+  if (own_index_ == workers.size()) workers.push_back(services.cluster.find_node(own_name));
+  for (const NodeConfig* worker : workers) links_.push_back(&services.outputs.get_link(*worker));
+  has_failed_.resize(links_.size());
+}
+
+std::vector<NodeName> QueryWorkers::list_member_names() const {
+  std::vector<NodeName> names;
+  for (WorkerIndex worker = 0; worker < std::max<size_t>(member_count_, 1); ++worker) names.push_back(get_name(worker));
+  return names;
+}
+
+bool QueryWorkers::is_usable(WorkerIndex worker) {
+  if (links_[worker]->is_suspected()) has_failed_[worker] = true;
+  return worker == own_index_ || !has_failed_[worker];
+}
+
+void QueryWorkers::probe_worker(WorkerIndex worker) const {
+  if (worker != own_index_) links_[worker]->probe_worker();
+}
+
+Task<QueryWorkers::Completion> QueryWorkers::run_fragment(WorkerIndex worker, RunFragment request, bool is_collected) {
+  held_fragments_.emplace(request.id, worker);
+  Completion completion{.holder = worker};
+  if (worker == own_index_) {
+    completion.result = co_await services_.runner.run_fragment(std::move(request), snapshot_);
+  } else {
+    completion = co_await run_remote_fragment(worker, std::move(request), is_collected);
+  }
+  FragmentResult& result = completion.result;
+  if (result.outcome != FragmentOutcome::kInputLost) co_return completion;
+  // If the worker cannot reach this one, it is the one to do without.
+  const auto unreachable = std::ranges::find(links_, result.unreachable_worker, &WorkerLink::get_name) - links_.begin();
+  const WorkerIndex failed_worker =
+      unreachable == own_index_ || unreachable == std::ssize(links_) ? worker : unreachable;
+  has_failed_[failed_worker] = true;
+  probe_worker(failed_worker);
+  result.outcome = failed_worker == own_index_ ? FragmentOutcome::kFailed : FragmentOutcome::kDropped;
+  co_return completion;
+}
+
+Task<QueryWorkers::Completion> QueryWorkers::run_remote_fragment(WorkerIndex worker, RunFragment request,
+                                                                 bool is_collected) {
+  WorkerLink& link = *links_[worker];
+  const FragmentId id = request.id;
+  Result<FragmentResult> result = co_await link.get_channel().call(request, kFragmentTimeout);
+  if (!held_fragments_.contains({id, worker})) co_return Completion{{FragmentOutcome::kDropped}};
+  if (!result) co_return Completion{{FragmentOutcome::kInputLost, result.get_error(), link.get_name()}};
+  const bool is_inline = result->segments.has_value();
+  if (result->outcome != FragmentOutcome::kFinished || (!is_inline && !is_collected))
+    co_return Completion{*std::move(result), worker};
+  held_fragments_.emplace(id, own_index_);
+  Completion completion{co_await services_.outputs.copy_output(link, id, *std::move(result)), own_index_};
+  if (held_fragments_.erase({id, worker}) == 0) co_return Completion{{FragmentOutcome::kDropped}};
+  if (!is_inline) release_on_worker(worker, {id});
+  co_return completion;
+}
+
+void QueryWorkers::release_on_worker(WorkerIndex worker, std::vector<FragmentId> ids) const {
+  if (worker != own_index_) return spawn(notify_worker(*links_[worker], ReleaseFragments{std::move(ids)}));
+  for (const FragmentId id : ids) services_.runner.release_fragment(id);
+}
+
+void QueryWorkers::release_fragment(FragmentId id) {
+  for (auto held = held_fragments_.lower_bound({id, 0}); held != held_fragments_.end() && held->first == id;
+       held = held_fragments_.erase(held)) {
+    release_on_worker(held->second, {id});
+  }
+}
+
+std::map<WorkerIndex, std::vector<FragmentId>> QueryWorkers::group_held_fragments() const {
+  std::map<WorkerIndex, std::vector<FragmentId>> groups;
+  for (const auto& [id, worker] : held_fragments_) groups[worker].push_back(id);
+  return groups;
+}
+
+void QueryWorkers::release_all_fragments() {
+  for (auto& [worker, ids] : group_held_fragments()) release_on_worker(worker, std::move(ids));
+  held_fragments_.clear();
+}
+
+void QueryWorkers::renew_fragments() {
+  for (auto& [worker, ids] : group_held_fragments()) {
+    if (worker != own_index_) spawn(notify_worker(*links_[worker], RenewFragments{std::move(ids)}));
+  }
+}
+
+}  // namespace sidedb
