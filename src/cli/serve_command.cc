@@ -16,6 +16,7 @@
 #include "log_node/log_node.h"
 #include "page_server/page_server.h"
 #include "primary/primary.h"
+#include "runtime/bulk_gate.h"
 #include "runtime/core_affinity.h"
 #include "runtime/node.h"
 #include "scan/gateway.h"
@@ -27,7 +28,13 @@ namespace {
 constexpr Duration kMembershipTimeout = 10s;
 constexpr Duration kRemovalCheckInterval = 1s;
 
+bool has_interactive_threads(Role role) {
+  return role == Role::kPrimary || role == Role::kStandby || role == Role::kLogNode || role == Role::kPageServer;
+}
+
 Task<Result<std::unique_ptr<Node>>> start_node(const ClusterConfig& cluster, const NodeConfig& config) {
+  // These have no bulk work, but the gate also reports the delays of transactions.
+  if (has_interactive_threads(config.role) && config.role != Role::kPageServer) BulkGate::start_gate(cluster, config);
   switch (config.role) {
     case Role::kPrimary:
     case Role::kStandby:
@@ -55,10 +62,6 @@ Task<Status> wait_for_free_ports(const NodeConfig& config) {
     const Status status = check_ports_free(config.host, config.port, NodeConfig::kPortsPerNode);
     if (!status.has_error(ErrorCode::kUnavailable) || get_monotonic_time() > deadline) co_return status;
   }
-}
-
-bool serves_transactions(Role role) {
-  return role == Role::kPrimary || role == Role::kStandby || role == Role::kLogNode || role == Role::kPageServer;
 }
 
 uint64_t get_heap_limit(const NodeConfig& config) {
@@ -102,7 +105,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
       SIDEDB_TRY(run_synchronously(get_main_loop(), [&]() -> Task<Status> { co_return restrict_thread(); }));
   }
   // A row cache grows to its limit, and would otherwise fault all the time until then.
-  if (serves_transactions(config->role))
+  if (has_interactive_threads(config->role))
     start_heap_prefaulting(config->role == Role::kPrimary ? settings.cache_bytes : 0);
   if (config->role == Role::kLoader || config->role == Role::kScanWorker) disable_huge_pages();
   if (config->role == Role::kLoader) delay_heap_purging();

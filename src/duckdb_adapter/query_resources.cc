@@ -8,6 +8,7 @@
 #include <duckdb/main/client_context_state.hpp>
 
 #include "duckdb_adapter/errors.h"
+#include "runtime/bulk_pacing.h"
 #include "runtime/file_system.h"
 #include "runtime/paced_writeback.h"
 #include "runtime/system_environment.h"
@@ -33,6 +34,8 @@ using UsagePointer = std::shared_ptr<QueryUsage>;
 
 // Of the tasks that run on this thread, the innermost last.
 thread_local std::vector<UsagePointer> running_tasks;
+// Subjects one of DuckDB's own threads to the bulk budget while it runs a task.
+thread_local std::optional<PacedJob> library_job;
 
 UsagePointer get_current_usage() { return running_tasks.empty() ? nullptr : running_tasks.back(); }
 
@@ -40,11 +43,20 @@ class TaskObserver final : public duckdb::ClientContextState {
  public:
   explicit TaskObserver(const duckdb::ClientContext& context) : usage_(std::make_shared<QueryUsage>(context)) {}
 
-  void OnTaskStart(duckdb::ClientContext& /*context*/) override { running_tasks.push_back(usage_); }
-  void OnTaskStop(duckdb::ClientContext& /*context*/) override { running_tasks.pop_back(); }
+  void OnTaskStart(duckdb::ClientContext& /*context*/) override {
+    running_tasks.push_back(usage_);
+    if (class_state_ != nullptr && !is_paced_thread()) library_job.emplace(*class_state_, *executor_);
+  }
+  void OnTaskStop(duckdb::ClientContext& /*context*/) override {
+    running_tasks.pop_back();
+    if (running_tasks.empty()) library_job.reset();
+  }
 
  private:
   const UsagePointer usage_;
+  // Of the thread that has created the connection.
+  BulkClassState* const class_state_ = get_current_class_state();
+  Executor* const executor_ = Executor::current;
 };
 
 // The large blocks of the buffer manager and of vectors.

@@ -14,8 +14,24 @@ constexpr double kMinimumRepairThreadCount = 1;
 constexpr Duration kReportLifetime = 1s;
 constexpr double kQueueDelayDecay = 0.9;
 constexpr double kMaximumDemand = 1e6;
-constexpr uint64_t kLargeLoadRowCount = 100'000;
-constexpr size_t kRequestSignal = 0;
+// The change of a limit's logarithm in a tick without a slow transaction. With faster growth, the limit overshoots
+// between two stalls.
+constexpr double kGain = 0.05;
+// The greatest decrease grows by this much with each consecutive tick above the target, up to kMaximumDecrease. A
+// single stall often has another cause than bulk work.
+constexpr double kDecreasePerExcessTick = 0.1;
+constexpr double kMaximumDecrease = 0.4;
+// A resource is a suspect if it adds at least this fraction of the target to a transaction, and at least
+// kSuspectFractionOfGreatest of what the most harmful resource of any machine adds.
+constexpr double kSuspectFractionOfTarget = 0.03;
+constexpr double kSuspectFractionOfGreatest = 0.5;
+// At this excess ratio, even the limits of resources that are no suspects stop growing.
+constexpr double kExcessWithoutGrowth = 1.5;
+// Without a suspect, all limits fall at this fraction of the speed: shared caches, for example, show in no delay.
+constexpr double kBackstopFactor = 0.5;
+// Reports arrive up to a tick after their samples.
+constexpr uint64_t kReportDelayTicks = 1;
+constexpr size_t kTransactionSignal = 0;
 constexpr size_t kCommitSignal = 1;
 
 double add_up_classes(const BulkClassValues& values) { return std::accumulate(values.begin(), values.end(), 0.0); }
@@ -42,7 +58,7 @@ BulkClassValues compute_duty_cycles(const BulkClassValues& demands, double threa
 }
 
 BulkGovernor::BulkGovernor(const ClusterConfig& cluster, const Settings& settings)
-    : budget_(2, settings.latency_target_percent) {
+    : latency_(2, settings.latency_target_percent) {
   add_nodes(cluster);
 }
 
@@ -61,49 +77,62 @@ BulkClassValues BulkGovernor::Machine::add_up_demands(BulkClassValues NodeDemand
   return demands;
 }
 
-double BulkGovernor::get_thread_count(const Machine& machine) const {
-  return machine.serves_transactions ? budget_.get_thread_count() : INFINITY;
+ResourceAmounts BulkGovernor::Machine::add_up_resource_demands() const {
+  double bytes_per_second = 0;
+  for (const auto& [name, node] : nodes) bytes_per_second += node.network.bytes_per_second;
+  return {
+      {add_up_classes(add_up_demands()), add_up_classes(add_up_demands(&NodeDemand::disk_demands)), bytes_per_second}};
+}
+
+double BulkGovernor::get_limit(const Machine& machine, Resource resource) const {
+  if (!machine.serves_transactions || !latency_.has_transactions()) return INFINITY;
+  return latency_.is_probing() ? 0 : machine.budget.get_limit(resource);
 }
 
 BulkClassValues BulkGovernor::get_duty_cycles(const Machine& machine) const {
-  return compute_duty_cycles(machine.add_up_demands(), get_thread_count(machine));
+  return compute_duty_cycles(machine.add_up_demands(), get_limit(machine, Resource::kCpu));
 }
 
-void BulkGovernor::observe_loads(const Catalog& catalog) {
-  for (const LoadId load : std::exchange(large_sealed_loads_, {})) {
-    if (catalog.find_open_load(load) == nullptr) budget_.restart_slow_start();
+void BulkGovernor::adjust_limits(double excess_ratio) {
+  excess_tick_count_ = excess_ratio > 1 ? excess_tick_count_ + 1 : 0;
+  const double step =
+      std::max(kGain * (1 - excess_ratio), -std::min(kDecreasePerExcessTick * excess_tick_count_, kMaximumDecrease));
+  double greatest_microseconds = 0;
+  for (const auto& [host, machine] : machines_) {
+    for (const Resource resource : kResources) {
+      greatest_microseconds = std::max(greatest_microseconds, machine.budget.estimate_added_microseconds(resource));
+    }
   }
-  for (const auto& [id, load] : catalog.open_loads) {
-    if (load.seal_lsn && load.seal.row_count >= kLargeLoadRowCount) large_sealed_loads_.push_back(id);
+  const double suspect_microseconds =
+      std::max<double>(kSuspectFractionOfTarget * (latency_.get_target(kTransactionSignal) / 1.0us),
+                       kSuspectFractionOfGreatest * greatest_microseconds);
+  // While a suspect keeps the latency near its target, the other limits must still grow.
+  const double other_step = greatest_microseconds > suspect_microseconds
+                                ? kGain * std::max(1 - excess_ratio / kExcessWithoutGrowth, 0.0)
+                                : std::max(step, kBackstopFactor * step);
+  for (auto& [host, machine] : machines_) {
+    for (const Resource resource : kResources) {
+      const bool is_suspect = machine.budget.estimate_added_microseconds(resource) > suspect_microseconds;
+      machine.budget.adjust_limit(resource, is_suspect ? step : other_step);
+    }
   }
-}
-
-double BulkGovernor::get_network_rate(const Machine& machine) const {
-  const double thread_count = get_thread_count(machine);
-  if (thread_count == 0 || std::isinf(thread_count)) return thread_count;
-  const auto node_count =
-      std::ranges::count_if(machine.nodes, [](const auto& node) { return node.second.network.has_demand(); });
-  return network_budget_.get_bytes_per_second() / std::max<double>(node_count, 1);
 }
 
 void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now) {
-  double greatest_demand = 0;
-  double greatest_traffic = 0;
+  const bool was_unloaded = latency_.get_unloaded_tick_count() >= kReportDelayTicks;
+  LatencyTarget::BulkState bulk{.is_starved = true};
   for (auto& [host, machine] : machines_) {
     std::erase_if(machine.nodes, [&](const auto& node) { return now - node.second.report_time > kReportLifetime; });
     if (!machine.serves_transactions) continue;
-    double traffic = 0;
-    for (const auto& [name, node] : machine.nodes) traffic += node.network.bytes_per_second;
-    greatest_traffic = std::max(greatest_traffic, traffic);
-    // Traffic is bulk work even if a slow link leaves its threads nearly idle.
-    if (traffic >= NetworkBudget::kMinimumBytesPerSecond / 2) greatest_demand = std::max(greatest_demand, 1.0);
-    // A whole disk counts as much as all cores.
-    greatest_demand =
-        std::max({greatest_demand, add_up_classes(machine.add_up_demands()),
-                  add_up_classes(machine.add_up_demands(&NodeDemand::disk_demands)) * machine.core_count});
+    machine.budget.run_tick(machine.add_up_resource_demands(), was_unloaded);
+    bulk.has_work |= std::ranges::any_of(kResources, std::bind_front(&MachineBudget::is_used, &machine.budget));
+    bulk.is_starved &= machine.budget.is_starved();
   }
-  budget_.run_tick({latencies.transactions, latencies.commits}, greatest_demand);
-  if (std::isfinite(budget_.get_thread_count())) network_budget_.run_tick(budget_.get_last_step(), greatest_traffic);
+  latency_.run_tick({latencies.transactions, latencies.commits}, bulk);
+  if (const std::optional<double> excess_ratio = latency_.get_excess_ratio()) adjust_limits(*excess_ratio);
+  if (latency_.get_unloaded_tick_count() == LatencyTarget::kIdleTicks || !latency_.has_transactions()) {
+    for (auto& [host, machine] : machines_) machine.budget.reset_limits();
+  }
   for (QueueDelay& delay : queue_delays_) {
     delay = {delay.job_count * kQueueDelayDecay, delay.microseconds * kQueueDelayDecay};
   }
@@ -125,7 +154,8 @@ Result<ReportBulkUsage::Response> BulkGovernor::accept_report(const ReportBulkUs
   NodeDemand& node = machine->second->nodes[report.node];
   node.report_time = now;
   node.network = std::isfinite(report.network.bytes_per_second) ? report.network : NetworkUsage();
-  machine->second->core_count = std::max<uint32_t>(report.core_count, 1);
+  machine->second->budget.set_core_count(std::max<uint32_t>(report.core_count, 1));
+  machine->second->budget.add_delays(report.delays);
   for (size_t i = 0; i < kBulkClassCount; ++i) {
     node.demands[i] = report.classes[i].demand;
     node.disk_demands[i] = report.classes[i].disk_demand;
@@ -133,18 +163,27 @@ Result<ReportBulkUsage::Response> BulkGovernor::accept_report(const ReportBulkUs
     queue_delays_[i].microseconds += report.classes[i].queue_delay_microseconds;
   }
   const BulkClassValues duty_cycles = get_duty_cycles(*machine->second);
+  const auto traffic_node_count = std::ranges::count_if(
+      machine->second->nodes, [](const auto& entry) { return entry.second.network.has_demand(); });
   return BulkLimits{{duty_cycles.begin(), duty_cycles.end()},
-                    get_thread_count(*machine->second) / machine->second->core_count,
-                    get_network_rate(*machine->second)};
+                    get_limit(*machine->second, Resource::kDisk),
+                    get_limit(*machine->second, Resource::kNetwork) / std::max<double>(traffic_node_count, 1)};
 }
 
 void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
-  if (std::isfinite(budget_.get_thread_count())) {
-    metrics["bulk_budget_millithreads"] = std::llround(1000 * budget_.get_thread_count());
-    metrics["bulk_network_bytes_per_second"] = std::llround(network_budget_.get_bytes_per_second());
+  constexpr auto kLimitMetrics = std::to_array<std::tuple<Resource, const char*, double>>(
+      {{Resource::kCpu, "bulk_limit_millithreads", 1000},
+       {Resource::kDisk, "bulk_limit_disk_permille", 1000},
+       {Resource::kNetwork, "bulk_limit_network_bytes_per_second", 1}});
+  for (const auto& [resource, name, scale] : kLimitMetrics) {
+    double least_limit = INFINITY;
+    for (const auto& [host, machine] : machines_) {
+      if (machine.budget.is_used(resource)) least_limit = std::min(least_limit, machine.budget.get_limit(resource));
+    }
+    if (latency_.has_transactions() && std::isfinite(least_limit)) metrics[name] = std::llround(scale * least_limit);
   }
-  metrics["request_latency_target_us"] = budget_.get_latency_target(kRequestSignal) / 1us;
-  metrics["commit_latency_target_us"] = budget_.get_latency_target(kCommitSignal) / 1us;
+  metrics["transaction_latency_target_us"] = latency_.get_target(kTransactionSignal) / 1us;
+  metrics["commit_latency_target_us"] = latency_.get_target(kCommitSignal) / 1us;
   BulkClassValues total_demands{};
   BulkClassValues total_budgets{};
   BulkClassValues total_disk_demands{};

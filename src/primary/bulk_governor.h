@@ -1,10 +1,9 @@
-// Divides the budget of bulk work among the classes on each machine, and answers the nodes' bulk gates.
+// Adjusts each machine's budget of bulk work, divides it among the classes, and answers the nodes' bulk gates.
 #pragma once
 
-#include "catalog/catalog.h"
 #include "common/cluster_config.h"
-#include "primary/bulk_budget.h"
-#include "primary/network_budget.h"
+#include "primary/latency_target.h"
+#include "primary/machine_budget.h"
 #include "runtime/bulk_messages.h"
 
 namespace sidedb {
@@ -23,9 +22,7 @@ class BulkGovernor {
 
   // Call it when the cluster has new members.
   void add_nodes(const ClusterConfig& cluster);
-  // Call it before each tick. Transactions read more pages after a large publish, so the budget starts small again.
-  void observe_loads(const Catalog& catalog);
-  // Call it every BulkBudget::kTickInterval.
+  // Call it every LatencyTarget::kTickInterval.
   void run_tick(const ForegroundLatencies& latencies, TimePoint now);
   Result<ReportBulkUsage::Response> accept_report(const ReportBulkUsage& report, TimePoint now);
   void add_to_metrics(MetricValues& metrics) const;
@@ -40,10 +37,11 @@ class BulkGovernor {
 
   struct Machine {
     bool serves_transactions = false;  // bulk work on other machines is not limited
-    uint32_t core_count = 1;
+    MachineBudget budget;
     std::map<NodeName, NodeDemand> nodes;
 
     BulkClassValues add_up_demands(BulkClassValues NodeDemand::* member = &NodeDemand::demands) const;
+    ResourceAmounts add_up_resource_demands() const;
   };
 
   // Totals of one class in which older reports weigh less.
@@ -52,14 +50,13 @@ class BulkGovernor {
     double microseconds = 0;
   };
 
-  double get_thread_count(const Machine& machine) const;
+  void adjust_limits(double excess_ratio);
+  // Infinite without transactions, and zero during a probe.
+  double get_limit(const Machine& machine, Resource resource) const;
   BulkClassValues get_duty_cycles(const Machine& machine) const;
-  // For each of the machine's nodes that has traffic.
-  double get_network_rate(const Machine& machine) const;
 
-  BulkBudget budget_;
-  std::vector<LoadId> large_sealed_loads_;
-  NetworkBudget network_budget_;
+  LatencyTarget latency_;
+  uint64_t excess_tick_count_ = 0;           // consecutive ones
   std::map<std::string, Machine> machines_;  // by host
   std::map<NodeName, Machine*> machine_of_node_;
   std::array<QueueDelay, kBulkClassCount> queue_delays_;

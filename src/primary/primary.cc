@@ -81,8 +81,7 @@ class Primary final : public PrimaryNode {
   }
 
   Task<> govern_bulk_work() {
-    for (;; co_await sleep_for(BulkBudget::kTickInterval)) {
-      governor_.observe_loads(*engine_->get_catalog());
+    for (;; co_await sleep_for(LatencyTarget::kTickInterval)) {
       governor_.run_tick(engine_->get_latencies(), get_monotonic_time());
     }
   }

@@ -11,6 +11,12 @@ constexpr Duration kReportInterval = 100ms;
 // After a surge, other nodes probably start too, and the duty cycles change again at once.
 constexpr Duration kSurgeReportInterval = 10ms;
 constexpr Duration kIdleReportInterval = 1h;
+// A node that serves transactions reports its delays too. While it has none, it looks for them this often.
+constexpr Duration kIdleDelayInterval = 1s;
+// Timers and heartbeats wake the threads of an idle node less often.
+constexpr double kMinimumCpuWaitsPerSecond = 1000;
+// A longer round trip is a stall of the primary or a new connection, and says nothing about the network.
+constexpr Duration kMaximumRoundTrip = 50ms;
 constexpr Duration kReportTimeout = 500ms;
 // The last duty cycles stay in force this long without an answer, because silence may mean an overloaded primary.
 constexpr Duration kDutyCycleLifetime = 2s;
@@ -18,6 +24,20 @@ constexpr Duration kDutyCycleLifetime = 2s;
 bool has_demand(const std::vector<BulkUsage>& usage) {
   return std::ranges::any_of(
       usage, [](const BulkUsage& class_usage) { return class_usage.demand + class_usage.disk_demand > 0; });
+}
+
+ForegroundDelays subtract_delays(ForegroundDelays delays, const ForegroundDelays& previous) {
+  for (const auto kind :
+       {&ForegroundDelays::cpu_waits, &ForegroundDelays::disk_reads, &ForegroundDelays::disk_writes}) {
+    (delays.*kind).microseconds -= (previous.*kind).microseconds;
+    (delays.*kind).count -= (previous.*kind).count;
+  }
+  return delays;
+}
+
+bool shows_transactions(const ForegroundDelays& delays, Duration interval) {
+  return delays.disk_reads.count + delays.disk_writes.count > 0 ||
+         delays.cpu_waits.count > kMinimumCpuWaitsPerSecond * (interval / 1.0s);
 }
 
 }  // namespace
@@ -30,8 +50,9 @@ BulkGate::BulkGate(Environment& environment, const Settings& settings)
 
 std::shared_ptr<BulkGate> BulkGate::start_gate(const ClusterConfig& cluster, const NodeConfig& config) {
   std::shared_ptr<BulkGate> gate(new BulkGate(get_environment(), config.settings));
-  spawn_on(get_environment().create_event_loop("bulk-gate", Priority::kForeground),
-           [gate, &cluster, node = config.name] { return gate->report_usage(cluster, node); });
+  spawn_on(
+      get_environment().create_event_loop("bulk-gate", Priority::kForeground),
+      [gate, &cluster, node = config.name, role = config.role] { return gate->report_usage(cluster, node, role); });
   return gate;
 }
 
@@ -47,29 +68,44 @@ void BulkGate::GatedPool::post(Callback callback) {
   });
 }
 
-Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node) {
+Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node, Role role) {
   FailoverChannel primary(cluster.list_primary_candidates());
   const uint32_t core_count = environment_.count_machine_cores();
   TimePoint report_time = get_monotonic_time();
   TimePoint answer_time = report_time;
-  for (Duration interval = kIdleReportInterval;;) {
+  const Duration idle_interval = serves_transactions(role) ? kIdleDelayInterval : kIdleReportInterval;
+  ForegroundDelays total_delays;
+  DelayTotal round_trip;
+  bool was_idle = true;
+  for (Duration interval = idle_interval;;) {
     const bool is_surge = co_await surge_notifier_.wait_for(interval);
     const TimePoint previous_time = std::exchange(report_time, get_monotonic_time());
-    const ReportBulkUsage report{node, take_usage(report_time - previous_time, is_surge), core_count,
-                                 network_.take_usage(report_time - previous_time)};
+    const Duration elapsed_time = report_time - previous_time;
+    ReportBulkUsage report{node, take_usage(elapsed_time, is_surge), core_count, network_.take_usage(elapsed_time)};
+    if (serves_transactions(role)) {
+      const ForegroundDelays previous_delays = std::exchange(total_delays, environment_.get_foreground_delays());
+      report.delays = subtract_delays(total_delays, previous_delays);
+      report.delays.round_trips = std::exchange(round_trip, {});
+    }
+    // An idle gate does not report, so it must not keep a duty cycle of zero.
+    const bool is_idle =
+        !has_demand(report.classes) && !report.network.has_demand() && !shows_transactions(report.delays, elapsed_time);
+    interval = is_idle ? idle_interval : kReportInterval;
+    if (is_surge) interval = kSurgeReportInterval;
+    if (std::exchange(was_idle, is_idle) && is_idle) continue;
+    const TimePoint send_time = get_monotonic_time();
     // A total timeout of zero makes one attempt; the next report goes to the next candidate.
     const Result<BulkLimits> limits = co_await primary.call(report, kReportTimeout, 0s);
     const bool is_answered = limits && limits->duty_cycles.size() == kBulkClassCount;
-    if (is_answered) answer_time = get_monotonic_time();
-    // An idle gate does not report, so it must not keep a duty cycle of zero.
-    const bool is_idle = !has_demand(report.classes) && !report.network.has_demand();
+    if (is_answered) {
+      answer_time = get_monotonic_time();
+      round_trip = {static_cast<uint64_t>(std::min(answer_time - send_time, kMaximumRoundTrip) / 1us), 1};
+    }
     if (is_idle || get_monotonic_time() - answer_time > kDutyCycleLifetime) {
       apply_limits({std::vector<double>(kBulkClassCount, 1)}, report.classes);
     } else if (is_answered) {
       apply_limits(*limits, report.classes);
     }
-    interval = is_idle ? kIdleReportInterval : kReportInterval;
-    if (is_surge) interval = kSurgeReportInterval;
   }
 }
 

@@ -49,7 +49,7 @@ class BulkGate {
 
   BulkGate(Environment& environment, const Settings& settings);
 
-  Task<> report_usage(const ClusterConfig& cluster, NodeName node);
+  Task<> report_usage(const ClusterConfig& cluster, NodeName node, Role role);
   // is_surge: the demand has just risen, so its mean over interval understates it.
   std::vector<BulkUsage> take_usage(Duration interval, bool is_surge);
   void apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/cluster_config.h"
+#include "runtime/foreground_delays.h"
 
 namespace sidedb {
 
@@ -48,7 +49,7 @@ struct BulkLimits {
   double network_bytes_per_second = INFINITY;  // of the node; see NetworkPacer::set_rate()
 };
 
-// Sent to the primary's RPC address while a node has bulk work.
+// Sent to the primary's RPC address while a node has bulk work, or serves transactions.
 struct ReportBulkUsage {
   static constexpr std::string_view kMethod = "primary.report_bulk_usage";
   using Response = BulkLimits;
@@ -57,6 +58,7 @@ struct ReportBulkUsage {
   std::vector<BulkUsage> classes;
   uint32_t core_count = 1;  // of the node's machine
   NetworkUsage network;
+  ForegroundDelays delays;  // since the previous report
 };
 
 }  // namespace sidedb

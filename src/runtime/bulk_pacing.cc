@@ -15,11 +15,6 @@ constexpr Duration kMaximumSlice = 50ms;
 constexpr Duration kMaximumSleep = 20ms;
 constexpr Duration kMinimumSurge = 3ms;
 
-struct PacedJob {
-  BulkClassState& state;
-  TimePoint slice_start_time;
-};
-
 // Set only during a job, which the simulator runs in one step.
 thread_local PacedJob* current_job = nullptr;
 
@@ -124,16 +119,25 @@ BulkDiskRequest::~BulkDiskRequest() {
 
 BulkClassState* get_current_class_state() { return current_job != nullptr ? &current_job->state : nullptr; }
 
-void run_paced_job(BulkClassState& state, TimePoint post_time, Callback job) {
-  PacedJob paced_job{state, get_monotonic_time()};
-  ++state.started_job_count;
-  state.queue_delay_nanoseconds += Duration(paced_job.slice_start_time - post_time).count();
+PacedJob::PacedJob(BulkClassState& class_state, Executor& executor)
+    : state(class_state), previous_executor_(std::exchange(Executor::current, &executor)) {
+  slice_start_time = get_monotonic_time();
   ++state.active_thread_count;
-  current_job = &paced_job;
-  job();
+  current_job = this;
+}
+
+PacedJob::~PacedJob() {
   pace_bulk_thread();
   current_job = nullptr;
   --state.active_thread_count;
+  Executor::current = previous_executor_;
+}
+
+void run_paced_job(BulkClassState& state, TimePoint post_time, Callback job) {
+  PacedJob paced_job(state, *Executor::current);
+  ++state.started_job_count;
+  state.queue_delay_nanoseconds += Duration(paced_job.slice_start_time - post_time).count();
+  job();
 }
 
 }  // namespace sidedb

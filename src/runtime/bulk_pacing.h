@@ -66,6 +66,21 @@ struct BulkClassState {
 // Null outside a job of a gated pool.
 BulkClassState* get_current_class_state();
 
+// While it exists, the calling thread runs a job of class_state's class, as a thread of executor. It must not run
+// another one. A library's own threads join a gated pool in this way.
+class PacedJob {
+ public:
+  PacedJob(BulkClassState& class_state, Executor& executor);
+  PacedJob(const PacedJob&) = delete;
+  ~PacedJob();
+
+  BulkClassState& state;
+  TimePoint slice_start_time;
+
+ private:
+  Executor* const previous_executor_;
+};
+
 // Runs job on the calling pool thread as work of state's class.
 void run_paced_job(BulkClassState& state, TimePoint post_time, Callback job);
 

@@ -12,6 +12,7 @@
 #include <span>
 #include <string_view>
 
+#include "runtime/foreground_delays.h"
 #include "runtime/log_identity.h"
 
 namespace sidedb {
@@ -110,6 +111,8 @@ class Environment {
   virtual FileSystem& get_file_system() = 0;
   virtual Network& get_network() = 0;
   virtual ProcessUsage get_process_usage() = 0;
+  // Totals since the node started, without round trips.
+  virtual ForegroundDelays get_foreground_delays() { return {}; }
   // The anonymous resident memory of the process; 0 in the simulator.
   virtual uint64_t get_resident_bytes() { return 0; }
   // Returns freed heap memory to the operating system, which the allocator does not do in an idle process. Blocks.

@@ -48,7 +48,7 @@ struct ProcessUsage {
   uint64_t disk_read_bytes = 0;
   uint64_t disk_written_bytes = 0;
   uint64_t network_sent_bytes = 0;
-  uint64_t cpu_wait_microseconds = 0;  // that the live threads, except bulk ones, were ready to run without a CPU
+  uint64_t cpu_wait_microseconds = 0;  // that the threads of Priority::kInteractive were ready to run without a CPU
   uint64_t stolen_microseconds = 0;    // of the whole machine: CPU time that its hypervisor withheld
 };
 

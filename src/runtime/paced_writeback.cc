@@ -34,19 +34,11 @@ Status PacedWriteback::run_write(const std::string& path, uint64_t offset, uint6
                                  absl::FunctionRef<Status()> write) const {
   // A file's header is smaller, and shares its page with the data after it.
   if (state_ == nullptr || size_bytes < kBlockSize) return write();
-  Status status = Ok{};
-  const auto write_and_wait = [&] {
-    status = write();
-    if (status && state_->disk_share != INFINITY) status = write_back_range(path, offset, size_bytes);
-  };
-  if (is_paced_thread()) {
-    write_and_wait();
-    return status;
-  }
-  Executor* const previous_executor = std::exchange(Executor::current, executor_);
-  run_paced_job(*state_, get_monotonic_time(), write_and_wait);
-  Executor::current = previous_executor;
-  return status;
+  std::optional<PacedJob> job;
+  if (!is_paced_thread()) job.emplace(*state_, *executor_);
+  SIDEDB_TRY(write());
+  if (state_->disk_share == INFINITY) return Ok{};
+  return write_back_range(path, offset, size_bytes);
 }
 
 }  // namespace sidedb

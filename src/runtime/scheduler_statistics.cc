@@ -1,37 +1,66 @@
 #include "runtime/scheduler_statistics.h"
 
 #include <fmt/format.h>
-#include <sched.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
-#include <filesystem>
 #include <fstream>
+#include <map>
+#include <mutex>
 
 namespace sidedb {
+namespace {
 
-std::vector<int> list_thread_ids() {
-  std::vector<int> thread_ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc/self/task", error); entry != end(entry);
-       entry.increment(error)) {
-    thread_ids.push_back(std::stoi(entry->path().filename()));
-  }
-  return thread_ids;
+struct InteractiveThreads {
+  std::mutex mutex;
+  std::map<int, DelayTotal> counted_waits;  // by thread id; the part of its waits that is in total
+  DelayTotal total;
+};
+
+// Never destroyed, because threads outlive static objects.
+InteractiveThreads& get_interactive_threads() {
+  static auto* const threads = new InteractiveThreads();
+  return *threads;
 }
 
-bool is_bulk_thread(int thread_id) { return sched_getscheduler(thread_id) == SCHED_IDLE; }
-
-ThreadCpuUsage read_foreground_cpu_usage() {
-  ThreadCpuUsage usage;
-  for (const int thread_id : list_thread_ids()) {
-    if (is_bulk_thread(thread_id)) continue;
-    int64_t running_nanoseconds = 0;
-    int64_t wait_nanoseconds = 0;
-    std::ifstream(fmt::format("/proc/self/task/{}/schedstat", thread_id)) >> running_nanoseconds >> wait_nanoseconds;
-    usage.running_time += Duration(running_nanoseconds);
-    usage.wait_time += Duration(wait_nanoseconds);
+struct ThreadRegistration {
+  ~ThreadRegistration() {
+    InteractiveThreads& threads = get_interactive_threads();
+    const std::scoped_lock lock(threads.mutex);
+    threads.counted_waits.erase(thread_id);
   }
-  return usage;
+
+  int thread_id = 0;  // zero if the thread is not registered
+};
+
+thread_local ThreadRegistration registration;
+
+}  // namespace
+
+void register_interactive_thread() {
+  if (is_interactive_thread()) return;
+  registration.thread_id = static_cast<int>(syscall(SYS_gettid));
+  InteractiveThreads& threads = get_interactive_threads();
+  const std::scoped_lock lock(threads.mutex);
+  threads.counted_waits.try_emplace(registration.thread_id);
+}
+
+bool is_interactive_thread() { return registration.thread_id != 0; }
+
+DelayTotal read_cpu_waits() {
+  InteractiveThreads& threads = get_interactive_threads();
+  const std::scoped_lock lock(threads.mutex);
+  for (auto& [thread_id, counted] : threads.counted_waits) {
+    uint64_t running_nanoseconds = 0;
+    uint64_t wait_nanoseconds = 0;
+    uint64_t wait_count = 0;
+    std::ifstream statistics(fmt::format("/proc/self/task/{}/schedstat", thread_id));
+    if (!(statistics >> running_nanoseconds >> wait_nanoseconds >> wait_count)) continue;
+    threads.total.microseconds += wait_nanoseconds / 1000 - counted.microseconds;
+    threads.total.count += wait_count - counted.count;
+    counted = {wait_nanoseconds / 1000, wait_count};
+  }
+  return threads.total;
 }
 
 Duration read_stolen_time() {

@@ -1,22 +1,35 @@
-// What Linux's scheduler reports about this process and its machine. The functions read /proc, and are thread-safe.
+// What Linux and this process know about the delays of its threads of Priority::kInteractive. Thread-safe. Internal to
+// this library.
 #pragma once
 
-#include <vector>
+#include <atomic>
 
 #include "runtime/environment.h"
+#include "runtime/foreground_delays.h"
 
 namespace sidedb {
 
-// Totals since the threads started.
-struct ThreadCpuUsage {
-  Duration running_time{};
-  Duration wait_time{};  // ready to run, but without a CPU
+class DelayCounter {
+ public:
+  void add_delay(Duration delay) {
+    nanoseconds_.fetch_add(delay.count(), std::memory_order_relaxed);
+    count_.fetch_add(1, std::memory_order_relaxed);
+  }
+  DelayTotal get_total() const { return {nanoseconds_ / 1000, count_}; }
+
+ private:
+  std::atomic<uint64_t> nanoseconds_ = 0;
+  std::atomic<uint64_t> count_ = 0;
 };
 
-std::vector<int> list_thread_ids();
-bool is_bulk_thread(int thread_id);
-// Of the live threads that do not have Priority::kBulk.
-ThreadCpuUsage read_foreground_cpu_usage();
+inline DelayCounter foreground_disk_reads;
+inline DelayCounter foreground_disk_writes;
+
+// Makes the calling thread count in read_cpu_waits() until it ends.
+void register_interactive_thread();
+bool is_interactive_thread();
+// Since the process started.
+DelayTotal read_cpu_waits();
 // The sum over all cores of the time in which the hypervisor ran something else.
 Duration read_stolen_time();
 

@@ -161,8 +161,12 @@ class LinuxEnvironment final : public SystemEnvironment {
             usage.ru_inblock * kSectorBytes,
             usage.ru_oublock * kSectorBytes,
             count_sent_bytes(),
-            static_cast<uint64_t>(read_foreground_cpu_usage().wait_time / 1us),
+            read_cpu_waits().microseconds,
             static_cast<uint64_t>(read_stolen_time() / 1us)};
+  }
+
+  ForegroundDelays get_foreground_delays() override {
+    return {read_cpu_waits(), foreground_disk_reads.get_total(), foreground_disk_writes.get_total()};
   }
 
   uint64_t get_resident_bytes() override { return read_anonymous_resident_bytes(); }

@@ -14,6 +14,8 @@
 #include "runtime/file_release.h"
 #include "runtime/file_system.h"
 #include "runtime/open_file_limit.h"
+#include "runtime/scheduler_statistics.h"
+#include "runtime/system_clock.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {
@@ -42,6 +44,20 @@ Status check_read(int error_number, std::string_view operation, const std::strin
   return Error{ErrorCode::kDataCorrupted, fmt::format("cannot {} {}: {}", operation, path, error.message()), path};
 }
 
+// Adds the time of its existence to counter, if transactions wait for the calling thread.
+class ForegroundRequest {
+ public:
+  explicit ForegroundRequest(DelayCounter& counter) : counter_(is_interactive_thread() ? &counter : nullptr) {}
+  ForegroundRequest(const ForegroundRequest&) = delete;
+  ~ForegroundRequest() {
+    if (counter_ != nullptr) counter_->add_delay(read_system_clock() - start_time_);
+  }
+
+ private:
+  DelayCounter* const counter_;
+  const TimePoint start_time_ = read_system_clock();
+};
+
 class SystemFile final : public File {
  public:
   SystemFile(int descriptor, std::string path, Caching caching)
@@ -64,6 +80,7 @@ class SystemFile final : public File {
   }
 
   Task<Result<size_t>> read_async(uint64_t offset, std::span<char> buffer) override {
+    const ForegroundRequest request(foreground_disk_reads);
     DiskReadQueue& queue = get_current_epoll_loop().get_disk_read_queue();
     const int64_t size = co_await queue.read(descriptor_, offset, buffer);
     if (size >= 0) co_return size;
@@ -71,6 +88,7 @@ class SystemFile final : public File {
   }
 
   Status write(uint64_t offset, std::string_view bytes) override {
+    const ForegroundRequest request(foreground_disk_writes);
     while (!bytes.empty()) {
       const ssize_t size = transfer_bytes(bytes.size(), [&](size_t request_bytes) {
         return TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), request_bytes, offset));
@@ -82,7 +100,10 @@ class SystemFile final : public File {
     return Ok{};
   }
 
-  Status sync() override { return check_system_call(fdatasync(descriptor_), "sync", path_); }
+  Status sync() override {
+    const ForegroundRequest request(foreground_disk_writes);
+    return check_system_call(fdatasync(descriptor_), "sync", path_);
+  }
   Status sync_with_metadata() { return check_system_call(fsync(descriptor_), "sync", path_); }
   Status truncate(uint64_t size) override { return check_system_call(ftruncate(descriptor_, size), "truncate", path_); }
 

@@ -6,6 +6,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "runtime/scheduler_statistics.h"
+
 namespace sidedb {
 namespace {
 
@@ -44,6 +46,7 @@ void set_thread_name(std::string_view name) {
 void set_thread_priority(Priority priority, int thread_id) {
   SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, thread_id)};
   if (priority == Priority::kInteractive) attributes.runtime_nanoseconds = kInteractiveSlice.count();
+  if (priority == Priority::kInteractive && thread_id == 0) register_interactive_thread();
   if (priority == Priority::kBulk) attributes.policy = SCHED_IDLE;
   syscall(SYS_sched_setattr, thread_id, &attributes, 0);
   // SCHED_IDLE implies the idle I/O class, whose requests are held back and then reach the disk in a burst.

@@ -8,49 +8,125 @@
 namespace sidedb {
 namespace {
 
-// A machine whose transactions slow down in proportion once more than capacity_ bulk threads run.
+// Machines on which a resource delays transactions once bulk work uses more of it than its capacity.
 class BulkBudgetTest : public testing::Test {
  protected:
-  // Returns the mean number of running bulk threads.
-  double run_ticks(int tick_count, double demand, int samples_per_tick = 1000) {
-    double total_usage = 0;
+  struct SimulatedMachine {
+    NodeName node;
+    ResourceAmounts demands;
+    ResourceAmounts capacities{{16, 0.5, 100e6}};
+    ResourceAmounts usage;
+    ResourceAmounts mean_usage;  // during the last run_ticks()
+  };
+
+  // Returns the mean number of running bulk threads on the first machine.
+  double run_ticks(int tick_count, double thread_demand, int samples_per_tick = 1000) {
+    machines_[0].demands[Resource::kCpu] = thread_demand;
+    for (SimulatedMachine& machine : machines_) machine.mean_usage = {};
     for (int tick = 0; tick < tick_count; ++tick) {
-      const double usage = std::min(demand, budget_.get_thread_count());
-      total_usage += usage;
+      double slowdown = 1;
+      for (SimulatedMachine& machine : machines_) {
+        slowdown = std::max(slowdown, exchange_report(machine));
+        for (const Resource resource : kResources) machine.mean_usage[resource] += machine.usage[resource] / tick_count;
+      }
       for (int i = 0; i < samples_per_tick; ++i) {
-        const double slowdown = std::max(1.0, usage / capacity_);
         histogram_.record_latency(std::chrono::duration_cast<Duration>(unloaded_latency_ * slowdown * noise_(random_)));
       }
-      LatencyCounts counts;
-      histogram_.add_to_counts(counts);
-      budget_.run_tick({counts}, demand);
+      ForegroundLatencies latencies;
+      histogram_.add_to_counts(latencies.transactions);
+      governor_.run_tick(latencies, TimePoint());
     }
-    return total_usage / tick_count;
+    return machines_[0].mean_usage[Resource::kCpu];
   }
 
-  BulkBudget budget_{1, 125};
+  // Returns the factor by which the machine slows transactions.
+  double exchange_report(SimulatedMachine& machine) {
+    const auto get_slowdown = [&](Resource resource) {
+      return std::max(1.0, machine.usage[resource] / machine.capacities[resource]);
+    };
+    const auto measure_delay = [&](Resource resource, double unloaded_microseconds) {
+      return DelayTotal{
+          static_cast<uint64_t>(100 * unloaded_microseconds * (shows_delays_ ? get_slowdown(resource) : 1)), 100};
+    };
+    const auto [threads, disk_share, bytes_per_second] = machine.demands.values;
+    const BulkLimits limits = *governor_.accept_report({machine.node,
+                                                        {{}, {}, {threads, disk_share}, {}},
+                                                        64,
+                                                        {machine.usage[Resource::kNetwork], bytes_per_second > 0},
+                                                        {measure_delay(Resource::kCpu, 100),
+                                                         measure_delay(Resource::kDisk, 1000),
+                                                         {},
+                                                         measure_delay(Resource::kNetwork, 500)}},
+                                                       TimePoint());
+    machine.usage = {{threads * limits.duty_cycles[2], std::min(disk_share, limits.disk_share),
+                      std::min(bytes_per_second, limits.network_bytes_per_second)}};
+    return std::max({get_slowdown(Resource::kCpu), get_slowdown(Resource::kDisk), get_slowdown(Resource::kNetwork)});
+  }
+
+  uint64_t get_metric(const std::string& name) const {
+    MetricValues metrics;
+    governor_.add_to_metrics(metrics);
+    return metrics[name];
+  }
+
+  std::array<SimulatedMachine, 2> machines_{{{"page-1"}, {"page-2"}}};
+  BulkGovernor governor_{
+      ClusterConfig{{{"page-1", Role::kPageServer, "first"}, {"page-2", Role::kPageServer, "second"}}}, Settings()};
   LatencyHistogram histogram_;
   std::mt19937 random_{1};
   std::lognormal_distribution<double> noise_{0, 0.3};
   Duration unloaded_latency_ = 1ms;
-  double capacity_ = 16;
+  bool shows_delays_ = true;
+  double& thread_capacity_ = machines_[0].capacities[Resource::kCpu];
 };
 
 TEST_F(BulkBudgetTest, IsUnlimitedWithoutTransactions) {
-  EXPECT_EQ(run_ticks(10, 200, 0), 200);
+  EXPECT_NEAR(run_ticks(10, 200, 0), 200, 1e-6);
   run_ticks(10, 0);
-  EXPECT_TRUE(std::isfinite(budget_.get_thread_count()));
+  EXPECT_LT(run_ticks(1, 200), 200);
   run_ticks(20, 0, 0);
-  EXPECT_EQ(run_ticks(10, 200, 0), 200);
+  EXPECT_NEAR(run_ticks(10, 200, 0), 200, 1e-6);
 }
 
-TEST_F(BulkBudgetTest, FollowsTheCapacityDownAndUp) {
+TEST_F(BulkBudgetTest, FollowsTheCapacityDownAndUpEvenIfNoDelayShowsTheCause) {
   run_ticks(50, 0);
-  for (const double capacity : {16.0, 2.0, 40.0}) {
-    capacity_ = capacity;
-    run_ticks(100, 200);
-    EXPECT_NEAR(run_ticks(400, 200) / capacity, 1.25, 0.15) << capacity;
+  for (const bool shows_delays : {true, false}) {
+    shows_delays_ = shows_delays;
+    for (const double capacity : {16.0, 2.0, 40.0}) {
+      thread_capacity_ = capacity;
+      run_ticks(100, 48);
+      EXPECT_NEAR(run_ticks(400, 48) / capacity, 1.2, 0.15) << capacity;
+    }
   }
+}
+
+TEST_F(BulkBudgetTest, LimitsOnlyTheMachineAndResourceThatDelayTransactions) {
+  for (SimulatedMachine& machine : machines_) machine.capacities = {{INFINITY, INFINITY, INFINITY}};
+  run_ticks(50, 0);
+  const ResourceAmounts demands{{12, 2, 400e6}};
+  for (const Resource scarce_resource : kResources) {
+    for (SimulatedMachine& machine : machines_) machine.demands = demands;
+    machines_[1].capacities = {{INFINITY, INFINITY, INFINITY}};
+    machines_[1].capacities[scarce_resource] = demands[scarce_resource] / 10;
+    run_ticks(300, 12);
+    run_ticks(400, 12);
+    for (const Resource resource : kResources) {
+      EXPECT_GT(machines_[0].mean_usage[resource] / demands[resource], 0.85);
+      const double fraction = machines_[1].mean_usage[resource] / demands[resource];
+      EXPECT_NEAR(fraction, resource == scarce_resource ? 0.12 : 0.93, resource == scarce_resource ? 0.02 : 0.08);
+    }
+  }
+}
+
+TEST_F(BulkBudgetTest, KeepsMostOfItsThroughputBesideStallsWithAnotherCause) {
+  run_ticks(50, 0);
+  run_ticks(100, 200);
+  double total_usage = 0;
+  for (int second = 0; second < 50; ++second) {
+    for (int i = 0; i < 1000; ++i) histogram_.record_latency(50ms);
+    total_usage += run_ticks(10, 200) + run_ticks(7, 200);
+  }
+  EXPECT_GT(total_usage / 100, thread_capacity_);
 }
 
 TEST_F(BulkBudgetTest, RecoversWhenTransactionsSlowDownForAnotherReason) {
@@ -58,30 +134,38 @@ TEST_F(BulkBudgetTest, RecoversWhenTransactionsSlowDownForAnotherReason) {
   run_ticks(100, 200);
   unloaded_latency_ = 10ms;
   run_ticks(400, 200);
-  EXPECT_GT(run_ticks(100, 200), capacity_);
+  EXPECT_GT(run_ticks(100, 200), thread_capacity_);
 }
 
 TEST_F(BulkBudgetTest, StaysAtTheMinimumWhileABacklogDrains) {
   run_ticks(50, 0);
-  run_ticks(100, 200);
+  run_ticks(100, 16);
   unloaded_latency_ = 5ms;
-  run_ticks(20, 200);
-  EXPECT_LE(run_ticks(100, 200), BulkBudget::kMinimumThreadCount);
+  run_ticks(25, 16);
+  EXPECT_LE(run_ticks(100, 16), MachineBudget::kMinimumLimits[Resource::kCpu]);
 }
 
 TEST_F(BulkBudgetTest, MeasuresTheUnloadedLatencyWhenBulkWorkStartedFirst) {
   run_ticks(50, 200, 0);
   run_ticks(100, 200);
-  EXPECT_NEAR(run_ticks(400, 200) / capacity_, 1.25, 0.15);
+  EXPECT_NEAR(run_ticks(400, 200) / thread_capacity_, 1.2, 0.15);
+}
+
+TEST_F(BulkBudgetTest, MeasuresTheUnloadedLatencyBesideBulkWorkWithShortPauses) {
+  for (int i = 0; i < 10; ++i) {
+    run_ticks(5, 200);
+    run_ticks(1, 0);
+  }
+  EXPECT_GT(get_metric("transaction_latency_target_us"), 0);
 }
 
 TEST_F(BulkBudgetTest, IgnoresTheInterferenceBeforeTheFirstReport) {
   run_ticks(50, 0);
-  const Duration target = budget_.get_latency_target(0);
+  const uint64_t target = get_metric("transaction_latency_target_us");
   unloaded_latency_ = 10ms;
   run_ticks(4, 0);
   run_ticks(1, 200);
-  EXPECT_LT(budget_.get_latency_target(0), target * 1.1);
+  EXPECT_LT(get_metric("transaction_latency_target_us"), target * 1.1);
 }
 
 TEST_F(BulkBudgetTest, LeavesMostOfTheTimeToBulkWorkBesideOneTransactionPerSecond) {
@@ -90,10 +174,14 @@ TEST_F(BulkBudgetTest, LeavesMostOfTheTimeToBulkWorkBesideOneTransactionPerSecon
   EXPECT_GT(total_usage / 1000, 0.75 * 8);
 }
 
-TEST_F(BulkBudgetTest, DoesNotGrowWhileItLimitsNothing) {
+TEST_F(BulkBudgetTest, StaysNearTheDemand) {
+  machines_[0].capacities = {{INFINITY, INFINITY, INFINITY}};
   run_ticks(50, 0);
-  run_ticks(150, 4);
-  EXPECT_LT(budget_.get_thread_count(), 6);
+  machines_[0].demands = {{0, 1, 100e6}};
+  run_ticks(150, 20);
+  EXPECT_EQ(get_metric("bulk_limit_millithreads"), 25'000);
+  EXPECT_EQ(get_metric("bulk_limit_disk_permille"), 1250);
+  EXPECT_NEAR(get_metric("bulk_limit_network_bytes_per_second"), 125e6, 1e6);
 }
 
 TEST(BulkGovernorTest, DividesTheBudgetByWeightAndPassesOnUnusedShares) {
@@ -102,7 +190,8 @@ TEST(BulkGovernorTest, DividesTheBudgetByWeightAndPassesOnUnusedShares) {
   EXPECT_EQ(compute_duty_cycles({1, 2, 3, 4}, INFINITY), (BulkClassValues{1, 1, 1, 1}));
   EXPECT_EQ(compute_duty_cycles({0, 2, 3, 4}, 0), BulkClassValues{});
   EXPECT_EQ(compute_duty_cycles({0, 0, 0, 1000}, 1)[3], kMinimumDutyCycle);
-  EXPECT_EQ(compute_duty_cycles({4, 48, 0, 0}, BulkBudget::kMinimumThreadCount)[0], 0.25);  // repair keeps one thread
+  EXPECT_EQ(compute_duty_cycles({4, 48, 0, 0}, MachineBudget::kMinimumLimits[Resource::kCpu])[0],
+            0.25);  // repair keeps one thread
 }
 
 TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNodes) {
@@ -139,28 +228,6 @@ TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNo
   EXPECT_TRUE(report_load("unknown", 1).has_error(ErrorCode::kUndefinedObject));
   EXPECT_TRUE(report_load("page", NAN).has_error(ErrorCode::kProtocolViolation));
   EXPECT_TRUE(governor.accept_report({"page", {}}, now).has_error(ErrorCode::kProtocolViolation));
-}
-
-TEST(BulkGovernorTest, GrowsTheBudgetForWorkThatOnlyWaitsForTheDiskUntilALargePublish) {
-  BulkGovernor governor(ClusterConfig{{{"page", Role::kPageServer}}}, Settings());
-  LatencyHistogram histogram;
-  double disk_share = 0;
-  for (int tick = 0; tick < 15; ++tick) {
-    disk_share = governor.accept_report({"page", {{}, {0.1, 4}, {}, {}}, 8}, TimePoint())->disk_share;
-    histogram.record_latency(1ms);
-    ForegroundLatencies latencies;
-    histogram.add_to_counts(latencies.transactions);
-    governor.run_tick(latencies, TimePoint());
-  }
-  EXPECT_GE(disk_share, 4);
-
-  const auto publish_load = [&](uint64_t row_count) {
-    governor.observe_loads({.open_loads = {{LoadId(1), {.seal_lsn = Lsn(2), .seal = {.row_count = row_count}}}}});
-    governor.observe_loads({});
-    return governor.accept_report({"page", {{}, {0.1, 4}, {}, {}}, 8}, TimePoint())->disk_share;
-  };
-  EXPECT_GE(publish_load(1000), 4);
-  EXPECT_EQ(publish_load(1'000'000), 2.0 / 8);
 }
 
 }  // namespace

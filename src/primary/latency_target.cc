@@ -1,4 +1,4 @@
-#include "primary/bulk_budget.h"
+#include "primary/latency_target.h"
 
 #include <algorithm>
 #include <cmath>
@@ -14,27 +14,18 @@ constexpr double kOutlierFraction = 0.01;
 constexpr int kMinimumOutlierFactor = 2;
 // At low transaction rates, one slow sample is not evidence of interference.
 constexpr double kMinimumAllowedSamples = 0.5;
-// The change of the budget's logarithm in a tick without a slow sample, and the limit of a decrease. With faster
-// growth, the budget overshoots between two stalls.
-constexpr double kGain = 0.05;
-constexpr double kSlowStartGain = 0.2;
-constexpr double kMaximumDecrease = 0.4;
 // The weight that the unloaded samples keep in each tick.
 constexpr double kWeightDecay = 0.97;
 constexpr double kNegligibleWeight = 1e-6;
 // In a tick of a probe. A backlog of transactions outlasts the probe, and would never drain if its latency became the
 // target at once.
 constexpr double kMaximumTargetGrowth = 1.08;
-// Loaded ticks between two probes. The shorter period applies without a target, and near the minimum budget, which may
-// mean a stale one.
+// Loaded ticks between two probes. The shorter period applies without a target, and while bulk work is starved.
 constexpr uint64_t kProbePeriodTicks = 50;
 constexpr uint64_t kMinimumProbePeriodTicks = 20;
 constexpr uint64_t kProbeTicks = 4;
-constexpr uint64_t kIdleTicks = 20;
 // Bulk work delays transactions before it is reported, so the ticks just before it do not count as unloaded.
 constexpr size_t kConfirmationTicks = 5;
-// Slow start ends after this many ticks in a row above the target.
-constexpr uint64_t kSlowStartExcessTicks = 2;
 
 Duration find_tail_latency(const std::vector<double>& weights, double tail_fraction) {
   double tail_weight = tail_fraction * std::accumulate(weights.begin(), weights.end(), 0.0);
@@ -59,30 +50,19 @@ double compute_excess_ratio(const LatencyCounts& counts, Duration target, double
 
 }  // namespace
 
-double BulkBudget::get_thread_count() const {
-  if (ticks_without_samples_ >= kIdleTicks) return INFINITY;
-  return remaining_probe_ticks_ > 0 ? 0 : thread_count_;
-}
-
-void BulkBudget::restart_slow_start() {
-  is_in_slow_start_ = true;
-  thread_count_ = kInitialThreadCount;
-}
-
-bool BulkBudget::is_probe_due() const {
+bool LatencyTarget::is_probe_due(BulkState bulk) const {
   if (ticks_without_samples_ > 0) return false;
   const bool has_target = std::ranges::any_of(signals_, [](const Signal& signal) { return signal.target > 0s; });
-  return loaded_tick_count_ >= (is_near_minimum() || !has_target ? kMinimumProbePeriodTicks : kProbePeriodTicks);
+  return loaded_tick_count_ >= (bulk.is_starved || !has_target ? kMinimumProbePeriodTicks : kProbePeriodTicks);
 }
 
-void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, double demand) {
-  const bool is_probing = remaining_probe_ticks_ > 0;
+void LatencyTarget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, BulkState bulk) {
   // Nodes learn of a probe during its first tick.
-  const bool is_unloaded = demand <= kMinimumThreadCount || (is_probing && remaining_probe_ticks_ < kProbeTicks);
-  loaded_tick_count_ = is_unloaded ? 0 : loaded_tick_count_ + 1;
+  const bool is_unloaded = !bulk.has_work || (is_probing() && remaining_probe_ticks_ < kProbeTicks);
   unloaded_tick_count_ = is_unloaded ? unloaded_tick_count_ + 1 : 0;
-  // The next bulk work may be of another kind.
-  if (unloaded_tick_count_ == kIdleTicks || ticks_without_samples_ >= kIdleTicks) restart_slow_start();
+  // A pause that is too short to measure anything does not postpone the probe.
+  if (!is_unloaded) ++loaded_tick_count_;
+  if (is_probing() || unloaded_tick_count_ > kConfirmationTicks) loaded_tick_count_ = 0;
   ++ticks_without_samples_;
   double excess_ratio = 0;
   for (size_t i = 0; i < signals_.size(); ++i) {
@@ -94,26 +74,25 @@ void BulkBudget::run_tick(const std::vector<LatencyCounts>& cumulative_counts, d
     if (std::ranges::any_of(counts, std::identity())) ticks_without_samples_ = 0;
     excess_ratio = std::max({excess_ratio, compute_excess_ratio(counts, signal.target, kTailFraction),
                              compute_excess_ratio(counts, signal.outlier_target, kOutlierFraction)});
-    update_target(signal, std::move(counts), is_unloaded);
+    update_target(signal, std::move(counts));
   }
 
-  last_step_ = 0;
-  if (is_probing) {
+  excess_ratio_.reset();
+  if (is_probing()) {
     --remaining_probe_ticks_;
-  } else if (is_probe_due()) {
+  } else if (is_probe_due(bulk)) {
     remaining_probe_ticks_ = kProbeTicks;
-    is_in_slow_start_ |= is_near_minimum();
-  } else if (!is_unloaded) {
-    adjust_thread_count(excess_ratio, demand);
+  } else if (!is_unloaded && has_transactions()) {
+    excess_ratio_ = excess_ratio;
   }
 }
 
-void BulkBudget::update_target(Signal& signal, LatencyCounts counts, bool is_unloaded) const {
+void LatencyTarget::update_target(Signal& signal, LatencyCounts counts) const {
   signal.unloaded_weights.resize(counts.size());
   for (double& weight : signal.unloaded_weights) weight = weight < kNegligibleWeight ? 0 : weight * kWeightDecay;
-  if (!is_unloaded) return signal.unconfirmed_counts.clear();
+  if (unloaded_tick_count_ == 0) return signal.unconfirmed_counts.clear();
   signal.unconfirmed_counts.push_back(std::move(counts));
-  const size_t confirmation_ticks = remaining_probe_ticks_ > 0 ? 0 : kConfirmationTicks;
+  const size_t confirmation_ticks = is_probing() ? 0 : kConfirmationTicks;
   for (; signal.unconfirmed_counts.size() > confirmation_ticks; signal.unconfirmed_counts.pop_front()) {
     std::ranges::transform(signal.unloaded_weights, signal.unconfirmed_counts.front(), signal.unloaded_weights.begin(),
                            std::plus());
@@ -127,16 +106,6 @@ void BulkBudget::update_target(Signal& signal, LatencyCounts counts, bool is_unl
   signal.target = compute_target(kTailFraction, signal.target);
   signal.outlier_target =
       std::max(compute_target(kOutlierFraction, signal.outlier_target), kMinimumOutlierFactor * signal.target);
-}
-
-void BulkBudget::adjust_thread_count(double excess_ratio, double demand) {
-  excess_tick_count_ = excess_ratio > 1 ? excess_tick_count_ + 1 : 0;
-  if (excess_tick_count_ >= kSlowStartExcessTicks) is_in_slow_start_ = false;
-  last_step_ = excess_ratio > 1 ? -std::min(kGain * (excess_ratio - 1), kMaximumDecrease)
-                                : (is_in_slow_start_ ? kSlowStartGain : kGain) * (1 - excess_ratio);
-  if (last_step_ < 0 || demand > get_thread_count()) {
-    thread_count_ = std::max(thread_count_ * std::exp(last_step_), kMinimumThreadCount);
-  }
 }
 
 }  // namespace sidedb

@@ -1,0 +1,84 @@
+// How much of its CPUs, disks and network one machine gives to bulk work. Each resource has a limit of its own, which
+// falls only if transactions are too slow and that resource delays them. Pure state machines; see
+// journal/resource-budgets.md.
+#pragma once
+
+#include <array>
+
+#include "runtime/bulk_messages.h"
+
+namespace sidedb {
+
+enum class Resource : uint8_t { kCpu, kDisk, kNetwork };
+constexpr std::array kResources = {Resource::kCpu, Resource::kDisk, Resource::kNetwork};
+
+// Threads for kCpu, the share of a disk's time for kDisk, and bytes per second for kNetwork.
+struct ResourceAmounts {
+  double& operator[](Resource resource) { return values[static_cast<size_t>(resource)]; }
+  double operator[](Resource resource) const { return values[static_cast<size_t>(resource)]; }
+
+  std::array<double, kResources.size()> values{};
+};
+
+// Compares the recent mean of one kind of delay with its mean without bulk work.
+class DelayMonitor {
+ public:
+  void add_delays(const DelayTotal& delays);
+  void run_tick(bool is_unloaded);
+  // Zero without samples of both kinds, or if the recent mean is the smaller one.
+  double get_added_microseconds() const;
+
+ private:
+  struct WeightedTotal {
+    double microseconds = 0;
+    double count = 0;
+  };
+
+  WeightedTotal current_;  // since the last tick
+  WeightedTotal recent_;
+  WeightedTotal unloaded_;
+};
+
+class MachineBudget {
+ public:
+  // These keep uploads and scans within their timeouts.
+  static constexpr ResourceAmounts kMinimumLimits{{0.5, 1.0 / 64, 8e6}};
+
+  void set_core_count(uint32_t core_count) { core_count_ = core_count; }
+  void add_delays(const ForegroundDelays& delays);
+  // demands: what bulk work would use, or at least what it uses.
+  void run_tick(const ResourceAmounts& demands, bool is_unloaded);
+  // Returns to the initial limits, for bulk work that may be of another kind.
+  void reset_limits() { resources_ = {}; }
+
+  // Whether bulk work uses enough of resource to matter.
+  bool is_used(Resource resource) const;
+  // An estimate of what resource adds to a transaction, compared with no bulk work. Zero unless it is used.
+  double estimate_added_microseconds(Resource resource) const;
+  // Changes the logarithm of the limit by step. The limit stays near the demand, and does not change while the resource
+  // is not used.
+  void adjust_limit(Resource resource, double step);
+  double get_limit(Resource resource) const;
+  // Whether the limits of all resources in use are near their minimum.
+  bool is_starved() const;
+
+ private:
+  struct ResourceState {
+    double limit = 0;  // zero for the initial one
+    double demand = 0;
+    double peak_demand = 0;  // older ticks weigh less
+    double peak_limit = 0;   // the same
+  };
+
+  ResourceState& get_state(Resource resource) { return resources_[static_cast<size_t>(resource)]; }
+  const ResourceState& get_state(Resource resource) const { return resources_[static_cast<size_t>(resource)]; }
+
+  uint32_t core_count_ = 1;
+  std::array<ResourceState, kResources.size()> resources_;
+  DelayMonitor cpu_waits_;
+  DelayMonitor disk_reads_;
+  DelayMonitor disk_writes_;
+  DelayMonitor round_trips_;
+};
+
+}  // namespace sidedb
