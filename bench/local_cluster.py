@@ -12,8 +12,8 @@ from typing import Any
 
 from booking_driver import run_program
 
-# 22.5% of a row's 100 stored bytes, in 2 copies.
-PAGE_CACHE_BYTES_PER_ROW = 45
+# 22.5% of a row's 117 stored bytes, in 2 copies.
+PAGE_CACHE_BYTES_PER_ROW = 52
 
 
 @dataclass

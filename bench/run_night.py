@@ -18,6 +18,9 @@ import psycopg
 from local_cluster import LocalCluster, format_page_cache_setting, run_local_cluster, sum_metric
 
 PAGE_SERVER_COUNT = 12
+SCAN_WORKER_COUNT = 40
+# Of all scan workers together: under a tenth of a row's 117 stored bytes.
+WORKER_CACHE_BYTES_PER_ROW = 11
 SNAPSHOT_QUERY = "SELECT (SELECT sum(booked_containers) FROM voyages), count(*), max(refresh_id) FROM shipments"
 SUMMARY_KEYS = [
     ["achieved_rate", "failed_transactions", "failed_queries", "wrong_answers", "page_cache_percent"],
@@ -86,8 +89,16 @@ def main() -> None:
     parser.add_argument("--kill-page-server", action="store_true", help="kills one when the analysts start")
     arguments, night_options = parser.parse_known_args()
     directory, executable = arguments.directory, arguments.executable
-    settings = [format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT), *arguments.set]
-    shape = [f"--page-servers={PAGE_SERVER_COUNT}", f"--loaders={arguments.loaders}", "--scan-workers=40"]
+    settings = [
+        format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT),
+        f"scan_worker.chunk_cache_bytes={WORKER_CACHE_BYTES_PER_ROW * arguments.table_rows // SCAN_WORKER_COUNT}",
+        *arguments.set,
+    ]
+    shape = [
+        f"--page-servers={PAGE_SERVER_COUNT}",
+        f"--loaders={arguments.loaders}",
+        f"--scan-workers={SCAN_WORKER_COUNT}",
+    ]
     with run_local_cluster(executable, directory, shape, settings) as cluster:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[arguments.first_client_core :])
         night_options += [f"--cluster={directory}/cluster.toml", f"--table-rows={arguments.table_rows}"]
