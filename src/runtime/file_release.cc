@@ -20,7 +20,7 @@ constexpr off_t kStepBytes = off_t{1} << 20;
 constexpr Duration kPollInterval = 100ms;
 // The share of the disk's time. It grows by 1 for each kBacklogBytes that wait, which bounds the unreleased space.
 constexpr double kMinimumShare = 0.25;
-constexpr double kBacklogBytes = 1 << 29;
+constexpr double kBacklogBytes = uint64_t{4} << 30;
 
 struct RemovedFile {
   FileDescriptor descriptor;
