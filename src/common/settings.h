@@ -52,8 +52,8 @@ struct Settings {
   uint64_t scrub_interval_ms = 60'000;               // the pause between two passes of the scrubber
   uint64_t reserved_disk_bytes = uint64_t{1} << 30;  // uploads are refused while less disk space is free
   uint64_t index_sweep_percent = 110;                // a loaded index is swept above this many entries per 100 rows
-  // Obsolete versions per 100 rows that a table's large shards keep on average. See journal/compaction-policy.md.
-  uint64_t obsolete_version_percent = 30;
+  // Obsolete versions per 100 rows that a server's large table shards may keep. See journal/compaction-policy.md.
+  uint64_t obsolete_version_percent = 25;
   uint64_t large_merge_bytes = uint64_t{4} << 20;  // from this size on, one replica merges and the others copy
 
   // Scan workers.
