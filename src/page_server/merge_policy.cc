@@ -67,6 +67,11 @@ RetentionHorizons compute_merge_horizons(const Replica& replica, ReplicaStore& s
                                 retention.compute_collection_gaps());
 }
 
+// A byte of an index takes several times as long to merge as one of a table.
+uint64_t get_large_merge_bytes(const Replica& replica, const Settings& settings) {
+  return replica.is_index ? settings.large_merge_bytes / 8 : settings.large_merge_bytes;
+}
+
 MergePolicy::MergePolicy(ReplicaStore& store, const MergeClaims& claims, MergeOutlook outlook)
     : claims_(claims),
       settings_(store.get_config().settings),
@@ -103,9 +108,8 @@ bool MergePolicy::is_large_table_replica(const Replica& replica) const {
 
 bool MergePolicy::is_large_merge(const Replica& replica, std::vector<RunPointer> runs) const {
   const uint64_t size_bytes = estimate_run_bytes({replica.contents.range, {}, std::move(runs)});
-  // An index has about a tenth of its table's bytes, but its merge takes a third of the time.
-  const uint64_t minimum_bytes = replica.is_index ? settings_.large_merge_bytes / 8 : settings_.large_merge_bytes;
-  return size_bytes >= minimum_bytes && size_bytes * 100 >= estimate_run_bytes(replica.contents) * kLargeMergePercent;
+  return size_bytes >= get_large_merge_bytes(replica, settings_) &&
+         size_bytes * 100 >= estimate_run_bytes(replica.contents) * kLargeMergePercent;
 }
 
 MergePolicy::Candidates MergePolicy::list_candidates(const Replica& replica, const RetentionHorizons& horizons) const {
@@ -208,7 +212,9 @@ std::vector<RunPointer> MergePolicy::pick_bulk_runs(const Replica& replica) {
   } else if (std::ranges::any_of(candidates.runs, is_loaded_run)) {
     policy.maximum_obsolete_percent = is_postponed ? kPostponedObsoletePercent : kLoadObsoletePercent;
   }
-  return select_runs(candidates, pick_compaction(candidates, horizons, policy));
+  std::vector<RunPointer> runs = select_runs(candidates, pick_compaction(candidates, horizons, policy));
+  if (runs.empty()) std::ranges::copy_if(candidates.runs, std::back_inserter(runs), &SortedRun::has_outdated_segment);
+  return runs;
 }
 
 std::vector<RunPointer> MergePolicy::pick_urgent_runs(const Replica& replica) const {

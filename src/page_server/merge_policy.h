@@ -15,6 +15,9 @@ RetentionHorizons compute_merge_horizons(const Replica& replica, const Catalog& 
 // The same, for the store's current leases. On the apply loop.
 RetentionHorizons compute_merge_horizons(const Replica& replica, ReplicaStore& store);
 
+// From this size on, the replicas of a shard share a merge.
+uint64_t get_large_merge_bytes(const Replica& replica, const Settings& settings);
+
 enum class MergeOutlook : uint8_t {
   kCurrent,
   kEventual,  // after the open loads and all but the long snapshots have ended
