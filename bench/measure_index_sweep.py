@@ -16,6 +16,7 @@ from support.cluster import Cluster, wait_until
 from support.loading import create_items_table, run_load, write_csv
 
 TABLE_ROWS = 2_000_000
+PAGE_SERVER_COUNT = 12
 ROWS_PER_CATEGORY = 20
 REFRESH_COUNT = 10
 LOOKUP_COUNT = 3000
@@ -67,7 +68,8 @@ def measure_lookups(cluster: Cluster) -> dict[str, float]:
 def measure_refreshes(directory: Path, sweep_percent: int) -> dict[str, float]:
     cluster = Cluster(directory)
     try:
-        cluster.start(settings=[f"index_sweep_percent={sweep_percent}", "minimum_history_ms=500", "read_lease_ms=1000"])
+        settings = [f"index_sweep_percent={sweep_percent}", "minimum_history_ms=500", "read_lease_ms=1000"]
+        cluster.start(f"--page-servers={PAGE_SERVER_COUNT}", settings=[*settings, "minimum_shard_bytes=262144"])
         with cluster.connect_primary() as connection:
             create_items_table(connection, "items")
         for generation in range(REFRESH_COUNT + 1):

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "page_server/merge_policy.h"
+
 namespace sidedb {
 namespace {
 
@@ -14,10 +16,15 @@ constexpr Duration kMaximumCheckInterval = 600s;
 // A check reads the reports of all replicas. This further pause keeps its traffic independent of their number.
 constexpr Duration kPausePerReplica = 2ms;
 constexpr uint64_t kFilterMemoryDivisor = 4;  // of memory_bytes
+// A replica sweeps a peer's shard once the index has had excess entries for this many read leases, plus this time for
+// each entry.
+constexpr uint64_t kPeerTimeoutLeaseCount = 3;
+constexpr Duration kPeerTimeoutPerEntry = 2us;
 
-// True if index certainly has more than threshold_percent entries per 100 rows. It reads no page.
-bool has_excess_entries(const Catalog& catalog, MapId index, const std::map<NodeName, Result<ServerReport>>& reports,
-                        uint64_t threshold_percent) {
+// The entries of index, if it certainly has more than threshold_percent per 100 rows. It reads no page.
+std::optional<uint64_t> count_excess_index_entries(const Catalog& catalog, MapId index,
+                                                   const std::map<NodeName, Result<ServerReport>>& reports,
+                                                   uint64_t threshold_percent) {
   std::map<ShardId, uint64_t> entry_counts;
   std::map<ShardId, uint64_t> row_counts;
   const ShardMap& index_map = *catalog.find_map(index);
@@ -37,10 +44,11 @@ bool has_excess_entries(const Catalog& catalog, MapId index, const std::map<Node
   uint64_t row_count = 0;
   for (const Shard& shard : index_map.shards) entry_count += entry_counts[shard.id];
   for (const Shard& shard : catalog.find_map(index_map.table)->shards) {
-    if (!row_counts.contains(shard.id)) return false;
+    if (!row_counts.contains(shard.id)) return std::nullopt;
     row_count += row_counts[shard.id];
   }
-  return Int128{entry_count} * 100 > Int128{row_count} * threshold_percent;
+  if (Int128{entry_count} * 100 <= Int128{row_count} * threshold_percent) return std::nullopt;
+  return entry_count;
 }
 
 std::vector<ReplicaPointer> list_complete_replicas(const ServerView& view, MapId map) {
@@ -49,6 +57,18 @@ std::vector<ReplicaPointer> list_complete_replicas(const ServerView& view, MapId
     return replica->map != map || replica->state != ReplicaState::kComplete || replica->drop_lsn;
   });
   return replicas;
+}
+
+std::vector<ReplicaPointer> list_complete_replicas(const ServerView& view, MapId map, const std::set<ShardId>& shards) {
+  std::vector<ReplicaPointer> replicas = list_complete_replicas(view, map);
+  std::erase_if(replicas, [&](const ReplicaPointer& replica) { return !shards.contains(replica->shard); });
+  return replicas;
+}
+
+// Each server that sweeps scans the whole table, so the least name is chosen, which involves few servers.
+bool is_swept_by_peer(const Replica& replica, const ShardMap& map, const NodeConfig& config) {
+  return estimate_view_size(replica.contents).size_bytes >= get_large_merge_bytes(replica, config.settings) &&
+         std::ranges::min(map.find_shard(replica.shard)->replicas) != config.name;
 }
 
 std::vector<ShardView> list_contents(const std::vector<ReplicaPointer>& replicas) {
@@ -69,10 +89,12 @@ Task<> IndexSweeper::sweep_indexes() {
   Lsn last_publish_lsn;
   TimePoint load_time;
   TimePoint check_time;
+  std::map<MapId, TimePoint> excess_times;  // since when each check has found excess entries
   for (;; co_await sleep_for(kPollInterval)) {
     ServerViewPointer view = store_.get_view();
     const CatalogPointer catalog = view->catalog;
-    const std::set<MapId> indexes = list_unswept_indexes(*std::exchange(view, nullptr));
+    std::map<MapId, UnsweptShards> indexes = list_unswept_shards(*std::exchange(view, nullptr));
+    std::erase_if(excess_times, [&](const auto& entry) { return !indexes.contains(entry.first); });
     const TimePoint now = get_monotonic_time();
     if (!catalog->recent_publishes.empty() && catalog->recent_publishes.back().publish_lsn != last_publish_lsn) {
       last_publish_lsn = catalog->recent_publishes.back().publish_lsn;
@@ -83,9 +105,20 @@ Task<> IndexSweeper::sweep_indexes() {
     check_time = now + std::min((now - load_time) / kCheckIntervalDivisor, kMaximumCheckInterval);
     for (const auto& [server, report] : reports)
       check_time += kPausePerReplica * (report ? report->replicas.size() : 0);
-    for (const MapId index : indexes) {
-      if (!has_excess_entries(*catalog, index, reports, settings.index_sweep_percent)) continue;
-      if (const Status status = co_await sweep_index(index); !status) {
+    for (auto& [index, unswept] : indexes) {
+      const std::optional<uint64_t> entry_count =
+          count_excess_index_entries(*catalog, index, reports, settings.index_sweep_percent);
+      if (!entry_count) {
+        excess_times.erase(index);
+        continue;
+      }
+      const Duration peer_timeout =
+          kPeerTimeoutLeaseCount * settings.read_lease_ms * 1ms + *entry_count * kPeerTimeoutPerEntry;
+      if (now >= excess_times.try_emplace(index, now).first->second + peer_timeout) {
+        unswept.own_shards.merge(unswept.peer_shards);
+      }
+      if (unswept.own_shards.empty()) continue;
+      if (const Status status = co_await sweep_index(index, unswept.own_shards); !status) {
         spdlog::log(status.has_error(ErrorCode::kInternalError) ? spdlog::level::err : spdlog::level::info,
                     "the sweep of index {} failed and will be repeated: {}", index, status.get_error());
       }
@@ -93,9 +126,9 @@ Task<> IndexSweeper::sweep_indexes() {
   }
 }
 
-std::set<MapId> IndexSweeper::list_unswept_indexes(const ServerView& view) {
+std::map<MapId, IndexSweeper::UnsweptShards> IndexSweeper::list_unswept_shards(const ServerView& view) {
   auto previous_lsns = std::exchange(swept_publish_lsns_, {});  // forgets the shards that are gone
-  std::set<MapId> indexes;
+  std::map<MapId, UnsweptShards> indexes;
   for (const ReplicaPointer& replica : view.replicas) {
     const auto swept = swept_publish_lsns_.insert(previous_lsns.extract(replica->shard)).position;
     if (!replica->is_index || replica->drop_lsn || replica->state != ReplicaState::kComplete) continue;
@@ -103,33 +136,36 @@ std::set<MapId> IndexSweeper::list_unswept_indexes(const ServerView& view) {
     // A load replaces no row of a table with a hidden key.
     if (map.last_publish_lsn > (swept == swept_publish_lsns_.end() ? Lsn() : swept->second) &&
         !view.catalog->find_table(map.table)->primary_key.empty()) {
-      indexes.insert(replica->map);
+      UnsweptShards& shards = indexes[replica->map];
+      (is_swept_by_peer(*replica, map, store_.get_config()) ? shards.peer_shards : shards.own_shards)
+          .insert(replica->shard);
     }
   }
   return indexes;
 }
 
-Task<Status> IndexSweeper::sweep_index(MapId index) {
+Task<Status> IndexSweeper::sweep_index(MapId index, const std::set<ShardId>& shards) {
   std::map<ShardId, Lsn> publish_lsns;
   uint64_t partition_count = 0;
   {
     const ServerViewPointer view = store_.get_view();
-    const std::vector<ReplicaPointer> replicas = list_complete_replicas(*view, index);
+    const std::vector<ReplicaPointer> replicas = list_complete_replicas(*view, index, shards);
     for (const auto& replica : replicas)
       publish_lsns[replica->shard] = view->catalog->find_map(index)->last_publish_lsn;
     partition_count = StaleEntryFinder::compute_partition_count(
         list_contents(replicas), store_.get_config().settings.memory_bytes / kFilterMemoryDivisor);
   }
-  for (uint64_t i = 0; i < partition_count; ++i) SIDEDB_CO_TRY(co_await sweep_partition(index, {i, partition_count}));
+  for (uint64_t i = 0; i < partition_count; ++i)
+    SIDEDB_CO_TRY(co_await sweep_partition(index, shards, {i, partition_count}));
   for (const auto& [shard, lsn] : publish_lsns) swept_publish_lsns_[shard] = lsn;
   ++sweep_count_;
   co_return Ok{};
 }
 
-Task<Status> IndexSweeper::sweep_partition(MapId index, KeyPartition partition) {
+Task<Status> IndexSweeper::sweep_partition(MapId index, const std::set<ShardId>& shards, KeyPartition partition) {
   const Lsn lsn = store_.get_applied_lsn();
   ServerViewPointer view = store_.get_view();  // after lsn, so that it holds everything up to it
-  std::vector<ReplicaPointer> replicas = list_complete_replicas(*view, index);
+  std::vector<ReplicaPointer> replicas = list_complete_replicas(*view, index, shards);
   if (replicas.empty()) co_return Ok{};
   const std::shared_ptr<const Table> table = view->catalog->find_table(view->catalog->find_map(index)->table);
   const auto has_history = [&](const ReplicaPointer& replica) { return replica->has_history_at(lsn); };

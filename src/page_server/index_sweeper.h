@@ -36,10 +36,17 @@ class IndexSweeper {
   uint64_t get_swept_entry_count() const { return swept_entry_count_; }
 
  private:
-  // The indexes that have a replica here which was not swept since their last load.
-  std::set<MapId> list_unswept_indexes(const ServerView& view);
-  Task<Status> sweep_index(MapId index);
-  Task<Status> sweep_partition(MapId index, KeyPartition partition);
+  // The shards of one index.
+  struct UnsweptShards {
+    std::set<ShardId> own_shards;
+    // Another replica sweeps these first, and normally shares the merge that follows.
+    std::set<ShardId> peer_shards;
+  };
+
+  // The replicas here that were not swept since the last load of their index.
+  std::map<MapId, UnsweptShards> list_unswept_shards(const ServerView& view);
+  Task<Status> sweep_index(MapId index, const std::set<ShardId>& shards);
+  Task<Status> sweep_partition(MapId index, const std::set<ShardId>& shards, KeyPartition partition);
   Task<Status> scan_table(MapId table, Lsn lsn, StaleEntryFinder& finder);
   // On the apply loop.
   Task<Ok> install_tombstones(MapId index, const SortedRun& run);

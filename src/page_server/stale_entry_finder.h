@@ -19,7 +19,7 @@ struct KeyPartition {
 // Not thread-safe, but it may move between threads. The functions that return a Status block.
 class StaleEntryFinder {
  public:
-  // table has a primary key. replicas ascend by key, and hold everything that is visible at lsn.
+  // table has a primary key. replicas is not empty. They ascend by key, and hold everything that is visible at lsn.
   StaleEntryFinder(const Table& table, size_t index_position, std::vector<ShardView> replicas, Lsn lsn,
                    KeyPartition partition);
 
@@ -36,16 +36,40 @@ class StaleEntryFinder {
   static uint64_t compute_partition_count(std::span<const ShardView> replicas, uint64_t memory_bytes);
 
  private:
-  void add_current_key(std::string_view key);
+  // Keys in one buffer, for the filter's functions.
+  class KeyBatch {
+   public:
+    void add_key(std::string_view key);
+    // Valid until the next change.
+    std::span<const std::string_view> list_keys();
+    void clear_keys();
+
+   private:
+    std::string bytes_;
+    std::vector<size_t> end_offsets_;
+    std::vector<std::string_view> keys_;
+  };
+
+  // Replaces rows by those whose entries may be in a replica, judged by the index's first column alone.
+  void select_rows(const DecodedColumn& first_column, size_t row_count, std::vector<uint32_t>& rows) const;
+  Cell get_cell(const DecodedColumn& column, size_t scan_column, size_t row) const;
+  void add_current_key(std::string_view key, KeyBatch& batch);
+  // Appends the tombstones of the entries that are stale and may be removed. Returns the number of current ones.
+  Result<uint64_t> judge_entries(KeyBatch& entries, const std::vector<bool>& are_removable,
+                                 SegmentBuilder& output) const;
 
   TableCodec codec_;
-  size_t column_count_;
+  std::vector<Cell> absent_cells_;  // what a reader sees for a column that a row does not store
   size_t index_position_;
   std::vector<ShardView> replicas_;
   Lsn lsn_;
   KeyPartition partition_;
   std::vector<ColumnId> scan_columns_;
   std::vector<size_t> column_indexes_;  // in Table::columns; parallel to scan_columns_
+  size_t first_scan_column_ = 0;        // the position of the index's first column in scan_columns_
+  // By replica: get_sort_prefix() of the two ends of its range.
+  std::vector<uint64_t> begin_prefixes_;
+  std::vector<uint64_t> end_prefixes_;
   KeyFilter current_keys_;
   std::vector<uint64_t> row_counts_;  // by replica: the keys added to current_keys_
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,9 +24,11 @@ struct KeyFilter {
 
   bool may_contain(std::string_view key) const;
 
-  // An empty filter of type kBloom for key_count keys, which add_bloom_key() adds in any order.
+  // An empty filter of type kBloom for key_count keys, which add_bloom_keys() adds in any order.
   static KeyFilter make_bloom_filter(uint64_t key_count);
-  void add_bloom_key(std::string_view key);
+  // These two overlap the memory accesses of the keys. output is parallel to keys.
+  void add_bloom_keys(std::span<const std::string_view> keys);
+  void test_bloom_keys(std::span<const std::string_view> keys, std::span<bool> output) const;
 };
 
 class KeyFilterBuilder {

@@ -17,7 +17,19 @@ class IndexSweepTest : public testing::Test, public PageServerCluster {
     std::string entry;
   };
 
-  IndexSweepTest() { append_change(PutTable{table_}); }
+  explicit IndexSweepTest(const Settings& settings = make_test_settings()) : PageServerCluster(1, settings) {
+    append_change(PutTable{table_});
+  }
+
+  // Gives each row a stale entry, and returns a staged load whose publish starts the sweeps.
+  TestLoad prepare_sweep() {
+    for (int64_t key = 0; key < kRowCount; ++key) write_row(key, kInitialValue, kStaleValue, VersionKind::kRow);
+    EXPECT_TRUE(wait_until([&] { return is_complete(kServerA) && get_metric(kServerA, "memtable_bytes") == 0; }));
+    simulation.run_for(10s);  // for compaction
+    TestLoad load = begin_load(0, 0);
+    stage_load(load);
+    return load;
+  }
 
   EncodedRow encode_row(int64_t key, int64_t value) const {
     const Cell cells[] = {Cell::make_integer(key), Cell::make_integer(value)};
@@ -58,11 +70,7 @@ class IndexSweepTest : public testing::Test, public PageServerCluster {
 };
 
 TEST_F(IndexSweepTest, EntryThatIsWrittenAgainDuringOrAfterASweepIsKept) {
-  for (int64_t key = 0; key < kRowCount; ++key) write_row(key, kInitialValue, kStaleValue, VersionKind::kRow);
-  ASSERT_TRUE(wait_until([&] { return is_complete(kServerA) && get_metric(kServerA, "memtable_bytes") == 0; }));
-  simulation.run_for(10s);  // for compaction
-  const TestLoad load = begin_load(0, 0);
-  stage_load(load);
+  const TestLoad load = prepare_sweep();
   // A scan then lasts longer than a server takes to apply a write.
   simulation.get_network().conditions.minimum_latency = 10ms;
   simulation.get_network().conditions.maximum_latency = 20ms;
@@ -83,6 +91,38 @@ TEST_F(IndexSweepTest, EntryThatIsWrittenAgainDuringOrAfterASweepIsKept) {
     }
     EXPECT_LT(entries.size(), kRowCount * 102 / 100);
   }
+}
+
+class SharedIndexSweepTest : public IndexSweepTest {
+ protected:
+  SharedIndexSweepTest() : IndexSweepTest(make_settings()) {}
+
+  static Settings make_settings() {
+    Settings settings = make_test_settings();
+    settings.large_merge_bytes = 1;
+    return settings;
+  }
+
+  void expect_only_current_entries(const NodeName& server) {
+    ASSERT_TRUE(wait_until([&] { return get_metric(server, "index_versions") < kRowCount * 102 / 100; }));
+    const std::set<std::string> entries = read_entries(server);
+    for (int64_t key = 0; key < kRowCount; ++key) ASSERT_TRUE(entries.contains(encode_row(key, kInitialValue).entry));
+  }
+};
+
+TEST_F(SharedIndexSweepTest, OneReplicaSweepsForBoth) {
+  publish_load(prepare_sweep());
+  for (const NodeName& server : {kServerA, kServerB}) expect_only_current_entries(server);
+  simulation.run_for(60s);
+  EXPECT_EQ(get_metric(kServerA, "index_sweeps"), 1);
+  EXPECT_EQ(get_metric(kServerB, "index_sweeps"), 0);
+}
+
+TEST_F(SharedIndexSweepTest, ReplicaSweepsByItselfWhileItsPeerIsDown) {
+  const TestLoad load = prepare_sweep();
+  get_machine(kServerA).kill();
+  publish_load(load);
+  expect_only_current_entries(kServerB);
 }
 
 }  // namespace
