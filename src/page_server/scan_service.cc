@@ -2,7 +2,7 @@
 
 #include "page_server/load_preview.h"
 #include "page_server/row_export.h"
-#include "storage/cached_ranges.h"
+#include "storage/batch_extent.h"
 
 namespace sidedb {
 namespace {
@@ -11,15 +11,12 @@ constexpr Duration kApplyTimeout = 1s;
 constexpr size_t kMaximumQueuedRequests = 4096;
 constexpr size_t kMaximumProbeResponseBytes = 1 << 20;
 constexpr uint32_t kMaximumTargetBytes = 8 << 20;
-// Shorter than the delay after which a client repeats a request on the other replica, whose disk would be read too.
-constexpr Duration kMaximumDiskWait = 250ms;
-constexpr Duration kPausePollInterval = 2ms;
 
 }  // namespace
 
 Task<Status> ScanService::admit_request(Lsn lsn) {
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(lsn, kApplyTimeout));
-  if (pool_slots_.get_waiter_count() + disk_turns_.get_ticket_count() >= kMaximumQueuedRequests) {
+  if (pool_slots_.get_waiter_count() + disk_slots_.get_waiter_count() >= kMaximumQueuedRequests) {
     co_return make_error(ErrorCode::kInsufficientResources, "page server {} has {} scans queued",
                          store_.get_config().name, kMaximumQueuedRequests);
   }
@@ -36,35 +33,7 @@ Result<ScanService::BatchSource> ScanService::choose_batch_source(const ScanRang
   const ReadSnapshot snapshot(store_);
   SIDEDB_ASSIGN(const ShardView* contents,
                 snapshot.get_contents(scan.map, request.range.begin, request.lsn, request.lsn));
-  for (const KeyRange& range : scan.unread_ranges) {
-    const Result<const ShardView*> view = snapshot.get_contents(scan.map, range.begin, request.lsn, request.lsn);
-    if (!view || range.is_empty()) continue;
-    if (auto cached_range = find_cached_range(**view, request, intersect_ranges(range, (*view)->range))) {
-      return BatchSource{**view, range, std::move(cached_range)};
-    }
-  }
-  return BatchSource{*contents, request.range};
-}
-
-Task<Result<std::optional<ScanService::BatchSource>>> ScanService::wait_for_batch_source(const ScanRange& scan,
-                                                                                         DiskTurns::Ticket& ticket) {
-  const TimePoint deadline = get_monotonic_time() + kMaximumDiskWait;
-  for (uint64_t known_batch_count = disk_batch_count_;;) {
-    const TimePoint now = get_monotonic_time();
-    const bool may_read = ticket.try_start_read(now);
-    if (may_read || std::exchange(known_batch_count, disk_batch_count_) != disk_batch_count_) {
-      SIDEDB_CO_ASSIGN(BatchSource source, choose_batch_source(scan));
-      if (may_read || source.cached_range) co_return std::optional(std::move(source));
-    }
-    if (scan.scan_id != 0 && now >= deadline) co_return std::nullopt;
-    const Future<> wakeup = disk_waiters_.emplace_back();
-    const Duration timeout = now < deadline ? deadline - now : kMaximumDiskWait;
-    co_await wakeup.wait_for(ticket.is_next() ? kPausePollInterval : timeout);
-  }
-}
-
-void ScanService::wake_disk_waiters() {
-  for (const Future<>& waiter : std::exchange(disk_waiters_, {})) waiter.set_value({});
+  return BatchSource{*contents, find_batch_extent(*contents, request)};
 }
 
 Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
@@ -74,34 +43,20 @@ Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
   SIDEDB_CO_ASSIGN(BatchSource source, choose_batch_source(scan));
   const std::vector<PrefetchedColumn> recent_columns =
       history_.record_request(scan.map, request.columns, get_monotonic_time());
-  std::optional<DiskTurns::Ticket> ticket;
-  if (!source.cached_range) {
+  Semaphore::Permit disk_slot;
+  if (source.extent.read_bytes > 0) {
     source = {};  // compaction may replace its files during the wait
-    auto awaited = co_await wait_for_batch_source(scan, ticket.emplace(disk_turns_, scan, get_monotonic_time()));
-    if (!awaited || !*awaited || (*awaited)->cached_range) {
-      ticket.reset();
-      wake_disk_waiters();
-    }
-    SIDEDB_CO_TRY(awaited);
-    if (!*awaited) co_return ScanResponse{.is_deferred = true};
-    source = **std::move(awaited);
+    disk_slot = co_await disk_slots_.acquire();
+    SIDEDB_CO_ASSIGN(source, choose_batch_source(scan));
+    if (source.extent.read_bytes == 0) disk_slot.reset();  // another batch has read the columns
   }
-  request.range = source.cached_range ? *source.cached_range
-                                      : limit_disk_range(source.contents, request,
-                                                         intersect_ranges(source.range, source.contents.range));
+  const KeyRange requested_range = std::exchange(request.range, source.extent.range);
   const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
   Result<ScanResponse> response =
       co_await run_blocking(pool_, [&] { return sidedb::scan_range(source.contents, request, recent_columns); });
-  if (ticket) {
-    ticket->finish_read(get_monotonic_time());
-    ticket.reset();
-    ++disk_batch_count_;
-    wake_disk_waiters();
-  }
-  disk_turns_.record_batch(scan, source.cached_range && response && !response->resume_key.empty(),
-                           get_monotonic_time());
   if (!response) co_return store_.report_read_error(response.get_error());
-  if (response->resume_key.empty() && request.range.end != source.range.end) response->resume_key = request.range.end;
+  if (response->resume_key.empty() && request.range.end != requested_range.end)
+    response->resume_key = request.range.end;
   sent_bytes_ += response->batch.size();
   co_return response;
 }

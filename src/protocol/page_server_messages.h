@@ -196,14 +196,9 @@ struct ScanRange {
   using Response = ScanResponse;
   MapId map;
   ScanRequest request;
-  // If not empty: what the scan has yet to read on this server, starting with request.range. The server then returns a
-  // batch from anywhere in one of these ranges, and prefers cached keys.
-  std::vector<KeyRange> unread_ranges;
   // The previous batch had so few rows that only the columns of request.bounds need to be cached.
   bool has_sparse_matches = false;
   uint32_t replica_index = 0;  // for PageClient: the element of Shard::replicas to ask first
-  // Random, and the same in all requests of a scan. Unless it is zero, the response may have is_deferred set.
-  uint64_t scan_id = 0;
 };
 
 // Writes part part_index of an object. The response is the credit for another part: an uploader keeps a small, fixed

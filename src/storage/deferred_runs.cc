@@ -81,7 +81,7 @@ Result<ScanResponse> scan_resolved_rows(const ShardView& view, const ScanRequest
   std::string end_key =
       cursor->has_next_key() ? make_next_key(cursor->get_key()) : intersect_ranges(request.range, view.range).end;
   if (end_key == request.range.end) end_key.clear();
-  return ScanResponse{std::move(batch), request.range.begin, std::move(end_key)};
+  return ScanResponse{std::move(batch), std::move(end_key)};
 }
 
 Status materialize_run(const ShardView& view, const RunPointer& run, SegmentBuilder& output) {

@@ -164,7 +164,6 @@ Result<ScanResponse> scan_range(const ShardView& view, const ScanRequest& reques
   for (const std::string_view row : selections.list_memtable_rows()) writer.add_row(row);
   SIDEDB_ASSIGN(std::string batch, writer.finish_batch());
   return ScanResponse{.batch = std::move(batch),
-                      .begin_key = request.range.begin,
                       .resume_key = plan.range.end == request.range.end ? std::string() : plan.range.end,
                       .obsolete_segments = list_obsolete_segments(view, request)};
 }

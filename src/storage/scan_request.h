@@ -61,12 +61,11 @@ struct ScanRequest {
   }
 };
 
-// Every row that exists at the LSN in [begin_key, resume_key), each once, in no particular order.
+// Every row that exists at the LSN from the begin of the request's range to resume_key, each once, in no particular
+// order.
 struct ScanResponse {
-  std::string batch;         // encoded column chunks and row selections; see storage/scan_batch.h
-  std::string begin_key;     // range.begin, unless the page server chose the range: see ScanRange::unread_ranges
-  std::string resume_key;    // empty: the batch reaches the end of the range
-  bool is_deferred = false;  // there is no batch, because the disk is busy; ask other servers, and this one again
+  std::string batch;       // encoded column chunks and row selections; see storage/scan_batch.h
+  std::string resume_key;  // empty: the batch reaches the end of the range
   // The segments of ScanRequest::known_columns that the shard does not have, such as the inputs of a compaction.
   std::vector<uint64_t> obsolete_segments;
 

@@ -1,7 +1,7 @@
 // What the model test cannot see: disk reads, skipping, dictionaries, estimates and concurrency.
 #include <thread>
 
-#include "storage/cached_ranges.h"
+#include "storage/batch_extent.h"
 #include "storage/scan_batch.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -140,27 +140,16 @@ TEST_F(ShardViewTest, ColumnsOfDestroyedSegmentsAreCollected) {
   EXPECT_EQ(cache->stripe_columns.get_size_bytes(), 0);
 }
 
-TEST_F(ShardViewTest, UnusedNarrowColumnsLoseTheirPriority) {
-  cache = std::make_unique<PageCache>(1 << 20);
-  const ShardView view{{}, {}, {build_load(0, 100'000, 1, 10)}};
-  ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(1)}}));
-  for (uint32_t i = 0; i <= ColumnCache::kMaximumIdleCollections; ++i) cache->stripe_columns.collect_entries();
-  ASSERT_TRUE(scan_all_rows(view, {{}, kLatest, {ColumnId(3)}}));
-  EXPECT_EQ(find_cached_range(view, {{}, kLatest, {ColumnId(1)}}, {}), std::nullopt);
-}
-
-TEST_F(ShardViewTest, CachedRangeIsTheEndOfThePreviousPassAndNeedsNoDiskRead) {
-  cache = std::make_unique<PageCache>(4 << 20);
+TEST_F(ShardViewTest, BatchEndsEarlyOnlyIfItNeedsALongDiskRead) {
+  options.copies.maximum_bytes_per_row = 0;
   const ShardView view{{}, {}, {build_load(0, 300'000, 5, 20), build_load(0, 300'000, 1, 10)}};
-  ScanRequest request{{}, kLatest, {ColumnId(3)}, {}, 64 << 10};
-  EXPECT_EQ(find_cached_range(view, request, {}), std::nullopt);
+  const ScanRequest request{{}, kLatest, {ColumnId(3)}};
+  const BatchExtent cold_extent = find_batch_extent(view, request);
+  EXPECT_NE(cold_extent.range.end, "");
+  EXPECT_THAT(cold_extent.read_bytes, testing::AllOf(testing::Gt(4 << 20), testing::Lt(7 << 20)));
   ASSERT_TRUE(scan_all_rows(view, request));
-  request.range = find_cached_range(view, request, {}).value();
-  EXPECT_EQ(request.range.end, "");
-  EXPECT_EQ(find_cached_range(view, request, {"", request.range.begin}), std::nullopt);
-  cache->scan_read_bytes = 0;
-  EXPECT_GT(scan_all_rows(view, request)->size(), 10'000);
-  EXPECT_EQ(cache->scan_read_bytes, 0);
+  EXPECT_EQ(find_batch_extent(view, request).range, KeyRange());
+  EXPECT_EQ(find_batch_extent(view, request).read_bytes, 0);
 }
 
 TEST_F(ShardViewTest, ConcurrentScansOfPlainPagesReadEachStripeOnceAndPrefetchNarrowColumns) {
