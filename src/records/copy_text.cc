@@ -46,21 +46,30 @@ class CopyTextTokenizer final : public Tokenizer {
     if (line == "\\.") return make_error(ErrorCode::kBadCopyFileFormat, "data follows the end-of-data marker \\.");
     fields_.clear();
     preserves_validity_ = true;
-    for (size_t begin = 0, end = 0; begin <= line.size(); begin = ++end) {
-      bool has_escape = false;
-      for (; (end = find_character(line, end, syntax_.delimiter, '\\')) < line.size() && line[end] == '\\'; end += 2) {
-        if (end + 1 == line.size()) {
+    size_t field_begin = 0;
+    size_t escape_end = 0;  // after the last backslash and the character that follows it
+    const auto add_field = [&](size_t field_end) {
+      const std::string_view text(line.data() + field_begin, field_end - field_begin);
+      TextField& field = fields_.emplace_back(text, text == syntax_.null_text);
+      if (escape_end > field_begin && !field.is_null) {
+        field.text = remove_escapes(characters.subspan(field_begin, text.size()));
+        preserves_validity_ = false;
+      }
+      field_begin = field_end + 1;
+    };
+    for (size_t offset = 0; offset < line.size(); offset += kCharacterMaskBytes) {
+      for (uint64_t mask = match_characters(line, offset, syntax_.delimiter, '\\'); mask != 0; mask &= mask - 1) {
+        const size_t position = offset + std::countr_zero(mask);
+        if (position < escape_end) continue;
+        if (line[position] != '\\') {
+          add_field(position);
+          if (fields_.size() == kMaximumFieldCount) return make_field_count_error();
+        } else if (escape_end = position + 2; escape_end > line.size()) {
           return make_error(ErrorCode::kBadCopyFileFormat, "the line ends with a backslash; write a newline as \\n");
         }
-        has_escape = true;
       }
-      if (fields_.size() == kMaximumFieldCount) return make_field_count_error();
-      TextField& field = fields_.emplace_back(line.substr(begin, end - begin));
-      field.is_null = field.text == syntax_.null_text;
-      if (!has_escape || field.is_null) continue;
-      field.text = remove_escapes(characters.subspan(begin, end - begin));
-      preserves_validity_ = false;
     }
+    add_field(line.size());
     return std::span<const TextField>(fields_);
   }
 };
@@ -77,6 +86,15 @@ size_t find_copy_text_escape(std::string_view value, char delimiter) {
   };
   if (value.size() < kCharacterMaskBytes) return std::ranges::find_if(value, needs_escape) - value.begin();
   return find_character(value, 0, delimiter, '\\', '\b', '\t', '\n', '\v', '\f', '\r');
+}
+
+size_t count_copy_text_escapes(std::string_view text) {
+  static_assert(kCopyTextDelimiter == '\t');
+  size_t count = 0;
+  for (size_t offset = 0; offset < text.size(); offset += kCharacterMaskBytes) {
+    count += std::popcount(match_characters(text, offset, '\\', '\b', '\t', '\n', '\v', '\f', '\r'));
+  }
+  return count;
 }
 
 void append_copy_text_field(std::string& output, std::string_view value, char delimiter) {

@@ -13,6 +13,8 @@ std::unique_ptr<Tokenizer> create_copy_text_tokenizer(const TextSyntax& syntax);
 
 // The offset of the first character of value that needs an escape, or value's size.
 size_t find_copy_text_escape(std::string_view value, char delimiter);
+// The number of such characters in text, with the default delimiter.
+size_t count_copy_text_escapes(std::string_view text);
 void append_copy_text_field(std::string& output, std::string_view value, char delimiter = kCopyTextDelimiter);
 
 }  // namespace sidedb

@@ -169,6 +169,7 @@ class RowWriter {
   Status write_rows(std::span<const ParquetVector> vectors, size_t row_count) {
     for (size_t row = 0; row < row_count; ++row) {
       ++row_count_;
+      if (row + kPrefetchDistance < row_count) prefetch_strings(vectors, row + kPrefetchDistance);
       SIDEDB_TRY(append_row(vectors, row));
       if (output_.size() < kOutputBytes && row + 1 < row_count) continue;
       SIDEDB_TRY(sink_(output_));
@@ -178,31 +179,70 @@ class RowWriter {
   }
 
  private:
+  static constexpr size_t kPrefetchDistance = 8;
+
+  // A row's values lie in as many places as it has columns, which is more than the processor follows by itself.
+  static void prefetch_strings(std::span<const ParquetVector> vectors, size_t row) {
+    for (const ParquetVector& vector : vectors) {
+      if (vector.value_bytes == 0 && vector.children.empty() && !vector.is_null(row)) {
+        __builtin_prefetch(vector.get_bytes(row).data());
+      }
+    }
+  }
+
+  // Few values need escapes, so the row is first written without them, and searched once.
   Status append_row(std::span<const ParquetVector> vectors, size_t row) {
+    const size_t row_offset = output_.size();
+    size_t null_count = 0;
     auto next_vector = vectors.begin();
     for (size_t i = 0; i < schema_.columns.size(); ++i) {
       const TypeId type = selection_.column_types[i];
       const ParquetVector* vector = type == TypeId::kUnspecified ? nullptr : &*next_vector++;
-      if (vector == nullptr || vector->is_null(row)) {
+      const size_t field_offset = output_.size();
+      const bool is_null = vector == nullptr || vector->is_null(row);
+      if (is_null) {
         output_ += kCopyTextNull;
-      } else {
-        text_.clear();
-        if (const Status status = append_column_text(text_, schema_.columns[i].field, *vector, row, type); !status) {
-          Error error = add_column_name(status.get_error(), schema_.columns[i]);
-          error.message = fmt::format("row {}, {}", selection_.first_row + row_count_, error.message);
-          return error;
-        }
-        append_copy_text_field(output_, text_);
+        ++null_count;
+      } else if (const Status status = append_column_text(output_, schema_.columns[i].field, *vector, row, type);
+                 !status) {
+        Error error = add_column_name(status.get_error(), schema_.columns[i]);
+        error.message = fmt::format("row {}, {}", selection_.first_row + row_count_, error.message);
+        return error;
       }
-      output_ += i + 1 < schema_.columns.size() ? kCopyTextDelimiter : '\n';
+      fields_[i] = {field_offset - row_offset, output_.size() - field_offset, is_null};
+      output_ += kCopyTextDelimiter;
     }
+    if (count_copy_text_escapes(std::string_view(output_).substr(row_offset)) != fields_.size() + null_count) {
+      escape_fields(row_offset);
+    }
+    output_.back() = '\n';
     return Ok{};
   }
+
+  void escape_fields(size_t row_offset) {
+    text_.assign(output_, row_offset);
+    output_.resize(row_offset);
+    for (const auto& [offset, size, is_null] : fields_) {
+      if (is_null) {
+        output_ += kCopyTextNull;
+      } else {
+        append_copy_text_field(output_, std::string_view(text_).substr(offset, size));
+      }
+      output_ += kCopyTextDelimiter;
+    }
+  }
+
+  struct Field {
+    size_t offset = 0;  // in the row's text without escapes
+    size_t size = 0;
+    bool is_null = false;
+  };
 
   const ParquetSchema& schema_;
   const ParquetSelection& selection_;
   const TextSink sink_;
   uint64_t row_count_ = 0;
+  std::vector<Field> fields_ = std::vector<Field>(schema_.columns.size());
   std::string text_;
   std::string output_;
 };

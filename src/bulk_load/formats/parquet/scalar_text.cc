@@ -6,6 +6,7 @@
 #include <fmt/compile.h>
 
 #include <boost/multiprecision/cpp_int.hpp>
+#include <chrono>
 #include <cmath>
 
 #include "types/numeric.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr int64_t kNanosecondsPerDay = 86'400 * kNanosecondsPerSecond;
+constexpr int64_t kDaysPer400Years = 146'097;
 constexpr int kNanosecondDigits = 9;
 constexpr int64_t kJulianDayOf1970 = 2'440'588;
 // The conversion to decimal digits takes quadratic time.
@@ -53,6 +55,34 @@ void append_float(std::string& output, std::string_view bytes, TypeId target) {
   }
 }
 
+void write_two_digits(char* output, uint32_t number) {
+  output[0] = static_cast<char>('0' + number / 10);
+  output[1] = static_cast<char>('0' + number % 10);
+}
+
+// A fixed-size format, for numbers below 100.
+void append_three_pairs(std::string& output, uint32_t first, uint32_t second, uint32_t third, char separator) {
+  char text[] = {0, 0, separator, 0, 0, separator, 0, 0};
+  write_two_digits(text, first);
+  write_two_digits(text + 3, second);
+  write_two_digits(text + 6, third);
+  output.append(text, sizeof text);
+}
+
+std::string_view view_digits(const fmt::format_int& number) { return {number.data(), number.size()}; }
+
+void append_uuid(std::string& output, std::string_view bytes) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  constexpr std::array<uint8_t, 16> kOffsets = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
+  std::array<char, 36> text;
+  text.fill('-');
+  for (size_t i = 0; i < kOffsets.size(); ++i) {
+    text[kOffsets[i]] = kDigits[static_cast<uint8_t>(bytes[i]) >> 4];
+    text[kOffsets[i] + 1] = kDigits[bytes[i] & 0xf];
+  }
+  output.append(text.data(), text.size());
+}
+
 // unscaled_text is an integer.
 void append_decimal(std::string& output, std::string_view unscaled_text, size_t scale) {
   if (unscaled_text.starts_with('-')) {
@@ -88,8 +118,8 @@ void append_clock_text(std::string& output, Int128 nanoseconds) {
   if (nanoseconds < 0) output += '-';
   const Int128 magnitude = nanoseconds < 0 ? -nanoseconds : nanoseconds;
   const auto seconds = static_cast<uint64_t>(magnitude / kNanosecondsPerSecond);
-  fmt::format_to(std::back_inserter(output), FMT_COMPILE("{:02}:{:02}:{:02}"), seconds / 3600, seconds / 60 % 60,
-                 seconds % 60);
+  if (seconds / 3600 >= 100) output += view_digits(fmt::format_int(seconds / 3600 / 100));
+  append_three_pairs(output, seconds / 3600 % 100, seconds / 60 % 60, seconds % 60, ':');
   auto fraction = static_cast<uint64_t>(magnitude - Int128{seconds} * kNanosecondsPerSecond);
   if (fraction == 0) return;
   int digit_count = kNanosecondDigits;
@@ -110,14 +140,18 @@ Status append_date_and_time(std::string& output, const ParquetField& field, Int1
         "set to CORRECTED.";
     return error;
   }
-  const absl::CivilDay day = absl::CivilDay() + day_number;
-  fmt::format_to(std::back_inserter(output), FMT_COMPILE("{:04}-{:02}-{:02}"),
-                 day.year() > 0 ? day.year() : 1 - day.year(), day.month(), day.day());
+  // The calendar repeats every 400 years, and std::chrono's years end at 32,767.
+  const std::chrono::year_month_day day{std::chrono::sys_days(std::chrono::days(day_number % kDaysPer400Years))};
+  const int64_t signed_year = static_cast<int>(day.year()) + day_number / kDaysPer400Years * 400;
+  const int64_t year = signed_year > 0 ? signed_year : 1 - signed_year;
+  if (year < 1000) output += '0';
+  output += view_digits(fmt::format_int(year / 100));
+  append_three_pairs(output, year % 100, static_cast<unsigned>(day.month()), static_cast<unsigned>(day.day()), '-');
   if (field.kind != ParquetKind::kDate) {
     append_clock_text(output += ' ', nanoseconds - Int128{day_number} * kNanosecondsPerDay);
     if (field.is_instant) output += "+00";
   }
-  if (day.year() <= 0) output += " BC";
+  if (signed_year <= 0) output += " BC";
   return Ok{};
 }
 
@@ -146,7 +180,7 @@ Status append_scalar_text(std::string& output, const ParquetField& field, std::s
       output += bytes.front() == 0 ? "false" : "true";
       break;
     case ParquetKind::kSigned:
-      output += fmt::format_int(load_integer(bytes)).c_str();
+      output += view_digits(fmt::format_int(load_integer(bytes)));
       break;
     case ParquetKind::kUnsigned:
       absl::StrAppend(&output, bytes.size() == sizeof(uint32_t) ? load_word(0) : load_fixed<uint64_t>(bytes.data()));
@@ -155,16 +189,16 @@ Status append_scalar_text(std::string& output, const ParquetField& field, std::s
       append_float(output, bytes, target);
       break;
     case ParquetKind::kIntegerDecimal:
-      append_decimal(output, fmt::format_int(load_integer(bytes)).c_str(), field.scale);
+      append_decimal(output, view_digits(fmt::format_int(load_integer(bytes))), field.scale);
       break;
     case ParquetKind::kBinaryDecimal:
       return append_binary_decimal(output, bytes, field.scale);
     case ParquetKind::kBinary:
       // Old writers store text without an annotation.
-      output += target == TypeId::kBytea ? "\\x" + absl::BytesToHexString(bytes) : std::string(bytes);
+      output += target == TypeId::kBytea ? std::string_view("\\x" + absl::BytesToHexString(bytes)) : bytes;
       break;
     case ParquetKind::kUuid:
-      output += absl::BytesToHexString(bytes).insert(20, "-").insert(16, "-").insert(12, "-").insert(8, "-");
+      append_uuid(output, bytes);
       break;
     case ParquetKind::kDate:
     case ParquetKind::kTimestamp:
