@@ -47,6 +47,7 @@ class Loader : public Node {
     }
     bulk_server_.add_handler<ListImportFiles>([this](auto request) { return list_files(std::move(request)); });
     bulk_server_.add_handler<DecodeImportFile>([this](auto request) { return decode_file(std::move(request)); });
+    bulk_server_.add_handler<ReadDecodedSplit>([this](auto request) { return read_decoded_split(std::move(request)); });
     bulk_server_.add_handler<DigestImportFile>([this](auto request) { return digest_file(std::move(request)); });
     bulk_server_.add_handler<SampleSplit>([this](auto request) { return sample_keys(std::move(request)); });
     bulk_server_.add_handler<StoreTablePlan>([this](auto request) { return store_plan(std::move(request)); });
@@ -95,6 +96,11 @@ class Loader : public Node {
     const std::shared_ptr<LoadState> load = track_load(request.load);
     SIDEDB_CO_ASSIGN(const DecodedFile file, co_await load->files.open_text(request.file));
     co_return file.description;
+  }
+
+  Task<Result<SplitText>> read_decoded_split(ReadDecodedSplit request) {
+    const std::shared_ptr<LoadState> load = track_load(request.load);
+    co_return co_await load->files.read_decoded_split(request.split, io_pool_);
   }
 
   Task<Result<uint64_t>> digest_file(DigestImportFile request) {

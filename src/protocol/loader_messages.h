@@ -29,6 +29,14 @@ struct DecodeImportFile {
   std::shared_ptr<const InputFile> file;
 };
 
+// For a map task of another loader. The file is decoded first if the loader does not have its text.
+struct ReadDecodedSplit {
+  static constexpr std::string_view kMethod = "loader.read_decoded_split";
+  using Response = SplitText;
+  LoadId load;
+  FileSplit split;
+};
+
 constexpr uint64_t kDigestTaskBytes = uint64_t{256} << 20;
 
 // The digest (formats/file_digest.h) of a range of an imported file, as it is stored.

@@ -190,12 +190,19 @@ def test_a_paused_run_does_not_report_the_other_input_of_its_successor_as_publis
     check_rows(cluster, rows)
 
 
+def find_decoder(cluster):
+    """Its spill files hold the whole text. Other loaders have parsed parts of that."""
+    loaders = [node for node in cluster.list_nodes("loader") if node["metrics"]["mapped_rows"] > 0]
+    assert len(loaders) > 1
+    (decoder,) = [node for node in loaders if node["metrics"]["spill_file_bytes"] > ROW_COUNT * 300]
+    return decoder
+
+
 def test_a_decoded_file_is_decoded_again_after_its_loader_dies(cluster, rows):
     path = cluster.import_directory / "items.csv"
     path.write_bytes(gzip.compress(path.read_bytes(), 1))
     with start_load_until_mapped(cluster, "--on-workers") as (load, resume_load):
-        (decoder,) = [node for node in cluster.list_nodes("loader") if node["metrics"]["mapped_rows"] > 0]
-        cluster.kill_node(decoder["name"])
+        cluster.kill_node(find_decoder(cluster)["name"])
         resume_load()
         wait_for_load(load)
     check_rows(cluster, rows)
@@ -207,8 +214,7 @@ def test_a_file_that_changes_before_it_is_decoded_again_fails_the_load(cluster):
     contents = path.read_bytes()
     path.write_bytes(gzip.compress(contents, 0, mtime=0))
     with start_load_until_mapped(cluster, "--on-workers") as (load, resume_load):
-        (decoder,) = [node for node in cluster.list_nodes("loader") if node["metrics"]["mapped_rows"] > 0]
-        cluster.kill_node(decoder["name"])
+        cluster.kill_node(find_decoder(cluster)["name"])
         modification_time = path.stat().st_mtime_ns
         path.write_bytes(gzip.compress(contents, 0, mtime=1))
         os.utime(path, ns=(modification_time, modification_time))

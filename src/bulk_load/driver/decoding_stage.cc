@@ -1,5 +1,7 @@
 #include "bulk_load/driver/decoding_stage.h"
 
+#include <set>
+
 #include "bulk_load/driver/import_task.h"
 #include "bulk_load/input/spooled_file.h"
 
@@ -9,6 +11,8 @@ namespace {
 // A stream's pieces may be single lines, and each write changes threads.
 constexpr size_t kMinimumWriteBytes = size_t{1} << 20;
 constexpr uint32_t kMaximumDecodingThreadCount = 8;
+// A decoder sends text about as fast as this many threads parse it.
+constexpr uint64_t kMaximumThreadsPerFile = 8;
 
 Task<Result<std::shared_ptr<File>>> spool_stream(DriverResources& resources, const InputStream& read_stream) {
   Executor& pool = resources.file_pool;
@@ -82,6 +86,34 @@ Task<Status> decode_files(LoadContext& context, std::span<ListedFile> files) {
   SIDEDB_CO_TRY(co_await run_load_tasks(context, std::move(tasks)));
   context.enter_phase(LoadPhase::kPlanning);
   co_return Ok{};
+}
+
+void choose_helpers(const LoadContext& context, std::span<ListedFile> files) {
+  std::set<NodeName> busy_loaders;
+  uint64_t total_bytes = 1;
+  for (const ListedFile& listed : files) {
+    total_bytes += listed.file->data_end;
+    if (listed.decoder) busy_loaders.insert(context.loaders->get_name(*listed.decoder));
+  }
+  for (ListedFile& listed : files) {
+    if (!listed.decoder) continue;
+    const uint64_t loader_share = listed.file->data_end * context.plan.loader_count / total_bytes;
+    for (const NodeConfig* loader : context.loader_nodes) {
+      const uint64_t loader_count = listed.helpers.size() + 1;
+      if (loader_count >= loader_share || loader_count * loader->settings.thread_count >= kMaximumThreadsPerFile) break;
+      if (std::ranges::count(listed.readers, loader->name) > 0 && busy_loaders.insert(loader->name).second) {
+        listed.helpers.push_back(loader->name);
+      }
+    }
+  }
+}
+
+Task<Result<LoaderPool::Slot>> acquire_decoder_slot(LoadContext& context, ListedFile& listed) {
+  while (true) {
+    if (LoaderPool::Slot slot = co_await context.loaders->acquire_slot_on(*listed.decoder)) co_return std::move(slot);
+    SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context.loaders->acquire_slot(listed.readers));
+    if (!context.loaders->is_responsive(*listed.decoder)) listed.decoder = LoaderPool::get_loader(slot);
+  }
 }
 
 }  // namespace sidedb

@@ -88,6 +88,7 @@ class FileSource final : public InputSource {
     for (size_t i = 0; i < files_.size(); ++i)
       plan.tables[bindings_[i].table_index].input_bytes += files_[i].file->data_end;
     const uint64_t split_bytes = context.choose_task_sizes();
+    choose_helpers(context, files_);
     for (size_t i = 0; i < files_.size(); ++i) {
       for (const SplitRange& range : divide_file(*files_[i].file, split_bytes)) {
         splits_.push_back({i, range});
@@ -117,27 +118,30 @@ class FileSource final : public InputSource {
 
   std::vector<NodeName> list_readers(LoadContext& context, size_t split_index) const override {
     const ListedFile& listed = get_file(split_index);
-    if (listed.decoder) return {context.loaders->get_name(*listed.decoder)};
-    return listed.readers;
+    if (!listed.decoder) return listed.readers;
+    std::vector<NodeName> readers = listed.helpers;
+    readers.push_back(context.loaders->get_name(*listed.decoder));
+    return readers;
   }
 
-  // The tasks of a decoded file stay on the loader that has its text. After a failure, another one decodes it again.
+  // The tasks of a decoded file stay on the loader that has its text, and on its helpers.
   Task<Result<LoaderPool::Slot>> acquire_slot(LoadContext& context, size_t split_index) override {
     ListedFile& listed = files_[splits_[split_index].file_index];
     if (!listed.decoder) co_return co_await InputSource::acquire_slot(context, split_index);
-    while (true) {
-      if (LoaderPool::Slot slot = co_await context.loaders->acquire_slot_on(*listed.decoder)) co_return std::move(slot);
-      SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await context.loaders->acquire_slot(listed.readers));
-      if (!context.loaders->is_responsive(*listed.decoder)) {
-        listed.decoder = LoaderPool::get_loader(slot);
-      }
+    if (!listed.helpers.empty()) {
+      Result<LoaderPool::Slot> slot = co_await context.loaders->acquire_slot(list_readers(context, split_index));
+      if (slot && !context.loaders->is_responsive(*listed.decoder)) listed.decoder = LoaderPool::get_loader(*slot);
+      if (slot) co_return std::move(slot);
+      listed.helpers.clear();
     }
+    co_return co_await acquire_decoder_slot(context, listed);
   }
 
   Task<Result<SplitInput>> make_input(LoadContext& context, size_t split_index,
                                       std::optional<bool> starts_in_quotes) override {
     FileSplit split = make_split(context.plan, split_index);
     split.range.starts_in_quotes = starts_in_quotes;
+    if (const auto& decoder = get_file(split_index).decoder) split.decoder = context.loaders->get_name(*decoder);
     if (!context.plan.splits[split_index].is_sent_by_driver) co_return std::move(split);
     SIDEDB_CO_TRY(context.check_is_running());
     Result<SplitText> text = co_await run_blocking(context.resources.file_pool, [&]() -> Result<SplitText> {
@@ -151,6 +155,10 @@ class FileSource final : public InputSource {
   }
 
   Task<Result<SplitSample>> sample_split(LoadContext& context, size_t split_index, SampleSize size) override {
+    if (ListedFile& listed = files_[splits_[split_index].file_index]; listed.decoder) {
+      SIDEDB_CO_ASSIGN(const LoaderPool::Slot slot, co_await acquire_decoder_slot(context, listed));
+      co_return co_await sample_on_loader(context, LoaderPool::get_loader(slot), split_index, size);
+    }
     if (!context.plan.splits[split_index].is_sent_by_driver) {
       co_return co_await InputSource::sample_split(context, split_index, size);
     }

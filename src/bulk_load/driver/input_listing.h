@@ -11,6 +11,7 @@ struct ListedFile {
   // Imported files: the loaders that can read it under file->path. Empty for a file of the driver.
   std::vector<NodeName> readers;
   std::optional<LoaderHandle> decoder;  // imported files: the loader that has the decoded text
+  std::vector<NodeName> helpers;        // imported files: further readers, which parse the decoder's text
   std::shared_ptr<File> spooled_file;   // files of the driver: the copy of a stream, and later the decoded text
 
   // Blocks. Returns spooled_file, or else opens the file itself.

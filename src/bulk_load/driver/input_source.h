@@ -49,6 +49,11 @@ class InputSource {
   virtual std::string format_origin(size_t split_index, uint64_t line) const = 0;
   // May replace the error for a key that occurs twice.
   virtual Error describe_duplicate_key(Error error, std::string_view /*key_text*/) const { return error; }
+
+ protected:
+  // The caller holds a slot on loader.
+  Task<Result<SplitSample>> sample_on_loader(LoadContext& context, LoaderHandle loader, size_t split_index,
+                                             SampleSize size);
 };
 
 }  // namespace sidedb

@@ -34,6 +34,8 @@ struct SplitText {
   uint64_t records_offset = 0;  // of the first record in bytes
   bool is_truncated = false;    // the last record exceeds maximum_record_bytes and is incomplete
   uint64_t checksum = 0;        // of the range and of bytes
+
+  static constexpr auto kBulkField = &SplitText::bytes;
 };
 
 // Blocks. kIoError if the file ends before range.data_end.

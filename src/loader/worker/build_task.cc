@@ -1,10 +1,10 @@
 #include "loader/worker/build_task.h"
 
 #include "loader/worker/partition_sorter.h"
+#include "loader/worker/peer_call.h"
 #include "loader/worker/segment_uploader.h"
 #include "loader/worker/shuffle_store.h"
 #include "runtime/bulk_pacing.h"
-#include "runtime/node.h"
 #include "storage/key_order.h"
 #include "storage/segment_builder.h"
 
@@ -13,10 +13,7 @@ namespace {
 
 constexpr size_t kMaximumQueuedTaskCount = 64;
 constexpr size_t kConcurrentFetchCount = 8;
-// A busy source may be slow, so the timeout is long, and health checks tell it from one that is paused or cut off.
 constexpr Duration kFetchTimeout = 60s;
-constexpr Duration kHealthCheckInterval = 1s;
-constexpr Duration kHealthCheckTimeout = 3s;
 
 static_assert(kSegmentPartBytes == kUploadPartBytes);
 
@@ -136,15 +133,9 @@ class BuildTask {
   }
 
   Task<FetchResult> fetch_blocks(const ShuffleSource& source) {
-    SIDEDB_CO_ASSIGN(const NodeConfig* node, resources_.cluster.get_node(source.loader));
-    const FetchShuffleBlocks request{request_.load, request_.partition, source.outputs};
-    if (source.loader == resources_.loader_name) co_return co_await shuffle_store_.read_blocks(request);
-    const Future<FetchResult> response =
-        start_task(channels_.get_channel(node->get_bulk_address()).call(request, kFetchTimeout));
-    while (true) {
-      if (auto blocks = co_await response.wait_for(kHealthCheckInterval)) co_return *std::move(blocks);
-      SIDEDB_CO_TRY(co_await channels_.get_channel(node->get_rpc_address()).call(GetNodeStatus{}, kHealthCheckTimeout));
-    }
+    FetchShuffleBlocks request{request_.load, request_.partition, source.outputs};
+    if (source.loader == resources_.loader_name) return shuffle_store_.read_blocks(std::move(request));
+    return call_peer(resources_.cluster, channels_, source.loader, std::move(request), kFetchTimeout);
   }
 
   // Blocks. Records the source as failed if a block is corrupt.

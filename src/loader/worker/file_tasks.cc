@@ -5,6 +5,7 @@
 #include "common/serialization.h"
 #include "loader/request_checks.h"
 #include "loader/worker/map_task.h"
+#include "loader/worker/peer_call.h"
 
 namespace sidedb {
 
@@ -32,16 +33,38 @@ Task<Result<SplitSample>> FileTasks::sample_input(const SampleSplit& request, co
                                   [&] { return sample_split(*file.text, split, request.size); });
 }
 
+Task<Result<SplitText>> FileTasks::read_decoded_split(const FileSplit& split, Executor& pool) {
+  SIDEDB_CO_TRY(check_split(split));
+  SIDEDB_CO_ASSIGN(const DecodedFile file, co_await open_text(split.file));
+  co_return co_await run_blocking(pool, [&] { return read_split(*file.text, split.file->syntax, split.range); });
+}
+
+Task<Result<SplitText>> FileTasks::fetch_text(LoadId load, const FileSplit& split) {
+  // A new decoder first decodes the whole file.
+  constexpr Duration kTimeout = 30min;
+  const ReadDecodedSplit request{load, split};
+  Result<SplitText> text = co_await call_peer(resources_.cluster, decoder_channels_, split.decoder, request, kTimeout);
+  if (text || !is_retryable(text.get_error().code) || text.has_error(ErrorCode::kDiskFull)) co_return text;
+  // The driver would take any other code for a failure of this loader.
+  co_return make_error(ErrorCode::kInsufficientResources, "{} does not send the text of {}: {}", split.decoder,
+                       split.file->path, text.get_error().message);
+}
+
 Task<Result<MapOutput>> FileTasks::map_input(const MapSplit& request, const TablePlan* plan, FileSplit& split) {
   SIDEDB_CO_TRY(check_map_request(request, plan, split));
+  const bool fetches_text = !split.text && !split.decoder.empty() && split.decoder != resources_.loader_name;
   DecodedFile file;
-  if (!split.text) {
+  if (!split.text && !fetches_text) {
     SIDEDB_CO_ASSIGN(file, co_await open_text(split.file));
   }
   const uint64_t input_bytes = split.range.end - split.range.begin;
   const uint64_t request_bytes = split.text ? input_bytes : 0;
   SIDEDB_CO_ASSIGN(const Semaphore::Permit memory,
                    co_await resources_.admit_task(request.load, request_bytes, input_bytes * kMapBytesPerInputByte));
+  if (fetches_text) {
+    SIDEDB_CO_ASSIGN(split.text, co_await fetch_text(request.load, split));
+    SIDEDB_CO_TRY(check_map_request(request, plan, split));
+  }
   co_return co_await run_blocking(resources_.compute_pool, [&] {
     return split.text ? run_map_task(request, plan, split, *std::move(split.text))
                       : run_map_task(request, plan, split, *file.text);

@@ -20,6 +20,9 @@ class FileTasks {
   Task<Result<SplitSample>> sample_input(const SampleSplit& request, const FileSplit& split);
   Task<Result<MapOutput>> map_input(const MapSplit& request, const TablePlan* plan, FileSplit& split);
 
+  // Reads on pool, so that other loaders do not wait behind this one's map tasks.
+  Task<Result<SplitText>> read_decoded_split(const FileSplit& split, Executor& pool);
+
   // Makes the running decodings end.
   void cancel_tasks() { is_canceled_ = true; }
 
@@ -29,10 +32,13 @@ class FileTasks {
     DecodedFile decoded;
   };
 
+  Task<Result<SplitText>> fetch_text(LoadId load, const FileSplit& split);
+
   TaskResources& resources_;
   const std::span<const std::string> import_directories_;
   // By driver, path and serialized ParquetRows.
   std::map<std::tuple<uint64_t, std::string, std::string>, CacheEntry> decoded_files_;
+  RpcChannelPool decoder_channels_;
   std::atomic<bool> is_canceled_ = false;
 };
 
