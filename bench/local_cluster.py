@@ -14,6 +14,8 @@ from booking_driver import run_program
 
 # 22.5% of a row's 117 stored bytes, in 2 copies.
 PAGE_CACHE_BYTES_PER_ROW = 52
+# Of all scan workers together: under a tenth of a row's 117 stored bytes.
+WORKER_CACHE_BYTES_PER_ROW = 11
 
 
 @dataclass

@@ -20,7 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 import psycopg
 from duckdb_peer import DuckDb, Rows
-from local_cluster import format_page_cache_setting, read_cpu_seconds
+from local_cluster import WORKER_CACHE_BYTES_PER_ROW, format_page_cache_setting, read_cpu_seconds
 from support.cluster import SIDEDB, WORKLOAD_DIRECTORY, Cluster
 
 CORE_COUNT = len(os.sched_getaffinity(0))
@@ -29,7 +29,8 @@ ANALYST_COUNT = 40
 REPEAT_COUNT = 3
 ROWS_PER_LOAD = 10_000_000
 PAGE_SERVER_COUNT = 12
-SHAPE = [f"--page-servers={PAGE_SERVER_COUNT}", "--loaders=8", "--scan-workers=8"]
+SCAN_WORKER_COUNT = 8
+SHAPE = [f"--page-servers={PAGE_SERVER_COUNT}", "--loaders=8", f"--scan-workers={SCAN_WORKER_COUNT}"]
 # The long history keeps a refresh from being compacted, and the scrubber's reads would count as those of scans.
 SETTINGS = ["minimum_history_ms=3600000", "scrub_interval_ms=3600000", "loader.thread_count=4"]
 SETTINGS += [f"loader.memory_bytes={1 << 30}", f"scan_worker.memory_bytes={2 << 30}"]
@@ -64,6 +65,7 @@ class Cost:
     cpu_seconds: float
     wall_seconds: float
     disk_bytes: int = 0
+    received_bytes: int = 0
 
 
 def are_values_equal(actual: str | None, expected: str | None) -> bool:
@@ -163,14 +165,17 @@ class Benchmark:
             nodes = self.cluster.get_status()["nodes"]
             return [node for node in nodes if node["role"] in ("page_server", "scan_worker", "gateway")]
 
-        def count_disk_bytes(nodes: list[dict]) -> int:
-            return sum(node["metrics"].get("disk_read_bytes", 0) for node in nodes)
+        def sum_metric(nodes: list[dict], name: str) -> int:
+            return sum(node["metrics"].get(name, 0) for node in nodes)
 
         nodes = list_nodes()
         cpu_start, start = sum(read_cpu_seconds(node["pid"]) for node in nodes), time.monotonic()
         run_work()
         cost = Cost(sum(read_cpu_seconds(node["pid"]) for node in nodes) - cpu_start, time.monotonic() - start)
-        cost.disk_bytes = count_disk_bytes(list_nodes()) - count_disk_bytes(nodes)
+        later_nodes = list_nodes()
+        cost.disk_bytes, cost.received_bytes = (
+            sum_metric(later_nodes, name) - sum_metric(nodes, name) for name in ("disk_read_bytes", "received_bytes")
+        )
         return cost
 
     def check_result(self, sql: str, result: psycopg.pq.abc.PGresult) -> None:
@@ -232,7 +237,8 @@ class Benchmark:
         cost = self.measure_clients([MIX[index % 6 :] + MIX[: index % 6] for index in range(ANALYST_COUNT)])
         row_count = ANALYST_COUNT * len(MIX) * self.table_rows
         print(f"{ANALYST_COUNT} analysts, {name}: {row_count / cost.wall_seconds / 1e6:.0f}M rows/s", end=", ")
-        print(f"{cost.cpu_seconds * 1e9 / row_count:.1f} ns and {cost.disk_bytes / row_count:.2f} disk bytes per row")
+        print(f"{cost.cpu_seconds * 1e9 / row_count:.1f} ns, {cost.disk_bytes / row_count:.2f} disk bytes", end=" ")
+        print(f"and {cost.received_bytes / row_count:.2f} received bytes per row")
 
     def measure_sharing(self) -> None:
         self.compute_expected_rows(WIDE_QUERY)
@@ -262,6 +268,7 @@ class Benchmark:
                 costs[name].append(take_median(lambda sql=sql, lsn=lsn: self.measure_query(sql, lsn)))
         initial, refreshed = (self.print_mix(name, query_costs) for name, query_costs in costs.items())
         print(f"{refreshed / initial:.2f}x the warm CPU after a refresh")
+        self.measure_analysts("refreshed")
 
     def compare_query(self, name: str, sql: str) -> None:
         """Prints CPU and elapsed milliseconds."""
@@ -343,9 +350,14 @@ def main() -> None:
     arguments = parser.parse_args()
     arguments.directory.mkdir(parents=True)
     cluster = Cluster(arguments.directory.resolve(), arguments.executable.resolve())
-    cache_setting = format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT)
+    cache_settings = [
+        format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT),
+        f"scan_worker.chunk_cache_bytes={WORKER_CACHE_BYTES_PER_ROW * arguments.table_rows // SCAN_WORKER_COUNT}",
+    ]
     try:
-        cluster.start(*SHAPE, f"--base-port={arguments.base_port}", settings=[*SETTINGS, cache_setting, *arguments.set])
+        cluster.start(
+            *SHAPE, f"--base-port={arguments.base_port}", settings=[*SETTINGS, *cache_settings, *arguments.set]
+        )
         peer_file = arguments.peer_file or cluster.import_directory / "peer.duckdb"
         benchmark = Benchmark(cluster, arguments.table_rows, peer_file)
         benchmark.load_shipments()

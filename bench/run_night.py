@@ -15,12 +15,16 @@ from pathlib import Path
 from typing import Any
 
 import psycopg
-from local_cluster import LocalCluster, format_page_cache_setting, run_local_cluster, sum_metric
+from local_cluster import (
+    WORKER_CACHE_BYTES_PER_ROW,
+    LocalCluster,
+    format_page_cache_setting,
+    run_local_cluster,
+    sum_metric,
+)
 
 PAGE_SERVER_COUNT = 12
 SCAN_WORKER_COUNT = 40
-# Of all scan workers together: under a tenth of a row's 117 stored bytes.
-WORKER_CACHE_BYTES_PER_ROW = 11
 SNAPSHOT_QUERY = "SELECT (SELECT sum(booked_containers) FROM voyages), count(*), max(refresh_id) FROM shipments"
 SUMMARY_KEYS = [
     ["achieved_rate", "failed_transactions", "failed_queries", "wrong_answers", "page_cache_percent"],

@@ -46,6 +46,8 @@ class PushedFilter final : public ColumnFilter {
       exact_filter_.emplace(std::move(bounds));
   }
 
+  CellFilter* find_cell_filter() override { return exact_filter_ ? &*exact_filter_ : nullptr; }
+
  private:
   size_t retain_matches(DecodedColumn& cells, std::span<uint32_t> rows) override {
     if (exact_filter_ && !cells.has_kind(CellKind::kAbsent)) return exact_filter_->filter_rows(cells, rows);

@@ -16,10 +16,13 @@ class ColumnFilter {
 
   // Called once per block. False lets all rows of the block pass, which only an optional filter may do.
   virtual bool is_worthwhile() { return true; }
-  // cells has one cell per element of rows. Removes the rows whose cell fails the filter.
-  void filter_rows(DecodedColumn& cells, std::vector<uint32_t>& rows) {
+  // If there is a result, it may screen the rows before they are decoded.
+  virtual CellFilter* find_cell_filter() { return nullptr; }
+  // cells has one cell per element of rows. Removes the rows whose cell fails the filter. tested_count includes the
+  // rows that screening has removed.
+  void filter_rows(DecodedColumn& cells, std::vector<uint32_t>& rows, size_t tested_count) {
     const size_t retained_count = retain_matches(cells, rows);
-    statistics_.record_rows(cells, rows.size(), retained_count);
+    statistics_.record_rows(cells, tested_count, retained_count);
     rows.resize(retained_count);
   }
 

@@ -54,7 +54,6 @@ void register_dense_join_rule(duckdb::ExtensionLoader& loader) {
   duckdb::OptimizerExtension rule;
   rule.optimize_function = optimize_joins;
   duckdb::DBConfig::GetConfig(loader.GetDatabaseInstance()).optimizer_extensions.push_back(rule);
-  register_join_key_filter_rule(loader);
 }
 
 }  // namespace sidedb

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/bytes.h"
+#include "storage/vectorization.h"
 
 namespace sidedb {
 namespace {
@@ -22,7 +23,7 @@ size_t hash_words(uint64_t first_word, uint64_t second_word) {
 }
 
 // Rosenberg and Strong's pairing function: distinct pairs give distinct results, and small pairs small ones.
-uint64_t pair_numbers(uint64_t first, uint64_t second) {
+uint64_t pair_numbers(uint32_t first, uint32_t second) {
   const uint64_t maximum = std::max(first, second);
   return maximum * maximum + maximum + first - second;
 }
@@ -46,30 +47,34 @@ void prefetch_strings(const duckdb::UnifiedVectorFormat& format, size_t row_coun
 }  // namespace
 
 uint32_t IntegerInterner::add_value(int64_t value) {
-  if (number_count_ * (slots_.size() < kMaximumSparseSlotCount ? kSparseSlotsPerValue : 2) >= slots_.size()) {
+  minimum_ = std::min(minimum_, value);
+  maximum_ = std::max(maximum_, value);
+  if (const uint64_t offset = static_cast<uint64_t>(value) - array_base_; offset < array_.size()) {
+    return array_[offset] = number_count_++;
+  }
+  if (++used_slot_count_ * (slots_.size() < kMaximumSparseSlotCount ? kSparseSlotsPerValue : 2) > slots_.size()) {
     for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(size_t{1} << ++slot_bits_))) {
       if (slot.number != kNoNumber) find_slot(slot.value) = slot;
     }
   }
   find_slot(value) = {value, number_count_};
-  minimum_ = std::min(minimum_, value);
-  maximum_ = std::max(maximum_, value);
-  if (const uint64_t offset = static_cast<uint64_t>(value) - array_base_; offset < array_.size()) {
-    array_[offset] = number_count_;
-  } else {
-    rebuild_array();
-  }
+  try_extend_array();
   return number_count_++;
 }
 
-// The margins make the range grow by half between two rebuilds.
-void IntegerInterner::rebuild_array() {
+// The margins make the range grow by half between two extensions.
+void IntegerInterner::try_extend_array() {
   const uint64_t range = static_cast<uint64_t>(maximum_) - static_cast<uint64_t>(minimum_);
   if (range > kArrayRangeAllowance + number_count_ * kMaximumArrayRangePerValue) return;
   const uint64_t margin = range / 2 + 1;
-  array_base_ = static_cast<uint64_t>(minimum_) - margin;
-  array_.assign(range + 1 + 2 * margin, kNoNumber);
-  for (const Slot& slot : slots_) {
+  const uint64_t old_base = std::exchange(array_base_, static_cast<uint64_t>(minimum_) - margin);
+  const std::vector<uint32_t> old_array = std::exchange(array_, std::vector(range + 1 + 2 * margin, kNoNumber));
+  for (size_t i = 0; i < old_array.size(); ++i) {
+    if (old_array[i] != kNoNumber) array_[old_base + i - array_base_] = old_array[i];
+  }
+  slot_bits_ = kInitialSlotBits;
+  used_slot_count_ = 0;
+  for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(size_t{1} << slot_bits_))) {
     if (slot.number != kNoNumber) array_[static_cast<uint64_t>(slot.value) - array_base_] = slot.number;
   }
 }
@@ -154,19 +159,31 @@ bool ValueInterner::intern_inlined_strings(const duckdb::UnifiedVectorFormat& fo
 bool ValueInterner::intern_joined_strings(const duckdb::UnifiedVectorFormat& format, std::span<uint32_t> numbers) {
   if (!is_join_column_ || !format.sel->IsSet()) return false;
   const duckdb::sel_t* const indexes = format.sel->data();
-  duckdb::sel_t maximum_index = 0;
-  for (size_t row = 0; row < numbers.size(); ++row) maximum_index = std::max(maximum_index, indexes[row]);
+  const duckdb::sel_t maximum_index = run_vectorized([=] {
+    duckdb::sel_t maximum = 0;
+    for (size_t row = 0; row < numbers.size(); ++row) maximum = std::max(maximum, indexes[row]);
+    return maximum;
+  });
   if (maximum_index < STANDARD_VECTOR_SIZE) return false;
   if (std::exchange(join_array_, format.data) != format.data) join_numbers_.clear();
   if (maximum_index >= join_numbers_.size()) join_numbers_.resize(size_t{maximum_index} + 1, kNoNumber);
   const auto* const values = reinterpret_cast<const duckdb::string_t*>(format.data);
   uint32_t* const known_numbers = join_numbers_.data();
-  for (size_t row = 0; row < numbers.size(); ++row) {
+  // No loop has a branch or a dependency that would keep the cache misses of its rows from overlapping.
+  uint32_t new_rows[STANDARD_VECTOR_SIZE];
+  size_t new_row_count = 0;
+  for (size_t row = 0; row < numbers.size(); ++row) numbers[row] = known_numbers[indexes[row]];
+  for (uint32_t row = 0; row < numbers.size(); ++row) {
+    new_rows[new_row_count] = row;
+    new_row_count += numbers[row] == kNoNumber;
+  }
+  const std::span rows(new_rows, new_row_count);
+  for (const uint32_t row : rows) __builtin_prefetch(&values[indexes[row]]);
+  for (const uint32_t row : rows) __builtin_prefetch(get_string_data(values[indexes[row]]));
+  for (const uint32_t row : rows) {
     const size_t index = indexes[row];
-    if (known_numbers[index] == kNoNumber) [[unlikely]] {
-      known_numbers[index] = format.validity.RowIsValid(index) ? intern_value(values[index]) : intern_null();
-    }
-    numbers[row] = known_numbers[index];
+    numbers[row] = known_numbers[index] =
+        format.validity.RowIsValid(index) ? intern_value(values[index]) : intern_null();
   }
   return true;
 }
@@ -232,7 +249,11 @@ std::vector<uint32_t> GroupInterner::intern_groups(duckdb::DataChunk& columns, s
   for (size_t i = 1; i < columns_.size(); ++i) {
     uint32_t numbers[STANDARD_VECTOR_SIZE];
     columns_[i].intern_values(columns.data[i], {numbers, groups.size()});
-    prefixes_[i - 1].intern_values(groups, [&](size_t row) { return pair_numbers(groups[row], numbers[row]); });
+    uint64_t pairs[STANDARD_VECTOR_SIZE];
+    run_vectorized([&] {
+      for (size_t row = 0; row < groups.size(); ++row) pairs[row] = pair_numbers(groups[row], numbers[row]);
+    });
+    prefixes_[i - 1].intern_values(groups, [&](size_t row) { return pairs[row]; });
   }
   // The extra last element takes the rows of the other groups, which avoids a branch.
   const uint32_t new_group_count = get_group_count() - first_new_group;

@@ -11,7 +11,8 @@ namespace sidedb {
 
 constexpr uint32_t kNoNumber = UINT32_MAX;
 
-// A hash table with linear probing. While the values are dense, an array that is indexed by value caches it.
+// An array that is indexed by value holds a range in which the values are dense, and a hash table with linear probing
+// holds the others.
 class IntegerInterner {
  public:
   // Writes the number of get_value(i) to numbers[i].
@@ -20,6 +21,9 @@ class IntegerInterner {
     // Local copies, since the stores to numbers could alias the members.
     std::span<const uint32_t> array = array_;
     uint64_t array_base = array_base_;
+    if (slots_.size() >= kMinimumPrefetchedSlotCount) {
+      for (size_t i = 0; i < numbers.size(); ++i) __builtin_prefetch(&slots_[compute_slot_index(get_value(i))]);
+    }
     for (size_t i = 0; i < numbers.size(); ++i) {
       const int64_t value = get_value(i);
       const uint64_t offset = static_cast<uint64_t>(value) - array_base;
@@ -38,24 +42,30 @@ class IntegerInterner {
   size_t get_memory_bytes() const { return slots_.size() * sizeof(Slot) + array_.size() * sizeof(uint32_t); }
 
  private:
+  static constexpr size_t kInitialSlotBits = 10;
+  static constexpr size_t kMinimumPrefetchedSlotCount = 1 << 16;
+
   struct [[gnu::packed, gnu::aligned(4)]] Slot {
     int64_t value = 0;
     uint32_t number = kNoNumber;
   };
 
+  size_t compute_slot_index(uint64_t value) const { return value * 0x9e3779b97f4a7c15 >> (64 - slot_bits_); }
   // The slot of value, or the empty one that it would take.
   Slot& find_slot(int64_t value) {
-    size_t index = static_cast<uint64_t>(value) * 0x9e3779b97f4a7c15 >> (64 - slot_bits_);
+    size_t index = compute_slot_index(value);
     while (slots_[index].value != value && slots_[index].number != kNoNumber)
       index = (index + 1) & ((size_t{1} << slot_bits_) - 1);
     return slots_[index];
   }
   // value is not interned yet.
   uint32_t add_value(int64_t value);
-  void rebuild_array();
+  // Moves all values into the array, if they are dense.
+  void try_extend_array();
 
-  size_t slot_bits_ = 10;
+  size_t slot_bits_ = kInitialSlotBits;
   std::vector<Slot> slots_{size_t{1} << slot_bits_};
+  size_t used_slot_count_ = 0;
   uint32_t number_count_ = 0;
   int64_t minimum_ = INT64_MAX;
   int64_t maximum_ = INT64_MIN;

@@ -53,6 +53,8 @@ void prepare_database(duckdb::DuckDB& database) {
   register_merge_aggregates(loader);
   register_datetime_functions(loader);
   register_dense_join_rule(loader);
+  register_join_key_filter_rule(loader);
+  register_decimal_arithmetic_rule(loader);
   register_partial_aggregation_rule(loader);
   register_table_scan(loader);
   const auto result =

@@ -344,7 +344,6 @@ void register_sum_aggregates(duckdb::ExtensionLoader& loader) {
   duckdb::OptimizerExtension rule;
   rule.pre_optimize_function = optimize_product_sums;
   duckdb::DBConfig::GetConfig(loader.GetDatabaseInstance()).optimizer_extensions.push_back(rule);
-  register_decimal_arithmetic_rule(loader);
 }
 
 }  // namespace sidedb

@@ -124,12 +124,22 @@ class ScanThread : public duckdb::LocalTableFunctionState {
       located_row_count_ = 0;
       for (Cells& cells : cells_) cells.row_count = 0;
       for (const Filter& filter : filters_) {
-        if (!rows_.empty() && filter.evaluator->is_worthwhile())
-          filter.evaluator->filter_rows(decode_rows(filter.column), rows_);
+        if (!rows_.empty() && filter.evaluator->is_worthwhile()) apply_filter(filter);
       }
       std::ranges::sort(filters_, {}, [](const Filter& filter) { return filter.evaluator->estimate_removal_cost(); });
     }
     return true;
+  }
+
+  void apply_filter(const Filter& filter) {
+    const size_t tested_count = rows_.size();
+    CellFilter* const cell_filter = filter.evaluator->find_cell_filter();
+    if (cell_filter != nullptr && cell_filter->should_screen_rows(tested_count, batch_->get_row_count(block_))) {
+      uint8_t flags[kMaximumBlockRows];
+      get_or_throw(batch_->screen_rows(block_, filter.column, *cell_filter, flags));
+      rows_.resize(retain_rows(std::span(rows_), [&](size_t i) { return flags[rows_[i]]; }));
+    }
+    if (!rows_.empty()) filter.evaluator->filter_rows(decode_rows(filter.column), rows_, tested_count);
   }
 
   bool read_next_batch() {

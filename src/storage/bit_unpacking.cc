@@ -3,8 +3,10 @@
 #include <immintrin.h>
 
 #include <array>
+#include <bit>
 
 #include "common/bytes.h"
+#include "storage/vectorization.h"
 
 namespace sidedb {
 namespace {
@@ -70,11 +72,74 @@ constexpr auto kGroupLayouts = [] {
   return i;
 }
 
+// Sixteen indexes that are within 64 consecutive values take two permutations. No load reaches beyond the last index.
+[[gnu::target("avx512f")]] size_t select_wide_groups(uint32_t* values, const uint16_t* indexes, size_t count) {
+  size_t i = 0;
+  for (const int last = indexes[count - 1]; i + 16 <= count && indexes[i] + 63 <= last; i += 16) {
+    const int first = indexes[i];
+    if (indexes[i + 15] - first >= 64) [[unlikely]] {
+      for (size_t j = i; j < i + 16; ++j) values[j] = values[indexes[j]];
+      continue;
+    }
+    const __m512i offsets = _mm512_sub_epi32(
+        _mm512_maskz_cvtepu16_epi32(0xffff, _mm256_loadu_si256(reinterpret_cast<const __m256i*>(indexes + i))),
+        _mm512_set1_epi32(first));
+    const uint32_t* const source = values + first;
+    const __m512i low = _mm512_permutex2var_epi32(_mm512_loadu_si512(source), offsets, _mm512_loadu_si512(source + 16));
+    const __m512i high =
+        _mm512_permutex2var_epi32(_mm512_loadu_si512(source + 32), offsets, _mm512_loadu_si512(source + 48));
+    _mm512_storeu_si512(values + i,
+                        _mm512_mask_blend_epi32(_mm512_test_epi32_mask(offsets, _mm512_set1_epi32(32)), low, high));
+  }
+  return i;
+}
+
+// Each returns the number of rows that it has read.
+[[gnu::target("avx512f,avx512bw,avx512vl")]] size_t compact_groups(uint32_t* rows, const uint8_t* flags, size_t count,
+                                                                   size_t& retained_count) {
+  size_t i = 0;
+  for (; i + 16 <= count; i += 16) {
+    const __m128i group = _mm_loadu_si128(reinterpret_cast<const __m128i*>(flags + i));
+    const __mmask16 mask = _mm_test_epi8_mask(group, group);
+    _mm512_storeu_si512(rows + retained_count, _mm512_maskz_compress_epi32(mask, _mm512_loadu_si512(rows + i)));
+    retained_count += std::popcount(mask);
+  }
+  return i;
+}
+[[gnu::target("avx512f,avx512bw,avx512vl,avx512vbmi2")]] size_t compact_groups(uint16_t* rows, const uint8_t* flags,
+                                                                               size_t count, size_t& retained_count) {
+  size_t i = 0;
+  for (; i + 32 <= count; i += 32) {
+    const __m256i group = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(flags + i));
+    const __mmask32 mask = _mm256_test_epi8_mask(group, group);
+    _mm512_storeu_si512(rows + retained_count, _mm512_maskz_compress_epi16(mask, _mm512_loadu_si512(rows + i)));
+    retained_count += std::popcount(mask);
+  }
+  return i;
+}
+
 }  // namespace
+
+template <typename Row>
+size_t compact_rows(Row* rows, const uint8_t* flags, size_t count) {
+  size_t retained_count = 0;
+  for (size_t i = has_fast_avx512() ? compact_groups(rows, flags, count, retained_count) : 0; i < count; ++i) {
+    rows[retained_count] = rows[i];
+    retained_count += flags[i];
+  }
+  return retained_count;
+}
+template size_t compact_rows(uint16_t*, const uint8_t*, size_t);
+template size_t compact_rows(uint32_t*, const uint8_t*, size_t);
 
 void select_values(uint32_t* values, const uint16_t* indexes, size_t count) {
   const bool is_dense = count * 3 >= size_t{indexes[count - 1]} * 2;
-  size_t i = is_dense && __builtin_cpu_supports("avx2") ? select_groups(values, indexes, count) : 0;
+  size_t i = 0;
+  if (has_fast_avx512() && count * 3 >= indexes[count - 1]) {
+    i = select_wide_groups(values, indexes, count);
+  } else if (is_dense && __builtin_cpu_supports("avx2")) {
+    i = select_groups(values, indexes, count);
+  }
   for (; i < count; ++i) values[i] = values[indexes[i]];
 }
 

@@ -20,4 +20,8 @@ constexpr size_t kSelectionPadding = 16;
 // last selected one must be readable.
 void select_values(uint32_t* values, const uint16_t* indexes, size_t count);
 
+// Moves the rows whose flag is 1, not 0, to the front, and returns their count. Row is uint16_t or uint32_t.
+template <typename Row>
+size_t compact_rows(Row* rows, const uint8_t* flags, size_t count);
+
 }  // namespace sidedb

@@ -36,6 +36,13 @@ bool CellFilter::matches_string(std::string_view value) const {
          (bounds_.substring.empty() || find_substring(value, bounds_.substring) != std::string_view::npos);
 }
 
+bool CellFilter::matches_cell(const Cell& cell) const {
+  if (cell.kind == CellKind::kBytes) return matches_string(cell.bytes);
+  if (cell.kind != CellKind::kInteger) return cell.kind == CellKind::kAbsent;
+  return cell.integer >= get_integer_bound(bounds_.minimum, INT64_MIN) &&
+         cell.integer <= get_integer_bound(bounds_.maximum, INT64_MAX);
+}
+
 const uint8_t* CellFilter::match_dictionary(const Dictionary& dictionary) {
   if (dictionary_matches_.size() > kMaximumCachedDictionaries) dictionary_matches_.clear();
   const auto [entry, is_new] = dictionary_matches_.try_emplace(dictionary.get_id());
@@ -43,6 +50,16 @@ const uint8_t* CellFilter::match_dictionary(const Dictionary& dictionary) {
     for (const std::string_view value : dictionary.get_values()) entry->second.push_back(matches_string(value));
   }
   return entry->second.data();
+}
+
+bool CellFilter::try_screen_rows(const ColumnChunk& chunk, size_t row_count, uint8_t* flags) {
+  const Dictionary* const dictionary = chunk.find_symbol_dictionary();
+  if (dictionary == nullptr || bounds_.substring.empty()) return false;
+  if (screens_.size() > kMaximumCachedDictionaries) screens_.clear();
+  std::unique_ptr<const SubstringScreen>& screen = screens_[dictionary->get_id()];
+  if (!screen) screen = std::make_unique<SubstringScreen>(*dictionary->get_symbol_table(), bounds_.substring);
+  chunk.screen_strings(*screen, row_count, flags);
+  return true;
 }
 
 void CellFilter::match_strings(const DecodedColumn& cells, size_t row_count) {

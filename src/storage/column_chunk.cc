@@ -5,6 +5,7 @@
 #include "storage/chunk_checksum.h"
 #include "storage/segment_metadata.h"
 #include "storage/shared_symbols.h"
+#include "storage/substring_screen.h"
 #include "storage/symbol_table.h"
 #include "storage/vectorization.h"
 
@@ -143,6 +144,24 @@ bool ColumnChunk::decode_strings(RowSelection rows, std::string_view* output, ch
   }
   buffer = end;
   return true;
+}
+
+const Dictionary* ColumnChunk::find_symbol_dictionary() const {
+  const bool has_only_strings = (kind_mask_ & ~get_kind_bit(CellKind::kNull)) == get_kind_bit(CellKind::kBytes);
+  return has_only_strings && encoding_ == BytesEncoding::kSymbols ? dictionary_ : nullptr;
+}
+
+void ColumnChunk::screen_strings(const SubstringScreen& screen, size_t row_count, uint8_t* flags) const {
+  uint32_t offsets[kMaximumPageRows + 1];
+  // The rows of a malformed chunk pass, so that decoding them reports it.
+  const bool is_valid = decode_offsets(row_count, offsets);
+  std::fill_n(flags, row_count, !is_valid);
+  for (size_t row = 0; is_valid && row < row_count; ++row) {
+    const size_t index = screen.find_candidate({data_.data(), offsets[row], offsets[row_count]});
+    if (index == offsets[row_count]) return;
+    while (offsets[row + 1] <= index) ++row;
+    flags[row] = 1;
+  }
 }
 
 std::optional<Cell> ColumnChunk::read_cell(size_t row, std::string& scratch) const {

@@ -9,6 +9,7 @@
 namespace sidedb {
 
 struct CodedColumn;
+class SubstringScreen;
 class SymbolEncoder;
 
 // Stored.
@@ -32,6 +33,12 @@ class ColumnChunk {
 
   // The cell may point into scratch. Returns nullopt if the chunk is malformed.
   std::optional<Cell> read_cell(size_t row, std::string& scratch) const;
+
+  // Null unless every cell is NULL or a string that is compressed with this dictionary's symbols.
+  const Dictionary* find_symbol_dictionary() const;
+  // Requires that dictionary. Sets the flags of the first row_count rows: 0 if the cell cannot contain the screen's
+  // pattern, and otherwise 1.
+  void screen_strings(const SubstringScreen& screen, size_t row_count, uint8_t* flags) const;
 
   // The rows to decode of one chunk.
   struct Slice {

@@ -2,6 +2,7 @@
 
 #include "common/serialization.h"
 #include "storage/bit_unpacking.h"
+#include "storage/cell_filter.h"
 #include "storage/column_chunk.h"
 #include "storage/memory_prefetch.h"
 #include "storage/scan_batch_format.h"
@@ -220,26 +221,30 @@ struct ScanBatch::Contents {
   }
 
   // Chunks are verified here rather than on receipt, so that their bytes enter the processor's cache only once.
+  Status parse_chunk(const Block& block, size_t page_index, size_t column_index, ColumnChunk& chunk) {
+    if (column_index >= directory.columns.size()) return make_batch_error("it lacks a requested column");
+    const Page& page = pages[page_index];
+    const auto [span, constant] = get_page_chunk(page_index, column_index);
+    if (span == nullptr) {
+      chunk = ColumnChunk(constant);
+      return Ok{};
+    }
+    prefetch_bytes(span->get_chunk(page.number));
+    if (!span->verify_chunks() || !chunk.assign_bytes(span->get_chunk(page.number), page.row_count,
+                                                      section_dictionaries[block.first_dictionary + column_index])) {
+      return make_batch_error(fmt::format("column {} near page {} is invalid", span->id.column, page.number));
+    }
+    return Ok{};
+  }
+
   Status decode_pages(const Block& block, size_t column_index, std::span<const RowSelection> selections,
                       DecodedColumn& output) {
-    if (column_index >= directory.columns.size()) return make_batch_error("it lacks a requested column");
     absl::InlinedVector<ColumnChunk, LocatedRows::kTypicalPageCount> chunks;
     chunks.reserve(selections.size());
     absl::InlinedVector<ColumnChunk::Slice, LocatedRows::kTypicalPageCount> slices;
     for (size_t i = 0; i < selections.size(); ++i) {
       if (selections[i].count == 0) continue;
-      const Page& page = pages[block.first_page + i];
-      const auto [span, constant] = get_page_chunk(block.first_page + i, column_index);
-      if (span == nullptr) {
-        slices.push_back({&chunks.emplace_back(constant), selections[i]});
-        continue;
-      }
-      prefetch_bytes(span->get_chunk(page.number));
-      if (!span->verify_chunks() ||
-          !chunks.emplace_back().assign_bytes(span->get_chunk(page.number), page.row_count,
-                                              section_dictionaries[block.first_dictionary + column_index])) {
-        return make_batch_error(fmt::format("column {} near page {} is invalid", span->id.column, page.number));
-      }
+      SIDEDB_TRY(parse_chunk(block, block.first_page + i, column_index, chunks.emplace_back()));
       slices.push_back({&chunks.back(), selections[i]});
     }
     if (!ColumnChunk::decode_slices(slices, output)) return make_batch_error("a chunk is malformed");
@@ -348,6 +353,19 @@ void ScanBatch::locate_rows(size_t block, std::span<const uint32_t> rows, Locate
 
 Status ScanBatch::decode_rows(const LocatedRows& rows, size_t column_index, DecodedColumn& output) const {
   return contents_->decode_pages(contents_->blocks[rows.block], column_index, rows.pages, output);
+}
+
+Status ScanBatch::screen_rows(size_t block, size_t column_index, CellFilter& filter, uint8_t* flags) const {
+  const Contents::Block& pages = contents_->blocks[block];
+  for (size_t index = pages.first_page; index < pages.end_page; ++index) {
+    const Contents::Page& page = contents_->pages[index];
+    ColumnChunk chunk;
+    SIDEDB_TRY(contents_->parse_chunk(pages, index, column_index, chunk));
+    uint8_t page_flags[kMaximumPageRows];
+    if (!filter.try_screen_rows(chunk, page.row_count, page_flags)) std::fill_n(page_flags, page.row_count, 1);
+    for (size_t i = 0; i < page.rows.count; ++i) *flags++ = page_flags[page.rows.get_row(i)];
+  }
+  return Ok{};
 }
 
 std::optional<int64_t> ScanBatch::find_constant(size_t block, size_t column_index) const {

@@ -25,6 +25,8 @@
 
 namespace sidedb {
 
+class CellFilter;
+
 constexpr size_t kMaximumBlockRows = 2048;
 
 using DictionaryMap = absl::btree_map<uint64_t, DictionaryPointer>;  // by id
@@ -68,6 +70,8 @@ class ScanBatch {
   // rows must strictly ascend. decode_rows() then decodes row rows[i] into position i of its output.
   void locate_rows(size_t block, std::span<const uint32_t> rows, LocatedRows& output) const;
   Status decode_rows(const LocatedRows& rows, size_t column_index, DecodedColumn& output) const;
+  // Sets a flag for each row of the block, as CellFilter::try_screen_rows() does, or to 1.
+  Status screen_rows(size_t block, size_t column_index, CellFilter& filter, uint8_t* flags) const;
   // If there is a result, it is the cell of every row of the block.
   std::optional<int64_t> find_constant(size_t block, size_t column_index) const;
 

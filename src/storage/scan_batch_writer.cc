@@ -1,9 +1,12 @@
 #include "storage/scan_batch_writer.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <numeric>
 
 #include "common/serialization.h"
+#include "storage/cell_filter.h"
 #include "storage/chunk_checksum.h"
 #include "storage/column_chunk.h"
 #include "storage/column_encoder.h"
@@ -93,14 +96,18 @@ void ScanBatchWriter::append_stripe(const Segment& segment, size_t stripe, std::
 
 Status ScanBatchWriter::add_page_rows(const Segment& segment, size_t page, size_t page_in_stripe,
                                       std::span<const StripeColumnPointer> columns, std::span<const uint16_t> rows) {
+  absl::InlinedVector<std::pair<ColumnId, ColumnChunk>, 8> chunks;
+  for (const size_t index : column_order_) {
+    const ColumnId column = request_.columns[index];
+    if (!chunks.empty() && chunks.back().first == column) continue;
+    SIDEDB_ASSIGN(const ColumnChunk chunk, segment.parse_chunk(*columns[index], column, page, page_in_stripe));
+    chunks.emplace_back(column, chunk);
+  }
   std::string scratch;
   for (const uint16_t row : rows) {
     std::string bytes;
     RowWriter writer(bytes);
-    for (ColumnId previous_column; const size_t index : column_order_) {
-      const ColumnId column = request_.columns[index];
-      if (std::exchange(previous_column, column) == column) continue;
-      SIDEDB_ASSIGN(const ColumnChunk chunk, segment.parse_chunk(*columns[index], column, page, page_in_stripe));
+    for (const auto& [column, chunk] : chunks) {
       const std::optional<Cell> cell = chunk.read_cell(row, scratch);
       if (!cell) return segment.make_chunk_error(page, column);
       writer.append_cell(column, *cell);
@@ -110,35 +117,53 @@ Status ScanBatchWriter::add_page_rows(const Segment& segment, size_t page, size_
   return Ok{};
 }
 
+Status ScanBatchWriter::read_cells(std::string_view row, std::span<Cell> cells) const {
+  std::ranges::fill(cells, Cell());
+  RowReader reader(row);
+  for (auto next = column_order_.begin(); next != column_order_.end() && reader.read_next();) {
+    for (; next != column_order_.end() && request_.columns[*next] <= reader.get_column(); ++next) {
+      if (request_.columns[*next] == reader.get_column()) cells[*next] = reader.get_cell();
+    }
+  }
+  if (reader.has_failed()) return make_error(ErrorCode::kDataCorrupted, "a row in a memtable is malformed");
+  return Ok{};
+}
+
 Status ScanBatchWriter::encode_rows(std::span<const std::string_view> rows) {
   if (rows.empty()) return Ok{};
   begin_section(nullptr);
   BatchSection& section = directory_.sections.back();
   const std::vector<ColumnId>& columns = request_.columns;
 
+  std::vector<std::pair<size_t, CellFilter>> filters;  // by column index
+  for (const ColumnBounds& bounds : request_.bounds) {
+    const size_t index = std::ranges::find(columns, bounds.column) - columns.begin();
+    if (index < columns.size()) filters.emplace_back(index, bounds);
+  }
+  std::vector<Cell> row_cells(columns.size());
+  const auto passes_filter = [&](const auto& filter) { return filter.second.matches_cell(row_cells[filter.first]); };
   EncoderScratch scratch;
   ColumnCells cells;  // column by column
-  for (size_t row_count = 0; !rows.empty(); rows = rows.subspan(row_count)) {
-    row_count = std::min<size_t>(rows.size(), kMaximumPageRows);
+  while (!rows.empty()) {
+    const size_t capacity = std::min<size_t>(rows.size(), kMaximumPageRows);
     cells.kinds.clear();
-    cells.resize_rows(columns.size() * row_count);
-    for (size_t row = 0; row < row_count; ++row) {
-      if (row + kPrefetchRowDistance < rows.size()) prefetch_bytes(rows[row + kPrefetchRowDistance]);
-      RowReader reader(rows[row]);
-      for (auto next = column_order_.begin(); next != column_order_.end() && reader.read_next();) {
-        for (; next != column_order_.end() && columns[*next] <= reader.get_column(); ++next) {
-          if (columns[*next] == reader.get_column()) cells.set_cell(*next * row_count + row, reader.get_cell());
-        }
-      }
-      if (reader.has_failed()) return make_error(ErrorCode::kDataCorrupted, "a row in a memtable is malformed");
+    cells.resize_rows(columns.size() * capacity);
+    size_t row_count = 0;
+    for (; !rows.empty() && row_count < capacity; rows = rows.subspan(1)) {
+      if (kPrefetchRowDistance < rows.size()) prefetch_bytes(rows[kPrefetchRowDistance]);
+      SIDEDB_TRY(read_cells(rows.front(), row_cells));
+      if (!std::ranges::all_of(filters, passes_filter)) continue;
+      for (size_t i = 0; i < columns.size(); ++i) cells.set_cell(i * capacity + row_count, row_cells[i]);
+      ++row_count;
     }
+    if (row_count == 0) break;
     section.stripes.push_back({.page_count = 1});
     section.pages.emplace_back(row_count);
     section.sources.insert(section.sources.end(), columns.size(), ChunkSource::kBatch);
     for (size_t i = 0; i < columns.size(); ++i) {
       const size_t offset = bytes_.size();
       ColumnStatistics statistics;
-      ColumnEncoder().append_chunk({cells, i * row_count, row_count}, scratch, bytes_, statistics);
+      ColumnEncoder().append_chunk({cells, i * capacity, row_count}, scratch, bytes_, statistics);
       if (bytes_.size() > offset) append_chunk_checksum(bytes_, offset, 0, columns[i]);
       section.chunk_sizes.push_back(bytes_.size() - offset);
     }

@@ -34,6 +34,9 @@ class ScanBatchWriter {
   // selections are those of the stripe's pages from first_index on, and have values.
   void append_pages(const Segment& segment, size_t stripe, std::span<const StripeColumnPointer> columns,
                     size_t first_index, std::span<const PageSelection> selections);
+  // cells has an element per column of the request.
+  Status read_cells(std::string_view row, std::span<Cell> cells) const;
+  // Omits the rows outside the request's bounds.
   Status encode_rows(std::span<const std::string_view> rows);
 
   const ScanRequest& request_;

@@ -71,10 +71,15 @@ DATE_QUERIES = [
     for operator in ("<", "<=", "=", "<>", ">=", ">")
     for interval in ("1 month", "36 hours")
 ]
+# The first keeps within the dates that are computed without checks, and the second leaves them.
+DATE_QUERIES += [
+    f"SELECT date_trunc('month', d), d - 20, d::timestamp FROM (SELECT date '{start}' + id::int * 7 AS d FROM facts) dates"
+    for start in ("1590-01-01", "0500-01-01")
+]
 INDEX_QUERIES = [
     "SELECT * FROM facts WHERE owner = 4242",
     "SELECT count(*) FROM facts WHERE owner = 4243",
-    "SELECT id FROM facts WHERE owner BETWEEN 7676 AND 7677 AND id > 100",
+    "SELECT id FROM facts WHERE owner BETWEEN 11999 AND 20000 AND id > 100",
     "SELECT id, amount FROM facts WHERE owner = 7676 AND day > '1999-12-20'",
     "SELECT id FROM facts WHERE label = 'label 400'",
     "SELECT id FROM facts WHERE label = 'label 400x' AND owner > 0",

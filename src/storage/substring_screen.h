@@ -1,0 +1,25 @@
+// Finds the compressed strings that may contain a pattern, without decompressing them. See journal/scan-cpu.md.
+#pragma once
+
+#include "storage/symbol_table.h"
+
+namespace sidedb {
+
+// An occurrence lies inside one symbol, or begins in one symbol and continues in the next. Immutable.
+class SubstringScreen {
+ public:
+  // pattern is not empty.
+  SubstringScreen(const SymbolTable& symbols, std::string_view pattern);
+
+  // The first code index from codes.begin on at which an occurrence may begin, or codes.end. The codes must be followed
+  // by 8 readable bytes.
+  size_t find_candidate(SymbolCodes codes) const;
+
+ private:
+  // By code. Bit i means that the symbol ends with the pattern's first i + 1 bytes, or that it can follow those. The
+  // highest bit means that the symbol contains the pattern, and is set in all continuations.
+  std::array<uint16_t, kSymbolCodeCount> beginnings_;
+  std::array<uint16_t, kSymbolCodeCount> continuations_;
+};
+
+}  // namespace sidedb
