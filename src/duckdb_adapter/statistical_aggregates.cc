@@ -1,11 +1,12 @@
 // Aggregates of floating-point numbers and intervals. For the same input order they round and overflow as in
-// PostgreSQL, which accumulates deviations by the algorithm of Youngs and Cramer.
+// PostgreSQL.
 #include <cmath>
 #include <duckdb/function/aggregate_function.hpp>
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/function_registry.h"
 #include "sql/functions/function.h"
+#include "sql/functions/moments.h"
 
 namespace sidedb {
 namespace {
@@ -46,84 +47,6 @@ struct IntervalSum {
   Value compute_sum() const { return Value::make_interval(sum); }
 };
 
-// Adds term to a sum of products of deviations, which is NaN once an input is not finite.
-void add_deviation(double& sum, double term, bool are_inputs_finite) {
-  sum = are_inputs_finite ? sum + term : NAN;
-  if (std::isinf(sum)) get_or_throw(make_checked_float(TypeId::kDouble, sum, false, true));
-}
-
-struct Moments {
-  double count = 0;
-  double sum = 0;
-  double squares = 0;  // of the deviations from the mean
-
-  // Adds value to count and sum. Returns its deviation from the new mean, times count.
-  double add_to_sum(double value) {
-    sum = add_floats(sum, value);
-    return value * ++count - sum;
-  }
-  void add_row(double value) {
-    const double deviation = add_to_sum(value);
-    add_deviation(squares, count > 1 ? deviation * deviation / (count * (count - 1)) : 0, std::isfinite(sum));
-  }
-  // Both counts are positive, here and in add_state().
-  double subtract_mean(const Moments& other) const { return sum / count - other.sum / other.count; }
-  void add_state(const Moments& other) {
-    const double difference = subtract_mean(other);
-    const double term = count * other.count * difference * difference / (count + other.count);
-    count += other.count;
-    sum = add_floats(sum, other.sum);
-    squares += other.squares;
-    add_deviation(squares, term, std::isfinite(sum));
-  }
-
-  Value compute_average() const { return Value::make_float(sum / count); }
-  template <bool kIsSample, bool kTakesRoot>
-  Value compute_variance() const {
-    if (kIsSample && count == 1) return {};
-    const double variance = squares / (kIsSample ? count - 1 : count);
-    return Value::make_float(kTakesRoot ? std::sqrt(variance) : variance);
-  }
-};
-
-struct JointMoments {
-  double count = 0;
-  Moments x;
-  Moments y;
-  double products = 0;  // of the deviations from the means
-
-  void add_row(double y_value, double x_value) {
-    const double x_deviation = x.add_to_sum(x_value);
-    const double y_deviation = y.add_to_sum(y_value);
-    const double weight = ++count > 1 ? 1 / (count * (count - 1)) : 0;
-    add_deviation(x.squares, x_deviation * x_deviation * weight, std::isfinite(x.sum));
-    add_deviation(y.squares, y_deviation * y_deviation * weight, std::isfinite(y.sum));
-    add_deviation(products, x_deviation * y_deviation * weight, std::isfinite(x.sum) && std::isfinite(y.sum));
-  }
-  void add_state(const JointMoments& other) {
-    const double term =
-        count * other.count * x.subtract_mean(other.x) * y.subtract_mean(other.y) / (count + other.count);
-    count += other.count;
-    x.add_state(other.x);
-    y.add_state(other.y);
-    products += other.products;
-    add_deviation(products, term, std::isfinite(x.sum) && std::isfinite(y.sum));
-  }
-
-  template <bool kIsSample>
-  Value compute_covariance() const {
-    return kIsSample && count == 1 ? Value() : Value::make_float(products / (kIsSample ? count - 1 : count));
-  }
-  Value compute_correlation() const {
-    if (x.squares == 0 || y.squares == 0) return {};
-    return Value::make_float(products / std::sqrt(x.squares * y.squares));
-  }
-  Value compute_slope() const { return x.squares == 0 ? Value() : Value::make_float(products / x.squares); }
-  Value compute_intercept() const {
-    return x.squares == 0 ? Value() : Value::make_float((y.sum - x.sum * products / x.squares) / count);
-  }
-};
-
 template <typename State, typename... Inputs, size_t... kIndexes>
 void add_rows(duckdb::Vector inputs[], duckdb::Vector& states, size_t row_count,
               std::index_sequence<kIndexes...> /*indexes*/) {
@@ -159,6 +82,9 @@ void finalize_states(duckdb::Vector& states, duckdb::AggregateInputData& /*data*
   result.SetVectorType(duckdb::VectorType::FLAT_VECTOR);
   for (size_t i = 0; i < (is_constant ? 1 : state_count); ++i) {
     const State& state = *reinterpret_cast<const State* const*>(states.GetData())[i];
+    if constexpr (requires { state.is_overflowed(); }) {
+      if (state.is_overflowed()) throw_error(make_float_overflow_error());
+    }
     write_value(result, is_constant ? 0 : offset + i, state.count == 0 ? Value() : (state.*kCompute)());
   }
   if (is_constant) result.SetVectorType(duckdb::VectorType::CONSTANT_VECTOR);

@@ -120,7 +120,7 @@ def test_random_expressions(cluster, postgres, seed, endpoint, maximum_refused_s
 
 @pytest.mark.parametrize(("endpoint", "maximum_refused_share"), [("scan", 0.1), ("primary", 0.02)])
 def test_random_queries(cluster, postgres, seed, endpoint, maximum_refused_share):
-    generator, comparison = QueryGenerator(seed, ["stored", "loaded"], is_analytic=endpoint == "scan"), Comparison()
+    generator, comparison = QueryGenerator(seed, ["stored", "loaded"]), Comparison()
     connect = cluster.connect_scan if endpoint == "scan" else cluster.connect_primary
     with connect() as connection, postgres.connect() as reference:
         run_on_both((connection, reference), f"SET TIME ZONE '{TIME_ZONES[seed % len(TIME_ZONES)]}'")

@@ -45,7 +45,7 @@ def test_random_shapes(cluster, postgres, seed, endpoint, maximum_refused_share)
     connect = cluster.connect_scan if endpoint == "scan" else cluster.connect_primary
 
     def run_queries(connection_index):
-        generator = ShapeGenerator(seed * CONNECTION_COUNT + connection_index, has_grouping_sets=endpoint == "scan")
+        generator = ShapeGenerator(seed * CONNECTION_COUNT + connection_index)
         # A sorted grouping would lose the order of its input.
         with connect() as connection, postgres.connect(options="-c jit=off -c enable_sort=off") as reference:
             queries = [generator.generate_query() for _ in range(QUERIES_PER_CONNECTION)]

@@ -41,9 +41,9 @@ POSITION_TEMPLATES = [
 class ShapeGenerator(random.Random):
     """A scope is a list of column names. A query has the columns c0, c1 and so on."""
 
-    def __init__(self, seed, has_grouping_sets=True):
+    def __init__(self, seed):
         super().__init__(seed)
-        self.grouping_forms = ["{}"] * 3 + ["ROLLUP ({})", "CUBE ({})"] * has_grouping_sets
+        self.grouping_forms = ["{}"] * 3 + ["ROLLUP ({})", "CUBE ({})"]
         self.alias_numbers = itertools.count()
         self.common_tables = []
 

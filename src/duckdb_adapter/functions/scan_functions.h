@@ -1,17 +1,15 @@
-// The functions, operators and aggregates of the scan endpoint: the primary's, except those that need a session, and
-// further ones for analysis.
+// The functions, operators and aggregates of the scan endpoint.
 #pragma once
 
 #include "sql/functions/function.h"
 
 namespace sidedb {
 
-// (count, sum, sum of squares, is_sample, takes_root): the variance or standard deviation of numerics.
-constexpr std::string_view kNumericVarianceFunction = "VARIANCE";
-
+// The primary's, and sidedb_snapshot_lsn().
 const FunctionRegistry& get_scan_functions();
 
-// A part of get_scan_functions().
-void register_analytic_functions(FunctionRegistry& registry);
+// False for a function that needs a session or the catalog, and so the row executor. The others run in DuckDB or in a
+// routine, or become constants.
+bool is_translatable_function(const Function& function);
 
 }  // namespace sidedb

@@ -91,11 +91,7 @@ Fragment ExpressionWriter::write_cast(const Expression& cast) {
 Fragment ExpressionWriter::write_call(const Expression& call) {
   if (OptionalFragment result = write_session_function(call)) return *result;
   if (OptionalFragment result = write_setting(call)) return *result;
-  if (is_set_returning_call(call)) {
-    if (call.function->set_returning->columns.size() > 1)
-      throw_unsupported_error(fmt::format("function {} outside of FROM", call.function->name));
-    return {fmt::format("({}).field0", write_generated_rows(call)), {call.type.id}};
-  }
+  if (is_set_returning_call(call)) return {fmt::format("({}).field0", write_generated_rows(call)), {call.type.id}};
   const std::vector<Fragment> arguments = write_arguments(call.arguments);
   if (call.function->is_strict() && std::ranges::any_of(arguments, &Fragment::is_null))
     return write_constant({call.type.id}, Value());

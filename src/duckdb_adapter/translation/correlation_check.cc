@@ -15,51 +15,49 @@ bool reads_only_columns_from(const TranslationContext& context, const Expression
 
 }  // namespace
 
-void CorrelationCheck::check_query(const PgQuery__SelectStmt& select) const {
+void CorrelationCheck::check_query(const QueryBlock& query) const {
   if (!is_correlated()) return;
-  if (select.with_clause != nullptr || select.larg != nullptr)
+  if (!query.with_queries.empty() ||
+      (query.source && std::holds_alternative<SetOperationSource>(query.source->definition)))
     context_.refuse_shape("WITH or a set operation in a correlated subquery");
   if (context_.counts.correlated_queries != earlier_counts_.correlated_queries)
     context_.refuse_shape("a correlated subquery inside another");
   context_.check_not_volatile(earlier_counts_, "a correlated subquery");
 }
 
-void CorrelationCheck::check_block(const PgQuery__SelectStmt& select, const BlockShape& shape) const {
+void CorrelationCheck::check_block(const QueryBlock& query, std::span<const Target> targets) const {
   if (!is_correlated()) return;
-  const auto has_window = [&](const Target& target) {
-    return context_.contains_slot(*target.expression, SlotKind::kWindow);
-  };
-  if (shape.has_grouping_sets || std::ranges::any_of(shape.targets, has_window))
+  if (!query.grouping_sets.empty() || !query.windows.empty())
     context_.refuse_shape("grouping sets or a window function in a correlated subquery");
-  const bool has_limit = select.limit_count != nullptr || select.limit_offset != nullptr;
-  if (shape.has_set_call && (has_limit || select.n_sort_clause != 0 || shape.is_total))
+  const bool is_sorted_or_limited = query.limit || query.offset || !query.sort_keys.empty();
+  if (!query.set_calls.empty() && (is_sorted_or_limited || query.has_single_group()))
     context_.refuse_shape("this use of a set-returning function in a correlated subquery");
   // For an outer row without matches, DuckDB omits the total if it takes the targets for NULL then. It examines only
   // the operators of their expressions.
   const auto has_aggregate = [&](const Target& target) { return context_.contains_aggregate(*target.expression); };
-  if (shape.is_total && (select.having_clause != nullptr || select.n_distinct_clause != 0 ||
-                         select.n_sort_clause != 0 || has_limit || !std::ranges::all_of(shape.targets, has_aggregate)))
+  if (query.has_single_group() && (query.having_predicate || query.distinct_keys || is_sorted_or_limited ||
+                                   !std::ranges::all_of(targets, has_aggregate)))
     context_.refuse_shape("this form of an aggregate without GROUP BY in a correlated subquery");
 }
 
-bool CorrelationCheck::check_from_item(const ParseNode& item, size_t first_clause_slot, ItemPosition position) const {
+bool CorrelationCheck::check_from_item(const RowSource& item, size_t first_clause_slot, ItemPosition position) const {
   const bool is_lateral = context_.has_reference(first_reference_, first_clause_slot, first_slot_);
   if (is_lateral) ++context_.counts.correlated_queries;
-  if (item.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) {
+  if (std::holds_alternative<JoinSource>(item.definition)) {
     if (is_lateral) context_.refuse_shape("a lateral reference out of a join");
     return is_lateral;
   }
   const bool is_sole_function =
-      item.node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION && position == ItemPosition::kSole;
+      std::holds_alternative<FunctionSource>(item.definition) && position == ItemPosition::kSole;
   if (!is_sole_function && context_.has_reference(first_reference_, 0, first_clause_slot))
     context_.refuse_shape("a FROM item that reads an outer query");
   return is_lateral;
 }
 
-void CorrelationCheck::check_join(PgQuery__JoinType type, const ExpressionPointer& condition, const Relation& right,
+void CorrelationCheck::check_join(JoinKind kind, const ExpressionPointer& condition, const Relation& right,
                                   size_t first_right_slot) const {
-  const bool is_inner = type == PG_QUERY__JOIN_TYPE__JOIN_INNER;
-  const bool is_left = type == PG_QUERY__JOIN_TYPE__JOIN_LEFT;
+  const bool is_inner = kind == JoinKind::kInner;
+  const bool is_left = kind == JoinKind::kLeft;
   if (!is_inner && is_correlated()) context_.refuse_shape("an outer join that reads an outer query");
   const bool is_unconditional = !condition || condition->constant == Value::make_boolean(true);
   if (right.is_lateral && !is_inner && !(is_left && is_unconditional))

@@ -9,13 +9,6 @@ namespace sidedb {
 
 enum class ItemPosition : uint8_t { kSole, kAmongOthers };
 
-struct BlockShape {
-  std::span<const Target> targets;
-  bool is_total = false;  // it aggregates without keys
-  bool has_grouping_sets = false;
-  bool has_set_call = false;
-};
-
 // Create it before a part of a query is translated, and call the method for that part afterwards.
 class CorrelationCheck {
  public:
@@ -25,12 +18,13 @@ class CorrelationCheck {
   // Whether the part reads a column that is defined outside it.
   bool is_correlated() const { return context_.has_reference(first_reference_, 0, first_slot_); }
 
-  void check_query(const PgQuery__SelectStmt& select) const;
-  void check_block(const PgQuery__SelectStmt& select, const BlockShape& shape) const;
+  void check_query(const QueryBlock& query) const;
+  // targets are the translated ones, with those of the sort keys.
+  void check_block(const QueryBlock& query, std::span<const Target> targets) const;
   // The columns of the item's FROM clause start at first_clause_slot. Returns true if the item reads one of them.
-  bool check_from_item(const ParseNode& item, size_t first_clause_slot, ItemPosition position) const;
+  bool check_from_item(const RowSource& item, size_t first_clause_slot, ItemPosition position) const;
   // condition may be null. The columns of right start at first_right_slot.
-  void check_join(PgQuery__JoinType type, const ExpressionPointer& condition, const Relation& right,
+  void check_join(JoinKind kind, const ExpressionPointer& condition, const Relation& right,
                   size_t first_right_slot) const;
 
  private:

@@ -7,7 +7,7 @@
 #include "duckdb_adapter/function_registry.h"
 #include "sql/expression/array_comparison.h"
 #include "sql/expression/evaluator.h"
-#include "sql/functions/overload_resolution.h"
+#include "sql/expression/partial_operations.h"
 #include "sql/functions/set_returning_functions.h"
 #include "types/array.h"
 
@@ -20,8 +20,6 @@ using enum TypeId;
 constexpr size_t kMaximumFragmentBytes = size_t{16} << 20;
 // DuckDB plans each item of an IN list for about 30 microseconds.
 constexpr int64_t kMaximumInListSize = 200;
-// The functions whose errors queries avoid with a preceding condition, as in x <> 0 AND y / x > 1.
-constexpr std::string_view kPartialFunctions[] = {"/", "%", "mod", "sqrt", "ln", "log", "log10", "^", "pow", "power"};
 // Filters with these can be evaluated in the table scan, on dictionaries.
 constexpr std::string_view kTotalFunctions[] = {"lower", "upper",  "length",   "char_length", "left",
                                                 "right", "strpos", "position", "starts_with", "btrim",
@@ -32,10 +30,6 @@ VectorType choose_constant_type(TypeId id, const Value& value) {
   const int32_t scale = value.get_numeric().get_scale();
   const int32_t precision = std::max(std::max(value.get_numeric().get_significant_digits().exponent, 0) + scale, 1);
   return precision <= kMaximumShortDecimalPrecision ? VectorType{id, precision, scale} : VectorType{id};
-}
-
-bool needs_guard(const ExpressionPointer& expression) {
-  return is_partial_operation(*expression) || std::ranges::any_of(expression->arguments, needs_guard);
 }
 
 bool can_fail(const Expression& expression) {
@@ -83,23 +77,6 @@ bool contains_set_call(const Expression& expression) {
          std::ranges::any_of(expression.arguments, [](const auto& argument) { return contains_set_call(*argument); });
 }
 
-bool is_partial_operation(const Expression& expression) {
-  const ExpressionList& arguments = expression.arguments;
-  if (expression.kind == ExpressionKind::kCast) {
-    const TypeId source = arguments[0]->type.id;
-    const TypeId target = expression.type.id;
-    const bool is_parsed = (is_string_type(source) || is_json_type(source)) && !is_string_type(target);
-    const bool is_narrowed =
-        is_number_type(source) && (expression.type.modifier >= 0 || target == kSmallint || target == kInteger);
-    return expression.reads_slots && (is_parsed || is_narrowed);
-  }
-  if (expression.function == nullptr || std::ranges::count(kPartialFunctions, expression.function->name) == 0)
-    return false;
-  if (expression.function->name != "/" && expression.function->name != "%") return expression.reads_slots;
-  // Only the divisor matters. A division that the binder has not folded has the divisor 0.
-  return arguments.back()->reads_slots || is_operation_on_constants(expression);
-}
-
 bool is_fallible_operation(const Expression& expression) {
   return is_partial_operation(expression) || (expression.kind == ExpressionKind::kCall && expression.reads_slots &&
                                               expression.type.id != kBoolean && can_fail(expression));
@@ -117,7 +94,6 @@ bool needs_grouping_key(VectorType type) {
 }
 
 std::string write_grouping_key(const Fragment& fragment) {
-  get_or_throw(check_comparable_type(fragment.type.id));
   return needs_grouping_key(fragment.type) ? write_equality_key(fragment) : fragment.sql;
 }
 
@@ -240,9 +216,6 @@ Fragment ExpressionWriter::write_slot_reference(size_t slot) {
 
 Fragment ExpressionWriter::write_node(const Expression& expression) {
   const TypeId type = expression.type.id;
-  if ((expression.kind == ExpressionKind::kCase || expression.kind == ExpressionKind::kCoalesce) &&
-      contains_set_call(expression))
-    throw_unsupported_error("a set-returning function in CASE or COALESCE");
   switch (expression.kind) {
     case ExpressionKind::kConstant:
     case ExpressionKind::kParameter:  // the statement is only being described
@@ -268,8 +241,8 @@ Fragment ExpressionWriter::write_node(const Expression& expression) {
       return write_array_comparison(expression);
     case ExpressionKind::kIn: {
       // DuckDB copies the operand for each item of a short list, and computes it for all rows to search a long one.
-      if (expression.arguments[0]->volatility == Volatility::kVolatile || needs_guard(expression.arguments[0]) ||
-          expression.arguments[0]->type.id == kRecord)
+      if (expression.arguments[0]->volatility == Volatility::kVolatile ||
+          contains_partial_operation(*expression.arguments[0]) || expression.arguments[0]->type.id == kRecord)
         return write_routine(expression, write_arguments(expression.arguments), {kBoolean});
       const std::vector<std::string> keys = write_comparison_keys(write_arguments(expression.arguments));
       return {fmt::format("({} IN ({}))", keys[0], absl::StrJoin(keys.begin() + 1, keys.end(), ", ")), {kBoolean}};
@@ -286,7 +259,7 @@ Fragment ExpressionWriter::write_array_comparison(const Expression& comparison) 
   const int64_t element_count =
       array.constant.is_null() ? 0 : ArrayReader(array.constant.get_string()).get_element_count();
   if (!is_membership_test(comparison) || element_count == 0 || element_count > kMaximumInListSize ||
-      comparison.volatility == Volatility::kVolatile || needs_guard(comparison.arguments[0]))
+      comparison.volatility == Volatility::kVolatile || contains_partial_operation(*comparison.arguments[0]))
     return write_routine(comparison, write_arguments(comparison.arguments), {kBoolean});
   const TypeId element_type = get_element_type(array.type.id);
   Expression membership{.kind = ExpressionKind::kIn, .type = {kBoolean}, .arguments = {comparison.arguments[0]}};

@@ -137,8 +137,6 @@ class ExpressionWriter {
 };
 
 bool contains_set_call(const Expression& expression);
-// Whether the node alone is one whose errors queries avoid with a condition, such as a division by a column.
-bool is_partial_operation(const Expression& expression);
 // Whether the node alone may fail for some rows. It includes the partial operations, and overflows.
 bool is_fallible_operation(const Expression& expression);
 Fragment write_native_cast(std::string_view sql, VectorType type);

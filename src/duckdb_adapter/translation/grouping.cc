@@ -5,68 +5,23 @@
 #include "duckdb_adapter/errors.h"
 
 namespace sidedb {
-namespace {
 
-// PostgreSQL's limit.
-constexpr size_t kMaximumGroupingSetCount = 4096;
-
-void check_set_count(size_t set_count) {
-  if (set_count <= kMaximumGroupingSetCount) return;
-  throw_error(make_error(ErrorCode::kStatementTooComplex, "too many grouping sets present (maximum {})",
-                         kMaximumGroupingSetCount));
-}
-
-// The union of each left set with each right set.
-std::vector<std::set<size_t>> multiply_sets(const std::vector<std::set<size_t>>& left,
-                                            const std::vector<std::set<size_t>>& right) {
-  check_set_count(left.size() * right.size());
-  std::vector<std::set<size_t>> unions;
-  for (const std::set<size_t>& left_set : left) {
-    for (const std::set<size_t>& right_set : right)
-      unions.emplace_back(left_set).insert(right_set.begin(), right_set.end());
-  }
-  return unions;
-}
-
-}  // namespace
-
-void Grouping::bind_keys(const PgQuery__SelectStmt& select, KeyBinder bind_key) {
-  for (const ParseNode* node : SIDEDB_NODE_LIST(select, group_clause))
-    sets_ = multiply_sets(sets_, expand_item(*node, bind_key));
-  if (select.group_distinct != 0) {
-    std::ranges::sort(sets_);
-    sets_.erase(std::unique(sets_.begin(), sets_.end()), sets_.end());
+void Grouping::add_keys(const QueryBlock& query, const ExpressionList& values) {
+  sets_.resize(std::max<size_t>(query.grouping_sets.size(), 1));
+  for (size_t i = 0; i < values.size(); ++i) {
+    const size_t key = add_key(values[i]);
+    for (size_t set = 0; set < sets_.size(); ++set) {
+      if (query.grouping_sets.empty() || query.grouping_sets[set].contains(query.group_keys[i].slot))
+        sets_[set].insert(key);
+    }
   }
   for (size_t key = 0; key < keys_.size(); ++key) {
     const auto has_same_text = [&](const Key& other) {
       return write_grouping_key(other.value) == write_grouping_key(keys_[key].value);
     };
-    if (!is_in_every_set(key) &&
-        (!keys_[key].expression->reads_slots || std::ranges::count_if(keys_, has_same_text) > 1)) {
-      throw_unsupported_error("a constant, or a key and a cast of it, in grouping sets");
-    }
+    if (!is_in_every_set(key) && std::ranges::count_if(keys_, has_same_text) > 1)
+      context_.refuse_shape("a key and a cast of it in grouping sets");
   }
-}
-
-std::vector<Grouping::KeySet> Grouping::expand_item(const ParseNode& node, KeyBinder bind_key) {
-  std::vector<KeySet> sets(1);
-  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR &&
-      node.row_expr->row_format == PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST) {
-    for (const ParseNode* item : SIDEDB_NODE_LIST(*node.row_expr, args))
-      sets = multiply_sets(sets, expand_item(*item, bind_key));
-    return sets;
-  }
-  if (node.node_case != PG_QUERY__NODE__NODE_GROUPING_SET) return {{add_key(bind_key(node))}};
-  const PgQuery__GroupingSetKind kind = node.grouping_set->kind;
-  if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_SETS) sets.clear();
-  for (const ParseNode* item : SIDEDB_NODE_LIST(*node.grouping_set, content)) {
-    std::vector<KeySet> added_sets = expand_item(*item, bind_key);
-    if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_ROLLUP) added_sets = multiply_sets({sets.back()}, added_sets);
-    if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_CUBE) added_sets = multiply_sets(sets, added_sets);
-    sets.insert(sets.end(), added_sets.begin(), added_sets.end());
-    check_set_count(sets.size());
-  }
-  return sets;
 }
 
 size_t Grouping::add_key(ExpressionPointer expression) {
@@ -97,17 +52,12 @@ bool Grouping::is_in_every_set(size_t key) const {
 
 ExpressionPointer Grouping::substitute_keys(const ExpressionPointer& expression) {
   if (!expression || (!expression->reads_slots && expression->volatility != Volatility::kVolatile)) return expression;
-  if (const std::optional<size_t> key = find_key(*expression)) {
-    // The key id::bigint has the slot of id, but does not group id itself. The row executor's binder checks that.
-    if (is_integer_type(expression->type.id) &&
-        get_type_size(expression->type.id) < get_type_size(keys_[*key].expression->type.id))
-      context_.refuse_shape("a column that is grouped as a wider type");
+  if (const std::optional<size_t> key = find_key(*expression))
     return make_slot_reference(expression->type, keys_[*key].column->index);
-  }
   if (expression->kind == ExpressionKind::kSlot) return substitute_slot(expression);
-  Expression node = *expression;
-  for (ExpressionPointer& argument : node.arguments) argument = substitute_keys(argument);
-  return make_expression(std::move(node));
+  ExpressionList arguments;
+  for (const ExpressionPointer& argument : expression->arguments) arguments.push_back(substitute_keys(argument));
+  return replace_arguments(expression, std::move(arguments));
 }
 
 ExpressionPointer Grouping::substitute_slot(const ExpressionPointer& reference) {
@@ -146,24 +96,14 @@ void Grouping::add_dependent_column(size_t slot) {
     for (KeySet& set : sets_) set.insert(key);
     return;
   }
-  // Two texts of a subquery have different slots, and so do not compare as equal.
-  if (std::ranges::any_of(
-          keys_, [&](const Key& key) { return context_.contains_slot(*key.expression, SlotKind::kSubquery); })) {
-    throw_unsupported_error("an ungrouped column beside a subquery in GROUP BY");
-  }
-  const std::string& name = column.fragment.sql;
-  throw_error(make_error(ErrorCode::kGroupingError,
-                         "column {}\" must appear in the GROUP BY clause or be used in an aggregate function",
-                         name.substr(0, name.rfind('#'))));
+  // The binder has checked the grouping, so a subquery reads the column through a key that is computed from it.
+  context_.refuse_shape("a subquery that reads a computed group key");
 }
 
 Fragment Grouping::write_grouping_function(const ExpressionList& arguments) const {
   std::vector<std::string> keys;
-  for (const ExpressionPointer& argument : arguments) {
-    const std::optional<size_t> key = find_key(*argument);
-    if (!key) throw_error({ErrorCode::kGroupingError, "arguments to GROUPING must be grouping expressions"});
-    keys.push_back(write_grouping_key(keys_[*key].value));
-  }
+  for (const ExpressionPointer& argument : arguments)
+    keys.push_back(write_grouping_key(keys_[find_key(*argument).value()].value));
   return write_native_cast(fmt::format("GROUPING({})", absl::StrJoin(keys, ", ")), {TypeId::kInteger});
 }
 

@@ -11,15 +11,12 @@ namespace sidedb {
 
 class Grouping {
  public:
-  using KeyBinder = absl::FunctionRef<ExpressionPointer(const ParseNode&)>;
-
   // Columns with slots before first_slot belong to outer queries.
   Grouping(TranslationContext& context, size_t first_slot) : context_(context), first_slot_(first_slot) {}
 
-  void bind_keys(const PgQuery__SelectStmt& select, KeyBinder bind_key);
-  bool has_keys() const { return !keys_.empty(); }
-  bool has_several_sets() const { return sets_.size() > 1; }
-  // Replaces keys and aggregates with columns of the subquery. kGroupingError for any other column.
+  // values are the translations of query's group keys.
+  void add_keys(const QueryBlock& query, const ExpressionList& values);
+  // Replaces keys and aggregates with columns of the subquery.
   ExpressionPointer substitute_keys(const ExpressionPointer& expression);
   // The FROM item that groups input, with the columns that substitute_keys() has introduced.
   std::string write_relation(std::string_view input);
@@ -35,7 +32,6 @@ class Grouping {
   size_t add_key(ExpressionPointer expression);
   std::optional<size_t> find_key(const Expression& expression) const;
   bool is_in_every_set(size_t key) const;
-  std::vector<KeySet> expand_item(const ParseNode& node, KeyBinder bind_key);
   ExpressionPointer substitute_slot(const ExpressionPointer& reference);
   void add_dependent_column(size_t slot);
   Fragment write_grouping_function(const ExpressionList& arguments) const;
@@ -43,7 +39,7 @@ class Grouping {
   TranslationContext& context_;
   size_t first_slot_;
   std::vector<Key> keys_;
-  std::vector<KeySet> sets_{KeySet()};
+  std::vector<KeySet> sets_;
   std::map<size_t, size_t> substituted_slots_;
   std::vector<Target> aggregate_columns_;
   std::vector<Fragment> aggregates_;

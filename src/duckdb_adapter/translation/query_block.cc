@@ -2,14 +2,13 @@
 // LIMIT. DuckDB's optimizer merges their projections.
 #include <absl/strings/str_join.h>
 
+#include <ranges>
+
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/translation/correlation_check.h"
+#include "duckdb_adapter/translation/expression_translator.h"
 #include "duckdb_adapter/translation/grouping.h"
 #include "duckdb_adapter/translation/postponed_targets.h"
-#include "duckdb_adapter/translation/query_translator.h"
-#include "duckdb_adapter/translation/scan_binder.h"
-#include "pgwire/result_limits.h"
-#include "sql/parser/column_name.h"
 
 namespace sidedb {
 namespace {
@@ -24,86 +23,106 @@ struct TargetOrder {
 
 class QueryBlockTranslator {
  public:
-  QueryBlockTranslator(TranslationContext& context, const QueryScope* parent, const PgQuery__SelectStmt& select)
-      : context_(context),
-        select_(select),
-        scope_{.parent = parent,
-               .input = &input_,
-               .windows = SIDEDB_NODE_LIST(select, window_clause),
-               .first_slot = context.writer.get_slot_count(),
-               .aggregate_input = &aggregate_input_,
-               .window_input = &window_input_,
-               .has_keyed_window = &has_keyed_window_} {}
+  QueryBlockTranslator(TranslationContext& context, const QueryBlock& query) : context_(context), query_(query) {}
 
-  Subquery translate_block(bool keeps_unknown_types) {
-    if (select_.into_clause != nullptr) throw_error(make_read_only_error("SELECT INTO"));
-    if (select_.n_locking_clause != 0) throw_error(make_read_only_error("SELECT FOR UPDATE or FOR SHARE"));
-    if (select_.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES) throw_unsupported_error("WITH TIES");
-    if (select_.larg != nullptr || select_.n_values_lists != 0) {
-      input_ = context_.make_relation(translate_row_combination(context_, scope_.parent, select_));
-      targets_ = input_.columns;
-      if (select_.op > PG_QUERY__SET_OPERATION__SETOP_UNION)
-        context_.check_no_recursion(recursion_count_, "INTERSECT or EXCEPT");
-    } else {
-      input_ = translate_from_clause(context_, scope_.parent, SIDEDB_NODE_LIST(select_, from_clause));
-      bind_targets();
-    }
-    output_count_ = targets_.size();
+  Subquery translate_block() {
+    translate_input();
+    context_.define_projections(query_.group_projections);
+    context_.define_projections(query_.window_projections);
+    context_.define_projections(query_.key_projections);
+    define_set_calls();
+    translate_targets();
     const size_t volatile_call_count = context_.counts.volatile_calls;
-    const ExpressionPointer predicate = binder_.bind_filter(select_.where_clause, "WHERE");
+    const ExpressionPointer predicate = translator_.translate_expression(query_.predicate);
     // DuckDB takes two equal calls for one value.
     if (context_.counts.volatile_calls > volatile_call_count + 1)
       context_.refuse_shape("several volatile functions in WHERE");
-    if (predicate) context_.check_no_aggregate(*predicate, "WHERE");
     if (!input_.function_input_sql.empty()) filter_function_input(predicate);
-    const ExpressionPointer having_predicate = binder_.bind_filter(select_.having_clause, "HAVING");
-    if (having_predicate) context_.check_no_window(*having_predicate, "HAVING");
+    const ExpressionPointer having_predicate = translator_.translate_expression(query_.having_predicate);
     if (having_predicate && having_predicate->volatility == Volatility::kVolatile)
       context_.refuse_shape("a volatile function in HAVING");
-    for (const ParseNode* node : SIDEDB_NODE_LIST(select_, sort_clause)) {
-      ordering_.push_back({add_key_target(*node->sort_by->node, "ORDER BY"), write_sort_direction(*node->sort_by)});
+    for (const SortKey& key : query_.sort_keys) ordering_.push_back({add_key_target(key), write_sort_direction(key)});
+    ExpressionList group_keys;
+    for (const SortKey& key : query_.group_keys) group_keys.push_back(translator_.translate_key(key));
+    grouping_.add_keys(query_, group_keys);
+    if (query_.is_distinct_on) {
+      for (const SortKey& key : *query_.distinct_keys) distinct_targets_.insert(add_key_target(key));
     }
-    grouping_.bind_keys(select_, [&](const ParseNode& node) { return bind_group_key(node); });
-    if (grouping_.has_several_sets() && has_duplicate_key_targets_)
-      throw_unsupported_error("two equal output columns as keys of grouping sets");
-    bind_distinct_clause();
-    const std::string offset = bind_row_count(select_.limit_offset, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
-    const std::string limit = bind_row_count(select_.limit_count, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
-    if (!keeps_unknown_types || is_plain_distinct()) get_or_throw(resolve_target_types(context_.binding, targets_));
-    // PostgreSQL may never evaluate the constants of a nested query.
-    if (&select_ == context_.outermost_select) {
-      for (const Target& target : targets_) context_.binding.add_constant_check(target.expression);
-      for (const auto& filter : {predicate, having_predicate}) context_.binding.add_constant_check(filter);
-    }
-    return write_query(predicate, having_predicate, limit, offset);
+    const std::string offset = write_row_count(query_.offset, "OFFSET", ErrorCode::kInvalidRowCountInOffset);
+    const std::string limit = write_row_count(query_.limit, "LIMIT", ErrorCode::kInvalidRowCountInLimit);
+    Subquery query = write_query(predicate, having_predicate, limit, offset);
+    if (is_plain_distinct()) cast_distinct_rows(query);
+    return query;
   }
 
  private:
+  void translate_input() {
+    if (!query_.source) {
+      input_.sql = kSingleRow;
+    } else if (const std::optional<Subquery> rows = translate_row_combination(context_, *query_.source)) {
+      input_ = context_.make_relation(*rows);
+      context_.define_columns(query_.source->columns, input_);
+    } else {
+      input_ = translate_from_clause(context_, *query_.source);
+    }
+  }
+
+  // DuckDB's calls are in the select list, and it has one level of them.
+  void define_set_calls() {
+    if (query_.set_calls.size() > 1 || !std::ranges::all_of(query_.group_set_calls, &std::vector<SetCall>::empty))
+      throw_unsupported_error("a set-returning function in another or in GROUP BY");
+    for (const SetCall& call : query_.set_calls | std::views::join) {
+      if (call.column_count > 1)
+        throw_unsupported_error(fmt::format("function {} outside of FROM", call.expression->function->name));
+      context_.projections_by_slot[call.first_slot] = call.expression;
+    }
+  }
+
+  void translate_targets() {
+    for (size_t i = 0; i < output_count_; ++i) {
+      const ExpressionPointer& target = query_.targets[i];
+      const bool is_cast_later = is_plain_distinct() && target->kind == ExpressionKind::kCast;
+      const ExpressionPointer& bound = is_cast_later ? target->arguments[0] : target;
+      if (bound->kind == ExpressionKind::kSlot) target_indexes_.emplace(bound->index, i);
+      targets_.push_back({query_.target_names[i], translator_.translate_expression(bound)});
+    }
+  }
+
+  // The targets of DISTINCT are its keys, unless a set operation casts them. A cast can make distinct values equal.
+  void cast_distinct_rows(Subquery& query) {
+    if (std::ranges::count(query_.targets, ExpressionKind::kCast, &Expression::kind) == 0) return;
+    Relation rows = context_.make_relation(query);
+    for (size_t i = 0; i < output_count_; ++i) {
+      ExpressionPointer& column = rows.columns[i].expression;
+      if (query_.targets[i]->kind == ExpressionKind::kCast) column = replace_arguments(query_.targets[i], {column});
+    }
+    Subquery cast_rows = context_.project_targets(rows.columns, rows.sql);
+    query.sql = std::move(cast_rows.sql);
+    query.columns = std::move(cast_rows.columns);
+  }
+
   Subquery write_query(const ExpressionPointer& predicate, const ExpressionPointer& having_predicate,
                        const std::string& limit, const std::string& offset) {
-    const bool is_grouped = select_.n_group_clause != 0 || having_predicate || has_target_slot(SlotKind::kAggregate) ||
-                            has_target_slot(SlotKind::kGrouping);
-    const bool has_set_call =
-        std::ranges::any_of(targets_, [](const Target& target) { return contains_set_call(*target.expression); });
-    const bool is_total = is_grouped && !grouping_.has_keys() && !grouping_.has_several_sets();
+    const bool is_grouped = query_.is_aggregated;
+    const bool has_set_call = !query_.set_calls.empty();
+    const bool is_total = query_.has_single_group();
     const bool is_single_row =
         !has_set_call && (is_total || (!is_grouped && (input_.sql == kSingleRow || fixes_unique_key(predicate))));
-    correlation_.check_block(select_, {.targets = targets_,
-                                       .is_total = is_total,
-                                       .has_grouping_sets = grouping_.has_several_sets(),
-                                       .has_set_call = has_set_call});
+    correlation_.check_block(query_, targets_);
     // DuckDB would generate all of the function's rows first.
     if (has_set_call && !limit.empty() && ordering_.empty() && input_.sql == kSingleRow)
       context_.refuse_shape("LIMIT of a set-returning function");
     // PostgreSQL sorts the rows by the keys of a window.
-    OrderState order = is_grouped || has_keyed_window_ ? OrderState::kNone : get_input_order();
+    const auto has_keys = [](const Window& window) { return !window.partition_keys.empty() || !window.order.empty(); };
+    OrderState order =
+        is_grouped || std::ranges::any_of(query_.windows, has_keys) ? OrderState::kNone : get_input_order();
     // DISTINCT ON keeps the first row in the order of its input.
     const bool keeps_first_rows = !distinct_targets_.empty() && order == OrderState::kStreamed;
     const bool has_reordering_target = has_target_slot(SlotKind::kWindow) || has_target_slot(SlotKind::kSubquery);
-    if (select_.n_distinct_clause != 0) order = OrderState::kNone;
+    if (query_.distinct_keys) order = OrderState::kNone;
     if (keeps_first_rows || (ordering_.empty() && order == OrderState::kStreamed && has_reordering_target))
       sort_by_input_order();
-    if (has_set_call && order == OrderState::kNone && select_.n_distinct_clause == 0)
+    if (has_set_call && order == OrderState::kNone && !query_.distinct_keys)
       order = input_.sql == kSingleRow || is_total ? OrderState::kStreamed : OrderState::kUnavailable;
     if (correlation_.is_correlated()) order = lose_order(order);
     const std::vector<Target> postponed_targets = has_set_call && can_postpone_set_calls()
@@ -131,8 +150,7 @@ class QueryBlockTranslator {
         continue;
       for (const size_t side : {0, 1}) {
         bool reads_input = false;
-        context_.visit_slots(*conjunct->arguments[1 - side],
-                             [&](size_t slot) { reads_input |= slot >= scope_.first_slot; });
+        context_.visit_slots(*conjunct->arguments[1 - side], [&](size_t slot) { reads_input |= slot >= first_slot_; });
         const Expression& column = *conjunct->arguments[side];
         if (column.kind == ExpressionKind::kSlot && !reads_input) fixed_slots.insert(column.index);
       }
@@ -158,92 +176,25 @@ class QueryBlockTranslator {
 
   bool can_postpone_set_calls() const {
     const auto has_set_call = [&](size_t index) { return contains_set_call(*targets_[index].expression); };
-    return !ordering_.empty() && (select_.n_sort_clause != 0 || distinct_targets_.empty()) && !is_plain_distinct() &&
+    return !ordering_.empty() && (!query_.distinct_keys || query_.postpones_set_calls) &&
            std::ranges::none_of(ordering_, has_set_call, &TargetOrder::target_index) &&
            std::ranges::none_of(distinct_targets_, has_set_call);
   }
 
-  bool is_plain_distinct() const {
-    return select_.n_distinct_clause != 0 && select_.distinct_clause[0]->node_case == PG_QUERY__NODE__NODE__NOT_SET;
-  }
-
-  void bind_targets() {
-    for (const ParseNode* node : SIDEDB_NODE_LIST(select_, target_list)) {
-      const PgQuery__ResTarget& target = *node->res_target;
-      if (!is_star(*target.val)) {
-        ExpressionPointer value = binder_.bind_value(*target.val);
-        const SubqueryColumnNames& subquery_names = context_.binding.get_subquery_column_names();
-        targets_.push_back(
-            {*target.name == '\0' ? choose_column_name(*target.val, subquery_names) : target.name, std::move(value)});
-      } else if (select_.n_from_clause == 0 && target.val->column_ref->n_fields == 1) {
-        throw_error({ErrorCode::kSyntaxError, "SELECT * with no tables specified is not valid"});
-      } else {
-        std::ranges::move(binder_.expand_star(*target.val->column_ref), std::back_inserter(targets_));
-      }
-      get_or_throw(check_result_column_count(targets_.size()));
-    }
-  }
-
-  // The expression of a key of ORDER BY, GROUP BY or DISTINCT ON, which may name an output column.
-  ExpressionPointer bind_key(const ParseNode& node, std::string_view clause_name) {
-    const auto is_input_column = [&](std::string_view name) {
-      return clause_name == "GROUP BY" && get_or_throw(find_column(input_.columns, name)) != nullptr;
-    };
-    Target* const target =
-        get_or_throw(find_key_target(std::span(targets_).first(output_count_), node, clause_name, is_input_column));
-    const ExpressionPointer key = get_or_throw(
-        context_.binding.resolve_unknown_type(target != nullptr ? target->expression : binder_.bind_value(node)));
-    if (target == nullptr) return key;
-    target->expression = key;
-    if (clause_name == "GROUP BY") {
-      // PostgreSQL keeps such keys apart, so one can be NULL while the other is not.
-      has_duplicate_key_targets_ |= std::ranges::any_of(std::span(targets_.data(), target), [&](const Target& other) {
-        return are_expressions_equal(*other.expression, *key);
-      });
-    }
-    return key;
-  }
+  bool is_plain_distinct() const { return query_.distinct_keys && !query_.is_distinct_on; }
 
   // Returns the index of the key's target, which is added after the output columns if it is not one of them.
-  size_t add_key_target(const ParseNode& node, std::string_view clause_name) {
-    const ExpressionPointer key = bind_key(node, clause_name);
-    auto target = std::ranges::find(targets_, key, &Target::expression);
-    if (target == targets_.end())
-      target = std::ranges::find_if(
-          targets_, [&](const Target& other) { return are_expressions_equal(*other.expression, *key); });
-    if (target != targets_.end()) return target - targets_.begin();
-    if (select_.larg != nullptr) throw_unsupported_error("an expression in the ORDER BY of a set operation");
-    targets_.push_back({"key", key});
-    return targets_.size() - 1;
+  size_t add_key_target(const SortKey& key) {
+    const auto [entry, is_new] = target_indexes_.emplace(key.slot, targets_.size());
+    if (is_new) targets_.push_back({"key", translator_.translate_key(key)});
+    return entry->second;
   }
 
-  ExpressionPointer bind_group_key(const ParseNode& node) {
-    ExpressionPointer key = bind_key(node, "GROUP BY");
-    context_.check_no_aggregate(*key, "GROUP BY");
-    return key;
-  }
-
-  void bind_distinct_clause() {
-    if (is_plain_distinct()) {
-      if (targets_.size() == output_count_) return;
-      if (context_.contains_slot(*targets_.back().expression, SlotKind::kSubquery))
-        throw_unsupported_error("a subquery in the ORDER BY of SELECT DISTINCT");
-      throw_error(
-          {ErrorCode::kInvalidColumnReference, "for SELECT DISTINCT, ORDER BY expressions must appear in select list"});
-    }
-    for (const ParseNode* node : SIDEDB_NODE_LIST(select_, distinct_clause))
-      distinct_targets_.insert(add_key_target(*node, "DISTINCT ON"));
-    std::vector<size_t> sorted_targets;
-    std::ranges::transform(ordering_, std::back_inserter(sorted_targets), &TargetOrder::target_index);
-    get_or_throw(check_distinct_on_order(distinct_targets_, sorted_targets));
-  }
-
-  std::string bind_row_count(const ParseNode* node, std::string_view clause_name, ErrorCode negative_count_code) {
-    if (node == nullptr) return "";
-    const std::string description = fmt::format("argument of {}", clause_name);
-    const ExpressionPointer expression =
-        get_or_throw(context_.binding.coerce_for_assignment(binder_.bind_value(*node), {TypeId::kBigint}, description));
-    const Value count = evaluate_constant(*expression, "an " + description).value_or(Value());
+  std::string write_row_count(const ExpressionPointer& bound, std::string_view clause_name,
+                              ErrorCode negative_count_code) {
+    if (!bound) return "";
+    const ExpressionPointer expression = translator_.translate_expression(bound);
+    const Value count = evaluate_constant(*expression, fmt::format("an argument of {}", clause_name)).value_or(Value());
     if (count.is_null()) return "";
     if (count.get_integer() < 0) throw_error(make_error(negative_count_code, "{} must not be negative", clause_name));
     return fmt::format(" {} {}", clause_name, std::min(count.get_integer(), kMaximumRowCount));
@@ -255,7 +206,7 @@ class QueryBlockTranslator {
     std::erase_if(conjuncts, [&](const ExpressionPointer& conjunct) {
       bool reads_other_slot = false;
       context_.visit_slots(*conjunct, [&](size_t slot) {
-        reads_other_slot |= slot < scope_.first_slot || slot >= input_.function_input_slot_count;
+        reads_other_slot |= slot < first_slot_ || slot >= input_.function_input_slot_count;
       });
       return reads_other_slot || conjunct->volatility == Volatility::kVolatile;
     });
@@ -343,28 +294,27 @@ class QueryBlockTranslator {
   }
 
   TranslationContext& context_;
-  const PgQuery__SelectStmt& select_;
+  const QueryBlock& query_;
   const CorrelationCheck correlation_{context_};
   const size_t recursion_count_ = context_.recursive_reference_count;
   Relation input_;
-  bool has_keyed_window_ = false;
   RowNumbering aggregate_input_{context_};
   RowNumbering window_input_{context_};
-  const QueryScope scope_;
-  ScanBinder binder_{context_, scope_};
-  Grouping grouping_{context_, scope_.first_slot};
+  const size_t first_slot_ = context_.writer.get_slot_count();  // earlier columns belong to outer queries
+  const BlockInputs inputs_{query_, input_, aggregate_input_, window_input_};
+  ExpressionTranslator translator_{context_, &inputs_};
+  Grouping grouping_{context_, first_slot_};
   std::vector<Target> targets_;
-  size_t output_count_ = 0;
+  std::map<size_t, size_t> target_indexes_;  // by the binder's slot
+  const size_t output_count_ = query_.targets.size();
   std::vector<TargetOrder> ordering_;
   std::set<size_t> distinct_targets_;  // of DISTINCT ON
-  bool has_duplicate_key_targets_ = false;
 };
 
 }  // namespace
 
-Subquery translate_query_block(TranslationContext& context, const QueryScope* parent, const PgQuery__SelectStmt& select,
-                               bool keeps_unknown_types) {
-  return QueryBlockTranslator(context, parent, select).translate_block(keeps_unknown_types);
+Subquery translate_query_block(TranslationContext& context, const QueryBlock& query) {
+  return QueryBlockTranslator(context, query).translate_block();
 }
 
 }  // namespace sidedb

@@ -1,7 +1,9 @@
 #include "duckdb_adapter/translation/query_translator.h"
 
 #include "duckdb_adapter/errors.h"
+#include "duckdb_adapter/functions/scan_functions.h"
 #include "duckdb_adapter/translation/translation_context.h"
+#include "sql/binder/select_binder.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/expression/constant_folding.h"
 
@@ -16,6 +18,32 @@ constexpr PgQuery__Node__NodeCase kNonWritingStatements[] = {
 std::string_view write_explain_prefix(const PgQuery__ExplainStmt& explain) {
   return get_or_throw(bind_explain_options(SIDEDB_NODE_LIST(explain, options))).runs_statement ? "EXPLAIN ANALYZE "
                                                                                                : "EXPLAIN ";
+}
+
+// Refuses the statements that write, and those that need the row executor's catalog.
+QueryBlockPointer bind_read_only_query(BindContext& binding, const PgQuery__SelectStmt& select) {
+  if (select.into_clause != nullptr) throw_error(make_read_only_error("SELECT INTO"));
+  if (select.n_locking_clause != 0) throw_error(make_read_only_error("SELECT FOR UPDATE or FOR SHARE"));
+  if (select.with_clause != nullptr) {
+    for (const ParseNode* item : SIDEDB_NODE_LIST(*select.with_clause, ctes))
+      get_or_throw(check_is_query(*item->common_table_expr->ctequery));
+  }
+  QueryBlockPointer query = get_or_throw(bind_query(binding, {}, select));
+  get_or_throw(binding.check_parameter_types());
+  const Plan& plan = binding.get_plan();
+  if (!plan.writing_command.empty()) throw_error(make_read_only_error(plan.writing_command));
+  if (plan.must_run_to_completion) throw_unsupported_error("a system relation in a scan");
+  // So far these are only the lookups of literals.
+  if (!plan.constant_checks.empty()) throw_unsupported_error("regclass or a similar type in a scan");
+  return query;
+}
+
+// PostgreSQL may never evaluate the constants of a nested query.
+void check_constants(const QueryBlock& query) {
+  ExecutionContext execution;
+  for (const ExpressionPointer& expression : query.list_expressions()) {
+    if (expression->has_constant_operation) get_or_throw(check_constant_subexpressions(*expression, execution));
+  }
 }
 
 }  // namespace
@@ -41,22 +69,29 @@ TranslatedQuery translate_query(const QueryRequest& request, std::span<const Typ
   const ParseNode& statement = request.tree->get_statement(0);
   get_or_throw(check_is_query(statement));
   TranslatedQuery result{.is_explain = statement.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT};
-  TranslationContext context(request, parameter_types, parameter_values.value_or(std::span<const Value>()));
-  context.outermost_select = (result.is_explain ? *statement.explain_stmt->query : statement).select_stmt;
-  Subquery query = translate_select(context, nullptr, *context.outermost_select);
-  get_or_throw(context.binding.check_parameter_types());
-  if (parameter_values && request.check_privileges)
-    get_or_throw(request.check_privileges(context.plan.privilege_requirements));
+  Plan plan;
+  // As constants, parameters are pushed into scans and can be arguments that must be constant.
+  BindContext binding(request.tables->get_catalog(),
+                      {.time_zone = request.text_options.time_zone,
+                       .parameter_types = parameter_types,
+                       .functions = &get_scan_functions(),
+                       .search_path = &request.search_path,
+                       .is_for_planner = false,
+                       .parameter_values = parameter_values.value_or(std::span<const Value>())},
+                      plan);
+  const QueryBlockPointer block =
+      bind_read_only_query(binding, *(result.is_explain ? *statement.explain_stmt->query : statement).select_stmt);
+  if (parameter_values && request.check_privileges) get_or_throw(request.check_privileges(plan.privilege_requirements));
+  TranslationContext context(request, binding);
+  Subquery query = translate_select(context, *block);
   if (!context.refused_shape.empty()) throw_unsupported_error(context.refused_shape);
-  ExecutionContext execution;
-  for (const ExpressionPointer& expression : context.plan.constant_checks) {
-    if (parameter_values) get_or_throw(check_constant_subexpressions(*expression, execution));
-  }
+  if (parameter_values) check_constants(*block);
+  for (size_t i = 0; i < query.columns.size(); ++i) query.columns[i].type = block->targets[i]->type;
   if (result.is_explain) {
     query.sql.insert(0, write_explain_prefix(*statement.explain_stmt));
     query.columns = {{"QUERY PLAN", {TypeId::kText}, {TypeId::kText}}};
   }
-  result.description = {context.plan.parameter_types, {}, context.table_reference_count, context.has_fallible_subquery};
+  result.description = {plan.parameter_types, {}, context.table_reference_count, context.has_fallible_subquery};
   for (const OutputColumn& column : query.columns) {
     result.description.columns.push_back({column.name, column.type});
     result.column_types.push_back(column.vector_type.get_logical_type());

@@ -1,4 +1,4 @@
-// Binds a query by PostgreSQL's rules, and writes a query for DuckDB that has the same result.
+// Binds a query with the primary's binder, and writes a query for DuckDB that has the same result.
 #pragma once
 
 #include "duckdb_adapter/query_engine.h"

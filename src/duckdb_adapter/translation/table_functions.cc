@@ -1,8 +1,6 @@
-// The methods of ScanBinder for set-returning functions and for functions in FROM.
-#include "duckdb_adapter/functions/scan_functions.h"
-#include "duckdb_adapter/translation/scan_binder.h"
+// The methods of ExpressionTranslator for functions in FROM.
+#include "duckdb_adapter/translation/expression_translator.h"
 #include "sql/functions/set_returning_functions.h"
-#include "sql/parser/column_name.h"
 
 namespace sidedb {
 namespace {
@@ -21,33 +19,18 @@ std::optional<std::string> write_integer_series(ExpressionWriter& writer, const 
 
 }  // namespace
 
-ExpressionPointer ScanBinder::bind_set_call(const PgQuery__FuncCall& call) {
-  const std::string_view name = get_or_throw(get_builtin_name(SIDEDB_NODE_LIST(call, funcname)));
-  const std::deque<Function>* overloads = get_scan_functions().find_overloads(name);
-  if (overloads == nullptr || !overloads->front().set_returning) return nullptr;
-  get_or_throw(check_supported_fields(call.base, {"funcname", "args", "funcformat"}));
-  ExpressionList arguments = get_or_throw(bind_expressions(SIDEDB_NODE_LIST(call, args)));
-  for (const ExpressionPointer& argument : arguments) check_no_set_call(*argument, "another");
-  return make_operation(name, std::move(arguments), CallSyntax::kFunction);
-}
-
-Relation ScanBinder::translate_function(const PgQuery__RangeFunction& item) {
-  const ParseNode& node = *item.functions[0]->list->items[0];
-  const std::string name = choose_column_name(node);
-  const bool is_call = node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL;
-  if (item.is_rowsfrom != 0 || item.n_coldeflist != 0 || (is_call && name == "unnest" && node.func_call->n_args > 1))
-    throw_unsupported_error("ROWS FROM, unnest of several arrays or a column definition list in a scan");
+Relation ExpressionTranslator::translate_function(const FunctionSource& source, const ExpressionList& columns) {
+  if (source.calls.size() != 1 || !is_set_returning_call(*source.calls[0].expression))
+    throw_unsupported_error("ROWS FROM, unnest of several arrays or a scalar function in the FROM clause of a scan");
   ExpressionWriter& writer = context_.writer;
   const auto subquery_scope = writer.enter_subquery();
   const size_t first_slot = writer.get_slot_count();
   const size_t first_reference = context_.referenced_columns.size();
   const ConstructCounts earlier_counts = context_.counts;
-  const ExpressionPointer call = is_call ? bind_set_call(*node.func_call) : nullptr;
-  if (!call) {
-    bind_value(node);
-    throw_unsupported_error("a scalar function in the FROM clause of a scan");
-  }
-  for (const ExpressionPointer& argument : call->arguments) context_.check_no_aggregate(*argument, "functions in FROM");
+  const ExpressionPointer call = translate_expression(source.calls[0].expression);
+  const auto is_polymorphic = [](const ResultColumn& column) { return is_polymorphic_type(column.type.id); };
+  if (std::ranges::any_of(call->function->set_returning->columns, is_polymorphic))
+    throw_unsupported_error(fmt::format("function {} in a scan", call->function->name));
   context_.check_not_volatile(earlier_counts, "the arguments of a function in FROM");
   if (context_.contains_slot(*call, SlotKind::kSubquery) &&
       (context_.counts.correlated_queries != earlier_counts.correlated_queries ||
@@ -55,20 +38,13 @@ Relation ScanBinder::translate_function(const PgQuery__RangeFunction& item) {
     context_.refuse_shape("a subquery in the arguments of a lateral function");
   ++context_.counts.partial_operations;  // such as jsonb_each() of an array
   Subquery query{.order = OrderState::kStreamed};
-  for (const ResultColumn& column : call->function->set_returning->columns)
-    query.columns.push_back({column.name, column.type, {column.type.id}});
-  if (query.columns.empty())
-    query.columns.push_back({item.alias == nullptr ? name : item.alias->aliasname, call->type, {call->type.id}});
-  if (item.ordinality != 0) query.columns.push_back({"ordinality", {TypeId::kBigint}, {TypeId::kBigint}});
-  const std::optional<std::string> series = item.ordinality == 0 ? write_integer_series(writer, *call) : std::nullopt;
+  for (const ExpressionPointer& column : columns) query.columns.push_back({"value", column->type, {column->type.id}});
+  const std::optional<std::string> series = source.ordinality_slot ? std::nullopt : write_integer_series(writer, *call);
   query.sql =
       series ? *series
              : fmt::format("SELECT fields.*{} FROM (SELECT {} AS fields)",
-                           item.ordinality == 0 ? " EXCLUDE (ordinality)" : "", writer.write_generated_rows(*call));
-  Relation relation = context_.make_relation(query);
-  get_or_throw(relation.apply_alias(item.alias, name));
-  relation.ranges[0].is_scalar = query.columns.size() == 1;
-  return relation;
+                           source.ordinality_slot ? "" : " EXCLUDE (ordinality)", writer.write_generated_rows(*call));
+  return context_.make_relation(query);
 }
 
 }  // namespace sidedb

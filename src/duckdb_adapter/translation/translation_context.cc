@@ -4,22 +4,17 @@
 #include <absl/strings/str_join.h>
 
 #include "duckdb_adapter/errors.h"
-#include "duckdb_adapter/functions/scan_functions.h"
 
 namespace sidedb {
 
-TranslationContext::TranslationContext(const QueryRequest& query_request, std::span<const TypeId> parameter_types,
-                                       std::span<const Value> values)
-    : request(query_request),
-      catalog(request.tables->get_catalog()),
-      parameter_values(values),
-      binding(catalog,
-              {.time_zone = request.text_options.time_zone,
-               .parameter_types = parameter_types,
-               .functions = &get_scan_functions(),
-               .search_path = &request.search_path},
-              plan),
-      writer(request) {}
+void TranslationContext::define_columns(const ExpressionList& bound_columns, const Relation& relation) {
+  for (size_t i = 0; i < bound_columns.size(); ++i)
+    columns_by_slot[bound_columns[i]->index] = relation.columns[i].expression;
+}
+
+void TranslationContext::define_projections(std::span<const Projection> projections) {
+  for (const auto& [expression, slot] : projections) projections_by_slot[slot] = expression;
+}
 
 ExpressionPointer TranslationContext::add_column(std::string_view name, SqlType type, VectorType vector_type,
                                                  std::vector<size_t> primary_key_slots) {
@@ -66,7 +61,7 @@ Subquery TranslationContext::project_targets(std::span<const Target> targets, st
     const ExpressionPointer& expression = target.expression;
     fragments.push_back(writer.write_expression(*expression));
     query.columns.push_back({target.name, expression->type, fragments.back().type,
-                             expression->type.id == TypeId::kUnknown ? expression : nullptr});
+                             expression->kind == ExpressionKind::kConstant && expression->constant.is_null()});
   }
   query.sql = fmt::format("SELECT {} FROM {}", targets.empty() ? "true" : join_fragments(fragments), input);
   return query;
@@ -106,21 +101,9 @@ bool TranslationContext::contains_aggregate(const Expression& expression) const 
   return contains_slot(expression, SlotKind::kAggregate) || contains_slot(expression, SlotKind::kGrouping);
 }
 
-void TranslationContext::check_no_window(const Expression& expression, std::string_view clause_name) const {
-  check_no_set_call(expression, clause_name);
-  if (!contains_slot(expression, SlotKind::kWindow)) return;
-  throw_error(make_error(ErrorCode::kWindowingError, "window functions are not allowed in {}", clause_name));
-}
-
 void check_no_set_call(const Expression& expression, std::string_view clause_name) {
   if (contains_set_call(expression))
     throw_unsupported_error(fmt::format("a set-returning function in {}", clause_name));
-}
-
-void TranslationContext::check_no_aggregate(const Expression& expression, std::string_view clause_name) const {
-  check_no_window(expression, clause_name);
-  if (!contains_aggregate(expression)) return;
-  throw_error(make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}", clause_name));
 }
 
 void TranslationContext::check_no_recursion(size_t earlier_count, std::string_view construct) const {
@@ -138,9 +121,8 @@ void TranslationContext::check_not_volatile(const ConstructCounts& earlier, std:
 }
 
 Fragment SlotBuilder::add_argument(ExpressionPointer argument) {
-  argument = get_or_throw(context_.binding.resolve_unknown_type(std::move(argument)));
-  arguments_.push_back(argument);
-  return {fmt::format("{{{}}}", arguments_.size() - 1), context_.writer.write_expression(*argument).type};
+  const Expression& added = *arguments_.emplace_back(std::move(argument));
+  return {fmt::format("{{{}}}", arguments_.size() - 1), context_.writer.write_expression(added).type};
 }
 
 ExpressionPointer SlotBuilder::add_slot(SlotDefinition definition, SqlType type) const {
@@ -148,10 +130,8 @@ ExpressionPointer SlotBuilder::add_slot(SlotDefinition definition, SqlType type)
   return make_slot_reference(type, context_.writer.add_slot(std::move(definition)));
 }
 
-std::string write_sort_direction(const PgQuery__SortBy& sort_by) {
-  get_or_throw(check_supported_fields(sort_by.base, {"node", "sortby_dir", "sortby_nulls"}));
-  const bool is_descending = sort_by.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
-  return fmt::format(" {} NULLS {}", is_descending ? "DESC" : "ASC", are_nulls_first(sort_by) ? "FIRST" : "LAST");
+std::string write_sort_direction(const SortKey& key) {
+  return fmt::format(" {} NULLS {}", key.is_descending ? "DESC" : "ASC", key.are_nulls_first ? "FIRST" : "LAST");
 }
 
 std::string write_binary_sort_key(std::span<const SortKeyText> keys) {

@@ -1,11 +1,12 @@
-// The state of one statement's translation, and the forms that queries take during it. Every column gets a slot and a
-// name that is unique in the statement, so DuckDB resolves no name of the client's.
+// The state of one statement's translation, and the forms that queries take during it. Every column gets a slot of the
+// writer and a name that is unique in the statement, so DuckDB resolves no name of the client's.
 #pragma once
 
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/translation/expression_writer.h"
 #include "duckdb_adapter/translation/row_order.h"
 #include "sql/binder/query_binder.h"
+#include "sql/planner/query_block.h"
 
 namespace sidedb {
 
@@ -13,7 +14,7 @@ struct OutputColumn {
   std::string name;
   SqlType type;
   VectorType vector_type;
-  ExpressionPointer untyped_value;  // the literal or parameter, if type is kUnknown
+  bool is_null = false;  // a NULL constant, which fits any vector type
 };
 
 struct Subquery {
@@ -27,7 +28,8 @@ struct Subquery {
 };
 
 // An item of a FROM clause, or several.
-struct Relation : RelationNames {
+struct Relation {
+  std::vector<Target> columns;  // of a single item
   std::string sql;
   // The part of sql with the items before a function, if WHERE can filter them first, and the end of their slots.
   std::string function_input_sql;
@@ -42,39 +44,23 @@ struct SortKeyText {
   std::string direction;  // from write_sort_direction()
 };
 
-struct CommonTable {
-  std::string name;
-  std::optional<Subquery> definition;  // its sql is the table's name in DuckDB; nullopt before it is translated
-  bool is_recursive_term_open = false;
-  bool is_materialized = false;  // whatever its reference_count
-  mutable size_t reference_count = 0;
-};
-
-// The names that are visible at one level of a query.
-struct QueryScope {
-  const QueryScope* parent = nullptr;
-  const Relation* input = nullptr;
-  std::vector<CommonTable> common_tables;
-  ParseNodeList windows;
-  size_t first_slot = 0;  // columns with earlier slots belong to outer queries
-  // The rows that aggregates see, and those that window functions see. Null where those are not allowed.
-  RowNumbering* aggregate_input = nullptr;
-  RowNumbering* window_input = nullptr;
-  bool* has_keyed_window = nullptr;  // set by a window with PARTITION BY or ORDER BY; null if window_input is
-};
-
 // The counts of the constructs that have been translated. The difference of two tells what a part of a query contains.
 struct ConstructCounts {
   size_t volatile_calls = 0;
   size_t partial_operations = 0;   // see is_partial_operation()
   size_t fallible_operations = 0;  // see is_fallible_operation()
   size_t correlated_queries = 0;   // subqueries and lateral items
+  size_t with_clauses = 0;
 };
 
 struct TranslationContext {
-  // request and values must outlive it.
-  TranslationContext(const QueryRequest& request, std::span<const TypeId> parameter_types,
-                     std::span<const Value> values);
+  // Both must outlive it. bind_context has bound the statement.
+  TranslationContext(const QueryRequest& query_request, BindContext& bind_context)
+      : request(query_request), binding(bind_context), writer(request) {}
+
+  // Makes the binder's slots in bound_columns stand for the first columns of relation.
+  void define_columns(const ExpressionList& bound_columns, const Relation& relation);
+  void define_projections(std::span<const Projection> projections);
 
   // A new column of a relation. Its name in DuckDB resembles name.
   ExpressionPointer add_column(std::string_view name, SqlType type, VectorType vector_type,
@@ -95,12 +81,8 @@ struct TranslationContext {
   bool has_reference(size_t first_reference, size_t begin_slot, size_t end_slot) const;
   bool contains_slot(const Expression& expression, SlotKind kind) const;
   bool contains_aggregate(const Expression& expression) const;
-  // Also refuses set-returning functions.
-  void check_no_window(const Expression& expression, std::string_view clause_name) const;
-  // Also refuses what check_no_window() does.
-  void check_no_aggregate(const Expression& expression, std::string_view clause_name) const;
 
-  // PostgreSQL forbids most references to a recursive query from construct. earlier_count is recursive_reference_count
+  // Refuses a reference to a recursive query from construct. earlier_count is recursive_reference_count
   // before construct was translated.
   void check_no_recursion(size_t earlier_count, std::string_view construct) const;
 
@@ -111,14 +93,20 @@ struct TranslationContext {
   void check_not_volatile(const ConstructCounts& earlier, std::string_view construct);
 
   const QueryRequest& request;
-  const Catalog& catalog;
-  std::span<const Value> parameter_values;  // empty while the statement is only being described
-  Plan plan;                                // holds the parameter types
-  BindContext binding;
+  BindContext& binding;
   ExpressionWriter writer;
-  ExpressionList referenced_columns;  // in the order in which names were resolved
-  const PgQuery__SelectStmt* outermost_select = nullptr;
-  const View* expanded_view = nullptr;  // the one whose definition is being translated
+
+  // The keys of these four are the binder's slots.
+  std::map<size_t, ExpressionPointer> columns_by_slot;
+  std::map<size_t, ExpressionPointer> projections_by_slot;  // bound expressions, which each use translates again
+  std::map<size_t, ExpressionPointer> call_results;         // of aggregates and window functions
+  SlotSet volatile_slots;                                   // the projections with volatile values that have been used
+  std::map<const SubqueryFunction*, ExpressionPointer> subquery_results;
+  // The sql of these is a table's name.
+  std::map<const WithQuery*, Subquery> with_queries;
+  std::map<const WorkingTable*, Subquery> working_tables;
+
+  ExpressionList referenced_columns;  // in the order of their translation
   size_t table_reference_count = 0;
   size_t union_count = 0;                // of set operations, and of references to common tables, which may contain one
   size_t recursive_reference_count = 0;  // to the recursive queries that are being translated
@@ -146,22 +134,18 @@ class SlotBuilder {
 // The FROM item of a query that has none.
 constexpr const char* kSingleRow = "(SELECT true)";
 
-// With keeps_unknown_types, untyped targets are left for the caller to coerce; otherwise they become text.
-Subquery translate_select(TranslationContext& context, const QueryScope* parent, const PgQuery__SelectStmt& select,
-                          bool keeps_unknown_types = false);
+Subquery translate_select(TranslationContext& context, const QueryBlock& query);
 // The same without the WITH clause.
-Subquery translate_query_block(TranslationContext& context, const QueryScope* parent, const PgQuery__SelectStmt& select,
-                               bool keeps_unknown_types);
-// A set operation or VALUES, without ORDER BY and LIMIT.
-Subquery translate_row_combination(TranslationContext& context, const QueryScope* parent,
-                                   const PgQuery__SelectStmt& select);
-Relation translate_from_clause(TranslationContext& context, const QueryScope* parent, ParseNodeList items);
+Subquery translate_query_block(TranslationContext& context, const QueryBlock& query);
+// Returns nullopt unless source is a set operation or VALUES.
+std::optional<Subquery> translate_row_combination(TranslationContext& context, const RowSource& source);
+Relation translate_from_clause(TranslationContext& context, const RowSource& source);
 
 void check_no_set_call(const Expression& expression, std::string_view clause_name);
 // The rows of query without duplicates.
 Subquery remove_duplicates(TranslationContext& context, const Subquery& query);
 // The direction and NULL order of a sort key.
-std::string write_sort_direction(const PgQuery__SortBy& sort_by);
+std::string write_sort_direction(const SortKey& key);
 // A BLOB that sorts as keys do.
 std::string write_binary_sort_key(std::span<const SortKeyText> keys);
 

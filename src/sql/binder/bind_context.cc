@@ -14,6 +14,9 @@ namespace {
 
 // The protocol counts parameters in 16 bits.
 constexpr int32_t kMaximumParameterCount = 65'535;
+constexpr size_t kMaximumPlannedRelationCount = 1000;
+// It only ends the expansion of views that double with each level.
+constexpr size_t kMaximumUnplannedRelationCount = 10'000;
 
 // True if every value of source is already a value of target.
 bool is_relabeling_cast(TypeId source, SqlType target) {
@@ -39,7 +42,11 @@ size_t BindContext::allocate_slots(size_t slot_count) {
 }
 
 QueryBindingState& BindContext::get_query_state() {
-  if (!query_state_) query_state_ = std::make_shared<QueryBindingState>(Planner(plan_, options_.newest_usable_index));
+  if (!query_state_) {
+    query_state_ = std::make_shared<QueryBindingState>(
+        Planner(plan_, options_.newest_usable_index),
+        options_.is_for_planner ? kMaximumPlannedRelationCount : kMaximumUnplannedRelationCount);
+  }
   return *query_state_;
 }
 
@@ -94,6 +101,8 @@ Result<ExpressionPointer> BindContext::bind_parameter(int32_t number) {
   if (index >= plan_.parameter_types.size()) plan_.parameter_types.resize(index + 1, TypeId::kUnknown);
   const TypeId type = plan_.parameter_types[index];
   if (!is_supported_type(type)) return make_unsupported_error(fmt::format("parameter type {}", format_type_name(type)));
+  if (index < options_.parameter_values.size())
+    return resolve_object_reference(make_constant({type}, options_.parameter_values[index]));
   return resolve_object_reference(
       make_expression({.kind = ExpressionKind::kParameter, .type = {type}, .index = index}));
 }

@@ -19,6 +19,10 @@ struct BindOptions {
   const SearchPath* search_path = &get_default_search_path();
   // For COPY. If set, INSERT ... VALUES runs once for each row of this node, which sets the parameters.
   std::function<PlanNodePointer()> make_insert_input;
+  // False if the bound query is for another executor: it then gets no semi joins, and the planner's limits do not
+  // apply.
+  bool is_for_planner = true;
+  std::span<const Value> parameter_values;  // if it is not empty, parameters are bound as these constants
 };
 
 struct QueryBindingState;

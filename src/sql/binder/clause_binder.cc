@@ -21,6 +21,7 @@ bool is_row_subquery_comparison(const PgQuery__AExpr& expression) {
 Result<ExpressionPointer> ClauseBinder::bind_node(const ParseNode& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) return resolve_column(context_, scope_, *node.column_ref);
   if (node.node_case == PG_QUERY__NODE__NODE_SUB_LINK) return bind_shared_subquery(node);
+  if (node.node_case == PG_QUERY__NODE__NODE_GROUPING_FUNC) return bind_grouping_function(*node.grouping_func);
   if (node.node_case == PG_QUERY__NODE__NODE_A_EXPR && is_row_subquery_comparison(*node.a_expr)) {
     return bind_subquery_comparison(*node.a_expr->lexpr, SIDEDB_NODE_LIST(*node.a_expr, name),
                                     *node.a_expr->rexpr->sub_link, SubqueryKind::kScalar);

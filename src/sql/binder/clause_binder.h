@@ -1,4 +1,4 @@
-// Binds the expressions of one clause of a query on the primary. It adds the columns of nested queries and
+// Binds the expressions of one clause of a query. It adds the columns of nested queries and
 // set-returning functions here, and subquery_binding.cc, aggregate_binding.cc and window_binding.cc add the rest.
 #pragma once
 
@@ -56,8 +56,9 @@ class ClauseBinder final : public ExpressionBinder {
                                                      const PgQuery__SubLink& link, SubqueryKind kind);
 
   Result<ExpressionPointer> bind_aggregate(const PgQuery__FuncCall& call, const Function& overload);
+  Result<ExpressionPointer> bind_grouping_function(const PgQuery__GroupingFunc& function);
   // Binds the arguments, FILTER and ORDER BY of call in this clause, and adds what computes them to projections.
-  Result<AggregateCall> bind_aggregate_inputs(const PgQuery__FuncCall& call, std::string_view name,
+  Result<AggregateCall> bind_aggregate_inputs(const PgQuery__FuncCall& call, const Function& overload,
                                               std::vector<Projection>& projections);
   Status bind_aggregate_order(const PgQuery__FuncCall& call, const ExpressionList& arguments, AggregateCall& aggregate,
                               std::vector<Projection>& projections);

@@ -125,6 +125,8 @@ Result<ExpressionPointer> ExpressionBinder::bind_node(const ParseNode& node) {
       return bind_greatest_or_least(*node.min_max_expr);
     case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
       return bind_value_function(*node.sqlvalue_function);
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return make_error(ErrorCode::kGroupingError, "grouping operations are not allowed in {}", scope_.clause_name);
     case PG_QUERY__NODE__NODE_SET_TO_DEFAULT:
       return Error{ErrorCode::kSyntaxError, "DEFAULT is not allowed in this context"};
     default:

@@ -26,6 +26,8 @@ class ExpressionBinder {
   Result<std::vector<TableReference*>> resolve_qualifier(const PgQuery__ColumnRef& column) const;
   Result<ExpressionPointer> make_resolved_call(std::string_view name, ExpressionList arguments,
                                                CallSyntax syntax = CallSyntax::kOperator);
+  // Chooses the overload and coerces arguments to its parameter types.
+  Result<const Function*> resolve_call(std::string_view name, ExpressionList& arguments, CallSyntax syntax);
 
  protected:
   // The binders of queries override it for columns, subqueries, aggregates and window functions.
@@ -38,8 +40,6 @@ class ExpressionBinder {
   // An ordering of several columns is CASE WHEN left[0] = right[0] THEN (the rest) ELSE left[0] symbol right[0] END.
   Result<ExpressionPointer> compare_rows(std::string_view symbol, const ExpressionList& left,
                                          const ExpressionList& right);
-  // Chooses the overload and coerces arguments to its parameter types.
-  Result<const Function*> resolve_call(std::string_view name, ExpressionList& arguments, CallSyntax syntax);
 
  private:
   Result<ExpressionPointer> bind_column_reference(const PgQuery__ColumnRef& column);

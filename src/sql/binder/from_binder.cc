@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/clause_binder.h"
+#include "sql/binder/deferred_columns.h"
 #include "sql/binder/select_binder.h"
 #include "sql/functions/function_records.h"
 #include "sql/parser/column_name.h"
@@ -11,8 +12,9 @@
 namespace sidedb {
 namespace {
 
-Result<RowSourcePointer> make_join_source(JoinSource join) {
-  if (join.left->relation_count + join.right->relation_count > kMaximumJoinedRelations) {
+Result<RowSourcePointer> make_join_source(const BindContext& context, JoinSource join) {
+  if (context.get_options().is_for_planner &&
+      join.left->relation_count + join.right->relation_count > kMaximumJoinedRelations) {
     return make_error(ErrorCode::kStatementTooComplex, "a FROM clause can join at most {} relations",
                       kMaximumJoinedRelations);
   }
@@ -24,11 +26,13 @@ class FromBinder {
  public:
   FromBinder(BindContext& context, const NameScope& scope) : context_(context), scope_(scope) {}
 
-  Result<FromItem> bind_item(const ParseNode& node, const RelationNames& preceding_names) {
-    if (node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) return bind_join(*node.join_expr, preceding_names);
+  Result<FromItem> bind_item(const ParseNode& node, const RelationNames& preceding_names, Nullability nullability) {
+    if (node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR)
+      return bind_join(*node.join_expr, preceding_names, nullability);
     SIDEDB_TRY(context_.get_query_state().count_relation());
     SIDEDB_ASSIGN(FromItem item, bind_single_item(node, {.parent = &scope_, .names = &preceding_names}));
     item.names.ranges[0].source = item.source.get();
+    defer_partial_columns(context_, item, nullability);
     return item;
   }
 
@@ -46,12 +50,18 @@ class FromBinder {
     return item;
   }
 
-  Result<FromItem> bind_join(const PgQuery__JoinExpr& join, const RelationNames& preceding_names) {
-    SIDEDB_ASSIGN(FromItem left, bind_item(*join.larg, preceding_names));
+  Result<FromItem> bind_join(const PgQuery__JoinExpr& join, const RelationNames& preceding_names,
+                             Nullability nullability) {
+    const bool is_full = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL;
+    const bool is_left = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_LEFT;
+    const bool is_right = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
+    SIDEDB_ASSIGN(FromItem left,
+                  bind_item(*join.larg, preceding_names, is_full || is_right ? Nullability::kNullable : nullability));
     RelationNames lateral_names = preceding_names;
     std::ranges::copy(left.names.columns, std::back_inserter(lateral_names.columns));
     std::ranges::copy(left.names.ranges, std::back_inserter(lateral_names.ranges));
-    SIDEDB_ASSIGN(FromItem right, bind_item(*join.rarg, lateral_names));
+    SIDEDB_ASSIGN(FromItem right,
+                  bind_item(*join.rarg, lateral_names, is_full || is_left ? Nullability::kNullable : nullability));
     SIDEDB_ASSIGN(JoinNames merged, merge_join_names(context_, join, std::move(left.names), std::move(right.names)));
     if (join.quals != nullptr) {
       const NameScope scope{.parent = &scope_, .names = &merged.names};
@@ -61,8 +71,6 @@ class FromBinder {
     if (join.alias != nullptr) SIDEDB_TRY(merged.names.apply_alias(join.alias, ""));
 
     JoinSource source{JoinKind::kInner, left.source, right.source, make_conjunction(std::move(merged.conditions))};
-    const bool is_full = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL;
-    const bool is_right = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
     if (join.jointype != PG_QUERY__JOIN_TYPE__JOIN_INNER) source.kind = is_full ? JoinKind::kFull : JoinKind::kLeft;
     if (is_right) std::swap(source.left, source.right);
     const auto is_read_by_right = [&](size_t slot) { return right.source->outer_slots.contains(slot); };
@@ -72,7 +80,7 @@ class FromBinder {
     if (is_full) SIDEDB_TRY(check_no_recursion(scope_, source.left->outer_slots, "an outer join"));
     if (source.kind != JoinKind::kInner)
       SIDEDB_TRY(check_no_recursion(scope_, source.right->outer_slots, "an outer join"));
-    SIDEDB_ASSIGN(RowSourcePointer result, make_join_source(std::move(source)));
+    SIDEDB_ASSIGN(RowSourcePointer result, make_join_source(context_, std::move(source)));
     return FromItem{std::move(result), std::move(merged.names)};
   }
 
@@ -132,17 +140,18 @@ class FromBinder {
 Result<FromItem> bind_from_clause(BindContext& context, const NameScope& scope, ParseNodeList nodes) {
   FromItem result;
   for (const ParseNode* node : nodes) {
-    SIDEDB_ASSIGN(const FromItem item, FromBinder(context, scope).bind_item(*node, result.names));
-    SIDEDB_ASSIGN(result, make_cross_join(std::move(result), item));
+    SIDEDB_ASSIGN(const FromItem item,
+                  FromBinder(context, scope).bind_item(*node, result.names, Nullability::kNotNullable));
+    SIDEDB_ASSIGN(result, make_cross_join(context, std::move(result), item));
   }
   return result;
 }
 
-Result<FromItem> make_cross_join(FromItem left, const FromItem& right) {
+Result<FromItem> make_cross_join(const BindContext& context, FromItem left, const FromItem& right) {
   if (!right.source) return left;
   if (!left.source) return right;
   SIDEDB_TRY(left.names.append_names(right.names));
-  SIDEDB_ASSIGN(left.source, make_join_source({JoinKind::kInner, left.source, right.source}));
+  SIDEDB_ASSIGN(left.source, make_join_source(context, {JoinKind::kInner, left.source, right.source}));
   return left;
 }
 

@@ -18,7 +18,7 @@ Result<FromItem> bind_view_query(BindContext& context, std::string_view text, co
 Result<FromItem> bind_relation(BindContext& context, const NameScope& scope, const PgQuery__RangeVar& relation);
 
 // Either side may be empty.
-Result<FromItem> make_cross_join(FromItem left, const FromItem& right);
+Result<FromItem> make_cross_join(const BindContext& context, FromItem left, const FromItem& right);
 // Gives each of columns a new slot. The item has no range variable yet.
 FromItem make_from_item(BindContext& context, RowSource::Definition definition, std::span<const ResultColumn> columns);
 std::vector<ResultColumn> list_result_columns(const QueryBlock& query);

@@ -45,6 +45,7 @@ SlotSet substitute_keys(QueryBlock& query, const SlotSet& key_slots) {
   };
   std::ranges::for_each(query.targets, substitute);
   substitute(query.having_predicate);
+  for (GroupingCall& call : query.grouping_calls) std::ranges::for_each(call.arguments, substitute);
   std::ranges::for_each(query.window_projections, substitute, &Projection::expression);
   std::ranges::for_each(query.key_projections, substitute, &Projection::expression);
   for (std::vector<SetCall>& level : query.set_calls) std::ranges::for_each(level, substitute, &SetCall::expression);
@@ -86,8 +87,8 @@ std::string find_column_name(const RelationNames& names, size_t slot) {
 
 Status check_group_key(const QueryBlock& query, const ExpressionPointer& key) {
   const SlotSet slots = list_slots({&key, 1});
-  const auto is_read = [&](const AggregateCall& call) { return slots.contains(call.slot); };
-  if (std::ranges::any_of(query.aggregate_calls, is_read)) {
+  const auto is_read = [&](const auto& call) { return slots.contains(call.slot); };
+  if (std::ranges::any_of(query.aggregate_calls, is_read) || std::ranges::any_of(query.grouping_calls, is_read)) {
     return Error{ErrorCode::kGroupingError, "aggregate functions are not allowed in GROUP BY"};
   }
   for (const Window& window : query.windows) {
@@ -98,12 +99,34 @@ Status check_group_key(const QueryBlock& query, const ExpressionPointer& key) {
   return Ok{};
 }
 
+Status check_grouping_set_keys(const QueryBlock& query) {
+  for (const SortKey& key : query.group_keys) {
+    const ExpressionPointer value =
+        inline_projections(make_slot_reference({key.type}, key.slot), query.group_projections);
+    const bool is_unrecognizable =
+        reads_only_slots(value, query.outer_slots) || value->volatility == Volatility::kVolatile;
+    const bool shares_slot = std::ranges::count(query.group_keys, key.slot, &SortKey::slot) > 1;
+    if (shares_slot || (is_unrecognizable && !query.is_in_every_grouping_set(key.slot))) {
+      return make_unsupported_error("a constant, a volatile key, or a key and a cast of it, in grouping sets");
+    }
+  }
+  return Ok{};
+}
+
 Status apply_grouping(QueryBlock& query, const RelationNames& names) {
   SlotSet key_slots;
   collect_key_slots(query.group_keys, key_slots);
   move_grouped_set_calls(query, key_slots);
   SlotSet slots = substitute_keys(query, key_slots);
+  for (const GroupingCall& call : query.grouping_calls) {
+    const auto is_key = [&](const ExpressionPointer& argument) {
+      return argument->kind == ExpressionKind::kSlot && key_slots.contains(argument->index);
+    };
+    if (!std::ranges::all_of(call.arguments, is_key))
+      return Error{ErrorCode::kGroupingError, "arguments to GROUPING must be grouping expressions"};
+  }
   if (!query.source) return Ok{};
+  std::erase_if(key_slots, [&](size_t slot) { return !query.is_in_every_grouping_set(slot); });
   remove_determined_slots(*query.source, key_slots, slots);
   for (const size_t slot : list_output_slots(*query.source)) {
     if (!slots.contains(slot)) continue;

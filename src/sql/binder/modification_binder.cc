@@ -95,7 +95,7 @@ class ModificationBinder {
 
   Status bind_input(ParseNodeList from_items, const ParseNode* where_clause) {
     SIDEDB_ASSIGN(const FromItem joined_items, bind_from_clause(context_, with_scope_, from_items));
-    SIDEDB_ASSIGN(input_, make_cross_join(std::move(input_), joined_items));
+    SIDEDB_ASSIGN(input_, make_cross_join(context_, std::move(input_), joined_items));
     SIDEDB_ASSIGN(predicate_, ClauseBinder(context_, scope_, {"WHERE"}).bind_predicate(where_clause));
     return Ok{};
   }

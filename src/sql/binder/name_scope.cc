@@ -6,8 +6,6 @@
 namespace sidedb {
 namespace {
 
-constexpr size_t kMaximumRelationCount = 1000;
-
 // The value that expression has in owner, as an expression of its descendant scope.
 ExpressionPointer import_value(BindContext& context, const NameScope& scope, const NameScope& owner,
                                ExpressionPointer expression) {
@@ -49,9 +47,9 @@ Result<ScopedColumns> resolve_qualifier(const NameScope& scope, const PgQuery__C
 }  // namespace
 
 Status QueryBindingState::count_relation() {
-  if (++relation_count <= kMaximumRelationCount) return Ok{};
+  if (++relation_count <= maximum_relation_count) return Ok{};
   return make_error(ErrorCode::kStatementTooComplex,
-                    "statement exceeds the limit of {} subqueries, FROM items and windows", kMaximumRelationCount);
+                    "statement exceeds the limit of {} subqueries, FROM items and windows", maximum_relation_count);
 }
 
 Result<ExpressionPointer> resolve_column(BindContext& context, const NameScope& scope,

@@ -10,11 +10,12 @@ namespace sidedb {
 // What the binders of one statement's queries share.
 struct QueryBindingState {
   Planner planner;
+  size_t maximum_relation_count = 0;
   const PgQuery__WithClause* top_level_with_clause = nullptr;
   std::vector<std::shared_ptr<WithQuery>> modifying_queries;  // its INSERT, UPDATE and DELETE items
   size_t relation_count = 0;
 
-  // Counts a query block, FROM item or window against a limit, which bounds the depth of the plan.
+  // Counts a query block, FROM item or window against maximum_relation_count, which bounds the depth of the plan.
   Status count_relation();
 };
 

@@ -1,4 +1,4 @@
-// Plans a SELECT for a statement that consumes its rows, and the parts of its binding that both endpoints share.
+// Plans a SELECT for a statement that consumes its rows, and helps to bind its targets and keys.
 #pragma once
 
 #include <set>

@@ -1,4 +1,4 @@
-// The names that the items of a FROM clause define, for the binders of both endpoints.
+// The names that the items of a FROM clause define.
 #pragma once
 
 #include "catalog/name_resolution.h"
@@ -12,7 +12,7 @@ struct RowSource;
 struct Target {
   std::string name;
   ExpressionPointer expression;
-  // In place of expression, for a table's column on the primary.
+  // In place of expression, for a table's column.
   TableReference* table = nullptr;
   size_t column_index = 0;
 };

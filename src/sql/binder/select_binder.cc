@@ -7,6 +7,7 @@
 #include "pgwire/result_limits.h"
 #include "sql/binder/clause_binder.h"
 #include "sql/binder/grouping_check.h"
+#include "sql/binder/grouping_sets.h"
 #include "sql/binder/query_binder.h"
 #include "sql/stack_limit.h"
 
@@ -32,7 +33,7 @@ class SelectBinder {
     SIDEDB_ASSIGN(query_.predicate, make_binder({"WHERE"}).bind_predicate(statement_.where_clause));
     SIDEDB_ASSIGN(query_.having_predicate,
                   make_binder({"HAVING", &state_, true}).bind_predicate(statement_.having_clause));
-    for (const ParseNode* node : SIDEDB_NODE_LIST(statement_, group_clause)) SIDEDB_TRY(bind_group_key(*node));
+    if (statement_.n_group_clause != 0) SIDEDB_TRY(bind_group_clause());
     for (const ParseNode* node : SIDEDB_NODE_LIST(statement_, sort_clause)) {
       SIDEDB_ASSIGN(query_.sort_keys.emplace_back(), bind_result_key(*node->sort_by->node, "ORDER BY", node->sort_by));
     }
@@ -60,16 +61,18 @@ class SelectBinder {
     return Ok{};
   }
 
-  Status bind_group_key(const ParseNode& node) {
-    if (node.node_case == PG_QUERY__NODE__NODE_GROUPING_SET &&
-        node.grouping_set->kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_EMPTY) {
-      return Ok{};
-    }
-    if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR &&
-        node.row_expr->row_format == PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST) {
-      for (const ParseNode* column : SIDEDB_NODE_LIST(*node.row_expr, args)) SIDEDB_TRY(bind_group_key(*column));
-      return Ok{};
-    }
+  Status bind_group_clause() {
+    SIDEDB_ASSIGN(std::vector<SlotSet> sets,
+                  expand_group_clause(statement_, [&](const ParseNode& node) { return bind_group_key(node); }));
+    if (sets.size() == 1) return Ok{};
+    // PostgreSQL keeps such keys apart, so one can be NULL while the other is not.
+    if (has_duplicate_key_targets_) return make_unsupported_error("two equal output columns as keys of grouping sets");
+    query_.grouping_sets = std::move(sets);
+    return check_grouping_set_keys(query_);
+  }
+
+  // Returns the key's slot.
+  Result<size_t> bind_group_key(const ParseNode& node) {
     const auto is_input_column = [&](std::string_view name) {
       return std::ranges::count(input_.names.columns, name, &Target::name) > 0;
     };
@@ -79,10 +82,14 @@ class SelectBinder {
                                     : make_binder({"GROUP BY", &state_, false, false, true}).bind_expression(node));
     SIDEDB_ASSIGN(key, context_.resolve_unknown_type(key));
     SIDEDB_TRY(check_group_key(query_, key));
-    if (target != nullptr) target->expression = key;
-    SIDEDB_ASSIGN(query_.group_keys.emplace_back(),
-                  make_sort_key(*add_projection(context_, query_.group_projections, key)));
-    return Ok{};
+    if (target != nullptr) {
+      target->expression = key;
+      has_duplicate_key_targets_ |= std::any_of(
+          targets_.data(), target, [&](const Target& other) { return are_expressions_equal(*other.expression, *key); });
+    }
+    SIDEDB_ASSIGN(const SortKey group_key, make_sort_key(*add_projection(context_, query_.group_projections, key)));
+    if (std::ranges::count(query_.group_keys, group_key) == 0) query_.group_keys.push_back(group_key);
+    return group_key.slot;
   }
 
   // Replaces expression by its key's slot, so that the result shows the value that was sorted or compared.
@@ -157,12 +164,14 @@ class SelectBinder {
   }
 
   Status complete_query() {
+    query_.with_queries = with_scope_.with_queries;
     query_.source = input_.source;
     for (Target& target : targets_) {
       query_.target_names.push_back(std::move(target.name));
       query_.targets.push_back(std::move(target.expression));
     }
-    query_.is_aggregated = !query_.aggregate_calls.empty() || statement_.n_group_clause != 0 || query_.having_predicate;
+    query_.is_aggregated = !query_.aggregate_calls.empty() || !query_.grouping_calls.empty() ||
+                           statement_.n_group_clause != 0 || query_.having_predicate;
     if (query_.is_aggregated) SIDEDB_TRY(apply_grouping(query_, input_.names));
     if (!query_.aggregate_calls.empty() && query_.source && reads_working_table(*query_.source)) {
       return Error{ErrorCode::kInvalidRecursion, "aggregate functions are not allowed in a recursive term"};
@@ -170,7 +179,7 @@ class SelectBinder {
     query_.is_volatile =
         (query_.source && query_.source->is_volatile) ||
         std::ranges::count(query_.list_expressions(), Volatility::kVolatile, &Expression::volatility) > 0;
-    context_.get_query_state().planner.convert_to_semi_joins(query_);
+    if (context_.get_options().is_for_planner) context_.get_query_state().planner.convert_to_semi_joins(query_);
     for (const ParseNode* node : SIDEDB_NODE_LIST(statement_, locking_clause)) {
       SIDEDB_TRY(bind_locking_clause(context_, query_, input_.names, *node->locking_clause));
     }
@@ -192,6 +201,7 @@ class SelectBinder {
   NameScope with_scope_{.parent = &query_scope_};
   const NameScope scope_{.parent = &with_scope_, .names = &input_.names};
   std::vector<Target> targets_;
+  bool has_duplicate_key_targets_ = false;
 };
 
 }  // namespace

@@ -1,5 +1,5 @@
-// Binds queries on the primary. select_binder.cc binds the clauses of a SELECT, set_operation_binder.cc its VALUES or
-// set operation, with_binder.cc its WITH clause, and locking_binder.cc its FOR UPDATE.
+// Binds queries for both endpoints. select_binder.cc binds the clauses of a SELECT, set_operation_binder.cc its VALUES
+// or set operation, with_binder.cc its WITH clause, and locking_binder.cc its FOR UPDATE.
 #pragma once
 
 #include "sql/binder/from_binder.h"

@@ -1,4 +1,4 @@
-// Resolves the relation names of a query, for the binders of both endpoints. Inside a view, a name keeps the relation
+// Resolves the relation names of a query. Inside a view, a name keeps the relation
 // and the columns that it had when the view was created, whatever has been renamed or added since.
 #pragma once
 

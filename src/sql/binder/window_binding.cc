@@ -97,7 +97,7 @@ Result<ExpressionPointer> ClauseBinder::bind_window_call(const PgQuery__FuncCall
                 resolve_window(*call.over, SIDEDB_NODE_LIST(clause_.select->statement, window_clause)));
   ClauseBinder input_binder(context_, scope_, {"window functions", clause_.select, true});
   WindowCall result = make_frame(definition.frame_options);
-  SIDEDB_ASSIGN(result.call, input_binder.bind_aggregate_inputs(call, overload.name, query.window_projections));
+  SIDEDB_ASSIGN(result.call, input_binder.bind_aggregate_inputs(call, overload, query.window_projections));
   SIDEDB_ASSIGN(Window keys, input_binder.bind_window_keys(definition));
   for (const auto& [node, bound] :
        {std::pair(definition.start_offset, &result.start), {definition.end_offset, &result.end}}) {

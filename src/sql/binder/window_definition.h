@@ -1,4 +1,4 @@
-// The parts of an OVER clause, for the binders of both endpoints.
+// The parts of an OVER clause.
 #pragma once
 
 #include "sql/parser/parse_nodes.h"

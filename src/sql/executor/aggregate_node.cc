@@ -1,42 +1,51 @@
 #include "sql/executor/aggregate_node.h"
 
+#include <absl/container/fixed_array.h>
+
 namespace sidedb {
 namespace {
 
 class AggregateNode : public PlanNode {
  public:
-  AggregateNode(PlanNodePointer input, std::vector<SortKey> group_keys, std::vector<AggregateCall> calls,
+  AggregateNode(PlanNodePointer input, std::vector<GroupingSet> sets, std::vector<AggregateCall> calls,
                 FrameLayout layout)
-      : input_(std::move(input)),
-        group_keys_(std::move(group_keys)),
-        calls_(std::move(calls)),
-        layout_(std::move(layout)) {}
+      : input_(std::move(input)), sets_(std::move(sets)), calls_(std::move(calls)), layout_(std::move(layout)) {}
 
   Task<Status> produce_rows(ExecutionContext& context, uint64_t /*expected_row_count*/,
                             RowConsumer consume_row) const override {
-    Groups groups{{group_keys_, context}, {layout_, context}, BufferedByteCount(context)};
-    if (group_keys_.empty()) SIDEDB_CO_TRY(add_group(groups));
+    absl::FixedArray<std::optional<Groups>, 1> groups_by_set(sets_.size());
+    for (size_t i = 0; i < sets_.size(); ++i) {
+      Groups& groups = groups_by_set[i].emplace(sets_[i], layout_, context);
+      if (groups.set.keys.empty()) SIDEDB_CO_TRY(add_group(groups));
+    }
     const auto accumulate_row = [&]() -> Task<Result<Flow>> {
-      SIDEDB_CO_TRY(add_current_row(groups, context));
+      for (std::optional<Groups>& groups : groups_by_set) SIDEDB_CO_TRY(add_current_row(*groups, context));
       co_return Flow::kContinue;
     };
     SIDEDB_CO_TRY(co_await input_->produce_rows(context, kAllRows, accumulate_row));
-    const Accumulator* accumulator = groups.accumulators.data();
-    for (size_t i = 0; i < groups.first_rows.get_row_count(); ++i) {
-      if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
-      groups.first_rows.move_row_to_frame(i);
-      for (const AggregateCall& call : calls_) {
-        SIDEDB_CO_ASSIGN(context.frame.slots[call.slot], co_await accumulator->compute_result(context));
-        ++accumulator;
+    for (std::optional<Groups>& groups : groups_by_set) {
+      const Accumulator* accumulator = groups->accumulators.data();
+      for (size_t i = 0; i < groups->first_rows.get_row_count(); ++i) {
+        if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
+        groups->first_rows.move_row_to_frame(i);
+        for (const auto& [slot, value] : groups->set.constants) context.frame.slots[slot] = value;
+        for (const AggregateCall& call : calls_) {
+          SIDEDB_CO_ASSIGN(context.frame.slots[call.slot], co_await accumulator->compute_result(context));
+          ++accumulator;
+        }
+        SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
+        if (flow == Flow::kStop) co_return Ok{};
       }
-      SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
-      if (flow == Flow::kStop) break;
     }
     co_return Ok{};
   }
 
  private:
   struct Groups {
+    Groups(const GroupingSet& grouping_set, const FrameLayout& layout, ExecutionContext& context)
+        : set(grouping_set), keys(set.keys, context), first_rows(layout, context), accumulator_bytes(context) {}
+
+    const GroupingSet& set;
     KeyTable keys;
     RowBuffer first_rows;
     BufferedByteCount accumulator_bytes;
@@ -57,7 +66,7 @@ class AggregateNode : public PlanNode {
   Status add_current_row(Groups& groups, ExecutionContext& context) const {
     const DetachableSection section;
     size_t group_index = 0;
-    if (!group_keys_.empty()) {
+    if (!groups.set.keys.empty()) {
       SIDEDB_ASSIGN(const auto insertion, groups.keys.insert_current_key());
       if (insertion.second) SIDEDB_TRY(add_group(groups));
       group_index = insertion.first;
@@ -76,7 +85,7 @@ class AggregateNode : public PlanNode {
   }
 
   PlanNodePointer input_;
-  std::vector<SortKey> group_keys_;
+  std::vector<GroupingSet> sets_;
   std::vector<AggregateCall> calls_;
   FrameLayout layout_;
 };
@@ -87,7 +96,9 @@ Status Accumulator::add_current_row(ExecutionContext& context) {
   const auto& slots = context.frame.slots;
   if (call_.filter_slot && slots[*call_.filter_slot] != Value::make_boolean(true)) return Ok{};
   if (call_.order.empty() && call_.call->function->aggregate->collect == nullptr) {
-    return advance_state(state_, call_.inputs.slots.empty() ? nullptr : &slots[call_.inputs.slots[0]]);
+    const std::vector<size_t>& input_slots = call_.inputs.slots;
+    if (input_slots.size() == 2) return advance_state(state_, std::array{slots[input_slots[0]], slots[input_slots[1]]});
+    return advance_state(state_, {input_slots.empty() ? nullptr : &slots[input_slots[0]], input_slots.size()});
   }
   if (!inputs_) inputs_ = std::make_unique<RowBuffer>(call_.inputs, context);
   return inputs_->append_current_row();
@@ -95,25 +106,27 @@ Status Accumulator::add_current_row(ExecutionContext& context) {
 
 bool Accumulator::is_mergeable() const {
   const Aggregate& aggregate = *call_.call->function->aggregate;
-  return call_.order.empty() && aggregate.collect == nullptr &&
+  return call_.order.empty() && aggregate.collect == nullptr && aggregate.advance == nullptr &&
          (aggregate.combine != add_values || !is_float_type(call_.call->type.id));
 }
 
 Status Accumulator::merge_with(const Accumulator& other) {
   if (other.state_.input_count == 0) return Ok{};
   const int64_t input_count = state_.input_count + other.state_.input_count;
-  SIDEDB_TRY(advance_state(state_, &other.state_.value));
+  SIDEDB_TRY(advance_state(state_, {&other.state_.value, 1}));
   state_.input_count = input_count;
   return Ok{};
 }
 
-Status Accumulator::advance_state(AggregateState& state, const Value* input) const {
-  if (input != nullptr && input->is_null()) return Ok{};
-  const auto combine = call_.call->function->aggregate->combine;
+Status Accumulator::advance_state(AggregateState& state, std::span<const Value> arguments) const {
+  if (std::ranges::any_of(arguments, &Value::is_null)) return Ok{};
+  const Aggregate& aggregate = *call_.call->function->aggregate;
   ++state.input_count;
-  if (combine == nullptr) return Ok{};
-  SIDEDB_ASSIGN(state.value, state.input_count == 1 ? Result<Value>(*input)
-                                                    : combine(call_.call->arguments[0]->type.id, state.value, *input));
+  if (aggregate.advance != nullptr) return aggregate.advance(state, arguments);
+  if (aggregate.combine == nullptr) return Ok{};
+  SIDEDB_ASSIGN(state.value, state.input_count == 1
+                                 ? Result<Value>(arguments[0])
+                                 : aggregate.combine(call_.call->arguments[0]->type.id, state.value, arguments[0]));
   return Ok{};
 }
 
@@ -140,7 +153,7 @@ Task<Result<Value>> Accumulator::compute_result(ExecutionContext& context) const
     if (collect != nullptr) {
       arguments.insert(arguments.end(), row.begin(), row.end());
     } else {
-      SIDEDB_CO_TRY(advance_state(state, row.data()));
+      SIDEDB_CO_TRY(advance_state(state, row));
     }
   }
   const Computation computation(context.session->control);
@@ -149,10 +162,10 @@ Task<Result<Value>> Accumulator::compute_result(ExecutionContext& context) const
   co_return collect({collected, *call_.call, context});
 }
 
-PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<SortKey> group_keys,
+PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<GroupingSet> sets,
                                     std::vector<AggregateCall> calls, FrameLayout layout) {
-  if (group_keys.empty()) layout = {};
-  return std::make_unique<AggregateNode>(std::move(input), std::move(group_keys), std::move(calls), std::move(layout));
+  if (std::ranges::all_of(sets, [](const GroupingSet& set) { return set.keys.empty(); })) layout = {};
+  return std::make_unique<AggregateNode>(std::move(input), std::move(sets), std::move(calls), std::move(layout));
 }
 
 }  // namespace sidedb

@@ -6,6 +6,13 @@
 
 namespace sidedb {
 
+// The expressions of an AggregateCall before they were projected. The arguments have the function's parameter types.
+struct AggregateOperands {
+  ExpressionList arguments;
+  ExpressionPointer filter;  // may be null
+  ExpressionList sort_keys;  // of its ORDER BY, whose directions are the first ones of AggregateCall::order
+};
+
 // A call of an aggregate or window function. A projection has computed its inputs.
 struct AggregateCall {
   ExpressionPointer call;  // its arguments are slots, of the aggregate's state type
@@ -14,6 +21,7 @@ struct AggregateCall {
   bool is_distinct = false;
   FrameLayout inputs;  // the slots of the arguments, then those of order
   size_t slot = 0;     // receives the result
+  AggregateOperands operands;
 
   bool has_same_result(const AggregateCall& other) const {
     return are_expressions_equal(*call, *other.call) && filter_slot == other.filter_slot && order == other.order &&
@@ -37,8 +45,7 @@ class Accumulator {
   Status merge_with(const Accumulator& other);
 
  private:
-  // input is null for count(*).
-  Status advance_state(AggregateState& state, const Value* input) const;
+  Status advance_state(AggregateState& state, std::span<const Value> arguments) const;
   Result<Value> finalize_state(const AggregateState& state) const;
 
   const AggregateCall& call_;
@@ -46,9 +53,14 @@ class Accumulator {
   std::unique_ptr<RowBuffer> inputs_;  // in place of state_, if the inputs are sorted or are all needed at once
 };
 
-// Produces the slots of layout from the first row of each group, with the aggregates' slots set. Without keys there is
-// exactly one group.
-PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<SortKey> group_keys,
+struct GroupingSet {
+  std::vector<SortKey> keys;  // without any, the set has exactly one group
+  // The values of these slots in the rows of this set: NULL for the keys of other sets, and the results of GROUPING().
+  std::vector<std::pair<size_t, Value>> constants;
+};
+
+// Produces the slots of layout from the first row of each group of each set, with the aggregates' slots set.
+PlanNodePointer make_aggregate_node(PlanNodePointer input, std::vector<GroupingSet> sets,
                                     std::vector<AggregateCall> calls, FrameLayout layout);
 
 }  // namespace sidedb

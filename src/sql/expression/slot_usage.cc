@@ -40,6 +40,15 @@ bool reads_only_slots(const ExpressionPointer& expression, const SlotSet& slots)
   return !has_matching_slot(expression, [&](size_t slot) { return !slots.contains(slot); });
 }
 
+ExpressionPointer replace_arguments(const ExpressionPointer& expression, ExpressionList arguments) {
+  if (arguments == expression->arguments) return expression;
+  Expression copy = *expression;
+  copy.arguments = std::move(arguments);
+  copy.has_constant_operation = false;
+  copy.node_count = 1;
+  return make_expression(std::move(copy));
+}
+
 ExpressionPointer replace_subexpressions(const ExpressionPointer& expression,
                                          absl::FunctionRef<ExpressionPointer(const Expression&)> find_replacement) {
   if (!expression) return nullptr;
@@ -48,12 +57,7 @@ ExpressionPointer replace_subexpressions(const ExpressionPointer& expression,
   for (const ExpressionPointer& argument : expression->arguments) {
     arguments.push_back(replace_subexpressions(argument, find_replacement));
   }
-  if (arguments == expression->arguments) return expression;
-  Expression copy = *expression;
-  copy.arguments = std::move(arguments);
-  copy.has_constant_operation = false;
-  copy.node_count = 1;
-  return make_expression(std::move(copy));
+  return replace_arguments(expression, std::move(arguments));
 }
 
 ExpressionPointer inline_projections(const ExpressionPointer& expression, std::span<const Projection> projections) {

@@ -29,6 +29,8 @@ SlotSet list_slots(std::span<const ExpressionPointer> expressions);
 bool reads_any_slot(const ExpressionPointer& expression, const SlotSet& slots);
 bool reads_only_slots(const ExpressionPointer& expression, const SlotSet& slots);
 
+// The node of expression with other arguments.
+ExpressionPointer replace_arguments(const ExpressionPointer& expression, ExpressionList arguments);
 // Replaces each outermost subexpression for which find_replacement does not return null.
 ExpressionPointer replace_subexpressions(const ExpressionPointer& expression,
                                          absl::FunctionRef<ExpressionPointer(const Expression&)> find_replacement);

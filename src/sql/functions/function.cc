@@ -38,6 +38,7 @@ const FunctionRegistry& FunctionRegistry::get_instance() {
     register_sequence_functions(registry);
     register_session_functions(registry);
     register_set_returning_functions(registry);
+    register_statistical_aggregates(registry);
     register_window_functions(registry);
     return registry;
   }();

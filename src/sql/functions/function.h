@@ -1,6 +1,7 @@
 // The registry of built-in functions, operators and aggregates. It is immutable once built, and shared by all threads.
 #pragma once
 
+#include <any>
 #include <deque>
 
 #include "catalog/name_resolution.h"
@@ -41,6 +42,7 @@ struct FunctionCall {
 struct AggregateState {
   int64_t input_count = 0;
   Value value;
+  std::any moments;  // in place of value, with Aggregate::advance
 };
 
 struct SetReturningFunction;
@@ -56,6 +58,9 @@ struct Aggregate {
   Result<Value> (*collect)(const FunctionCall& call) = nullptr;
   // In place of the above, for a function that needs an OVER clause.
   Result<Value> (*compute_in_window)(const WindowRow& row) = nullptr;
+  // In place of combine, for a state of several numbers. Called for every row that has no NULL argument.
+  Status (*advance)(AggregateState& state, std::span<const Value> arguments) = nullptr;
+  bool is_ordered_set = false;  // its first parameter is the key of WITHIN GROUP, in whose order collect gets the rows
 };
 
 struct Function {
@@ -113,6 +118,8 @@ constexpr std::string_view kArrayElementFunction = "ARRAY ELEMENT";  // array, s
 constexpr std::string_view kArraySliceFunction = "ARRAY SLICE";      // array, lower bound, upper bound, ...
 // Completes a regclass or the like, or an array of them, from the catalog (types/object_reference.h).
 constexpr std::string_view kResolveObjectFunction = "RESOLVE OBJECT";
+// (count, sum, sum of squares, is_sample, takes_root): the variance or standard deviation of numerics.
+constexpr std::string_view kNumericVarianceFunction = "VARIANCE";
 // From a name to the id that nextval, currval and setval take.
 constexpr std::string_view kSequenceIdFunction = "SEQUENCE ID";
 
@@ -143,6 +150,7 @@ void register_regular_expression_functions(FunctionRegistry& registry);
 void register_sequence_functions(FunctionRegistry& registry);
 void register_session_functions(FunctionRegistry& registry);
 void register_set_returning_functions(FunctionRegistry& registry);
+void register_statistical_aggregates(FunctionRegistry& registry);
 void register_string_functions(FunctionRegistry& registry);
 void register_window_functions(FunctionRegistry& registry);
 
@@ -165,6 +173,10 @@ Result<Value> make_checked_string(Result<std::string> result);
 // Rounds value to type, which is real or double precision. An infinite or zero result is an error unless the operands
 // explain it.
 Result<Value> make_checked_float(TypeId type, double value, bool is_infinity_valid, bool is_zero_valid);
+
+Error make_float_overflow_error();
+// Fails unless fraction is NULL or between 0 and 1.
+Status check_percentile(const Value& fraction);
 
 // stack_arrays() with the stricter rules of array_agg and ARRAY(subquery).
 Result<Value> accumulate_arrays(std::span<const Value> arrays);

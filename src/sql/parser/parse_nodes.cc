@@ -14,7 +14,6 @@ namespace {
 constexpr std::pair<std::string_view, std::string_view> kFeatureNames[] = {
     {"CreateTrigStmt", "CREATE TRIGGER"},
     {"CurrentOfExpr", "WHERE CURRENT OF"},
-    {"GroupingSet", "GROUPING SETS, ROLLUP or CUBE"},
     {"NamedArgExpr", "named argument"},
     {"RangeTableSample", "TABLESAMPLE"},
     {"RowExpr", "row constructor"},

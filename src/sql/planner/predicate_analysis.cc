@@ -115,7 +115,7 @@ double estimate_selectivity(std::span<const ExpressionPointer> conjuncts) {
 
 ExpressionPointer push_into_query(const ExpressionPointer& conjunct, const QueryBlock& query,
                                   std::span<const Projection> outputs) {
-  if (query.limit || query.offset || (query.is_aggregated && query.group_keys.empty())) return nullptr;
+  if (query.limit || query.offset || query.has_single_group() || !query.grouping_sets.empty()) return nullptr;
   SlotSet outer_slots = query.outer_slots;
   collect_slots(conjunct, outer_slots);
   ExpressionPointer pushed = inline_projections(conjunct, outputs);

@@ -64,6 +64,10 @@ void append_outputs(const RowSource& source, FrameLayout& layout) {
 
 }  // namespace
 
+bool QueryBlock::is_in_every_grouping_set(size_t key_slot) const {
+  return std::ranges::all_of(grouping_sets, [&](const SlotSet& set) { return set.contains(key_slot); });
+}
+
 ExpressionList QueryBlock::list_expressions() const {
   ExpressionList expressions = targets;
   for (const auto* projections : {&key_projections, &window_projections, &group_projections}) {

@@ -1,5 +1,5 @@
-// The bound form of a query, from which the planner builds plan nodes. Every value has its own slot in the statement's
-// frame, so an expression has the same meaning wherever the planner moves it.
+// The bound form of a query, from which the planner builds plan nodes and the scan endpoint writes a query for DuckDB.
+// Every value has its own slot in the statement's frame, so an expression has the same meaning wherever it is moved.
 #pragma once
 
 #include <variant>
@@ -97,8 +97,15 @@ struct RowLockRequest {
 // Calls of set-returning functions in a select list. Those of one level run together, and read the earlier levels.
 using SetCallLevels = std::vector<std::vector<SetCall>>;
 
+// A call of GROUPING(). Once its query is bound, the arguments are references to the slots of group keys.
+struct GroupingCall {
+  ExpressionList arguments;
+  size_t slot = 0;  // receives the result
+};
+
 // The fields are in the order of evaluation. Each expression may be null.
 struct QueryBlock {
+  std::vector<std::shared_ptr<WithQuery>> with_queries;
   RowSourcePointer source;  // null: one row without columns
   ExpressionPointer predicate;
 
@@ -106,7 +113,9 @@ struct QueryBlock {
   bool is_aggregated = false;
   std::vector<Projection> group_projections;  // the keys, and the inputs of the aggregates
   std::vector<SortKey> group_keys;
+  std::vector<SlotSet> grouping_sets;  // of the slots of group_keys; empty unless there are several sets
   std::vector<AggregateCall> aggregate_calls;
+  std::vector<GroupingCall> grouping_calls;
   ExpressionPointer having_predicate;
 
   std::vector<Projection> window_projections;
@@ -129,6 +138,10 @@ struct QueryBlock {
 
   // True if each result row is computed from one row of source alone.
   bool is_row_by_row() const { return !is_aggregated && windows.empty() && set_calls.empty(); }
+  // True if it aggregates all rows of source into one.
+  bool has_single_group() const { return is_aggregated && group_keys.empty() && grouping_sets.empty(); }
+  // False for a group key that is NULL in the rows of some grouping sets.
+  bool is_in_every_grouping_set(size_t key_slot) const;
   // Without those of source, and in the order in which PostgreSQL simplifies them.
   ExpressionList list_expressions() const;
 };

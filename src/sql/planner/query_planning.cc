@@ -58,12 +58,38 @@ bool is_volatile(const ExpressionPointer& expression) { return expression->volat
 
 // The order whose first row decides the query's result, if its only aggregate is the min or max of a column.
 std::optional<SortKey> find_extreme_order(const QueryBlock& query) {
-  if (query.aggregate_calls.size() != 1 || !query.group_keys.empty() || !query.group_projections.empty()) return {};
+  if (query.aggregate_calls.size() != 1 || !query.has_single_group() || !query.group_projections.empty()) return {};
   const AggregateCall& aggregate = query.aggregate_calls[0];
   const std::string_view name = aggregate.call->function->name;
   if ((name != "min" && name != "max") || aggregate.filter_slot) return std::nullopt;
   const Expression& column = *aggregate.call->arguments[0];
   return SortKey{column.index, column.type.id, name == "max", name == "max"};
+}
+
+GroupingSet make_grouping_set(const QueryBlock& query, const SlotSet& key_slots) {
+  GroupingSet set;
+  for (const SortKey& key : query.group_keys) {
+    if (key_slots.contains(key.slot)) {
+      set.keys.push_back(key);
+    } else {
+      set.constants.emplace_back(key.slot, Value());
+    }
+  }
+  for (const GroupingCall& call : query.grouping_calls) {
+    int64_t bits = 0;
+    for (const ExpressionPointer& key : call.arguments) bits = bits << 1 | (key_slots.contains(key->index) ? 0 : 1);
+    set.constants.emplace_back(call.slot, Value::make_integer(bits));
+  }
+  return set;
+}
+
+std::vector<GroupingSet> list_grouping_sets(const QueryBlock& query) {
+  std::vector<GroupingSet> sets;
+  for (const SlotSet& key_slots : query.grouping_sets) sets.push_back(make_grouping_set(query, key_slots));
+  if (!sets.empty()) return sets;
+  SlotSet key_slots;
+  collect_key_slots(query.group_keys, key_slots);
+  return {make_grouping_set(query, key_slots)};
 }
 
 PlanNodePointer prefetch_subqueries(PlanNodePointer input, std::span<const Projection> outputs) {
@@ -129,10 +155,10 @@ Result<PlannedRows> Planner::plan_aggregation(const QueryBlock& query, Expressio
       make_projection_node(plan_set_calls(std::move(rows.root), query.group_set_calls), query.group_projections);
   SlotSet slots = used_slots;
   for (const AggregateCall& call : query.aggregate_calls) slots.erase(call.slot);
-  root = make_aggregate_node(std::move(root), query.group_keys, query.aggregate_calls, make_layout(slots));
+  root = make_aggregate_node(std::move(root), list_grouping_sets(query), query.aggregate_calls, make_layout(slots));
   root = describe_node(make_filter_node(std::move(root), query.having_predicate), 1,
-                       query.group_keys.empty() ? "Aggregate" : "HashAggregate");
-  return PlannedRows{std::move(root), false, query.group_keys.empty(), rows.first_scan};
+                       query.has_single_group() ? "Aggregate" : "HashAggregate");
+  return PlannedRows{std::move(root), false, query.has_single_group(), rows.first_scan};
 }
 
 PlanNodePointer Planner::plan_set_calls(PlanNodePointer input, const SetCallLevels& levels) {

@@ -45,7 +45,7 @@ RowEstimate Planner::estimate_query(const QueryBlock& query, RowRequest request)
   RowEstimate estimate{.is_single_row = true};
   if (query.source) estimate = estimate_joins(*this, *query.source, make_input_request(query, std::move(request)));
   if (query.is_aggregated) {
-    estimate.is_single_row = query.group_keys.empty();
+    estimate.is_single_row = query.has_single_group();
     estimate.row_count = estimate.is_single_row ? 1 : estimate.row_count / kRowsPerGroup;
   }
   if (!query.set_calls.empty()) {

@@ -21,6 +21,10 @@ std::optional<std::vector<HashEquality>> match_hash_equalities(const ExpressionL
 
 }  // namespace
 
+const BoundSubquery& Planner::get_subquery(const SubqueryFunction& function) const {
+  return *std::ranges::find(subqueries_, &function, &BoundSubquery::function);
+}
+
 struct Planner::SemiJoin {
   RowSourcePointer source;
   ExpressionList conjuncts;  // of source alone
