@@ -15,6 +15,9 @@ CREATE TABLE crates (id int PRIMARY KEY, dock int, slot int, weight int, label t
 INSERT INTO crates VALUES (1, 1, 1, 10, 'x', '{a,b,c}'), (2, 1, 0, 20, '5', '{d}'), (3, 2, 2, 40, '6', NULL),
   (4, 2, NULL, 80, 'ÿes', '{f,e}'), (5, NULL, NULL, 160, NULL, '{}');
 CREATE TABLE docks (id int PRIMARY KEY, capacity int);
+CREATE VIEW shares AS SELECT id, slot, weight / slot AS share, coalesce(label::int, 0) AS number FROM crates;
+CREATE VIEW dock_totals AS SELECT dock, slot, grouping(dock, slot) AS level, sum(weight), stddev(weight),
+  percentile_cont(0.5) WITHIN GROUP (ORDER BY weight) FROM crates GROUP BY ROLLUP (dock, slot);
 INSERT INTO docks VALUES (1, 20), (3, NULL), (4000, 1);
 CREATE TABLE serials (id int PRIMARY KEY, bucket int);
 CREATE INDEX ON serials (bucket);
@@ -76,6 +79,16 @@ DUCKDB_QUERIES = [
     "SELECT id FROM crates WHERE NOT (id < 3 AND weight * 100000000 > 0)",
     # The row that must not reach the subquery comes after the result has begun to stream.
     "SELECT id, id = 59999 OR (SELECT c.id FROM crates c WHERE c.dock * 59999 = s.id) IS NULL FROM serials s",
+    # Columns that only the outer query guards
+    "SELECT id, CASE WHEN slot > 0 THEN share END FROM (SELECT id, slot, weight / slot AS share FROM crates) s",
+    "SELECT sum(share) FILTER (WHERE slot > 0), max(CASE WHEN id IN (2, 3) THEN number END) FROM shares",
+    "WITH w AS (SELECT *, share + 1 AS next FROM shares) SELECT id, CASE WHEN slot <> 0 THEN next END FROM w",
+    "SELECT d.id, share FROM docks d LEFT JOIN shares s USING (id)",
+    # Analytic views
+    "SELECT * FROM dock_totals",
+    "SELECT * FROM dock_totals WHERE dock IS NULL",
+    # Set operations that cast their operands
+    "SELECT DISTINCT id + 9007199254740990 FROM crates UNION ALL SELECT 1::float8",
     # Ordered input
     "SELECT id, ARRAY(SELECT label FROM crates WHERE id > d.id ORDER BY dock DESC, slot NULLS FIRST) FROM docks d",
     "SELECT id, ARRAY(SELECT slot FROM crates WHERE id >= d.id ORDER BY -weight LIMIT 3 OFFSET 1) FROM docks d",
@@ -119,6 +132,9 @@ ROW_EXECUTOR_QUERIES = [
     "SELECT generate_series(timestamp '2020-01-01', 'infinity', '1 day') LIMIT 2",
     "SELECT generate_series(1, generate_series(1, id)) FROM crates",
     "SELECT ARRAY(SELECT '1 2'::int2vector FROM docks)",
+    "SELECT id, (SELECT count(*) FROM crates c WHERE c.dock = d.id + 9 GROUP BY ROLLUP (slot)) FROM docks d",
+    "SELECT id, (SELECT variance(weight) FROM crates WHERE dock = d.id HAVING true) FROM docks d",
+    "SELECT (SELECT half) FROM (SELECT 100 / weight AS half FROM crates) s GROUP BY half",
     # Guarded expressions
     "SELECT id, CASE WHEN slot > 0 THEN (SELECT c.weight / c.slot) END FROM crates c",
     "SELECT id, coalesce(weight, (SELECT max(label::int) FROM crates)) FROM crates",
@@ -229,6 +245,14 @@ def test_prepared_statement_returns_to_duckdb_after_a_retry(connections):
 def test_guarded_lookup_by_unique_key_is_not_counted(connections, condition, scan_count):
     query = f"EXPLAIN SELECT id < 2 OR (SELECT id FROM docks WHERE {condition}) > 1 FROM crates c"
     assert str(connections[0].execute(query).fetchall()).count("SIDEDB_SCAN") == scan_count
+
+
+@pytest.mark.parametrize("item", ["generate_series(1, 5000) n", "(SELECT id + 1 AS n FROM serials) s"])
+def test_fallible_correlation_is_a_hash_join(connections, item):
+    query = f"SELECT id, (SELECT count(*) FROM {item} WHERE n % 100 = o.bucket) FROM serials o WHERE id < 200"
+    assert_same_outcome(connections, query)
+    plan = "\n".join(line for (line,) in connections[0].execute(f"EXPLAIN {query}".encode()))
+    assert "FILTER" not in plan, plan
 
 
 @pytest.mark.parametrize("query", REFUSED_QUERIES)

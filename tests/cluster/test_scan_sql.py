@@ -254,9 +254,8 @@ def test_unsupported_value_or_function_is_refused(cluster, connections):
     run_psql(cluster.primary_url, "-c", "CREATE TABLE odd (id int PRIMARY KEY, stamp timestamp)")
     run_psql(cluster.primary_url, "-c", "INSERT INTO odd VALUES (1, '294270-01-01')")
     for query in (
-        "SELECT stamp FROM odd GROUP BY ROLLUP (1)",
+        "SELECT stamp, sidedb_snapshot_lsn() FROM odd",
         "SELECT '1:00'::timetz",
-        "SELECT (SELECT count(*) FROM stored b WHERE b.id = a.id + 9 GROUP BY ROLLUP (flag)) FROM stored a",
         "SELECT extract(year FROM day) FROM stored",
         r"SELECT 'aa' ~ '(a)\1'",
     ):

@@ -6,12 +6,14 @@ import pytest
 from support.sql_scripts import list_script_differences
 
 SCRIPTS = sorted(Path(__file__).parent.glob("*.sql"))
+# The queries of these also run on the scan endpoint.
+SCAN_SCRIPTS = {"analytic_queries"}
 
 
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
 def test_script_matches_postgres(cluster, postgres, script):
-    with postgres.connect() as reference, cluster.connect_primary() as primary:
-        differences = list_script_differences(script, reference, primary)
+    with postgres.connect() as reference, cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        differences = list_script_differences(script, reference, primary, scan if script.stem in SCAN_SCRIPTS else None)
     assert not differences, "\n".join(differences)
 
 

@@ -22,7 +22,7 @@ UNSUPPORTED_STATEMENTS = {
     "CREATE SEQUENCE s CYCLE": "CYCLE",
     "SELECT * FROM pg_stat_activity": "system catalog",
     "SELECT 1 INTO u": "SELECT INTO",
-    "SELECT b FROM t GROUP BY ROLLUP (b)": "ROLLUP",
+    "SELECT b AS x, b AS y FROM t GROUP BY ROLLUP (x, y)": "grouping sets",
     "SELECT a FROM t ORDER BY a USING <": "USING",
     "SELECT a FROM t ORDER BY a FETCH FIRST ROW WITH TIES": "WITH TIES",
     "UPDATE t SET (a, b) = ROW(v.*) FROM (VALUES (1, 'x')) v": "* in a row constructor",

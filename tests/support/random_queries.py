@@ -144,11 +144,9 @@ ORDERED_AGGREGATES = {
 class QueryGenerator(random.Random):
     """A scope is a list of (column, family). Queries name their columns c0, c1 and so on."""
 
-    def __init__(self, seed, tables, is_analytic=True):
-        """is_analytic adds what only the scan endpoint has: grouping sets, statistics and ordered-set aggregates."""
+    def __init__(self, seed, tables):
         super().__init__(seed)
         self.tables = tables
-        self.is_analytic = is_analytic
         self.alias_numbers = itertools.count()
         self.selects_representatives = False  # whether the last query keeps one of several equal values
 
@@ -268,8 +266,7 @@ class QueryGenerator(random.Random):
         return f"({test} ({self.generate_relation(families, outer_scope, depth - 1)}))"
 
     def generate_aggregate(self, family, scope):
-        templates = [each for each in AGGREGATES[family] if self.is_analytic or not each.startswith(("stddev", "var"))]
-        call = self.fill_template(self.choice(templates), family, scope, 1)
+        call = self.fill_template(self.choice(AGGREGATES[family]), family, scope, 1)
         if self.random() < 0.2:
             call += f" FILTER (WHERE {self.generate_expression('boolean', scope, 1)})"
         self.selects_representatives |= call.startswith(("min", "max"))
@@ -283,8 +280,7 @@ class QueryGenerator(random.Random):
                 keys.append(f"({self.generate_expression(family, scope, self.choice([0, 0, 1]))})")
                 targets.append(keys[-1])
             elif family in ("integer", "numeric", "float") and self.random() < 0.3:
-                templates = [each for each in ORDERED_AGGREGATES[family] if self.is_analytic or "WITHIN" not in each]
-                targets.append(self.fill_template(self.choice(templates or AGGREGATES[family]), family, scope, 1))
+                targets.append(self.fill_template(self.choice(ORDERED_AGGREGATES[family]), family, scope, 1))
             else:
                 targets.append(self.generate_aggregate(family, scope) + "::numeric" * (family == "numeric"))
         if self.random() < 0.5:
@@ -293,9 +289,7 @@ class QueryGenerator(random.Random):
         # A bare integer would be a position.
         key_list = ", ".join(key for key in keys if re.search(r"\b[st]\d+\.", key))
         # PostgreSQL 17 misplaces the NULLs of a grouping set's key that it can reduce to a constant.
-        forms = ["{}"] * 3 + ["ROLLUP ({})", "CUBE ({})"] * (
-            self.is_analytic and not re.search(r"'|NULL|coalesce", key_list)
-        )
+        forms = ["{}"] * 3 + ["ROLLUP ({})", "CUBE ({})"] * (not re.search(r"'|NULL|coalesce", key_list))
         form = self.choice(forms) if key_list else "()"
         having = self.choice(["", "", " HAVING count(*) > 1"])
         return targets, f" GROUP BY {form.format(key_list)}{having}"

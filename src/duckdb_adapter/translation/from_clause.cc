@@ -109,6 +109,7 @@ class FromTranslator {
     for (const auto& [column_index, slot] : source.reference->column_slots)
       context_.columns_by_slot[slot] = relation.columns[column_index].expression;
     relation.sql = context_.write_alias(fmt::format("{}({})", kTableScanFunction, table.id.value), relation.columns);
+    relation.is_projection = !relation.sql.starts_with(kTableScanFunction);
     return relation;
   }
 
@@ -152,6 +153,7 @@ Relation translate_from_clause(TranslationContext& context, const RowSource& sou
     const Relation item = translator.translate_item(*next_item);
     result.sql += ", " + item.sql;
     result.unique_keys.clear();
+    result.is_projection = false;
     result.order = combine_orders(result, item);
   }
   return result;

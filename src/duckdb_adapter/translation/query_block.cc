@@ -38,6 +38,7 @@ class QueryBlockTranslator {
     if (context_.counts.volatile_calls > volatile_call_count + 1)
       context_.refuse_shape("several volatile functions in WHERE");
     if (!input_.function_input_sql.empty()) filter_function_input(predicate);
+    if (predicate && correlation_.is_correlated()) join_outer_values_above_projection();
     const ExpressionPointer having_predicate = translator_.translate_expression(query_.having_predicate);
     if (having_predicate && having_predicate->volatility == Volatility::kVolatile)
       context_.refuse_shape("a volatile function in HAVING");
@@ -218,6 +219,12 @@ class QueryBlockTranslator {
     input_.sql.replace(
         input_.sql.find(items), items.size(),
         fmt::format("(FROM {} WHERE {}{}) AS {}", items, condition, barrier, context_.generate_name("t")));
+  }
+
+  // DuckDB joins the outer values of a correlated query below the projection of a sole FROM item, and moves no
+  // condition that can fail through a projection. That join would stay a cross product. A second item keeps it above.
+  void join_outer_values_above_projection() {
+    if (input_.is_projection) input_.sql += fmt::format(", {} AS {}", kSingleRow, context_.generate_name("t"));
   }
 
   std::string write_filter(const ExpressionPointer& filter) {

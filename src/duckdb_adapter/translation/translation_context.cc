@@ -51,6 +51,7 @@ Relation TranslationContext::make_relation(std::string_view source, std::span<co
 Relation TranslationContext::make_relation(const Subquery& query) {
   Relation relation = make_relation("(" + query.sql + ")", query.columns);
   relation.order = query.order;
+  relation.is_projection = true;
   return relation;
 }
 

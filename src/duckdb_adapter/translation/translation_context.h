@@ -34,7 +34,8 @@ struct Relation {
   // The part of sql with the items before a function, if WHERE can filter them first, and the end of their slots.
   std::string function_input_sql;
   size_t function_input_slot_count = 0;
-  bool is_lateral = false;  // it reads an earlier item of its FROM clause
+  bool is_projection = false;  // it is one subquery in sql
+  bool is_lateral = false;     // it reads an earlier item of its FROM clause
   OrderState order = OrderState::kNone;
   std::vector<std::vector<size_t>> unique_keys;  // the slots of each, if the relation is one table
 };
