@@ -194,8 +194,8 @@ A second attempt is possible only before the first row is sent, so the errors th
 query: an `AND` or `OR` that yields a value gets a `CASE` if a later operand can fail, and a correlated scalar subquery in
 such an operand is counted, unless it searches a unique key.
 
-Not fixed: PostgreSQL merges a subquery in `FROM` into the outer query, so an outer `CASE`, `FILTER` or join can guard a
-division in its select list. It does not promise that, and the scan endpoint reports the error.
+PostgreSQL also merges a subquery in `FROM` into the outer query, so an outer `CASE`, `FILTER` or join can guard a division
+in its select list. `one-binder.md` has the remedy.
 
 ## The row executor beside other sessions
 

@@ -41,9 +41,11 @@ State& get_moments(AggregateState& state) {
 Status advance_numeric_moments(AggregateState& state, std::span<const Value> arguments) {
   auto& [sum, squares] = get_moments<NumericMoments>(state);
   const Numeric& value = arguments[0].get_numeric();
-  SIDEDB_ASSIGN(const Numeric square, multiply_numerics(value, value));
+  // PostgreSQL's intermediate values are unbounded.
+  const Result<Numeric> square = multiply_numerics(value, value);
+  if (!square) return make_unsupported_error("the variance of numerics whose squares overflow");
   SIDEDB_ASSIGN(sum, add_numerics(sum, value));
-  SIDEDB_ASSIGN(squares, add_numerics(squares, square));
+  SIDEDB_ASSIGN(squares, add_numerics(squares, *square));
   return Ok{};
 }
 

@@ -286,7 +286,7 @@ TEST_F(QueryEngineTest, ChecksNestedQueries) {
       describe_query("SELECT (SELECT 1 FROM items) FROM items a JOIN public.items USING (id)")->table_reference_count,
       3);
   for (const char* sql : {"CREATE VIEW items AS SELECT 1", "EXPLAIN ANALYZE DELETE FROM items",
-                          "SELECT 1 UNION (SELECT 1 FROM items FOR SHARE)"}) {
+                          "SELECT 1 UNION SELECT 1 FROM (SELECT FROM items FOR SHARE) locked"}) {
     EXPECT_TRUE(describe_query(sql).has_error(ErrorCode::kReadOnlySqlTransaction)) << sql;
   }
   for (const char* sql : {"SELECT sum(id) OVER (ORDER BY getenv('X')) FROM items", "SELECT * FROM duckdb_settings()"}) {
