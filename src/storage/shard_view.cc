@@ -192,7 +192,8 @@ Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn
 
 Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn lsn, Direction direction,
                              const RangeLimits& limits, PageLoader load_page) {
-  const PageAccess access = limits.bypasses_cache ? PageAccess::kDecoded : PageAccess::kCached;
+  const bool reads_stripes = limits.bypasses_cache && direction == Direction::kForward;
+  const PageAccess access = reads_stripes ? PageAccess::kDecoded : PageAccess::kCached;
   RangeDecoder decoder(direction);
   const auto load_retained_page = [&](const Segment& segment, size_t page_index) {
     Result<PagePointer> page = load_page(segment, page_index);
