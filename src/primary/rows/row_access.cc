@@ -1,5 +1,7 @@
 #include "primary/rows/row_access.h"
 
+#include "common/error_reason.h"
+
 #include <absl/algorithm/container.h>
 
 namespace sidedb {
@@ -108,7 +110,9 @@ Task<Result<VisibleVersion>> RowAccess::lock_version(TransactionState& transacti
                                                      LockWaitPolicy policy, RowLockMode mode) {
   if (map.is_private()) co_return VisibleVersion{};
   if (transaction.row_locks.size() >= kMaximumRowLocks) {
-    co_return make_error(ErrorCode::kProgramLimitExceeded, "transaction locks more than {} rows", kMaximumRowLocks);
+    co_return add_reason(
+        make_error(ErrorCode::kProgramLimitExceeded, "transaction locks more than {} rows", kMaximumRowLocks),
+        kTransactionTooLarge);
   }
   const LockOwnerPointer& owner = transaction.owner;
   CacheEntry* pinned_entry = nullptr;
