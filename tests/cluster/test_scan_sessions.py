@@ -24,6 +24,7 @@ def sum_metric(cluster, name):
 def primary(cluster):
     with cluster.connect_primary() as connection:
         connection.execute("CREATE TABLE counters (id int PRIMARY KEY, value int)")
+        connection.execute("CREATE SEQUENCE IF NOT EXISTS counter_sequence")
         connection.execute("INSERT INTO counters VALUES (1, 0)")
         yield connection
         connection.execute("DROP TABLE IF EXISTS counters")
