@@ -110,6 +110,9 @@ class DelayPageClient final : public PageClient {
   Task<Result<RangeReadResult>> export_rows(ExportRows) override { abort_process("unused"); }
   Task<Result<MapSample>> sample_map(SampleMap) override { abort_process("unused"); }
   Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry) override { abort_process("unused"); }
+  Task<Result<GetLoadKeyFilters::Response>> get_load_key_filters(GetLoadKeyFilters /*request*/) override {
+    co_return make_error(ErrorCode::kLoadNotSealed, "the simulated load has no key filters");
+  }
   Task<Result<PreviewBatch>> preview_load(PreviewLoad) override { abort_process("unused"); }
   Task<Result<CatalogPointer>> read_catalog_at(Lsn) override { abort_process("unused"); }
 

@@ -107,6 +107,12 @@ class RoutingPageClient final : public PageClient {
     });
   }
 
+  Task<Result<GetLoadKeyFilters::Response>> get_load_key_filters(GetLoadKeyFilters request) override {
+    return call_shard(bulk_, std::move(request), [](const ShardMap& map, const GetLoadKeyFilters& attempt) {
+      return &map.find_shard_for_key(attempt.range.begin);
+    });
+  }
+
   Task<Result<PreviewBatch>> preview_load(PreviewLoad preview) override {
     RequestClass& request_class = preview.source.priority == PreviewPriority::kForeground ? foreground_ : bulk_;
     return call_shard(request_class, std::move(preview), [](const ShardMap& map, const PreviewLoad& request) {

@@ -33,6 +33,7 @@ class PageClient {
   // range is inside one shard.
   virtual Task<Result<std::optional<KeyedVersion>>> find_load_conflict(FindLoadConflict request) = 0;
   virtual Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad request) = 0;
+  virtual Task<Result<GetLoadKeyFilters::Response>> get_load_key_filters(GetLoadKeyFilters request) = 0;
   virtual Task<Result<PreviewBatch>> preview_load(PreviewLoad request) = 0;
   virtual Task<Result<RangeReadResult>> export_rows(ExportRows request) = 0;
   virtual Task<Result<MapSample>> sample_map(SampleMap request) = 0;

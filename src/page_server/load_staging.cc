@@ -135,6 +135,20 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
   co_return Ok{};
 }
 
+Task<Result<GetLoadKeyFilters::Response>> LoadStaging::get_key_filters(GetLoadKeyFilters request) {
+  SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.seal_lsn, kApplyTimeout));
+  const CatalogPointer catalog = store_.get_view()->catalog;
+  SIDEDB_CO_ASSIGN(const RunPointer run,
+                   prepared_loads_.make_staged_run(*catalog, request.load, request.map, request.range));
+  GetLoadKeyFilters::Response filters;
+  for (const SegmentPointer& segment : run->segments) {
+    const SegmentSummary& summary = segment->get_summary();
+    if (!request.range.contains(summary.range.begin)) continue;
+    filters.push_back({summary.range, summary.row_count, segment->get_metadata().key_filter});
+  }
+  co_return filters;
+}
+
 Result<std::vector<const LoadObject*>> LoadStaging::list_required_objects(const LoadManifest& manifest) const {
   const ServerViewPointer view = store_.get_view();
   const NodeName& server = store_.get_config().name;

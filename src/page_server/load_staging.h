@@ -5,7 +5,7 @@
 #include "page_server/checkpointer.h"
 #include "page_server/file_transfer.h"
 #include "page_server/prepared_loads.h"
-#include "protocol/page_server_messages.h"
+#include "protocol/load_preview_messages.h"
 #include "runtime/memory_quota.h"
 
 namespace sidedb {
@@ -25,6 +25,7 @@ class LoadStaging {
   Task<Status> upload_part(UploadPart request);
   Task<Status> finish_upload(FinishUpload request);
   Task<Status> prepare_load(PrepareLoad request);
+  Task<Result<GetLoadKeyFilters::Response>> get_key_filters(GetLoadKeyFilters request);
 
   // Thread-safe.
   uint64_t get_staged_bytes() const { return staged_bytes_; }

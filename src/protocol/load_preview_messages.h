@@ -1,7 +1,8 @@
-// The RPC with which the constraints of a sealed load are checked. PreviewPriority decides the address.
+// The RPCs that read a sealed load: to check its constraints, and to keep the primary's cache valid at its publish.
 #pragma once
 
 #include "protocol/page_server_messages.h"
+#include "storage/key_filter.h"
 
 namespace sidedb {
 
@@ -37,7 +38,8 @@ struct PreviewBatch {
   std::string resume_key;        // the ranges were read up to here; empty if to their end
 };
 
-// Reads from the shard at the start of the first range. It fails as the reads in messages.h do, or with kLoadNotSealed.
+// PreviewPriority decides the address. Reads from the shard at the start of the first range. It fails as the reads in
+// messages.h do, or with kLoadNotSealed.
 struct PreviewLoad {
   static constexpr std::string_view kMethod = "page_server.preview_load";
   using Response = PreviewBatch;
@@ -47,6 +49,23 @@ struct PreviewLoad {
   std::vector<ColumnId> columns;
   std::vector<KeyRange> ranges;  // ascending, disjoint and not empty
   uint64_t row_limit = UINT64_MAX;
+};
+
+struct SegmentKeyFilter {
+  KeyRange range;
+  uint64_t row_count = 0;
+  KeyFilter filter;
+};
+
+// On the bulk address: the filters of a sealed load's segments whose first keys are in range, in key order. range is
+// inside one shard. kLoadNotSealed as for RowRead.
+struct GetLoadKeyFilters {
+  static constexpr std::string_view kMethod = "page_server.get_load_key_filters";
+  using Response = std::vector<SegmentKeyFilter>;
+  LoadId load;
+  Lsn seal_lsn;
+  MapId map;
+  KeyRange range;
 };
 
 }  // namespace sidedb

@@ -39,9 +39,9 @@ const std::map<uint32_t, PayloadMutator> kPayloadMutators = index_payload_mutato
     AnnounceIncarnation, RequestVote, AppendEntries, SendHeartbeat, FetchEntries, WaitForCommit, ReadCatalog,
     ReadLabels, FindLsnAtTime, ReadMembers, WaitForMembers, SummarizePlacement, PollReplicaChanges,
     ListIncompleteReplicas, ReadLogBatch, ReadRows, ReadRange, RenewReadLease, GetCatalogAt, GetServerReport, ScanRange,
-    UploadPart, FinishUpload, PrepareLoad, ProbeLoad, FindLoadConflict, ExportReplica, ReleaseExport, ReadFilePart,
-    ProposeChange, RenewLoadLease, SaveLoadCheckpoint, GetLapsedLoad, PrepareShards, MapSplit, ReadDecodedSplit,
-    StoreTablePlan, FetchTablePlan, FetchShuffleBlocks, BuildPartition, ReleaseLoad>();
+    UploadPart, FinishUpload, PrepareLoad, ProbeLoad, GetLoadKeyFilters, FindLoadConflict, ExportReplica, ReleaseExport,
+    ReadFilePart, ProposeChange, RenewLoadLease, SaveLoadCheckpoint, GetLapsedLoad, PrepareShards, MapSplit,
+    ReadDecodedSplit, StoreTablePlan, FetchTablePlan, FetchShuffleBlocks, BuildPartition, ReleaseLoad>();
 
 struct RecordedWrite {
   Address server;

@@ -16,8 +16,13 @@ constexpr int kRowTimeoutDivisor = 20;
 constexpr size_t kMaximumRowsPerFrequency = 1024;
 // Frequencies saturate, so the hottest keys are among many others of the greatest.
 constexpr size_t kMaximumRowsOfGreatestFrequency = 16'384;
+// In a cache with many others, the row of a key below this frequency is not worth a read.
+constexpr uint8_t kMinimumHotFrequency = 2;
+constexpr int64_t kMaximumSearchedColdKeys = 4096;
 constexpr size_t kConcurrentMisses = 32;
 constexpr size_t kShardsPerYield = 16;
+// A search through a cache of more bytes than this per loaded row costs more than the misses that it would save.
+constexpr uint64_t kMaximumSearchedBytesPerRow = 65'536;
 // Page servers stop answering a few seconds after the publish.
 constexpr Duration kRestorationTimeout = 30s;
 
@@ -28,19 +33,18 @@ MapState* find_map_state(std::span<const MapStatePointer> maps, MapId id) {
 
 }  // namespace
 
-Task<> restore_unchecked_entries(SharedState& shared, LoopState& loop, OpenLoad load,
-                                 std::vector<MapStatePointer> tables) {
-  std::map<MapId, AppliedPublish> publishes;
-  for (const MapId table : load.begin.tables) publishes[table] = find_map_state(tables, table)->get_last_publish();
-  // Such an entry was valid until this publish. A newer one may hold the check of a later load.
-  const auto is_unchecked = [&](const CacheEntry& entry) {
-    const AppliedPublish& publish = publishes.at(entry.map);
-    return entry.valid_lsn && entry.valid_lsn >= publish.previous_publish_lsn &&
-           entry.valid_lsn < publish.stamp.visibility && !entry.is_checked_against(load) && !entry.is_pinned() &&
-           find_map_state(tables, entry.map)->get_publish_lsn() == publish.stamp.visibility;
+Task<> restore_unchecked_entries(SharedState& shared, LoopState& loop, std::shared_ptr<const StagedPublish> publish,
+                                 Lsn publish_lsn, std::vector<MapStatePointer> tables) {
+  const OpenLoad& load = publish->get_load();
+  // This publish is the first that the entry does not reflect. Any other entry may hold the check of another load.
+  const auto is_unchecked = [&](CacheEntry& entry) {
+    const MapState& table = *find_map_state(tables, entry.map);
+    if (!entry.valid_lsn || entry.is_pinned() || entry.revalidate(table)) return false;
+    const AppliedPublish next_publish = table.find_publish_after(entry.valid_lsn);
+    return next_publish.stamp.visibility == publish_lsn && entry.valid_lsn >= next_publish.previous_publish_lsn;
   };
   const auto needs_probe = [&](CacheEntry& entry) {
-    return is_unchecked(entry) && !RowFetcher::check_load_locally(load, entry);
+    return is_unchecked(entry) && !RowFetcher::check_load_locally(publish->get_footprint(), entry);
   };
   const auto store_result = [&](CacheEntry& entry, bool may_be_in_load) {
     if (may_be_in_load || !is_unchecked(entry)) return;
@@ -53,7 +57,11 @@ Task<> restore_unchecked_entries(SharedState& shared, LoopState& loop, OpenLoad 
 
 Task<> CacheProber::probe_cached_keys(Duration timeout) {
   const Duration row_timeout = timeout / kRowTimeoutDivisor;
-  co_await probe_key_filters(timeout - row_timeout);
+  if (publish_.get_footprint().get_key_filters()) {
+    co_await find_loaded_keys(get_monotonic_time() + timeout - row_timeout);
+  } else {
+    co_await probe_key_filters(timeout - row_timeout);
+  }
   const TimePoint deadline = get_monotonic_time() + row_timeout;
   for (std::vector<CachedKey> keys = rank_loaded_keys(); !keys.empty();) {
     std::vector<CachedKey> round(keys.end() - std::min(keys.size(), kKeysPerRowRound), keys.end());
@@ -66,7 +74,8 @@ Task<> CacheProber::probe_key_filters(Duration timeout) {
   const OpenLoad& load = publish_.get_load();
   int64_t remaining_cold_count = timeout / 1ms * kColdKeysPerMillisecond;
   const auto needs_probe = [&](CacheEntry& entry) {
-    if (!entry.revalidate(*find_table(entry.map)) || RowFetcher::check_load_locally(load, entry)) return false;
+    if (!entry.revalidate(*find_table(entry.map)) || RowFetcher::check_load_locally(publish_.get_footprint(), entry))
+      return false;
     return entry.frequency > 0 || --remaining_cold_count >= 0;
   };
   const auto store_result = [&](CacheEntry& entry, bool may_be_in_load) {
@@ -75,15 +84,37 @@ Task<> CacheProber::probe_key_filters(Duration timeout) {
       loop_.metrics.publish_probes.add();
       return entry.set_load_check(load, std::nullopt);
     }
-    const bool is_hot = entry.frequency == CacheEntry::kMaximumFrequency;
-    std::vector<LoadedKey>& keys = loaded_keys_[entry.frequency];
-    if (keys.size() < (is_hot ? kMaximumRowsOfGreatestFrequency : kMaximumRowsPerFrequency)) {
-      keys.push_back({{entry.map, entry.key}, entry.last_reader});
-    }
+    add_loaded_key(entry);
   };
   KeyFilterProbe probe(shared_, *loop_.page_client, load, {needs_probe, store_result});
   const bool is_complete = co_await probe.run(get_monotonic_time() + timeout);
   has_checked_all_keys_ = is_complete && remaining_cold_count >= 0;
+}
+
+Task<> CacheProber::find_loaded_keys(TimePoint deadline) {
+  const LoadFootprint& footprint = publish_.get_footprint();
+  has_checked_all_keys_ = true;
+  if (shared_.cache.get_size_bytes() / kMaximumSearchedBytesPerRow > footprint.get_load().seal.row_count) co_return;
+  int64_t remaining_cold_count = kMaximumSearchedColdKeys;
+  for (size_t shard_index = 0; shard_index < shared_.cache.get_shard_count(); ++shard_index) {
+    if (shard_index % kShardsPerYield == 0) {
+      if (get_monotonic_time() >= deadline) co_return;
+      co_await yield_to_loop();
+    }
+    shared_.cache.visit_shard(shard_index, [&](CacheEntry& entry) {
+      if (entry.frequency < kMinimumHotFrequency && --remaining_cold_count < 0) return;
+      if (footprint.may_contain(entry.map, entry.key) && entry.revalidate(*find_table(entry.map)))
+        add_loaded_key(entry);
+    });
+  }
+}
+
+void CacheProber::add_loaded_key(const CacheEntry& entry) {
+  const bool is_hottest = entry.frequency == CacheEntry::kMaximumFrequency;
+  std::vector<LoadedKey>& keys = loaded_keys_[entry.frequency];
+  if (keys.size() < (is_hottest ? kMaximumRowsOfGreatestFrequency : kMaximumRowsPerFrequency)) {
+    keys.push_back({{entry.map, entry.key}, entry.last_reader});
+  }
 }
 
 std::vector<CacheProber::CachedKey> CacheProber::rank_loaded_keys() {
@@ -105,7 +136,7 @@ Task<Status> CacheProber::register_earlier_holders() {
     if (!entry.lock.is_held()) return false;
     const bool has_reader = entry.lock.has_reader();
     // A locked row that the last publish has rewritten with the same bytes may be invalid.
-    if (has_reader && !(entry.revalidate(table) && RowFetcher::check_load_locally(footprint.get_load(), entry))) {
+    if (has_reader && !(entry.revalidate(table) && RowFetcher::check_load_locally(footprint, entry))) {
       return true;
     }
     const std::optional<ClaimKind> guard = footprint.find_guard(entry.map);
@@ -133,7 +164,7 @@ MapState* CacheProber::find_table(MapId map) const { return find_map_state(table
 
 void CacheProber::collect_keys(size_t shard_index, absl::FunctionRef<bool(MapState&, CacheEntry&)> needs_probe,
                                std::vector<CachedKey>& keys) {
-  shared_.cache.visit_shard(shard_index, [&](CacheEntry& entry) {
+  shared_.cache.visit_pinned_entries(shard_index, [&](CacheEntry& entry) {
     MapState* table = find_table(entry.map);
     if (table != nullptr && needs_probe(*table, entry)) keys.emplace_back(entry.map, entry.key);
   });

@@ -13,10 +13,11 @@ class CacheProber {
               LockOwnerPointer owner)
       : shared_(shared), loop_(loop), publish_(publish), tables_(std::move(tables)), owner_(std::move(owner)) {}
 
-  // Checks the keys that transactions have read repeatedly against the load's key filters, and some of the others. Then
-  // fetches the load's rows for the most frequently used of those that pass. It ends early if a probe fails, or after
-  // timeout.
+  // Finds the cached keys that the load may have, and fetches its rows for the most frequently used. Unless the primary
+  // has the load's key filters, page servers check the keys that transactions have read repeatedly, and some of the
+  // others. It ends early if a probe fails, or after timeout.
   Task<> probe_cached_keys(Duration timeout);
+  // False if restore_unchecked_entries() has work.
   bool has_checked_all_keys() const { return has_checked_all_keys_; }
   // In kTracking: registers the transactions that locked a key of the load before that phase.
   Task<Status> register_earlier_holders();
@@ -29,11 +30,14 @@ class CacheProber {
     TransactionId last_reader;  // when the key passed the filter
   };
 
+  // These two fill loaded_keys_: with the page servers' key filters, or with the primary's.
   Task<> probe_key_filters(Duration timeout);
+  Task<> find_loaded_keys(TimePoint deadline);
+  void add_loaded_key(const CacheEntry& entry);
   // Empties loaded_keys_. The keys whose rows are most useful come last.
   std::vector<CachedKey> rank_loaded_keys();
   MapState* find_table(MapId map) const;
-  // Appends the keys of one cache shard for which needs_probe() is true, in no particular order.
+  // Appends the keys of one cache shard's pinned entries for which needs_probe() is true, in no particular order.
   void collect_keys(size_t shard_index, absl::FunctionRef<bool(MapState&, CacheEntry&)> needs_probe,
                     std::vector<CachedKey>& keys);
   // Fetches rows in bulk requests, which no transaction waits for. Returns false after a failure or at deadline.
@@ -53,9 +57,9 @@ class CacheProber {
   std::array<std::vector<LoadedKey>, CacheEntry::kMaximumFrequency + 1> loaded_keys_;
 };
 
-// After the publish of load into tables: makes the entries valid again that were not checked before it, if the load's
-// key filters exclude their keys. Until then they are misses. Runs on the maintenance loop.
-Task<> restore_unchecked_entries(SharedState& shared, LoopState& loop, OpenLoad load,
-                                 std::vector<MapStatePointer> tables);
+// After publish has succeeded at publish_lsn: makes the entries valid again that were not checked before, if the page
+// servers' key filters exclude their keys. Until then they are misses. Runs on the maintenance loop.
+Task<> restore_unchecked_entries(SharedState& shared, LoopState& loop, std::shared_ptr<const StagedPublish> publish,
+                                 Lsn publish_lsn, std::vector<MapStatePointer> tables);
 
 }  // namespace sidedb

@@ -1,6 +1,7 @@
 #include "primary/publish/load_footprint.h"
 
 #include "bulk_load/constraints/load_constraints.h"
+#include "primary/publish/load_key_filters.h"
 #include "primary/rows/cache_entry.h"
 
 namespace sidedb {
@@ -15,8 +16,9 @@ Cell find_cell(std::string_view row, ColumnId column) {
 
 }  // namespace
 
-LoadFootprint::LoadFootprint(const Catalog& catalog, OpenLoad load, const LoadConstraints& constraints)
-    : load_(std::move(load)) {
+LoadFootprint::LoadFootprint(const Catalog& catalog, OpenLoad load, const LoadConstraints& constraints,
+                             LoadKeyFiltersPointer key_filters)
+    : load_(std::move(load)), key_filters_(std::move(key_filters)) {
   for (const MapId id : load_.begin.tables) {
     LoadedTable& table = tables_[id];
     table.has_checked_merges = load_.begin.mode == LoadMode::kUpdate && constraints.get_tables().contains(id);
@@ -65,6 +67,10 @@ bool LoadFootprint::conflicts_with_lock(const CacheEntry& entry, RowLockMode mod
 std::optional<ClaimKind> LoadFootprint::find_guard(MapId map) const {
   const auto guard = guards_.find(map);
   return guard == guards_.end() ? std::nullopt : std::optional(guard->second);
+}
+
+bool LoadFootprint::may_contain(MapId table, std::string_view key) const {
+  return may_contain_key(load_, table, key) && (!key_filters_ || key_filters_->may_contain(table, key));
 }
 
 bool may_contain_key(const OpenLoad& load, MapId table, std::string_view key) {

@@ -7,6 +7,7 @@
 namespace sidedb {
 
 class LoadConstraints;
+class LoadKeyFilters;
 struct CacheEntry;
 
 // Why a transaction must end before a publish. The first two are provisional: the publisher dismisses them if it can.
@@ -19,9 +20,14 @@ enum class ClaimKind : uint8_t {
 // Immutable.
 class LoadFootprint {
  public:
-  LoadFootprint(const Catalog& catalog, OpenLoad load, const LoadConstraints& constraints);
+  // key_filters may be null.
+  LoadFootprint(const Catalog& catalog, OpenLoad load, const LoadConstraints& constraints,
+                std::shared_ptr<const LoadKeyFilters> key_filters);
 
   const OpenLoad& get_load() const { return load_; }
+  const std::shared_ptr<const LoadKeyFilters>& get_key_filters() const { return key_filters_; }
+  // False if the load is known not to have key.
+  bool may_contain(MapId table, std::string_view key) const;
   // The loaded tables and the guarded maps.
   std::vector<MapId> list_maps() const;
 
@@ -40,6 +46,7 @@ class LoadFootprint {
   };
 
   const OpenLoad load_;
+  const std::shared_ptr<const LoadKeyFilters> key_filters_;
   std::map<MapId, LoadedTable> tables_;
   std::map<MapId, ClaimKind> guards_;
 };

@@ -11,6 +11,11 @@ namespace {
 // After a hold has expired, so that holds take at most 1% of the time in the long run.
 constexpr Duration kFirstHoldPause = 32ms;
 constexpr Duration kMaximumHoldPause = 1s;
+// The key filters of a load are fetched only if they are this much smaller than the cached rows. So the primary's work
+// is bounded by its cache, whatever the load's size.
+constexpr uint64_t kCacheBytesPerFilterByte = 32;
+// A cache that is being filled counts as having this size.
+constexpr uint64_t kSmallCacheBytes = uint64_t{8} << 20;
 
 TimePoint get_deadline(uint64_t timeout_ms) { return get_monotonic_time() + std::chrono::milliseconds(timeout_ms); }
 
@@ -67,8 +72,16 @@ Status Publisher::check_definitions(const Attempt& attempt) const {
 
 Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
   const OpenLoad& load = attempt.load;
-  const auto publish = std::make_shared<StagedPublish>(LoadFootprint(attempt.catalog, load, attempt.constraints),
-                                                       shared_.settings.publish_long_hold_ms * 1ms);
+  const TimePoint start_time = get_monotonic_time();
+  const Duration warmup_timeout = shared_.settings.publish_warmup_ms * 1ms;
+  const uint64_t maximum_filter_bytes =
+      std::max(shared_.cache.get_size_bytes(), std::min(shared_.settings.cache_bytes, kSmallCacheBytes)) /
+      kCacheBytesPerFilterByte;
+  const LoadKeyFiltersPointer key_filters = co_await LoadKeyFilters::fetch(*loop_.page_client, attempt.catalog, load,
+                                                                           maximum_filter_bytes, warmup_timeout / 2);
+  const auto publish =
+      std::make_shared<StagedPublish>(LoadFootprint(attempt.catalog, load, attempt.constraints, key_filters),
+                                      shared_.settings.publish_long_hold_ms * 1ms);
   std::vector<MapStatePointer> maps;
   for (const MapId id : publish->get_footprint().list_maps()) {
     maps.push_back(shared_.sequencer.find_map(id));
@@ -77,12 +90,13 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
   const LockOwnerPointer owner = shared_.owners.create_owner();
   for (const MapStatePointer& map : maps) map->set_staged_publish(publish);
 
-  const TimePoint start_time = get_monotonic_time();
   CacheProber prober(shared_, loop_, *publish, maps, owner);
-  co_await prober.probe_cached_keys(shared_.settings.publish_warmup_ms * 1ms);
+  co_await prober.probe_cached_keys(start_time + warmup_timeout - get_monotonic_time());
   const Duration warmup_time = get_monotonic_time() - start_time;
   Result<Lsn> result = co_await run_phases(attempt, *publish, prober, owner);
-  if (result && !prober.has_checked_all_keys()) spawn(restore_unchecked_entries(shared_, loop_, load, maps));
+  if (result && !prober.has_checked_all_keys())
+    spawn(restore_unchecked_entries(shared_, loop_, publish, *result, maps));
+  if (result && key_filters) retain_key_filters(key_filters);
   // The primary's read lease has expired during a probe. The driver repeats the publish, which probes at a newer LSN.
   if (result.has_error(ErrorCode::kSnapshotTooOld))
     result = Error{ErrorCode::kLoadNotSealed, result.get_error().message};
@@ -135,6 +149,14 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
     }
     if (get_monotonic_time() >= deadline) co_return drain.make_blocked_error(attempt.catalog);
     co_await sleep_for(std::min(pause, deadline - get_monotonic_time()));
+  }
+}
+
+void Publisher::retain_key_filters(LoadKeyFiltersPointer filters) {
+  key_filter_bytes_ += key_filters_.emplace_back(std::move(filters))->get_size_bytes();
+  for (; key_filters_.size() > 1 && key_filter_bytes_ > shared_.settings.cache_bytes / kCacheBytesPerFilterByte;
+       key_filters_.pop_front()) {
+    key_filter_bytes_ -= key_filters_.front()->get_size_bytes();
   }
 }
 

@@ -1,7 +1,10 @@
 // Publishes sealed loads while transactions run. journal/publish-protocol.md explains the protocol.
 #pragma once
 
+#include <deque>
+
 #include "primary/publish/conflict_checker.h"
+#include "primary/publish/load_key_filters.h"
 #include "primary/publish/publish_queue.h"
 
 namespace sidedb {
@@ -35,6 +38,7 @@ class Publisher {
                                const LockOwnerPointer& owner);
   Status check_preconditions(const PublishLoad& request) const;
   Status check_definitions(const Attempt& attempt) const;
+  void retain_key_filters(LoadKeyFiltersPointer filters);
   // Tells the other sealed loads.
   void record_publish(const Attempt& attempt, const Catalog& previous_catalog, Lsn lsn);
 
@@ -42,6 +46,9 @@ class Publisher {
   LoopState& loop_;
   ConflictCheckers& checkers_;
   PublishQueue queue_;
+  std::deque<LoadKeyFiltersPointer>
+      key_filters_;  // of the last publishes, for the entries that have not been used since
+  uint64_t key_filter_bytes_ = 0;
 };
 
 }  // namespace sidedb

@@ -1,6 +1,7 @@
 #include "primary/rows/cache_entry.h"
 
 #include "common/row_update.h"
+#include "primary/publish/load_key_filters.h"
 
 namespace sidedb {
 namespace {
@@ -25,16 +26,24 @@ void CacheEntry::record_access(TransactionId transaction) {
 
 bool CacheEntry::revalidate(const MapState& map_state) {
   if (!valid_lsn) return false;
-  if (valid_lsn >= map_state.get_publish_lsn()) return true;
-  const AppliedPublish publish = map_state.get_last_publish();
-  if (checked_seal_lsn != publish.seal_lsn || valid_lsn < publish.previous_publish_lsn) return false;
-  if (is_in_load) {
-    VisibleVersion published = version;
-    apply_loaded_row(publish, std::move(staged_row), published);
-    advance_version(std::move(published));
+  while (valid_lsn < map_state.get_publish_lsn()) {
+    const AppliedPublish publish = map_state.find_publish_after(valid_lsn);
+    if (valid_lsn < publish.previous_publish_lsn) return false;
+    const auto apply_row = [&](RowPointer loaded_row) {
+      VisibleVersion published = version;
+      apply_loaded_row(publish, std::move(loaded_row), published);
+      advance_version(std::move(published));
+    };
+    if (checked_seal_lsn == publish.seal_lsn) {
+      if (is_in_load) apply_row(std::move(staged_row));
+      clear_load_check();
+    } else {
+      const LoadKeyFiltersPointer filters = publish.key_filters.lock();
+      if (!filters || filters->may_contain(map, key)) return false;
+      if (publish.mode == LoadMode::kReplaceTable) apply_row(nullptr);
+    }
+    valid_lsn = publish.stamp.visibility;
   }
-  valid_lsn = publish.stamp.visibility;
-  clear_load_check();
   return true;
 }
 

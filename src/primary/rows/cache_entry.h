@@ -43,6 +43,7 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   // For eviction.
   uint8_t frequency = 0;
   bool is_protected = false;
+  bool is_counted_as_pinned = false;
   uint32_t charged_bytes = 0;
   TransactionId last_reader;
 
@@ -55,8 +56,8 @@ struct CacheEntry : boost::intrusive::list_base_hook<> {
   // Counts one access per transaction.
   void record_access(TransactionId transaction);
 
-  // Returns whether version is the newest. If the entry was checked against the map's last published load, this first
-  // applies that load to it.
+  // Returns whether version is the newest. This first applies the loads that were published since, as far as the entry
+  // was checked against them or their key filters exclude it.
   bool revalidate(const MapState& map_state);
   // For the version that directly follows the entry's.
   void advance_version(VisibleVersion next_version);

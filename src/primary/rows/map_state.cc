@@ -2,16 +2,20 @@
 
 namespace sidedb {
 
-AppliedPublish MapState::get_last_publish() const {
+AppliedPublish MapState::find_publish_after(Lsn lsn) const {
   const std::scoped_lock lock(mutex_);
-  return last_publish_;
+  return *std::ranges::upper_bound(publishes_, lsn, {}, [](const auto& publish) { return publish.stamp.visibility; });
 }
 
 void MapState::apply_publish(const OpenLoad& load, Lsn publish_lsn) {
   const auto bound = load.seal.key_upper_bounds.find(id_);
   recent_versions_.apply_publish(publish_lsn, bound == load.seal.key_upper_bounds.end() ? nullptr : &bound->second);
   const std::scoped_lock lock(mutex_);
-  last_publish_ = {load.seal_lsn, load.get_stamp(id_, publish_lsn), get_publish_lsn(), load.begin.mode};
+  if (publishes_.size() == kMaximumPublishCount) publishes_.erase(publishes_.begin());
+  publishes_.push_back({load.seal_lsn, load.get_stamp(id_, publish_lsn), get_publish_lsn(), load.begin.mode});
+  if (staged_publish_ && staged_publish_->get_load().seal_lsn == load.seal_lsn && !is_index()) {
+    publishes_.back().key_filters = staged_publish_->get_footprint().get_key_filters();
+  }
   publish_lsn_.store(publish_lsn, std::memory_order_release);
 }
 

@@ -6,12 +6,13 @@
 
 namespace sidedb {
 
-// The last load that was published into a map in this term.
+// A load that was published into a map in this term.
 struct AppliedPublish {
   Lsn seal_lsn;
   VersionStamp stamp;        // of the load's versions; its visibility is the publish LSN
   Lsn previous_publish_lsn;  // zero if there was none
   LoadMode mode = LoadMode::kUpsert;
+  std::weak_ptr<const LoadKeyFilters> key_filters;  // the Publisher bounds their memory
 };
 
 // Thread-safe.
@@ -57,7 +58,9 @@ class MapState : public std::enable_shared_from_this<MapState> {
 
   // The cache epoch: whatever was learned about the map before this position is suspect.
   Lsn get_publish_lsn() const { return publish_lsn_.load(std::memory_order_acquire); }
-  AppliedPublish get_last_publish() const;
+  // The first of the recent publishes after lsn, which is before get_publish_lsn(). Its previous_publish_lsn tells
+  // whether an earlier one has been forgotten.
+  AppliedPublish find_publish_after(Lsn lsn) const;
   // Called before any snapshot can include publish_lsn.
   void apply_publish(const OpenLoad& load, Lsn publish_lsn);
 
@@ -66,6 +69,8 @@ class MapState : public std::enable_shared_from_this<MapState> {
   void set_staged_publish(std::shared_ptr<StagedPublish> publish);
 
  private:
+  // Each adds a lookup, and 1% of false positives, for an entry that has not been used since.
+  static constexpr size_t kMaximumPublishCount = 64;
   static constexpr uint64_t kRecentReadLogBytes = uint64_t{16} << 20;
 
   bool has_row_read_within(uint64_t log_bytes, Lsn lsn) const {
@@ -84,7 +89,7 @@ class MapState : public std::enable_shared_from_this<MapState> {
   RecentVersions recent_versions_;
 
   mutable SpinningMutex mutex_;
-  AppliedPublish last_publish_;
+  std::vector<AppliedPublish> publishes_;  // oldest first
   std::shared_ptr<StagedPublish> staged_publish_;
 };
 

@@ -163,7 +163,7 @@ RowAccess::Attempt RowAccess::try_read_locked(TransactionState& transaction, Map
   // Read before the entry is validated: if the publish has finished by now, the validation sees it.
   const std::shared_ptr<StagedPublish> publish = find_tracking_publish(map);
   if (!fetcher_.resolve_locally(map, entry) ||
-      (publish && !RowFetcher::check_load_locally(publish->get_load(), entry))) {
+      (publish && !RowFetcher::check_load_locally(publish->get_footprint(), entry))) {
     return {.fetch = join_fetch(transaction, map, entry, transaction.owner)};
   }
   if (publish && publish->get_footprint().conflicts_with_lock(entry, holder.mode) &&

@@ -86,7 +86,16 @@ RowCache::EntryGuard RowCache::access_entry(CacheEntry& entry) { return {get_sha
 void RowCache::visit_shard(size_t shard_index, absl::FunctionRef<void(CacheEntry&)> visitor) {
   Shard& shard = shards_[shard_index];
   const std::scoped_lock lock(shard.mutex);
-  visit_entries(shard.buckets, visitor);
+  if (shard.size_bytes > 0) visit_entries(shard.buckets, visitor);
+}
+
+void RowCache::visit_pinned_entries(size_t shard_index, absl::FunctionRef<void(CacheEntry&)> visitor) {
+  Shard& shard = shards_[shard_index];
+  const std::scoped_lock lock(shard.mutex);
+  if (shard.pinned_count == 0) return;
+  visit_entries(shard.buckets, [&](CacheEntry& entry) {
+    if (entry.is_pinned()) visitor(entry);
+  });
 }
 
 uint64_t RowCache::get_size_bytes() const {
@@ -110,7 +119,9 @@ void RowCache::Shard::update_entry(CacheEntry& entry) {
   const size_t bytes = sizeof(CacheEntry) + entry.key.size() + entry.version.row.get_memory_bytes() +
                        entry.staged_row.get_memory_bytes();
   set_charge(entry, bytes + bytes / kAllocatorOverheadDivisor);
-  if (entry.is_pinned()) return;
+  const bool is_pinned = entry.is_pinned();
+  pinned_count += is_pinned - std::exchange(entry.is_counted_as_pinned, is_pinned);
+  if (is_pinned) return;
   auto& queue = entry.is_protected ? protected_queue : probation_queue;
   if (entry.valid_lsn && entry.charged_bytes <= capacity_bytes) {
     if (!entry.is_linked()) queue.push_back(entry);

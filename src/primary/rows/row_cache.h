@@ -50,6 +50,8 @@ class RowCache {
   size_t get_shard_count() const { return shards_.size(); }
   // visitor runs under the shard's mutex, in no particular order.
   void visit_shard(size_t shard_index, absl::FunctionRef<void(CacheEntry&)> visitor);
+  // As visit_shard(), for the pinned entries. It is quick for a shard that has none.
+  void visit_pinned_entries(size_t shard_index, absl::FunctionRef<void(CacheEntry&)> visitor);
   uint64_t get_size_bytes() const;
 
  private:
@@ -60,6 +62,7 @@ class RowCache {
   // read once therefore cannot displace the hot ones.
   struct alignas(64) Shard {
     SpinningMutex mutex;
+    uint32_t pinned_count = 0;
     std::span<Bucket> buckets;  // a power of two
     boost::intrusive::list<CacheEntry> probation_queue;
     boost::intrusive::list<CacheEntry> protected_queue;

@@ -38,9 +38,10 @@ bool RowFetcher::resolve_locally(MapState& map, CacheEntry& entry) {
   return entry.revalidate(map);
 }
 
-bool RowFetcher::check_load_locally(const OpenLoad& load, CacheEntry& entry) {
+bool RowFetcher::check_load_locally(const LoadFootprint& footprint, CacheEntry& entry) {
+  const OpenLoad& load = footprint.get_load();
   if (entry.is_checked_against(load)) return true;
-  if (may_contain_key(load, entry.map, entry.key)) return false;
+  if (footprint.may_contain(entry.map, entry.key)) return false;
   entry.set_load_check(load, std::nullopt);
   return true;
 }
@@ -73,7 +74,7 @@ Task<Result<VisibleVersion>> RowFetcher::read_stored_version(MapId map, std::str
 Task<> RowFetcher::run_fetch(MapStatePointer map, CacheEntry* pinned_entry, bool has_version) {
   const std::string& key = pinned_entry->key;
   const std::shared_ptr<StagedPublish> publish = map->get_staged_publish();
-  const bool probes_load = publish && may_contain_key(publish->get_load(), map->get_id(), key);
+  const bool probes_load = publish && publish->get_footprint().may_contain(map->get_id(), key);
   const bool is_staged_only = probes_load && has_version;
   const Lsn lsn = sequencer_.get_visible_lsn();
   RecentLookup lookup = map->get_recent_versions().find_version(key, lsn);

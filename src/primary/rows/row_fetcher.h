@@ -18,7 +18,7 @@ class RowFetcher {
   // Returns whether the entry has the newest version, after filling it if no page server is needed for that.
   bool resolve_locally(MapState& map, CacheEntry& entry);
   // Returns whether the entry says what load holds for its key, after setting that if no page server is needed.
-  static bool check_load_locally(const OpenLoad& load, CacheEntry& entry);
+  static bool check_load_locally(const LoadFootprint& footprint, CacheEntry& entry);
   // Returns the entry's fetch, which is started if there is none. It also checks the key against the map's staged
   // publish. waiter, unless it is null, is notified at its end.
   std::shared_ptr<RowFetch> join_fetch(MapState& map, CacheEntry& entry, const LockOwnerPointer& waiter);

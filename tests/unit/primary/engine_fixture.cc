@@ -64,6 +64,7 @@ Task<LoadId> EngineFixture::begin_load(ConflictPolicy policy, std::vector<MapId>
 Task<PublishLoad> EngineFixture::seal_load(LoadId load, LoadRows rows, bool has_key_bounds) {
   SealLoad seal{.load = load, .prepared_lsn = get_cluster().get_end_lsn()};
   for (const auto& [map, map_rows] : rows) {
+    if (get_cluster().get_catalog()->find_table(map)) seal.row_count += map_rows.size();
     if (has_key_bounds && !map_rows.empty()) seal.key_upper_bounds[map] = make_next_key(map_rows.rbegin()->first);
   }
   get_cluster().stage_load(load, std::move(rows));

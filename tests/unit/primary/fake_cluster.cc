@@ -55,6 +55,24 @@ class FakeCluster::Client final : public PageClient {
   Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry /*request*/) override {
     abort_process("unexpected call");
   }
+  // Segments have up to 16 keys.
+  Task<Result<GetLoadKeyFilters::Response>> get_load_key_filters(GetLoadKeyFilters request) override {
+    co_await delay_response();
+    const std::scoped_lock lock(cluster_.mutex_);
+    const auto load = cluster_.state_.staged_loads.find(request.load);
+    if (load == cluster_.state_.staged_loads.end() || !cluster_.sends_key_filters) {
+      co_return make_error(ErrorCode::kLoadNotSealed, "not staged");
+    }
+    GetLoadKeyFilters::Response segments;
+    for (const auto& [key, row] : load->second[request.map]) {
+      if (segments.empty() || segments.back().row_count == 16)
+        segments.push_back({{key}, 0, KeyFilter::make_bloom_filter(16)});
+      segments.back().range.end = make_next_key(key);
+      ++segments.back().row_count;
+      segments.back().filter.add_bloom_keys(std::array{std::string_view(key)});
+    }
+    co_return segments;
+  }
   Task<Result<ProbeLoad::Response>> probe_load(ProbeLoad probe) override {
     ProbeLoad::Response versions;
     for (const std::string& key : probe.keys) {

@@ -324,6 +324,7 @@ Task<> run_load(Workload& workload) {
     EXPECT_TRUE(co_await fixture.propose_change(AbortLoad{load}));
     co_return;
   }
+  fixture.get_cluster().sends_key_filters = draw_below(3) != 0;
   const Result<ProposalResult> result = co_await fixture.propose_change(publish);
   if (result) {
     ++workload.publish_counts[static_cast<size_t>(policy)];

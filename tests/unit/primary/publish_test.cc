@@ -72,8 +72,12 @@ Task<Duration> measure_publish(EngineFixture& fixture, PublishLoad publish) {
   co_return get_monotonic_time() - start_time;
 }
 
-TEST(PublishTest, CheckedEntriesStayCachedAcrossThePublish) {
+class PublishCacheTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(KeyFiltersOnThePrimary, PublishCacheTest, testing::Bool());
+
+TEST_P(PublishCacheTest, CheckedEntriesStayCachedAcrossThePublish) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
+    fixture.get_cluster().sends_key_filters = GetParam();
     for (const char* key : {"a", "b", "y"}) co_await fixture.commit_row(key, "old");
     EXPECT_EQ(co_await fixture.read_newest("c"), "");
     const std::map<std::string, std::string> rows = {{"a", "loaded"}, {"c", "loaded"}};
@@ -111,6 +115,34 @@ TEST(PublishTest, UncheckedEntriesAreRestoredAfterThePublish) {
         EXPECT_LT(fixture.get_cluster().row_read_count - read_count, kKeyCount / 2);
       },
       {.publish_warmup_ms = 0});
+}
+
+TEST(PublishTest, SmallLoadsKeepTheCacheWithoutProbesOfItsKeys) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    constexpr int kKeyCount = 200;
+    for (int i = 0; i < kKeyCount; ++i) co_await fixture.commit_row(std::to_string(i), std::string(2000, 'x'));
+    for (int i = 0; i < kKeyCount; i += 10) {
+      const std::map<std::string, std::string> rows = {{std::to_string(i), "loaded"}, {"z", "loaded"}};
+      EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)));
+    }
+    EXPECT_EQ(fixture.get_metric("publish_probes"), 0);
+    const uint64_t read_count = fixture.get_cluster().row_read_count;
+    for (int i = 0; i < kKeyCount; ++i) {
+      EXPECT_EQ(co_await fixture.read_newest(std::to_string(i)), i % 10 == 0 ? "loaded" : std::string(2000, 'x'));
+    }
+    EXPECT_EQ(fixture.get_cluster().row_read_count - read_count, kKeyCount / 10);
+  });
+}
+
+TEST(PublishTest, AnEntryOlderThanTheRememberedPublishesIsAMiss) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    for (const char* key : {"a", "b"}) co_await fixture.commit_row(key, std::string(100'000, 'x'));
+    for (int i = 0; i < 70; ++i) {
+      const std::map<std::string, std::string> rows = {{i == 0 ? "a" : "z", "loaded"}};
+      EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, rows)));
+    }
+    EXPECT_EQ(co_await fixture.read_newest("a"), "loaded");
+  });
 }
 
 TEST(PublishTest, ProbesDoNotGrowWithTheLoad) {

@@ -14,6 +14,9 @@ class FakePageClient : public PageClient {
   }
   Task<Result<RangeReadResult>> export_rows(ExportRows /*request*/) override { abort_process("unexpected call"); }
   Task<Result<MapSample>> sample_map(SampleMap /*request*/) override { abort_process("unexpected call"); }
+  Task<Result<GetLoadKeyFilters::Response>> get_load_key_filters(GetLoadKeyFilters /*request*/) override {
+    abort_process("unexpected call");
+  }
   Task<Result<PreviewBatch>> preview_load(PreviewLoad /*request*/) override { abort_process("unexpected call"); }
   Task<Result<DuplicateSearch>> find_duplicate_entry(FindDuplicateEntry /*request*/) override {
     abort_process("unexpected call");
