@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/detachable_section.h"
+
 namespace sidedb {
 namespace {
 
@@ -9,6 +11,11 @@ constexpr std::string_view kCheckpointFileName = "checkpoint";
 constexpr size_t kMaximumWriteBytes = size_t{2} << 20;
 constexpr uint64_t kMaximumUnwrittenBytes = uint64_t{64} << 20;
 constexpr Duration kMaintenanceInterval = 100ms;
+// A loop with time slices makes such writes itself, which saves a commit two wake-ups. Its other requests wait
+// meanwhile, but only until the section is detached. See journal/log-protocol.md.
+constexpr Duration kMaximumLoopWriteTime = 600us;
+constexpr uint64_t kMaximumLoopWriteBytes = uint64_t{256} << 10;
+constexpr int kWriteTimeSmoothingSamples = 8;
 
 bool is_well_formed(const LogEntry& entry) {
   return !entry.bytes.empty() && entry.bytes.size() <= kMaximumLogEntryBytes && entry.previous_term <= entry.term &&
@@ -165,7 +172,13 @@ bool LogStore::append_entry(const LogEntryPointer& entry) {
 
 void LogStore::schedule_write() {
   if (unwritten_entries_.empty() || std::exchange(is_write_scheduled_, true)) return;
-  write_thread_.post([this] { write_batch(); });
+  const bool is_short = mean_write_time_ < kMaximumLoopWriteTime &&
+                        appended_bytes_ - written_bytes_.get_lsn().value <= kMaximumLoopWriteBytes;
+  if (!is_short || loop_thread_state.activity == nullptr) return write_thread_.post([this] { write_batch(); });
+  get_current_loop().post([this] {
+    const DetachableSection section;
+    write_batch();
+  });
 }
 
 void LogStore::write_batch() {
@@ -176,8 +189,10 @@ void LogStore::write_batch() {
       bytes += batch_.back()->bytes.size();
     }
   }
+  const TimePoint start_time = get_monotonic_time();
   const auto location = directory_.write_entries(batch_);
   const std::scoped_lock lock(mutex_);
+  mean_write_time_ += (get_monotonic_time() - start_time - mean_write_time_) / kWriteTimeSmoothingSamples;
   is_write_scheduled_ = false;
   if (!location) return;  // the disk is full; run_maintenance() schedules the batch again
   finish_write(*location);

@@ -1,6 +1,6 @@
 // A log node's copy of the log: the checkpoint at its start, its entries on disk, and its recent tail in memory.
-// Appends take effect in memory at once; a dedicated thread writes and syncs all that have accumulated since its
-// previous write. Thread-safe.
+// Appends take effect in memory at once; one write at a time stores and syncs all that have accumulated since the
+// previous one. It runs on the appending loop if the disk is fast, and otherwise on a dedicated thread. Thread-safe.
 #pragma once
 
 #include "log_node/extent_index.h"
@@ -96,7 +96,7 @@ class LogStore {
   // Counts entry bytes like appended_bytes_. Unlike LSNs, these counts do not decrease at a truncation.
   LsnWatermark written_bytes_;
   std::atomic<bool> has_damaged_entry_ = false;
-  LogEntries batch_;  // being written; used by write_thread_
+  LogEntries batch_;  // being written; used by write_batch()
 
   mutable std::mutex mutex_;
   LogCheckpoint checkpoint_;
@@ -109,6 +109,7 @@ class LogStore {
   std::deque<LogEntryPointer> unwritten_entries_;  // including those of batch_
   uint64_t appended_bytes_ = 0;
   uint64_t last_written_sequence_ = 0;  // of the file that received the last write
+  Duration mean_write_time_{};
   bool is_write_scheduled_ = false;
 };
 
