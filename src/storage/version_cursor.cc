@@ -194,15 +194,19 @@ Result<std::unique_ptr<VersionCursor>> VersionCursor::open_cursor(const ShardVie
   for (const MemtablePointer& memtable : view.memtables) {
     cursor->sources_.push_back(std::make_unique<MemtableSource>(*memtable, cursor->options_));
   }
+  // The remaining runs are entered after a failure too, so that a PageFetcher can read all their pages at once.
+  Status status = Ok{};
   for (const RunPointer& run : view.runs) {
     if (run->is_deferred() && run->kind == RunKind::kDeleteAll &&
         run->load_stamp->is_visible_at(cursor->options_.maximum_lsn)) {
       cursor->delete_all_versions_.push_back({{VersionKind::kTombstone, *run->load_stamp}});
     }
     auto source = std::make_unique<RunSource>(*run, cursor->options_, cursor->passed_pages_);
-    SIDEDB_TRY(source->enter_next_segment());
+    if (Status entered = source->enter_next_segment(); status) status = std::move(entered);
+    if (cursor->options_.access != PageAccess::kCached) SIDEDB_TRY(status);
     if (!source->get_key().empty()) cursor->sources_.push_back(std::move(source));
   }
+  SIDEDB_TRY(status);
   return cursor;
 }
 

@@ -1,7 +1,9 @@
 // What the model test cannot see: disk reads, skipping, dictionaries, estimates and concurrency.
 #include <thread>
 
+#include "simulator/simulation.h"
 #include "storage/batch_extent.h"
+#include "storage/page_fetcher.h"
 #include "storage/scan_batch.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -21,6 +23,23 @@ TEST_F(ShardViewTest, PointReadLoadsOnePageWhateverTheRunCount) {
   EXPECT_EQ((*read_cached_row(view, make_integer_key(7002), kLatest))->stamp, make_stamp(10));
   EXPECT_EQ(*read_row(view, make_integer_key(20'000), kLatest), RowVersion());
   EXPECT_EQ(cache->page_read_count, 2);
+}
+
+TEST_F(ShardViewTest, RangeReadFetchesThePagesOfAllRunsAtOnce) {
+  const ShardView view{
+      {}, {}, {build_load(2, 20'000, 3, 30), build_load(1, 20'000, 3, 20), build_load(0, 20'000, 3, 10)}};
+  Simulation simulation(1);
+  PageFetcher fetcher;
+  size_t attempt_count = 0;
+  const auto read_rows = [&](PageLoader load_page) {
+    ++attempt_count;
+    return read_range(view, {make_integer_key(7000), {}}, kLatest, Direction::kForward, {3}, load_page);
+  };
+  const RangeRows result =
+      *simulation.run_task(simulation.add_machine("server"), [&] { return fetcher.run_read(read_rows); });
+  EXPECT_EQ(result.rows.at(2).key, make_integer_key(7002));
+  EXPECT_EQ(cache->page_read_count, 3);
+  EXPECT_EQ(attempt_count, 2);
 }
 
 TEST_F(ShardViewTest, GreatestKeyLoadsOnlyTheLastRun) {
