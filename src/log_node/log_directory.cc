@@ -7,7 +7,12 @@ namespace {
 
 // File sizes double from here, so that a new node starts at once and an idle one stays small.
 constexpr uint64_t kFirstFileBytes = uint64_t{1} << 20;
-constexpr size_t kMaximumSpareFiles = 4;
+// A truncation releases the log of a whole flush interval at once. Each file that is removed instead of recycled costs
+// the disk a discard, and later as many zeros. The flush mark must fit the list of these files in one sector.
+constexpr size_t kMaximumSpareFiles = 16;
+// A log that needs no new file for kIdleTime keeps only kMaximumIdleSpareFiles.
+constexpr Duration kIdleTime = 10s;
+constexpr size_t kMaximumIdleSpareFiles = 4;
 // Preallocation proceeds in small steps with pauses, to keep the device queue short for appends.
 constexpr uint64_t kPreallocationStepBytes = uint64_t{256} << 10;
 constexpr Duration kPreallocationPause = 1ms;
@@ -113,6 +118,7 @@ Result<LogDirectory::WriteLocation> LogDirectory::write_entries(const LogEntries
       current_file_ = std::move(spare_files_.front());
       spare_files_.pop_front();
       write_offset_ = 0;
+      file_switch_time_ = get_monotonic_time();
       file_switch_.notify();
     }
   }
@@ -145,6 +151,10 @@ Task<Status> LogDirectory::maintain_files(uint64_t first_needed_sequence) {
          full_files_.pop_front()) {
       obsolete_files_.push_back(full_files_.front());
     }
+    // They leave the flush mark before they are removed.
+    for (; spare_files_.size() > get_spare_file_limit(); spare_files_.pop_back()) {
+      obsolete_files_.push_back(spare_files_.back());
+    }
   }
   SIDEDB_CO_TRY(co_await run_blocking(maintenance_pool_, [this] { return mark_files(); }));
   for (; !obsolete_files_.empty(); obsolete_files_.pop_front()) {
@@ -165,11 +175,15 @@ Task<Status> LogDirectory::maintain_files(uint64_t first_needed_sequence) {
   co_return status;
 }
 
+size_t LogDirectory::get_spare_file_limit() const {
+  return get_monotonic_time() < file_switch_time_ + kIdleTime ? kMaximumSpareFiles : kMaximumIdleSpareFiles;
+}
+
 Status LogDirectory::release_file(const AllocatedFile& obsolete) {
   bool is_reusable = obsolete.size >= maximum_file_bytes_ && obsolete.size < 2 * maximum_file_bytes_;
   {
     const std::scoped_lock lock(mutex_);
-    is_reusable = is_reusable && spare_files_.size() < kMaximumSpareFiles;
+    is_reusable = is_reusable && spare_files_.size() < get_spare_file_limit();
   }
   const std::string path = get_path(obsolete.file->name);
   if (!is_reusable) return file_system_.remove_path(path);

@@ -84,6 +84,7 @@ class LogDirectory {
   // Durably lists, in the flush mark, the files that must exist after a restart.
   Status mark_files(std::optional<AllocatedFile> new_spare = std::nullopt);
   Status check_free_space(uint64_t required_bytes);
+  size_t get_spare_file_limit() const;  // requires mutex_
   Status release_file(const AllocatedFile& obsolete);
   Task<Status> preallocate_file(LogFileName name, uint64_t size);
   Status add_spare_file(AllocatedFile spare);
@@ -109,6 +110,7 @@ class LogDirectory {
   std::deque<AllocatedFile> full_files_;
   AllocatedFile current_file_;  // changed only by write_entries()
   std::deque<AllocatedFile> spare_files_;
+  TimePoint file_switch_time_ = TimePoint::min();
 };
 
 }  // namespace sidedb

@@ -207,6 +207,28 @@ TEST_P(LogRecoveryTest, FullDisksStopCommitsUntilTheLogIsTruncated) {
   for (size_t index = 0; index < 3; ++index) EXPECT_TRUE(cluster.get_log_node(index).is_running());
 }
 
+TEST_P(LogRecoveryTest, BusyLogRecyclesTheFilesOfALargeTruncationAndIdleLogRemovesThem) {
+  LogCluster& cluster = start_cluster();
+  const auto count_files = [&] {
+    return cluster.get_log_node(0).get_disk().get_used_bytes("/data/log-") / LogClusterOptions().log_file_bytes;
+  };
+  cluster.workload.is_truncating = false;
+  ASSERT_TRUE(cluster.run_until([&] { return count_files() >= 14; }));
+  cluster.workload.is_truncating = true;
+  const uint64_t commit_lsn = cluster.get_metric(0, "commit_lsn");
+  cluster.run_for(1s);
+  ASSERT_GT(cluster.get_metric(0, "start_lsn"), commit_lsn / 10 * 9);
+  EXPECT_GE(count_files(), 12);
+  cluster.workload.is_appending = false;
+  cluster.run_for(11s);
+  EXPECT_LE(count_files(), 6);
+  // The flush mark lists no removed file, so the node proves its log without a peer that could supply it.
+  cluster.get_log_node(1).kill();
+  cluster.get_log_node(0).cut_power();
+  cluster.get_log_node(0).start();
+  EXPECT_TRUE(cluster.wait_until_active(0));
+}
+
 // A node that has not finished its first start cannot be told from one that has lost its disk, so it does not help to
 // rebuild a peer.
 TEST(LogFirstStartTest, OneLostDiskIsRebuiltWhereverAPeersFirstStartWasInterrupted) {
