@@ -1,4 +1,4 @@
-"""Log nodes that cannot prove that they hold every commit, directories of other clusters, and stopped clocks."""
+"""Log nodes that cannot prove that they hold every commit, directories of other clusters, stopped clocks and disks."""
 
 import contextlib
 import os
@@ -44,6 +44,12 @@ def query_rows(connect, query):
             return [connection.execute(query).fetchall()]
 
     return wait_until(try_query, f"{query} succeeds")[0]
+
+
+def compile_library(name, output_directory):
+    library = output_directory / f"{name}.so"
+    run_program("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name(f"{name}.c"))
+    return library
 
 
 def wait_until_blocked(cluster, name):
@@ -161,8 +167,7 @@ def test_page_servers_refuse_a_log_that_was_started_anew(create_cluster):
 )
 def test_a_primary_whose_clock_has_stopped_returns_no_stale_row(create_cluster, tmp_path, stops_boot_time, settings):
     cluster = start_cluster_with_row(create_cluster, settings=settings)
-    library, clock_file = tmp_path / "stopped_clock.so", tmp_path / "clock"
-    run_program("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("stopped_clock.c"))
+    library, clock_file = compile_library("stopped_clock", tmp_path), tmp_path / "clock"
     clock_file.write_bytes(bytes(16))
     for name in ("standby-1", "primary-1"):
         cluster.kill_node(name)
@@ -183,3 +188,26 @@ def test_a_primary_whose_clock_has_stopped_returns_no_stale_row(create_cluster, 
                 assert reader.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
         finally:
             primary.kill()
+
+
+def test_a_log_node_whose_write_stalls_still_confirms_reads(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(create_cluster, "--log-nodes=1")
+    library, stall_file = compile_library("stalled_sync", tmp_path), tmp_path / "stall"
+    kill_nodes(cluster, "log_node")
+    environment = {**os.environ, "LD_PRELOAD": str(library), "STALLED_SYNC_FILE": str(stall_file)}
+    with subprocess.Popen(cluster.build_command("serve", "--node", "log-1"), env=environment) as log_node:
+        try:
+            query_rows(cluster.connect_primary, "UPDATE t SET k = 1 RETURNING k")
+            with cluster.connect_primary() as writer, cluster.connect_primary() as reader:
+                stall_file.touch()
+                writer.pgconn.send_query(b"INSERT INTO t VALUES (2)")
+                end_time = time.monotonic() + 2  # two leases
+                while time.monotonic() < end_time:
+                    assert reader.execute("SELECT k FROM t WHERE k = 1").fetchall() == [(1,)]
+                writer.pgconn.consume_input()
+                assert writer.pgconn.is_busy()
+                stall_file.unlink()
+                assert writer.pgconn.get_result().status == psycopg.pq.ExecStatus.COMMAND_OK
+                assert writer.pgconn.get_result() is None
+        finally:
+            log_node.kill()
