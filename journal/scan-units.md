@@ -20,7 +20,7 @@ so a refresh does not change it.
 
 ## Workers
 
-Rendezvous hashing gives each unit an order of workers. With 4 to 8 units a worker, plain hashing would leave some worker
+Rendezvous hashing gives each unit an order of workers. A unit has at least one batch of rows, 262,144; with 65,536, requests cost about as much as rows. With 4 to 8 units a worker, plain hashing would leave some worker
 with about twice the mean. So a worker takes at most 104% of the mean, pairs are tried in descending order of their hash,
 and a unit that fits nowhere is halved. More and smaller units would balance as well, but each boundary costs a request
 and a page of every run.

@@ -20,8 +20,8 @@ namespace {
 
 using duckdb::ClientContext;
 
-// How soon a thread that waits for a batch notices an interrupt.
-constexpr Duration kInterruptPollInterval = 20ms;
+// How soon a thread that waits for a batch notices an interrupt. A machine may have thousands of such threads.
+constexpr Duration kInterruptPollInterval = 400ms;
 // A block of this many rows makes a chunk by itself, in which a constant column is a constant vector.
 constexpr size_t kMinimumWholeChunkRows = STANDARD_VECTOR_SIZE / 2;
 constexpr auto kAllRows = [] {

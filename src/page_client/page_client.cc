@@ -81,7 +81,7 @@ class RoutingPageClient final : public PageClient {
   }
 
   Task<Result<ScanResponse>> scan_range(ScanRange scan) override {
-    return call_shard(bulk_, std::move(scan), [](const ShardMap& map, const ScanRange& request) {
+    return call_shard(scans_, std::move(scan), [](const ShardMap& map, const ScanRange& request) {
       return &map.find_shard_for_key(request.request.range.begin);
     });
   }
@@ -319,6 +319,8 @@ class RoutingPageClient final : public PageClient {
   Lsn membership_version_ = Lsn::get_maximum();
   RequestClass foreground_{&NodeConfig::get_rpc_address, 10s, ReplicaSelector(2ms, 50ms)};
   RequestClass bulk_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(1s, 20s)};
+  // A paced server may take seconds for a batch, and the other replica would have to read its own disk for it.
+  RequestClass scans_{&NodeConfig::get_bulk_address, 120s, ReplicaSelector(5s, 30s)};
   RowReadBatcher row_batcher_{foreground_.channels, foreground_.selector, foreground_.attempt_timeout,
                               [this](RowRead read) { return retry_row_read(std::move(read)); }};
   uint64_t catalog_affinity_ = get_environment().draw_random();

@@ -5,7 +5,7 @@
 #include <list>
 
 #include "scan/batch_queue.h"
-#include "scan/server_load.h"
+#include "scan/scan_schedule.h"
 #include "storage/chunk_cache.h"
 
 namespace sidedb {
@@ -22,7 +22,7 @@ constexpr uint64_t kMaximumSparseRowCount = 32;
 // Bounds the work of choosing a step.
 constexpr size_t kMaximumCandidateRanges = 32;
 
-// Everything but the queue belongs to the loop.
+// Everything but the queue and the atomic fields belongs to the loop.
 struct Scan {
   Scan(const TableScan& scan, ScanSchedule unread_ranges)
       : table(scan.table), request(scan.request), schedule(std::move(unread_ranges)) {}
@@ -35,12 +35,18 @@ struct Scan {
   bool needs_most_columns_of(const Scan& other) const {
     return 2 * other.count_common_columns(*this) > other.request.columns.size();
   }
+  void forget_taken_batches() {
+    const auto count = static_cast<ptrdiff_t>(taken_batch_count.exchange(0));
+    queued_ranges.erase(queued_ranges.begin(), queued_ranges.begin() + count);
+  }
 
   const MapId table;
   const ScanRequest request;
   ScanSchedule schedule;
   BatchQueue queue;
-  std::deque<KeyRange> queued_ranges;  // of the batches in queue
+  std::vector<KeyRange> queued_ranges;  // of the batches in queue, after forget_taken_batches()
+  std::atomic<size_t> taken_batch_count = 0;
+  std::atomic<bool> waits_for_reader = false;  // it has unread keys, so the next reader of a batch must wake the loop
   size_t step_count = 0;
   size_t own_step_count = 0;  // those of its steps that count toward its read-ahead
   bool has_ended = false;     // it has failed, or its reader is gone
@@ -79,8 +85,7 @@ struct Step {
   };
 
   KeyRange range;
-  uint32_t replica_index = 0;
-  NodeName server;
+  std::shared_ptr<const ScannedShard> shard;
   ScanPointer first_scan;
   std::list<Member> members;  // those without a response
   bool has_end = false;       // a response has decided where the step ends
@@ -129,12 +134,10 @@ class SharingBatchFetcher final : public BatchFetcher {
 
     std::optional<Result<ScanBatchPointer>> read_batch(Duration timeout) override {
       std::optional<Result<ScanBatchPointer>> batch = scan_->queue.read_batch(timeout);
-      if (batch && *batch && **batch) {
-        fetcher_.loop_.post([&fetcher = fetcher_, scan = scan_] {
-          scan->queued_ranges.pop_front();
-          fetcher.advance_scan(scan);
-        });
-      }
+      if (!batch || !*batch || !**batch) return batch;
+      ++scan_->taken_batch_count;
+      if (scan_->waits_for_reader.exchange(false))
+        fetcher_.loop_.post([&fetcher = fetcher_, scan = scan_] { fetcher.advance_scan(scan); });
       return batch;
     }
 
@@ -154,6 +157,8 @@ class SharingBatchFetcher final : public BatchFetcher {
   // Joins or starts steps until the scan has read enough ahead.
   void advance_scan(const ScanPointer& scan) {
     if (scan->has_ended) return;
+    scan->waits_for_reader = true;
+    for (const ScanPointer& other : scans_) other->forget_taken_batches();
     while (!scan->schedule.is_empty() && scan->own_step_count < limits_.request_count &&
            scan->own_step_count + scan->queued_ranges.size() < get_read_ahead()) {
       const auto running_step = std::ranges::find_if(steps_, [&](const StepPointer& step) {
@@ -163,7 +168,9 @@ class SharingBatchFetcher final : public BatchFetcher {
       if (running_step != steps_.end()) add_member(**running_step, scan);
       start_requests(running_step != steps_.end() ? *running_step : create_step(scan));
     }
-    if (scan->schedule.is_empty() && scan->step_count == 0) scan->queue.finish_scan();
+    if (!scan->schedule.is_empty()) return;
+    scan->waits_for_reader = false;
+    if (scan->step_count == 0) scan->queue.finish_scan();
   }
 
   bool can_read_further_ahead(const Scan& scan) const {
@@ -178,8 +185,7 @@ class SharingBatchFetcher final : public BatchFetcher {
     std::vector<KeyRange> candidates;
     for (const ScanPointer& other : related_scans) {
       if (!candidates.empty() || !scan.needs_most_columns_of(*other)) continue;
-      const std::vector<KeyRange> queued_ranges(other->queued_ranges.begin(), other->queued_ranges.end());
-      candidates = scan.schedule.list_unread_parts(queued_ranges, 1);
+      candidates = scan.schedule.list_unread_parts(other->queued_ranges, 1);
     }
     for (const ScanPointer& other : related_scans) {
       if (!can_read_further_ahead(*other)) continue;
@@ -192,7 +198,7 @@ class SharingBatchFetcher final : public BatchFetcher {
     }
     if (candidates.empty()) candidates = scan.schedule.list_unread_parts({&all_keys, 1}, kMaximumCandidateRanges);
     return std::ranges::min(candidates, {}, [&](const KeyRange& range) {
-      return server_loads_.count_requests(*scan.schedule.find_range(range.begin)->shard);
+      return request_counts_[scan.schedule.find_range(range.begin)->shard->server];
     });
   }
 
@@ -202,9 +208,7 @@ class SharingBatchFetcher final : public BatchFetcher {
       return other != scan && other->table == scan->table && other->count_common_columns(*scan) > 0;
     });
     const auto step = std::make_shared<Step>(choose_range(*scan, related_scans));
-    const ScannedShard& shard = *scan->schedule.find_range(step->range.begin)->shard;
-    step->replica_index = server_loads_.choose_replica(shard);
-    step->server = shard.replicas[step->replica_index];
+    step->shard = scan->schedule.find_range(step->range.begin)->shard;
     step->first_scan = scan;
     step->reservation = std::make_shared<BufferReservation>(metrics_);
     add_member(*step, scan);
@@ -235,7 +239,7 @@ class SharingBatchFetcher final : public BatchFetcher {
         step->requested_columns.insert(scan.request.columns.begin(), scan.request.columns.end());
       }
       member->has_started = true;
-      server_loads_.record_start(step->server);
+      ++request_counts_[step->shard->server];
       // Posted, because a request may end without suspending, and then changes the members.
       spawn_on(loop_, [this, step, member] { return run_member(step, member); });
     }
@@ -246,7 +250,7 @@ class SharingBatchFetcher final : public BatchFetcher {
     ScanRange message{.map = scan.table,
                       .request = scan.request,
                       .has_sparse_matches = scan.has_sparse_matches,
-                      .replica_index = step.replica_index};
+                      .replica_index = step.shard->replica_index};
     ScanRequest& request = message.request;
     request.range = range;
     request.target_bytes *= (scan.is_filtered ? kFilteredBatchFactor : 1) * (step.has_end ? kJoinedBatchFactor : 1);
@@ -305,9 +309,8 @@ class SharingBatchFetcher final : public BatchFetcher {
 
   Task<> run_member(StepPointer step, MemberIterator member) {
     const ScanPointer scan = member->scan;
-    const TimePoint start_time = get_monotonic_time();
     const Result<FetchedBatch> fetched = co_await fetch_batch(*scan, member->unread.range, *step);
-    server_loads_.record_end(step->server, get_monotonic_time() - start_time);
+    --request_counts_[step->shard->server];
     if (fetched) {
       deliver_batch(*step, *member, *fetched);
     } else {
@@ -330,9 +333,9 @@ class SharingBatchFetcher final : public BatchFetcher {
   ScanMetrics& metrics_;
   const FetchLimits limits_;
   ChunkCache cache_;
-  ServerLoads server_loads_;
-  std::vector<ScanPointer> scans_;  // oldest first
-  std::vector<StepPointer> steps_;  // those that have members
+  std::map<NodeName, size_t> request_counts_;  // in flight, by page server
+  std::vector<ScanPointer> scans_;             // oldest first
+  std::vector<StepPointer> steps_;             // those that have members
 };
 
 }  // namespace

@@ -67,7 +67,8 @@ ScanSchedule::ScanSchedule(const ShardMap& shards, const std::vector<KeyRange>& 
     const ShardRange overlapping_shards = shards.find_overlapping_shards(range);
     for (size_t index = overlapping_shards.begin() - shards.shards.begin(); const Shard& shard : overlapping_shards) {
       std::shared_ptr<const ScannedShard>& scanned = scanned_shards[index];
-      if (!scanned) scanned = std::make_shared<const ScannedShard>(shard.replicas, assignment.get_replica_index(index));
+      const uint32_t replica_index = assignment.get_replica_index(index);
+      if (!scanned) scanned = std::make_shared<const ScannedShard>(shard.replicas[replica_index], replica_index);
       return_range({intersect_ranges(shard.range, range), scanned});
       ++index;
     }

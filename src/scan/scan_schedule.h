@@ -7,9 +7,10 @@
 
 namespace sidedb {
 
+// The replica that scans prefer.
 struct ScannedShard {
-  std::vector<NodeName> replicas;
-  uint32_t replica_index = 0;  // the one that scans prefer
+  NodeName server;
+  uint32_t replica_index = 0;  // in Shard::replicas
 };
 
 // A part of one shard.

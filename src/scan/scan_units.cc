@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kMinimumUnitsPerWorker = 4;
 // A worker takes units up to this share of the mean.
 constexpr uint64_t kMaximumLoadPercent = 104;
+// A unit for which no worker has capacity is divided down to this fraction of the minimum row count.
+constexpr uint64_t kBalancedUnitDivisor = 5;
 // A unit with less than this fraction of the target row count joins its predecessor.
 constexpr uint64_t kSmallUnitDivisor = 8;
 
@@ -152,7 +154,7 @@ std::vector<ScanUnit> assign_scan_units(const KeyHistogram& histogram, std::span
   UnitAssignment assignment(workers, std::max(mean_load * kMaximumLoadPercent / 100, maximum_row_count));
   for (std::vector<TrieNode> nodes = list_leaves(histogram, maximum_row_count); !nodes.empty();) {
     for (const TrieNode& node : assignment.assign_nodes(std::exchange(nodes, {}))) {
-      if (node.is_divisible() && node.row_count > minimum_row_count - minimum_row_count / 4) {
+      if (node.is_divisible() && node.row_count > minimum_row_count / kBalancedUnitDivisor) {
         std::ranges::move(divide_node(node), std::back_inserter(nodes));
       } else {
         assignment.assign_to_least_loaded(node);

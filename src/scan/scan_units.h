@@ -12,8 +12,8 @@
 
 namespace sidedb {
 
-// A smaller unit would mostly consist of stripes that it shares with its neighbors.
-constexpr uint64_t kMinimumUnitRowCount = 1 << 16;
+// The rows of one batch. The request for a smaller unit would cost about as much as scanning it.
+constexpr uint64_t kMinimumUnitRowCount = 1 << 18;
 
 // The estimated number of rows from first_key up to the next bucket's first_key.
 struct KeyBucket {

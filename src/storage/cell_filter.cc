@@ -1,5 +1,6 @@
 #include "storage/cell_filter.h"
 
+#include "storage/key_order.h"
 #include "storage/substring_search.h"
 #include "storage/vectorization.h"
 
@@ -32,7 +33,8 @@ void FilterStatistics::record_rows(const DecodedColumn& cells, size_t row_count,
 bool CellFilter::matches_string(std::string_view value) const {
   const auto* minimum = find_bound<std::string>(bounds_.minimum);
   const auto* maximum = find_bound<std::string>(bounds_.maximum);
-  return (minimum == nullptr || value >= *minimum) && (maximum == nullptr || value <= *maximum) &&
+  return (minimum == nullptr || compare_keys(value, *minimum) >= 0) &&
+         (maximum == nullptr || compare_keys(value, *maximum) <= 0) &&
          (bounds_.substring.empty() || find_substring(value, bounds_.substring) != std::string_view::npos);
 }
 

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "scan/server_load.h"
-
 namespace sidedb {
 namespace {
 
@@ -46,17 +44,6 @@ TEST(ScanScheduleTest, RangesAreDividedAtShardsAndJoinedWithinThem) {
   EXPECT_THAT(format_unread_ranges(schedule, {"b5", ""}), ElementsAre("b5-b7", "c-c3", "c4-"));
   schedule.return_range(taken);
   EXPECT_THAT(format_unread_ranges(schedule, {"b5", ""}), ElementsAre("b5-b7", "c-"));
-}
-
-TEST(ScanScheduleTest, SlowBusyServerLosesRequestsToAnIdleReplica) {
-  const ScannedShard shard{{"x", "y"}, 0};
-  ServerLoads loads;
-  loads.record_start("x");
-  EXPECT_EQ(loads.choose_replica(shard), 0);
-  loads.record_end("x", 5s);
-  EXPECT_EQ(loads.choose_replica(shard), 0);
-  loads.record_start("x");
-  EXPECT_EQ(loads.choose_replica(shard), 1);
 }
 
 }  // namespace
