@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "page_server/index_warmer.h"
 #include "storage/deferred_runs.h"
 
 namespace sidedb {
@@ -115,7 +116,7 @@ Task<Status> Compactor::run_local_compaction(const Compaction& compaction, Execu
     return directory_.write_run(compaction.inputs, compaction.others, compaction.horizons);
   };
   SIDEDB_CO_ASSIGN(SortedRun output, co_await run_blocking(pool, merge_runs));
-  install_output(compaction, std::move(output));
+  co_await install_output(compaction, std::move(output), pool);
   co_return Ok{};
 }
 
@@ -150,8 +151,9 @@ Task<Status> Compactor::run_large_compaction(Compaction& compaction, Executor& p
   SIDEDB_CO_ASSIGN(SortedRun output, co_await sender->write_run(directory_, compaction.inputs, compaction.others,
                                                                 compaction.horizons, pool));
   finish->segment_count = output.segments.size();
-  install_output(compaction, std::move(output));
-  co_await sender->finish_merge(*std::move(finish));
+  const Future<> finished = start_task(sender->finish_merge(*std::move(finish)));
+  co_await install_output(compaction, std::move(output), pool);
+  co_await finished;
   co_return Ok{};
 }
 
@@ -191,13 +193,14 @@ Task<Result<FinishSharedMerge>> Compactor::extend_to_cutoff(Compaction& compacti
   co_return FinishSharedMerge{.lsn = store_.get_applied_lsn(), .collected = merged.get_collected_history()};
 }
 
-void Compactor::install_output(const Compaction& compaction, SortedRun output) {
+Task<> Compactor::install_output(const Compaction& compaction, SortedRun output, Executor& pool) {
+  co_await warm_index_run(compaction.inputs, output, pool);
   checkpointer_.track_run(output);
   const ServerViewPointer view = store_.get_view();
   const Replica* current = view->find_replica(compaction.claim->shard);
-  if (!current) return;
+  if (!current) co_return;
   Replica compacted = *current;
-  if (!compacted.replace_runs(compaction.inputs.runs, std::move(output))) return;
+  if (!compacted.replace_runs(compaction.inputs.runs, std::move(output))) co_return;
   compacted.record_collected_history(compaction.horizons.history, compaction.horizons.gaps);
   store_.replace_replica(std::move(compacted));
   ++finished_count_;

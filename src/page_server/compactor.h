@@ -67,7 +67,7 @@ class Compactor {
   bool schedule_peer_retry(ShardId shard);
   // Changes compaction to one of everything that is visible at the cutoff. Returns the rest of the final request.
   Task<Result<FinishSharedMerge>> extend_to_cutoff(Compaction& compaction, Lsn cutoff_lsn);
-  void install_output(const Compaction& compaction, SortedRun output);
+  Task<> install_output(const Compaction& compaction, SortedRun output, Executor& pool);
 
   const ClusterConfig& cluster_;
   ReplicaStore& store_;

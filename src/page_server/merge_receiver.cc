@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "page_server/index_warmer.h"
 #include "page_server/merge_policy.h"
 
 namespace sidedb {
@@ -176,6 +177,7 @@ Task<Status> MergeReceiver::install_output(Merge& merge, const FinishSharedMerge
     co_return make_error(ErrorCode::kProtocolViolation, "the merge of shard {} has segment_count {}, but {} arrived",
                          shard, request.segment_count, merge.output.segments.size());
   }
+  co_await warm_index_run({{}, {}, merge.claim->runs}, merge.output, pool_);
   SIDEDB_CO_TRY(co_await store_.wait_until_applied(request.lsn, kCatchUpTimeout));
   SIDEDB_CO_TRY(co_await wait_for_horizons(shard, request.collected));
   Replica replica = *store_.get_view()->find_replica(shard);

@@ -133,9 +133,10 @@ Task<Result<SortedRun>> MergeSender::write_run(DataDirectory& directory, const S
   });
 }
 
-Task<> MergeSender::finish_merge(FinishSharedMerge request) {
+Task<Ok> MergeSender::finish_merge(FinishSharedMerge request) {
   co_await send_to_receivers(std::move(request));
   receivers_.clear();
+  co_return Ok{};
 }
 
 }  // namespace sidedb

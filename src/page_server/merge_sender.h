@@ -27,7 +27,7 @@ class MergeSender {
   // As DataDirectory::write_run(), on pool. The receivers get each part while the next ones are merged.
   Task<Result<SortedRun>> write_run(DataDirectory& directory, const ShardView& inputs, const ShardView& others,
                                     const RetentionHorizons& horizons, Executor& pool);
-  Task<> finish_merge(FinishSharedMerge request);
+  Task<Ok> finish_merge(FinishSharedMerge request);
 
  private:
   // The responses are parallel to receivers_.

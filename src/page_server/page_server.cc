@@ -15,6 +15,7 @@
 #include "page_server/catalog_history_copier.h"
 #include "page_server/compactor.h"
 #include "page_server/index_sweeper.h"
+#include "page_server/index_warmer.h"
 #include "page_server/load_staging.h"
 #include "page_server/log_applier.h"
 #include "page_server/merge_receiver.h"
@@ -252,6 +253,7 @@ class PageServer : public Node {
     for (size_t i = 0; i < executors_.compaction_thread_count; ++i) {
       spawn(compactor_.run_worker(CompactionClass::kBulk, executors_.compaction_pool));
     }
+    spawn(warm_sealed_loads(store_, prepared_loads_, executors_.merge_output_pool));
     spawn(scrub_segments(store_, executors_.compaction_pool));
   }
 

@@ -59,6 +59,13 @@ class LruCache {
     return found->second->value;
   }
 
+  // Does not count as a use.
+  bool has_value(const CacheKey& key) {
+    Shard& shard = get_shard(key);
+    const std::lock_guard lock(shard.mutex);
+    return shard.entries.contains(key);
+  }
+
   // Does nothing if key is cached already or the value exceeds the capacity of a shard.
   void insert_value(const CacheKey& key, Pointer value, uint64_t size_bytes, CachePriority priority) {
     miss_count_.fetch_add(1, std::memory_order_relaxed);

@@ -104,6 +104,8 @@ class Segment {
   // The two halves of read_block() for an event loop. find_cached_block() returns null if the block is not cached.
   PagePointer find_cached_block(size_t block) const;
   Task<Result<PagePointer>> fetch_block(size_t block) const;
+  bool has_cached_block(size_t block) const { return cache_.pages.has_value({id_, static_cast<uint32_t>(block)}); }
+  bool has_had_cached_index_block() const { return has_cached_index_page_; }
   // These two bypass the cache.
   Result<std::shared_ptr<Page>> read_uncached_block(size_t block) const;
   Result<std::vector<std::shared_ptr<Page>>> read_stripe_pages(size_t stripe) const;

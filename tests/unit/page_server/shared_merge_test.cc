@@ -138,6 +138,25 @@ TEST_F(SharedMergeTest, IncompleteOrCorruptOutputIsRefused) {
   expect_merged_replica(kServerB);
 }
 
+TEST_F(SharedMergeTest, IndexLookupsStayCachedAcrossALoadAndItsMerge) {
+  const auto count_lookup_misses = [&](const NodeName& server) {
+    const uint64_t initial_count = get_metric(server, "cache_misses");
+    const Lsn lsn = log.get_end_lsn();
+    EXPECT_EQ(call(server, ReadRange{kIndex, {make_key(2000), make_key(9000)}, {lsn, lsn}})->rows.size(), 7000);
+    return get_metric(server, "cache_misses") - initial_count;
+  };
+  for (const NodeName& server : {kServerA, kServerB}) {
+    wait_until_merged(server);
+    EXPECT_GT(count_lookup_misses(server), 5);
+  }
+  load_rows(0, kMergedRowCount);
+  simulation.run_for(200ms);
+  // The last block of the range ends with a key outside it.
+  for (const NodeName& server : {kServerA, kServerB}) EXPECT_LE(count_lookup_misses(server), 1) << "after the publish";
+  for (const NodeName& server : {kServerA, kServerB}) wait_until_merged(server);
+  for (const NodeName& server : {kServerA, kServerB}) EXPECT_LE(count_lookup_misses(server), 1) << "after the merge";
+}
+
 TEST(SharedMergeFaultTest, PowerLossAtAnyStepLosesNothing) {
   for (uint64_t operation_count = 1; operation_count < 40 && !testing::Test::HasFailure(); operation_count += 6) {
     SCOPED_TRACE(fmt::format("operation_count {}", operation_count));
