@@ -1,8 +1,9 @@
 // Measures storage on one thread, with the rows of the booking workload.
 //
-//   storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts]
+//   storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | merges]
 //
-// With `layouts` it compares the layouts of a segment. OUTPUT_DIRECTORY must exist; it is left empty.
+// With `layouts` it compares the layouts of a segment, and with `merges` it repeats the merges of refreshes.
+// OUTPUT_DIRECTORY must exist; it is left empty.
 #include <ctime>
 #include <map>
 #include <random>
@@ -120,6 +121,30 @@ class StorageBenchmark {
       measure_queries(" ", view);
       write_run("  compaction", rows_.size(), options, {},
                 [&](SegmentBuilder& builder) { *merge_versions(view, {}, {kReadLsn}, builder); });
+    }
+  }
+
+  // A table with three refreshes that share its symbols, and its index with one.
+  void measure_merges() {
+    const auto merge_runs = [&](std::string_view name, const ShardView& view) {
+      return write_run(name, rows_.size(), {}, {},
+                       [&](SegmentBuilder& builder) { *merge_versions(view, {}, {kReadLsn}, builder); });
+    };
+    ShardView table{{}, {}, {merge_runs("table", {{}, {}, {build_load("load", rows_, {}, Lsn(100))}})}};
+    ShardView index{{}, {}, {build_load("index", make_index_entries(rows_), {}, Lsn(100))}};
+    for (const Lsn lsn : {Lsn(200), Lsn(300), Lsn(400)}) {
+      std::vector<ShipmentRow> rows;
+      std::ranges::sample(rows_, std::back_inserter(rows), rows_.size() / 5, random_);
+      const auto append_rows = [&](SegmentBuilder& builder) {
+        builder.suggest_symbols(find_current_symbols(table));
+        for (const auto& [key, row] : rows) *builder.append_row(key, VersionKind::kRow, {}, row);
+      };
+      table.runs.insert(table.runs.begin(), write_run("refresh", rows.size(), {}, VersionStamp{lsn, lsn}, append_rows));
+      index.runs = {build_load("refreshed entries", make_index_entries(rows), {}, lsn), merge_runs("index", index)};
+    }
+    for (int i = 0; i < kRepeatCount; ++i) {
+      merge_runs("merge of the table", table);
+      merge_runs("merge of the index", index);
     }
   }
 
@@ -260,12 +285,14 @@ class StorageBenchmark {
 }  // namespace sidedb
 
 int main(int argc, char** argv) {
-  if (argc != 3 && (argc != 4 || argv[3] != std::string_view("layouts"))) {
-    fmt::print(stderr, "usage: storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts]\n");
+  if (argc != 3 && (argc != 4 || (argv[3] != std::string_view("layouts") && argv[3] != std::string_view("merges")))) {
+    fmt::print(stderr, "usage: storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | merges]\n");
     return 2;
   }
   sidedb::StorageBenchmark benchmark(argv[1], argv[2]);
-  if (argc == 4) {
+  if (argc == 4 && argv[3] == std::string_view("merges")) {
+    benchmark.measure_merges();
+  } else if (argc == 4) {
     benchmark.compare_layouts();
   } else {
     benchmark.measure_operations();

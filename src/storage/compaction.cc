@@ -69,25 +69,40 @@ Status VersionMerger::open_inputs() {
   return Ok{};
 }
 
+Status VersionMerger::append_winners(std::vector<const VersionReference*>& winners) {
+  const std::string& key = cursor_->get_key();
+  select_winners(cursor_->get_versions(), horizons_, winners);
+  // A tombstone that hides no version is equivalent to the absence of its key.
+  const Lsn tombstone_limit = std::min(horizons_.get_continuous_begin(), horizons_.tombstone);
+  for (; !winners.empty(); winners.pop_back()) {
+    const auto& [kind, stamp] = winners.back()->header;
+    if (kind != VersionKind::kTombstone || stamp.visibility > tombstone_limit) break;
+    if (may_hold_older_version(others_, key, stamp)) break;
+  }
+  for (const VersionReference* version : winners) SIDEDB_TRY(append_version(key, *version, output_));
+  return Ok{};
+}
+
 Result<bool> VersionMerger::merge_keys(absl::FunctionRef<bool()> should_pause) {
   if (cursor_ == nullptr) SIDEDB_TRY(open_inputs());
-  const Lsn tombstone_limit = std::min(horizons_.get_continuous_begin(), horizons_.tombstone);
   std::vector<const VersionReference*> winners;
   size_t memtable_bytes = 0;  // since the last call of on_progress_
   while (cursor_->has_next_key()) {
     SIDEDB_TRY(cursor_->read_next_key());
     const std::string& key = cursor_->get_key();
-    for (const VersionReference& version : cursor_->get_versions()) {
-      if (version.page == nullptr) memtable_bytes += key.size() + version.memtable_row.size();
+    if (!inputs_.memtables.empty()) {
+      for (const VersionReference& version : cursor_->get_versions()) {
+        if (version.page == nullptr) memtable_bytes += key.size() + version.memtable_row.size();
+      }
     }
-    select_winners(cursor_->get_versions(), horizons_, winners);
-    // A tombstone that hides no version is equivalent to the absence of its key.
-    for (; !winners.empty(); winners.pop_back()) {
-      const auto& [kind, stamp] = winners.back()->header;
-      if (kind != VersionKind::kTombstone || stamp.visibility > tombstone_limit) break;
-      if (may_hold_older_version(others_, key, stamp)) break;
+    // The usual case: every retained position sees the same row.
+    if (const auto versions = cursor_->get_versions(); !versions.empty() &&
+                                                       versions[0].header.kind == VersionKind::kRow &&
+                                                       versions[0].header.stamp.visibility <= horizons_.history) {
+      SIDEDB_TRY(append_version(key, versions[0], output_));
+    } else {
+      SIDEDB_TRY(append_winners(winners));
     }
-    for (const VersionReference* version : winners) SIDEDB_TRY(append_version(key, *version, output_));
     if (memtable_bytes >= kSegmentPartBytes && on_progress_) {
       memtable_bytes = 0;
       SIDEDB_TRY(on_progress_());

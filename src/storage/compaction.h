@@ -7,6 +7,7 @@
 namespace sidedb {
 
 class VersionCursor;
+struct VersionReference;
 
 struct RetentionHorizons {
   Lsn history;    // every read at or above it and outside gaps returns the same row after a merge as before
@@ -37,6 +38,8 @@ class VersionMerger {
 
  private:
   Status open_inputs();
+  // Appends the retained versions of the cursor's key. winners is working memory.
+  Status append_winners(std::vector<const VersionReference*>& winners);
 
   const ShardView& inputs_;
   const ShardView& others_;

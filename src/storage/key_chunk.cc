@@ -20,15 +20,22 @@ void append_generated_integers(std::string& output, size_t count, auto get_value
 
 // Each distinct header is stored once: after a compaction most rows of a page have the stamp of one of a few loads.
 void append_headers(std::span<const VersionHeader> headers, std::string& output) {
-  std::vector<VersionHeader> distinct;
+  absl::InlinedVector<VersionHeader, 16> distinct;
   absl::flat_hash_map<std::tuple<VersionKind, Lsn, Lsn>, int64_t> codes_by_header;
   int64_t codes[kMaximumPageRows];
+  // Those stamps alternate unpredictably, so each has a slot for its code. The map has only what collides.
+  constexpr int kSlotBits = 8;
+  std::array<uint16_t, 1 << kSlotBits> slots{};  // a code plus 1
   for (size_t row = 0; row < headers.size(); ++row) {
     const VersionHeader& header = headers[row];
-    if (row > 0 && header == headers[row - 1]) {
-      codes[row] = codes[row - 1];
-      continue;
+    const uint64_t hash = (header.stamp.visibility.value * 2 + static_cast<uint64_t>(header.kind)) * 0x9e3779b97f4a7c15;
+    uint16_t& slot = slots[hash >> (64 - kSlotBits)];
+    if (slot == 0) {
+      distinct.push_back(header);
+      slot = distinct.size();
     }
+    codes[row] = slot - 1;
+    if (distinct[slot - 1] == header) continue;
     const auto [entry, is_new] = codes_by_header.try_emplace(
         std::tuple(header.kind, header.stamp.precedence, header.stamp.visibility), distinct.size());
     if (is_new) distinct.push_back(header);
@@ -45,6 +52,11 @@ void append_headers(std::span<const VersionHeader> headers, std::string& output)
 
 void append_fixed_keys(std::span<const std::string_view> keys, std::string& output) {
   for (size_t offset = 0; offset < keys[0].size(); offset += sizeof(int64_t)) {
+    if (offset + sizeof(int64_t) <= keys[0].size()) {
+      append_generated_integers(output, keys.size(),
+                                [&](size_t row) { return load_key_word(keys[row].data() + offset); });
+      continue;
+    }
     append_generated_integers(output, keys.size(), [&](size_t row) {
       return get_sort_prefix(keys[row].substr(offset)) ^ uint64_t { 1 } << 63;
     });
@@ -155,6 +167,36 @@ std::string_view KeyChunk::get_key(size_t row, KeyBuffer& buffer) const {
     store_fixed(&buffer[i * sizeof(int64_t)], __builtin_bswap64(get_sort_prefix(words_[i].get_value(row))));
   }
   return {buffer.data(), key_bytes_};
+}
+
+void KeyChunk::decode_rows(const std::optional<VersionStamp>& load_stamp, DecodedKeys& output) const {
+  output.distinct_headers.resize(header_count_);
+  for (size_t code = 0; code < header_count_; ++code) {
+    output.distinct_headers[code] = get_distinct_header(code, load_stamp);
+  }
+  output.header_codes.resize(row_count_);
+  header_codes_.decode_values({nullptr, row_count_}, output.header_codes.data());
+  const uint32_t last_code = header_count_ - 1;
+  for (uint32_t& code : output.header_codes) code = std::min(code, last_code);
+
+  output.keys.resize(row_count_);
+  if (key_bytes_ == 0) {
+    KeyBuffer unused_buffer;
+    for (size_t row = 0; row < row_count_; ++row) output.keys[row] = get_key(row, unused_buffer);
+    return;
+  }
+  const size_t row_count = row_count_;
+  const size_t stride = words_.size() * sizeof(int64_t);
+  output.bytes.resize(row_count * stride);
+  char* const bytes = output.bytes.data();
+  int64_t values[kMaximumPageRows];
+  for (size_t i = 0; i < words_.size(); ++i) {
+    words_[i].decode_values({nullptr, row_count}, values);
+    for (size_t row = 0; row < row_count; ++row) {
+      store_fixed(bytes + row * stride + i * sizeof(int64_t), __builtin_bswap64(get_sort_prefix(values[row])));
+    }
+  }
+  for (size_t row = 0; row < row_count; ++row) output.keys[row] = {bytes + row * stride, key_bytes_};
 }
 
 size_t KeyChunk::find_row(std::string_view key) const {

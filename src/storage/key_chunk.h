@@ -34,6 +34,16 @@ enum class VersionState : uint8_t { kInvisible, kTombstone, kRow };
 void append_key_chunk(std::span<const std::string_view> keys, std::span<const VersionHeader> headers,
                       std::string& output);
 
+// All keys and headers of a chunk, by row. Reuse one object, so that decoding does not allocate.
+struct DecodedKeys {
+  std::vector<std::string_view> keys;  // they point into bytes or into the KeyChunk
+  std::vector<VersionHeader> distinct_headers;
+  std::vector<uint32_t> header_codes;
+  std::string bytes;
+
+  const VersionHeader& get_header(size_t row) const { return distinct_headers[header_codes[row]]; }
+};
+
 // A view of a chunk, which must outlive it. It does not verify the checksum, but no input makes it read out of bounds.
 class KeyChunk {
  public:
@@ -49,6 +59,8 @@ class KeyChunk {
                      VersionState* output) const;
   // The result may point into buffer.
   std::string_view get_key(size_t row, KeyBuffer& buffer) const;
+  // Much faster than get_key() and get_header() for each row.
+  void decode_rows(const std::optional<VersionStamp>& load_stamp, DecodedKeys& output) const;
   // The first row whose key is at least key, or the row count.
   size_t find_row(std::string_view key) const;
 

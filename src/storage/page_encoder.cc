@@ -1,6 +1,7 @@
 #include "storage/page_encoder.h"
 
 #include "storage/chunk_checksum.h"
+#include "storage/key_order.h"
 
 namespace sidedb {
 namespace {
@@ -24,11 +25,13 @@ std::string_view PageEncoder::copy_bytes(std::string_view bytes) {
   return {copy, bytes.copy(copy, bytes.size())};
 }
 
-void PageEncoder::add_version(std::string_view key, VersionHeader header) {
+void PageEncoder::add_version(std::string_view key, VersionKind kind, VersionStamp stamp) {
   raw_offsets_.push_back(raw_bytes_);
   raw_bytes_ += key.size();
-  keys_.push_back(copy_bytes(key));
-  headers_.push_back(header);
+  char* const copy = static_cast<char*>(arena_.allocate(key.size() + 1, 1));
+  copy_key(key, copy);
+  keys_.emplace_back(copy, key.size());
+  headers_.emplace_back(kind, stamp);
   if (keys_.size() > row_capacity_) [[unlikely]] {
     row_capacity_ = std::bit_ceil(keys_.size());
     for (const auto& column : columns_) column->cells.resize_rows(row_capacity_);
@@ -76,12 +79,14 @@ void PageEncoder::add_version(std::string_view key, VersionHeader header) {
 }
 
 void PageEncoder::add_page_row(const DecodedPagePointer& page, size_t row) {
-  auto source = std::ranges::find(source_pages_, page);
-  if (source == source_pages_.end()) {
+  if (page->columns.empty()) return;
+  // The rows of a merge alternate between pages, so a search would end at an unpredictable index.
+  size_t& index = page->encoder_index;
+  if (index >= source_pages_.size() || source_pages_[index] != page) {
     add_source_page(page);
-    source = source_pages_.end() - 1;
+    index = source_pages_.size() - 1;
   }
-  page_rows_.emplace_back(keys_.size() - 1, source - source_pages_.begin(), row);
+  page_rows_.emplace_back(keys_.size() - 1, index, row);
   raw_bytes_ += page->string_bytes[row] + page->columns.size() * kRawCellBytes;
 }
 
@@ -124,9 +129,13 @@ void PageEncoder::gather_column(Column& column) const {
   } sources[kMaximumSourcePages];
 
   uint8_t kind_mask = 0;
+  size_t coded_page_count = 0;
   for (size_t i = 0; i < source_pages_.size(); ++i) {
     const DecodedPage::Column* entry = find_column_entry(source_pages_[i]->columns, column.id);
-    if (entry == nullptr) continue;
+    if (entry == nullptr) {
+      kind_mask |= get_kind_bit(CellKind::kAbsent);
+      continue;
+    }
     const DecodedColumn& decoded = entry->cells;
     kind_mask |= decoded.kind_mask;
     sources[i].kinds = decoded.kinds.data();
@@ -137,12 +146,18 @@ void PageEncoder::gather_column(Column& column) const {
     } else {
       sources[i].strings = decoded.dictionary->get_values().data();
       sources[i].codes = decoded.codes.data();
+      ++coded_page_count;
       sources[i].first_value_id = column.encoder.assign_value_ids(*decoded.dictionary);
     }
   }
 
   CellKind* const kinds = column.cells.kinds.data();
-  for (const auto [row, page, page_row] : page_rows_) kinds[row] = sources[page].kinds[page_row];
+  const size_t first_row = page_rows_.front().buffered_row;
+  if (std::has_single_bit(kind_mask) && page_rows_.back().buffered_row - first_row + 1 == page_rows_.size()) {
+    std::fill_n(kinds + first_row, page_rows_.size(), static_cast<CellKind>(std::countr_zero(kind_mask)));
+  } else {
+    for (const auto [row, page, page_row] : page_rows_) kinds[row] = sources[page].kinds[page_row];
+  }
   if ((kind_mask & get_kind_bit(CellKind::kInteger)) != 0) {
     int64_t* const integers = column.cells.integers.data();
     for (const auto [row, page, page_row] : page_rows_) integers[row] = sources[page].integers[page_row];
@@ -151,6 +166,11 @@ void PageEncoder::gather_column(Column& column) const {
   column.cells.reserve_strings();
   std::string_view* const strings = column.cells.strings.data();
   uint32_t* const value_ids = column.cells.value_ids.data();
+  if (coded_page_count == 0) {
+    for (const auto [row, page, page_row] : page_rows_) strings[row] = sources[page].strings[page_row];
+    for (const PageRow& row : page_rows_) value_ids[row.buffered_row] = 0;
+    return;
+  }
   for (const auto [row, page, page_row] : page_rows_) {
     const Source& source = sources[page];
     const uint32_t index = source.codes != nullptr ? source.codes[page_row] : page_row;

@@ -17,7 +17,7 @@ class PageEncoder {
   explicit PageEncoder(CodedColumns coded_columns = {}, CodedColumns suggested_symbols = {});
 
   // Starts a row, to which add_row() or add_page_row() may then add cells.
-  void add_version(std::string_view key, VersionHeader header);
+  void add_version(std::string_view key, VersionKind kind, VersionStamp stamp);
   // Returns false if the columns are malformed or do not strictly ascend from 1, or if a value code is unknown.
   bool add_row(std::string_view row);
   void add_page_row(const DecodedPagePointer& page, size_t row);

@@ -23,6 +23,14 @@ constexpr uint64_t kMaximumSegmentRows = 4 << 20;
 // Bounds the decoded size of a page.
 constexpr uint64_t kMaximumCompressionRatio = 16;
 
+// Unlike operator<, it has no branch on equal precedences, which the rows of a merge take unpredictably.
+bool is_stamp_less(const VersionStamp& left, const VersionStamp& right) {
+  const auto pack_stamp = [](const VersionStamp& stamp) {
+    return static_cast<__uint128_t>(stamp.precedence.value) << 64 | stamp.visibility.value;
+  };
+  return pack_stamp(left) < pack_stamp(right);
+}
+
 }  // namespace
 
 // Writes one segment file.
@@ -52,12 +60,14 @@ class SegmentBuilder::SegmentWriter {
             : buffered_rows >= kMaximumPageRows || raw_bytes >= page_raw_bytes_) {
       SIDEDB_TRY(write_buffered_rows());
     }
-    encoder_.add_version(key, header);
+    encoder_.add_version(key, header.kind, header.stamp);
     ++row_count_;
     metadata_.key_count += is_new_key;
     metadata_.tombstone_count += header.kind == VersionKind::kTombstone;
-    metadata_.minimum_stamp = std::min(metadata_.minimum_stamp, header.stamp);
-    metadata_.maximum_stamp = std::max(metadata_.maximum_stamp, header.stamp);
+    if (is_stamp_less(header.stamp, metadata_.minimum_stamp)) [[unlikely]]
+      metadata_.minimum_stamp = header.stamp;
+    if (is_stamp_less(metadata_.maximum_stamp, header.stamp)) [[unlikely]]
+      metadata_.maximum_stamp = header.stamp;
     metadata_.minimum_visibility = std::min(metadata_.minimum_visibility, header.stamp.visibility);
     metadata_.maximum_visibility = std::max(metadata_.maximum_visibility, header.stamp.visibility);
     // Indexes are read by key range, which a key filter cannot help with.
@@ -96,7 +106,7 @@ class SegmentBuilder::SegmentWriter {
     return std::min(options_.target_page_bytes, options_.block_bytes - options_.block_bytes / 8);
   }
 
-  Status write_buffered_rows() {
+  [[gnu::noinline]] Status write_buffered_rows() {
     encoder_.prepare_columns();
     const uint64_t target_bytes = get_target_page_bytes();
     const bool has_row_blocks = encoder_.has_columns() && !options_.has_only_plain_pages;
@@ -237,7 +247,7 @@ Status SegmentBuilder::begin_version(std::string_view key, VersionHeader header,
   if (order > 0 && writer_ != nullptr && writer_->is_full()) SIDEDB_TRY(finish());
   if (writer_ == nullptr)
     writer_ = std::make_unique<SegmentWriter>(sink_, options_, coded_columns_, suggested_symbols_);
-  last_key_ = key;
+  assign_key(last_key_, key);
   last_stamp_ = header.stamp;
   return writer_->add_version(key, header, order > 0, header.kind == VersionKind::kRow && !has_cells);
 }
@@ -248,14 +258,14 @@ Status SegmentBuilder::append_row(std::string_view key, VersionKind kind, Versio
   return make_error(ErrorCode::kInternalError, "row of key {:?} is malformed", key);
 }
 
-Status SegmentBuilder::append_page_row(std::string_view key, VersionStamp stamp, const DecodedPagePointer& page,
-                                       size_t row) {
+[[gnu::flatten]] Status SegmentBuilder::append_page_row(std::string_view key, VersionStamp stamp,
+                                                        const DecodedPagePointer& page, size_t row) {
   SIDEDB_TRY(begin_version(key, {VersionKind::kRow, stamp}, !page->columns.empty()));
   writer_->get_encoder().add_page_row(page, row);
   return Ok{};
 }
 
-Status SegmentBuilder::finish() {
+[[gnu::noinline]] Status SegmentBuilder::finish() {
   if (writer_ == nullptr) return Ok{};
   return std::exchange(writer_, nullptr)->finish_file();
 }

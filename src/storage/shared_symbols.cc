@@ -95,7 +95,7 @@ std::vector<StoredDictionary> train_shared_dictionaries(std::span<const std::str
       test_rows.push_back(rows[i]);
       continue;
     }
-    encoder.add_version({}, {});
+    encoder.add_version({}, VersionKind::kRow, {});
     if (!encoder.add_row(rows[i])) return {};
   }
   encoder.prepare_columns();

@@ -14,15 +14,18 @@ class VersionCursor::Source {
 
   // The next key in the cursor's range and direction; empty after the last.
   std::string_view get_key() const { return key_; }
-  virtual bool is_deferred() const { return false; }
+  bool is_deferred() const { return is_deferred_; }
   // Appends the versions of `key`, which is a copy of get_key(), and moves to the next key.
   virtual Status pop_versions(std::string_view key, std::vector<VersionReference>& versions) = 0;
 
  protected:
-  explicit Source(const CursorOptions& options) : options_(options) {}
+  explicit Source(const CursorOptions& options, const SortedRun* run = nullptr)
+      : options_(options), is_deferred_(run != nullptr && run->is_deferred()) {}
 
   const CursorOptions& get_options() const { return options_; }
   bool is_forward() const { return options_.direction == Direction::kForward; }
+  // For a key that is known to be in the range.
+  void set_key_in_range(std::string_view key) { key_ = key; }
   void set_key(std::string_view key) {
     const KeyRange& range = options_.range;
     const bool is_in_range =
@@ -32,6 +35,7 @@ class VersionCursor::Source {
 
  private:
   const CursorOptions& options_;
+  bool is_deferred_;
   std::string_view key_;
 };
 
@@ -69,9 +73,7 @@ class MemtableSource : public VersionCursor::Source {
 class RunSource : public VersionCursor::Source {
  public:
   RunSource(const SortedRun& run, const CursorOptions& options, std::vector<PagePointer>& passed_pages)
-      : Source(options), run_(run), segments_(run.find_segments(options.range)), passed_pages_(passed_pages) {}
-
-  bool is_deferred() const override { return run_.is_deferred(); }
+      : Source(options, &run), run_(run), segments_(run.find_segments(options.range)), passed_pages_(passed_pages) {}
 
   // Moves to the next segment. If the range includes the segment's first key in the cursor's direction, no page is read
   // before that key is popped, so a read with a limit does not touch the runs that it does not reach.
@@ -103,6 +105,16 @@ class RunSource : public VersionCursor::Source {
   }
 
   Status pop_versions(std::string_view key, std::vector<VersionReference>& versions) override {
+    while (row_ + 1 < decoded_row_count_) {
+      versions.emplace_back(decoded_keys_.get_header(row_), std::string_view(), page_.get(), row_);
+      set_key_in_range(decoded_keys_.keys[++row_]);
+      if (compare_keys(get_key(), key) != 0) return Ok{};
+    }
+    return pop_undecoded_versions(key, versions);
+  }
+
+ private:
+  [[gnu::noinline]] Status pop_undecoded_versions(std::string_view key, std::vector<VersionReference>& versions) {
     do {
       if (page_ == nullptr) SIDEDB_TRY(load_page());
       versions.push_back({page_->get_keys().get_header(row_, run_.load_stamp), {}, page_.get(), row_});
@@ -111,7 +123,6 @@ class RunSource : public VersionCursor::Source {
     return Ok{};
   }
 
- private:
   // If true, each block counts as a page here.
   bool reads_blocks() const { return get_options().access == PageAccess::kCached; }
   size_t get_page_count() const {
@@ -123,6 +134,7 @@ class RunSource : public VersionCursor::Source {
       row_ += is_forward() ? 1 : -1;
     } else {
       passed_pages_.push_back(std::exchange(page_, nullptr));
+      decoded_row_count_ = 0;
       if (page_index_ == (is_forward() ? get_page_count() - 1 : 0)) return enter_next_segment();
       if (!is_forward()) {
         set_key(get_block_key(segment_->get_metadata(), --page_index_));
@@ -155,6 +167,9 @@ class RunSource : public VersionCursor::Source {
     std::shared_ptr<Page> page = std::move(stripe_pages_[page_index_ - stripe_first_page_]);
     if (get_options().access == PageAccess::kDecoded) SIDEDB_TRY(page->decode_columns(get_options().coded_columns));
     page_ = std::move(page);
+    page_->get_keys().decode_rows(run_.load_stamp, decoded_keys_);
+    const std::string& end = get_options().range.end;
+    decoded_row_count_ = end.empty() ? decoded_keys_.keys.size() : page_->get_keys().find_row(end);
     return Ok{};
   }
 
@@ -166,6 +181,8 @@ class RunSource : public VersionCursor::Source {
   PagePointer page_;  // null if the current row is the page's first in the cursor's direction and is not loaded yet
   size_t row_ = 0;
   KeyBuffer key_buffer_;
+  DecodedKeys decoded_keys_;      // of a streamed page
+  size_t decoded_row_count_ = 0;  // those of its rows that are before the range's end
   size_t stripe_first_page_ = 0;
   std::vector<std::shared_ptr<Page>> stripe_pages_;
 };
@@ -207,31 +224,39 @@ Result<std::unique_ptr<VersionCursor>> VersionCursor::open_cursor(const ShardVie
     if (!source->get_key().empty()) cursor->sources_.push_back(std::move(source));
   }
   SIDEDB_TRY(status);
+  std::erase_if(cursor->sources_, [](const auto& source) { return source->get_key().empty(); });
+  for (size_t i = cursor->sources_.size(); i > 0; --i) cursor->order_source(i - 1);
   return cursor;
 }
 
-bool VersionCursor::has_next_key() const {
-  return std::ranges::any_of(sources_, [](const auto& source) { return !source->get_key().empty(); });
+inline void VersionCursor::order_source(size_t index) {
+  const std::string_view key = sources_[index]->get_key();
+  const bool is_forward = options_.direction == Direction::kForward;
+  for (; index + 1 < sources_.size(); ++index) {
+    const std::strong_ordering order = compare_keys(key, sources_[index + 1]->get_key());
+    if (is_forward ? order <= 0 : order >= 0) return;
+    sources_[index].swap(sources_[index + 1]);
+  }
 }
 
 Status VersionCursor::read_next_key() {
-  std::string_view next_key;
-  for (const auto& source : sources_) {
-    const std::string_view key = source->get_key();
-    if (key.empty()) continue;
-    if (next_key.empty() || (compare_keys(key, next_key) < 0) == (options_.direction == Direction::kForward)) {
-      next_key = key;
-    }
-  }
-  key_ = next_key;
+  assign_key(key_, sources_.front()->get_key());
   versions_.clear();
   passed_pages_.clear();
-  for (const auto& source : sources_) {
-    if (compare_keys(source->get_key(), key_) != 0) continue;
-    SIDEDB_TRY(source->pop_versions(key_, source->is_deferred() ? deferred_versions_ : versions_));
-  }
+  do {
+    Source& source = *sources_.front();
+    SIDEDB_TRY(source.pop_versions(key_, source.is_deferred() ? deferred_versions_ : versions_));
+    if (source.get_key().empty()) {
+      exhausted_sources_.push_back(std::move(sources_.front()));
+      sources_.erase(sources_.begin());
+    } else {
+      order_source(0);
+    }
+  } while (!sources_.empty() && compare_keys(sources_.front()->get_key(), key_) == 0);
   if (!deferred_versions_.empty() || !delete_all_versions_.empty()) SIDEDB_TRY(resolve_deferred_versions());
-  if (versions_.size() > 1) {
+  if (versions_.size() == 2) {
+    if (versions_[0].header.stamp < versions_[1].header.stamp) std::swap(versions_[0], versions_[1]);
+  } else if (versions_.size() > 2) {
     std::ranges::sort(versions_, std::greater(), [](const VersionReference& version) { return version.header.stamp; });
   }
   return Ok{};

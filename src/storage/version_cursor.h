@@ -45,7 +45,7 @@ class VersionCursor {
   static Result<std::unique_ptr<VersionCursor>> open_cursor(const ShardView& view, CursorOptions options);
   ~VersionCursor();
 
-  bool has_next_key() const;
+  bool has_next_key() const { return !sources_.empty(); }
   // Moves to the next key. has_next_key() must be true.
   Status read_next_key();
 
@@ -65,11 +65,14 @@ class VersionCursor {
  private:
   explicit VersionCursor(CursorOptions options);
 
+  // Moves sources_[index] to its position among the later sources, which are in order.
+  void order_source(size_t index);
   // Replaces deferred_versions_ by what they stand for, in versions_.
   Status resolve_deferred_versions();
 
   CursorOptions options_;
-  std::vector<std::unique_ptr<Source>> sources_;
+  std::vector<std::unique_ptr<Source>> sources_;            // those that have a next key, in the order of those keys
+  std::vector<std::unique_ptr<Source>> exhausted_sources_;  // they may own the pages of versions_
   std::string key_;
   std::vector<VersionReference> versions_;
   std::vector<PagePointer> passed_pages_;              // keeps the pages of versions_ alive
