@@ -146,6 +146,8 @@ MergePolicy::Reclamation MergePolicy::plan_reclamation(const Replica& replica) c
   };
   std::ranges::copy_if(older.runs, std::back_inserter(newer.runs), follows_snapshot);
   std::erase_if(older.runs, follows_snapshot);
+  // Until they are as large as the table, few of their keys coincide.
+  if (estimate_run_bytes(newer) < estimate_run_bytes(older)) newer.runs.clear();
 
   Reclamation best{
       .shard = replica.shard, .is_postponed = is_postponed, .is_claimed = !claims_.list_claims(replica.shard).empty()};
@@ -155,11 +157,7 @@ MergePolicy::Reclamation MergePolicy::plan_reclamation(const Replica& replica) c
     const auto obsolete_bytes = static_cast<uint64_t>(static_cast<double>(estimate_run_bytes(*group)) *
                                                       static_cast<double>(overlap.obsolete_count) /
                                                       static_cast<double>(overlap.obsolete_count + overlap.live_count));
-    // The few versions after a snapshot are not worth a merge, however many of them are obsolete.
-    if (obsolete_bytes <= best.obsolete_bytes ||
-        obsolete_bytes * 100 < estimate_run_bytes(replica.contents) * kLargeLoadPercent) {
-      continue;
-    }
+    if (obsolete_bytes <= best.obsolete_bytes) continue;
     best.runs = select_runs(*group, overlap.run_indexes);
     best.obsolete_bytes = obsolete_bytes;
     best.obsolete_percent = overlap.obsolete_count * 100 / std::max<uint64_t>(overlap.live_count, 1);

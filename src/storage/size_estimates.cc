@@ -10,8 +10,10 @@ constexpr size_t kSampledPagesPerSegment = 64;
 // The pages [first, second) of a segment that overlaps range.
 std::pair<size_t, size_t> find_pages(const Segment& segment, const KeyRange& range) {
   const size_t page_count = segment.get_metadata().pages.size();
-  return {segment.find_page(range.begin),
-          range.end.empty() ? page_count : std::min(page_count, segment.find_page(range.end) + 1)};
+  const KeyRange& keys = segment.get_summary().range;
+  return {
+      range.begin <= keys.begin ? 0 : segment.find_page(range.begin),
+      range.end.empty() || keys.end <= range.end ? page_count : std::min(page_count, segment.find_page(range.end) + 1)};
 }
 
 }  // namespace

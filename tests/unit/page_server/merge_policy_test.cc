@@ -94,5 +94,17 @@ TEST_F(MergePolicyTest, NothingIsPendingUnderALongSnapshot) {
   EXPECT_LE(count_table_versions(), kPolicyShardCount * kPolicyShardRows * 130 / 100);
 }
 
+TEST_F(MergePolicyTest, RefreshesAfterALongSnapshotAreMergedWithEachOther) {
+  pinned_lsn_ = log.get_end_lsn();
+  for (uint64_t refresh = 0; refresh < 20; ++refresh) {
+    refresh_shards(refresh);
+    wait_until_merged();
+    // The snapshot's rows, the current ones, and the loads that wait for the next merge.
+    ASSERT_LE(count_table_versions(), kPolicyShardCount * kPolicyShardRows * 280 / 100) << "refresh " << refresh;
+  }
+  EXPECT_TRUE(check_range(kServerA, kTable, get_shard(kTable, 0).range, pinned_lsn_));
+  expect_model_contents(kServerA);
+}
+
 }  // namespace
 }  // namespace sidedb
