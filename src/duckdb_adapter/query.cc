@@ -1,6 +1,5 @@
 #include "duckdb_adapter/query.h"
 
-#include <deque>
 #include <duckdb/main/stream_query_result.hpp>
 #include <duckdb/planner/operator/logical_explain.hpp>
 
@@ -9,15 +8,12 @@
 #include "duckdb_adapter/nan_handling.h"
 #include "duckdb_adapter/planning_guard.h"
 #include "duckdb_adapter/query_connection.h"
+#include "duckdb_adapter/result_encoder.h"
 #include "duckdb_adapter/translation/query_translator.h"
 #include "duckdb_adapter/type_mapping.h"
-#include "pgwire/result_limits.h"
 
 namespace sidedb {
 namespace {
-
-constexpr size_t kTargetFetchBytes = size_t{256} << 10;
-constexpr size_t kConvertedRowCount = 32;
 
 class DuckdbQuery final : public Query {
  public:
@@ -41,16 +37,7 @@ class DuckdbQuery final : public Query {
 
   Result<EncodedRows> fetch_rows(const DataRowEncoder& encoder, uint64_t row_limit) override {
     return connection_.run_call([&]() -> Result<EncodedRows> {
-      EncodedRows rows;
-      while (rows.row_count < row_limit && rows.messages.size() < kTargetFetchBytes) {
-        rows.is_last = (!chunk_ || next_row_ == chunk_->size()) && !read_next_chunk();
-        if (rows.is_last) break;
-        const std::span<const Value> values = read_row(next_row_);
-        SIDEDB_TRY(check_result_row_size(values));
-        encoder.append_row(rows.messages, values);
-        ++next_row_;
-        ++rows.row_count;
-      }
+      EncodedRows rows = result_encoder_.fetch_rows(encoder, row_limit, [this] { return read_next_chunk(); });
       if (stages_.root_queues->is_complete()) {
         for (const std::shared_ptr<DecimalScan>& scan : stages_.decimal_scans) scan->has_started = true;
       }
@@ -95,36 +82,19 @@ class DuckdbQuery final : public Query {
     if (result_->HasError()) result_->ThrowError();
   }
 
-  // The rows of a chunk must be read in order. They are converted column by column, kConvertedRowCount at a time.
-  std::span<const Value> read_row(size_t row) {
-    const size_t column_count = readers_.size();
-    if (row % kConvertedRowCount == 0) {
-      const size_t row_count = std::min<size_t>(kConvertedRowCount, chunk_->size() - row);
-      values_.resize(row_count * column_count);
-      for (size_t column = 0; const ValueReader& reader : readers_) {
-        for (size_t i = 0; i < row_count; ++i) values_[i * column_count + column] = reader.read_value(row + i);
-        ++column;
-      }
-    }
-    return std::span(values_).subspan(row % kConvertedRowCount * column_count, column_count);
-  }
-
-  bool read_next_chunk() {
-    readers_.clear();
-    next_row_ = 0;
+  // Returns null after the last one.
+  std::unique_ptr<duckdb::DataChunk> read_next_chunk() {
     if (result_->type == duckdb::QueryResultType::STREAM_RESULT) {
       auto& stream = result_->Cast<duckdb::StreamQueryResult>();
       connection_.run_tasks(
           [&] { return !stream.IsOpen() || duckdb::StreamQueryResult::IsChunkReady(stream.ExecuteTask()); });
     }
-    if (!result_->HasError()) chunk_ = result_->Fetch();
+    std::unique_ptr<duckdb::DataChunk> chunk;
+    if (!result_->HasError()) chunk = result_->Fetch();
     if (result_->HasError()) result_->ThrowError();
-    if (!chunk_) return false;
-    for (size_t i = 0; i < translation_.column_types.size(); ++i) {
-      check_vector_type(chunk_->data[i].GetType(), translation_.column_types[i]);
-      readers_.emplace_back(chunk_->data[i], chunk_->size());
-    }
-    return true;
+    for (size_t i = 0; chunk && i < translation_.column_types.size(); ++i)
+      check_vector_type(chunk->data[i].GetType(), translation_.column_types[i]);
+    return chunk;
   }
 
   QueryRequest request_;
@@ -136,10 +106,7 @@ class DuckdbQuery final : public Query {
   std::unique_ptr<StageExecution> stage_execution_;
 
   duckdb::unique_ptr<duckdb::QueryResult> result_;
-  duckdb::unique_ptr<duckdb::DataChunk> chunk_;
-  std::deque<ValueReader> readers_;  // one per column of chunk_
-  std::vector<Value> values_;        // by row and column
-  size_t next_row_ = 0;
+  ResultEncoder result_encoder_{duckdb::TaskScheduler::GetScheduler(*database_.instance)};
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "pgwire/copy_messages.h"
 
+#include <absl/strings/ascii.h>
+
 #include "pgwire/message_io.h"
 #include "records/character_mask.h"
 #include "records/copy_text.h"
@@ -19,6 +21,16 @@ void append_copy_response(std::string& output, char type, const CopyFormat& form
   for (size_t i = 0; i < column_count; ++i) message.add_integer<uint16_t>(is_binary);
 }
 
+// Whether the text of every value of type consists of letters, digits and the punctuation of numbers and dates.
+bool has_plain_text(TypeId type) {
+  return is_number_type(type) || is_datetime_type(type) || type == TypeId::kBoolean || type == TypeId::kUuid;
+}
+
+bool may_be_in_plain_text(char character) {
+  constexpr std::string_view kPlainPunctuation = " +-.:";
+  return absl::ascii_isalnum(character) || kPlainPunctuation.find(character) != std::string_view::npos;
+}
+
 // Replaces the text at the end of output, which starts at offset, by its escaped or quoted form.
 void escape_field(std::string& output, size_t offset, const CopyFormat& format, bool forces_quote,
                   size_t column_count) {
@@ -27,6 +39,10 @@ void escape_field(std::string& output, size_t offset, const CopyFormat& format, 
     if (find_copy_text_escape(text, format.delimiter) == text.size()) return;
   } else if (!forces_quote && text != format.null_text && (column_count > 1 || text != kEndOfDataMarker) &&
              find_character(text, 0, format.delimiter, format.quote, '\n', '\r') == text.size()) {
+    return;
+  }
+  if (format.kind == CopyFormat::kCsv && find_character(text, 0, format.quote, format.escape) == text.size()) {
+    output.insert(offset, 1, format.quote).push_back(format.quote);
     return;
   }
   const std::string unescaped_text(text);
@@ -63,6 +79,7 @@ void append_copy_row(std::string& output, const DataRowEncoder& encoder, std::sp
   const CopyFormat& format = *encoder.copy_format;
   const MessageBuilder message(output, kCopyData);
   if (format.kind == CopyFormat::kBinary) return encoder.append_fields(output, values);
+  const bool can_skip_plain_text = !may_be_in_plain_text(format.delimiter) && !may_be_in_plain_text(format.quote);
   for (size_t i = 0; i < values.size(); ++i) {
     if (i > 0) output += format.delimiter;
     if (values[i].is_null()) {
@@ -70,8 +87,11 @@ void append_copy_row(std::string& output, const DataRowEncoder& encoder, std::sp
       continue;
     }
     const size_t offset = output.size();
-    append_text_value(output, encoder.columns[i].type.id, values[i], encoder.text_options);
-    escape_field(output, offset, format, format.forces_quote[i], values.size());
+    const TypeId type = encoder.columns[i].type.id;
+    append_text_value(output, type, values[i], encoder.text_options);
+    const bool is_plain = can_skip_plain_text && has_plain_text(type) && !format.forces_quote[i] &&
+                          std::string_view(output).substr(offset) != format.null_text;
+    if (!is_plain) escape_field(output, offset, format, format.forces_quote[i], values.size());
   }
   output += '\n';
 }

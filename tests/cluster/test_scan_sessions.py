@@ -8,6 +8,7 @@ import pytest
 from psycopg import errors
 from support.cluster import wait_until
 from support.protocol import build_execute_message, build_portal_messages, exchange_messages, list_integers
+from support.sql_results import run_simple_query
 
 ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000) i WHERE i % 7 = 9"
 
@@ -219,3 +220,18 @@ def test_files_and_engine_settings_are_unreachable(scan, tmp_path, statement, sq
         scan.execute(statement.format(input=input_path, output=tmp_path / "output"))
     assert error.value.sqlstate == sqlstate
     assert list(tmp_path.iterdir()) == [input_path]
+
+
+def test_cursor_encodes_each_fetch_with_the_current_settings(scan):
+    """Rows are encoded ahead of the client, but never beyond the end of a FETCH."""
+    scan.execute("BEGIN; SET LOCAL TIME ZONE 'UTC'")
+    scan.execute(
+        "DECLARE times CURSOR FOR SELECT n, timestamptz '2020-01-01 00:00+00' FROM generate_series(1, 200000) n"
+    )
+    first_rows = run_simple_query(scan, "FETCH 100001 FROM times").rows
+    scan.execute("SET LOCAL TIME ZONE 'Asia/Tokyo'")
+    later_rows = run_simple_query(scan, "FETCH ALL FROM times").rows
+    scan.execute("ROLLBACK")
+    assert {time for _, time in first_rows} == {b"2020-01-01 00:00:00+00"}
+    assert {time for _, time in later_rows} == {b"2020-01-01 09:00:00+09"}
+    assert sorted(int(number) for number, _ in first_rows + later_rows) == list(range(1, 200001))

@@ -110,8 +110,8 @@ class QueryEngineTest : public StorageTest {
     return engine->create_query({*ParseTree::parse(sql), source});
   }
 
-  // The first column of the result, sorted, fetched row_limit rows at a time.
-  static Result<Rows> fetch_column(Query& query, uint64_t row_limit = UINT64_MAX) {
+  // The first column of the result, fetched row_limit rows at a time.
+  static Result<Rows> fetch_column_in_order(Query& query, uint64_t row_limit) {
     SIDEDB_ASSIGN(const QueryDescription description, query.describe({}));
     SIDEDB_TRY(query.start({}, {}));
     const std::vector<WireFormat> formats(description.columns.size());
@@ -125,6 +125,12 @@ class QueryEngineTest : public StorageTest {
         rows.emplace_back(reader.read_bytes(load_big_endian<uint32_t>(reader.read_bytes(sizeof(uint32_t)).data())));
       }
     }
+    return rows;
+  }
+
+  // The same, sorted.
+  static Result<Rows> fetch_column(Query& query, uint64_t row_limit = UINT64_MAX) {
+    SIDEDB_ASSIGN(Rows rows, fetch_column_in_order(query, row_limit));
     std::ranges::sort(rows);
     return rows;
   }
@@ -278,6 +284,20 @@ TEST_F(QueryEngineTest, InterruptEndsTheWaitForBatches) {
   source->has_reached_end.wait(false);
   query->interrupt({ErrorCode::kAdminShutdown, "terminated"});
   EXPECT_TRUE(rows.get().has_error(ErrorCode::kAdminShutdown));
+}
+
+// Every 20,000th row is larger than a slice of the encoder.
+TEST_F(QueryEngineTest, LargeResultKeepsItsOrder) {
+  constexpr int kRowCount = 100'000;
+  Rows expected;
+  for (int n = kRowCount; n > 0; --n)
+    expected.push_back(std::string(n % 20'000 == 0 ? 600'000 : n % 90, 'x') + std::to_string(n));
+  const std::string sql = fmt::format(
+      "SELECT repeat('x', CASE WHEN n % 20000 = 0 THEN 600000 ELSE n % 90 END) || n FROM generate_series(1, {}) n "
+      "ORDER BY n DESC",
+      kRowCount);
+  for (const uint64_t row_limit : {UINT64_MAX, uint64_t{30'001}, uint64_t{100}})
+    EXPECT_TRUE(*fetch_column_in_order(*create_query(sql), row_limit) == expected) << row_limit;
 }
 
 TEST_F(QueryEngineTest, ChecksNestedQueries) {
