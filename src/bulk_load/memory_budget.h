@@ -12,6 +12,9 @@ constexpr uint64_t kSortBytesPerEntry = 24;
 // A map task holds its text, its entries and their compressed blocks.
 constexpr uint64_t kMapBytesPerInputByte = 3;
 
+// The tasks of one load that a loader gets at a time. Its threads stay busy while some of them wait for the network.
+inline uint64_t count_task_slots(const Settings& settings) { return settings.thread_count * 3 / 2 + 1; }
+
 struct MemoryBudget {
   explicit MemoryBudget(const Settings& settings)
       : shuffle_bytes(settings.memory_bytes / 8 * 3),

@@ -135,6 +135,7 @@ struct MapResult {
   std::vector<PartitionSize> partition_sizes;
   uint64_t host_core_count = 0;  // zero if the loader is confined to cores of its own
   uint64_t skipped_record_count = 0;
+  bool is_shuffle_memory_full = false;  // with the outputs of the tasks that the loader has already, and one more
 };
 
 // Encodes a split's records and keeps them, by partition, until the load is no longer open.

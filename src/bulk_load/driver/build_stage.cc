@@ -27,7 +27,6 @@ BuildStage::BuildStage(LoadContext& context)
 
 Task<Result<LoadManifest>> BuildStage::run() {
   for (auto unbuilt = list_unbuilt_partitions(); !unbuilt.empty(); unbuilt = list_unbuilt_partitions()) {
-    context_.loaders->limit_loaders_to_cores(context_.plan.shuffle_loader_count);
     SIDEDB_CO_TRY(co_await map_stage_.run(unbuilt));
     if (const auto preparation = std::exchange(context_.shard_preparation, std::nullopt)) co_await *preparation;
     context_.progress.estimated_row_count = context_.progress.mapped_row_count;
@@ -44,7 +43,7 @@ Task<Result<LoadManifest>> BuildStage::run() {
         attempts.push_back(run_attempt(index));
       }
     }
-    context_.loaders->limit_loaders_to_cores(0);
+    context_.loaders->clear_full_marks();
     SIDEDB_CO_TRY(co_await run_load_tasks(context_, std::move(attempts)));
     SIDEDB_CO_TRY(co_await retry_limit_.end_round());
   }

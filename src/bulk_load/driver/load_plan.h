@@ -40,8 +40,7 @@ struct LoadPlan {
   GenerationSeed seed;
   size_t loader_count = 0;
   ShuffleEncoding shuffle_encoding = ShuffleEncoding::kCompressed;
-  uint64_t partition_bytes = 0;     // the intended sort memory of a partition
-  size_t shuffle_loader_count = 0;  // the map outputs fit into the memory of this many loaders
+  uint64_t partition_bytes = 0;  // the intended sort memory of a partition
 
   std::vector<MapId> list_tables() const;
   // The index of the loader that should map a split, if the shuffle crosses a network. Consecutive splits share one, so

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bulk_load/memory_budget.h"
 #include "runtime/node.h"
 
 namespace sidedb {
@@ -112,26 +113,24 @@ std::optional<Result<LoaderHandle>> LoaderPool::take_slot(const SlotRequest& req
   size_t responsive_count = 0;
   TimePoint last_failure_time = TimePoint::min();
   std::vector<uint64_t> host_thread_counts(host_core_counts_.size());
-  std::vector<size_t> host_loader_counts(host_core_counts_.size());
-  for (LoaderState& state : loaders_) {
+  for (size_t i = 0; i < 2 * loaders_.size() && responsive_count < preferred_count_; ++i) {
+    // The full loaders follow all others.
+    const bool is_second_pass = i >= loaders_.size();
+    LoaderState& state = loaders_[is_second_pass ? i - loaders_.size() : i];
+    if (state.is_full != is_second_pass) continue;
     if (!sorted_candidates.empty() && !std::ranges::binary_search(sorted_candidates, state.config->name)) continue;
     if (state.failure_time) {
       last_failure_time = std::max(last_failure_time, *state.failure_time);
       continue;
     }
     const uint64_t core_count = host_core_counts_[state.host_index];
-    if (core_count != 0 && host_thread_counts[state.host_index] >= core_count &&
-        host_loader_counts[state.host_index] * host_core_counts_.size() >= minimum_loader_count_) {
-      continue;
-    }
-    ++host_loader_counts[state.host_index];
+    if (core_count != 0 && host_thread_counts[state.host_index] >= core_count) continue;
     host_thread_counts[state.host_index] += state.config->settings.thread_count;
-    // More tasks than threads keep those busy while some tasks wait for the network.
-    if (state.running_task_count <= state.config->settings.thread_count * 3 / 2 &&
+    ++responsive_count;
+    if (state.running_task_count < count_task_slots(state.config->settings) &&
         (least_busy == nullptr || state.running_task_count < least_busy->running_task_count)) {
       least_busy = &state;
     }
-    if (++responsive_count == preferred_count_) break;
   }
   if (responsive_count == 0 &&
       (!waits_for_recovery || last_failure_time + kUnavailabilityTimeout < get_monotonic_time())) {

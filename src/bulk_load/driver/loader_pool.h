@@ -41,13 +41,16 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   LoaderHandle adopt_loader(const NodeName& name);
 
   void set_preferred_count(size_t count) { preferred_count_ = count; }
+  // From then on, a host's tasks go to as few of its loaders as its cores keep busy. Those reuse their memory and
+  // connections, whereas each further loader would take page faults and handshakes. Zero means no limit.
   void set_host_core_count(LoaderHandle loader, uint64_t count) {
     host_core_counts_[loaders_[loader.index].host_index] = count;
   }
-  // From now on, a host's tasks go to as few of its loaders as its cores keep busy, but all tasks to at least
-  // minimum_loader_count. Those reuse their memory and connections, whereas each further loader would take page faults
-  // and handshakes.
-  void limit_loaders_to_cores(size_t minimum_loader_count) { minimum_loader_count_ = minimum_loader_count; }
+  // The loader would spill further map outputs, so other loaders take its place if there are any.
+  void mark_as_full(LoaderHandle loader) { loaders_[loader.index].is_full = true; }
+  void clear_full_marks() {
+    for (LoaderState& state : loaders_) state.is_full = false;
+  }
 
   // Waits as long as the loader passes its health checks. An error for which is_task_retryable() holds is recorded.
   template <typename Request>
@@ -87,6 +90,7 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
     std::optional<TimePoint> failure_time;  // set while it does not respond
     size_t running_task_count = 0;
     bool is_used = false;
+    bool is_full = false;
   };
   struct SlotRequest {
     std::vector<NodeName> sorted_candidates;
@@ -120,7 +124,6 @@ class LoaderPool : public std::enable_shared_from_this<LoaderPool> {
   size_t preferred_count_;
   std::map<SlotRequest, std::deque<Waiter>> waiters_;
   std::vector<uint64_t> host_core_counts_;  // zero if unknown
-  size_t minimum_loader_count_ = SIZE_MAX;
   bool is_closed_ = false;
 };
 

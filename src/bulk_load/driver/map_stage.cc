@@ -144,6 +144,7 @@ Task<Status> MapStage::run_attempt(size_t split_index) {
   }
   retry_limit_.record_success();
   context_.loaders->set_host_core_count(loader, result->host_core_count);
+  if (result->is_shuffle_memory_full) context_.loaders->mark_as_full(loader);
   split.summary = result->summary;
   split.unverified_attempt = {loader, attempt, *std::move(result)};
   co_return verify_attempts_from(split_index);

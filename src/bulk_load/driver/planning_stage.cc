@@ -1,7 +1,6 @@
 #include "bulk_load/driver/planning_stage.h"
 
 #include "bulk_load/driver/map_stage.h"
-#include "bulk_load/memory_budget.h"
 #include "protocol/controller_messages.h"
 #include "protocol/page_server_messages.h"
 #include "storage/shared_symbols.h"
@@ -17,8 +16,6 @@ constexpr uint64_t kMaximumRowSampleSplits = 64;
 constexpr uint64_t kRowSampleBytes = uint64_t{2} << 20;
 constexpr uint64_t kMaximumControllerSampleSize = 65'536;
 constexpr uint64_t kSortBytesPerStoredByte = 4;
-// Of the sampled size. The margin is for loaders that map more than others.
-constexpr uint64_t kShuffleMemoryPercent = 125;
 constexpr Duration kPrepareShardsTimeout = 30s;
 constexpr Duration kSharedSymbolsTimeout = 1s;
 constexpr Duration kControllerSearchTimeout = 2s;
@@ -128,18 +125,6 @@ Task<Ok> prepare_shards(ClusterClients& clients, std::vector<PrepareShards> requ
   co_return Ok{};
 }
 
-size_t count_shuffle_loaders(std::span<const NodeConfig* const> loaders, std::span<const TableSample> samples) {
-  uint64_t sampled_bytes = 0;
-  for (const TableSample& sample : samples) {
-    for (const std::vector<SampledKey>& keys : sample) sampled_bytes += sum_represented_bytes(keys);
-  }
-  uint64_t shuffle_bytes = UINT64_MAX;
-  for (const NodeConfig* loader : loaders) {
-    shuffle_bytes = std::min(shuffle_bytes, MemoryBudget(loader->settings).shuffle_bytes + 1);
-  }
-  return sampled_bytes * kShuffleMemoryPercent / 100 / shuffle_bytes + 1;
-}
-
 }  // namespace
 
 Task<Status> assign_sequence_values(LoadContext& context) {
@@ -184,7 +169,6 @@ Task<Status> choose_partitions(LoadContext& context) {
     }
   }
   if (!requests.empty()) context.shard_preparation = start_task(prepare_shards(clients, std::move(requests)));
-  context.plan.shuffle_loader_count = count_shuffle_loaders(context.loader_nodes, samples);
 
   const Catalog& catalog = *clients.get_cached_catalog();
   SIDEDB_CO_TRY(context.check_is_open(catalog));

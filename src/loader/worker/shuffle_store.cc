@@ -49,6 +49,10 @@ Task<Status> ShuffleStore::add_output(LoadId load, MapOutputId id, MapBlocks blo
   co_return Ok{};
 }
 
+bool ShuffleStore::has_room(const MapBlocks& blocks, uint64_t output_count) const {
+  return resident_bytes_ + output_count * count_memory_bytes(blocks) <= budget_bytes_;
+}
+
 Task<Status> ShuffleStore::spill_largest_load() {
   const auto [load, load_outputs] =
       *std::ranges::max_element(loads_, {}, [](const auto& entry) { return entry.second->resident_bytes; });

@@ -17,6 +17,8 @@ class ShuffleStore {
   // Returns once the store is within its budget again.
   Task<Status> add_output(LoadId load, MapOutputId id, MapBlocks blocks);
   Task<Result<ShuffleBlocks>> read_blocks(FetchShuffleBlocks request);
+  // Whether output_count outputs of the size of blocks can be added without a spill.
+  bool has_room(const MapBlocks& blocks, uint64_t output_count) const;
   void remove_load(LoadId load);
 
   uint64_t get_resident_bytes() const { return resident_bytes_; }

@@ -35,5 +35,28 @@ TEST(LoaderPoolTest, LoaderTakesItsOwnTasksBeforeThoseOfABusyOne) {
   EXPECT_EQ(std::ranges::count(indexes, 1), 2);
 }
 
+TEST(LoaderPoolTest, AFullLoaderGetsTasksOnlyIfItsHostHasNoOther) {
+  NodeConfig loader;
+  loader.host = "127.0.0.1";
+  loader.settings.thread_count = 1;
+  const auto environment = SystemEnvironment::create();
+  EventLoop& loop = environment->create_event_loop("test", Priority::kForeground);
+  const auto indexes = run_synchronously(loop, [&]() -> Task<std::vector<size_t>> {
+    const auto pool = std::make_shared<LoaderPool>(std::vector<const NodeConfig*>(3, &loader), 2);
+    pool->set_host_core_count({0}, 1);
+    std::vector<size_t> used_indexes;
+    for (int i = 0; i < 4; ++i) {
+      const Result<LoaderPool::Slot> first_slot = co_await pool->acquire_slot({});
+      const Result<LoaderPool::Slot> second_slot = co_await pool->acquire_slot({});
+      used_indexes.push_back(LoaderPool::get_loader(*second_slot).index);
+      pool->mark_as_full(LoaderPool::get_loader(*first_slot));
+    }
+    pool->close();
+    co_return used_indexes;
+  });
+  environment->stop();
+  EXPECT_EQ(indexes, (std::vector<size_t>{0, 1, 2, 0}));
+}
+
 }  // namespace
 }  // namespace sidedb
