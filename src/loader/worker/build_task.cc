@@ -17,29 +17,45 @@ constexpr Duration kFetchTimeout = 60s;
 
 static_assert(kSegmentPartBytes == kUploadPartBytes);
 
-// Keeps segments in memory until they are uploaded.
+// Keeps the builder's output until the loop takes it for the upload.
 class SegmentCollector : public SegmentSink {
  public:
+  // The next parts of one segment.
+  struct Piece {
+    std::vector<std::string> parts;
+    size_t shard_index = 0;            // of the segment's first key, if segments end at shards
+    std::optional<LoadObject> object;  // set if the segment ends here
+  };
+
   Status write_part(uint64_t /*offset*/, std::string_view part) override {
-    open_segment_.parts.emplace_back(part);
-    open_segment_.object.checksum = extend_object_checksum(open_segment_.object.checksum, part);
+    get_open_piece().parts.emplace_back(part);
+    checksum_ = extend_object_checksum(checksum_, part);
     return Ok{};
   }
 
   Status finish_segment(const SegmentSummary& summary) override {
-    open_segment_.object.range = summary.range;
-    open_segment_.object.row_count = summary.row_count;
-    open_segment_.object.size_bytes = summary.size_bytes;
-    finished_segments_.push_back(std::exchange(open_segment_, {}));
+    get_open_piece().object = {.range = summary.range,
+                               .row_count = summary.row_count,
+                               .size_bytes = summary.size_bytes,
+                               .checksum = std::exchange(checksum_, 0)};
     return Ok{};
   }
 
-  bool has_segments() const { return !finished_segments_.empty(); }
-  std::vector<BuiltSegment> take_segments() { return std::exchange(finished_segments_, {}); }
+  size_t get_shard_index() const { return shard_index_; }
+  // Between segments.
+  void advance_shard() { ++shard_index_; }
+  bool has_pieces() const { return !pieces_.empty(); }
+  std::vector<Piece> take_pieces() { return std::exchange(pieces_, {}); }
 
  private:
-  BuiltSegment open_segment_;
-  std::vector<BuiltSegment> finished_segments_;
+  Piece& get_open_piece() {
+    if (pieces_.empty() || pieces_.back().object) pieces_.push_back({.shard_index = shard_index_});
+    return pieces_.back();
+  }
+
+  std::vector<Piece> pieces_;
+  uint64_t checksum_ = 0;
+  size_t shard_index_ = 0;
 };
 
 class BuildTask {
@@ -69,15 +85,15 @@ class BuildTask {
     if (!request_.located_key.empty()) {
       SIDEDB_CO_TRY(co_await run_blocking(resources_.compute_pool, [&] { return locate_record(); }));
     }
-    while (sorter_) {
-      SIDEDB_CO_TRY(co_await run_blocking(resources_.compute_pool, [&] { return build_next_segment(); }));
-      if (result_.duplicate_key) break;
+    Status status = Ok{};
+    while (sorter_ && !result_.upload_error) {
+      status = co_await run_blocking(resources_.compute_pool, [&] { return build_next_parts(); });
+      if (!status || result_.duplicate_key) break;
       if (!sorter_) memory.reset();
-      if (const Status status = co_await upload_segments(); !status) {
-        result_.upload_error = status.get_error();
-        break;
-      }
+      if (const Status upload = co_await upload_pieces(); !upload) result_.upload_error = upload.get_error();
     }
+    if (upload_) co_await upload_->cancel();
+    SIDEDB_CO_TRY(status);
     co_return std::move(result_);
   }
 
@@ -169,8 +185,8 @@ class BuildTask {
   }
 
   // Blocks. Destroys the sorter after its last entry.
-  Status build_next_segment() {
-    for (size_t entry_count = 0; !collector_.has_segments(); ++entry_count) {
+  Status build_next_parts() {
+    for (size_t entry_count = 0; !collector_.has_pieces(); ++entry_count) {
       if (entry_count % kRowsPerPacingCall == 0) pace_bulk_thread();
       SIDEDB_ASSIGN(const ShuffleEntry* entry, sorter_->read_next());
       if (entry == nullptr) {
@@ -205,21 +221,34 @@ class BuildTask {
 
   // Under previous_key_.
   Status append_row(std::string_view row) {
-    while (request_.ends_segments_at_shards && next_shard_index_ < request_.shards.size() &&
-           compare_keys(previous_key_, request_.shards[next_shard_index_].range.begin) >= 0) {
-      ++next_shard_index_;
+    while (request_.ends_segments_at_shards && collector_.get_shard_index() + 1 < request_.shards.size() &&
+           compare_keys(previous_key_, request_.shards[collector_.get_shard_index() + 1].range.begin) >= 0) {
       SIDEDB_TRY(builder_.finish());
+      collector_.advance_shard();
     }
     if (request_.writes_tombstones) return builder_.append_row(previous_key_, VersionKind::kTombstone, {}, {});
     return builder_.append_row(previous_key_, VersionKind::kRow, {}, row);
   }
 
-  Task<Status> upload_segments() {
-    for (BuiltSegment& segment : collector_.take_segments()) {
-      segment.object.name = {request_.task, request_.attempt, static_cast<uint32_t>(result_.objects.size())};
-      segment.object.map = request_.map;
-      SIDEDB_CO_TRY(co_await upload_segment(resources_.cluster, channels_, request_.load, request_.shards, segment));
-      result_.objects.push_back(std::move(segment.object));
+  // Waits only at the end of a segment.
+  Task<Status> upload_pieces() {
+    for (auto& [parts, shard_index, object] : collector_.take_pieces()) {
+      if (!upload_) {
+        const ObjectName name{request_.task, request_.attempt, static_cast<uint32_t>(result_.objects.size())};
+        upload_.emplace(resources_.cluster, channels_, request_.load, name);
+        if (request_.ends_segments_at_shards && shard_index < request_.shards.size()) {
+          upload_->add_replicas(request_.shards[shard_index]);
+        }
+      }
+      for (std::string& part : parts) upload_->add_part(std::move(part));
+      if (!object) continue;
+      for (const Shard& shard : request_.shards) {
+        if (shard.range.overlaps(object->range)) upload_->add_replicas(shard);
+      }
+      object->map = request_.map;
+      Result<LoadObject> uploaded = co_await upload_->finish(*std::move(object));
+      upload_.reset();
+      SIDEDB_CO_ASSIGN(result_.objects.emplace_back(), std::move(uploaded));
     }
     co_return Ok{};
   }
@@ -232,7 +261,7 @@ class BuildTask {
   std::optional<PartitionSorter> sorter_;
   SegmentCollector collector_;
   SegmentBuilder builder_;
-  size_t next_shard_index_ = 1;
+  std::optional<SegmentUpload> upload_;
   std::string previous_key_;
   RecordOrigin previous_origin_;
   std::optional<std::string> held_row_;  // with keeps_last_duplicate: the last row of previous_key_ so far
