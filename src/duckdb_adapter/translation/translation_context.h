@@ -5,7 +5,7 @@
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/translation/expression_writer.h"
 #include "duckdb_adapter/translation/row_order.h"
-#include "sql/binder/query_binder.h"
+#include "sql/binder/relation_names.h"
 #include "sql/planner/query_block.h"
 
 namespace sidedb {

@@ -1,7 +1,6 @@
 #include "sql/binder/clause_binder.h"
 
 #include "pgwire/result_limits.h"
-#include "sql/binder/query_binder.h"
 #include "sql/functions/function_records.h"
 #include "sql/functions/set_returning_functions.h"
 #include "sql/parser/column_name.h"
@@ -117,8 +116,11 @@ Result<SortKey> make_sort_key(const Expression& slot, const PgQuery__SortBy* sor
   SIDEDB_TRY(check_comparable_type(slot.type.id));
   if (sort_by == nullptr) return SortKey{slot.index, slot.type.id};
   SIDEDB_TRY(check_supported_fields(sort_by->base, {"node", "sortby_dir", "sortby_nulls"}));
-  return SortKey{slot.index, slot.type.id, sort_by->sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC,
-                 are_nulls_first(*sort_by)};
+  const bool is_descending = sort_by->sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+  const bool are_nulls_first = sort_by->sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
+                                   ? is_descending
+                                   : sort_by->sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
+  return SortKey{slot.index, slot.type.id, is_descending, are_nulls_first};
 }
 
 }  // namespace sidedb

@@ -1,6 +1,8 @@
 #include "sql/binder/name_scope.h"
 
 #include <algorithm>
+
+#include "sql/functions/record_functions.h"
 #include "types/record.h"
 
 namespace sidedb {
@@ -22,6 +24,46 @@ ExpressionPointer import_value(BindContext& context, const NameScope& scope, con
   }
   if (scope.query != nullptr) collect_slots(expression, scope.query->outer_slots);
   return expression;
+}
+
+// The fields of a qualified reference before its last.
+Result<QualifiedName> get_qualifier(const PgQuery__ColumnRef& reference) {
+  return read_relation_name(SIDEDB_NODE_LIST(reference, fields).first(reference.n_fields - 1));
+}
+
+Error make_missing_range_error(const QualifiedName& name) {
+  return make_error(ErrorCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name.name);
+}
+
+Error make_missing_column_error(std::string_view name, bool has_relations) {
+  if (has_relations && is_system_column_name(name)) {
+    return make_unsupported_error(fmt::format("system column \"{}\"", name));
+  }
+  if (name == "system_user") return make_unsupported_error("SYSTEM_USER");
+  return make_error(ErrorCode::kUndefinedColumn, "column \"{}\" does not exist", name);
+}
+
+// The value of the range variable's name. get_value is called for each column.
+ExpressionPointer make_whole_row(const RangeVariable& range,
+                                 absl::FunctionRef<ExpressionPointer(const Target&)> get_value) {
+  if (range.is_scalar) return get_value(range.columns[0]);
+  ExpressionList arguments;
+  for (const Target& column : range.row_fields ? *range.row_fields : range.columns) {
+    if (column.name.empty()) continue;  // of a join: dropped since a view was created
+    arguments.push_back(make_constant({TypeId::kText}, Value::make_string(column.name)));
+    arguments.push_back(get_value(column));
+  }
+  const auto make_row_call = [&](std::string_view name, ExpressionList operands) {
+    return make_expression({.kind = ExpressionKind::kCall,
+                            .type = range.row_type,
+                            .arguments = std::move(operands),
+                            .function = &FunctionRegistry::get_instance().get_function(name)});
+  };
+  ExpressionPointer row = make_row_call(kRowFunction, std::move(arguments));
+  if (!range.is_nullable) return row;
+  return make_row_call(
+      kJoinedRowFunction,
+      {std::move(row), make_constant({TypeId::kBoolean}, Value::make_boolean(range.has_required_column))});
 }
 
 struct ScopedColumns {

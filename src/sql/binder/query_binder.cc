@@ -54,49 +54,4 @@ Status resolve_target_types(BindContext& context, std::span<Target> targets) {
   return Ok{};
 }
 
-Result<Target*> find_key_target(std::span<Target> targets, const ParseNode& node, std::string_view clause_name,
-                                absl::FunctionRef<bool(std::string_view)> is_preferred_column) {
-  if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {
-    if (node.a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
-      return make_error(ErrorCode::kSyntaxError, "non-integer constant in {}", clause_name);
-    }
-    const int32_t position = node.a_const->ival->ival;
-    if (position >= 1 && position <= std::ssize(targets)) return &targets[position - 1];
-    return make_error(ErrorCode::kInvalidColumnReference, "{} position {} is not in select list", clause_name,
-                      position);
-  }
-  if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF || node.column_ref->n_fields != 1 ||
-      node.column_ref->fields[0]->node_case != PG_QUERY__NODE__NODE_STRING) {
-    return nullptr;
-  }
-  const std::string_view name = get_string(*node.column_ref->fields[0]);
-  if (is_preferred_column(name)) return nullptr;
-  Target* match = nullptr;
-  for (Target& target : targets) {
-    if (target.name != name) continue;
-    if (match != nullptr && !are_expressions_equal(*match->expression, *target.expression)) {
-      return make_error(ErrorCode::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause_name, name);
-    }
-    match = &target;
-  }
-  return match;
-}
-
-bool are_nulls_first(const PgQuery__SortBy& sort_by) {
-  return sort_by.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_DEFAULT
-             ? sort_by.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_DESC
-             : sort_by.sortby_nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST;
-}
-
-Status check_distinct_on_order(const std::set<size_t>& distinct_keys, std::span<const size_t> sort_keys) {
-  std::set<size_t> unsorted_keys = distinct_keys;
-  for (const size_t key : sort_keys) {
-    unsorted_keys.erase(key);
-    if (unsorted_keys.empty() || distinct_keys.contains(key)) continue;
-    return Error{ErrorCode::kInvalidColumnReference,
-                 "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"};
-  }
-  return Ok{};
-}
-
 }  // namespace sidedb

@@ -1,7 +1,5 @@
-// Plans a SELECT for a statement that consumes its rows, and helps to bind its targets and keys.
+// Plans a SELECT for a statement that consumes its rows.
 #pragma once
-
-#include <set>
 
 #include "sql/binder/relation_names.h"
 
@@ -27,11 +25,5 @@ PlanNodePointer materialize_query(BoundQuery query);
 
 // Makes untyped targets text.
 Status resolve_target_types(BindContext& context, std::span<Target> targets);
-// The target that a key denotes by its position or its name, or null. GROUP BY prefers a column of the input.
-Result<Target*> find_key_target(std::span<Target> targets, const ParseNode& node, std::string_view clause_name,
-                                absl::FunctionRef<bool(std::string_view)> is_preferred_column);
-bool are_nulls_first(const PgQuery__SortBy& sort_by);
-// Fails unless the keys of DISTINCT ON come first in ORDER BY. Equal keys have equal numbers.
-Status check_distinct_on_order(const std::set<size_t>& distinct_keys, std::span<const size_t> sort_keys);
 
 }  // namespace sidedb

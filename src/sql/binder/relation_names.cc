@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/binder/name_scope.h"
-#include "sql/functions/record_functions.h"
 
 namespace sidedb {
 namespace {
@@ -91,44 +90,6 @@ Result<const Target*> find_column(std::span<const Target> columns, std::string_v
   }
   const auto column = std::ranges::find(columns, name, &Target::name);
   return column == columns.end() ? nullptr : &*column;
-}
-
-Result<QualifiedName> get_qualifier(const PgQuery__ColumnRef& reference) {
-  return read_relation_name(SIDEDB_NODE_LIST(reference, fields).first(reference.n_fields - 1));
-}
-
-Error make_missing_range_error(const QualifiedName& name) {
-  return make_error(ErrorCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name.name);
-}
-
-Error make_missing_column_error(std::string_view name, bool has_relations) {
-  if (has_relations && is_system_column_name(name)) {
-    return make_unsupported_error(fmt::format("system column \"{}\"", name));
-  }
-  if (name == "system_user") return make_unsupported_error("SYSTEM_USER");
-  return make_error(ErrorCode::kUndefinedColumn, "column \"{}\" does not exist", name);
-}
-
-ExpressionPointer make_whole_row(const RangeVariable& range,
-                                 absl::FunctionRef<ExpressionPointer(const Target&)> get_value) {
-  if (range.is_scalar) return get_value(range.columns[0]);
-  ExpressionList arguments;
-  for (const Target& column : range.row_fields ? *range.row_fields : range.columns) {
-    if (column.name.empty()) continue;  // of a join: dropped since a view was created
-    arguments.push_back(make_constant({TypeId::kText}, Value::make_string(column.name)));
-    arguments.push_back(get_value(column));
-  }
-  const auto make_row_call = [&](std::string_view name, ExpressionList operands) {
-    return make_expression({.kind = ExpressionKind::kCall,
-                            .type = range.row_type,
-                            .arguments = std::move(operands),
-                            .function = &FunctionRegistry::get_instance().get_function(name)});
-  };
-  ExpressionPointer row = make_row_call(kRowFunction, std::move(arguments));
-  if (!range.is_nullable) return row;
-  return make_row_call(
-      kJoinedRowFunction,
-      {std::move(row), make_constant({TypeId::kBoolean}, Value::make_boolean(range.has_required_column))});
 }
 
 Result<JoinNames> merge_join_names(BindContext& context, const PgQuery__JoinExpr& join, RelationNames left,

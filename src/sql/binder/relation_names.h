@@ -47,13 +47,6 @@ struct RelationNames {
 
 // The one of columns that has name, or null. kAmbiguousColumn if there are several.
 Result<const Target*> find_column(std::span<const Target> columns, std::string_view name);
-// The fields of a qualified reference before its last.
-Result<QualifiedName> get_qualifier(const PgQuery__ColumnRef& reference);
-Error make_missing_range_error(const QualifiedName& name);
-Error make_missing_column_error(std::string_view name, bool has_relations);
-// The value of the range variable's name. get_value is called for each column.
-ExpressionPointer make_whole_row(const RangeVariable& range,
-                                 absl::FunctionRef<ExpressionPointer(const Target&)> get_value);
 
 // Applies the column aliases of a table to a range of anything that has a name.
 Status rename_columns(auto& columns, ParseNodeList names, std::string_view table_name) {
