@@ -37,6 +37,7 @@ SELECT percentile_disc(0) WITHIN GROUP (ORDER BY lane), percentile_disc(1) WITHI
 SELECT p, (SELECT percentile_cont(p) WITHIN GROUP (ORDER BY id) FROM legs) FROM (VALUES (0.1::float8), (0.9)) t (p);
 SELECT percentile_cont($1::float8) WITHIN GROUP (ORDER BY id) FROM legs \bind 0.75
 SELECT percentile_disc(1.5) WITHIN GROUP (ORDER BY id) FROM legs; -- error 22003
+SELECT percentile_cont(-1) WITHIN GROUP (ORDER BY id) FROM legs WHERE false; -- error 22003
 
 -- Views.
 CREATE VIEW lane_summary AS SELECT lane, grouping(lane) AS is_total, stddev(price), mode() WITHIN GROUP (ORDER BY stop) FROM legs GROUP BY ROLLUP (lane);

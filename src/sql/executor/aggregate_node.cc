@@ -2,6 +2,8 @@
 
 #include <absl/container/fixed_array.h>
 
+#include "sql/expression/evaluator.h"
+
 namespace sidedb {
 namespace {
 
@@ -138,6 +140,11 @@ Result<Value> Accumulator::finalize_state(const AggregateState& state) const {
 }
 
 Task<Result<Value>> Accumulator::compute_result(ExecutionContext& context) const {
+  // A percentile reads no column, and must be valid even without rows.
+  if (!inputs_ && call_.call->function->aggregate->is_ordered_set && call_.operands.arguments.size() == 2) {
+    SIDEDB_CO_ASSIGN(const Value fraction, co_await evaluate_expression(*call_.operands.arguments[1], context));
+    SIDEDB_CO_TRY(check_percentile(fraction));
+  }
   if (!inputs_) co_return finalize_state(state_);
   const RowOrder order(*inputs_, call_.order);
   std::vector<size_t> row_indexes = order.list_row_indexes();
