@@ -87,9 +87,11 @@ std::optional<std::string> ExpressionTranslator::write_frame_offset(const Expres
 
 std::string ExpressionTranslator::write_window(const Window& window, WindowCall call, CallClauses& clauses) {
   std::vector<std::string> partition_keys;
+  partition_keys.reserve(window.partition_keys.size());
   for (const SortKey& key : window.partition_keys)
     partition_keys.push_back(write_partition_key(clauses.builder.add_argument(translate_key(key))));
   std::vector<Fragment> sort_keys;
+  sort_keys.reserve(window.order.size());
   for (const SortKey& key : window.order) sort_keys.push_back(clauses.builder.add_argument(translate_key(key)));
   clauses.has_empty_window = partition_keys.empty() && sort_keys.empty();
   // Without ORDER BY, DuckDB streams some functions, and does so wrongly for frames and unions. The rows' numbers also
