@@ -26,6 +26,8 @@ PYTEST_ARGUMENTS ?= -k 'not test_query_spills_within_the_memory_limit'
 # The simulator has one thread.
 CTEST_ARGUMENTS ?= --exclude-regex 'Simulation|Seed'
 endif
+DISTRIBUTED_TESTS := tests/cluster/test_scan_sql.py tests/cluster/test_scan_shapes.py tests/cluster/test_scan_tpch.py \
+  tests/sql/test_random_queries.py tests/sql/test_random_shapes.py -k "not primary"
 CPP_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
 
 # What sanitizer-test runs. Apart from the executable, these C++ tests need few libraries.
@@ -53,7 +55,7 @@ configure: dependencies
 compile: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) $(if $(TARGETS),--target $(TARGETS))
 
-test: unit-test cluster-test
+test: unit-test cluster-test $(if $(SANITIZER),,distributed-test)
 
 # Runs the test executables in TARGETS (default: all).
 unit-test: compile
@@ -62,6 +64,10 @@ unit-test: compile
 
 cluster-test: build
 	SIDEDB_EXECUTABLE=$(INSTALL_DIRECTORY)/bin/sidedb pytest --numprocesses $$(( ($(JOBS) + 7) / 8 )) $(PYTEST_ARGUMENTS)
+
+# The comparisons of scans with PostgreSQL again, with every query divided among the scan workers.
+distributed-test: build
+	SIDEDB_TEST_SETTINGS=force_distribution=1 $(MAKE) cluster-test PYTEST_ARGUMENTS='$(DISTRIBUTED_TESTS)'
 
 sanitizer-build:
 	$(MAKE) compile SANITIZER=address,undefined TARGETS='sidedb $(SHORT_ADDRESS_TESTS)'

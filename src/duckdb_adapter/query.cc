@@ -70,7 +70,7 @@ class DuckdbQuery final : public Query {
     runs_stages_ = plan->type != duckdb::LogicalOperatorType::LOGICAL_EXPLAIN ||
                    plan->Cast<duckdb::LogicalExplain>().explain_type == duckdb::ExplainType::EXPLAIN_ANALYZE;
     stages_ = split_plan(binder, plan, request_, translation_.routines);
-    if (!stages_.stages.empty()) connection_.get_state().exchange_inputs = stages_.root_queues;
+    if (!stages_.stages.empty()) connection_.set_exchange_inputs(stages_.root_queues);
   }
 
   // EXPLAIN returns the plan as one value.

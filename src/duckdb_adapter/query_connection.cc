@@ -13,19 +13,29 @@ constexpr Duration kIdleCallDuration = 20us;
 constexpr int64_t kIdleCallsWithoutSleep = 32;
 constexpr Duration kIdleSleepStep = 20us;
 constexpr Duration kMaximumIdleSleep = 2ms;
-// How soon a plan that waits for other workers notices an interrupt, or the failure of one of its tasks.
-constexpr Duration kInputWaitInterval = 50ms;
+// While a plan waits for other workers, it notices this late that one of its tasks has failed or has produced rows.
+constexpr Duration kMinimumInputWait = 10ms;
+constexpr Duration kMaximumInputWait = 500ms;
 
 }  // namespace
 
-QueryConnection::~QueryConnection() {
-  if (connection_) connection_->Interrupt();
+void QueryConnection::close_connection() {
+  std::unique_ptr<duckdb::Connection> connection;
+  const std::scoped_lock lock(mutex_);
+  connection.swap(connection_);
+  if (connection) connection->Interrupt();
 }
 
 void QueryConnection::interrupt(const Error& error) {
   const std::scoped_lock lock(mutex_);
   if (!interruption_) interruption_ = error;
   if (connection_) connection_->Interrupt();
+  if (state_->exchange_inputs) state_->exchange_inputs->close_inputs();
+}
+
+void QueryConnection::set_exchange_inputs(std::shared_ptr<ExchangeInputs> inputs) {
+  const std::scoped_lock lock(mutex_);
+  state_->exchange_inputs = std::move(inputs);
 }
 
 Status QueryConnection::check_interruption() {
@@ -47,17 +57,24 @@ duckdb::Connection& QueryConnection::get_connection() {
 
 void QueryConnection::run_tasks(absl::FunctionRef<bool()> run_task) {
   ExchangeInputs* const inputs = state_->exchange_inputs.get();
+  Duration input_wait = kMinimumInputWait;
   for (int64_t idle_count = 0;;) {
     // The start of a statement clears DuckDB's interrupt flag.
     get_or_throw(check_interruption());
-    if (inputs != nullptr && inputs->resume_tasks()) idle_count = 0;
+    if (inputs != nullptr && inputs->resume_tasks()) {
+      idle_count = 0;
+      input_wait = kMinimumInputWait;
+    }
     const TimePoint start_time = std::chrono::steady_clock::now();
     if (run_task()) return;
     idle_count = std::chrono::steady_clock::now() - start_time < kIdleCallDuration ? idle_count + 1 : 0;
     pace_bulk_thread();
     if (idle_count <= kIdleCallsWithoutSleep) continue;
     const BulkThreadWait wait;
-    if (inputs != nullptr && inputs->wait_for_segments(kInputWaitInterval)) continue;
+    if (inputs != nullptr && inputs->wait_for_segments(input_wait)) {
+      input_wait = std::min(2 * input_wait, kMaximumInputWait);
+      continue;
+    }
     std::this_thread::sleep_for(std::min((idle_count - kIdleCallsWithoutSleep) * kIdleSleepStep, kMaximumIdleSleep));
   }
 }

@@ -16,8 +16,7 @@ class QueryConnection {
   // request and routines must outlive the connection.
   QueryConnection(duckdb::DuckDB& database, const QueryRequest& request, const std::vector<Routine>& routines)
       : database_(database), state_(duckdb::make_shared_ptr<QueryState>(request, routines)) {}
-  // Waits for the query's tasks.
-  ~QueryConnection();
+  ~QueryConnection() { close_connection(); }
 
   // Calls function, which returns a Result, and converts its exceptions.
   template <typename Function>
@@ -32,9 +31,13 @@ class QueryConnection {
   void interrupt(const Error& error);
   Status check_interruption();
 
+  // An interrupt closes them.
+  void set_exchange_inputs(std::shared_ptr<ExchangeInputs> inputs);
   QueryState& get_state() { return *state_; }
   // Opens the connection on the first call.
   duckdb::Connection& get_connection();
+  // Waits for the query's tasks.
+  void close_connection();
   duckdb::ClientContext& get_context() { return *get_connection().context; }
 
   // Calls run_task until it returns true. DuckDB's own loops spin while other threads have all of the query's tasks.
@@ -46,7 +49,7 @@ class QueryConnection {
   duckdb::DuckDB& database_;
   duckdb::shared_ptr<QueryState> state_;
 
-  std::mutex mutex_;  // for interruption_, and for setting connection_
+  std::mutex mutex_;  // for interruption_, and for setting connection_ and the exchange inputs
   std::optional<Error> interruption_;
   std::unique_ptr<duckdb::Connection> connection_;
 };

@@ -80,7 +80,7 @@ struct FragmentRequest {
   std::shared_ptr<ExchangeBuffer> output;
 };
 
-// One execution of a stage. Its destructor blocks, and it must not outlive its engine.
+// One execution of a stage. It must not outlive its engine.
 class PlanFragment {
  public:
   virtual ~PlanFragment() = default;

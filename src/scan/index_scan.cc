@@ -87,7 +87,8 @@ Task<Status> read_rows(std::shared_ptr<IndexScan> state, PrimaryKeys keys) {
 Task<Status> run_scan(std::shared_ptr<IndexScan> state) {
   const TableScan& scan = state->scan;
   const std::shared_ptr<const Table> table = state->catalog->find_table(scan.table);
-  const uint64_t row_count = co_await state->context.unit_cache.estimate_row_count(*state->catalog, scan.table);
+  const uint64_t row_count =
+      co_await state->context.unit_cache.estimate_row_count(*state->catalog, scan.request.lsn, scan.table);
   const uint64_t maximum_count = std::min(row_count / kScannedRowsPerLookup, kMaximumLookupCount);
   for (size_t i = 0; table && maximum_count > 0 && i < scan.index_ranges.size(); ++i) {
     SIDEDB_CO_ASSIGN(std::optional<PrimaryKeys> keys,

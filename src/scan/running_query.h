@@ -11,8 +11,9 @@ namespace sidedb {
 // It counts as an active query while it exists.
 class RunningQuery {
  public:
-  RunningQuery(std::unique_ptr<Query> query, Executor& pool, ScanMetrics& metrics)
-      : query_(std::move(query)), pool_(pool), metrics_(metrics) {
+  RunningQuery(std::unique_ptr<Query> query, Executor& pool, ScanMetrics& metrics,
+               std::shared_ptr<const StageDispatcher> dispatcher = nullptr)
+      : query_(std::move(query)), pool_(pool), metrics_(metrics), dispatcher_(std::move(dispatcher)) {
     ++metrics_.active_queries;
   }
   RunningQuery(const RunningQuery&) = delete;
@@ -23,6 +24,7 @@ class RunningQuery {
     });
   }
 
+  bool is_distributed() const { return dispatcher_ && dispatcher_->has_started_stages(); }
   void interrupt(const Error& error) { query_->interrupt(error); }
 
   // Calls function(Query&) on the pool.
@@ -35,6 +37,7 @@ class RunningQuery {
   std::unique_ptr<Query> query_;
   Executor& pool_;
   ScanMetrics& metrics_;
+  std::shared_ptr<const StageDispatcher> dispatcher_;  // that of the query's request
 };
 
 }  // namespace sidedb

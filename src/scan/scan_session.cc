@@ -20,6 +20,7 @@ constexpr std::string_view kSnapshotSetting = "sidedb.snapshot_lsn";
 constexpr std::string_view kDistributionSetting = "sidedb.distribution";
 // In the order of DistributionMode.
 constexpr std::string_view kDistributionModes[] = {"off", "auto", "always"};
+constexpr Duration kShortCallDuration = 200ms;
 constexpr Duration kLsnPollInterval = 20ms;
 
 // One with a plan runs on the row executor of src/sql instead of DuckDB.
@@ -282,11 +283,11 @@ class ScanSession final : public BaseSession {
                                         name));
       return std::move(setting.value);
     };
-    request.dispatcher = std::move(dispatcher);
+    request.dispatcher = dispatcher;
     request.check_privileges = std::bind_front(&SessionAuthorization::check_requirements, &get_authorization());
     request.search_path = get_connection().get_settings().get_search_path();
     return std::make_unique<RunningQuery>(services_.engine.create_query(std::move(request)), services_.query_pool,
-                                          services_.metrics);
+                                          services_.metrics, std::move(dispatcher));
   }
 
   std::map<std::string_view, Value> list_session_functions(const TableSource& snapshot) {
@@ -396,13 +397,23 @@ class ScanSession final : public BaseSession {
 
   template <typename Function>
   Task<std::invoke_result_t<Function, Query&>> run_query_call(RunningQuery& query, Function function) {
-    SIDEDB_CO_ASSIGN(const Semaphore::Permit thread,
+    SIDEDB_CO_ASSIGN(Semaphore::Permit thread,
                      co_await run_interruptibly(wait_for_thread(services_.query_threads, services_.queue_timeout)));
     if (interruption_) co_return *interruption_;
     wake_waiter_ = [&query](const Error& error) { query.interrupt(error); };
-    auto result = co_await query.run_call(std::move(function));
+    const auto call = start_task(query.run_call(std::move(function)));
+    std::optional<std::invoke_result_t<Function, Query&>> result;
+    std::optional<Future<Semaphore::Permit>> other_thread;
+    // A call that waits for fragments makes room for other statements.
+    while (thread.get() != &services_.coordinator_threads) {
+      result = co_await call.wait_for(kShortCallDuration);
+      if (result) break;
+      if (query.is_distributed() && !other_thread) other_thread = start_task(services_.coordinator_threads.acquire());
+      if (other_thread && other_thread->is_ready()) thread = co_await *other_thread;
+    }
+    if (!result) result = co_await call;
     wake_waiter_ = nullptr;
-    co_return result;
+    co_return *std::move(result);
   }
 
   void begin_transaction() override {}

@@ -14,9 +14,10 @@ namespace sidedb {
 struct ScanServices {
   SnapshotSource& snapshots;
   QueryEngine& engine;
-  Executor& query_pool;      // for all blocking calls of queries
-  Semaphore& query_threads;  // one unit for each thread of query_pool
-  Duration queue_timeout;    // the longest wait for one
+  Executor& query_pool;            // for all blocking calls of queries
+  Semaphore& query_threads;        // with coordinator_threads, one unit for each thread of query_pool
+  Semaphore& coordinator_threads;  // for the long calls of distributed queries
+  Duration queue_timeout;          // the longest wait for query_threads
   ScanMetrics& metrics;
   LoadDriver& load_driver;
   const Settings& settings;

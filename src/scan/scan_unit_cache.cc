@@ -43,7 +43,7 @@ Task<> ScanUnitCache::refresh_histogram(std::shared_ptr<Entry> entry, MapId tabl
   for (const Future<>& waiter : std::exchange(entry->refresh_waiters, {})) waiter.set_value({});
 }
 
-Task<std::shared_ptr<ScanUnitCache::Entry>> ScanUnitCache::get_entry(const Catalog& catalog, MapId table) {
+Task<std::shared_ptr<ScanUnitCache::Entry>> ScanUnitCache::get_entry(const Catalog& catalog, Lsn lsn, MapId table) {
   const ShardMap& map = *catalog.find_map(table);
   const TimePoint now = get_monotonic_time();
   std::erase_if(entries_, [&](const auto& other) {
@@ -58,22 +58,22 @@ Task<std::shared_ptr<ScanUnitCache::Entry>> ScanUnitCache::get_entry(const Catal
   const Future<> refresh_end;
   if (is_outdated) entry->refresh_waiters.push_back(refresh_end);
   if ((is_outdated || now >= entry->expiry_time) && !std::exchange(entry->is_refreshing, true)) {
-    spawn(refresh_histogram(entry, table, map.shards, catalog.lsn));
+    spawn(refresh_histogram(entry, table, map.shards, lsn));
   }
   if (is_outdated) co_await refresh_end.wait_for(kHistogramTimeout);
   co_return entry;
 }
 
-Task<uint64_t> ScanUnitCache::estimate_row_count(const Catalog& catalog, MapId table) {
-  const std::shared_ptr<Entry> entry = co_await get_entry(catalog, table);
+Task<uint64_t> ScanUnitCache::estimate_row_count(const Catalog& catalog, Lsn lsn, MapId table) {
+  const std::shared_ptr<Entry> entry = co_await get_entry(catalog, lsn, table);
   uint64_t row_count = 0;
   for (const KeyBucket& bucket : entry->histogram) row_count += bucket.row_count;
   co_return row_count;
 }
 
-Task<ScanUnitsPointer> ScanUnitCache::get_units(const Catalog& catalog, MapId table, std::vector<NodeName> workers,
-                                                uint64_t minimum_row_count) {
-  const std::shared_ptr<Entry> entry = co_await get_entry(catalog, table);
+Task<ScanUnitsPointer> ScanUnitCache::get_units(const Catalog& catalog, Lsn lsn, MapId table,
+                                                std::vector<NodeName> workers, uint64_t minimum_row_count) {
+  const std::shared_ptr<Entry> entry = co_await get_entry(catalog, lsn, table);
   if (!entry->units || entry->workers != workers || entry->minimum_row_count != minimum_row_count) {
     entry->units =
         std::make_shared<const std::vector<ScanUnit>>(assign_scan_units(entry->histogram, workers, minimum_row_count));

@@ -16,13 +16,14 @@ class ScanUnitCache {
  public:
   explicit ScanUnitCache(PageClient& page_client) : page_client_(page_client) {}
 
-  // The arguments are those of assign_scan_units(). catalog has the table. The call waits, briefly, only for a table's
-  // first histogram and after a publish. Without an answer it uses the previous histogram, or the shard boundaries.
-  Task<ScanUnitsPointer> get_units(const Catalog& catalog, MapId table, std::vector<NodeName> workers,
+  // The arguments are those of assign_scan_units(). catalog has the table, and is that of the pinned position lsn. The
+  // call waits, briefly, only for a table's first histogram and after a publish. Without an answer it uses the previous
+  // histogram, or the shard boundaries.
+  Task<ScanUnitsPointer> get_units(const Catalog& catalog, Lsn lsn, MapId table, std::vector<NodeName> workers,
                                    uint64_t minimum_row_count);
 
   // The sum of that histogram.
-  Task<uint64_t> estimate_row_count(const Catalog& catalog, MapId table);
+  Task<uint64_t> estimate_row_count(const Catalog& catalog, Lsn lsn, MapId table);
 
  private:
   struct Entry {
@@ -37,7 +38,7 @@ class ScanUnitCache {
     ScanUnitsPointer units;  // for the three fields above; null after the histogram has changed
   };
 
-  Task<std::shared_ptr<Entry>> get_entry(const Catalog& catalog, MapId table);
+  Task<std::shared_ptr<Entry>> get_entry(const Catalog& catalog, Lsn lsn, MapId table);
   Task<Result<KeyHistogram>> read_range_histogram(SampleMap request);
   Task<> refresh_histogram(std::shared_ptr<Entry> entry, MapId table, ShardList shards, Lsn lsn);
 

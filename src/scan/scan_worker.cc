@@ -13,6 +13,8 @@ namespace {
 
 // Statements beyond this number wait for a thread. One that waits for its client holds none.
 constexpr size_t kMaximumRunningQueries = 16;
+// Distributed statements mostly wait for their fragments, so this many do not count toward that number.
+constexpr size_t kMaximumCoordinatingQueries = 32;
 // They read and write the spill files of fragments' outputs.
 constexpr size_t kExchangeThreadCount = 2;
 constexpr uint32_t kMaximumConnections = 1000;
@@ -26,8 +28,8 @@ class ScanWorker final : public Node {
         config_(config),
         gate_(BulkGate::start_gate(cluster, config)),
         session_loop_(get_environment().create_event_loop("scan-sessions", gate_->get_priority())),
-        query_pool_(
-            gate_->create_thread_pool("scan-query", kMaximumRunningQueries, gate_->get_priority(), BulkClass::kScan)),
+        query_pool_(gate_->create_thread_pool("scan-query", kMaximumRunningQueries + kMaximumCoordinatingQueries,
+                                              gate_->get_priority(), BulkClass::kScan)),
         fragment_pool_(gate_->create_thread_pool("scan-fragment", kMaximumRunningFragments, gate_->get_priority(),
                                                  BulkClass::kScan)),
         exchange_pool_(
@@ -68,7 +70,7 @@ class ScanWorker final : public Node {
 
   // On session_loop_.
   Status serve_fragments() {
-    outputs_.emplace(cluster_, config_.name, *engine_, exchange_pool_);
+    outputs_.emplace(cluster_, config_.name, *engine_, exchange_pool_, fragment_metrics_);
     fragment_runner_.emplace(*outputs_, *snapshots_, *engine_, fragment_pool_, fragment_metrics_,
                              config_.settings.thread_count);
     fragment_runner_->add_handlers(fragment_server_);
@@ -91,6 +93,7 @@ class ScanWorker final : public Node {
             *engine_,
             query_pool_,
             query_threads_,
+            coordinator_threads_,
             config_.settings.scan_queue_timeout_ms * 1ms,
             metrics_,
             *load_driver_,
@@ -124,6 +127,7 @@ class ScanWorker final : public Node {
   Executor& fragment_pool_;
   Executor& exchange_pool_;
   Semaphore query_threads_{kMaximumRunningQueries};
+  Semaphore coordinator_threads_{kMaximumCoordinatingQueries};
   ScanMetrics metrics_;
   FragmentMetrics fragment_metrics_;
   ReadLease lease_;

@@ -58,7 +58,16 @@ Task<Result<Lsn>> SnapshotSource::read_latest_lsn() { return log_reader_->read_l
 Task<Result<SnapshotPointer>> SnapshotSource::pin_snapshot(Lsn lsn, bool is_recent) {
   ReadLease::Pin pin = lease_.add_pin(lsn);
   if (!is_recent) lease_.request_renewal();
-  const Result<CatalogPointer> result = co_await page_client_->read_catalog_at(lsn);
+  return create_snapshot(std::move(pin), std::nullopt);
+}
+
+Task<Result<SnapshotPointer>> SnapshotSource::borrow_snapshot(Lsn lsn, Lsn catalog_lsn) {
+  return create_snapshot(ReadLease::Pin(nullptr, {lsn}), catalog_lsn);
+}
+
+Task<Result<SnapshotPointer>> SnapshotSource::create_snapshot(ReadLease::Pin pin, std::optional<Lsn> catalog_lsn) {
+  Result<CatalogPointer> result = newest_catalog_;
+  if (newest_catalog_->lsn != catalog_lsn) result = co_await page_client_->read_catalog_at(pin.get_deleter().lsn);
   if (!result) co_return describe_read_failure(result.get_error());
   const CatalogPointer& catalog = *result;
   if (catalog->lsn > newest_catalog_->lsn) newest_catalog_ = catalog;

@@ -22,13 +22,16 @@ class SnapshotSource {
   Task<Result<Lsn>> read_latest_lsn();
   // lsn is committed. is_recent: it has just been returned by read_latest_lsn().
   Task<Result<SnapshotPointer>> pin_snapshot(Lsn lsn, bool is_recent);
+  // For a position that another worker has pinned, and at which Catalog::lsn is catalog_lsn.
+  Task<Result<SnapshotPointer>> borrow_snapshot(Lsn lsn, Lsn catalog_lsn);
   // Refreshes the snapshots' row count estimates, unless they are recent and no load was published since. It waits
   // only briefly for page servers.
   Task<> refresh_row_counts(const Catalog& catalog);
-  // See assign_scan_units(). catalog must stay valid during the call.
-  Task<ScanUnitsPointer> get_scan_units(const Catalog& catalog, MapId table, std::vector<NodeName> workers,
+  // See assign_scan_units(). snapshot must stay valid during the call.
+  Task<ScanUnitsPointer> get_scan_units(const TableSource& snapshot, MapId table, std::vector<NodeName> workers,
                                         uint64_t minimum_row_count = kMinimumUnitRowCount) {
-    return unit_cache_.get_units(catalog, table, std::move(workers), minimum_row_count);
+    return unit_cache_.get_units(snapshot.get_catalog(), snapshot.get_lsn(), table, std::move(workers),
+                                 minimum_row_count);
   }
   SnapshotRowReader create_row_reader(SnapshotPointer snapshot, StatementPacer& pacer) {
     return {std::move(snapshot), *page_client_, copy_budget_, pacer};
@@ -37,6 +40,7 @@ class SnapshotSource {
  private:
   class Snapshot;
 
+  Task<Result<SnapshotPointer>> create_snapshot(ReadLease::Pin pin, std::optional<Lsn> catalog_lsn);
   Task<CatalogPointer> get_routing_catalog(MapId map, bool is_stale);
 
   ReadLease& lease_;

@@ -38,6 +38,7 @@ def choose_settings(seed):
         "scrub_interval_ms=500",
         "index_sweep_percent=1",
         "large_merge_bytes=1",
+        "force_distribution=1",
     ]
 
 
@@ -59,7 +60,7 @@ def run_local_nodes(cluster, seed, uses_namespaces):
     if uses_namespaces:
         enter_private_namespaces()
     # This start only writes the cluster file.
-    cluster.start("--page-servers=3", "--loaders=3", settings=choose_settings(seed))
+    cluster.start("--page-servers=3", "--loaders=3", "--scan-workers=3", settings=choose_settings(seed))
     node_descriptions = cluster.get_status()["nodes"]
     cluster.stop()
     shutil.rmtree(cluster.directory / "data")

@@ -4,9 +4,12 @@
 
 #include <duckdb/catalog/catalog.hpp>
 #include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
+#include <duckdb/execution/operator/projection/physical_projection.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/planner/expression/bound_aggregate_expression.hpp>
 #include <duckdb/planner/expression/bound_columnref_expression.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/expression/bound_reference_expression.hpp>
 
 #include "duckdb_adapter/distribution/exchange_operators.h"
 #include "duckdb_adapter/errors.h"
@@ -76,7 +79,7 @@ void visit_state_fields(Vector& states, idx_t first_row, idx_t row_count, Functi
   }
 }
 
-void export_states(Vector& states, AggregateInputData& /*data*/, Vector& result, idx_t state_count, idx_t offset) {
+void copy_states(Vector& states, Vector& result, idx_t state_count, idx_t offset) {
   const bool is_constant = states.GetVectorType() == duckdb::VectorType::CONSTANT_VECTOR;
   const auto* addresses = reinterpret_cast<const data_ptr_t*>(states.GetData());
   result.SetVectorType(is_constant ? duckdb::VectorType::CONSTANT_VECTOR : duckdb::VectorType::FLAT_VECTOR);
@@ -84,6 +87,15 @@ void export_states(Vector& states, AggregateInputData& /*data*/, Vector& result,
                      [=](data_ptr_t value, size_t state_offset, size_t size, idx_t row) {
                        std::memcpy(value, addresses[row] + state_offset, size);
                      });
+}
+
+void export_states(Vector& states, AggregateInputData& /*data*/, Vector& result, idx_t state_count, idx_t offset) {
+  copy_states(states, result, state_count, offset);
+}
+
+void export_addressed_states(duckdb::DataChunk& input, duckdb::ExpressionState& /*state*/, Vector& result) {
+  input.Flatten();
+  copy_states(input.data[0], result, input.size(), 0);
 }
 
 // The bind data of a call whose argument is an exported state.
@@ -265,6 +277,32 @@ void apply_state_conversions(duckdb::LogicalOperator& plan, std::span<const Stat
                              {partial_call.first, partial_call.second});
     }
   }
+}
+
+// Below most groupings, partial_aggregation.cc has put a table on each thread, which returns the addresses of states.
+// Merging those tables would hash every group once more, which costs more than sending a group several times.
+duckdb::PhysicalOperator& plan_partial_phase(duckdb::PhysicalPlanGenerator& planner, duckdb::LogicalOperator& partial) {
+  const auto* thread_tables = dynamic_cast<const duckdb::LogicalExtensionOperator*>(partial.children[0].get());
+  const auto is_exported = [](const auto& call) { return call->return_type.id() == duckdb::LogicalTypeId::STRUCT; };
+  if (thread_tables == nullptr || thread_tables->GetExtensionName() != "partial_aggregate" ||
+      !std::ranges::all_of(partial.expressions, is_exported))
+    return planner.CreatePlan(partial);
+  BoundExpressions columns;
+  for (const LogicalType& type : thread_tables->types) {
+    const LogicalType& result_type = partial.types[columns.size()];
+    columns.push_back(duckdb::make_uniq<duckdb::BoundReferenceExpression>(type, columns.size()));
+    if (type != LogicalType::POINTER) continue;
+    const duckdb::ScalarFunction function("export_state", {type}, result_type, export_addressed_states);
+    BoundExpressions arguments;
+    arguments.push_back(std::move(columns.back()));
+    columns.back() =
+        duckdb::make_uniq<duckdb::BoundFunctionExpression>(result_type, function, std::move(arguments), nullptr);
+  }
+  duckdb::PhysicalOperator& input = planner.CreatePlan(*partial.children[0]);
+  duckdb::PhysicalOperator& projection =
+      planner.Make<duckdb::PhysicalProjection>(partial.types, std::move(columns), partial.estimated_cardinality);
+  projection.children.push_back(input);
+  return projection;
 }
 
 void register_merge_aggregates(duckdb::ExtensionLoader& loader) {

@@ -4,6 +4,7 @@
 // serialize such a modified call, so a plan keeps the original, and a StateConversion says what to make of it.
 #pragma once
 
+#include <duckdb/execution/physical_plan_generator.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
 #include <duckdb/planner/binder.hpp>
 #include <duckdb/planner/operator/logical_aggregate.hpp>
@@ -27,6 +28,10 @@ duckdb::vector<duckdb::LogicalType> divide_aggregate(duckdb::Binder& binder, duc
 
 // Ignores the calls that are not in plan.
 void apply_state_conversions(duckdb::LogicalOperator& plan, std::span<const StateConversion> conversions);
+
+// partial is a partial phase after the conversions and all optimizer rules. The result may return a group several
+// times.
+duckdb::PhysicalOperator& plan_partial_phase(duckdb::PhysicalPlanGenerator& planner, duckdb::LogicalOperator& partial);
 
 void register_merge_aggregates(duckdb::ExtensionLoader& loader);
 

@@ -7,6 +7,7 @@
 #include <duckdb/planner/operator_extension.hpp>
 #include <numeric>
 
+#include "duckdb_adapter/distribution/aggregate_phases.h"
 #include "duckdb_adapter/distribution/chunk_codec.h"
 #include "duckdb_adapter/errors.h"
 #include "duckdb_adapter/query_state.h"
@@ -208,14 +209,20 @@ class PhysicalExchangeWriter final : public duckdb::PhysicalOperator {
 
 class LogicalExchangeWriter final : public duckdb::LogicalExtensionOperator {
  public:
-  LogicalExchangeWriter(BoundExpressions keys, uint32_t bucket_count, ExchangeBuffer& output)
-      : LogicalExtensionOperator(std::move(keys)), bucket_count_(bucket_count), output_(output) {}
+  LogicalExchangeWriter(StagePlan stage, ExchangeBuffer& output)
+      : LogicalExtensionOperator(std::move(stage.keys)),
+        bucket_count_(stage.bucket_count),
+        has_partial_aggregate_(stage.ends_in_partial_aggregate),
+        output_(output) {
+    children.push_back(std::move(stage.operators));
+  }
 
   std::string GetExtensionName() const override { return "exchange_writer"; }
 
   duckdb::PhysicalOperator& CreatePlan(duckdb::ClientContext& /*context*/,
                                        duckdb::PhysicalPlanGenerator& planner) override {
-    duckdb::PhysicalOperator& input = planner.CreatePlan(*children[0]);
+    duckdb::PhysicalOperator& input =
+        has_partial_aggregate_ ? plan_partial_phase(planner, *children[0]) : planner.CreatePlan(*children[0]);
     duckdb::PhysicalOperator& writer =
         planner.Make<PhysicalExchangeWriter>(std::move(expressions), bucket_count_, output_);
     writer.children.push_back(input);
@@ -227,6 +234,7 @@ class LogicalExchangeWriter final : public duckdb::LogicalExtensionOperator {
 
  private:
   uint32_t bucket_count_;
+  bool has_partial_aggregate_;
   ExchangeBuffer& output_;
 };
 
@@ -281,11 +289,8 @@ const LogicalExchangeReader* find_exchange_reader(const duckdb::LogicalOperator&
   return dynamic_cast<const LogicalExchangeReader*>(&plan);
 }
 
-OperatorPointer add_exchange_writer(OperatorPointer input, BoundExpressions keys, uint32_t bucket_count,
-                                    ExchangeBuffer& output) {
-  auto writer = duckdb::make_uniq<LogicalExchangeWriter>(std::move(keys), bucket_count, output);
-  writer->children.push_back(std::move(input));
-  return writer;
+OperatorPointer add_exchange_writer(StagePlan stage, ExchangeBuffer& output) {
+  return duckdb::make_uniq<LogicalExchangeWriter>(std::move(stage), output);
 }
 
 void register_exchange_operators(duckdb::DBConfig& config) {

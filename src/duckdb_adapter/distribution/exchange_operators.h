@@ -50,10 +50,16 @@ void visit_in_preorder(duckdb::LogicalOperator& plan, absl::FunctionRef<void(duc
 // Null if plan is another operator.
 const LogicalExchangeReader* find_exchange_reader(const duckdb::LogicalOperator& plan);
 
-// Returns a plan without rows, of one INTEGER column, that adds the rows of input to output. The hash of keys chooses
-// each row's bucket, unless bucket_count is 0. output must outlive the execution.
-OperatorPointer add_exchange_writer(OperatorPointer input, BoundExpressions keys, uint32_t bucket_count,
-                                    ExchangeBuffer& output);
+struct StagePlan {
+  OperatorPointer operators;
+  BoundExpressions keys;      // of the hash that chooses a row's bucket
+  uint32_t bucket_count = 0;  // 0 if the output is not partitioned
+  bool ends_in_partial_aggregate = false;
+};
+
+// Returns a plan without rows, of one INTEGER column, that adds the rows of stage to output. output must outlive its
+// execution.
+OperatorPointer add_exchange_writer(StagePlan stage, ExchangeBuffer& output);
 
 // Lets DuckDB deserialize readers.
 void register_exchange_operators(duckdb::DBConfig& config);

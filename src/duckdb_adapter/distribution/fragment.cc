@@ -1,5 +1,7 @@
 #include "duckdb_adapter/distribution/fragment.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <duckdb/parser/statement/logical_plan_statement.hpp>
 #include <duckdb/planner/operator/logical_dummy_scan.hpp>
 
@@ -13,6 +15,7 @@ class DuckdbFragment final : public PlanFragment {
  public:
   DuckdbFragment(duckdb::DuckDB& database, FragmentRequest fragment)
       : fragment_(std::move(fragment)), connection_(database, request_, routines_) {
+    connection_.set_exchange_inputs(fragment_.inputs);
     request_.tables = fragment_.tables;
     request_.scan_ranges = std::move(fragment_.scan_ranges);
     // A fragment's rows are used only once it has finished, so it need not look for NaNs in advance.
@@ -20,16 +23,14 @@ class DuckdbFragment final : public PlanFragment {
   }
 
   Status run_to_completion() override {
+    const absl::Cleanup free_memory = [this] { connection_.close_connection(); };
     return connection_.run_call([this]() -> Status {
       // The optimizer gets a placeholder with the same result type, so that only the engine's own rules see the plan.
       auto placeholder = duckdb::make_uniq<duckdb::LogicalDummyScan>(0);
       placeholder->ResolveOperatorTypes();
-      QueryState& state = connection_.get_state();
-      state.exchange_inputs = fragment_.inputs;
-      state.rewrite_plan = [this](duckdb::Binder& binder, OperatorPointer& plan) {
+      connection_.get_state().rewrite_plan = [this](duckdb::Binder& binder, OperatorPointer& plan) {
         StagePlan stage = decode_stage_plan(binder, *fragment_.plan, request_, routines_);
-        plan = add_exchange_writer(std::move(stage.operators), std::move(stage.keys), stage.bucket_count,
-                                   *fragment_.output);
+        plan = add_exchange_writer(std::move(stage), *fragment_.output);
       };
       connection_.execute_pending(*connection_.get_context().PendingQuery(
           duckdb::make_uniq<duckdb::LogicalPlanStatement>(std::move(placeholder)), /*allow_stream_result=*/false));
@@ -37,10 +38,7 @@ class DuckdbFragment final : public PlanFragment {
     });
   }
 
-  void interrupt(const Error& error) override {
-    connection_.interrupt(error);
-    fragment_.inputs->close_inputs();
-  }
+  void interrupt(const Error& error) override { connection_.interrupt(error); }
 
  private:
   FragmentRequest fragment_;

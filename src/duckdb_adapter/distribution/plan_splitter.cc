@@ -347,7 +347,7 @@ class PlanSplitter {
         duckdb::make_uniq<duckdb::LogicalLimit>(duckdb::BoundLimitNode::ConstantValue(static_cast<int64_t>(row_count)),
                                                 duckdb::BoundLimitNode()),
         row_count);
-    builder_.cut_stage(input, rows.division, {.is_limited = true});
+    builder_.cut_stage(input, rows.division, {.row_limit = row_count});
     return {};
   }
 

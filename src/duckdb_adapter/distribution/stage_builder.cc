@@ -84,9 +84,11 @@ void StageBuilder::cut_stage(OperatorPointer& plan, Division division, StageOutp
                                                output.partial_types.empty() ? plan->types : output.partial_types);
   reader->SetEstimatedCardinality(row_count);
   // With several threads, those that wait for rows would not notice that the consumer has enough.
-  expected_bytes_.push_back(output.is_limited ? 0 : row_count * plan->types.size() * kAssumedValueBytes);
+  expected_bytes_.push_back(output.row_limit != UINT64_MAX ? 0 : row_count * plan->types.size() * kAssumedValueBytes);
 
-  Stage stage{.inputs = list_inputs(*plan), .bucket_count = output.keys.empty() ? 0 : bucket_count_};
+  Stage stage{.inputs = list_inputs(*plan),
+              .bucket_count = output.keys.empty() ? 0 : bucket_count_,
+              .row_limit = output.row_limit};
   visit_in_preorder(*plan, [&](const LogicalOperator& each) { stage.reads_tables |= is_table_scan(each); });
   stage.is_deterministic = output.is_reduced ? !has_volatile_expression(*plan) && is_deterministic(*plan->children[0])
                                              : is_deterministic(*plan);
@@ -101,7 +103,8 @@ void StageBuilder::cut_stage(OperatorPointer& plan, Division division, StageOutp
   }
   if (division == Division::kByKeyRange) divide_table_scans(*plan, stage);
   if (is_explain_) result_.stage_texts.push_back(plan->ToString());
-  const StagePlan stage_plan{std::exchange(plan, std::move(reader)), std::move(output.keys), stage.bucket_count};
+  const StagePlan stage_plan{std::exchange(plan, std::move(reader)), std::move(output.keys), stage.bucket_count,
+                             !output.partial_types.empty()};
   stage.plan = std::make_shared<std::string>(
       encode_stage_plan(binder_.context, stage_plan, environment_, conversions_, binder_.GenerateTableIndex()));
   for (const size_t input : std::views::values(stage.inputs)) result_.stages[input].is_streamed = false;

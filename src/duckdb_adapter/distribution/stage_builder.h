@@ -24,8 +24,7 @@ struct StageOutput {
   duckdb::vector<duckdb::LogicalType> partial_types;
   // The last operator reduces the rows of each fragment, and the consumer repeats that over all fragments.
   bool is_reduced = false;
-  // The consumer may stop after a few rows.
-  bool is_limited = false;
+  uint64_t row_limit = UINT64_MAX;  // see Stage
 };
 
 // Whether plan can run apart from the operators above it.

@@ -26,6 +26,7 @@ struct EncodedStagePlan {
   std::vector<uint64_t> row_counts;  // DuckDB does not serialize the estimates; in preorder
   std::vector<StateConversion> conversions;
   uint32_t bucket_count = 0;
+  bool ends_in_partial_aggregate = false;
   uint64_t table_index_end = 0;
 };
 
@@ -88,6 +89,7 @@ std::string encode_stage_plan(duckdb::ClientContext& context, const StagePlan& p
   EncodedStagePlan encoded{.environment = environment,
                            .conversions = {conversions.begin(), conversions.end()},
                            .bucket_count = plan.bucket_count,
+                           .ends_in_partial_aggregate = plan.ends_in_partial_aggregate,
                            .table_index_end = table_index_end};
   encoded.operators = write_properties([&](duckdb::Serializer& serializer) {
     serializer.WriteProperty(100, "operators", plan.operators);
@@ -111,7 +113,7 @@ StagePlan decode_stage_plan(duckdb::Binder& binder, std::string_view bytes, Quer
   request.reads_exact_numerics = environment.reads_exact_numerics;
   for (const std::string& routine : environment.routines) routines.push_back(decode_routine(binder.context, routine));
 
-  StagePlan plan{.bucket_count = encoded.bucket_count};
+  StagePlan plan{.bucket_count = encoded.bucket_count, .ends_in_partial_aggregate = encoded.ends_in_partial_aggregate};
   read_properties(binder.context, encoded.operators, [&](duckdb::Deserializer& deserializer) {
     plan.operators = deserializer.ReadProperty<OperatorPointer>(100, "operators");
     plan.keys = deserializer.ReadProperty<BoundExpressions>(101, "keys");

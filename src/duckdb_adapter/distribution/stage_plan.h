@@ -19,12 +19,6 @@ struct PlanEnvironment {
 // Returns nullopt if a routine cannot be sent to another worker.
 std::optional<PlanEnvironment> encode_plan_environment(const QueryRequest& request, std::span<const Routine> routines);
 
-struct StagePlan {
-  OperatorPointer operators;
-  BoundExpressions keys;  // of the hash that partitions the output
-  uint32_t bucket_count = 0;
-};
-
 // conversions are those of all stages so far. No table index of plan reaches table_index_end.
 std::string encode_stage_plan(duckdb::ClientContext& context, const StagePlan& plan, const PlanEnvironment& environment,
                               std::span<const StateConversion> conversions, uint64_t table_index_end);

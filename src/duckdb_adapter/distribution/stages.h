@@ -40,6 +40,7 @@ struct Stage {
   bool is_deterministic = false;
   // Only the root reads it, and its output may be as large as its tables. It runs as far as the root reads.
   bool is_streamed = false;
+  uint64_t row_limit = UINT64_MAX;  // any rows will do once there are this many
 };
 
 struct StageStatistics {
@@ -65,6 +66,7 @@ class StageDispatcher {
 
   virtual DistributionMode get_mode() const = 0;
   virtual size_t get_worker_count() const = 0;
+  virtual bool has_started_stages() const = 0;
   // Does not block. A stage's inputs precede it. The rows, or the error, of each of root_inputs arrive in destination.
   virtual std::unique_ptr<StageExecution> start_stages(std::vector<Stage> stages, StageInputs root_inputs,
                                                        std::shared_ptr<ExchangeInputs> destination) const = 0;

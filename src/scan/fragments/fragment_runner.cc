@@ -85,7 +85,7 @@ Task<FragmentResult> FragmentRunner::run_fragment(RunFragment request, SnapshotP
 Task<Status> FragmentRunner::execute_plan(const RunFragment& request, SnapshotPointer snapshot,
                                           std::shared_ptr<Execution> execution) {
   if (!snapshot && request.lsn) {
-    SIDEDB_CO_ASSIGN(snapshot, co_await snapshots_.pin_snapshot(request.lsn, /*is_recent=*/true));
+    SIDEDB_CO_ASSIGN(snapshot, co_await snapshots_.borrow_snapshot(request.lsn, request.catalog_lsn));
   }
   const Semaphore::Permit thread = co_await threads_.acquire();
   if (execution->early_result) co_return Ok{};
@@ -97,7 +97,7 @@ Task<Status> FragmentRunner::execute_plan(const RunFragment& request, SnapshotPo
   const Status status =
       co_await run_blocking(pool_, [&fragment = *execution->fragment] { return fragment.run_to_completion(); });
   queues->close_inputs();
-  pool_.post([fragment = std::move(execution->fragment)]() mutable { fragment.reset(); });
+  execution->fragment.reset();
   co_return status;
 }
 

@@ -13,21 +13,6 @@ namespace sidedb {
 // table that run at once also share their reads.
 constexpr size_t kMaximumRunningFragments = 48;
 
-// Thread-safe.
-struct FragmentMetrics {
-  std::atomic<uint64_t> active_fragments = 0;
-  std::atomic<uint64_t> completed_fragments = 0;
-  std::atomic<uint64_t> abandoned_fragments = 0;  // of this worker's queries
-  std::atomic<uint64_t> exchanged_bytes = 0;      // the outputs of the completed ones
-
-  std::map<std::string, uint64_t> list_values() const {
-    return {{"active_fragments", active_fragments},
-            {"completed_fragments", completed_fragments},
-            {"abandoned_fragments", abandoned_fragments},
-            {"exchanged_bytes", exchanged_bytes}};
-  }
-};
-
 // Belongs to the event loop that created it and lives as long as its node.
 class FragmentRunner {
  public:
@@ -52,7 +37,7 @@ class FragmentRunner {
 
  private:
   struct Execution {
-    std::shared_ptr<PlanFragment> fragment;      // while it runs
+    std::unique_ptr<PlanFragment> fragment;      // while it runs
     std::optional<FragmentResult> early_result;  // why it was interrupted
   };
 

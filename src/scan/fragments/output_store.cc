@@ -17,10 +17,14 @@ WorkerLink& OutputStore::get_link(const NodeConfig& worker) {
 }
 
 std::shared_ptr<ExchangeBuffer> OutputStore::create_output(FragmentId id) {
-  const auto destroy_buffer = [&pool = disk_pool_](ExchangeBuffer* pointer) {
+  const auto destroy_buffer = [this](ExchangeBuffer* pointer) {
     std::unique_ptr<ExchangeBuffer> buffer(pointer);
-    if (buffer->has_spilled()) pool.post([buffer = std::move(buffer)]() mutable { buffer.reset(); });
+    --metrics_.held_outputs;
+    if (!buffer->has_spilled()) return;
+    ++metrics_.spilled_outputs;
+    disk_pool_.post([buffer = std::move(buffer)]() mutable { buffer.reset(); });
   };
+  ++metrics_.held_outputs;
   return outputs_[id] = {engine_.create_exchange_buffer().release(), destroy_buffer};
 }
 

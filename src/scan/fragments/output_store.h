@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "duckdb_adapter/query_engine.h"
+#include "scan/fragments/fragment_metrics.h"
 #include "scan/fragments/messages.h"
 #include "scan/fragments/worker_link.h"
 
@@ -13,8 +14,9 @@ namespace sidedb {
 class OutputStore {
  public:
   // disk_pool reads and writes spill files.
-  OutputStore(const ClusterConfig& cluster, NodeName own_name, QueryEngine& engine, Executor& disk_pool)
-      : cluster_(cluster), own_name_(std::move(own_name)), engine_(engine), disk_pool_(disk_pool) {}
+  OutputStore(const ClusterConfig& cluster, NodeName own_name, QueryEngine& engine, Executor& disk_pool,
+              FragmentMetrics& metrics)
+      : cluster_(cluster), own_name_(std::move(own_name)), engine_(engine), disk_pool_(disk_pool), metrics_(metrics) {}
 
   const NodeName& get_own_name() const { return own_name_; }
   WorkerLink& get_link(const NodeConfig& worker);
@@ -22,7 +24,6 @@ class OutputStore {
   // Replaces any output with the same id by an empty one. The result may be destroyed on any thread.
   std::shared_ptr<ExchangeBuffer> create_output(FragmentId id);
   void drop_output(FragmentId id) { outputs_.erase(id); }
-  size_t get_output_count() const { return outputs_.size(); }
   // Null if it is not here.
   const ExchangeBuffer* find_output(FragmentId id) const;
 
@@ -42,6 +43,7 @@ class OutputStore {
   const NodeName own_name_;
   QueryEngine& engine_;
   Executor& disk_pool_;
+  FragmentMetrics& metrics_;
   std::map<NodeName, WorkerLink> links_;
   absl::flat_hash_map<FragmentId, std::shared_ptr<ExchangeBuffer>> outputs_;
 };

@@ -62,7 +62,8 @@ class QueryCoordinator : public std::enable_shared_from_this<QueryCoordinator> {
       if (result.outcome != FragmentOutcome::kFinished) co_return result.error;
       if (!stage.stage.is_streamed) co_return Ok{};
       for (const FragmentOutput& output : std::exchange(stage.outputs, {})) query_->workers.release_fragment(output.id);
-      if (item_count >= stage.items->size() || !co_await destination_->wait_for_demand(reader)) co_return Ok{};
+      if (item_count >= stage.items->size() || stage.statistics.row_count >= stage.stage.row_limit) co_return Ok{};
+      if (!co_await destination_->wait_for_demand(reader)) co_return Ok{};
       batch_size = std::max<uint64_t>(batch_size * kTargetBatchBytes / batch_bytes, 1);
     }
   }
@@ -129,8 +130,7 @@ class QueryCoordinator : public std::enable_shared_from_this<QueryCoordinator> {
     for (uint32_t index = 0; index < stage.stage.divided_tables.size(); ++index) {
       const ScannedTable& table = stage.stage.divided_tables[index];
       stage.units.push_back(co_await query_->services.snapshots.get_scan_units(
-          query_->snapshot->get_catalog(), table.table, query_->workers.list_member_names(),
-          is_forced_ ? 1 : kMinimumUnitRowCount));
+          *query_->snapshot, table.table, query_->workers.list_member_names(), is_forced_ ? 1 : kMinimumUnitRowCount));
       for (const ScanUnit& unit : *stage.units.back()) {
         const auto is_needed = [&](const KeyRange& range) { return !intersect_ranges(range, unit.range).is_empty(); };
         if (std::ranges::any_of(table.ranges, is_needed)) items.push_back({&unit, index});
@@ -149,16 +149,14 @@ class QueryCoordinator : public std::enable_shared_from_this<QueryCoordinator> {
       bucket_count = input.stage.bucket_count;
       for (const FragmentOutput& output : input.outputs) row_count += output.summary.row_count;
     }
-    const QueryWorkers& workers = query_->workers;
+    const std::vector<WorkerIndex> workers = query_->workers.list_usable_workers();
     const size_t item_count =
         is_forced_ ? bucket_count : std::clamp<uint64_t>(row_count / kInputRowsPerFragment, 1, bucket_count);
     std::vector<WorkItem> items(item_count);
     for (uint32_t bucket = 0; bucket < bucket_count; ++bucket)
       items[bucket % item_count].buckets |= BucketSet{1} << bucket;
-    for (size_t index = 0; index < item_count; ++index) {
-      items[index].preferred_worker =
-          (workers.get_own_index() + index * workers.get_count() / item_count) % workers.get_count();
-    }
+    for (size_t index = 0; index < item_count; ++index)
+      items[index].preferred_worker = workers[index * workers.size() / item_count];
     return items;
   }
 
@@ -189,9 +187,11 @@ class CoordinatorFactory final : public StageDispatcher {
 
   DistributionMode get_mode() const override { return mode_; }
   size_t get_worker_count() const override { return worker_count_; }
+  bool has_started_stages() const override { return has_started_stages_; }
 
   std::unique_ptr<StageExecution> start_stages(std::vector<Stage> stages, StageInputs root_inputs,
                                                std::shared_ptr<ExchangeInputs> destination) const override {
+    has_started_stages_ = true;
     auto coordinator = std::make_shared<QueryCoordinator>(mode_, stages.size(), std::move(destination));
     spawn_on(services_.loop, [coordinator, services = services_, snapshot = snapshot_, stages = std::move(stages),
                               root_inputs = std::move(root_inputs)] {
@@ -205,6 +205,7 @@ class CoordinatorFactory final : public StageDispatcher {
   const SnapshotPointer snapshot_;
   const DistributionMode mode_;
   const size_t worker_count_;
+  mutable std::atomic<bool> has_started_stages_ = false;
 };
 
 }  // namespace

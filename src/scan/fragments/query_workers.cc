@@ -36,6 +36,14 @@ bool QueryWorkers::is_usable(WorkerIndex worker) {
   return worker == own_index_ || !has_failed_[worker];
 }
 
+std::vector<WorkerIndex> QueryWorkers::list_usable_workers() {
+  std::vector<WorkerIndex> workers;
+  for (WorkerIndex offset = 0; offset < get_count(); ++offset) {
+    if (const WorkerIndex worker = (own_index_ + offset) % get_count(); is_usable(worker)) workers.push_back(worker);
+  }
+  return workers;
+}
+
 void QueryWorkers::probe_worker(WorkerIndex worker) const {
   if (worker != own_index_) links_[worker]->probe_worker();
 }

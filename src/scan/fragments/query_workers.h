@@ -32,6 +32,8 @@ class QueryWorkers {
 
   // A worker that has failed once is not used for the rest of the query. This worker is always usable.
   bool is_usable(WorkerIndex worker);
+  // This worker is the first.
+  std::vector<WorkerIndex> list_usable_workers();
   void probe_worker(WorkerIndex worker) const;
 
   // A finished fragment's output is held by `holder`, which is this worker if the output is small or is_collected. The

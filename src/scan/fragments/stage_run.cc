@@ -11,6 +11,7 @@ namespace {
 constexpr double kStragglerFactor = 1.5;
 constexpr Duration kStragglerMargin = 400ms;
 constexpr size_t kStragglerShareDivisor = 4;
+constexpr Duration kMaximumCheckInterval = 500ms;
 
 struct Attempt {
   FragmentId id = 0;
@@ -44,8 +45,9 @@ class StageRun {
       stage_.discard_lost_outputs(workers_);
       if (!stage_.has_unfinished_items(items_.size()) || has_lost_input()) co_return Ok{};
       start_attempts(list_idle_items(), /*is_backup=*/false);
-      check_stragglers();
-      co_await stage_.attempt_ended.wait_for(WorkerLink::kCheckInterval);
+      const bool is_ending = has_few_attempts_left();
+      if (is_ending) check_stragglers();
+      co_await stage_.attempt_ended.wait_for(is_ending ? compute_check_interval() : kMaximumCheckInterval);
     }
     co_return Error{ErrorCode::kQueryCanceled, "the query no longer needs the stage"};
   }
@@ -156,9 +158,17 @@ class StageRun {
   }
 
   // While many fragments run, a silent worker delays nothing yet, and probing them all would cost more than they do.
-  void check_stragglers() {
+  bool has_few_attempts_left() const {
     const size_t original_count = std::ranges::count(attempts_, false, &Attempt::is_backup);
-    if (original_count > std::max<size_t>(2, (original_count + finished_count_) / kStragglerShareDivisor)) return;
+    return original_count <= std::max<size_t>(2, (original_count + finished_count_) / kStragglerShareDivisor);
+  }
+
+  // Longer for a longer stage, to which a late check adds little.
+  Duration compute_check_interval() const {
+    return std::clamp(slowest_duration_ / 16, WorkerLink::kCheckInterval, kMaximumCheckInterval);
+  }
+
+  void check_stragglers() {
     const TimePoint now = get_monotonic_time();
     const auto backup_delay =
         std::chrono::duration_cast<Duration>(slowest_duration_ * kStragglerFactor) + kStragglerMargin;

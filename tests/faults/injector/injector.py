@@ -47,6 +47,7 @@ class Injector:
             rounds += [self.inject_partition] * 3 + [self.inject_full_disks]
         for inject_faults in self.generator.sample(rounds, len(rounds)):
             self.run_round(inject_faults)
+        self.run_round(self.inject_scan_worker_outages)
 
     def run_round(self, inject_faults):
         has_data_loss = inject_faults in (self.inject_data_loss, self.lose_longest_log, self.damage_last_log_write)
@@ -108,6 +109,11 @@ class Injector:
     def inject_outages(self):
         for _ in range(self.generator.randint(1, 4)):
             self.inject_outage()
+
+    def inject_scan_worker_outages(self):
+        """Every scan has fragments on the other workers, so those of the remaining worker lose some."""
+        for _ in range(2):
+            self.inject_outage("scan_worker")
 
     def kill_everything(self):
         self.start_fault("kill", "all nodes", self.nodes.keep_killed(self.free_names))
