@@ -174,7 +174,9 @@ Task<Result<FinishSharedMerge>> Compactor::extend_to_cutoff(Compaction& compacti
     const Replica* replica = view->find_replica(shard);
     return replica && replica->has_unflushed_mutations() && replica->flushed_lsn < cutoff_lsn;
   };
-  if (needs_flush() && !co_await flusher_.flush_replica(shard)) co_return busy_error;
+  if (needs_flush()) {
+    if (!co_await flusher_.flush_replica(shard)) co_return busy_error;
+  }
 
   const ServerViewPointer view = store_.get_view();
   const Replica* replica = view->find_replica(shard);

@@ -11,7 +11,7 @@ namespace {
 constexpr uint32_t kLoadObsoletePercent = 15;
 // While the table's next load is open, whose rows would make the merge necessary again.
 constexpr uint32_t kPostponedObsoletePercent = 55;
-// Bounds the cost of a scan, however much space the server's other tables leave.
+// Bounds the cost of a scan, however much space the table's other shards leave.
 constexpr uint32_t kMaximumObsoletePercent = 90;
 // Replicas whose estimates differ by less are merged in the order of their ids, on which their servers agree.
 constexpr uint32_t kObsoletePercentStep = 10;
@@ -165,14 +165,15 @@ MergePolicy::Reclamation MergePolicy::plan_reclamation(const Replica& replica) c
   return best;
 }
 
-std::map<ShardId, std::vector<RunPointer>> MergePolicy::select_reclamations() const {
+MergePolicy::RunsByShard MergePolicy::select_reclamations(MapId table) const {
   std::vector<Reclamation> reclamations;
   uint64_t live_bytes = 0;
   uint64_t obsolete_bytes = 0;
-  for (const ReplicaPointer& replica : view_->replicas) {
+  const auto get_map = [](const ReplicaPointer& replica) { return replica->map; };
+  for (const ReplicaPointer& replica : std::ranges::equal_range(view_->replicas, table, {}, get_map)) {
     if (!replica->can_compact() || !is_large_table_replica(*replica)) continue;
     Reclamation reclamation = replica->contents.runs.size() > 1 ? plan_reclamation(*replica) : Reclamation();
-    // The loads that the horizon has yet to pass are neither.
+    // The loads that the horizon has yet to pass count neither as live nor as obsolete.
     live_bytes += estimate_run_bytes(list_candidates(*replica, compute_horizons(*replica)).view);
     live_bytes -= reclamation.obsolete_bytes;
     obsolete_bytes += reclamation.obsolete_bytes;
@@ -185,7 +186,7 @@ std::map<ShardId, std::vector<RunPointer>> MergePolicy::select_reclamations() co
   });
   const double budget_bytes =
       static_cast<double>(live_bytes) * static_cast<double>(settings_.obsolete_version_percent) / 100;
-  std::map<ShardId, std::vector<RunPointer>> selected;
+  RunsByShard selected;
   for (Reclamation& reclamation : reclamations) {
     if (static_cast<double>(obsolete_bytes) <= budget_bytes && reclamation.obsolete_percent < kMaximumObsoletePercent) {
       continue;
@@ -203,8 +204,9 @@ std::vector<RunPointer> MergePolicy::pick_bulk_runs(const Replica& replica) {
   const auto [candidates, is_postponed] = list_candidates(replica, horizons);
   CompactionPolicy policy;
   if (is_large_table_replica(replica)) {
-    if (!reclamations_) reclamations_ = select_reclamations();
-    if (const auto found = reclamations_->find(replica.shard); found != reclamations_->end()) return found->second;
+    const auto [selected, is_new] = reclamations_.try_emplace(replica.map);
+    if (is_new) selected->second = select_reclamations(replica.map);
+    if (const auto found = selected->second.find(replica.shard); found != selected->second.end()) return found->second;
     policy.maximum_run_count = compute_table_run_limit(candidates);
     policy.limits_overlap = false;
   } else if (std::ranges::any_of(candidates.runs, is_loaded_run)) {

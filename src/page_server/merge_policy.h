@@ -38,6 +38,8 @@ class MergePolicy {
   bool is_large_merge(const Replica& replica, std::vector<RunPointer> runs) const;
 
  private:
+  using RunsByShard = std::map<ShardId, std::vector<RunPointer>>;
+
   // The runs that a merge may take now.
   struct Candidates {
     ShardView view;
@@ -57,8 +59,8 @@ class MergePolicy {
   bool is_large_table_replica(const Replica& replica) const;
   Candidates list_candidates(const Replica& replica, const RetentionHorizons& horizons) const;
   Reclamation plan_reclamation(const Replica& replica) const;
-  // The reclamations that bring the large table replicas within obsolete_version_percent.
-  std::map<ShardId, std::vector<RunPointer>> select_reclamations() const;
+  // The reclamations that bring the table's large replicas within obsolete_version_percent.
+  RunsByShard select_reclamations(MapId table) const;
 
   const MergeClaims& claims_;
   const Settings& settings_;
@@ -67,7 +69,7 @@ class MergePolicy {
   Lsn applied_lsn_;
   Lsn history_horizon_;
   LsnSet gaps_;
-  std::optional<std::map<ShardId, std::vector<RunPointer>>> reclamations_;  // selected on first use
+  std::map<MapId, RunsByShard> reclamations_;  // selected on first use
 };
 
 }  // namespace sidedb

@@ -13,6 +13,8 @@ constexpr Duration kCatchUpTimeout = 2s;
 constexpr Duration kCatchUpPollInterval = 20ms;
 // A replica with fewer rows, in percent of the sender's, has had this merge already.
 constexpr uint64_t kMinimumRowPercent = 90;
+// Each has one request of about 1 MiB in memory.
+constexpr size_t kMaximumMergeCount = 8;
 
 bool has_version_after(const SortedRun& run, Lsn lsn) {
   if (run.load_stamp) return run.load_stamp->visibility > lsn;
@@ -61,6 +63,10 @@ Task<Result<Lsn>> MergeReceiver::begin_merge(const BeginSharedMerge& request) {
   {
     SIDEDB_CO_ASSIGN(const Replica replica, get_target_replica(request));
     if (!claims_.list_claims(request.shard).empty()) co_return make_busy_error(request.shard);
+    if (merges_.size() >= kMaximumMergeCount) {
+      co_return make_error(ErrorCode::kLockNotAvailable, "page server {} already receives {} merges",
+                           store_.get_config().name, merges_.size());
+    }
     const uint64_t row_count = estimate_existing_row_bounds(replica.contents).second;
     if (row_count < request.row_count / 100 * kMinimumRowPercent) {
       co_return make_error(ErrorCode::kPreconditionFailed, "shard {} needs no merge: it has {} rows, and the sender {}",

@@ -16,7 +16,7 @@ namespace sidedb {
 // A receiver forgets a merge after this time without a request.
 constexpr Duration kSharedMergeTimeout = 15s;
 
-// Returns the cutoff. kLockNotAvailable if the receiver's runs are in another merge. After any other error, it needs no
+// Returns the cutoff. kLockNotAvailable if other merges keep the receiver busy. After any other error, it needs no
 // output.
 struct BeginSharedMerge {
   static constexpr std::string_view kMethod = "page_server.begin_shared_merge";

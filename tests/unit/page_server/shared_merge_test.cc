@@ -1,6 +1,7 @@
 // One replica merges and the other stores its output. Any failure leaves each replica to merge by itself.
 #include "page_client/read_lease.h"
 #include "page_server/shared_merge_messages.h"
+#include "storage/segment_builder.h"
 #include "unit/page_server/page_server_cluster.h"
 
 namespace sidedb {
@@ -155,6 +156,46 @@ TEST_F(SharedMergeTest, IndexLookupsStayCachedAcrossALoadAndItsMerge) {
   for (const NodeName& server : {kServerA, kServerB}) EXPECT_LE(count_lookup_misses(server), 1) << "after the publish";
   for (const NodeName& server : {kServerA, kServerB}) wait_until_merged(server);
   for (const NodeName& server : {kServerA, kServerB}) EXPECT_LE(count_lookup_misses(server), 1) << "after the merge";
+}
+
+// Collects one small segment as a part of a merge's output.
+struct OutputPartSink : SegmentSink {
+  Status write_part(uint64_t /*offset*/, std::string_view bytes) override {
+    part.bytes = bytes;
+    return Ok{};
+  }
+  Status finish_segment(const SegmentSummary& summary) override {
+    part.segment = {
+        {}, {}, summary.range, summary.row_count, summary.size_bytes, extend_object_checksum(0, part.bytes)};
+    return Ok{};
+  }
+
+  MergeOutputPart part;
+};
+
+// The test is the sender. Its output has an entry from after the cutoff, but not the tombstone that follows.
+TEST(SharedMergeReceiverTest, TombstoneAfterTheCutoffOutlastsTheMerge) {
+  PageServerCluster cluster;
+  const Lsn base_lsn = cluster.write_rows(0, 1);
+  ASSERT_TRUE(cluster.wait_until_flushed(kServerB));
+  ASSERT_TRUE(cluster.call_bulk(kServerB, BeginSharedMerge{1, cluster.get_shard(kIndex, 0).id}));
+  const Lsn entry_lsn = cluster.write_rows(500, 1);
+  cluster.write_rows(500, 1, VersionKind::kTombstone);
+  // Enough flushes for a merge of the runs after the cutoff.
+  for (uint64_t key_number = 600; key_number < 620; ++key_number) {
+    ASSERT_TRUE(cluster.wait_until_flushed(kServerB));
+    ASSERT_TRUE(cluster.call_bulk(kServerB, WriteMergeOutput{1}));
+    cluster.write_rows(key_number, 1);
+  }
+
+  OutputPartSink sink;
+  SegmentBuilder builder(sink);
+  ASSERT_TRUE(builder.append_row(make_key(0), VersionKind::kRow, {base_lsn, base_lsn}, {}));
+  ASSERT_TRUE(builder.append_row(make_key(500), VersionKind::kRow, {entry_lsn, entry_lsn}, {}));
+  ASSERT_TRUE(builder.finish());
+  ASSERT_TRUE(cluster.call_bulk(kServerB, WriteMergeOutput{1, {sink.part}}));
+  ASSERT_TRUE(cluster.call_bulk(kServerB, FinishSharedMerge{1, 1, entry_lsn}));
+  cluster.expect_model_contents(kServerB);
 }
 
 TEST(SharedMergeFaultTest, PowerLossAtAnyStepLosesNothing) {
