@@ -1,15 +1,21 @@
 #include "runtime/synchronization.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace sidedb {
 
 void LsnWatermark::advance_to(Lsn lsn) {
-  const std::scoped_lock lock(mutex_);
-  if (lsn <= get_lsn()) return;
-  lsn_.store(lsn, std::memory_order_release);
-  while (!waiters_.empty() && waiters_.begin()->first.first <= lsn) {
-    waiters_.begin()->second.set_value({});
-    waiters_.erase(waiters_.begin());
+  absl::InlinedVector<Future<>, 8> reached_futures;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (lsn <= get_lsn()) return;
+    lsn_.store(lsn, std::memory_order_release);
+    for (; !waiters_.empty() && waiters_.begin()->first.first <= lsn; waiters_.erase(waiters_.begin())) {
+      reached_futures.push_back(std::move(waiters_.begin()->second));
+    }
   }
+  // Waking a thread takes up to 20 microseconds, and the first to wake would block on mutex_ during the others.
+  for (const Future<>& reached : reached_futures) reached.set_value({});
 }
 
 Task<bool> LsnWatermark::wait_until(Lsn lsn, Duration timeout) {
