@@ -111,7 +111,6 @@ Task<Result<Value>> compute_subquery(FunctionCall call) {
     co_return latest.results[call.expression.index];
   }
   SIDEDB_CO_TRY(check_stack_depth());
-  if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
   for (size_t i = 0; i < call.arguments.size(); ++i)
     context.frame.slots[subquery.argument_slots[i]] = call.arguments[i];
   latest.arguments.assign(call.arguments.begin(), call.arguments.end());
@@ -126,6 +125,8 @@ Task<Result<Value>> compute_subquery(FunctionCall call) {
     QuantifiedComparison comparison(subquery, context);
     SIDEDB_CO_ASSIGN(latest.results[0], co_await comparison.compute_result());
   }
+  // Not before the subquery: a suspension unwinds the stack, so the limit of its depth would depend on time slices.
+  if (context.count_memory_row()) SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
   const DetachableSection section;
   co_return latest.results[call.expression.index];
 }
