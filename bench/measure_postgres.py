@@ -101,9 +101,14 @@ def load_tables(url: str, executable: Path, table_rows: int) -> None:
 
 
 def measure_transactions(replicas: Replicas, arguments: argparse.Namespace) -> None:
+    script_directory = replicas.directory if arguments.interactive else driver.WORKLOAD_DIRECTORY
+    driver.write_interactive_scripts(replicas.directory)
+
     def measure_rate(client_count: int, commit_delay_us: int) -> tuple[float, int, int]:
         replicas.change_setting("commit_delay", commit_delay_us)
-        measurement = driver.measure_bookings(replicas.url, arguments.table_rows, arguments.seconds, client_count)
+        measurement = driver.measure_bookings(
+            replicas.url, arguments.table_rows, arguments.seconds, client_count, script_directory=script_directory
+        )
         print(f"{client_count} clients, commit_delay {commit_delay_us}: {measurement.format_latencies()}", flush=True)
         return measurement.get_rate(), client_count, commit_delay_us
 
@@ -164,6 +169,7 @@ def main() -> None:
     parser.add_argument("--warmup-seconds", type=int, default=15, help="before the measurements")
     parser.add_argument("--seconds", type=int, default=8, help="of each measurement")
     parser.add_argument("--clients", type=driver.parse_integers, default="32,64,128,256", help="closed-loop")
+    parser.add_argument("--interactive", action="store_true", help="one statement per round trip")
     parser.add_argument("--refresh-only", action="store_true", help="skips the transactions")
     arguments = parser.parse_args()
     directory = arguments.directory.resolve()
