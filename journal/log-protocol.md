@@ -69,6 +69,32 @@ and the delivery from 7.6 to 3.8 s (one run each).
 With real processes and one SQL client (load average above 90), the longest gap between commits was 965–1,008 ms after
 SIGKILL of the primary, and 6–42 ms after SIGSTOP, SIGKILL or a restart of a log node, against 9–16 ms without a fault.
 
+## Fewer wake-ups, and fewer zeros
+
+On these virtual machines a wake-up takes 37 µs, and a commit had nine in a row. The block layer's trace showed about 300 µs
+for the three nodes' writes and flushes together, of a commit's 1.3 ms. The flush mark is no second disk write: it takes
+5-30 µs in the page cache. A quarter of the syncs write the file's inode, because this ext4 has no journal.
+
+The figures are from pgbench at 30,000 transactions/s on a shared machine whose other work was suspended. One process
+switched between the variants every 250 ms, for 2-4 s of each. p99 followed stalls of the disk in all of them.
+
+| Change | Pipelined p50, ms | Interactive p50, ms | Log nodes' CPU, µs per transaction |
+| --- | --- | --- | --- |
+| The receiving loop writes, instead of a thread | 1.65 to 1.47 | 2.79 to 2.84; later 3.56 to 3.51 | 51 to 40 |
+| The commit watermark wakes the SQL loops outside its mutex | 2.55 to 2.31 | 3.66 to 3.51 | |
+| Appends 400 or 250 µs apart instead of 600; not kept | 1.47 to 1.56, 1.70 | 2.84 to 2.76 | 40 to 42, 48 |
+
+- A write on the loop delays the rounds that confirm reads, which is why interactive clients gain only CPU. So the thread
+  still writes if the mean write takes 600 µs or more, and a write that stalls for 2-4 ms is detached from the loop.
+- A node still has one write in flight. More would need a recovery that allows several torn writes, and since more frequent
+  appends gained nothing, that was not built.
+- The first SQL loop to wake used to block on the watermark's mutex, with its replies unsent, until the others were woken.
+
+**Spare files.** Page servers flush every 30 s, so a truncation releases about nine files at 30,000 transactions/s. With four
+spares, the others were removed and their replacements filled with zeros. Three such fills raised the p90 of a probe's write
+and sync from 0.32-0.42 to 0.49-0.68 ms. A busy log now keeps 16 spares. In a model at a sixteenth of the file size, a node
+wrote 4 MiB instead of 40 beside 180 MiB of log. The gain in the night's latency was not measured.
+
 ## What failed
 
 - **Trusting readable bytes after a failed fsync.** Recovery synced the files and took their contents as durable. In 3

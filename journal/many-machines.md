@@ -42,6 +42,30 @@ the same machines.
 
 Pinning the primary's loops to cores made it worse: commit p50 was 22 ms.
 
+## Serial round trips
+
+Idle p99 was 23-30 ms even at 2,000 transactions/s, against a bare round trip's 5-6. `round_trip_test.cc` counts round trips
+from a SQL client in the simulator, with a fixed 4 ms between all machines and every row a cache miss. The figures are the
+greatest of 19 transactions; the busy cluster commits 2,000 a second.
+
+| Transaction | Client + misses + commit | Idle | Busy, intervals by latency | Busy, intervals by packet rate |
+| --- | --- | --- | --- | --- |
+| Pipelined amendment | 1 + 1 + 1 | 3.09 | 3.75 | 3.22 |
+| Pipelined creation | 1 + 1 + 1 | 3.09 | 3.72 | 3.25 |
+| Listing | 1 + 2 + 0 | 4.09 | 3.54 | 3.09 |
+| Interactive amendment | 6 + 3 + 1 | 11.2 | 11.8 | 10.6 |
+| Interactive creation | 5 + 1 + 1 | 7.1 | 7.8 | 7.3 |
+
+All three columns have the rounds of `read-confirmation.md`. On an idle log, the confirmation of a read is one more round trip.
+
+The intervals of the previous section delayed each miss and each commit by up to 2 ms, also where the packet rate was no
+limit. Now a message of row reads delays the next by 170 µs, and a record lengthens the interval of appends by 60 µs, up to
+the earlier bounds. At 30,000 transactions/s with 12 page servers, both should still reach those bounds. That is computed:
+none of this was measured on real machines, and the test kernel has no netem.
+
+A listing also read one page of each run of its index in turn, so its latency grew with each refresh. A page server now reads
+the first pages of all runs at once. A unit test counts the attempts; the latency was not measured.
+
 ## Slow page servers
 
 A page server whose host took more than half of its CPU time held up every scan, and ended its compaction minutes after

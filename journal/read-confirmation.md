@@ -54,6 +54,29 @@ about one commit, to the median, and 2-8 ms to the p99. So it alone takes such c
 ## Decision
 
 The quorum is the default: the commit latency of the booking mix is unchanged, and a stale read is a wrong answer. The
-lease alone remains as `disable_read_confirmation`. Confirming every statement of a transaction that holds row locks, and
-sending rounds on the heartbeat connection so that they skip the sync, were not measured. The latter is the next thing to
-try for interactive clients.
+lease alone remains as `disable_read_confirmation`. Confirming every statement of a transaction that holds row locks was
+not measured.
+
+## Rounds without a sync
+
+The design above made an interactive amendment wait for two log syncs. Two changes followed:
+
+- A requested round always has requests of its own, empty appends, which a log node answers without writing. On a busy log
+  they are at least half a send interval apart, and share the packets of an append that is due earlier.
+- A statement notes the next round's number when it begins, and each append starts a round. So a round that starts during a
+  cache miss counts, and the statement then requests none.
+
+pgbench at 30,000 transactions/s on 4 million rows, with the logs on the disk. One run of 2-3 s each, on 28 cores of a shared
+machine whose other work was suspended. The later build also had the second segment format. Latencies are p50 / p99 in ms.
+
+| | Interactive amendment | Interactive creation, which needs no round | Listing | Log nodes and log writer, µs per transaction |
+| --- | --- | --- | --- | --- |
+| Before | 3.59 / 6.8 | 2.03 / 4.4 | 1.76 / 4.0 | 56 |
+| After | 2.62 / 5.6 | 1.96 / 4.4 | 0.68 / 2.4 | 70 |
+
+| Not kept | Why |
+| --- | --- |
+| Confirming a transaction only at its end | A frozen primary would return a stale row inside `BEGIN`, which many drivers send for every read |
+| Trusting the lease if the log nodes share the primary's clock | It is exact, but helps only a cluster on one machine |
+| Rounds 150 µs apart instead of 300 | p50 was 3.65 ms against 3.51, in a noisy period with alternating quarter seconds |
+| A loop and a port for rounds on each log node | Not built: it would add three wake-ups to each round that now shares an append's |

@@ -77,6 +77,37 @@ So at 100,000/s these reads alone keep the disk 50–100% busy, and the disk is 
 2 ms higher on one machine and no different on the other. With 5,000 closed-loop connections, hedges added 1% with or
 without it, probably because the epoll loop reads responses before it runs timers.
 
+## The roofline of 120,000 and 60,000 a second
+
+Eight cores allow 67 µs per pipelined and 133 µs per interactive transaction, at full utilization. A profile of seven
+saturated loops, with 4 million rows and 12 page servers on a shared 32-core virtual machine, gave 90 and 180 µs:
+
+| µs per transaction | Pipelined | Interactive, 5.3 round trips |
+| --- | --- | --- |
+| SQL loops, user code | 51 | 69 |
+| TCP to the client, without wake-ups | 13 | 53 |
+| Waking the client | 6 | 22 |
+| Messages to page servers, three quarters of it wake-ups | 9 | 12 |
+| Other system calls | 1 | 5 |
+| The log writer, and dropping applied versions | 10 | 19 |
+
+- **The kernel alone takes 92 µs of an interactive transaction.** A loopback `send` runs both sides' TCP, about 8 µs. Waking
+  an idle virtual CPU costs the sender about 25 µs. The entry into system calls is 3%, so io_uring has little to gain.
+- **User code is flat.** No function has more than 2%. An amendment takes about 22 µs with warm caches, in a long pipeline on
+  one row. So the goals need user code that is about twice as fast, and no single change offers that.
+- **TLS** on the SQL port is 11% of an interactive primary, in OpenSSL's per-connection state more than in the cipher.
+
+One change lowers the latency near saturation. A transaction is a chain of about ten callbacks, and a busy loop polled
+between any two, so each link waited for a poll's new requests. A SQL loop now runs such chains for up to 500 µs first. At
+85,000/s offered, with the variants alternating every 250 ms, p50 fell from 1.86 to 1.73 ms and p90 from 10.1 to 4.8 ms. At
+30,000/s it made no difference.
+
+| Tried | Result |
+| --- | --- |
+| The executable's code on huge pages | 104, 96, 90, 87 µs against 101, 102, 90, 86, in two simultaneous clusters |
+| 12 or 16 loops instead of 8, at 30,000/s interactive | 253-256 and 277 µs instead of 217, because loops sleep more often; no lower latency |
+| Each of 8 loops pinned to a core, at 30,000/s | 133 µs instead of 149 pipelined, and 200 instead of 218 interactive; the same latency. `core_count` does that, and stays off because only the operator knows which cores are free |
+
 ## What failed
 
 - **Link-time optimization** gave 1.14 against 1.19 in the ratio, and no change in µs. Its link took 220 s on a busy machine. Not used.

@@ -214,6 +214,19 @@ TEST_F(RoundTripTest, BusyClusterConfirmsReadsDuringTheirMissesAndBarelyDelaysMe
                   Pair("listing", Lt(3.4)), Pair("pipelined amendment", Lt(3.5)), Pair("pipelined creation", Lt(3.5))));
 }
 
+TEST_F(RoundTripTest, HotRowIsLockedForOneRoundTripOfTheClientAndNoneOfTheLog) {
+  const Statements update = {"BEGIN", "UPDATE voyages SET booked = booked + 1 WHERE id = 1", "COMMIT"};
+  size_t commit_count = 0;
+  for (size_t index = 0; index < 8; ++index) {
+    spawn_on(get_client_machine().get_main_loop(), [&, &client = open_client()]() -> Task<> {
+      while (co_await client.run_interactively(update)) ++commit_count;
+    });
+  }
+  commit_count = 0;
+  simulation_.run_for(100 * kRoundTrip);
+  EXPECT_GE(commit_count, 90);
+}
+
 TEST_F(RoundTripTest, OnlyResultsThatShowAValueWaitForItsCommit) {
   SqlClient& writer = open_client();
   SqlClient& client = open_client();
