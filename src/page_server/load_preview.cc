@@ -1,10 +1,10 @@
 #include "page_server/load_preview.h"
 
 #include "common/row_update.h"
+#include "page_server/range_cursor.h"
 #include "page_server/read_snapshot.h"
 #include "runtime/bulk_pacing.h"
 #include "storage/readahead_page_loader.h"
-#include "storage/version_cursor.h"
 
 namespace sidedb {
 namespace {
@@ -38,6 +38,8 @@ class BatchReader {
   }
 
   Result<PreviewBatch> read_batch() {
+    RangeCursor keys = make_cursor(key_view_ ? *key_view_ : view_);
+    RangeCursor rows = make_cursor(view_);
     for (const KeyRange& range : request_.ranges) {
       if (is_full() || !view_.range.contains(range.begin)) {
         batch_.resume_key = range.begin;
@@ -46,7 +48,7 @@ class BatchReader {
         SIDEDB_ASSIGN(RowVersion version, read_row(view_, range.begin, lsn_));
         if (version.kind == VersionKind::kRow) add_row(range.begin, std::move(version.row));
       } else {
-        SIDEDB_TRY(read_key_range(range));
+        SIDEDB_TRY(read_key_range(range, keys, rows));
       }
       if (!batch_.resume_key.empty()) break;
     }
@@ -63,36 +65,34 @@ class BatchReader {
     if (examined_key_count_++ % kRowsPerPacingCall == 0 && !request_.source.is_urgent()) pace_bulk_thread();
   }
 
-  Result<std::unique_ptr<VersionCursor>> open_cursor(const ShardView& view, KeyRange range) {
-    const PageLoader load_page = request_.source.is_urgent() ? PageLoader(read_segment_page) : PageLoader(page_loader_);
-    return VersionCursor::open_cursor(view, {.range = std::move(range),
-                                             .minimum_lsn = lsn_,
-                                             .maximum_lsn = lsn_,
-                                             .load_page = load_page,
-                                             .resolved_columns = request_.columns});
+  RangeCursor make_cursor(const ShardView& view) {
+    const bool is_urgent = request_.source.is_urgent();
+    const CursorOptions options{.minimum_lsn = lsn_,
+                                .maximum_lsn = lsn_,
+                                .load_page = is_urgent ? PageLoader(read_segment_page) : PageLoader(page_loader_),
+                                .resolved_columns = request_.columns};
+    return {view, options, request_.ranges.back().end, is_urgent ? 0 : RangeCursor::kInitialCredit};
   }
 
-  Status read_key_range(const KeyRange& range) {
-    SIDEDB_ASSIGN(const auto cursor, open_cursor(key_view_ ? *key_view_ : view_, range));
-    if (!cursor->has_next_key()) count_examined_key();
-    while (cursor->has_next_key()) {
-      SIDEDB_TRY(cursor->read_next_key());
+  // rows is used only if keys reads key_view_.
+  Status read_key_range(const KeyRange& range, RangeCursor& keys, RangeCursor& rows) {
+    SIDEDB_ASSIGN(const VersionCursor* cursor, keys.seek_range(range));
+    if (cursor == nullptr) count_examined_key();
+    while (cursor != nullptr) {
       if (is_full()) {
         batch_.resume_key = cursor->get_key();
         return Ok{};
       }
       count_examined_key();
-      SIDEDB_TRY(key_view_ ? look_up_key(cursor->get_key()) : add_current_row(*cursor));
+      const VersionCursor* row_cursor = cursor;
+      if (key_view_) {
+        SIDEDB_ASSIGN(row_cursor, rows.seek_range({cursor->get_key(), make_next_key(cursor->get_key())}));
+      }
+      if (row_cursor != nullptr) SIDEDB_TRY(add_current_row(*row_cursor));
+      SIDEDB_ASSIGN(cursor, keys.read_next_key(range));
     }
     if (!view_.range.end.empty() && range.is_before_end(view_.range.end)) batch_.resume_key = view_.range.end;
     return Ok{};
-  }
-
-  Status look_up_key(const std::string& key) {
-    SIDEDB_ASSIGN(const auto cursor, open_cursor(view_, {key, make_next_key(key)}));
-    if (!cursor->has_next_key()) return Ok{};
-    SIDEDB_TRY(cursor->read_next_key());
-    return add_current_row(*cursor);
   }
 
   Status add_current_row(const VersionCursor& cursor) {

@@ -227,6 +227,7 @@ struct FinishUpload {
 // those replicas is not complete. Idempotent.
 struct PrepareLoad {
   static constexpr std::string_view kMethod = "page_server.prepare_load";
+  static constexpr bool kIsCompressible = true;
   using Response = Ok;
   LoadManifest manifest;
   Lsn catalog_lsn;
