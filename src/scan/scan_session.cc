@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "common/error_reason.h"
 #include "scan/copy_load.h"
 #include "scan/fragments/query_coordinator.h"
 #include "scan/running_query.h"
@@ -37,16 +38,10 @@ struct ScanPortal : PortalState {
 
 using PlanPointer = std::shared_ptr<const Plan>;
 
-// Whether result is an error that the other executor might not report.
-bool lacks_feature(const auto& result) {
-  return result.has_error(ErrorCode::kFeatureNotSupported) || result.has_error(ErrorCode::kUndefinedFunction);
-}
-
 // Whether DuckDB may have raised error in a subquery that PostgreSQL would not have evaluated for that row.
 bool may_be_guarded(const Error& error, const ScanStatement& statement) {
-  constexpr std::string_view kDataExceptionClass = "22";
   return error.code == ErrorCode::kCardinalityViolation ||
-         (statement.has_fallible_subquery && format_sqlstate(error.code).starts_with(kDataExceptionClass));
+         (statement.has_fallible_subquery && is_data_exception(error.code));
 }
 
 class ScanSession final : public BaseSession {
@@ -114,7 +109,7 @@ class ScanSession final : public BaseSession {
     co_return result;
   }
 
-  // The row executor takes system relations, and whatever the translator refuses or does not know.
+  // The row executor takes system relations, and whatever the translator refuses.
   Task<Result<QueryDescription>> choose_executor(ScanStatement& statement, SnapshotPointer snapshot) {
     bool names_system_relation = false;
     visit_nodes(statement.get_node(), [&](const ParseNode& node) {
@@ -126,7 +121,7 @@ class ScanSession final : public BaseSession {
     std::optional<Error> refusal;
     if (!names_system_relation) {
       Result<QueryDescription> translated = co_await describe_query(statement, snapshot);
-      if (!lacks_feature(translated) && !translated.has_error(ErrorCode::kUndefinedTable)) co_return translated;
+      if (!translated.has_error(ErrorCode::kFeatureNotSupported)) co_return translated;
       refusal = translated.get_error();
     }
     const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
@@ -134,10 +129,9 @@ class ScanSession final : public BaseSession {
       statement.plan = *plan;
       co_return QueryDescription{(*plan)->parameter_types, (*plan)->columns};
     }
-    if (!refusal || (refusal->code == ErrorCode::kFeatureNotSupported && !lacks_feature(plan)))
-      co_return plan.get_error();
-    if (refusal->code == ErrorCode::kFeatureNotSupported && refusal->message != plan.get_error().message)
-      refusal->detail = fmt::format("The row executor cannot run the statement either: {}.", plan.get_error().message);
+    if (!refusal || !plan.has_error(ErrorCode::kUndefinedFunction)) co_return plan.get_error();
+    // Only the translator has sidedb_snapshot_lsn().
+    refusal->detail = fmt::format("The row executor cannot run the statement either: {}.", plan.get_error().message);
     co_return *refusal;
   }
 
