@@ -28,7 +28,10 @@ shapes. Three things in the tree did not suit it:
 A volatile projection must not be substituted twice, so its second use sends the statement to the row executor.
 
 `EXPLAIN` of the six analyst queries and of the 22 TPC-H queries has the same operators and expressions as before. Only
-the labels of two columns of query 15 differ.
+the labels of two columns of query 15 differ. Binding and printing, for `Parse` and again for `Execute`, were 8% of a
+worker's CPU for the analyst queries and `SELECT 1` on empty tables.
+
+Of PostgreSQL's regression statements, the primary now answers 167 more and the scan endpoint 12 more with equal rows.
 
 ## The row executor
 

@@ -66,7 +66,8 @@ class Query {
   // Infers the parameter types that are missing or kUnspecified.
   virtual Result<QueryDescription> describe(std::vector<TypeId> parameter_types) = 0;
   virtual Status start(std::vector<TypeId> parameter_types, std::span<const Value> parameters) = 0;
-  // Encodes the next rows, at most row_limit. encoder has the columns that describe() reports.
+  // Encodes the next rows, at most row_limit. encoder has the columns that describe() reports. Rows are
+  // encoded ahead, so until row_limit rows are returned, later calls pass an equal encoder and the remaining limit.
   virtual Result<EncodedRows> fetch_rows(const DataRowEncoder& encoder, uint64_t row_limit) = 0;
   // Thread-safe. The pending call and all later ones fail with error.
   virtual void interrupt(const Error& error) = 0;

@@ -36,6 +36,7 @@ struct ScanPortal : PortalState {
   bool has_sent_rows = false;
 };
 
+using PendingRows = Future<Result<EncodedRows>>;
 using PlanPointer = std::shared_ptr<const Plan>;
 
 // Whether DuckDB may have raised error in a subquery that PostgreSQL would not have evaluated for that row.
@@ -212,20 +213,37 @@ class ScanSession final : public BaseSession {
     }
     std::unique_ptr<RunningQuery>& query = static_cast<ScanPortal&>(*portal.state).query;
     ExecutionResult result{"SELECT", 0};
-    while (query && writer.get_remaining_row_count() > 0) {
-      const auto fetch_rows = [encoder = writer.get_encoder(), limit = writer.get_remaining_row_count()](
-                                  Query& running) { return running.fetch_rows(encoder, limit); };
-      SIDEDB_CO_ASSIGN(const EncodedRows rows, co_await run_query_call(*query, fetch_rows));
+    const auto start_fetch = [&]() -> std::optional<PendingRows> {
+      if (!query || writer.get_remaining_row_count() == 0) return std::nullopt;
+      return start_task(run_query_call(
+          *query, [encoder = writer.get_encoder(), limit = writer.get_remaining_row_count()](Query& running) {
+            return running.fetch_rows(encoder, limit);
+          }));
+    };
+    for (std::optional<PendingRows> next_rows = start_fetch(); next_rows;) {
+      SIDEDB_CO_ASSIGN(const EncodedRows rows, co_await *next_rows);
       writer.write_encoded_rows(rows.messages, rows.row_count);
       *result.row_count += rows.row_count;
       static_cast<ScanPortal&>(*portal.state).has_sent_rows |= rows.row_count > 0;
       if (rows.is_last) query.reset();
-      if (writer.should_flush()) SIDEDB_CO_TRY(co_await writer.flush());
+      // The query produces the next rows while these are sent.
+      next_rows = start_fetch();
+      if (!writer.should_flush()) continue;
+      const Status flushed = co_await writer.flush();
+      if (!flushed && next_rows) co_await abandon_fetch(*query, *next_rows, flushed.get_error());
+      SIDEDB_CO_TRY(flushed);
     }
     result.is_suspended = query != nullptr;
     if (!query) ++services_.metrics.completed_queries;
     if (get_node_type(portal) == PG_QUERY__NODE__NODE_EXPLAIN_STMT) result = {"EXPLAIN", {}, result.is_suspended};
     co_return result;
+  }
+
+  // The call refers to query and to this session, so it must end before either does.
+  Task<> abandon_fetch(RunningQuery& query, PendingRows rows, Error error) {
+    query.interrupt(error);
+    if (wake_waiter_) wake_waiter_(error);
+    std::ignore = co_await rows;
   }
 
   static PgQuery__Node__NodeCase get_node_type(const Portal& portal) {

@@ -130,6 +130,18 @@ def test_disconnect_ends_the_query(cluster):
     wait_until(lambda: sum_metric(cluster, "active_queries") == 0, "no query is active")
 
 
+def test_disconnect_during_an_export_ends_the_query(cluster, scan):
+    """The worker is then both sending rows and fetching the next ones."""
+    connection = cluster.connect_scan()
+    connection.pgconn.send_query(b"COPY (SELECT i, repeat('x', 100) FROM generate_series(1, 1e12::bigint) i) TO STDOUT")
+    assert connection.pgconn.get_result().status == psycopg.pq.ExecStatus.COPY_OUT
+    for _ in range(100_000):
+        assert connection.pgconn.get_copy_data(0)[0] > 0
+    connection.close()
+    wait_until(lambda: sum_metric(cluster, "active_queries") == 0, "no query is active")
+    assert fetch_value(scan, "SELECT 1") == 1
+
+
 def test_query_beyond_the_memory_limit_fails_alone(create_cluster):
     cluster = create_cluster("--scan-workers=1", settings=["scan_worker.memory_bytes=100000000"])
     rows = "SELECT i || ' is followed by enough text to exceed the memory limit' AS text FROM generate_series(1, {}) i"

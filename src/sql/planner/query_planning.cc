@@ -85,6 +85,7 @@ GroupingSet make_grouping_set(const QueryBlock& query, const SlotSet& key_slots)
 
 std::vector<GroupingSet> list_grouping_sets(const QueryBlock& query) {
   std::vector<GroupingSet> sets;
+  sets.reserve(query.grouping_sets.size());
   for (const SlotSet& key_slots : query.grouping_sets) sets.push_back(make_grouping_set(query, key_slots));
   if (!sets.empty()) return sets;
   SlotSet key_slots;
