@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "storage/column_cache.h"
+#include "storage/dictionary_pool.h"
 
 namespace sidedb {
 
@@ -72,6 +73,7 @@ struct PageCache {
 
   LruCache<Page> pages;
   ColumnCache stripe_columns;
+  DictionaryPool dictionaries;
   std::atomic<uint64_t> total_bytes;
   std::array<std::mutex, 256> stripe_mutexes;
   std::mutex index_segment_mutex;

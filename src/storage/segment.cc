@@ -69,7 +69,7 @@ Status Segment::read_metadata() {
   metadata_.blocks.shrink_to_fit();
   footer_hash_ = compute_checksum(footer);
   for (StoredDictionary& stored : metadata_.dictionaries) {
-    dictionaries_.push_back(Dictionary::parse_bytes(std::exchange(stored.bytes, {})));
+    dictionaries_.push_back(cache_.dictionaries.parse_bytes(std::exchange(stored.bytes, {})));
     if (dictionaries_.back() == nullptr) {
       return make_corruption_error(fmt::format("the dictionary of column {} is invalid", stored.column));
     }

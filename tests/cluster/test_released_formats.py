@@ -5,6 +5,7 @@ import json
 import random
 import re
 import socket
+import struct
 import tarfile
 
 import psycopg
@@ -13,6 +14,7 @@ from support.cluster import REPOSITORY, run_cluster, wait_until
 from support.loading import generate_items, run_load, write_csv
 from support.sql_results import read_text_rows
 
+SEGMENT_FORMAT_VERSION = 2
 ARCHIVES = sorted((REPOSITORY / "tests/released_formats").glob("*.tar.xz"))
 
 
@@ -51,6 +53,16 @@ def check_rows(cluster):
             assert read_text_rows(scan, query) == expected_rows, query
 
 
+def read_segment_versions(cluster):
+    """A segment file ends with its format version and a magic number."""
+    versions = set()
+    for path in cluster.directory.glob("data/*/segments/*.segment"):
+        with contextlib.suppress(FileNotFoundError):
+            if (contents := path.read_bytes()).endswith(b"SSEG"):
+                versions.add(struct.unpack("<I", contents[-8:-4])[0])
+    return versions
+
+
 def test_the_first_release_has_an_archive():
     assert ARCHIVES[0].name == "format-1.tar.xz"
 
@@ -64,6 +76,15 @@ def test_every_replica_has_its_rows_also_after_a_restart(released_cluster):
         wait_until(lambda: cluster.get_status()["under_replicated_shards"] == 0, "every replica is complete")
         cluster.kill_node(node["name"])
         check_rows(cluster)
+
+
+def test_segments_migrate_to_the_current_format_without_any_write(released_cluster):
+    cluster = released_cluster
+    wait_until(lambda: read_segment_versions(cluster) == {SEGMENT_FORMAT_VERSION}, "no older segment is left")
+    check_rows(cluster)
+    cluster.stop()
+    cluster.start()
+    check_rows(cluster)
 
 
 def test_labels_do_not_apply_again(released_cluster):

@@ -262,7 +262,8 @@ class StorageModelTest : public StorageTest, public testing::WithParamInterface<
     std::optional<KeyRange> range = draw_range(view);
     std::vector<KeyedVersion> expected = read_model_range(*range, lsn);
     if (direction == Direction::kBackward) std::ranges::reverse(expected);
-    const RangeLimits limits{1 + draw_below(200), 1 + draw_below(20'000), 1 + draw_below(300)};
+    const RangeLimits limits{1 + draw_below(200), 1 + draw_below(20'000), 1 + draw_below(300),
+                             /*bypasses_cache=*/draw_below(3) == 0};
     std::vector<KeyedVersion> actual;
     while (range) {
       const RangeRows result = *read_range(view, *range, lsn, direction, limits);

@@ -92,6 +92,20 @@ TEST_F(SegmentTest, EndsSegmentsOnlyBetweenKeys) {
   EXPECT_EQ(*read_row({{}, {}, {open_run(sink)}}, make_integer_key(3), Lsn(2)), versions[3998].version);
 }
 
+TEST_F(SegmentTest, SegmentsShareEqualDictionaries) {
+  const auto build_segment = [&](uint64_t first_seed) {
+    return check_round_trip(100, 1,
+                            [&](size_t i) { return make_row({Cell::make_bytes(make_address(first_seed + i % 3))}); })
+        ->segments.at(0);
+  };
+  SegmentPointer first = build_segment(0);
+  const SegmentPointer second = build_segment(0);
+  EXPECT_EQ(first->find_dictionary(ColumnId(1)), second->find_dictionary(ColumnId(1)));
+  EXPECT_NE(first->find_dictionary(ColumnId(1)), build_segment(1)->find_dictionary(ColumnId(1)));
+  first.reset();
+  EXPECT_THAT(second->find_dictionary(ColumnId(1))->get_values(), testing::Contains(make_address(0)));
+}
+
 TEST_F(SegmentTest, WritesNothingWithoutRows) { EXPECT_THAT(build_segments({}).files, testing::IsEmpty()); }
 
 TEST_F(SegmentTest, RejectsVersionsOutOfOrderAndMalformedRows) {
@@ -148,6 +162,12 @@ TEST_F(SegmentTest, ReadsFormatVersion1) {
   EXPECT_TRUE(segment->verify_contents());
   const ShardView view{{}, {}, {std::make_shared<SortedRun>(std::vector{segment})}};
   for (const auto& [key, expected] : make_format_test_versions()) ASSERT_EQ(*read_row(view, key, Lsn(20)), expected);
+
+  const ShardView migrated{{}, {}, {merge_view(view, {}, {})}};
+  EXPECT_TRUE(view.runs[0]->has_outdated_segment() && !migrated.runs[0]->has_outdated_segment());
+  EXPECT_TRUE(*read_all_rows(migrated) == make_format_test_versions());
+  const ScanRequest request{{}, Lsn(20), {ColumnId(1), ColumnId(2), ColumnId(3), ColumnId(4), ColumnId(5)}};
+  EXPECT_EQ(*scan_all_rows(migrated, request), *scan_all_rows(view, request));
 }
 
 }  // namespace
