@@ -52,3 +52,20 @@ The encoder was expected to be bound by branch mispredictions. In the builder, 5
 loads: six columns' tables and a page of cells do not fit into the L2 cache together. It is still the largest cost of
 building (about 40% before prefetching). Not tried: encoding one column for a whole stripe at a time, and copying codes
 unchanged during compaction by reusing the largest input's symbols.
+
+## Encoding many strings in lanes
+
+A load spends a fifth of its CPU on matching symbols: 31 codes and 41 probes a row. Three variants advanced all strings of
+a batch one step at a time, so that no lookup waits for another and no branch depends on one. Figures are ns a row for the
+six columns, in batches of 256 rows, on a machine whose other hyperthreads were mostly busy.
+
+| Variant | Best run | Mean |
+| --- | --- | --- |
+| One string at a time (kept) | 592 | 682 |
+| Lanes, scalar | 472 | 545 |
+| Lanes, compacted with AVX-512 | 409 | 488 |
+| Hashes and comparisons vectorized too, in another run | 729 against 717 | 758 against 788 |
+| The AVX-512 variant inside the encoder, with every core busy | 861 against 956 | 905 against 979 |
+
+The gain is in latency, and a load keeps both hyperthreads of every core busy, where only the instruction count matters. 8% of a
+fifth did not pay for 110 lines of intrinsics, so none was kept.
