@@ -1,7 +1,7 @@
 file(GLOB storage_benchmark_sources CONFIGURE_DEPENDS storage_benchmark/*.cc)
 add_executable(storage_benchmark ${storage_benchmark_sources})
 sidedb_configure_target(storage_benchmark)
-target_link_libraries(storage_benchmark PRIVATE sidedb_storage sidedb_types)
+target_link_libraries(storage_benchmark PRIVATE sidedb_storage sidedb_types sidedb_allocator)
 
 add_executable(protocol_benchmark protocol_benchmark.cc)
 sidedb_configure_target(protocol_benchmark)

@@ -1,9 +1,11 @@
 // Measures storage on one thread, with the rows of the booking workload.
 //
-//   storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | merges]
+//   storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | builds | merges]
 //
-// With `layouts` it compares the layouts of a segment, and with `merges` it repeats the merges of refreshes.
-// OUTPUT_DIRECTORY must exist; it is left empty.
+// With `layouts` it compares the layouts of a segment, and with `builds` what they cost a load and a merge. With
+// `merges` it repeats the merges of refreshes. OUTPUT_DIRECTORY must exist; it is left empty.
+#include <fmt/ranges.h>
+
 #include <ctime>
 #include <map>
 #include <random>
@@ -13,6 +15,7 @@
 #include "storage/compaction.h"
 #include "storage/scan_batch.h"
 #include "storage/segment_file_sink.h"
+#include "storage/value_index.h"
 
 namespace sidedb {
 namespace {
@@ -20,6 +23,7 @@ namespace {
 constexpr Lsn kReadLsn{1'000'000'000};
 constexpr int kLookupCount = 5'000;
 constexpr int kRepeatCount = 5;
+constexpr size_t kSampleRowCount = 8192;
 constexpr uint64_t kScanCacheBytes = uint64_t{1} << 30;
 
 // The columns that the six analyst queries read from shipments.
@@ -78,6 +82,47 @@ ScanCost measure_scan(const ShardView& view, const std::vector<ColumnId>& column
   return cost;
 }
 
+const std::pair<std::string_view, SegmentOptions> kLayouts[] = {
+    {"plain pages of 16 KiB", {.target_page_bytes = 16 << 10, .has_only_plain_pages = true}},
+    {"row blocks alone", {.copies = {.copies_narrow_columns = false, .maximum_bytes_per_row = 0}}},
+    {"row blocks and copies of narrow columns", {}},
+    {"row blocks and copies, 143 bytes", {.copies = {.maximum_bytes_per_row = 143}}},
+    {"row blocks and copies of all columns", {.copies = {.maximum_bytes_per_row = UINT32_MAX}}}};
+
+class DiscardingSink : public SegmentSink {
+ public:
+  Status write_part(uint64_t /*offset*/, std::string_view /*part*/) override { return Ok{}; }
+  Status finish_segment(const SegmentSummary& /*summary*/) override { return Ok{}; }
+};
+
+// Length-prefixed keys and rows, with the strings of columns in the coded forms in which a load's build task has them.
+std::string encode_coded_rows(std::span<const ShipmentRow> rows, const CodedColumns& columns) {
+  std::map<ColumnId, ValueIndex> value_indexes;
+  for (const CodedColumn& column : columns) {
+    for (uint32_t code = 0; const std::string_view value : column.dictionary->get_values()) {
+      value_indexes[column.column].add_value(value, code++);
+    }
+  }
+  std::string output;
+  for (const auto& [key, row] : rows) {
+    std::string coded_row;
+    RowWriter writer(coded_row);
+    for (RowReader reader(row); reader.read_next();) {
+      Cell cell = reader.get_cell();
+      const CodedColumn* coded = cell.kind == CellKind::kBytes ? find_column_entry(columns, reader.get_column()) : nullptr;
+      if (coded != nullptr && coded->encoder != nullptr) {
+        cell.bytes = coded->encoder->encode_string(cell.bytes);
+      } else if (coded != nullptr) {
+        if (const auto code = value_indexes[coded->column].find_code(cell.bytes)) cell = Cell::make_integer(*code);
+      }
+      writer.append_cell(reader.get_column(), cell);
+    }
+    append_length_prefixed(output, key);
+    append_length_prefixed(output, coded_row);
+  }
+  return output;
+}
+
 class StorageBenchmark {
  public:
   StorageBenchmark(const std::string& csv_path, std::string directory)
@@ -108,19 +153,51 @@ class StorageBenchmark {
   }
 
   void compare_layouts() {
-    const std::pair<std::string_view, SegmentOptions> layouts[] = {
-        {"plain pages of 16 KiB", {.target_page_bytes = 16 << 10, .has_only_plain_pages = true}},
-        {"row blocks alone", {.copies = {.copies_narrow_columns = false, .maximum_bytes_per_row = 0}}},
-        {"row blocks and copies of narrow columns", {}},
-        {"row blocks and copies, 143 bytes", {.copies = {.maximum_bytes_per_row = 143}}},
-        {"row blocks and copies of all columns", {.copies = {.maximum_bytes_per_row = UINT32_MAX}}}};
-    for (const auto& [name, options] : layouts) {
+    for (const auto& [name, options] : kLayouts) {
       const ShardView view{{}, {}, {build_load(name, rows_, options, Lsn(100))}};
       measure_point_reads("  miss", view, rows_.size());
       if (options.copies.maximum_bytes_per_row == UINT32_MAX) measure_columnar_misses(*view.runs[0]->segments[0]);
       measure_queries(" ", view);
-      write_run("  compaction", rows_.size(), options, {},
-                [&](SegmentBuilder& builder) { *merge_versions(view, {}, {kReadLsn}, builder); });
+    }
+  }
+
+  // The layouts alternate, so that a change of the machine's speed affects all of them. Nothing is written.
+  void compare_builds() {
+    std::vector<std::string> sample;
+    for (size_t i = 0; i < rows_.size(); i += rows_.size() / kSampleRowCount + 1) sample.push_back(rows_[i].row);
+    const CodedColumns columns = *parse_shared_dictionaries(train_shared_dictionaries(sample));
+    const std::string coded_rows = encode_coded_rows(rows_, columns);
+    const auto append_rows = [&](SegmentBuilder& builder) {
+      builder.set_coded_columns(columns);
+      for (ByteReader reader(coded_rows); !reader.is_at_end();) {
+        const std::string_view key = reader.read_length_prefixed();
+        *builder.append_row(key, VersionKind::kRow, {}, reader.read_length_prefixed());
+      }
+    };
+    std::vector<ShardView> views;
+    for (const auto& [name, options] : kLayouts) {
+      views.push_back({{}, {}, {write_run(name, rows_.size(), options, VersionStamp{Lsn(1), Lsn(1)}, append_rows)}});
+    }
+    std::vector<std::array<std::vector<double>, 2>> nanoseconds(views.size());  // of loads and of merges
+    for (size_t i = 0; i < kRepeatCount * views.size() * 2; ++i) {
+      const size_t layout = i / 2 % views.size();
+      DiscardingSink sink;
+      SegmentBuilder builder(sink, kLayouts[layout].second);
+      const Stopwatch stopwatch;
+      if (i % 2 == 0) {
+        append_rows(builder);
+      } else {
+        *merge_versions(views[layout], {}, {kReadLsn}, builder);
+      }
+      *builder.finish();
+      nanoseconds[layout][i % 2].push_back(stopwatch.get_cpu_nanoseconds() / rows_.size());
+    }
+    for (size_t layout = 0; layout < views.size(); ++layout) {
+      auto& [loads, merges] = nanoseconds[layout];
+      std::ranges::sort(loads);
+      std::ranges::sort(merges);
+      fmt::print("{}: ns/row of loads {:.0f}, of merges {:.0f}\n", kLayouts[layout].first, fmt::join(loads, " "),
+                 fmt::join(merges, " "));
     }
   }
 
@@ -285,14 +362,17 @@ class StorageBenchmark {
 }  // namespace sidedb
 
 int main(int argc, char** argv) {
-  if (argc != 3 && (argc != 4 || (argv[3] != std::string_view("layouts") && argv[3] != std::string_view("merges")))) {
-    fmt::print(stderr, "usage: storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | merges]\n");
+  const std::string_view mode = argc == 4 ? argv[3] : "";
+  if (argc != 3 && mode != "layouts" && mode != "builds" && mode != "merges") {
+    fmt::print(stderr, "usage: storage_benchmark SHIPMENTS_CSV OUTPUT_DIRECTORY [layouts | builds | merges]\n");
     return 2;
   }
   sidedb::StorageBenchmark benchmark(argv[1], argv[2]);
-  if (argc == 4 && argv[3] == std::string_view("merges")) {
+  if (mode == "merges") {
     benchmark.measure_merges();
-  } else if (argc == 4) {
+  } else if (mode == "builds") {
+    benchmark.compare_builds();
+  } else if (mode == "layouts") {
     benchmark.compare_layouts();
   } else {
     benchmark.measure_operations();

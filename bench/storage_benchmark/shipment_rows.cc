@@ -94,19 +94,6 @@ std::vector<ShipmentRow> make_index_entries(const std::vector<ShipmentRow>& rows
   return entries;
 }
 
-std::vector<ShipmentRow> make_column_group(const std::vector<ShipmentRow>& rows, bool is_wide_group) {
-  const std::vector<ColumnId> wide_bounds = find_shipment_columns({"booking_reference", "notes"});
-  std::vector<ShipmentRow> group;
-  for (const auto& [key, row] : rows) {
-    RowWriter writer(group.emplace_back(key).row);
-    for (RowReader reader(row); reader.read_next();) {
-      const bool is_wide = reader.get_column() >= wide_bounds[0] && reader.get_column() <= wide_bounds[1];
-      if (is_wide == is_wide_group) writer.append_cell(reader.get_column(), reader.get_cell());
-    }
-  }
-  return group;
-}
-
 std::vector<ColumnId> find_shipment_columns(const std::vector<std::string_view>& names) {
   std::vector<ColumnId> columns;
   columns.reserve(names.size());

@@ -17,8 +17,6 @@ struct ShipmentRow {
 std::vector<ShipmentRow> read_shipment_rows(const std::string& csv_path);
 // The sorted entries of the index on (customer_id, booked_at).
 std::vector<ShipmentRow> make_index_entries(const std::vector<ShipmentRow>& rows);
-// The rows with only their long text columns, or with only the others.
-std::vector<ShipmentRow> make_column_group(const std::vector<ShipmentRow>& rows, bool is_wide_group);
 
 std::vector<ColumnId> find_shipment_columns(const std::vector<std::string_view>& names);
 std::string_view get_shipment_column_name(ColumnId column);
