@@ -1,5 +1,7 @@
 # Page format
 
+This is the decision for format 1. `row-blocks.md` replaces its layout; the encodings are the same.
+
 ## Problem
 
 One stored format must serve about 25,000 row reads per second and machine from a disk of 2–3 GB/s, scans at 20 million

@@ -13,13 +13,22 @@ and 68 in eight text and uuid columns.
 ## Options
 
 `storage_benchmark ... layouts` on 2 million shipments rows, with direct I/O on a virtual disk. Byte counts are exact. The
-machine was saturated by other work, so times are the best of three runs, and good to about 20%.
+machine was saturated by other work, so times are the best of three runs, and good to a factor of 1.5.
 
-@TABLE@
+| Layout | Stored bytes a row | Miss: bytes, µs of CPU | Cold query 1: disk bytes, ns a row | Cold query 5 | Warm query 1: server, worker ns |
+| --- | --- | --- | --- | --- | --- |
+| Plain pages of 16 KiB, as format 1 | 89.3 | 20,359; 48 | 89.9; 34 | 89.9; 46 | 2.3; 4.4 |
+| Row blocks alone | 90.1 | 4,061; 42 | 89.6; 23 | 89.6; 24 | 1.0; 1.5 |
+| **(c) With copies of narrow columns** | 111.0 | 4,055; 37 | 7.4; 5.8 | 89.5; 34 | 0.8; 1.4 |
+| (c) With copies up to 143 bytes | 138.7 | 4,055; 63 | 7.6; 10.5 | 89.5; 32 | 1.1; 1.8 |
+| (b) With copies of all columns | 177.3 | 4,056; 39 | 7.7; 7.5 | 23.6; 13 | 0.9; 1.6 |
+
+The last four have the same miss, so their range of 37 to 63 µs is the noise. The scans of queries 2, 3 and 4 read 7.2, 5.6
+and 3.3 bytes a row from copies.
 
 **(a) Replicas with different layouts** would store 90 + 87 bytes, the least of all. Its row replica is the second line
 of the table, and its column replica scans like the last. A miss on the column replica was measured as a lower bound: one 4 KiB
-read in each column's copy, without decoding. It takes 25 reads, and @COLUMNAR@. That is what every hedged read costs, and every
+read in each column's copy, without decoding. It takes 25 reads, and 730 µs of CPU. That is what every hedged read costs, and every
 miss of half the shards of a dead server, at the moment when the cluster has least to spare. Scans of the other half would
 fall back to 90 bytes a row. Replicas could no longer share a load's or a merge's files either: one of them would convert each
 file, and every repair would. So (a) was not built beyond its two encoders, and never ran a booking night.
@@ -54,6 +63,25 @@ rebuilding chunks are both `memcpy`, and the scan batch format did not change.
 - A stripe is 8,192 rows for caching and skipping, but the copies of a column are adjacent for 4 MiB of all copies, which is
   200,000 rows. A read is then 80 to 600 KB for one of the narrow columns.
 - Index pages stay plain and unaligned, at 3.5 KiB, so that a miss reads at most two disk blocks.
+
+## The builder's cost
+
+`storage_benchmark ... builds` alternates the layouts on 700,000 rows whose strings are coded already, as in a load's build
+task. Figures are the best and the median of five runs, in ns a row, on the same busy machine.
+
+| | Load | Merge |
+| --- | --- | --- |
+| Plain pages of 16 KiB | 358, 367 | 344, 355 |
+| Row blocks and copies | 369, 381 | 335, 388 |
+| The same, with the packing below | 336, 363 | 317, 351 |
+
+Cutting blocks and collecting copies is about 4% of the builder's profile. Packing integers was 7%, and is 3% now that
+neighbours are joined in vectors and divisibility is tested by a multiplication.
+
+Two changes gained nothing measurable and were dropped. Starting each column's arrays in a different cache set did not
+speed up the scatter of rows into columns. Computing the bounds of coded strings without branches left their cost, which is
+cache misses in the symbol tables. A builder that compresses the strings itself, as a flush does, was 15% slower with row
+blocks (1,468 against 1,708 ns at best), before the packing change; the cause was not found.
 
 ## What failed, and wrong guesses
 

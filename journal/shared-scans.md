@@ -1,5 +1,7 @@
 # Shared scans
 
+Workers have since taken over the sharing of passes, and `column-cache.md` replaces the eviction described here.
+
 **Problem.** An early booking night of 20 million rows read 830 MB/s from disk to scan 10 million rows a second. A stripe
 is read whole (89 bytes a row) for any column that is not cached. The goal: 40 concurrent scans read at most 3 times the
 disk bytes of one. The roofline is 1.

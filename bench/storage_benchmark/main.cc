@@ -109,7 +109,8 @@ std::string encode_coded_rows(std::span<const ShipmentRow> rows, const CodedColu
     RowWriter writer(coded_row);
     for (RowReader reader(row); reader.read_next();) {
       Cell cell = reader.get_cell();
-      const CodedColumn* coded = cell.kind == CellKind::kBytes ? find_column_entry(columns, reader.get_column()) : nullptr;
+      const CodedColumn* coded =
+          cell.kind == CellKind::kBytes ? find_column_entry(columns, reader.get_column()) : nullptr;
       if (coded != nullptr && coded->encoder != nullptr) {
         cell.bytes = coded->encoder->encode_string(cell.bytes);
       } else if (coded != nullptr) {

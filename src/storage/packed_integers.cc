@@ -36,52 +36,79 @@ IntegerRange find_residual_range(std::span<const int64_t> values, int64_t slope)
   });
 }
 
-// The greatest common divisor of the differences between values and minimum, some of which are not zero.
-uint64_t find_divisor(std::span<const int64_t> values, uint64_t minimum) {
-  uint64_t divisor = 0;
-  for (const uint64_t value : values) {
-    uint64_t remainder = divisor == 0 ? value - minimum : (value - minimum) % divisor;
-    while (remainder != 0) remainder = std::exchange(divisor, remainder) % remainder;
-    if (divisor == 1) break;
+// Divides by a shift and a multiplication by the inverse of the divisor's odd part modulo 2^64.
+class ExactDivisor {
+ public:
+  explicit ExactDivisor(uint64_t divisor) : shift_(std::countr_zero(divisor)), maximum_quotient_(UINT64_MAX / divisor) {
+    const uint64_t odd_part = inverse_ = divisor >> shift_;
+    for (int correct_bits = 3; correct_bits < 64; correct_bits *= 2) inverse_ *= 2 - odd_part * inverse_;
+  }
+
+  // value is a multiple of the divisor.
+  uint64_t divide_value(uint64_t value) const { return (value >> shift_) * inverse_; }
+  // The multiplication permutes all values, and maps the multiples to the smallest results.
+  bool divides_value(uint64_t value) const { return std::rotr(value * inverse_, shift_) <= maximum_quotient_; }
+
+ private:
+  int shift_;
+  uint64_t maximum_quotient_;
+  uint64_t inverse_ = 0;
+};
+
+// The greatest common divisor of the differences between values and range.minimum. The range's extent is not zero.
+uint64_t find_divisor(std::span<const int64_t> values, IntegerRange range) {
+  uint64_t divisor = range.get_extent();
+  for (auto next = values.begin(); divisor > 1;) {
+    const auto get_difference = [&](int64_t value) { return static_cast<uint64_t>(value) - range.minimum; };
+    next = std::find_if_not(next, values.end(), [&, exact = ExactDivisor(divisor)](int64_t value) {
+      return exact.divides_value(get_difference(value));
+    });
+    if (next == values.end()) break;
+    divisor = std::gcd(divisor, get_difference(*next) % divisor);
   }
   return divisor;
 }
 
-// Replaces each value with (value - minimum) / divisor, which has no remainder: a shift and a multiplication by the
-// inverse of the divisor's odd part modulo 2^64.
+// Replaces each value with (value - minimum) / divisor, which has no remainder.
 void reduce_values(std::span<int64_t> values, uint64_t minimum, uint64_t divisor) {
-  const int shift = std::countr_zero(divisor);
-  const uint64_t odd_part = divisor >> shift;
-  uint64_t inverse = odd_part;
-  for (int correct_bits = 3; correct_bits < 64; correct_bits *= 2) inverse *= 2 - odd_part * inverse;
-  for (int64_t& value : values) value = static_cast<int64_t>(((value - minimum) >> shift) * inverse);
+  run_vectorized([=, exact = ExactDivisor(divisor)] {
+    for (int64_t& value : values) value = static_cast<int64_t>(exact.divide_value(value - minimum));
+  });
 }
 
-// Packs values[i] - base - slope * i.
-void append_bits(std::string& output, std::span<const int64_t> values, uint64_t base, uint64_t slope, uint32_t width) {
+// Packs values[i] - base - slope * i, and overwrites values.
+void append_bits(std::string& output, std::span<int64_t> values, uint64_t base, uint64_t slope, uint32_t width) {
   const size_t begin = output.size();
   const size_t size = (values.size() * width + 7) / 8;
+  // Neighbours are joined in vectors while the result fits into a word, which shortens the serial loop below.
+  uint32_t word_bits = width;
+  const std::span<const int64_t> words = run_vectorized([&word_bits, values, base, slope] {
+    std::span<int64_t> joined = values;
+    if (base != 0 || slope != 0) {
+      for (uint64_t line = base; int64_t& value : joined) value = value - std::exchange(line, line + slope);
+    }
+    for (; word_bits * 2 <= kMaximumPackedWidth && joined.size() > 1; word_bits *= 2) {
+      const size_t pair_count = joined.size() / 2;
+      const uint32_t shift = word_bits;
+#pragma GCC ivdep
+      for (size_t i = 0; i < pair_count; ++i) joined[i] = joined[2 * i] | joined[2 * i + 1] << shift;
+      if (joined.size() % 2 != 0) joined[pair_count] = joined.back();
+      joined = joined.first(joined.size() - pair_count);
+    }
+    return joined;
+  });
   output.resize(begin + size + sizeof(uint64_t));
   char* position = output.data() + begin;
   uint64_t pending = 0;
   uint32_t pending_bits = 0;
-  const auto append_word = [&](uint64_t word, uint32_t word_bits) {
+  for (const uint64_t word : words) {
     pending |= word << pending_bits;
     store_fixed(position, pending);
     pending_bits += word_bits;
     position += pending_bits / 8;
     pending = word_bits == 64 ? 0 : pending >> (pending_bits & 56);
     pending_bits %= 8;
-  };
-  const auto get_bits = [&](size_t i) { return values[i] - base - slope * i; };
-  size_t i = 0;
-  if (width * 4 <= kMaximumPackedWidth) {
-    for (; i + 4 <= values.size(); i += 4) {
-      append_word(get_bits(i) | get_bits(i + 1) << width | (get_bits(i + 2) | get_bits(i + 3) << width) << 2 * width,
-                  4 * width);
-    }
   }
-  for (; i < values.size(); ++i) append_word(get_bits(i), width);
   output.resize(begin + size);
 }
 
@@ -89,7 +116,7 @@ void append_bits(std::string& output, std::span<const int64_t> values, uint64_t 
 
 IntegerRange append_packed_integers(std::string& output, std::span<int64_t> values) {
   const IntegerRange range = find_residual_range(values, 0);
-  const uint64_t divisor = range.get_extent() <= 1 ? 1 : find_divisor(values, range.minimum);
+  const uint64_t divisor = range.get_extent() <= 1 ? 1 : find_divisor(values, range);
   if (range.get_extent() != 0) reduce_values(values, range.minimum, divisor);
   uint32_t width = std::bit_width(range.get_extent() / divisor);
 
