@@ -117,3 +117,53 @@ The last row is a loss, and sorted input now costs more than unsorted input. Nei
 A load without `--on-conflict` read all its pages back, to look up each key, even for an empty table. The check now covers
 only the key range in which the table has segments or memtable entries. An initial load of 8 million rows read 2.5 disk bytes
 a row instead of 92.
+
+## A second pass
+
+A profile of 1.6 million rows on 28 loaders, on a 32-core machine whose hyperthreads were all busy with builds. The
+other hyperthread fills any stall there, so mainly fewer instructions help. Figures are ns a row.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Integers, decimals, dates, timestamps and uuids in their exported spellings are parsed by words, inline | 640 | 210 |
+| The tokenizer has a loop for unquoted fields | 330 | 250 |
+| The input's checksum reuses its digest, instead of hashing the text again | 80 | 50 |
+| A fetched block is copied once instead of four times, and connections outlive a load: the copies and key exchanges on the loaders' loops | 180 | Under 50 |
+
+The two profiles were not equally disturbed: unchanged functions took 13-25% less in the second. In alternating runs with
+warm memory the loaders' total went from 4.6-4.9 to 3.9-4.3 µs a row, and that of all roles from 5.8-6.3 to 5.0-5.8. At a
+quieter moment all roles took 4.0. What remains is flat, apart from symbol encoding at about 0.9. A loader's first load
+still faults in about 830 bytes a row, which costs 1-2 µs.
+
+| Other input | Change | Before | After |
+| --- | --- | --- | --- |
+| Parquet | A row's text is written in place and searched once for escapes; dates use `std::chrono`; the tokenizer keeps its mask between fields. The affected functions, ns a row | 2,900 | 1,700, without those under 75 |
+| 2 million rows with a unique column and a foreign key | One cursor steps through dense lookups. The page servers, µs a row | 2.5-4.0 | 1.9-2.4 |
+| One compressed file, on loaders of one thread | Up to seven other loaders parse the text that one has decoded. Seconds for a million rows of zstd | 4.5-4.8 | 1.9-2.1 |
+
+With builds suspended, on 32 loaders and 12 page servers, the old executable first. The new one also writes segment format 2.
+
+| Load | Before: seconds; µs a row | After |
+| --- | --- | --- |
+| 1.6 million rows of CSV, the loaders' first load | 2.03; 10.4 | 1.97; 8.3 |
+| The next three | 0.73, 0.77, 0.77; 6.3, 6.4, 6.3 | 0.69, 0.54, 0.51; 5.7, 5.1, 4.9 |
+| 1 million rows of Parquet | 1.50, 1.47; 12.5, 11.9 | 1.02, 0.94; 9.4, 8.9 |
+| 2 million rows with constraints | 1.89, 2.04; 6.7, 6.9 | 1.74, 1.45; 6.7, 6.2 |
+
+**The target of 4 µs is missed by a quarter** when all hyperthreads are busy.
+
+Parquet still passes through a temporary text file, and costs about twice as much as CSV. Decoding a row group inside its map
+task would save that, but a group of a million rows exceeds a task's memory, and sampling would decode every group twice.
+
+**A third attempt at symbol encoding** searched the symbol's size by bisection in a perfect hash table: four probes a code, and
+no unpredictable branch. The present encoder takes 17-31 ns a code.
+
+| Form | ns a code |
+| --- | --- |
+| One function per code, over 256 strings in turns. The compiler restored the branches | 53-88 |
+| One loop per probe | 23-31 |
+| The same with hashes in AVX2 | 17-22 |
+
+That is a tie on short names and up to 45% less on addresses, about 0.2 µs a row. But its tables take 0.2-1 ms per column to
+build, and a single long string has nothing to overlap with. It was dropped. Mispredictions were again the wrong guess: a code
+needs about 100 instructions either way.

@@ -129,9 +129,7 @@ Five more deliberate bugs were tried: a longer hold, a changed row that does not
 loads do not check, the load's stamp on a locked row, and no admission of a holder's blockers. The last needed a new
 test. The history checker needed no change, because the promises are the same.
 
-## Not done
+## Later
 
-- A cache that cannot be checked within `publish_warmup_ms` loses its colder entries. At the measured rate the default
-  covers 100,000 to 370,000 entries.
-- The warm-up is part of a load's duration. It needs the key filters of the finished segments, so hiding it would take
-  probes of each partition as it is uploaded, and cache entries that are checked against several loads.
+`load-fixed-costs.md` replaces the rounds of probes. The primary now holds the key filters of a load that is small beside its
+cache, and checks the remaining entries after the publish otherwise.
