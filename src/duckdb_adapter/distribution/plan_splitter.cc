@@ -273,7 +273,7 @@ class PlanSplitter {
   }
 
   // Puts the equal arguments of DISTINCT aggregates into the same fragment. Returns false, and does nothing, if those
-  // aggregates have different arguments.
+  // aggregates have different arguments or several grouping sets.
   bool colocate_distinct_arguments(duckdb::LogicalAggregate& aggregate, RowDistribution& rows) {
     BoundExpressions keys;
     bool ignores_duplicates = true;
@@ -281,6 +281,8 @@ class PlanSplitter {
       const auto& call = expression->Cast<duckdb::BoundAggregateExpression>();
       ignores_duplicates &= call.IsDistinct() && !call.filter && call.children.size() == 1;
       if (!call.IsDistinct()) continue;
+      // A coarser set would merge the partial groups, which may have the same arguments.
+      if (aggregate.grouping_sets.size() > 1) return false;
       if (keys.empty()) keys.push_back(call.children[0]->Copy());
       // The key is computed for all rows, but FILTER protects the argument from some.
       if (!keys[0]->Equals(*call.children[0]) || (call.filter && keys[0]->CanThrow())) return false;
