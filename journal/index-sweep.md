@@ -77,9 +77,32 @@ older snapshots in 6 of 60.
 **Wrong guess:** that it would also find the third, a stamp taken at the end of the sweep instead of its start. Its values
 are unique, so no stale entry ever becomes current again. `IndexSweepTest` does that throughout a sweep, and finds it.
 
+## Cheaper sweeps
+
+On 12 page servers the sweep threads of the benchmark above used 26.5 s, because each server built the index key of every
+row of the table, and kept a sixth of them.
+
+- A server now encodes only the index's first column, compares its first 8 bytes with its shards' bounds, and decodes the
+  other columns only for the rows that pass. It uses the codec's own function: a row that is wrongly left out would lose
+  its entry, and the count of current entries would not notice.
+- The filter's blocks are prefetched, 32 keys at a time.
+
+Together they took the sweep threads to 10.9 s, and the page servers from 60 to 49 s (one run each, on a busy machine, and
+with the changes to compaction of the same day). Every row changes its indexed value in that benchmark, so it is 2.7 µs per
+refreshed row instead of 6.6.
+
+A shard that is large enough for a shared merge (`shared-merges.md`) is swept by one replica only. The shards of the
+benchmark are not, so that gain is tested but not measured.
+
+A table now keeps up to 25% of obsolete versions for good, and they count as rows. So an index is swept at up to 1.4
+entries per row instead of 1.1: about every second refresh of that benchmark's kind.
+
+**Not built:** having a table's merge send tombstones for the rows that it drops. Its cost would follow the changed rows
+instead of the table, but it needs a shuffle between page servers, a schema in the merge, and still a sweep for what a
+crash loses. Entries would also stay until their shard's turn to be merged.
+
 ## Not done
 
 - Every server that holds a part of the index scans the whole table, so the cost grows with the number of servers.
   Column bounds would help only if the indexed column follows the primary key.
-- Prefetching the filter's blocks.
 - A sweep that fails starts again from its first partition.
