@@ -80,8 +80,8 @@ neighbours are joined in vectors and divisibility is tested by a multiplication.
 
 Two changes gained nothing measurable and were dropped. Starting each column's arrays in a different cache set did not
 speed up the scatter of rows into columns. Computing the bounds of coded strings without branches left their cost, which is
-cache misses in the symbol tables. A builder that compresses the strings itself, as a flush does, was 15% slower with row
-blocks (1,468 against 1,708 ns at best), before the packing change; the cause was not found.
+cache misses in the symbol tables. A builder that compresses the strings itself, as a flush does, takes 1,285 ns at
+best and 1,421 in the median with plain pages, and 1,394 and 1,441 with row blocks and copies.
 
 ## What failed, and wrong guesses
 

@@ -76,6 +76,22 @@ void reduce_values(std::span<int64_t> values, uint64_t minimum, uint64_t divisor
   });
 }
 
+// Replaces each two words of word_bits bits with one, and returns the results. An odd last word stays as it is.
+std::span<int64_t> join_pairs(std::span<int64_t> words, uint32_t word_bits) {
+  constexpr size_t kGroupSize = 16;
+  const auto join_pair = [=](size_t pair) { return words[2 * pair] | words[2 * pair + 1] << word_bits; };
+  const size_t pair_count = words.size() / 2;
+  size_t pair = 0;
+  for (; pair + kGroupSize <= pair_count; pair += kGroupSize) {
+    int64_t group[kGroupSize];  // the compiler does not vectorize a loop whose output overlaps its input
+    for (size_t i = 0; i < kGroupSize; ++i) group[i] = join_pair(pair + i);
+    std::ranges::copy(group, &words[pair]);
+  }
+  for (; pair < pair_count; ++pair) words[pair] = join_pair(pair);
+  if (words.size() % 2 != 0) words[pair_count] = words.back();
+  return words.first(words.size() - pair_count);
+}
+
 // Packs values[i] - base - slope * i, and overwrites values.
 void append_bits(std::string& output, std::span<int64_t> values, uint64_t base, uint64_t slope, uint32_t width) {
   const size_t begin = output.size();
@@ -88,12 +104,7 @@ void append_bits(std::string& output, std::span<int64_t> values, uint64_t base, 
       for (uint64_t line = base; int64_t& value : joined) value = value - std::exchange(line, line + slope);
     }
     for (; word_bits * 2 <= kMaximumPackedWidth && joined.size() > 1; word_bits *= 2) {
-      const size_t pair_count = joined.size() / 2;
-      const uint32_t shift = word_bits;
-#pragma GCC ivdep
-      for (size_t i = 0; i < pair_count; ++i) joined[i] = joined[2 * i] | joined[2 * i + 1] << shift;
-      if (joined.size() % 2 != 0) joined[pair_count] = joined.back();
-      joined = joined.first(joined.size() - pair_count);
+      joined = join_pairs(joined, word_bits);
     }
     return joined;
   });
