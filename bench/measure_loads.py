@@ -156,7 +156,9 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
     arguments = parser.parse_args()
     support.cluster.SIDEDB = arguments.executable.resolve()
-    settings = [format_page_cache_setting(arguments.rows, PAGE_SERVER_COUNT), *arguments.set]
+    # Every shard is merged, as the measurements of compaction assume. measure_refresh_series.py keeps the default.
+    settings = [format_page_cache_setting(arguments.rows, PAGE_SERVER_COUNT), "obsolete_version_percent=1"]
+    settings += arguments.set
     measurements = {
         "refresh": lambda cluster: measure_refreshes(cluster, arguments.rows, arguments.refreshes),
         "small": lambda cluster: measure_small_loads(cluster, arguments.small_loads),
