@@ -39,7 +39,7 @@ PLANS = {
     "SELECT label, shop, min(price) FROM sales GROUP BY 1, 2 ORDER BY 3, 1, 2 LIMIT 9 OFFSET 2": "partitioned gathered",
     "SELECT shop, day, sum(price), grouping(day) FROM sales WHERE shop < 4 GROUP BY ROLLUP (1, 2)": "gathered",
     "SELECT count(DISTINCT buyer), sum(DISTINCT buyer) FROM sales": "partitioned gathered",
-    "SELECT shop, count(DISTINCT day) FROM sales GROUP BY ROLLUP (1)": "gathered",
+    "SELECT shop, count(DISTINCT day) FROM sales GROUP BY ROLLUP (1)": "streamed",
     "SELECT shop, count(DISTINCT day), count(*) FROM sales GROUP BY 1": "partitioned partitioned gathered",
     "SELECT shop, count(DISTINCT day), count(DISTINCT label) FROM sales GROUP BY 1": "partitioned gathered",
     "SELECT shop, md5(array_agg(id ORDER BY token)::text) FROM sales GROUP BY 1": "partitioned gathered",
