@@ -11,10 +11,12 @@ namespace {
 // The filter stays enabled while at most one in this many rows passes, after an allowance for chance.
 constexpr uint64_t kMinimumRowsPerMatch = 32;
 constexpr uint64_t kMatchAllowance = 64;
+// Sending a match as a row takes about as much CPU as sending this many bytes of chunks, which a worker can also cache.
+constexpr uint64_t kChunkBytesPerMatch = 1024;
 
 }  // namespace
 
-StripeFilter::StripeFilter(const ScanRequest& request) {
+StripeFilter::StripeFilter(const ScanRequest& request) : requested_columns_(request.columns) {
   for (const ColumnBounds& bounds : request.bounds) {
     const size_t index = std::ranges::find(request.columns, bounds.column) - request.columns.begin();
     if (index < request.columns.size()) conditions_.push_back({bounds.column, index, CellFilter(bounds)});
@@ -58,12 +60,17 @@ Status StripeFilter::match_page(const Segment& segment, size_t page, size_t page
 
 Result<std::optional<StripeMatches>> StripeFilter::match_rows(const Segment& segment, size_t stripe,
                                                               std::span<const StripeColumnPointer> columns) {
+  for (const ColumnId column : requested_columns_) {
+    if (const auto* statistics = find_statistics(segment.get_metadata().stripes[stripe], column))
+      chunk_bytes_ += statistics->size_bytes;
+  }
   StripeMatches matches;
   const size_t first_page = segment.get_first_page(stripe);
   for (size_t page = first_page; is_enabled() && page < segment.get_first_page(stripe + 1); ++page) {
     SIDEDB_TRY(match_page(segment, page, page - first_page, columns, matches.rows));
     matches.end_indexes.push_back(matches.rows.size());
-    if (matched_row_count_ > kMatchAllowance + tested_row_count_ / kMinimumRowsPerMatch) conditions_.clear();
+    const uint64_t match_limit = std::min(tested_row_count_ / kMinimumRowsPerMatch, chunk_bytes_ / kChunkBytesPerMatch);
+    if (matched_row_count_ > kMatchAllowance + match_limit) conditions_.clear();
     const auto get_cost = [](const Condition& condition) { return condition.statistics.estimate_removal_cost(); };
     if (!std::ranges::is_sorted(conditions_, {}, get_cost)) std::ranges::stable_sort(conditions_, {}, get_cost);
   }

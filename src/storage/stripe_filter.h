@@ -43,6 +43,8 @@ class StripeFilter {
   Status match_page(const Segment& segment, size_t page, size_t page_in_stripe,
                     std::span<const StripeColumnPointer> columns, std::vector<uint16_t>& rows);
 
+  std::vector<ColumnId> requested_columns_;
+  uint64_t chunk_bytes_ = 0;  // of those columns, in the tested stripes
   std::vector<Condition> conditions_;
   DecodedColumn cells_;
   uint64_t tested_row_count_ = 0;
