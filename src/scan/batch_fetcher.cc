@@ -55,7 +55,8 @@ struct Scan {
   DictionaryMap dictionaries;
   bool is_filtered = false;  // the server sent its matches as rows, so there were no chunks to share
   bool has_sparse_matches = false;
-  ChunkCache::UsedColumns used_columns;
+
+  ChunkCache::User cache_user{request.columns};
 };
 using ScanPointer = std::shared_ptr<Scan>;
 
@@ -270,7 +271,8 @@ class SharingBatchFetcher final : public BatchFetcher {
                      ScanBatch::parse_bytes(std::move(response.batch), std::move(dictionaries), known_chunks));
     const ScanBatch& batch = *fetched.batch;
     cache_.remove_segments(scan.table, response.obsolete_segments);
-    cache_.add_batch(scan.table, range, batch, get_monotonic_time(), scan.used_columns);
+    scan.cache_user.is_alone = std::ranges::count(scans_, scan.table, &Scan::table) == 1;
+    cache_.add_batch(scan.table, range, batch, get_monotonic_time(), scan.cache_user);
     for (size_t block = 0; block < batch.get_block_count(); ++block) fetched.row_count += batch.get_row_count(block);
     if (!batch.get_dictionaries().empty()) scan.dictionaries = batch.get_dictionaries();
     scan.is_filtered = !scan.request.bounds.empty() && batch.get_segment_spans().empty();

@@ -62,6 +62,8 @@ KnownChunks ChunkCache::find_chunks(MapId map, const ScanRequest& request) {
 void ChunkCache::count_use(const EntryKey& key, Entry& entry, TimePoint now) {
   const bool is_retaining = retaining_entries_.erase({entry.rank, key}) > 0;
   entry.rank = std::log2(compute_use_count(entry.rank, now) + 1) + count_half_lives(now);
+  entry.refusal_time.reset();
+  entry.previous_use_time = std::exchange(entry.use_time, now);
   if (is_retaining) retaining_entries_.emplace(entry.rank, key);
 }
 
@@ -86,18 +88,34 @@ ChunkCache::IndexedSpan* ChunkCache::index_span(Entry& entry, const ChunkSpanPoi
               ->second;
 }
 
-void ChunkCache::try_retain_span(const EntryKey& key, Entry& entry, IndexedSpan& indexed, TimePoint now) {
+std::optional<ChunkCache::EntryKey> ChunkCache::find_victim(const EntryKey& key, const Entry& entry, const User& user,
+                                                            TimePoint now) const {
+  const auto& [least_rank, least_used_key] = *retaining_entries_.begin();
+  if (compute_use_count(entry.rank, now) > compute_use_count(least_rank, now) * kReplacementFactor + kReplacementMargin)
+    return least_used_key;
+  if (!user.is_alone) return std::nullopt;
+  for (const auto& [rank, other_key] : retaining_entries_) {
+    const auto& [map, column, segment_id] = other_key;
+    const bool is_scanned = map == std::get<MapId>(key) && std::ranges::count(user.columns, column) > 0;
+    if (!is_scanned && entries_.at(other_key).use_time < entry.previous_use_time) return other_key;
+  }
+  return std::nullopt;
+}
+
+void ChunkCache::try_retain_span(const EntryKey& key, Entry& entry, IndexedSpan& indexed, const User& user,
+                                 TimePoint now) {
   const ChunkSpanPointer span = indexed.span.lock();
   const bool adds_dictionary = entry.size_bytes == 0 && span->dictionary;
   const uint64_t size_bytes = get_memory_bytes(*span) + (adds_dictionary ? span->dictionary->get_bytes().size() : 0);
   if (size_bytes > capacity_bytes_) return;
   while (size_bytes_ + size_bytes > capacity_bytes_) {
-    const auto [victim_rank, victim_key] = *retaining_entries_.begin();
-    if (compute_use_count(entry.rank, now) <=
-        compute_use_count(victim_rank, now) * kReplacementFactor + kReplacementMargin) {
+    const std::optional<EntryKey> victim =
+        entry.refusal_time == now ? std::nullopt : find_victim(key, entry, user, now);
+    if (!victim) {
+      entry.refusal_time = now;
       return;
     }
-    release_spans(victim_key, entries_.at(victim_key));
+    release_spans(*victim, entries_.at(*victim));
   }
   if (!span->verify_chunks()) return;
   indexed.span = indexed.retained_span = copy_span(*span);
@@ -119,18 +137,17 @@ void ChunkCache::release_spans(const EntryKey& key, Entry& entry) {
   retaining_entries_.erase({entry.rank, key});
 }
 
-void ChunkCache::add_batch(MapId map, const KeyRange& range, const ScanBatch& batch, TimePoint now,
-                           UsedColumns& used_columns) {
+void ChunkCache::add_batch(MapId map, const KeyRange& range, const ScanBatch& batch, TimePoint now, User& user) {
   if (now >= next_cleanup_time_) remove_unused_entries(now);
   for (const ChunkSpanPointer& span : batch.get_segment_spans()) {
     const EntryKey key{map, span->id.column, span->id.segment_id};
     const auto [position, is_new] = entries_.try_emplace(key);
     Entry& entry = position->second;
-    if (used_columns.insert(span->id).second || is_new) count_use(key, entry, now);
+    if (user.counted_columns.insert(span->id).second || is_new) count_use(key, entry, now);
     if (is_new) entry.range = range;
     extend_range(entry.range, range);
     IndexedSpan* const indexed = index_span(entry, span, range);
-    if (indexed != nullptr && !indexed->retained_span) try_retain_span(key, entry, *indexed, now);
+    if (indexed != nullptr && !indexed->retained_span) try_retain_span(key, entry, *indexed, user, now);
   }
 }
 

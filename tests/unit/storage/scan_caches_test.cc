@@ -83,6 +83,25 @@ TEST_F(ScanCachesTest, FullChunkCacheKeepsTheColumnsThatMoreScansUse) {
   EXPECT_EQ(scan_and_list_cached(first, 8min), std::pair(true, false));
 }
 
+TEST_F(ScanCachesTest, LoneScanReplacesColumnsThatWereNotUsedSinceItsPreviousRun) {
+  std::vector<KeyedVersion> versions;
+  for (uint64_t i = 0; i < 20'000; ++i) {
+    const Cell cell = Cell::make_integer(static_cast<int64_t>(compute_checksum(make_integer_key(i))));
+    versions.push_back(make_row_version(i, make_stamp(1), make_row({cell, cell})));
+  }
+  const ShardView view{{}, {}, {build_run(versions)}};
+  ChunkCache chunk_cache(150'000);
+  std::string cached_columns;
+  for (Duration time = 0s; const uint32_t column : {1, 1, 1, 2, 1, 2, 1, 1}) {
+    const ScanRequest request{{}, kLatest, {ColumnId(column)}};
+    ASSERT_TRUE(scan_all_rows(view, request, &chunk_cache, TimePoint(time += 1s)));
+    const KnownChunks chunks = chunk_cache.find_chunks({}, {{}, kLatest, {ColumnId(1), ColumnId(2)}});
+    cached_columns += std::to_string(chunks.size() == 1 ? chunks.begin()->first.column.value : 0);
+  }
+  // Column 1 returns at once because more scans have used it. Column 2 then lacks both reasons.
+  EXPECT_EQ(cached_columns, "11121111");
+}
+
 TEST_F(ScanCachesTest, PagesOfACutStripeAreCachedUntilTheirSegmentIsReplaced) {
   ShardView view{{}, {}, {build_load(0, 20'000, 1, 10)}};
   const ScanRequest request{{make_integer_key(3000), make_integer_key(5500)}, kLatest, {ColumnId(3)}};

@@ -80,7 +80,7 @@ Result<std::vector<std::string>> scan_all_rows(const ShardView& view, ScanReques
                                                TimePoint now) {
   std::vector<std::string> rows;
   std::shared_ptr<const ScanBatch> batch;
-  ChunkCache::UsedColumns used_columns;
+  ChunkCache::User user{request.columns, /*is_alone=*/true};
   do {
     const KnownChunks known_chunks = chunk_cache ? chunk_cache->find_chunks({}, request) : KnownChunks();
     DictionaryMap dictionaries = batch ? batch->get_dictionaries() : DictionaryMap();
@@ -90,7 +90,7 @@ Result<std::vector<std::string>> scan_all_rows(const ShardView& view, ScanReques
     if (chunk_cache) {
       chunk_cache->remove_segments({}, response.obsolete_segments);
       const KeyRange range{request.range.begin, response.resume_key.empty() ? request.range.end : response.resume_key};
-      chunk_cache->add_batch({}, range, *batch, now, used_columns);
+      chunk_cache->add_batch({}, range, *batch, now, user);
     }
     for (size_t block = 0; block < batch->get_block_count(); ++block) {
       SIDEDB_TRY(append_block_rows(*batch, block, request.columns.size(), rows));
