@@ -4,6 +4,7 @@
 
 #include <array>
 #include <bit>
+#include <numeric>
 
 #include "common/bytes.h"
 #include "storage/vectorization.h"
@@ -118,7 +119,74 @@ constexpr auto kGroupLayouts = [] {
   return i;
 }
 
+// The positions of the set bits of each byte.
+constexpr auto kBitPositions = [] {
+  std::array<std::array<uint16_t, 8>, 256> positions{};
+  for (size_t byte = 0; byte < positions.size(); ++byte) {
+    for (size_t bits = byte, count = 0; bits != 0; bits &= bits - 1) positions[byte][count++] = std::countr_zero(bits);
+  }
+  return positions;
+}();
+
+[[gnu::target("avx512f,avx512bw,avx512vbmi2")]] size_t list_set_bits_by_words(std::string_view bitmap,
+                                                                              uint16_t* output) {
+  std::array<uint16_t, 32> first_positions;
+  std::iota(first_positions.begin(), first_positions.end(), 0);
+  __m512i positions = _mm512_loadu_si512(first_positions.data());
+  size_t count = 0;
+  for (size_t offset = 0; offset < bitmap.size(); offset += sizeof(uint32_t)) {
+    const auto bits = load_fixed<uint32_t>(&bitmap[offset]);
+    _mm512_storeu_si512(output + count, _mm512_maskz_compress_epi16(bits, positions));
+    count += std::popcount(bits);
+    positions = _mm512_add_epi16(positions, _mm512_set1_epi16(first_positions.size()));
+  }
+  return count;
+}
+
+// Returns the number of values replaced.
+[[gnu::target("avx512f")]] size_t accumulate_groups(uint32_t* values, size_t count) {
+  constexpr __mmask16 kAllLanes = 0xffff;
+  const __m512i zeros = _mm512_setzero_si512();
+  __m512i total = zeros;
+  size_t i = 0;
+  for (; i + 16 <= count; i += 16) {
+    __m512i sums = _mm512_loadu_si512(values + i);
+    sums = _mm512_add_epi32(sums, _mm512_maskz_alignr_epi32(kAllLanes, sums, zeros, 15));
+    sums = _mm512_add_epi32(sums, _mm512_maskz_alignr_epi32(kAllLanes, sums, zeros, 14));
+    sums = _mm512_add_epi32(sums, _mm512_maskz_alignr_epi32(kAllLanes, sums, zeros, 12));
+    sums = _mm512_add_epi32(sums, _mm512_maskz_alignr_epi32(kAllLanes, sums, zeros, 8));
+    _mm512_storeu_si512(values + i, _mm512_add_epi32(sums, total));
+    total = _mm512_add_epi32(total, _mm512_maskz_permutexvar_epi32(kAllLanes, _mm512_set1_epi32(15), sums));
+  }
+  return i;
+}
+
 }  // namespace
+
+uint64_t accumulate_values(uint32_t* values, size_t count) {
+  constexpr size_t kMinimumVectorizedCount = 64;
+  size_t i = 0;
+  uint64_t sum = 0;
+  if (count >= kMinimumVectorizedCount && has_fast_avx512()) {
+    sum = run_with_avx512([=] { return std::accumulate(values, values + count / 16 * 16, uint64_t{0}); });
+    i = accumulate_groups(values, count);
+  }
+  for (; i < count; ++i) values[i] = sum += values[i];
+  return sum;
+}
+
+size_t list_set_bits(std::string_view bitmap, uint16_t* output) {
+  if (has_fast_avx512()) return list_set_bits_by_words(bitmap, output);
+  size_t count = 0;
+  for (size_t offset = 0; offset < bitmap.size(); ++offset) {
+    const auto byte = static_cast<uint8_t>(bitmap[offset]);
+    std::array<uint16_t, 8> positions = kBitPositions[byte];
+    for (uint16_t& position : positions) position += offset * 8;
+    std::memcpy(output + count, positions.data(), sizeof positions);
+    count += std::popcount(byte);
+  }
+  return count;
+}
 
 template <typename Row>
 size_t compact_rows(Row* rows, const uint8_t* flags, size_t count) {

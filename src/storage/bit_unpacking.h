@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 namespace sidedb {
 
@@ -19,6 +20,13 @@ constexpr size_t kSelectionPadding = 16;
 // Moves values[indexes[i]] to values[i]. indexes strictly ascends, and is not empty. kSelectionPadding values after the
 // last selected one must be readable.
 void select_values(uint32_t* values, const uint16_t* indexes, size_t count);
+
+// Replaces each value with the sum of the values up to it, modulo 2^32. Returns the exact sum of all.
+uint64_t accumulate_values(uint32_t* values, size_t count);
+
+// Writes the positions of the set bits, and returns their count. bitmap has a multiple of 8 bytes, and output has room
+// for a position per bit.
+size_t list_set_bits(std::string_view bitmap, uint16_t* output);
 
 // Moves the rows whose flag is 1, not 0, to the front, and returns their count. Row is uint16_t or uint32_t.
 template <typename Row>

@@ -107,18 +107,23 @@ size_t CellFilter::filter_rows(const DecodedColumn& cells, std::span<Row> rows) 
     return match_count == 0 || match_count == rows.size() ? match_count : retain_rows(rows, matches_integer);
   }
 
-  const uint32_t* const codes = cells.dictionary != nullptr ? cells.codes.data() : nullptr;
-  if (cells.has_kind(CellKind::kBytes) && codes == nullptr) match_strings(cells, rows.size());
-  const uint8_t* const matches = codes != nullptr ? match_dictionary(*cells.dictionary) : string_matches_.data();
-  const auto matches_bytes = [=](size_t i) { return matches[codes != nullptr ? codes[i] : i]; };
-  if (cells.has_only_kind(CellKind::kBytes)) return retain_rows(rows, matches_bytes);
-  const bool has_integers = cells.has_kind(CellKind::kInteger);
   const bool has_bytes = cells.has_kind(CellKind::kBytes);
+  uint8_t code_flags[kMaximumFilteredRows];
+  if (has_bytes && cells.dictionary != nullptr) {
+    const uint8_t* const code_matches = match_dictionary(*cells.dictionary);
+    const uint32_t* const codes = cells.codes.data();
+    for (size_t i = 0; i < rows.size(); ++i) code_flags[i] = code_matches[codes[i]];
+  } else if (has_bytes) {
+    match_strings(cells, rows.size());
+  }
+  const uint8_t* const byte_flags = cells.dictionary != nullptr ? code_flags : string_matches_.data();
+  if (cells.has_only_kind(CellKind::kBytes)) return compact_rows(rows.data(), byte_flags, rows.size());
+  const auto passes_without_integer = [=, kinds = cells.kinds.data()](size_t i) {
+    return (kinds[i] == CellKind::kAbsent) | (has_bytes ? (kinds[i] == CellKind::kBytes) & byte_flags[i] : 0);
+  };
+  if (!cells.has_kind(CellKind::kInteger)) return retain_rows(rows, passes_without_integer);
   return retain_rows(rows, [=, kinds = cells.kinds.data()](size_t i) {
-    int is_match = kinds[i] == CellKind::kAbsent;
-    if (has_integers) is_match |= (kinds[i] == CellKind::kInteger) & matches_integer(i);
-    if (has_bytes) is_match |= (kinds[i] == CellKind::kBytes) & matches_bytes(i);
-    return is_match;
+    return passes_without_integer(i) | ((kinds[i] == CellKind::kInteger) & matches_integer(i));
   });
 }
 

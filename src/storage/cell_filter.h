@@ -58,7 +58,7 @@ class CellFilter {
   bool matches_cell(const Cell& cell) const;
 
  private:
-  static constexpr size_t kScreenedRowsPerDecodedRow = 12;
+  static constexpr size_t kScreenedRowsPerDecodedRow = 5;
 
   bool matches_string(std::string_view value) const;
   const uint8_t* match_dictionary(const Dictionary& dictionary);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/bit_unpacking.h"
 #include "storage/chunk_checksum.h"
 #include "storage/segment_metadata.h"
 #include "storage/shared_symbols.h"
@@ -113,9 +114,8 @@ size_t ColumnChunk::get_data_unit_count() const {
 
 bool ColumnChunk::decode_offsets(size_t end_row, uint32_t* offsets) const {
   codes_or_sizes_.decode_values({nullptr, end_row}, offsets + 1);
-  uint64_t offset = offsets[0] = first_data_unit_;
-  for (size_t row = 1; row <= end_row; ++row) offsets[row] = offset += offsets[row];
-  return offset <= get_data_unit_count();
+  offsets[0] = first_data_unit_;
+  return accumulate_values(offsets, end_row + 1) <= get_data_unit_count();
 }
 
 bool ColumnChunk::decode_strings(RowSelection rows, std::string_view* output, char*& buffer) const {
@@ -159,7 +159,7 @@ void ColumnChunk::screen_strings(const SubstringScreen& screen, size_t row_count
   for (size_t row = 0; is_valid && row < row_count; ++row) {
     const size_t index = screen.find_candidate({data_.data(), offsets[row], offsets[row_count]});
     if (index == offsets[row_count]) return;
-    while (offsets[row + 1] <= index) ++row;
+    row = std::upper_bound(offsets + row + 1, offsets + row_count, index) - offsets - 1;
     flags[row] = 1;
   }
 }

@@ -12,15 +12,6 @@
 namespace sidedb {
 namespace {
 
-// The positions of the set bits of each byte.
-constexpr auto kBitPositions = [] {
-  std::array<std::array<uint16_t, 8>, 256> positions{};
-  for (size_t byte = 0; byte < positions.size(); ++byte) {
-    for (size_t bits = byte, count = 0; bits != 0; bits &= bits - 1) positions[byte][count++] = std::countr_zero(bits);
-  }
-  return positions;
-}();
-
 // Removes the first `count` elements and returns them. Returns fewer if there are not that many.
 template <typename T>
 std::span<T> take_elements(std::span<T>& elements, size_t count) {
@@ -90,14 +81,7 @@ struct ScanBatch::Contents {
     const std::string_view bitmap = reader.read_bytes(get_selection_bytes(page.row_count));
     if (reader.has_failed()) return {};
     uint16_t* const rows = selected_rows.get() + selected_row_count;
-    size_t count = 0;
-    for (size_t first_row = 0; first_row < page.row_count; first_row += 8) {
-      const auto byte = static_cast<uint8_t>(bitmap[first_row / 8]);
-      std::array<uint16_t, 8> positions = kBitPositions[byte];
-      for (uint16_t& position : positions) position += first_row;
-      std::memcpy(rows + count, positions.data(), sizeof positions);
-      count += std::popcount(byte);
-    }
+    size_t count = list_set_bits(bitmap, rows);
     while (count > 0 && rows[count - 1] >= page.row_count) --count;
     selected_row_count += count;
     return {rows, count};

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "storage/column_chunk.h"
-#include "storage/memory_prefetch.h"
 
 namespace sidedb {
 namespace {
@@ -32,11 +31,6 @@ std::vector<size_t> StripeFilter::list_column_indexes() const {
 Status StripeFilter::match_page(const Segment& segment, size_t page, size_t page_in_stripe,
                                 std::span<const StripeColumnPointer> columns, std::vector<uint16_t>& rows) {
   const size_t row_count = segment.get_page_row_count(page);
-  // Later conditions read their chunks sparsely, which the processor's own prefetcher does not anticipate.
-  for (const Condition& condition : std::span(conditions_).subspan(1)) {
-    const StripeColumn& chunks = *columns[condition.column_index];
-    if (!chunks.constant) prefetch_bytes(chunks.get_chunk(page_in_stripe));
-  }
   uint16_t candidates[kMaximumPageRows];
   std::iota(candidates, candidates + row_count, 0);
   size_t count = row_count;

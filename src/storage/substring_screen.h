@@ -16,10 +16,20 @@ class SubstringScreen {
   size_t find_candidate(SymbolCodes codes) const;
 
  private:
+  using CodeSet = std::array<uint16_t, kSymbolCodeCount / 16>;  // a bitmap
+
+  bool test_code_pair(SymbolCodes codes, size_t index) const;
+  // Tests 32 codes at a time, with AVX-512. Returns a candidate, or an index near the end before which there is none.
+  size_t skip_code_groups(SymbolCodes codes) const;
+
   // By code. Bit i means that the symbol ends with the pattern's first i + 1 bytes, or that it can follow those. The
   // highest bit means that the symbol contains the pattern, and is set in all continuations.
   std::array<uint16_t, kSymbolCodeCount> beginnings_;
   std::array<uint16_t, kSymbolCodeCount> continuations_;
+  // The symbols that contain the pattern, that end with any proper prefix of it, and that can follow any.
+  CodeSet containing_codes_{};
+  CodeSet beginning_codes_{};
+  CodeSet continuing_codes_{};
 };
 
 }  // namespace sidedb

@@ -15,8 +15,10 @@ CREATE TABLE owners (id int PRIMARY KEY, owner bigint, sparse bigint, region int
 """
 FACTS = f"""SELECT i AS id, nullif(i * 7919::bigint % 12000, 5) AS owner,
     (i % 3000 - 1500) * 3074457345618259::bigint AS sparse, 'label ' || i % 20000 AS label,
-    CASE i % 997 WHEN 0 THEN 'infinity' WHEN 1 THEN '-infinity' WHEN 2 THEN NULL ELSE date '1999-12-01' + i % 61 END AS day,
-    CASE i % 5 WHEN 0 THEN 9999999999999999.99 WHEN 1 THEN -9999999999999999.99 + i WHEN 2 THEN NULL ELSE i - 30000.25 END AS amount,
+    CASE i % 997 WHEN 0 THEN 'infinity' WHEN 1 THEN '-infinity' WHEN 2 THEN NULL
+        ELSE date '1999-12-01' + i % 61 END AS day,
+    CASE i % 5 WHEN 0 THEN 9999999999999999.99 WHEN 1 THEN -9999999999999999.99 + i WHEN 2 THEN NULL
+        ELSE i - 30000.25 END AS amount,
     CASE i % 7 WHEN 0 THEN -99999999999.9999 WHEN 1 THEN NULL ELSE i / 10000.0 END::numeric(15,4) AS rate,
     (i % 1999 - 999) / 10.0 AS tiny
 FROM generate_series(1, {ROW_COUNT}) i"""
@@ -32,8 +34,8 @@ DECIMAL_QUERIES = [
     "SELECT id % 35, sum(amount * (1 - rate) * (1 + rate)), avg(tiny * (amount * amount)) FROM facts GROUP BY 1",
     "SELECT sum(amount * amount * amount) FILTER (WHERE id % 5 = 1), sum(DISTINCT amount * rate * rate) FROM facts",
     "SELECT sum(amount * rate * amount), sum(amount * rate) FROM facts WHERE id < 0",
-    "SELECT amount * tiny, amount + amount, amount - rate, amount * rate - amount * 0.0001, amount * owner, 2.5 * amount,"
-    " amount * NULL::numeric(15,2), amount * rate > 5 FROM facts WHERE id <= 70",
+    "SELECT amount * tiny, amount + amount, amount - rate, amount * rate - amount * 0.0001, amount * owner,"
+    " 2.5 * amount, amount * NULL::numeric(15,2), amount * rate > 5 FROM facts WHERE id <= 70",
     "SELECT id, sum(amount * rate) OVER (ORDER BY id ROWS 3 PRECEDING) FROM facts WHERE id <= 70",
 ]
 JOIN_QUERIES = [
@@ -73,7 +75,8 @@ DATE_QUERIES = [
 ]
 # The first keeps within the dates that are computed without checks, and the second leaves them.
 DATE_QUERIES += [
-    f"SELECT date_trunc('month', d), d - 20, d::timestamp FROM (SELECT date '{start}' + id::int * 7 AS d FROM facts) dates"
+    f"SELECT date_trunc('month', d), d - 20, d::timestamp"
+    f" FROM (SELECT date '{start}' + id::int * 7 AS d FROM facts) dates"
     for start in ("1590-01-01", "0500-01-01")
 ]
 INDEX_QUERIES = [

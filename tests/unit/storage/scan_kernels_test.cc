@@ -1,6 +1,7 @@
 // The loops that scans run on every row, against their definitions.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <numeric>
 #include <random>
 
@@ -35,17 +36,30 @@ TEST(ScanKernelsTest, CompactionAndSelectionKeepTheFlaggedRows) {
   }
 }
 
+TEST(ScanKernelsTest, AccumulationReportsASumBeyond32Bits) {
+  std::mt19937 random;
+  for (size_t count = 0; count < 200; ++count) {
+    std::vector<uint32_t> values(count);
+    std::ranges::generate(values, std::ref(random));
+    std::vector<uint32_t> expected(count);
+    std::partial_sum(values.begin(), values.end(), expected.begin());
+    const uint64_t expected_sum = std::accumulate(values.begin(), values.end(), uint64_t{0});
+    ASSERT_EQ(accumulate_values(values.data(), count), expected_sum);
+    ASSERT_EQ(values, expected);
+  }
+}
+
 TEST(ScanKernelsTest, ScreenFindsTheFirstSymbolOfEveryOccurrence) {
   std::mt19937_64 random;
   const auto draw_text = [&](size_t size) {
     std::string text(size, 0);
-    for (char& character : text) character = "ab\xff"[random() % 3];
+    for (char& character : text) character = "abdefghijklmnop\xff"[random() % 16];
     return text;
   };
-  std::vector<std::string> symbols(200);
+  std::vector<std::string> symbols(kSymbolCodeCount - kSingleByteCodeCount);
   for (std::string& symbol : symbols) symbol = draw_text(2 + random() % (kMaximumSymbolBytes - 1));
   const auto table = SymbolTable::create_table(std::vector<std::string_view>(symbols.begin(), symbols.end()));
-  constexpr size_t kCodeCount = 40;
+  constexpr size_t kCodeCount = 200;
   size_t rejected_count = 0;
   for (int round = 0; round < 500; ++round) {
     std::string packed_codes(kCodeCount * 3 / 2 + sizeof(uint64_t), 0);
@@ -62,6 +76,7 @@ TEST(ScanKernelsTest, ScreenFindsTheFirstSymbolOfEveryOccurrence) {
     const SubstringScreen screen(*table, pattern);
     for (size_t offset = text.find(pattern); offset != std::string::npos; offset = text.find(pattern, offset + 1)) {
       const size_t begin = code_indexes[offset] - random() % (code_indexes[offset] + 1);
+      ASSERT_EQ(screen.find_candidate({packed_codes.data(), code_indexes[offset], kCodeCount}), code_indexes[offset]);
       ASSERT_LE(screen.find_candidate({packed_codes.data(), begin, kCodeCount}), code_indexes[offset]);
     }
     rejected_count += SubstringScreen(*table, "ac").find_candidate({packed_codes.data(), 0, kCodeCount}) == kCodeCount;
