@@ -4,6 +4,7 @@ Usage: python bench/measure_scans.py NEW_DIRECTORY [--table-rows N] [--executabl
 """
 
 import argparse
+import contextlib
 import math
 import os
 import re
@@ -12,7 +13,7 @@ import statistics
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -241,7 +242,8 @@ class Benchmark:
         print(f"and {cost.received_bytes / row_count:.2f} received bytes per row")
 
     def measure_sharing(self) -> None:
-        self.compute_expected_rows(WIDE_QUERY)
+        for sql in (WIDE_QUERY, *MIX):
+            self.compute_expected_rows(sql)
         self.empty_caches()
         single = self.measure_query(WIDE_QUERY).disk_bytes
         self.measure_analysts("one run")
@@ -338,36 +340,46 @@ PARTS = {
 }
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+def create_parser(description: str) -> argparse.ArgumentParser:
+    """Has the options that run_benchmark() reads."""
+    parser = argparse.ArgumentParser(description=description, allow_abbrev=False)
     parser.add_argument("directory", type=Path, help="keeps the node logs")
     parser.add_argument("--executable", type=Path, default=SIDEDB)
-    parser.add_argument("--table-rows", type=int, default=50_000_000)
-    parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS))
     parser.add_argument("--peer-file", type=Path, help="keeps DuckDB's tables, so that later runs need not load them")
     parser.add_argument("--base-port", type=int, default=9_000)
     parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
-    arguments = parser.parse_args()
+    return parser
+
+
+@contextlib.contextmanager
+def run_benchmark(
+    arguments: argparse.Namespace, shape: list[str], settings: list[str], table_rows: int = 0
+) -> Iterator[Benchmark]:
     arguments.directory.mkdir(parents=True)
     cluster = Cluster(arguments.directory.resolve(), arguments.executable.resolve())
-    cache_settings = [
-        format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT),
-        f"scan_worker.chunk_cache_bytes={WORKER_CACHE_BYTES_PER_ROW * arguments.table_rows // SCAN_WORKER_COUNT}",
-    ]
     try:
-        cluster.start(
-            *SHAPE, f"--base-port={arguments.base_port}", settings=[*SETTINGS, *cache_settings, *arguments.set]
-        )
-        peer_file = arguments.peer_file or cluster.import_directory / "peer.duckdb"
-        benchmark = Benchmark(cluster, arguments.table_rows, peer_file)
-        benchmark.load_shipments()
-        for part in arguments.parts:
-            PARTS[part](benchmark)
+        cluster.start(*shape, f"--base-port={arguments.base_port}", settings=[*SETTINGS, *settings, *arguments.set])
+        yield Benchmark(cluster, table_rows, arguments.peer_file or cluster.import_directory / "peer.duckdb")
         print("All answers equal DuckDB's")
     finally:
         cluster.stop()
         for name in ("data", "import"):
             shutil.rmtree(cluster.directory / name, ignore_errors=True)
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--table-rows", type=int, default=50_000_000)
+    parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS))
+    arguments = parser.parse_args()
+    cache_settings = [
+        format_page_cache_setting(arguments.table_rows, PAGE_SERVER_COUNT),
+        f"scan_worker.chunk_cache_bytes={WORKER_CACHE_BYTES_PER_ROW * arguments.table_rows // SCAN_WORKER_COUNT}",
+    ]
+    with run_benchmark(arguments, SHAPE, cache_settings, arguments.table_rows) as benchmark:
+        benchmark.load_shipments()
+        for part in arguments.parts:
+            PARTS[part](benchmark)
 
 
 if __name__ == "__main__":

@@ -3,13 +3,10 @@
 Usage: python bench/measure_tpch.py NEW_DIRECTORY [--scale N] [--executable FILE] [--queries NAME ...]
 """
 
-import argparse
-import shutil
 import statistics
-from pathlib import Path
 
-from measure_scans import CORE_COUNT, QUERY_THREAD_COUNT, SETTINGS, Benchmark, take_median
-from support.cluster import REPOSITORY, SIDEDB, WORKLOAD_DIRECTORY, Cluster
+from measure_scans import CORE_COUNT, QUERY_THREAD_COUNT, Benchmark, create_parser, run_benchmark, take_median
+from support.cluster import REPOSITORY, WORKLOAD_DIRECTORY
 
 TPCH_DIRECTORY = REPOSITORY / "tests/cluster/tpch"
 KEYED_SCHEMA = """CREATE TABLE text_keys (k text PRIMARY KEY, v bigint);
@@ -77,29 +74,16 @@ def compare_queries(benchmark: Benchmark, queries: dict[str, str]) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("directory", type=Path, help="keeps the node logs")
-    parser.add_argument("--executable", type=Path, default=SIDEDB)
+    parser = create_parser(__doc__)
     parser.add_argument("--scale", type=float, default=10)
     parser.add_argument("--queries", nargs="+", choices=list_queries(1))
-    parser.add_argument("--peer-file", type=Path, help="keeps DuckDB's tables, so that later runs need not fill them")
-    parser.add_argument("--set", action="append", default=[], help="a setting for `sidedb cluster up`")
     arguments = parser.parse_args()
-    arguments.directory.mkdir(parents=True)
-    cluster = Cluster(arguments.directory.resolve(), arguments.executable.resolve())
     memory_bytes = max(int(arguments.scale * (1 << 30)), 2 << 30)
-    settings = [*SETTINGS, f"page_server.cache_bytes={memory_bytes // 8}", f"scan_worker.memory_bytes={memory_bytes}"]
-    try:
-        cluster.start("--page-servers=3", "--loaders=2", "--scan-workers=1", settings=[*settings, *arguments.set])
-        benchmark = Benchmark(cluster, 0, arguments.peer_file or cluster.import_directory / "peer.duckdb")
+    settings = [f"page_server.cache_bytes={memory_bytes // 8}", f"scan_worker.memory_bytes={memory_bytes}"]
+    with run_benchmark(arguments, ["--page-servers=3", "--loaders=2", "--scan-workers=1"], settings) as benchmark:
         load_tables(benchmark, arguments.scale)
         queries = list_queries(arguments.scale)
         compare_queries(benchmark, {name: queries[name] for name in arguments.queries or queries})
-        print("All answers equal DuckDB's")
-    finally:
-        cluster.stop()
-        for name in ("data", "import"):
-            shutil.rmtree(cluster.directory / name, ignore_errors=True)
 
 
 if __name__ == "__main__":

@@ -31,3 +31,20 @@ The six queries on 10 million rows, one worker, all on one machine. CPU is that 
 Every worker scans the whole table, so the saving is the fraction that one worker holds: **1.8% at the reference shape.**
 The cache is therefore off by default. It pays with few, large workers. Dividing each query among the workers by key range
 would let their caches add up, but needs distributed execution.
+
+## With keys assigned to workers
+
+Distributed queries made the caches add up, so the cache is now on by default. Four things had to change.
+
+- **Pages instead of stripes.** A worker's key range cuts a stripe of every run at both ends, and a small run's stripe spans
+  many workers. A cut stripe was never cached. A request now lists ranges of pages.
+- **Replacement.** Keeping whatever came first let one query's columns fill the cache. Each column of a segment now counts
+  its scans, with a half-life of a minute, and replaces one that has clearly fewer. Without the margin, six queries in
+  turn would replace each other's columns.
+- **One analyst.** With that rule alone, query 2 on 600 million rows still received 7 bytes a row when it was repeated,
+  because query 1's columns had more uses. A scan that runs alone now also replaces what has been idle since its previous
+  run. Among many analysts that rule would approach least-recently-used order, so it does not apply there.
+- **Compacted segments.** They kept their room for a minute, which is several refreshes. The page server now names the
+  listed segments that it no longer has.
+
+The cache also indexes, without owning them, the chunks in the queues of running scans. `shared-scans.md` has the result.

@@ -120,3 +120,61 @@ then keeps every row. The table now estimates the number of groups from the repe
 will fit into its share of 37% of `memory_bytes`. Grouping 120 million rows with 2 GiB and 4 threads went from 31 CPU-seconds
 and 3.4 GB of spill to 11 and none. The first estimate extrapolated the table's size, whose array of keys does not grow with
 the groups, and so refused that case. With 40 million rows and that first estimate nothing was gained (5.9 against 6.8 s).
+
+## Queries that nobody tuned for
+
+`bench/measure_tpch.py` at scale 1 showed the release at 1.78 times DuckDB's warm CPU (geometric mean of 28 queries), and
+at 10.9 times on TPC-H's query 1. All figures here are from a 32-core machine with a load average of 30 to 90, so only
+ratios mean much. Each row below switches off one change in one build; the figures are warm CPU ms of all roles.
+
+| Change | Query | Without | With |
+| --- | --- | --- | --- |
+| `sum(a * b)` with more than 38 digits is one aggregate with three 128-bit accumulators, instead of an exact numeric per row | 1 | 1,528 | 236 |
+| `+`, `-` and `*` of wide decimals take 64-bit operands, without casts and overflow checks that the precisions rule out | 1, 15 | 647, 77 | 236, 44 |
+| A hash join's integer keys, as a bitmap or a Bloom filter, filter the probe side's scan | 3, 4, 5, 8, 17, 21 | 165, 150, 277, 184, 133, 648 | 109, 110, 125, 99, 82, 354 |
+| A date compared with `date + interval` becomes a bound | 6, 14 | 48, 101 | 42, 90 |
+| Page servers send narrow columns whole unless fewer than one row per KiB matches (two builds) | 6, 14 | 86, 137 | 42, 90 |
+
+The first attempt at the second row left query 1 at 2.3 times DuckDB: it took over a widening cast around a 64-bit
+subtraction, and so hid that operand's precision from the multiplication.
+
+| CPU over DuckDB's, one run each | Release | Now |
+| --- | --- | --- |
+| Warm: geometric mean | 1.78 | 1.08 |
+| Warm: TPC-H queries above 1.5 | 10 of 22 | 1 of 22: query 18, at 2.07 |
+| Warm: two sums; sums of a table with text keys, and with uuid keys | 3.2; 2.9, 2.7 | 1.6; 2.3, 2.8 |
+| Cold: geometric mean | 2.14 | 1.62 |
+| Cold: TPC-H queries above 1.5 | 15 of 22 | 5 of 22, at most 2.2; they differ between runs |
+
+What still misses 1.5:
+
+- Query 18 has 1.5 million groups of four rows. They are hashed twice, and each sum becomes an exact numeric for one comparison.
+- `count(*)` and the sums take DuckDB 1 to 20 ms, against a fixed 5 ms or more here for the position, the catalog and the requests.
+- A cold byte is read, copied to a socket and from it, and verified twice; DuckDB reads it once. That profile is flat.
+
+DuckDB's plans needed no statistics beyond row counts at this scale, so none were added.
+
+## Vectorized loops, and LIKE on compressed strings
+
+The six queries on 10 million rows with two unmerged refreshes, in CPU ns a row of the workers, in a quiet minute:
+
+| Change | Query | Without | With, two runs |
+| --- | --- | --- | --- |
+| AVX-512 compaction and selection of rows | 1, 2, 3 | 28.0, 33.2, 30.0 | 25.1, 30.0, 27.2; 24.5, 30.7, 26.3 |
+| Date arithmetic, casts and month truncation without branches for ordinary dates | 2 | 40.3 | 30.0; 30.7 |
+
+Dense group keys are no longer also kept in the hash table, and a join's strings are prefetched before they are numbered.
+Neither was measured apart.
+
+`LIKE '%text%'` now tests pairs of adjacent symbol codes, and decompresses only the rows that may match. The first version
+gained nothing, for three reasons. It ran only as a scan's first filter, and query 5 begins with a dictionary-coded column.
+Its scalar loop over all rows then cost as much as decompressing the fifth that had passed. And the offsets of the strings,
+the dictionary filter and a prefetch of all later columns took as much again. With AVX-512 for the codes and the offsets, page servers spend these ns a row:
+
+| Filter | Decompressing | Screening |
+| --- | --- | --- |
+| One rare pattern | 53.5 | 10.6 |
+| Two patterns, of which the first is in 4% of the rows | 81.1 | 41.2 |
+| Query 5, three runs | 32.7, 34.0, 32.0 | 35.8, 36.7, 29.7 |
+
+**Query 5 itself still gains nothing,** so a page is screened only while a fifth of its rows are candidates.

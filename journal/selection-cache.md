@@ -35,3 +35,26 @@ pages the cache is not used at all, so it gains nothing under the booking night'
 
 **Wrong guess.** With the cache, the merge still led the profile, and the few cut pages were suspected. It was the
 initialization of an array of string views that was sized for all rows of the batch.
+
+## Under scattered writes
+
+A table now keeps up to four unmerged refreshes, and always has rows in its memtables, so the case in which the cache was
+bypassed became the usual one. A worker's key range also cuts pages, and a cut page of a small run made every page that
+it overlaps merge again.
+
+Selection now has two phases. The first merges only the settled runs, and caches for each page which rows it has seen and
+which of them won, so cut pages are cached too. The second compares the keys of memtables and unsettled runs with the pages
+that may hold them, and never two settled runs. A stripe has three entries, for scans at positions before and after a flush
+or a publish.
+
+Page-server CPU in ns a row, on 10 million rows with two unmerged refreshes and few rows in memtables, in a quiet minute of
+a shared machine:
+
+| Query | 1 | 2 | 3 | 4 | 6 |
+| --- | --- | --- | --- | --- | --- |
+| Merging in every scan | 9.0 | 12.5 | 9.6 | 10.1 | 7.7 |
+| With the cached bitmaps, two runs | 3.6, 3.5 | 5.8, 6.4 | 5.4, 4.8 | 5.9, 5.6 | 1.9, 2.0 |
+
+**What is left** is the memtable's rows, which every scan walks, parses and encodes again. With 0.8% of the keys there, they
+and the second phase cost about 6 ns a table row on a busy machine. Flushing a memtable that has been scanned often was
+considered; by the night's rates it would shorten only the interval of the shard that takes the inserts.

@@ -136,3 +136,45 @@ instead of 139 when scans had read 618 bytes per row (one run each, with all cha
 
 Filling the cache from uploads and compactions was not built. Query 5 does not fit, so a pass over the new segments happens
 anyway, and it caches the narrow columns on its way.
+
+## Passes on the workers
+
+Once each worker scans only its own keys (`scan-units.md`), all 40 analysts' requests for a key come from one worker. So
+the workers align their scans themselves, which also shares the network, and the page servers' choice of cached keys, their
+deferrals and their delayed reads were removed. The goal: a fifth of the 3.9 bytes that page servers sent per scanned row.
+
+The narrow columns of the mix take about 18 bytes a row, and 25 with two unmerged refreshes; the caches hold 11. That
+leaves 2.3 bytes per scanned row, so a chunk must also serve several scans.
+
+| Option | Verdict |
+| --- | --- |
+| A logical copy of a key range at one LSN, and the changes since | Reasoned only. The worker would need all keys, and a refresh would invalidate everything |
+| One request for the selection, and others for missing chunks | Reasoned only. Two round trips, and a compaction between them needs a retry |
+| One request for several LSNs | Reasoned only. It would also share the memtable's rows, but every row would need an interval of LSNs |
+| One cursor that all scans follow | Reasoned only. The slowest reader sets the pace |
+| **Each scan requests at its own LSN, and lists the chunks that the worker has; scans that can, request the same keys together** | Built. The server still selects the rows, so sharing cannot change an answer |
+
+40 analysts on 10 million rows with two unmerged refreshes, caches of 11 bytes a row, no bookings, on a 32-core machine
+that others were using. Without steps, a scan still finds the chunks that happen to be in another's queue.
+
+| Received bytes per scanned row | With steps | Without |
+| --- | --- | --- |
+| 8 workers, a quiet minute, 8 s after 7 s of warm-up | 0.45 | 2.02 |
+| The same with a load average of 90 | 0.88 | 2.27 |
+| The same, quiet, in the first seconds, while the analysts were still in step | 1.02 | 0.80 |
+| 40 workers, busy machine, two runs | 0.79, 1.05 | Not measured |
+
+The windows are short, so the mix in each differs. In the first row, steps also cut the CPU from 39 to 30 ns a row, and
+the analysts scanned 511 million rows a second instead of 361. By computation, about 0.2 of those bytes are the bitmaps of superseded rows. Sending them by identity was not built: they change with
+every flush and publish, so only the members of one step could share them.
+
+**Decoded columns are not shared,** although a chunk's checksum is verified only once. Unpacking and widening are about 6% of
+the profile; the rest of decoding depends on each scan's selection and filters. A shared array would take 8 bytes a value
+instead of 1 to 3, and would have to come from memory instead of the first-level cache. This was reasoned, not built.
+
+**What failed.** The first booking night with distributed queries scanned a third as much as the release. Two causes
+were in this code, both found by reading it and by a profile of 40 workers:
+
+- A thread that waited for a batch woke every 20 ms to look for a cancellation. There are 1,600 such threads.
+- A request moved to the other replica if its server seemed four times slower, or after 1 s. Paced servers do seem so, and
+  the other replica then read its own disk. The first rule is gone, and the second waits 5 s.
