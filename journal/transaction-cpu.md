@@ -102,9 +102,26 @@ between any two, so each link waited for a poll's new requests. A SQL loop now r
 85,000/s offered, with the variants alternating every 250 ms, p50 fell from 1.86 to 1.73 ms and p90 from 10.1 to 4.8 ms. At
 30,000/s it made no difference.
 
+Afterwards, one run of `measure_capacity.py` with 5 million rows, 18 s of warm-up and 3 s a rate, on 28 cores of the shared
+machine whose other work was suspended or confined to the rest:
+
+| Offered and served | p50 / p99, ms | Primary, µs per transaction |
+| --- | --- | --- |
+| Pipelined, 70,000/s | 1.7 / 4.9 | 84 |
+| Pipelined, 80,000/s | 1.7 / 4.7 | 77 |
+| Pipelined, 90,000/s | 2.3 / 12.8 | 74 |
+| Interactive, 30,000/s | 2.3 / 5.8 | 186 |
+| Interactive, 45,000/s | 2.9 / 7.5 | 148 |
+
+Both goals are missed. Below saturation, most of a slow transaction's time is a sync that takes 1-4 ms on all three log nodes
+at once. One cause is the kernel thread that issues flushes: it usually runs on the core of the disk's interrupt, and in a
+trace on a busy machine, 2% of its wake-ups waited 0.4-1.2 ms there behind another thread.
+
 | Tried | Result |
 | --- | --- |
 | The executable's code on huge pages | 104, 96, 90, 87 µs against 101, 102, 90, 86, in two simultaneous clusters |
+| All reads, then all statements, then all replies of a poll, for the instruction cache | 139 µs instead of 145 interactive, and 68 instead of 66 pipelined: within the noise |
+| Prefetching the commits whose versions are dropped | 0.2 µs less |
 | 12 or 16 loops instead of 8, at 30,000/s interactive | 253-256 and 277 µs instead of 217, because loops sleep more often; no lower latency |
 | Each of 8 loops pinned to a core, at 30,000/s | 133 µs instead of 149 pipelined, and 200 instead of 218 interactive; the same latency. `core_count` does that, and stays off because only the operator knows which cores are free |
 
