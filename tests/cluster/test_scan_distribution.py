@@ -30,39 +30,55 @@ SELECT n AS id, nullif(n % 53, 0) AS shop, n::bigint * 7919 % 40009 AS buyer, (n
        ARRAY[n % 3, n % 4] AS tags
 FROM generate_series(1, {ROW_COUNT}) n
 """
-# Each query, and how its stages pass their rows on, from the first to the last.
-PLANS = {
-    "SELECT count(*), sum(price), avg(price), min(day), max(token::text), bool_or(shop > 51) FROM sales": "gathered",
-    "SELECT sum(exact), avg(exact), avg(price * price * buyer), min(label), sum(pause) FROM sales": "gathered",
-    "SELECT count(*), sum(price), avg(exact), max(label) FROM sales WHERE buyer < 0": "gathered",
-    "SELECT shop, count(*) FILTER (WHERE price > 9), sum(weight), avg(exact) FROM sales GROUP BY 1": "partitioned gathered",
-    "SELECT label, shop, min(price) FROM sales GROUP BY 1, 2 ORDER BY 3, 1, 2 LIMIT 9 OFFSET 2": "partitioned gathered",
-    "SELECT shop, day, sum(price), grouping(day) FROM sales WHERE shop < 4 GROUP BY ROLLUP (1, 2)": "gathered",
-    "SELECT count(DISTINCT buyer), sum(DISTINCT buyer) FROM sales": "partitioned gathered",
-    "SELECT shop, count(DISTINCT day) FROM sales GROUP BY ROLLUP (1)": "streamed",
-    "SELECT shop, count(DISTINCT day), count(*) FROM sales GROUP BY 1": "partitioned partitioned gathered",
-    "SELECT shop, count(DISTINCT day), count(DISTINCT label) FROM sales GROUP BY 1": "partitioned gathered",
-    "SELECT shop, md5(array_agg(id ORDER BY token)::text) FROM sales GROUP BY 1": "partitioned gathered",
-    "SELECT DISTINCT shop, tags, pause FROM sales": None,
-    "SELECT DISTINCT shop, label FROM sales WHERE id % 9 = 0": "partitioned gathered",
-    "SELECT DISTINCT ON (shop) shop, token FROM sales ORDER BY shop, buyer DESC, id": "partitioned gathered",
-    "SELECT max(rank), sum(rank) FROM (SELECT rank() OVER (PARTITION BY shop ORDER BY price) FROM sales) r": "partitioned gathered",
-    "SELECT id, token, label, tags FROM sales WHERE upper(label) LIKE '%AB1%'": "streamed",
-    "SELECT id, sum(price) FROM sales WHERE buyer < 50 GROUP BY id": "streamed",
-    "SELECT region, sum(price) FROM sales JOIN shops ON shops.id = shop GROUP BY 1": "broadcast partitioned gathered",
-    "SELECT count(*), count(region) FROM sales LEFT JOIN shops ON shops.id = shop": "broadcast gathered",
-    "SELECT count(*) FROM sales WHERE shop NOT IN (SELECT nullif(id, 60) FROM shops)": "broadcast gathered",
-    "SELECT count(*), count(shop), count(region) FROM sales FULL JOIN shops ON shops.id = shop": "partitioned partitioned gathered",
-    "SELECT count(*), sum(a.price - b.price) FROM sales a JOIN sales b USING (buyer)": "partitioned partitioned gathered",
-    "SELECT max(n) FROM (SELECT count(*) n FROM sales a JOIN sales b USING (buyer) GROUP BY buyer) g": "partitioned partitioned gathered",
-    "SELECT sum(a.price * b.weight) FROM sales a JOIN sales b USING (id) WHERE b.shop = 3 AND a.buyer > 9": "gathered",
-    "SELECT count(*) FROM (SELECT shop FROM sales UNION ALL SELECT id FROM shops) u": "gathered",
-    "SELECT buyer FROM sales WHERE shop = 1 EXCEPT ALL SELECT id FROM sales WHERE shop < 50": "partitioned partitioned gathered",
-    "WITH t AS MATERIALIZED (SELECT shop, max(buyer) AS top FROM sales GROUP BY 1) "
-    "SELECT count(*) FROM sales JOIN t ON buyer = top WHERE top > (SELECT avg(top) FROM t)": None,
-    "SELECT id FROM shops s WHERE EXISTS (SELECT FROM sales WHERE shop = s.id AND buyer < s.id * 9)": None,
-    "WITH RECURSIVE r (n) AS (SELECT max(shop) FROM sales UNION SELECT id FROM r JOIN sales ON id = n / 2) TABLE r": "gathered",
-}  # fmt: skip
+# Queries by how their stages pass their rows on, from the first to the last. None accepts any stages.
+QUERIES = {
+    "gathered": [
+        "SELECT count(*), sum(price), avg(price), min(day), max(token::text), bool_or(shop > 51) FROM sales",
+        "SELECT sum(exact), avg(exact), avg(price * price * buyer), min(label), sum(pause) FROM sales",
+        "SELECT count(*), sum(price), avg(exact), max(label) FROM sales WHERE buyer < 0",
+        "SELECT shop, day, sum(price), grouping(day) FROM sales WHERE shop < 4 GROUP BY ROLLUP (1, 2)",
+        "SELECT sum(a.price * b.weight) FROM sales a JOIN sales b USING (id) WHERE b.shop = 3 AND a.buyer > 9",
+        "SELECT count(*) FROM (SELECT shop FROM sales UNION ALL SELECT id FROM shops) u",
+        """WITH RECURSIVE r (n) AS (SELECT max(shop) FROM sales UNION SELECT id FROM r JOIN sales ON id = n /
+           2) TABLE r""",
+    ],
+    "partitioned gathered": [
+        "SELECT shop, count(*) FILTER (WHERE price > 9), sum(weight), avg(exact) FROM sales GROUP BY 1",
+        "SELECT label, shop, min(price) FROM sales GROUP BY 1, 2 ORDER BY 3, 1, 2 LIMIT 9 OFFSET 2",
+        "SELECT count(DISTINCT buyer), sum(DISTINCT buyer) FROM sales",
+        "SELECT shop, count(DISTINCT day), count(DISTINCT label) FROM sales GROUP BY 1",
+        "SELECT shop, md5(array_agg(id ORDER BY token)::text) FROM sales GROUP BY 1",
+        "SELECT DISTINCT shop, label FROM sales WHERE id % 9 = 0",
+        "SELECT DISTINCT ON (shop) shop, token FROM sales ORDER BY shop, buyer DESC, id",
+        "SELECT max(rank), sum(rank) FROM (SELECT rank() OVER (PARTITION BY shop ORDER BY price) FROM sales) r",
+    ],
+    "partitioned partitioned gathered": [
+        "SELECT shop, count(DISTINCT day), count(*) FROM sales GROUP BY 1",
+        "SELECT count(*), count(shop), count(region) FROM sales FULL JOIN shops ON shops.id = shop",
+        "SELECT count(*), sum(a.price - b.price) FROM sales a JOIN sales b USING (buyer)",
+        "SELECT max(n) FROM (SELECT count(*) n FROM sales a JOIN sales b USING (buyer) GROUP BY buyer) g",
+        "SELECT buyer FROM sales WHERE shop = 1 EXCEPT ALL SELECT id FROM sales WHERE shop < 50",
+    ],
+    None: [
+        "SELECT DISTINCT shop, tags, pause FROM sales",
+        """WITH t AS MATERIALIZED (SELECT shop, max(buyer) AS top FROM sales GROUP BY 1) SELECT count(*) FROM
+           sales JOIN t ON buyer = top WHERE top > (SELECT avg(top) FROM t)""",
+        "SELECT id FROM shops s WHERE EXISTS (SELECT FROM sales WHERE shop = s.id AND buyer < s.id * 9)",
+    ],
+    "streamed": [
+        "SELECT shop, count(DISTINCT day) FROM sales GROUP BY ROLLUP (1)",
+        "SELECT id, token, label, tags FROM sales WHERE upper(label) LIKE '%AB1%'",
+        "SELECT id, sum(price) FROM sales WHERE buyer < 50 GROUP BY id",
+    ],
+    "broadcast partitioned gathered": [
+        "SELECT region, sum(price) FROM sales JOIN shops ON shops.id = shop GROUP BY 1",
+    ],
+    "broadcast gathered": [
+        "SELECT count(*), count(region) FROM sales LEFT JOIN shops ON shops.id = shop",
+        "SELECT count(*) FROM sales WHERE shop NOT IN (SELECT nullif(id, 60) FROM shops)",
+    ],
+}
+PLANS = {query: plan for plan, queries in QUERIES.items() for query in queries}
 # About a second of CPU time for all rows.
 SLOW_EXPRESSION = "length(md5(repeat(id::text, 600)))"
 ENDLESS_QUERY = "SELECT shop, max(md5(repeat(id::text, 200000))) FROM sales GROUP BY 1"

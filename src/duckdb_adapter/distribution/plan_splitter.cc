@@ -384,11 +384,11 @@ class PlanSplitter {
   }
 
   // The subquery reads the distinct values of some columns of the outer rows. Once it gets them from a stage of those
-  // rows, the join is an ordinary one, unless it computes ANY.
+  // rows, the join is an ordinary one, unless it is a MARK join, which counts NULLs for each such value.
   RowDistribution split_correlated_join(duckdb::LogicalComparisonJoin& join) {
     OperatorPointer& outer = join.children[join.delim_flipped ? 1 : 0];
     OperatorPointer& subquery = join.children[join.delim_flipped ? 0 : 1];
-    if (!join.mark_types.empty()) {
+    if (join.join_type == JoinType::MARK) {
       split_and_gather(outer);
     } else if (share_rows(outer, *subquery)) {
       replace_operators(subquery, [&](LogicalOperator& each) -> OperatorPointer {
@@ -402,6 +402,7 @@ class PlanSplitter {
       });
       join.type = LOGICAL_COMPARISON_JOIN;
       join.duplicate_eliminated_columns.clear();
+      join.mark_types.clear();
       std::array<RowDistribution, 2> rows;
       rows[std::exchange(join.delim_flipped, false) ? 0 : 1] = split_operator(subquery);
       return split_join(join, rows);

@@ -65,6 +65,7 @@ class StageDispatcher {
   virtual ~StageDispatcher() = default;
 
   virtual DistributionMode get_mode() const = 0;
+  // Without those that are known to be down.
   virtual size_t get_worker_count() const = 0;
   virtual bool has_started_stages() const = 0;
   // Does not block. A stage's inputs precede it. The rows, or the error, of each of root_inputs arrive in destination.

@@ -213,8 +213,11 @@ class CoordinatorFactory final : public StageDispatcher {
 std::shared_ptr<const StageDispatcher> create_stage_dispatcher(const FragmentServices& services,
                                                                SnapshotPointer snapshot, DistributionMode mode) {
   if (mode == DistributionMode::kOff) return nullptr;
-  const size_t worker_count = services.cluster.list_active_nodes(Role::kScanWorker).size();
-  if (mode == DistributionMode::kAutomatic && worker_count < 2) return nullptr;
+  const std::vector<const NodeConfig*> workers = services.cluster.list_active_nodes(Role::kScanWorker);
+  if (mode == DistributionMode::kAutomatic && workers.size() < 2) return nullptr;
+  // With a bucket for each dead worker too, some workers would get twice as many buckets as the others.
+  const size_t worker_count = std::ranges::count_if(
+      workers, [&](const NodeConfig* worker) { return !services.outputs.get_link(*worker).is_suspected(); });
   return std::make_shared<CoordinatorFactory>(services, std::move(snapshot), mode, worker_count);
 }
 
