@@ -178,3 +178,8 @@ were in this code, both found by reading it and by a profile of 40 workers:
 - A thread that waited for a batch woke every 20 ms to look for a cancellation. There are 1,600 such threads.
 - A request moved to the other replica if its server seemed four times slower, or after 1 s. Paced servers do seem so, and
   the other replica then read its own disk. The first rule is gone, and the second waits 5 s.
+
+A later night of 10 million rows, with 12,000 bookings a second and almost no pacing, received 1.24 bytes per row during
+ten seconds of refreshes: a third of the release's, not a fifth. The workers spent 66 ns a row and the page servers' scan
+threads about 20, on a busy machine. That profile is flat. Each worker has only 250,000 rows at that size, so the fixed costs
+of a fragment lead it: wake-ups, query 4's hash table, and the exchange of query 3's groups.
