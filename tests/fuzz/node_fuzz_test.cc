@@ -5,6 +5,7 @@
 #include "log_node/log_file.h"
 #include "page_server/peer_messages.h"
 #include "protocol/controller_messages.h"
+#include "protocol/load_preview_messages.h"
 #include "protocol/loader_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/page_server_messages.h"

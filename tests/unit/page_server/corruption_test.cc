@@ -85,6 +85,24 @@ TEST_F(PageServerCorruptionTest, AdjacentCorruptPagesOfOneLoadedFileAreRepaired)
   expect_model_contents(kServerB);
 }
 
+TEST_F(PageServerCorruptionTest, ColumnCopiesThatAreCorruptOnBothReplicasAreRebuiltFromRowBlocks) {
+  fill_table_and_truncate_log();
+  for (const NodeName& server : {kServerA, kServerB}) {
+    const std::string path = list_files(server, "-0-0-0.segment").at(0);
+    const SegmentPointer segment = open_segment(server, path);
+    for (const ColumnCopy& copy : segment->get_metadata().stripes.at(0).copies) {
+      get_machine(server).get_disk().corrupt_byte(path, copy.file_offset + copy.size_bytes / 2);
+    }
+    restart_server(server);  // empties the cache
+  }
+  block_peer_links();
+  const ScanRange scan{kTable, {{make_key(1200), ""}, log.get_end_lsn(), {ColumnId(1)}}};
+  for (const NodeName& server : {kServerA, kServerB}) {
+    ASSERT_TRUE(wait_until([&] { return call_bulk(server, scan) && list_files(server, "-0-0-0.segment").empty(); }));
+    expect_model_contents(server);
+  }
+}
+
 TEST_F(PageServerCorruptionTest, RepairOfACorruptTombstoneThatThePeerHasCollectedRevivesNoKey) {
   fill_table_and_truncate_log();
   const auto read_index_key = [&](const NodeName& server, uint64_t key_number) {
