@@ -152,6 +152,17 @@ TEST_F(BatchFetcherTest, StaggeredScansAtDifferentPositionsShareOnePass) {
   EXPECT_EQ(metrics.scan_buffer_bytes, 0);
 }
 
+TEST_F(BatchFetcherTest, LateScanJoinsTheRunningOneAndWrapsAround) {
+  create_fetcher(0);
+  const uint64_t single_bytes = run_scan();
+  std::vector<RunningScan> scans;
+  scans.push_back(start_scan());
+  while (scans.front().rows.size() < kKeyCount / 3) ASSERT_TRUE(read_next_batch(scans.front()));
+  commit_changes();
+  scans.push_back(start_scan());
+  EXPECT_LT(finish_scans(scans), single_bytes * 3 / 2);
+}
+
 TEST_F(BatchFetcherTest, CachedChunksServeALaterPosition) {
   create_fetcher(16 << 20);
   const uint64_t first_bytes = run_scan();

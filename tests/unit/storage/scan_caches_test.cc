@@ -41,6 +41,14 @@ TEST_F(ScanCachesTest, SecondScanOfOverlappingRunsReadsNoKeys) {
   EXPECT_EQ(count_rows(Lsn(19), 10), 100'000);
 }
 
+TEST_F(ScanCachesTest, CachedSelectionIsNotUsedBesideAnotherRun) {
+  const RunPointer base = build_load(0, 20'000, 1, 10);
+  for (const uint64_t step : {5, 7}) {
+    const ShardView view{{}, {}, {base, build_load(0, 20'000, step, 20)}};
+    EXPECT_EQ(scan_all_rows(view, {{}, kLatest, {ColumnId(1)}})->size(), 20'000);
+  }
+}
+
 TEST_F(ScanCachesTest, ConstantColumnNeedsNoDiskRead) {
   const ShardView view{{}, {}, {build_load(0, 50'000, 1, 10)}};
   const auto batch = *ScanBatch::parse_bytes(scan_range(view, {{}, kLatest, {ColumnId(2)}})->batch);
