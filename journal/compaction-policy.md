@@ -94,7 +94,8 @@ bytes, but at 5 rows per refreshed row they were about a quarter of the merging 
 A table's merge decodes each column into arrays and copies strings as symbol codes, so it neither builds rows nor
 compresses again. Of its time, packing strings and integers is about a third, gathering cells a tenth, and the kernel a
 sixth. Copying packed bits without unpacking them was not built: a refresh touches every fifth row, so the pieces would be
-a few bits long, with another base in each page.
+a few bits long, with another base in each page. A table of each symbol's first two bytes, to spare the stripe bounds a
+cache miss per string, saved a sixth of that function and 2% of the merge, and was left out.
 
 ### A long snapshot
 
