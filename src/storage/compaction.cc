@@ -40,7 +40,8 @@ void select_winners(std::span<const VersionReference> versions, const RetentionH
 }  // namespace
 
 LsnSet RetentionHorizons::get_collected_positions() const {
-  LsnSet positions = gaps;
+  LsnSet positions;
+  positions.add_set(gaps);  // they may come from a message, in any order
   positions.add_range({Lsn(), history});
   return positions;
 }
