@@ -4,6 +4,7 @@
 #include "fuzz/mutator.h"
 #include "log_node/log_file.h"
 #include "page_server/peer_messages.h"
+#include "page_server/shared_merge_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/load_preview_messages.h"
 #include "protocol/loader_messages.h"
@@ -36,13 +37,15 @@ std::map<uint32_t, PayloadMutator> index_payload_mutators() {
 }
 
 // The payloads of other methods are mutated only as bytes.
-const std::map<uint32_t, PayloadMutator> kPayloadMutators = index_payload_mutators<
-    AnnounceIncarnation, RequestVote, AppendEntries, SendHeartbeat, FetchEntries, WaitForCommit, ReadCatalog,
-    ReadLabels, FindLsnAtTime, ReadMembers, WaitForMembers, SummarizePlacement, PollReplicaChanges,
-    ListIncompleteReplicas, ReadLogBatch, ReadRows, ReadRange, RenewReadLease, GetCatalogAt, GetServerReport, ScanRange,
-    UploadPart, FinishUpload, PrepareLoad, ProbeLoad, GetLoadKeyFilters, FindLoadConflict, ExportReplica, ReleaseExport,
-    ReadFilePart, ProposeChange, RenewLoadLease, SaveLoadCheckpoint, GetLapsedLoad, PrepareShards, MapSplit,
-    ReadDecodedSplit, StoreTablePlan, FetchTablePlan, FetchShuffleBlocks, BuildPartition, ReleaseLoad>();
+const std::map<uint32_t, PayloadMutator> kPayloadMutators =
+    index_payload_mutators<AnnounceIncarnation, RequestVote, AppendEntries, SendHeartbeat, FetchEntries, WaitForCommit,
+                           ReadCatalog, ReadLabels, FindLsnAtTime, ReadMembers, WaitForMembers, SummarizePlacement,
+                           PollReplicaChanges, ListIncompleteReplicas, ReadLogBatch, ReadRows, ReadRange,
+                           RenewReadLease, GetCatalogAt, GetServerReport, ScanRange, UploadPart, FinishUpload,
+                           PrepareLoad, ProbeLoad, GetLoadKeyFilters, FindLoadConflict, ExportReplica, ReleaseExport,
+                           ReadFilePart, BeginSharedMerge, WriteMergeOutput, FinishSharedMerge, ProposeChange,
+                           RenewLoadLease, SaveLoadCheckpoint, GetLapsedLoad, PrepareShards, MapSplit, ReadDecodedSplit,
+                           StoreTablePlan, FetchTablePlan, FetchShuffleBlocks, BuildPartition, ReleaseLoad>();
 
 struct RecordedWrite {
   Address server;
