@@ -204,6 +204,8 @@ VersionCursor::VersionCursor(CursorOptions options) : options_(std::move(options
 VersionCursor::~VersionCursor() = default;
 
 Result<std::unique_ptr<VersionCursor>> VersionCursor::open_cursor(const ShardView& view, CursorOptions options) {
+  SIDEDB_CHECK(options.access == PageAccess::kCached || options.direction == Direction::kForward,
+               "a cursor that streams stripes cannot move backward");
   options.range = intersect_ranges(options.range, view.range);
   options.minimum_lsn = std::min(options.minimum_lsn, find_deferred_base_lsn(view));
   std::unique_ptr<VersionCursor> cursor(new VersionCursor(std::move(options)));
