@@ -9,8 +9,12 @@ rows. Stripe statistics exclude nothing on a scattered column.
 | Choose the index in the optimizer | Reasoned only. There are no statistics of values, and the bounds that a join passes to a scan exist only at run time |
 | **Decide in the table scan, by reading the index range up to a limit** | Built |
 
-The limit is one entry per 4,096 table rows. That is an estimate: a request and a block read cost some tens of
-microseconds, and a scanned row 3 to 10 ns. A range with more entries costs one extra round trip, and about 1% of the scan.
+On 10 million rows and 8 workers, a customer's 175 shipments took 73 ms of CPU through the index and 90 ms without it, warm,
+on a busy machine. Most of both is the fixed cost of eight fragments; only the second grows with the table.
+
+**Wrong guess.** The first limit was one entry per 4,096 rows, for a lookup of some tens of microseconds. That measurement
+suggests over 100, against 3 ns for a row that a page server filters, so the limit is one per 32,768. A range with more
+entries costs one extra round trip.
 
 A load leaves stale entries, and a row may have several. The scan reads each distinct primary key once, at its own
 position, and the row then passes the same filters as a scanned one. So no code compares an entry with its row, and a

@@ -11,7 +11,9 @@ namespace sidedb {
 namespace {
 
 // Reading one row by its key costs about as much as scanning this many.
-constexpr uint64_t kScannedRowsPerLookup = 4096;
+constexpr uint64_t kScannedRowsPerLookup = 32'768;
+// So few lookups take one round trip. A table of fewer rows than one lookup costs is always scanned.
+constexpr uint64_t kMinimumLookupCount = 16;
 constexpr uint64_t kMaximumLookupCount = 50'000;
 // The rows of a batch are read concurrently.
 constexpr size_t kRowsPerBatch = 64;
@@ -89,8 +91,9 @@ Task<Status> run_scan(std::shared_ptr<IndexScan> state) {
   const std::shared_ptr<const Table> table = state->catalog->find_table(scan.table);
   const uint64_t row_count =
       co_await state->context.unit_cache.estimate_row_count(*state->catalog, scan.request.lsn, scan.table);
-  const uint64_t maximum_count = std::min(row_count / kScannedRowsPerLookup, kMaximumLookupCount);
-  for (size_t i = 0; table && maximum_count > 0 && i < scan.index_ranges.size(); ++i) {
+  const uint64_t maximum_count =
+      std::clamp(row_count / kScannedRowsPerLookup, kMinimumLookupCount, kMaximumLookupCount);
+  for (size_t i = 0; table && row_count >= kScannedRowsPerLookup && i < scan.index_ranges.size(); ++i) {
     SIDEDB_CO_ASSIGN(std::optional<PrimaryKeys> keys,
                      co_await find_primary_keys(*state, *table, scan.index_ranges[i], maximum_count));
     if (keys) co_return co_await read_rows(state, *std::move(keys));
