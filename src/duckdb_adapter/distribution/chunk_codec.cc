@@ -20,12 +20,12 @@ constexpr size_t kPaddingBytes = sizeof(uint64_t);
   throw_error({ErrorCode::kDataCorrupted, "rows that scan workers exchange are malformed or fail their checksum"});
 }
 
-// Calls function with a signed integer of the size of type's values, and with the number of those in a value.
+// Calls function with an integer of the size of type's values, and with the number of those in a value.
 template <typename Function>
 void visit_fixed_size(PhysicalType type, Function function) {
   switch (const size_t size_bytes = duckdb::GetTypeIdSize(type)) {
     case 1:
-      return function(int8_t{}, 1);
+      return function(uint8_t{}, 1);
     case 2:
       return function(int16_t{}, 1);
     case 4:

@@ -22,7 +22,7 @@ ExchangeBuffer::~ExchangeBuffer() {
 
 bool ExchangeBuffer::try_add_segment(const ExchangeSegment& segment) {
   const uint64_t size_bytes = segment.bytes->size();
-  if ((storage_.memory_bytes += size_bytes) > storage_.memory_limit_bytes) {
+  if (storage_.memory_bytes.fetch_add(size_bytes) + size_bytes > storage_.memory_limit_bytes) {
     storage_.memory_bytes -= size_bytes;
     return false;
   }

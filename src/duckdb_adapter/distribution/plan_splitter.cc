@@ -299,7 +299,7 @@ class PlanSplitter {
   }
 
   RowDistribution split_distinct(duckdb::LogicalDistinct& distinct) {
-    const RowDistribution rows = split_operator(distinct.children[0]);
+    RowDistribution rows = split_operator(distinct.children[0]);
     if (rows.keeps_together(distinct.distinct_targets)) return rows;
     auto partial =
         duckdb::make_uniq<duckdb::LogicalDistinct>(copy_expressions(distinct.distinct_targets), distinct.distinct_type);
