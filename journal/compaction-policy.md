@@ -70,9 +70,20 @@ needs. Estimates are rounded to steps of 10% so that they mostly agree.
 | The same, three refreshes a night (twelve in all) | 2.4 | 256 / 625 | 281 / 287 | 343 |
 | With a budget of 50% | 1.8 | 328 / 567 | 322 / 338 | 389 |
 
-The written bytes include the load's 240. At 8 million rows the whole series cost 7.6 µs a row in all roles: 3.3 on
-loaders, 2.0 for merging, and 1.9 for the rest of the page servers' work, much of which is idle polling. At 4 million rows
-that fixed part makes it 10.4-10.7. A server has only about four shards of the table there, so k was 2.9.
+The written bytes include the load's 240. A server has only about four shards of the table at this size, so k was 2.9.
+
+The whole series at 8 million rows, in three alternating runs; µs of CPU per refreshed row:
+
+| | Release 0.1.0 | With all of this |
+| --- | --- | --- |
+| All roles | 19.0, 17.7, 17.3 | 9.8, 9.3, 9.2 |
+| Loaders | 5.6, 5.3, 5.2 | 5.1, 4.9, 4.9 |
+| Page servers | 12.8, 11.9, 11.8 | 4.2, 4.0, 3.9 |
+| Their merging threads | 11.0, 10.4, 10.4 | 2.1, 2.2, 2.1 |
+
+**The target of 8 µs is missed in these runs.** One earlier run reached 7.6, with the loaders at 3.3 and the page servers
+at 3.9, probably because fewer hyperthreads were busy. Of the page servers' part, about 0.5 is the transfer of merges, 0.6
+the uploads, and 0.5 polling that does not grow with the table. With no merge at all the total would be about 6.6.
 
 **The bound of 300 bytes holds once compaction has ended, not at a publish.** A refresh adds 47 bytes a row before any
 merge can start, so even a fully merged table of 234 reaches 281, and two refreshes in a row 328.
