@@ -28,6 +28,8 @@ def choose_settings(seed):
         f"log_retention_limit_bytes={generator.choice([1 << 20, 1 << 30])}",
         f"page_server_timeout_ms={generator.choice([2000, 8000])}",
         f"flush_interval_ms={generator.choice([500, 3000])}",
+        f"large_merge_bytes={generator.choice([1, 1, 4 << 20])}",
+        f"chunk_cache_bytes={generator.choice([1 << 26, 1 << 17])}",
         "log_file_bytes=262144",
         "reserved_disk_bytes=1048576",
         "minimum_shard_bytes=65536",
@@ -37,7 +39,6 @@ def choose_settings(seed):
         "load_lease_ms=2000",
         "scrub_interval_ms=500",
         "index_sweep_percent=1",
-        "large_merge_bytes=1",
         "force_distribution=1",
     ]
 

@@ -7,10 +7,12 @@ from faults.recorder.sql_connection import SqlError
 from faults.recorder.statements import (
     COMMIT_TABLE,
     LIMIT_CLAUSES,
-    ROW_COLUMNS,
+    SCAN_TEMPLATES,
     TABLES,
+    build_count_only_update,
     build_index_query,
     build_query,
+    build_scan_query,
     convert_rows,
     narrow_range,
 )
@@ -21,11 +23,13 @@ WRITE_KIND_WEIGHTS = {"update": 10, "upsert": 4, "delete": 2, "insert": 1, "lock
 UNKNOWN_OUTCOME_SQLSTATES = (None, "08007")
 
 
-def run_statements(workload, connection, transaction, statements, columns=ROW_COLUMNS):
-    """Sends statements as one pipeline. Returns the rows of each."""
+def run_statements(workload, connection, transaction, statements, pipelines=None):
+    """Sends statements as one pipeline, or sends pipelines, whose last one has a query for each statement. Returns the
+    rows of each statement."""
     connection.ensure_connected()
     start = workload.get_time()
-    results = connection.execute_pipeline([build_query(statement, transaction.id, columns) for statement in statements])
+    for queries in pipelines or [[build_query(statement, transaction.id) for statement in statements]]:
+        results = connection.execute_pipeline(queries)
     end = workload.get_time()
     for statement, rows in zip(statements, results, strict=True):
         statement.start, statement.end, statement.rows = start, end, convert_rows(statement, rows)
@@ -119,7 +123,11 @@ def run_pipelines(workload, connection, generator, pipelines):
         transaction.is_serializable = transaction.is_repeatable_read and generator.random() < 0.4
         begin_transaction(connection, transaction)
         for pipeline in pipelines:
-            run_statements(workload, connection, transaction, pipeline)
+            if [statement.kind for statement in pipeline] == ["update"] and generator.random() < 0.5:
+                update, query = build_count_only_update(pipeline[0], transaction.id)
+                run_statements(workload, connection, transaction, pipeline, [[update], [query]])
+            else:
+                run_statements(workload, connection, transaction, pipeline)
             if generator.random() < 0.005:
                 time.sleep(generator.uniform(0, 0.3))  # so that publishes and compactions happen meanwhile
         if generator.random() < 0.03:
@@ -168,12 +176,13 @@ def run_scan(workload, connection, generator):
             connection.execute_query(f"SET sidedb.snapshot_lsn = {transaction.pinned_position.lsn}")
         else:
             connection.execute_query("RESET sidedb.snapshot_lsn")
+        connection.execute_query(f"SET sidedb.distribution = {generator.choice(['always', 'always', 'off'])}")
         if transaction.is_repeatable_read:
             begin_transaction(connection, transaction)
         for _ in range(generator.randint(2, 4) if transaction.is_repeatable_read else 1):
             statement = workload.choose_read(generator, 1500)
-            columns = f"{ROW_COLUMNS}, sidedb_snapshot_lsn()"
-            if rows := run_statements(workload, connection, transaction, [statement], columns)[0]:
+            query = build_scan_query(statement, generator.choice(SCAN_TEMPLATES))
+            if rows := run_statements(workload, connection, transaction, [statement], [[query]])[0]:
                 transaction.snapshot_lsn = int(rows[0][-1])
             if transaction.is_repeatable_read and generator.random() < 0.1:
                 time.sleep(generator.uniform(0, 3))  # longer than the history that needs no lease

@@ -8,6 +8,16 @@ LOAD_COLUMNS = ("id", "writer", "replaced_writer", "category", "payload")
 ROW_COLUMNS = "id, writer, category, payload"
 LIMIT_CLAUSES = {"first": " ORDER BY id LIMIT 1", "last": " ORDER BY id DESC LIMIT 1"}
 
+# Each returns the rows of the read {query} of {table}, through other stages of a distributed plan. The sums expose a
+# row that an exchange has repeated.
+SCAN_TEMPLATES = (
+    "{query}",
+    "SELECT id, sum(writer), category, min(payload), max(lsn) FROM ({query}) r GROUP BY id, category",
+    "SELECT id, t.writer, r.category, t.payload, lsn FROM ({query}) r JOIN {table} t USING (id)",
+    "SELECT id, sum(writer) OVER (PARTITION BY id), category, payload, lsn FROM ({query}) r",
+    "{query} ORDER BY payload LIMIT 2000",
+)
+
 
 def list_schema_queries():
     queries = [f"CREATE TABLE {COMMIT_TABLE} (writer bigint PRIMARY KEY, sequence_value bigserial)"]
@@ -46,6 +56,20 @@ def build_query(statement, writer, columns=ROW_COLUMNS):
         "insert": insert,
     }[statement.kind]
     return f"{text} RETURNING id, replaced_writer", [row_id, writer, *generate_columns(row_id, writer)]
+
+
+def build_scan_query(statement, template):
+    """As build_query, with the snapshot's LSN as the last column. template is one of SCAN_TEMPLATES."""
+    query, parameters = build_query(statement, None, f"{ROW_COLUMNS}, sidedb_snapshot_lsn() AS lsn")
+    return template.format(query=query, table=statement.table), parameters
+
+
+def build_count_only_update(statement, writer):
+    """Returns an UPDATE without RETURNING, which may reply before the row's previous commit is durable, and the query
+    that then returns what RETURNING would have."""
+    text, parameters = build_query(statement, writer)
+    query = f"SELECT id, replaced_writer FROM {statement.table} WHERE id = $1 AND writer = $2"
+    return (text.partition(" RETURNING")[0], parameters), (query, parameters[:2])
 
 
 def narrow_range(statement):
