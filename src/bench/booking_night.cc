@@ -73,6 +73,7 @@ class BookingNight {
   }
 
   Result<NightMeasurements> run() && {
+    measurements_.start_unix_time = std::chrono::system_clock::now().time_since_epoch() / 1.0s - night_.get_time();
     SIDEDB_TRY(loader_.create_tables());
     SIDEDB_ASSIGN(measurements_.initial_load_seconds, loader_.load_initial_rows());
     SIDEDB_TRY(loader_.write_refresh_files());

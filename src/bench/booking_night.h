@@ -40,6 +40,7 @@ struct ProblemSummary {
 };
 
 struct NightMeasurements {
+  double start_unix_time = 0;  // the origin of all other times
   double initial_load_seconds = 0;
   NightPeriod first_idle;
   NightPeriod loaded;

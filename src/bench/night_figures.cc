@@ -105,6 +105,7 @@ NightFigures describe_timeline(const ClusterConfig& cluster, const NightMeasurem
     const LatencyDistribution latencies(night.transactions, period.begin.time, period.end.time);
     NightFigures& second = figures.emplace_back();
     second["second"] = std::lround(period.begin.time - night.first_idle.begin.time);
+    second["unix_time"] = night.start_unix_time + period.begin.time;
     second["is_loaded"] = night.loaded.contains(period.begin.time);
     second["p50_ms"] = round_figure(latencies.get_percentile(50));
     second["p99_ms"] = round_figure(latencies.get_percentile(99));
