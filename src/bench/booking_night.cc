@@ -243,7 +243,8 @@ class BookingNight {
     });
     measurements_.loaded.end = sample_cluster();
     measurements_.queries = stop_analysts(analysts);
-    return Ok{};
+    // A merge that waited for the snapshot of a slow query must not run in the next idle period.
+    return wait_for_compaction("pending_load_compactions");
   }
 
   const ClusterConfig& cluster_;

@@ -43,13 +43,15 @@ class TaskObserver final : public duckdb::ClientContextState {
  public:
   explicit TaskObserver(const duckdb::ClientContext& context) : usage_(std::make_shared<QueryUsage>(context)) {}
 
-  void OnTaskStart(duckdb::ClientContext& /*context*/) override {
+  void OnTaskStart(duckdb::ClientContext& context) override {
+    set_pause_interrupt(&context.interrupted);
     running_tasks.push_back(usage_);
     if (class_state_ != nullptr && !is_paced_thread()) library_job.emplace(*class_state_, *executor_);
   }
   void OnTaskStop(duckdb::ClientContext& /*context*/) override {
     running_tasks.pop_back();
     if (running_tasks.empty()) library_job.reset();
+    set_pause_interrupt(running_tasks.empty() ? nullptr : &running_tasks.back()->context.interrupted);
   }
 
  private:

@@ -7,8 +7,15 @@
 namespace sidedb {
 namespace {
 
-// Repair restores durability, and reads get slower until compaction has run.
-constexpr BulkClassValues kClassWeights = {4, 2, 1, 1};
+// Repair restores durability. Loads and their compaction end, and then leave everything to scans, which need not end.
+constexpr BulkClassValues kClassWeights = {4, 2, 2, 1};
+// The classes' parts of a disk overlap a little, so that its whole share is used.
+constexpr double kClassDiskHeadroom = 1.25;
+// Within a class, a page server works for many loaders or scan workers, which all wait if it is paused.
+constexpr double kPageServerWeight = 8;
+// These keep a node's requests within their timeouts, however small the budget is.
+constexpr double kMinimumNodeThreadCount = 1.0 / 16;
+constexpr double kGreatestMinimumDutyCycle = 1.0 / 32;
 // Repair gets this many threads on a machine even if the budget is smaller: until it ends, a failure may lose data.
 constexpr double kMinimumRepairThreadCount = 1;
 constexpr Duration kReportLifetime = 1s;
@@ -36,25 +43,44 @@ constexpr size_t kCommitSignal = 1;
 
 double add_up_classes(const BulkClassValues& values) { return std::accumulate(values.begin(), values.end(), 0.0); }
 
+double find_class_level(const BulkClassValues& demands, double capacity) {
+  std::vector<WeightedDemand> classes(kBulkClassCount);
+  for (size_t i = 0; i < kBulkClassCount; ++i) classes[i] = {demands[i], kClassWeights[i]};
+  return find_fair_level(std::move(classes), capacity);
+}
+
 }  // namespace
 
-BulkClassValues compute_duty_cycles(const BulkClassValues& demands, double thread_count) {
-  if (thread_count == 0) return {};
-  std::array<size_t, kBulkClassCount> order{};
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](size_t index) { return demands[index] / kClassWeights[index]; });
-  double remaining_weight = add_up_classes(kClassWeights);
-  BulkClassValues duty_cycles{};
-  for (const size_t index : order) {
-    const double granted = std::min(demands[index], thread_count * kClassWeights[index] / remaining_weight);
-    duty_cycles[index] = demands[index] > 0 ? std::max(granted / demands[index], kMinimumDutyCycle) : 1;
-    thread_count -= granted;
-    remaining_weight -= kClassWeights[index];
+double find_fair_level(std::vector<WeightedDemand> demands, double capacity) {
+  std::ranges::sort(demands, {}, [](const WeightedDemand& entry) { return entry.demand / entry.weight; });
+  double remaining_weight = 0;
+  for (const WeightedDemand& entry : demands) remaining_weight += entry.weight;
+  for (const auto& [demand, weight] : demands) {
+    if (demand / weight > capacity / remaining_weight) return capacity / remaining_weight;
+    capacity -= demand;
+    remaining_weight -= weight;
   }
-  constexpr auto kRepair = static_cast<size_t>(BulkClass::kRepair);
-  duty_cycles[kRepair] =
-      std::max(duty_cycles[kRepair], 1 / std::max(demands[kRepair] / kMinimumRepairThreadCount, 1.0));
-  return duty_cycles;
+  return INFINITY;
+}
+
+BulkClassValues divide_threads(const BulkClassValues& demands, double thread_count) {
+  if (thread_count == 0) return {};
+  const double level = find_class_level(demands, thread_count);
+  BulkClassValues threads{};
+  for (size_t i = 0; i < kBulkClassCount; ++i) {
+    const double floor = i == static_cast<size_t>(BulkClass::kRepair) ? kMinimumRepairThreadCount : 0;
+    threads[i] = std::min(demands[i], std::max(level * kClassWeights[i], floor));
+  }
+  return threads;
+}
+
+std::vector<double> divide_disk(const BulkClassValues& demands, double share) {
+  const double level = find_class_level(demands, share);
+  std::vector<double> shares(kBulkClassCount, INFINITY);
+  for (size_t i = 0; i < kBulkClassCount; ++i) {
+    if (i != static_cast<size_t>(BulkClass::kRepair)) shares[i] = kClassDiskHeadroom * level * kClassWeights[i];
+  }
+  return shares;
 }
 
 BulkGovernor::BulkGovernor(const ClusterConfig& cluster, const Settings& settings)
@@ -67,7 +93,7 @@ void BulkGovernor::add_nodes(const ClusterConfig& cluster) {
     const NodeConfig& node = *member;
     Machine& machine = machines_[node.host];
     machine.serves_transactions |= serves_transactions(node.role);
-    machine_of_node_[node.name] = &machine;
+    members_[node.name] = {&machine, node.role};
   }
 }
 
@@ -89,8 +115,25 @@ double BulkGovernor::get_limit(const Machine& machine, Resource resource) const 
   return latency_.is_probing() ? 0 : machine.budget.get_limit(resource);
 }
 
-BulkClassValues BulkGovernor::get_duty_cycles(const Machine& machine) const {
-  return compute_duty_cycles(machine.add_up_demands(), get_limit(machine, Resource::kCpu));
+BulkClassValues BulkGovernor::get_class_threads(const Machine& machine) const {
+  return divide_threads(machine.add_up_demands(), get_limit(machine, Resource::kCpu));
+}
+
+std::vector<double> BulkGovernor::compute_duty_cycles(const Machine& machine, const NodeDemand& node) const {
+  std::vector<double> duty_cycles(kBulkClassCount, get_limit(machine, Resource::kCpu) > 0 ? 1 : 0);
+  const BulkClassValues class_threads = get_class_threads(machine);
+  for (size_t i = 0; i < kBulkClassCount; ++i) {
+    const double demand = node.demands[i];
+    if (demand == 0 || duty_cycles[i] == 0) continue;
+    std::vector<WeightedDemand> demands;
+    for (const auto& [name, other] : machine.nodes) {
+      if (other.demands[i] > 0) demands.push_back({other.demands[i], other.weight});
+    }
+    const double minimum = std::clamp(kMinimumNodeThreadCount / demand, kMinimumDutyCycle, kGreatestMinimumDutyCycle);
+    duty_cycles[i] =
+        std::clamp(find_fair_level(std::move(demands), class_threads[i]) * node.weight / demand, minimum, 1.0);
+  }
+  return duty_cycles;
 }
 
 void BulkGovernor::adjust_limits(double excess_ratio) {
@@ -124,7 +167,8 @@ void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now)
   for (auto& [host, machine] : machines_) {
     std::erase_if(machine.nodes, [&](const auto& node) { return now - node.second.report_time > kReportLifetime; });
     if (!machine.serves_transactions) continue;
-    machine.budget.run_tick(machine.add_up_resource_demands(), was_unloaded);
+    machine.budget.run_tick(machine.add_up_resource_demands(),
+                            add_up_classes(machine.add_up_demands(&NodeDemand::used_cores)), was_unloaded);
     bulk.has_work |= std::ranges::any_of(kResources, std::bind_front(&MachineBudget::is_used, &machine.budget));
     bulk.is_starved &= machine.budget.is_starved();
   }
@@ -139,35 +183,39 @@ void BulkGovernor::run_tick(const ForegroundLatencies& latencies, TimePoint now)
 }
 
 Result<ReportBulkUsage::Response> BulkGovernor::accept_report(const ReportBulkUsage& report, TimePoint now) {
-  const auto machine = machine_of_node_.find(report.node);
-  if (machine == machine_of_node_.end()) {
+  const auto member = members_.find(report.node);
+  if (member == members_.end()) {
     return make_error(ErrorCode::kUndefinedObject, "the primary's cluster file has no node \"{}\"", report.node);
   }
   const auto is_valid = [](const BulkUsage& usage) {
-    return std::ranges::all_of(std::array{usage.demand, usage.disk_demand},
+    return std::ranges::all_of(std::array{usage.demand, usage.disk_demand, usage.used_cores},
                                [](double demand) { return demand >= 0 && demand <= kMaximumDemand; });
   };
   if (report.classes.size() != kBulkClassCount || !std::ranges::all_of(report.classes, is_valid)) {
     return make_error(ErrorCode::kProtocolViolation, "the report of {} does not have {} demands between 0 and {}",
                       report.node, kBulkClassCount, kMaximumDemand);
   }
-  NodeDemand& node = machine->second->nodes[report.node];
+  Machine& machine = *member->second.first;
+  NodeDemand& node = machine.nodes[report.node];
+  node.weight = member->second.second == Role::kPageServer ? kPageServerWeight : 1;
   node.report_time = now;
   node.network = std::isfinite(report.network.bytes_per_second) ? report.network : NetworkUsage();
-  machine->second->budget.set_core_count(std::max<uint32_t>(report.core_count, 1));
-  machine->second->budget.add_delays(report.delays);
+  machine.budget.set_core_count(std::max<uint32_t>(report.core_count, 1));
+  machine.budget.add_delays(report.delays);
   for (size_t i = 0; i < kBulkClassCount; ++i) {
     node.demands[i] = report.classes[i].demand;
+    node.used_cores[i] = report.classes[i].used_cores;
     node.disk_demands[i] = report.classes[i].disk_demand;
     queue_delays_[i].job_count += report.classes[i].started_job_count;
     queue_delays_[i].microseconds += report.classes[i].queue_delay_microseconds;
   }
-  const BulkClassValues duty_cycles = get_duty_cycles(*machine->second);
-  const auto traffic_node_count = std::ranges::count_if(
-      machine->second->nodes, [](const auto& entry) { return entry.second.network.has_demand(); });
-  return BulkLimits{{duty_cycles.begin(), duty_cycles.end()},
-                    get_limit(*machine->second, Resource::kDisk),
-                    get_limit(*machine->second, Resource::kNetwork) / std::max<double>(traffic_node_count, 1)};
+  const auto traffic_node_count =
+      std::ranges::count_if(machine.nodes, [](const auto& entry) { return entry.second.network.has_demand(); });
+  return BulkLimits{
+      compute_duty_cycles(machine, node), get_limit(machine, Resource::kDisk),
+      get_limit(machine, Resource::kNetwork) / std::max<double>(traffic_node_count, 1),
+      latency_.has_transactions() ? machine.budget.get_bulk_core_count() : BulkLimits().core_count,
+      divide_disk(machine.add_up_demands(&NodeDemand::disk_demands), get_limit(machine, Resource::kDisk))};
 }
 
 void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
@@ -182,6 +230,11 @@ void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
     }
     if (latency_.has_transactions() && std::isfinite(least_limit)) metrics[name] = std::llround(scale * least_limit);
   }
+  for (const auto& [host, machine] : machines_) {
+    if (!latency_.has_transactions() || !machine.budget.is_used(Resource::kCpu)) continue;
+    uint64_t& least_count = metrics.try_emplace("bulk_limit_cores", UINT64_MAX).first->second;
+    least_count = std::min<uint64_t>(least_count, machine.budget.get_bulk_core_count());
+  }
   metrics["transaction_latency_target_us"] = latency_.get_target(kTransactionSignal) / 1us;
   metrics["commit_latency_target_us"] = latency_.get_target(kCommitSignal) / 1us;
   BulkClassValues total_demands{};
@@ -190,11 +243,11 @@ void BulkGovernor::add_to_metrics(MetricValues& metrics) const {
   for (const auto& [host, machine] : machines_) {
     const BulkClassValues demands = machine.add_up_demands();
     const BulkClassValues disk_demands = machine.add_up_demands(&NodeDemand::disk_demands);
-    const BulkClassValues duty_cycles = get_duty_cycles(machine);
+    const BulkClassValues class_threads = get_class_threads(machine);
     for (size_t i = 0; i < kBulkClassCount; ++i) {
       total_demands[i] += demands[i];
       total_disk_demands[i] += disk_demands[i];
-      total_budgets[i] += demands[i] * duty_cycles[i];
+      total_budgets[i] += class_threads[i];
     }
   }
   for (size_t i = 0; i < kBulkClassCount; ++i) {

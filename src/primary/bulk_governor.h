@@ -11,9 +11,20 @@ namespace sidedb {
 // Indexed by BulkClass.
 using BulkClassValues = std::array<double, kBulkClassCount>;
 
-// Weighted max-min fairness: a class gets its demand or its share of thread_count, and the others divide what it
-// leaves.
-BulkClassValues compute_duty_cycles(const BulkClassValues& demands, double thread_count);
+struct WeightedDemand {
+  double demand = 0;
+  double weight = 1;
+};
+
+// Weighted max-min fairness: each of demands gets all of it or weight times the result, and together they get capacity.
+// Infinite if capacity is enough for all.
+double find_fair_level(std::vector<WeightedDemand> demands, double capacity);
+
+// The threads that each class may run, of thread_count in all.
+BulkClassValues divide_threads(const BulkClassValues& demands, double thread_count);
+
+// The greatest share of a disk that each class may use, of share in all. Repair has a schedule of its own.
+std::vector<double> divide_disk(const BulkClassValues& demands, double share);
 
 // Belongs to one event loop.
 class BulkGovernor {
@@ -31,7 +42,9 @@ class BulkGovernor {
   struct NodeDemand {
     BulkClassValues demands{};
     BulkClassValues disk_demands{};
+    BulkClassValues used_cores{};
     NetworkUsage network;
+    double weight = 1;  // within each class
     TimePoint report_time;
   };
 
@@ -53,12 +66,13 @@ class BulkGovernor {
   void adjust_limits(double excess_ratio);
   // Infinite without transactions, and zero during a probe.
   double get_limit(const Machine& machine, Resource resource) const;
-  BulkClassValues get_duty_cycles(const Machine& machine) const;
+  BulkClassValues get_class_threads(const Machine& machine) const;
+  std::vector<double> compute_duty_cycles(const Machine& machine, const NodeDemand& node) const;
 
   LatencyTarget latency_;
   uint64_t excess_tick_count_ = 0;           // consecutive ones
   std::map<std::string, Machine> machines_;  // by host
-  std::map<NodeName, Machine*> machine_of_node_;
+  std::map<NodeName, std::pair<Machine*, Role>> members_;
   std::array<QueueDelay, kBulkClassCount> queue_delays_;
 };
 

@@ -3,6 +3,7 @@
 // journal/resource-budgets.md.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "runtime/bulk_messages.h"
@@ -46,8 +47,8 @@ class MachineBudget {
 
   void set_core_count(uint32_t core_count) { core_count_ = core_count; }
   void add_delays(const ForegroundDelays& delays);
-  // demands: what bulk work would use, or at least what it uses.
-  void run_tick(const ResourceAmounts& demands, bool is_unloaded);
+  // demands: what bulk work would use, or at least what it uses. bulk_cores: the CPU time that it gets.
+  void run_tick(const ResourceAmounts& demands, double bulk_cores, bool is_unloaded);
   // Returns to the initial limits, for bulk work that may be of another kind.
   void reset_limits() { resources_ = {}; }
 
@@ -59,6 +60,9 @@ class MachineBudget {
   // is not used.
   void adjust_limit(Resource resource, double step);
   double get_limit(Resource resource) const;
+  // The cores that bulk threads may use: those that transactions do not need. Unlike the limit of kCpu, which is a
+  // mean, it bounds bursts.
+  uint32_t get_bulk_core_count() const { return core_count_ - std::min(reserved_core_count_, core_count_ * 3 / 4); }
   // Whether the limits of all resources in use are near their minimum.
   bool is_starved() const;
 
@@ -70,10 +74,15 @@ class MachineBudget {
     double peak_limit = 0;   // the same
   };
 
+  double get_initial_limit(Resource resource) const;
   ResourceState& get_state(Resource resource) { return resources_[static_cast<size_t>(resource)]; }
   const ResourceState& get_state(Resource resource) const { return resources_[static_cast<size_t>(resource)]; }
 
   uint32_t core_count_ = 1;
+  uint32_t reserved_core_count_ = 0;
+  double peak_bulk_cores_ = 0;   // older ticks weigh less
+  double cpu_microseconds_ = 0;  // since the last tick
+  double unloaded_cores_ = 0;    // the mean number that the nodes use without bulk work
   std::array<ResourceState, kResources.size()> resources_;
   DelayMonitor cpu_waits_;
   DelayMonitor disk_reads_;

@@ -32,6 +32,7 @@ ForegroundDelays subtract_delays(ForegroundDelays delays, const ForegroundDelays
     (delays.*kind).microseconds -= (previous.*kind).microseconds;
     (delays.*kind).count -= (previous.*kind).count;
   }
+  delays.cpu_microseconds -= previous.cpu_microseconds;
   return delays;
 }
 
@@ -45,7 +46,7 @@ bool shows_transactions(const ForegroundDelays& delays, Duration interval) {
 BulkGate::BulkGate(Environment& environment, const Settings& settings)
     : environment_(environment), is_enabled_(settings.disable_isolation == 0) {
   for (BulkClassState& state : classes_) state.report_surge = [this] { surge_notifier_.notify(); };
-  classes_[static_cast<size_t>(BulkClass::kRepair)].is_repair = true;
+  for (size_t i = 0; i < kBulkClassCount; ++i) classes_[i].bulk_class = static_cast<BulkClass>(i);
 }
 
 std::shared_ptr<BulkGate> BulkGate::start_gate(const ClusterConfig& cluster, const NodeConfig& config) {
@@ -101,7 +102,10 @@ Task<> BulkGate::report_usage(const ClusterConfig& cluster, NodeName node, Role 
       answer_time = get_monotonic_time();
       round_trip = {static_cast<uint64_t>(std::min(answer_time - send_time, kMaximumRoundTrip) / 1us), 1};
     }
-    if (is_idle || get_monotonic_time() - answer_time > kDutyCycleLifetime) {
+    const bool is_outdated = get_monotonic_time() - answer_time > kDutyCycleLifetime;
+    // The cores stay restricted while the gate is idle, because the start of a job is the greatest burst.
+    if (is_answered || is_outdated) confine_threads(is_answered ? limits->core_count : BulkLimits().core_count);
+    if (is_idle || is_outdated) {
       apply_limits({std::vector<double>(kBulkClassCount, 1)}, report.classes);
     } else if (is_answered) {
       apply_limits(*limits, report.classes);
@@ -119,9 +123,15 @@ std::vector<BulkUsage> BulkGate::take_usage(Duration interval, bool is_surge) {
     const bool counts_threads = is_surge || mean_demand == 0;
     usage.push_back({std::max<double>(mean_demand, counts_threads ? state.active_thread_count.load() : 0),
                      state.disk_nanoseconds.exchange(0) / interval_nanoseconds, state.started_job_count.exchange(0),
-                     state.queue_delay_nanoseconds.exchange(0) / 1000});
+                     state.queue_delay_nanoseconds.exchange(0) / 1000,
+                     state.cpu_nanoseconds.exchange(0) / interval_nanoseconds});
   }
   return usage;
+}
+
+void BulkGate::confine_threads(uint32_t core_count) {
+  if (is_enabled_ && std::exchange(core_count_, core_count) != core_count)
+    environment_.confine_bulk_threads(core_count);
 }
 
 void BulkGate::apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage) {
@@ -131,6 +141,8 @@ void BulkGate::apply_limits(const BulkLimits& limits, const std::vector<BulkUsag
     const double duty_cycle = duty_cycles[i] > 0 ? std::clamp(duty_cycles[i], kMinimumDutyCycle, 1.0) : 0;
     classes_[i].duty_cycle = duty_cycle;
     classes_[i].disk_share = limits.disk_share > 0 ? limits.disk_share : 0;
+    const bool has_class_share = i < limits.class_disk_shares.size() && limits.class_disk_shares[i] > 0;
+    classes_[i].class_disk_share = has_class_share ? limits.class_disk_shares[i] : INFINITY;
     classes_[i].expected_nanoseconds =
         static_cast<int64_t>((usage[i].demand * duty_cycle + usage[i].disk_demand) * kReportInterval.count());
   }

@@ -52,10 +52,12 @@ class BulkGate {
   Task<> report_usage(const ClusterConfig& cluster, NodeName node, Role role);
   // is_surge: the demand has just risen, so its mean over interval understates it.
   std::vector<BulkUsage> take_usage(Duration interval, bool is_surge);
+  void confine_threads(uint32_t core_count);
   void apply_limits(const BulkLimits& limits, const std::vector<BulkUsage>& usage);
 
   Environment& environment_;
   const bool is_enabled_;
+  uint32_t core_count_ = BulkLimits().core_count;
   Notifier surge_notifier_;
   NetworkPacer network_{[this] {
     if (is_enabled_) surge_notifier_.notify();

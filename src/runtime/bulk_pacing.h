@@ -6,6 +6,7 @@
 #include <cmath>
 #include <functional>
 
+#include "runtime/bulk_messages.h"
 #include "runtime/environment.h"
 #include "runtime/task.h"
 
@@ -15,7 +16,7 @@ class DiskSchedule;
 
 // Accounts for the calling thread's time since its previous call, and sleeps as long as the duty cycle requires. File
 // reads and writes call it; a long computation calls it about every millisecond. A thread that waits for a lock
-// of the caller must use BulkThreadWait, or its own pause would grow with the caller's.
+// of the caller must use BulkThreadWait, or it would count as demand for a CPU.
 void pace_bulk_thread();
 // For loops that spend up to a few microseconds on a row.
 constexpr size_t kRowsPerPacingCall = 256;
@@ -27,6 +28,9 @@ class BulkThreadWait {
   BulkThreadWait(const BulkThreadWait&) = delete;
   ~BulkThreadWait();
 };
+
+// While *is_interrupted is true, the calling thread does not pause. Null removes the flag.
+void set_pause_interrupt(const std::atomic<bool>* is_interrupted);
 
 // True during a job of a gated pool.
 bool is_paced_thread();
@@ -47,16 +51,18 @@ class BulkDiskRequest {
 
 // Shared by the threads of one class and the gate's loop, which resets the totals at each report.
 struct BulkClassState {
-  bool is_repair = false;
+  BulkClass bulk_class = BulkClass::kScan;
   std::atomic<double> duty_cycle = 1;
   std::atomic<double> disk_share = INFINITY;  // see DiskSchedule::reserve_interval(); zero suspends disk requests
+  std::atomic<double> class_disk_share = INFINITY;
   // The running and disk time that the last report announced for the next interval. Far more than that is a surge.
   std::atomic<int64_t> expected_nanoseconds = 0;
   absl::AnyInvocable<void() const> report_surge;
 
   std::atomic<int64_t> active_thread_count = 0;
-  std::atomic<int64_t> unpaced_nanoseconds = 0;  // running time that no pause has followed yet
+  std::atomic<int64_t> unpaced_nanoseconds = 0;  // of ended jobs and of coroutines; no pause has followed it yet
   std::atomic<int64_t> running_nanoseconds = 0;
+  std::atomic<int64_t> cpu_nanoseconds = 0;  // the part of the running time that was not a wait for a CPU
   std::atomic<int64_t> paused_nanoseconds = 0;
   std::atomic<int64_t> disk_nanoseconds = 0;  // in disk requests, or waiting for their turn
   std::atomic<uint64_t> started_job_count = 0;
@@ -76,6 +82,8 @@ class PacedJob {
 
   BulkClassState& state;
   TimePoint slice_start_time;
+  Duration slice_start_cpu_time{};
+  Duration unpaced_time{};  // CPU time that no pause has followed yet
 
  private:
   Executor* const previous_executor_;

@@ -1,5 +1,7 @@
 #include "runtime/core_affinity.h"
 
+#include <filesystem>
+
 namespace sidedb {
 namespace {
 
@@ -36,6 +38,18 @@ Status restrict_current_thread(size_t first_core, size_t core_count) {
   SIDEDB_ASSIGN(const cpu_set_t cores, select_allowed_cores(first_core, core_count));
   sched_setaffinity(0, sizeof cores, &cores);
   return Ok{};
+}
+
+void restrict_idle_priority_threads(size_t core_count) {
+  cpu_set_t cores = get_allowed_cores();
+  for (size_t core = core_count; core < CPU_SETSIZE; ++core) CPU_CLR(core, &cores);
+  if (CPU_COUNT(&cores) == 0) cores = get_allowed_cores();
+  std::error_code error;
+  for (std::filesystem::directory_iterator task("/proc/self/task", error); !error && task != end(task);
+       task.increment(error)) {
+    const int thread_id = std::stoi(task->path().filename());
+    if (sched_getscheduler(thread_id) == SCHED_IDLE) sched_setaffinity(thread_id, sizeof cores, &cores);
+  }
 }
 
 void restore_initial_cores() { sched_setaffinity(0, sizeof kInitialCores, &kInitialCores); }

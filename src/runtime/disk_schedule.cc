@@ -79,10 +79,15 @@ TimePoint DiskSchedule::reserve_interval(Duration duration, double share, TimePo
   return append_interval(free_times_.bulk_nanoseconds, compute_interval(duration, share), now);
 }
 
+TimePoint DiskSchedule::reserve_class_interval(BulkClass bulk_class, Duration duration, double share, TimePoint now) {
+  return append_interval(free_times_.class_nanoseconds[static_cast<size_t>(bulk_class)],
+                         compute_interval(duration, share), now);
+}
+
 TimePoint DiskSchedule::reserve_repair_interval(Duration duration, double share, TimePoint now) {
   const Duration interval = compute_interval(duration, std::max(share / 2, kMinimumRepairShare));
   append_interval(free_times_.bulk_nanoseconds, interval / 2, now);
-  return append_interval(free_times_.repair_nanoseconds, interval, now);
+  return append_interval(free_times_.class_nanoseconds[static_cast<size_t>(BulkClass::kRepair)], interval, now);
 }
 
 Duration DiskSchedule::estimate_duration(size_t request_bytes) const {

@@ -7,6 +7,7 @@
 
 #include <atomic>
 
+#include "runtime/bulk_messages.h"
 #include "runtime/environment.h"
 
 namespace sidedb {
@@ -23,7 +24,7 @@ class DiskSchedule {
   // The ends of the reserved intervals, on the monotonic clock. Shared with the other processes that use the disk.
   struct FreeTimes {
     std::atomic<int64_t> bulk_nanoseconds = 0;
-    std::atomic<int64_t> repair_nanoseconds = 0;
+    std::array<std::atomic<int64_t>, kBulkClassCount> class_nanoseconds{};
   };
 
   explicit DiskSchedule(FreeTimes& free_times) : free_times_(free_times) {}
@@ -34,6 +35,8 @@ class DiskSchedule {
   // Reserves an interval of duration / share, and returns its start. share is the fraction of the time in which the
   // disk may have a bulk request; above 1, requests overlap.
   TimePoint reserve_interval(Duration duration, double share, TimePoint now);
+  // The same within one class, before reserve_interval(). So a class with many threads does not fill the common queue.
+  TimePoint reserve_class_interval(BulkClass bulk_class, Duration duration, double share, TimePoint now);
   // The same for repair, which waits only for other repair requests. It gets half of share, or kMinimumRepairShare, and
   // takes up to half of the time of the other requests.
   TimePoint reserve_repair_interval(Duration duration, double share, TimePoint now);

@@ -98,12 +98,17 @@ class Environment {
   // threads.
   virtual void dedicate_cores(std::span<EventLoop* const> /*loops*/) {}
 
+  // Restricts the threads of Priority::kBulk to the first core_count cores of the machine, if the node may use any of
+  // those. All nodes of a machine thus leave the same cores to transactions.
+  virtual void confine_bulk_threads(uint32_t /*core_count*/) {}
   // All that are online, whichever of them the node may use.
   virtual uint32_t count_machine_cores() { return 1; }
 
   // Includes time during which the process was stopped. Not comparable between nodes.
   virtual TimePoint get_monotonic_time() = 0;
   virtual std::chrono::system_clock::time_point get_wall_time() = 0;
+  // Of the calling thread; zero in the simulator.
+  virtual Duration get_thread_cpu_time() { return {}; }
   // Blocks the calling pool thread. In the simulator a job takes no time, and the call does nothing.
   virtual void sleep_thread(Duration /*duration*/) {}
   // Not for secrets.

@@ -12,10 +12,11 @@ struct DelayTotal {
 };
 
 struct ForegroundDelays {
-  DelayTotal cpu_waits;    // from being ready until running
-  DelayTotal disk_reads;   // of rows
-  DelayTotal disk_writes;  // and syncs, of the log
-  DelayTotal round_trips;  // to the primary
+  DelayTotal cpu_waits;           // from being ready until running
+  DelayTotal disk_reads;          // of rows
+  DelayTotal disk_writes;         // and syncs, of the log
+  DelayTotal round_trips;         // to the primary
+  uint64_t cpu_microseconds = 0;  // of the whole node; without bulk work, that is what transactions need
 };
 
 }  // namespace sidedb

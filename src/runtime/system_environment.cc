@@ -134,10 +134,14 @@ class LinuxEnvironment final : public SystemEnvironment {
     Executor::current = caller;
   }
 
+  void confine_bulk_threads(uint32_t core_count) override { restrict_idle_priority_threads(core_count); }
+
   uint32_t count_machine_cores() override { return sysconf(_SC_NPROCESSORS_ONLN); }
 
   TimePoint get_monotonic_time() override { return read_system_clock(); }
   std::chrono::system_clock::time_point get_wall_time() override { return std::chrono::system_clock::now(); }
+
+  Duration get_thread_cpu_time() override { return read_cpu_time(); }
 
   void sleep_thread(Duration duration) override { std::this_thread::sleep_for(duration); }
 
@@ -166,7 +170,11 @@ class LinuxEnvironment final : public SystemEnvironment {
   }
 
   ForegroundDelays get_foreground_delays() override {
-    return {read_cpu_waits(), foreground_disk_reads.get_total(), foreground_disk_writes.get_total()};
+    return {read_cpu_waits(),
+            foreground_disk_reads.get_total(),
+            foreground_disk_writes.get_total(),
+            {},
+            static_cast<uint64_t>(read_cpu_time(CLOCK_PROCESS_CPUTIME_ID) / 1us)};
   }
 
   uint64_t get_resident_bytes() override { return read_anonymous_resident_bytes(); }

@@ -49,15 +49,16 @@ class BulkBudgetTest : public testing::Test {
           static_cast<uint64_t>(100 * unloaded_microseconds * (shows_delays_ ? get_slowdown(resource) : 1)), 100};
     };
     const auto [threads, disk_share, bytes_per_second] = machine.demands.values;
-    const BulkLimits limits = *governor_.accept_report({machine.node,
-                                                        {{}, {}, {threads, disk_share}, {}},
-                                                        64,
-                                                        {machine.usage[Resource::kNetwork], bytes_per_second > 0},
-                                                        {measure_delay(Resource::kCpu, 100),
-                                                         measure_delay(Resource::kDisk, 1000),
-                                                         {},
-                                                         measure_delay(Resource::kNetwork, 500)}},
-                                                       TimePoint());
+    const BulkLimits limits = *governor_.accept_report(
+        {machine.node,
+         {{}, {}, {threads, disk_share, 0, 0, std::min(machine.usage[Resource::kCpu], available_cores_)}, {}},
+         64,
+         {machine.usage[Resource::kNetwork], bytes_per_second > 0},
+         {measure_delay(Resource::kCpu, 100),
+          measure_delay(Resource::kDisk, 1000),
+          {},
+          measure_delay(Resource::kNetwork, 500)}},
+        TimePoint());
     machine.usage = {{threads * limits.duty_cycles[2], std::min(disk_share, limits.disk_share),
                       std::min(bytes_per_second, limits.network_bytes_per_second)}};
     return std::max({get_slowdown(Resource::kCpu), get_slowdown(Resource::kDisk), get_slowdown(Resource::kNetwork)});
@@ -77,6 +78,7 @@ class BulkBudgetTest : public testing::Test {
   std::lognormal_distribution<double> noise_{0, 0.3};
   Duration unloaded_latency_ = 1ms;
   bool shows_delays_ = true;
+  double available_cores_ = INFINITY;
   double& thread_capacity_ = machines_[0].capacities[Resource::kCpu];
 };
 
@@ -174,6 +176,14 @@ TEST_F(BulkBudgetTest, LeavesMostOfTheTimeToBulkWorkBesideOneTransactionPerSecon
   EXPECT_GT(total_usage / 1000, 0.75 * 8);
 }
 
+TEST_F(BulkBudgetTest, StaysNearTheCpuTimeThatBulkWorkGets) {
+  thread_capacity_ = INFINITY;
+  available_cores_ = 4;
+  run_ticks(50, 0);
+  run_ticks(100, 200);
+  EXPECT_NEAR(run_ticks(100, 200), 5.5, 1);
+}
+
 TEST_F(BulkBudgetTest, StaysNearTheDemand) {
   machines_[0].capacities = {{INFINITY, INFINITY, INFINITY}};
   run_ticks(50, 0);
@@ -184,14 +194,39 @@ TEST_F(BulkBudgetTest, StaysNearTheDemand) {
   EXPECT_NEAR(get_metric("bulk_limit_network_bytes_per_second"), 125e6, 1e6);
 }
 
+TEST(BulkGovernorTest, ConfinesBulkWorkToTheCoresThatTransactionsDoNotNeed) {
+  BulkGovernor governor(ClusterConfig{{{"page", Role::kPageServer}}}, Settings());
+  LatencyHistogram histogram;
+  const auto run_ticks = [&](double transaction_cores, double bulk_threads, int transaction_count) {
+    uint32_t core_count = 0;
+    double bulk_cores = 0;
+    for (int tick = 0; tick < 100; ++tick) {
+      const ForegroundDelays delays{.cpu_microseconds = static_cast<uint64_t>((transaction_cores + bulk_cores) * 1e5)};
+      const BulkLimits limits =
+          *governor.accept_report({"page", {{}, {}, {bulk_threads}, {}}, 32, {}, delays}, TimePoint());
+      core_count = limits.core_count;
+      bulk_cores = bulk_threads * limits.duty_cycles[2];
+      for (int i = 0; i < transaction_count; ++i) histogram.record_latency(1ms);
+      ForegroundLatencies latencies;
+      histogram.add_to_counts(latencies.transactions);
+      governor.run_tick(latencies, TimePoint());
+    }
+    return core_count;
+  };
+  EXPECT_EQ(run_ticks(0.1, 0, 1), 32);
+  EXPECT_NEAR(run_ticks(8, 0, 1), 16, 2);
+  EXPECT_NEAR(run_ticks(8, 12, 1), 16, 2);  // the CPU time of bulk work itself does not count
+  EXPECT_EQ(run_ticks(30, 0, 1), 8);
+  EXPECT_GE(run_ticks(20, 20, 0), 32);
+}
+
 TEST(BulkGovernorTest, DividesTheBudgetByWeightAndPassesOnUnusedShares) {
-  EXPECT_EQ(compute_duty_cycles({16, 16, 16, 8}, 8), (BulkClassValues{0.25, 0.125, 0.0625, 0.125}));
-  EXPECT_EQ(compute_duty_cycles({0, 1, 8, 16}, 9), (BulkClassValues{1, 1, 0.5, 0.25}));
-  EXPECT_EQ(compute_duty_cycles({1, 2, 3, 4}, INFINITY), (BulkClassValues{1, 1, 1, 1}));
-  EXPECT_EQ(compute_duty_cycles({0, 2, 3, 4}, 0), BulkClassValues{});
-  EXPECT_EQ(compute_duty_cycles({0, 0, 0, 1000}, 1)[3], kMinimumDutyCycle);
-  EXPECT_EQ(compute_duty_cycles({4, 48, 0, 0}, MachineBudget::kMinimumLimits[Resource::kCpu])[0],
-            0.25);  // repair keeps one thread
+  EXPECT_EQ(divide_threads({16, 16, 16, 8}, 9), (BulkClassValues{4, 2, 2, 1}));
+  EXPECT_EQ(divide_threads({0, 1, 8, 16}, 10), (BulkClassValues{0, 1, 6, 3}));
+  EXPECT_EQ(divide_disk({0, 0, 2, 40}, 0.75), (std::vector<double>{INFINITY, 0.625, 0.625, 0.3125}));
+  EXPECT_EQ(divide_threads({1, 2, 3, 4}, INFINITY), (BulkClassValues{1, 2, 3, 4}));
+  EXPECT_EQ(divide_threads({0, 2, 3, 4}, 0), BulkClassValues{});
+  EXPECT_EQ(divide_threads({4, 48, 0, 0}, MachineBudget::kMinimumLimits[Resource::kCpu])[0], 1);  // the floor of repair
 }
 
 TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNodes) {
@@ -213,7 +248,9 @@ TEST(BulkGovernorTest, LimitsOnlyMachinesThatServeTransactionsAndForgetsSilentNo
   run_tick();
   EXPECT_EQ(report_load("remote", 8)->duty_cycles.at(2), 1);
   EXPECT_EQ(report_load("local", 7)->duty_cycles.at(2), 2.0 / 7);
-  EXPECT_EQ(report_load("page", 1)->duty_cycles.at(2), 2.0 / 8);
+  // A node's many threads do not take the share of the page server that they wait for.
+  EXPECT_EQ(report_load("page", 1)->duty_cycles.at(2), 1);
+  EXPECT_EQ(report_load("local", 7)->duty_cycles.at(2), 1.0 / 7);
   EXPECT_EQ(report_load("page", 1)->disk_share, 2.0 / 8);
   EXPECT_EQ(report_load("remote", 8)->disk_share, INFINITY);
   MetricValues metrics;

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "runtime/core_affinity.h"
 #include "runtime/disk_schedule.h"
 #include "runtime/rpc.h"
 #include "runtime/system_environment.h"
@@ -14,6 +15,11 @@ namespace {
 
 constexpr size_t kScanIndex = static_cast<size_t>(BulkClass::kScan);
 
+void use_cpu_time(Duration duration) {
+  const Duration end = get_environment().get_thread_cpu_time() + duration;
+  while (get_environment().get_thread_cpu_time() < end) continue;
+}
+
 // Runs the jobs of one gate against a primary whose answer the test chooses.
 class BulkGateTest : public testing::Test {
  protected:
@@ -22,7 +28,7 @@ class BulkGateTest : public testing::Test {
       const bool has_demand = report.classes.at(kScanIndex).demand > 0;
       ++(has_demand ? scan_report_count_ : idle_report_count_);
       if (is_standby_) co_return Error{ErrorCode::kNotPrimary, "standby"};
-      co_return BulkLimits{{1, 1, 1, has_demand ? kMinimumDutyCycle : 0}, has_demand ? 0.5 : 0};
+      co_return BulkLimits{{1, 1, 1, has_demand ? 1.0 / 32 : 0}, has_demand ? 0.5 : 0, INFINITY, core_count_};
     });
     run_synchronously(loop_, [&]() -> Task<> {
       NodeConfig& primary = cluster_.nodes.emplace_back();
@@ -34,17 +40,17 @@ class BulkGateTest : public testing::Test {
   }
   ~BulkGateTest() override { environment_->stop(); }
 
-  Executor& start_scan_pool() {
+  Executor& start_scan_pool(Priority priority = Priority::kForeground) {
     gate_ = run_synchronously(
         loop_, [&]() -> Task<std::shared_ptr<BulkGate>> { co_return BulkGate::start_gate(cluster_, config_); });
-    return gate_->create_thread_pool("scan", 1, Priority::kForeground, BulkClass::kScan);
+    return gate_->create_thread_pool("scan", 1, priority, BulkClass::kScan);
   }
 
   // The length of the pause that follows 2 ms of work.
   Duration measure_pause(Executor& pool) {
     return run_synchronously(loop_, [&] {
       return run_blocking(pool, [] {
-        std::this_thread::sleep_for(2ms);
+        use_cpu_time(2ms);
         const TimePoint start_time = get_monotonic_time();
         pace_bulk_thread();
         return Duration(get_monotonic_time() - start_time);
@@ -61,6 +67,7 @@ class BulkGateTest : public testing::Test {
   std::atomic<int> scan_report_count_ = 0;
   std::atomic<int> idle_report_count_ = 0;
   std::atomic<bool> is_standby_ = false;
+  std::atomic<uint32_t> core_count_ = UINT32_MAX;
 };
 
 // Each loop ends as soon as its condition holds; the test's timeout reports a gate that never reaches it.
@@ -69,6 +76,21 @@ TEST_F(BulkGateTest, AppliesTheDutyCycleAndDropsItWithoutAPrimary) {
   while (scan_report_count_ < 2 || measure_pause(pool) < 60ms) measure_pause(pool);
   is_standby_ = true;
   while (measure_pause(pool) > 10ms) continue;
+}
+
+TEST_F(BulkGateTest, ConfinesOnlyBulkThreadsAndReleasesThemWithoutAPrimary) {
+  const size_t allowed_count = count_allowed_cores();
+  const cpu_set_t first_core = *select_allowed_cores(0, 1);
+  for (core_count_ = 1; !CPU_ISSET(core_count_ - 1, &first_core);) ++core_count_;
+  Executor& pool = start_scan_pool(Priority::kBulk);
+  const auto count_bulk_cores = [&] {
+    measure_pause(pool);
+    return run_synchronously(loop_, [&] { return run_blocking(pool, count_allowed_cores); });
+  };
+  while (count_bulk_cores() != 1) continue;
+  EXPECT_EQ(count_allowed_cores(), allowed_count);
+  is_standby_ = true;
+  while (count_bulk_cores() != allowed_count) continue;
 }
 
 TEST_F(BulkGateTest, RunsAJobAfterBecomingIdleDuringASuspension) {
@@ -93,7 +115,7 @@ TEST_F(BulkGateTest, PausesInProportionToTheRunningTimeWithoutWaits) {
   const Duration elapsed = run_synchronously(loop_, [&]() -> Task<Duration> {
     const TimePoint start_time = get_monotonic_time();
     run_paced_job(state, start_time, [&] {
-      std::this_thread::sleep_for(10ms);
+      use_cpu_time(10ms);
       const BulkThreadWait wait;
       EXPECT_EQ(state.active_thread_count, 0);
       std::this_thread::sleep_for(50ms);
@@ -119,8 +141,24 @@ TEST_F(BulkGateTest, PausesACoroutineInProportionToItsRunningTime) {
 TEST_F(BulkGateTest, InterruptEndsTheSuspensionOfACoroutine) {
   BulkClassState state{.duty_cycle = 0, .report_surge = [] {}};
   int check_count = 0;
-  run_synchronously(loop_, [&] { return pace_bulk_coroutine(state, 1ms, [&] { return ++check_count == 4; }); });
+  run_synchronously(loop_, [&] { return pace_bulk_coroutine(state, 2ms, [&] { return ++check_count == 4; }); });
   EXPECT_EQ(check_count, 4);
+}
+
+TEST_F(BulkGateTest, InterruptEndsTheSuspensionOfAThread) {
+  BulkClassState state{.duty_cycle = 0, .report_surge = [] {}};
+  std::atomic<bool> is_interrupted = false;
+  const std::jthread interrupter([&] {
+    while (state.paused_nanoseconds == 0) std::this_thread::sleep_for(1ms);
+    is_interrupted = true;
+  });
+  run_synchronously(loop_, [&]() -> Task<> {
+    set_pause_interrupt(&is_interrupted);
+    run_paced_job(state, get_monotonic_time(), [] { use_cpu_time(3ms); });
+    set_pause_interrupt(nullptr);
+    co_return;
+  });
+  EXPECT_GE(Duration(state.cpu_nanoseconds), 3ms);
 }
 
 TEST_F(BulkGateTest, DiskRequestWaitsForItsTurnAndCountsAsDiskTime) {
@@ -153,6 +191,16 @@ TEST(DiskScheduleTest, SpacesTheRequestsOfAllProcessesByDurationOverShare) {
   // Unused time is not saved for a burst, and a time from another clock is ignored.
   EXPECT_EQ(first.reserve_interval(1ms, 1, now + 1min), now + 1min);
   EXPECT_EQ(first.reserve_interval(1ms, 1, now), now);
+}
+
+TEST(DiskScheduleTest, AClassDoesNotWaitForTheBacklogOfAnother) {
+  DiskSchedule::FreeTimes free_times;
+  DiskSchedule schedule(free_times);
+  const TimePoint now(1h);
+  for (int i = 0; i < 10; ++i)
+    EXPECT_EQ(schedule.reserve_class_interval(BulkClass::kScan, 1ms, 0.25, now), now + i * 4ms);
+  EXPECT_EQ(schedule.reserve_class_interval(BulkClass::kLoad, 1ms, 0.5, now), now);
+  EXPECT_EQ(schedule.reserve_interval(1ms, 1, now), now);
 }
 
 TEST(DiskScheduleTest, RepairKeepsItsShareBehindABacklogOfOtherRequests) {
