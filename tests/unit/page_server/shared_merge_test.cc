@@ -123,6 +123,18 @@ TEST_F(SharedMergeTest, ReceiverKeepsTheHistoryOfALeaseThatTheSenderLacks) {
   expect_merged_replica(kServerB);
 }
 
+TEST_F(SharedMergeTest, ReceiverRefusesThePositionsThatTheOutputLacks) {
+  const Lsn collected_lsn = log.get_end_lsn();
+  load_rows(0, kMergedRowCount);
+  const NodeName receiver = wait_for_receiver();
+  expect_merged_replica(receiver);
+  ASSERT_GT(get_metric(receiver, "received_compactions"), 0);
+  EXPECT_TRUE(read_row(receiver, 0, collected_lsn).has_error(ErrorCode::kSnapshotTooOld));
+  restart_server(receiver);
+  ASSERT_TRUE(wait_until_complete(receiver));
+  EXPECT_TRUE(read_row(receiver, 0, collected_lsn).has_error(ErrorCode::kSnapshotTooOld)) << "after a restart";
+}
+
 TEST_F(SharedMergeTest, IncompleteOrCorruptOutputIsRefused) {
   wait_until_merged(kServerB);
   ASSERT_TRUE(call_bulk(kServerB, make_offer()));
