@@ -153,7 +153,8 @@ PacedJob::PacedJob(BulkClassState& class_state, Executor& executor)
 PacedJob::~PacedJob() {
   add_running_time(*this);
   // The remainders of short jobs add up to a slice.
-  if ((state.unpaced_nanoseconds += unpaced_time.count()) >= kMinimumSlice.count()) {
+  state.unpaced_nanoseconds += unpaced_time.count();
+  if (state.unpaced_nanoseconds >= kMinimumSlice.count()) {
     pause_after_running(*this, state.unpaced_nanoseconds.exchange(0));
   }
   current_job = nullptr;
