@@ -22,9 +22,10 @@ its key has had a row, and such a reply waits for that position. The session rem
 other result, any error and the transaction's end. Waiting is the default: the binder marks the two statement shapes that
 may skip it. A plain `INSERT` is the second one, because many transactions end with a history row.
 
-A satisfied `CHECK` says something about the old value, and so can a volatile function, so both keep the wait. The absence
-of an overflow also says something. Excluding that would have meant evaluating each update twice, so `docs/transactions.md`
-states it as a limit. The transaction can commit only if the commit before it does.
+A satisfied `CHECK` says something about the old value, and so can a volatile function, so both keep the wait. So does
+an assignment to the primary key, which the first version overlooked: the count of a later update showed the new key.
+The absence of an overflow also says something. Excluding that would have meant evaluating each update twice, so
+`docs/transactions.md` states it as a limit. The transaction can commit only if the commit before it does.
 
 ## Measurements
 

@@ -20,12 +20,17 @@ bool reads_only_primary_key(const TableReference& reference) {
   });
 }
 
-// Through a constraint that the new row satisfies, or through the side effect of a function.
+// Through a constraint that the new row satisfies, the primary key under which later statements find it, or the side
+// effect of a function.
 bool may_reveal_old_values(const Table& table, const RowAssignments& assignments) {
   const auto is_volatile = [](const ExpressionPointer& value) {
     return value && value->volatility == Volatility::kVolatile;
   };
+  const auto is_assigned = [&](const KeyColumn& key_column) {
+    return assignments.column_values[table.get_column_index(key_column.column)] != nullptr;
+  };
   return !table.checks.empty() || (assignments.changes_keys && has_constraints(table)) ||
+         std::ranges::any_of(table.primary_key, is_assigned) ||
          std::ranges::any_of(assignments.column_values, is_volatile);
 }
 

@@ -240,10 +240,14 @@ TEST_F(RoundTripTest, OnlyResultsThatShowAValueWaitForItsCommit) {
       {{"UPDATE voyages SET booked = 0 WHERE id = 1 AND EXISTS (SELECT FROM voyages WHERE id = 1 AND booked > 0)"},
        true},
       {{"UPDATE voyages SET booked = setval('shipment_ids', 1000000 + booked) WHERE id = 1"}, true},
+      {{"UPDATE voyages SET booked = (SELECT 1 FROM set_config('a.b', booked::text, true)) WHERE id = 1", "SHOW a.b"},
+       true},
       {{"WITH u AS (UPDATE voyages SET booked = 0 WHERE id = 1 RETURNING booked) DELETE FROM limited_voyages WHERE id "
         "= 1"},
        true},
       {{"UPDATE limited_voyages SET booked = booked + 1 WHERE id = 1"}, true},
+      // The second row count shows that booked is positive.
+      {{"UPDATE voyages SET id = -least(booked, 1) WHERE id = 1", "UPDATE voyages SET booked = 0 WHERE id = -1"}, true},
       {{"UPDATE voyages SET booked = booked + 1 WHERE id = 1",
         "INSERT INTO events SELECT -id FROM voyages WHERE id = 1"},
        true}};
