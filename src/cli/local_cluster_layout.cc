@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -9,6 +11,7 @@
 #include "cli/command.h"
 #include "cli/node_process.h"
 #include "runtime/core_affinity.h"
+#include "runtime/file_descriptor.h"
 
 namespace sidedb {
 namespace {
@@ -74,6 +77,23 @@ Status apply_override(ClusterConfig& cluster, const std::string& setting_overrid
                     "--set {}: expected [ROLE.]NAME=INTEGER with a role of the cluster", setting_override);
 }
 
+// A free port stays free until its node listens, so a concurrent command could choose it too. Commands therefore also
+// bind an abstract Unix socket for each block of their ports, until they exit. Returns false if another one has a
+// block.
+bool try_reserve_ports(size_t base_port, size_t port_count) {
+  constexpr size_t kBlockPortCount = 64;
+  static std::vector<FileDescriptor> reservations;
+  std::vector<FileDescriptor> sockets;
+  for (size_t block = base_port / kBlockPortCount; block * kBlockPortCount < base_port + port_count; ++block) {
+    sockaddr_un address{.sun_family = AF_UNIX};
+    fmt::format_to(&address.sun_path[1], "sidedb-port-block-{}", block);
+    const int descriptor = sockets.emplace_back(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)).get_number();
+    if (bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return false;
+  }
+  std::ranges::move(sockets, std::back_inserter(reservations));
+  return true;
+}
+
 // An automatic range also avoids the ports of existing_nodes, which may be stopped.
 Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count,
                                       std::vector<const NodeConfig*> existing_nodes) {
@@ -93,7 +113,8 @@ Task<Result<size_t>> choose_base_port(size_t requested_port, size_t port_count,
       return node->port < base_port + port_count && base_port < size_t{node->port} + NodeConfig::kPortsPerNode;
     };
     if (std::ranges::any_of(existing_nodes, overlaps_range)) continue;
-    if (check_ports_free(NodeConfig().host, base_port, port_count)) co_return base_port;
+    if (check_ports_free(NodeConfig().host, base_port, port_count) && try_reserve_ports(base_port, port_count))
+      co_return base_port;
   }
   co_return make_error(ErrorCode::kInsufficientResources, "found no {} consecutive free ports; pass --base-port",
                        port_count);
