@@ -198,6 +198,14 @@ TEST_P(DirectedFaultsTest, FullPageServerDiskStopsLoadsButNotCommits) {
 
 TEST_P(DirectedFaultsTest, ShardsOfAPageServerWhoseDiskStaysFullMoveToTheOthers) {
   start_cluster(3);
+  // The first shards may all be on the other two servers, and then nothing could be evicted.
+  const auto has_replica = [&] {
+    return std::ranges::any_of(cluster_->get_workload().catalog->maps, [](const auto& entry) {
+      return std::ranges::any_of(entry.second->shards,
+                                 [](const Shard& shard) { return shard.has_replica("page_server-1"); });
+    });
+  };
+  ASSERT_TRUE(get_simulation().run_until(has_replica, kEventTimeout));
   get_machine("page_server-1").get_disk().set_capacity(0);
   ASSERT_TRUE(cluster_->wait_for_event(kEviction, kEventTimeout));
   EXPECT_TRUE(poll_until([&] { return cluster_->summarize().under_replicated_shard_count == 0; }, kEventTimeout));
