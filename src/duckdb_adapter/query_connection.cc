@@ -21,9 +21,15 @@ constexpr Duration kMaximumInputWait = 500ms;
 
 void QueryConnection::close_connection() {
   std::unique_ptr<duckdb::Connection> connection;
-  const std::scoped_lock lock(mutex_);
-  connection.swap(connection_);
-  if (connection) connection->Interrupt();
+  {
+    const std::scoped_lock lock(mutex_);
+    connection.swap(connection_);
+  }
+  if (!connection) return;
+  connection->Interrupt();
+  // The result collector of an unfinished query shares the ownership of the context, so the connection's destructor
+  // would neither wait for the query's tasks nor free its memory.
+  connection->context->Destroy();
 }
 
 void QueryConnection::interrupt(const Error& error) {
