@@ -155,8 +155,13 @@ def test_stages_give_the_answer_of_postgres(scan, postgres, query):
     assert expected.rows, expected.message
     actual = run_simple_query(scan, query)
     assert actual == expected, actual.message
-    stages = list_stages(scan, query)
-    assert max(stage["workers"] for stage in stages) == WORKER_COUNT
+
+    def list_stages_of_all_workers():
+        """On a busy machine, backups may do all the work of one."""
+        stages = list_stages(scan, query)
+        return stages if max(stage["workers"] for stage in stages) == WORKER_COUNT else None
+
+    stages = wait_until(list_stages_of_all_workers, "a stage uses all workers")
     assert PLANS[query] in (None, " ".join(stage["output"] for stage in stages))
 
 
@@ -264,14 +269,18 @@ def test_slow_worker_is_overtaken_by_backups(cluster, scan):
             os.kill(process_id, signal.SIGCONT)
             time.sleep(0.002)
 
+    def is_overtaken():
+        """On a busy machine, the pauses may begin so late that the worker finishes a fragment."""
+        (stage,) = list_stages(scan, f"SELECT sum({SLOW_EXPRESSION}) FROM sales")
+        return stage["abandoned"] > 0 and stage["workers"] == WORKER_COUNT - 1
+
     with ThreadPoolExecutor(1) as executor:
         executor.submit(throttle_worker)
         try:
-            (stage,) = list_stages(scan, f"SELECT sum({SLOW_EXPRESSION}) FROM sales")
+            wait_until(is_overtaken, "backups do all the work of the slow worker")
             assert scan.execute(f"SELECT sum({SLOW_EXPRESSION}) FROM sales").fetchone() == (32 * ROW_COUNT,)
         finally:
             has_finished.set()
-    assert stage["abandoned"] > 0 and stage["workers"] == WORKER_COUNT - 1
 
 
 @pytest.mark.parametrize("key", ["token", "gen_random_uuid()"])
