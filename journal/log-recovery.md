@@ -20,7 +20,7 @@ nodes of three must restart without an operator. Options were reasoned about, no
 | Treat any non-zero bytes after the end as damage | Recycled files are full of old entries, and a zeroed or deleted write leaves none |
 | **A flush mark in the page cache** | Written after the sync and before the acknowledgment, and synced every 100 ms. Exact after a kill; a lower bound after a power loss |
 | **A trailer in the padding of each write** | Covers the last 100 ms before a power loss: one damaged byte cannot hit both the entries and the trailer. It costs 24 bytes and no I/O |
-| **The list of files in the mark** | Synced before a spare file can be used, off the commit path. Covers a deleted or truncated file in those 100 ms |
+| **The list of files in the mark** | Synced before a spare file can be used, off the commit path. Covers a deleted or truncated file in those 100 ms. A write that extends its file, for lack of a spare one, syncs the mark too |
 
 The mark proves a loss: the node is not intact until it has copied that position again, from any peer. The trailer only
 makes the tail uncertain, because a power loss can store the last block of a write without an earlier one. So does an

@@ -124,7 +124,8 @@ Result<LogDirectory::WriteLocation> LogDirectory::write_entries(const LogEntries
   }
   if (!current_file_.file) return make_error(ErrorCode::kDiskFull, "{} has no preallocated log file", path_);
   // Without a spare file the current one grows, which is slower than overwriting but faster than waiting.
-  if (write_offset_ + write_bytes > current_file_.size) {
+  const bool extends_file = write_offset_ + write_bytes > current_file_.size;
+  if (extends_file) {
     SIDEDB_TRY(terminate_on_io_error(check_free_space(write_bytes + kExtensionReserve * minimum_file_bytes_)));
   }
 
@@ -137,6 +138,8 @@ Result<LogDirectory::WriteLocation> LogDirectory::write_entries(const LogEntries
   }
   SIDEDB_TRY(terminate_on_io_error(
       mark_.update_record([&](FlushRecord& record) { record.position = entries.back()->get_boundary(); })));
+  // The durable mark has a smaller size for this file, so it would not reveal a truncation that removes this write.
+  if (extends_file) SIDEDB_TRY(terminate_on_io_error(mark_.sync_record()));
   write_offset_ += bytes.size();
   const std::scoped_lock lock(mutex_);
   current_file_.size = std::max(current_file_.size, write_offset_);

@@ -1,6 +1,7 @@
 // What a restarted log node can prove about its disk, and what it does when it cannot. Durations are virtual time.
 #include <gmock/gmock.h>
 
+#include "log_node/log_directory.h"
 #include "simulation/log_damage.h"
 #include "simulation/log_test_fixture.h"
 
@@ -61,6 +62,37 @@ TEST(LogProofTest, NodeWithADamagedLastWriteWaitsForThePeersThatHaveIt) {
         expect_wait_for_late_peers(cluster);
       }
     }
+  }
+}
+
+TEST(LogProofTest, TruncationOfAWriteThatExtendedItsFileIsNoticedAfterAPowerLoss) {
+  constexpr uint64_t kEntryBytes = 64 << 10;
+  NodeConfig config;
+  config.data_directory = "/data";
+  config.settings.log_file_bytes = kEntryBytes;
+  const auto skip_entry = [](ScannedEntry, const std::shared_ptr<const LogFile>&) {};
+  // The seed decides which unsynced writes survive.
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Simulation simulation(seed);
+    SimulatedMachine& machine = simulation.add_machine("log");
+    ASSERT_TRUE(simulation.run_task(machine, [&]() -> Task<Status> {
+      LogDirectory directory(config);
+      SIDEDB_CO_TRY(directory.open_files(skip_entry));
+      SIDEDB_CO_TRY(co_await directory.maintain_files(0));
+      for (const uint64_t start : {uint64_t{0}, kEntryBytes}) {
+        const LogEntry entry{Term(1), Term(1), Lsn(start), Lsn(start + kEntryBytes), std::string(kEntryBytes, 'r')};
+        SIDEDB_CO_TRY(directory.write_entries({std::make_shared<LogEntry>(entry)}));
+      }
+      co_return Ok{};
+    }));
+    machine.cut_power();
+    damage_last_write(machine.get_disk(), config.data_directory, TailDamage::kTruncatedFile);
+    machine.start();
+    const auto evidence = simulation.run_task(machine, [&]() -> Task<Result<LogDirectory::WriteEvidence>> {
+      co_return LogDirectory(config).open_files(skip_entry);
+    });
+    ASSERT_TRUE(evidence && evidence->mark);
+    EXPECT_TRUE(evidence->lacks_file || evidence->mark->record.position.lsn == Lsn(2 * kEntryBytes)) << "seed " << seed;
   }
 }
 
