@@ -86,13 +86,19 @@ aggregate partitions all rows, and cost 2.4 times.
 
 ## Wrong guesses and what is left
 
+- Destroying a DuckDB connection was assumed to wait for its tasks. A fragment's result collector shares the context, so an
+  abandoned fragment leaked it, and a late task could crash the worker. The tests did not notice, because other workers took
+  over. The figures on separate machines are from before that fix.
 - More requests in flight were expected to speed up the scans on 58 machines, whose workers were 80-87% idle. Three times
   as many changed nothing: the page servers' links were the limit.
 - A bucket for each member made a grouping take 5.5 s instead of 3 to 4 once 2 of 40 workers were dead, because two workers
   got two buckets. Buckets are now counted by live workers.
 - A worker that dies during the second stage of a large exchange takes its bucket and a part of every other bucket's input.
-  The stage then starts again, which added 2 to 3 s to a query of 5.5 s. Finer buckets, and consumers that copy their
+  The stage then starts again, which added 2 to 3 s to a query of 5.5 s, and 3.7 s to one of 3.2 s. Finer buckets, and consumers that copy their
   inputs first, would shorten that.
+- In a rehearsal without bookings, 40 analysts finished their series in about 40 s. Beside bookings the budget left their
+  workers 15 to 21 of 160 cores, so the goal of 3 billion rows/s is missed by a factor of 4 to 5. At the measured 27-30 ns of
+  worker CPU a row, it needs 80 to 90 cores.
 - An input's size is known before its join starts, but the choice between broadcasting and partitioning still rests on the
   estimate.
 - A broadcast goes through the coordinator's link, once for each worker.
