@@ -7,8 +7,8 @@
 namespace sidedb {
 namespace {
 
-// Repair restores durability. Loads and their compaction end, and then leave everything to scans, which need not end.
-constexpr BulkClassValues kClassWeights = {4, 2, 2, 1};
+// Repair restores durability.
+constexpr BulkClassValues kClassWeights = {2, 1, 1, 1};
 // The classes' parts of a disk overlap a little, so that its whole share is used.
 constexpr double kClassDiskHeadroom = 1.25;
 // Within a class, a page server works for many loaders or scan workers, which all wait if it is paused.

@@ -221,9 +221,9 @@ TEST(BulkGovernorTest, ConfinesBulkWorkToTheCoresThatTransactionsDoNotNeed) {
 }
 
 TEST(BulkGovernorTest, DividesTheBudgetByWeightAndPassesOnUnusedShares) {
-  EXPECT_EQ(divide_threads({16, 16, 16, 8}, 9), (BulkClassValues{4, 2, 2, 1}));
-  EXPECT_EQ(divide_threads({0, 1, 8, 16}, 10), (BulkClassValues{0, 1, 6, 3}));
-  EXPECT_EQ(divide_disk({0, 0, 2, 40}, 0.75), (std::vector<double>{INFINITY, 0.625, 0.625, 0.3125}));
+  EXPECT_EQ(divide_threads({16, 16, 16, 8}, 10), (BulkClassValues{4, 2, 2, 2}));
+  EXPECT_EQ(divide_threads({0, 1, 8, 16}, 10), (BulkClassValues{0, 1, 4.5, 4.5}));
+  EXPECT_EQ(divide_disk({0, 0, 2, 40}, 1), (std::vector<double>{INFINITY, 0.625, 0.625, 0.625}));
   EXPECT_EQ(divide_threads({1, 2, 3, 4}, INFINITY), (BulkClassValues{1, 2, 3, 4}));
   EXPECT_EQ(divide_threads({0, 2, 3, 4}, 0), BulkClassValues{});
   EXPECT_EQ(divide_threads({4, 48, 0, 0}, MachineBudget::kMinimumLimits[Resource::kCpu])[0], 1);  // the floor of repair
