@@ -12,7 +12,7 @@ those of the commit that was current then; [Benchmarks](../docs/benchmarks.md) h
 - [Budgets for each machine and resource](resource-budgets.md)
 - [The bytes of a shuffle](shuffle-bytes.md)
 - [Caching row selections](selection-cache.md)
-- [Campaigns after release 0.1.0](fault-campaigns.md)
+- [Fault campaigns](fault-campaigns.md)
 - [The cliffs of interactive nights](interactive-cliffs.md)
 - [The column cache's eviction](column-cache.md)
 - [Compaction policy](compaction-policy.md)

@@ -1,3 +1,86 @@
+# Campaigns after the speed work on segment format 2
+
+The stored format, shared merges, the publish's cache checks, uploads, read confirmation, early replies, log writes,
+distributed queries, the workers' cache, index scans and the binder had changed. The campaigns ran on six cores of one
+busy machine, by a tester who had written none of that, so they are much smaller than the earlier ones.
+
+## Failures
+
+| Found by | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| Log seed 931167 | **An acknowledged record was lost.** A node with a truncated last write formed a majority with a lagging one | The write had extended its file, for lack of a spare one, and the power failed before the mark had the new size. The speed work did not touch that path | 07a6391: such a write syncs the mark too. Its cost was not measured |
+| Reading the binder | An early reply showed a value that was not durable | `UPDATE t SET id = v` replied early, and the count of a later `UPDATE` by key then showed `v` | 4bff217: an assigned primary key waits |
+| Directed seed 920027, and 700041 before | No eviction from a full disk | The test was wrong: its server had no replica yet | 8f3e256: it waits for one. The limits and assertions are unchanged |
+| `test_scan_resumes_after_a_page_server_fails` under `force_distribution` | It hung | Its precondition fails, since the first batch of a streamed stage reads the whole table. Without that assertion it passes | None: it does not run with that setting |
+
+Two attempts to provoke an extended file through a whole simulated cluster, with large records and with a nearly full
+disk, passed without the fix. The test therefore drives `LogDirectory` itself.
+
+## Sizes
+
+About half of the history checker's runs had `--namespaces`. None had a violation.
+
+| Commit | Runs, from seed | Faults | Commits on the primary | Scans | Loads |
+| --- | --- | --- | --- | --- | --- |
+| 3c3960a | 12 from 11001 | 676 | 110,686 | 12,208 | 2,936 |
+| 28e239f | 12 from 12001 | 860 | 207,898 | 12,577 | 3,835 |
+| 8f3e256 | 9 from 13001 | 669 | 135,786 | 11,196 | 3,068 |
+| 8f3e256 with the log's fix | 4 from 14001 | 226 | 43,368 | 2,530 | 717 |
+| 07a6391 | 1, seed 15002 | 54 | 14,315 | 858 | 228 |
+
+| Simulation | Commit | Seeds | Failing seeds |
+| --- | --- | --- | --- |
+| Cluster | 3c3960a, 28e239f, 8f3e256 | 600, 500 and 600, from 900,001 | None |
+| Directed faults, identity, membership | 28e239f, 8f3e256 | 30 each, from 920,001 | 1 |
+| Log | 3c3960a, 8f3e256 | 600 and 1,200, from 900,001 | 1 |
+| | 8f3e256 with the log's fix | 2,700, from 950,001 | None |
+
+The checker's tables are too small for several stripes or an index scan. So a temporary recorder ran one serial writer
+of transactions and loads on 200,000 rows, and compared aggregates, joins, `LIKE`, index and range reads with a model.
+Nodes were killed and paused, and page servers lost their directories or had flipped bytes. Worker caches had 256 KiB to
+64 MiB. Seven runs began with release 0.1.0, and had page servers killed right after the upgrade. No answer differed.
+
+| Commit | Runs | Faults | Loads | Received merges | Scan queries | Index scans |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3c3960a | 7 | 229 | 412 | 592 | 7,142 | 2,110 |
+| 28e239f | 5 | 224 | 401 | 360 | 5,667 | 1,664 |
+| 8f3e256 | 4 | 178 | 290 | 334 | 5,212 | 1,361 |
+| 07a6391 | 1 | 23 | 33 | 16 | 392 | 97 |
+
+With a read lease longer than any pause, as on the last three commits, no scan lost its snapshot.
+
+Without faults, 1,860 queries on 3c3960a were compared with PostgreSQL: filters on 18 indexed types, and distributed shapes.
+They differed only in the refusal of `WITH TIES`, and in which of `0` and `-0` was the minimum. On 28e239f, 25 tables of
+random shapes, with up to 200 columns and values of over 64 KiB, matched a model through loads, deletions and merges.
+
+## Planted bugs
+
+| Bug | Found by |
+| --- | --- |
+| A read after an early reply does not wait | The history checker, seed 2 but not 1 |
+| An abandoned fragment counts as done | The history checker, seed 1 |
+| A merge's sender does not flush up to the cutoff | The cluster simulation |
+| Cached rows ignore a publish's key filters | The cluster simulation; not the checker's seed 1, whose cache has 64 KiB |
+| A merge's receiver does not record the collected history | Not the cluster simulation's 200 seeds, and no test of shared merges. 5c80ece adds one |
+
+## Review of the changed tests
+
+| Change since fd6edf6 | Verdict |
+| --- | --- |
+| The checker always had `force_distribution` and `large_merge_bytes = 1` | **Weaker in coverage**: no scan stayed on one worker, and no table used the merge rules of small shards. Since 362f020 both are drawn |
+| The checker's workload was unchanged | It had no early reply and no partitioned stage. 362f020 adds both |
+| Three scan workers, and a round of their outages | Stricter |
+| The simulation draws `large_merge_bytes` | As strict: a third of the seeds keep the default |
+| Corruption hits row blocks instead of pages | As strict for rows. It never hits a column copy, which unit tests and flipped bytes on processes do |
+| A confirmed read may pause after it takes its round | Stricter: the term is still noted first |
+| Four planted bugs were rebased | The same bugs; all nine patches applied to 3c3960a |
+| `find_decoder` in `test_load_faults.py`; `delays_each_write` in the simulator | As strict: the decoder is still the one killed, and the option is off in the fault tests |
+| 15e8660 repeats two observations in `test_scan_distribution.py` | **Weaker**: that all workers take part, and that backups overtake a slow one, now need to hold only once in 120 s of repeats. The answers are checked as before |
+
+362f020 and the fixes above have had no second review. These campaigns did not cover separate machines, power losses of
+real processes, tables of several large segments, spilled exchanges under faults, or the commit p99. They also missed the
+crash of a scan worker that 6b45b9c fixes.
+
 # Campaigns after release 0.1.0
 
 Log recovery, cluster identity, read confirmation, commits in parts, labels, repair, queue tables, authentication and the
