@@ -156,12 +156,13 @@ def test_stages_give_the_answer_of_postgres(scan, postgres, query):
     actual = run_simple_query(scan, query)
     assert actual == expected, actual.message
 
-    def list_stages_of_all_workers():
-        """On a busy machine, backups may do all the work of one."""
+    def list_stages_without_backups():
+        """On a busy machine, backups may do all the work of one worker."""
         stages = list_stages(scan, query)
-        return stages if max(stage["workers"] for stage in stages) == WORKER_COUNT else None
+        return None if any(stage["abandoned"] for stage in stages) else stages
 
-    stages = wait_until(list_stages_of_all_workers, "a stage uses all workers")
+    stages = wait_until(list_stages_without_backups, "no fragment is abandoned")
+    assert max(stage["workers"] for stage in stages) == WORKER_COUNT
     assert PLANS[query] in (None, " ".join(stage["output"] for stage in stages))
 
 
@@ -260,27 +261,33 @@ def test_fragments_of_a_failed_worker_run_elsewhere(cluster, scan, query, signal
 def test_slow_worker_is_overtaken_by_backups(cluster, scan):
     process_id = cluster.get_node(list_other_workers(cluster)[0])["pid"]
     has_finished = threading.Event()
+    running_seconds = []
 
     def throttle_worker():
         """The pauses are too short for the worker to be taken for dead."""
+        resume_time = time.monotonic()
         while not has_finished.is_set():
             os.kill(process_id, signal.SIGSTOP)
+            running_seconds.append(time.monotonic() - resume_time)
             has_finished.wait(0.2)
+            resume_time = time.monotonic()
             os.kill(process_id, signal.SIGCONT)
             time.sleep(0.002)
 
-    def is_overtaken():
-        """On a busy machine, the pauses may begin so late that the worker finishes a fragment."""
+    def run_beside_throttled_worker():
+        """Returns None if a busy machine delayed the pauses, so that the worker was not slow."""
+        running_seconds.clear()
         (stage,) = list_stages(scan, f"SELECT sum({SLOW_EXPRESSION}) FROM sales")
-        return stage["abandoned"] > 0 and stage["workers"] == WORKER_COUNT - 1
+        return stage if max(running_seconds, default=0) < 0.02 else None
 
     with ThreadPoolExecutor(1) as executor:
         executor.submit(throttle_worker)
         try:
-            wait_until(is_overtaken, "backups do all the work of the slow worker")
+            stage = wait_until(run_beside_throttled_worker, "the pauses are on time")
             assert scan.execute(f"SELECT sum({SLOW_EXPRESSION}) FROM sales").fetchone() == (32 * ROW_COUNT,)
         finally:
             has_finished.set()
+    assert stage["abandoned"] > 0 and stage["workers"] == WORKER_COUNT - 1
 
 
 @pytest.mark.parametrize("key", ["token", "gen_random_uuid()"])
