@@ -104,3 +104,11 @@ aggregate partitions all rows, and cost 2.4 times.
 - A broadcast goes through the coordinator's link, once for each worker.
 - A selective scan by a secondary index is divided like any other, because the plan does not know that an index will be
   used.
+
+## A crash after an abandoned fragment
+
+A scan worker died in a test run, and left only the kernel's message. Its address was in the constructor of a routine's
+evaluator. DuckDB 1.4.3's collector of a materialized result holds a shared pointer to the client context, so closing an
+interrupted fragment's connection did not destroy the context. Its memory leaked, and a task that started later read the freed
+routines. Closing now calls `ClientContext::Destroy()`. A first regression test passed without the fix, because the collector's
+state exists only after some tasks have run.

@@ -64,3 +64,32 @@ The first touch of a virtual machine's memory is a fault in its host. It showed 
 `memmove`. Most of the runs above therefore touched 96 GB once beforehand.
 
 One night of 20 million rows did not finish in 240 s while its host withheld 400 CPU-seconds; it left no figures.
+
+## Class weights
+
+Alternating nights of 20 million rows with idle periods of 15 s. In 8cd797f, scans had half the weight of loads and of compaction.
+
+| | 8cd797f | The release, 3262d73 |
+| --- | --- | --- |
+| Seconds that the CPUs waited for the host | 22, 3, 69 | 254, 2, 2 |
+| p99 ratio | 1.33, 1.26, 2.23 | Not finished in 260 s, 1.99, 1.48 |
+| p99 ratio during the refreshes | 1.36, 1.25, 2.64 | |
+| Idle p99, ms | 3.43, 3.24, 2.99 | 2.65, 2.73 |
+| Loaded p99, ms | 4.55, 4.07, 6.64 | 5.26, 4.03 |
+| Refreshes, thousand rows/s | 279, 376, 195 | 150, 222 |
+| Scans, million rows/s | 9, 12, 12 | 31, 28 |
+| Loaded period, s | 89, 56, 105 | 152, 165 |
+
+Scans were starved, so the three classes now weigh the same. They are bound by the disk: query 5 reads whole rows, and each
+publish and merge brings uncached segments. The shorter loaded period also spreads their cold start over fewer seconds.
+Part of the better ratio is a worse idle p99. With equal weights, scans ran at 23-24 million rows/s and refreshes at 304,000-309,000
+(`docs/benchmarks.md`). One of those three nights was still compacting after 190 s on a quiet host, and was not traced.
+
+Three earlier nights of 10 million rows, on a host that withheld 3 to 10 of the cores, had backlogs of seconds, two of them in an
+idle period too. They say nothing about the budgets.
+
+## On separate machines
+
+The first nights on 58 machines had ratios of 3.78 at 30,000/s and 1.97 at 10,000/s, with slower refreshes than the release
+had on other machines. They were not traced. The release was not run beside them, so it is unknown whether the budgets, the
+extra CPU of the transaction path or the machines are the cause.
