@@ -128,6 +128,7 @@ struct BeginLoad {
   // The primary knows only the labels of its own term. A log node in this term has told the driver that no earlier term
   // published the label. Zero in format 1, whose primaries knew all labels.
   Term label_check_term;
+  std::string time_zone;  // in which CHECK constraints are evaluated; empty means UTC
 };
 
 // Passes an open load to another driver. kObjectInUse unless its driver still has previous_driver_token.
