@@ -10,7 +10,7 @@ import tarfile
 
 import psycopg
 import pytest
-from support.cluster import REPOSITORY, run_cluster, wait_until
+from support.cluster import REPOSITORY, Cluster, run_cluster, wait_until
 from support.loading import generate_items, run_load, write_csv
 from support.sql_results import read_text_rows
 
@@ -30,7 +30,7 @@ def find_free_ports(port_count):
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
 def released_cluster(request, tmp_path):
-    """Only the ports of the archived cluster file are changed."""
+    """Only the ports of the archived cluster file are changed. Its credentials, if it names any, are new."""
     with tarfile.open(request.param) as archive:
         archive.extractall(tmp_path, filter="data")
     cluster_file = tmp_path / "cluster.toml"
@@ -38,6 +38,8 @@ def released_cluster(request, tmp_path):
     ports = [int(port) for port in re.findall(r"(?m)^port = (\d+)", text)]
     offset = find_free_ports(max(ports) + 3 - min(ports)) - min(ports)
     cluster_file.write_text(re.sub(r"(?m)^port = (\d+)", lambda match: f"port = {int(match[1]) + offset}", text))
+    if "[security]" in text:
+        Cluster(tmp_path).run_command("credentials create")
     with run_cluster(tmp_path) as cluster:
         yield cluster
 
@@ -63,8 +65,23 @@ def read_segment_versions(cluster):
     return versions
 
 
-def test_the_first_release_has_an_archive():
-    assert ARCHIVES[0].name == "format-1.tar.xz"
+def test_each_release_has_an_archive():
+    assert [path.name for path in ARCHIVES] == ["format-1.tar.xz", "format-2.tar.xz"]
+
+
+@pytest.mark.parametrize("released_cluster", ARCHIVES[1:], indirect=True, ids=lambda path: path.name)
+def test_roles_keep_their_passwords_and_privileges(released_cluster):
+    cluster = released_cluster
+    for role in read_expected(cluster, "roles"):
+        for connect in (cluster.connect_primary, cluster.connect_scan):
+            with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+                connect(user=role["name"], password="incorrect")
+            with connect(user=role["name"], password=role["password"]) as connection:
+                for table, can_select in role["can_select"].items():
+                    with (
+                        contextlib.nullcontext() if can_select else pytest.raises(psycopg.errors.InsufficientPrivilege)
+                    ):
+                        connection.execute(f"SELECT * FROM {table} LIMIT 1")
 
 
 def test_every_replica_has_its_rows_also_after_a_restart(released_cluster):

@@ -3,6 +3,7 @@
 Usage: PYTHONPATH=tests python tests/released_formats/write_archive.py EXECUTABLE OUTPUT.tar.xz
 
 Run it once for each release that changes a stored format. An existing archive is never written again.
+The archive has no credentials, because certificates expire.
 """
 
 import json
@@ -10,6 +11,7 @@ import signal
 import sys
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
 from support.cluster import Cluster, wait_until
@@ -40,6 +42,19 @@ CREATE TABLE truncated (id int PRIMARY KEY);
 CREATE TABLE dropped (id int PRIMARY KEY);
 INSERT INTO sales.ports VALUES ('NLRTM', 'Rotterdam', 24), ('SGSIN', 'Singapore', 16.5), ('DEHAM', 'Hamburg', NULL)
 """
+ROLES = """
+CREATE ROLE readers;
+CREATE USER analyst PASSWORD 'analyst secret' IN ROLE readers;
+CREATE USER application PASSWORD 'application secret';
+GRANT USAGE ON SCHEMA sales TO readers, application;
+GRANT SELECT ON sales.fees, items TO readers;
+GRANT SELECT, INSERT, UPDATE ON sales.calls TO application;
+ALTER TABLE keyless OWNER TO application;
+ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO readers;
+CREATE VIEW category_counts AS SELECT category, count(*) FROM items GROUP BY 1;
+CREATE VIEW ranked_categories AS SELECT *, rank() OVER (ORDER BY count DESC) FROM category_counts WHERE category < 9
+"""
+PASSWORDS = {"analyst": "analyst secret", "application": "application secret"}
 WRITES = """
 INSERT INTO sales.calls (port, fee) SELECT (ARRAY['NLRTM', 'SGSIN', NULL])[n % 3 + 1], n * 1.25
     FROM generate_series({first}, {first} + 299) n;
@@ -70,10 +85,17 @@ QUERIES = [
     "SELECT * FROM typed_values ORDER BY id",
     "SELECT * FROM keyless ORDER BY 1, 2",
     "SELECT * FROM truncated ORDER BY id",
+    "SELECT * FROM ranked_categories ORDER BY category",
+    "SELECT id FROM swapped WHERE category = 7 ORDER BY id",
+    "SELECT rolname, rolcanlogin FROM pg_roles WHERE rolname NOT LIKE 'pg%' ORDER BY 1",
     "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint ORDER BY 1",
     "SELECT obj_description('sales.calls'::regclass, 'pg_class')",
 ]
 SETTINGS = ["log_file_bytes=262144", "flush_interval_ms=500", "minimum_shard_bytes=65536", "publish_timeout_ms=60000"]
+PAGE_SERVER_MEMORY_BYTES = 128 << 20
+SETTINGS += [f"page_server.memory_bytes={PAGE_SERVER_MEMORY_BYTES}"]
+PRIVILEGE_QUERY = """SELECT name, has_table_privilege(%s, name, 'SELECT')
+    FROM unnest(ARRAY['items', 'keyless', 'ranked_categories', 'sales.calls', 'sales.fees']) name"""
 
 
 def write_history(cluster, connection):
@@ -92,14 +114,17 @@ def write_history(cluster, connection):
     for first in (1, 1001, 2001):
         connection.execute(WRITES.format(first=first))
     connection.execute(SCHEMA_CHANGES)
+    connection.execute(ROLES)
     run_load(cluster, *prepare_load("refresh", "items", generate_items(range(0, 7000, 5), 2), "--on-conflict=replace"))
     run_load(cluster, *prepare_load("swap", "swapped", generate_items(range(50), 3), "--mode=replace-table"))
     wait_until(lambda: len(list(cluster.directory.glob("data/log-*/checkpoint"))) == 3, "the log is truncated")
 
-    # The page servers flush nothing after this restart, so the last writes are only in the log.
+    # The page servers flush nothing after this restart, so the last writes are only in the log. They merge nothing
+    # either, because a merge leaves memory_bytes of the disk free.
     cluster.stop()
     cluster_text = cluster.cluster_file.read_text()
-    cluster.cluster_file.write_text(cluster_text.replace("flush_interval_ms = 500", "flush_interval_ms = 600000"))
+    changed_text = cluster_text.replace("flush_interval_ms = 500", "flush_interval_ms = 600000")
+    cluster.cluster_file.write_text(changed_text.replace(str(PAGE_SERVER_MEMORY_BYTES), str(1 << 40)))
     cluster.start()
     with cluster.connect_primary() as connection:
         since_lsn = connection.execute("SELECT sidedb_current_lsn()").fetchone()[0]
@@ -109,6 +134,13 @@ def write_history(cluster, connection):
     run_load(
         cluster, *prepare_load("removal", "items", [[n] for n in range(5000, 5100)], "--mode=delete", header=["id"])
     )
+
+    run_load(cluster, *prepare_load("append", "items", generate_items(range(9000, 9100), 5)))
+    run_load(cluster, *prepare_load("upsert", "items", generate_items(range(0, 900, 9), 6), "--on-conflict=replace"))
+    run_load(cluster, *prepare_load("swap-2", "swapped", generate_items(range(30, 400), 7), "--mode=replace-table"))
+    rows = [[n, 7] for n in range(0, 6000, 101)]
+    run_load(cluster, *prepare_load("categories", "items", rows, "--mode=update", header=["id", "category"]))
+    time.sleep(3)  # for a checkpoint that names these runs
 
     # page-1 is stopped between the seal and the publish, so it has this load only as staged files.
     rows = [[n, 99] for n in range(0, 6000, 7)]
@@ -131,9 +163,18 @@ def write_archive(executable, output_path):
                 loads = write_history(cluster, connection)
             with cluster.connect_primary() as connection:
                 rows_by_query = {query: read_text_rows(connection, query) for query in QUERIES}
+                roles = [
+                    {
+                        "name": name,
+                        "password": password,
+                        "can_select": dict(connection.execute(PRIVILEGE_QUERY, [name])),
+                    }
+                    for name, password in PASSWORDS.items()
+                ]
         finally:
             cluster.stop()
-        (cluster.directory / "expected.json").write_text(json.dumps({"loads": loads, "rows_by_query": rows_by_query}))
+        expected = {"loads": loads, "rows_by_query": rows_by_query, "roles": roles}
+        (cluster.directory / "expected.json").write_text(json.dumps(expected))
         with tarfile.open(output_path, "x:xz") as archive:
             for name in ("cluster.toml", "expected.json", "data", "import"):
                 archive.add(cluster.directory / name, name)
