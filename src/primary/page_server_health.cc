@@ -23,7 +23,7 @@ PageServerStates PageServerHealth::get_states() const {
   return states_;
 }
 
-void PageServerHealth::assign_replicas(const Catalog& catalog, PutTable& change) const {
+void PageServerHealth::assign_replicas(const Catalog& catalog, PutTable& change, ObjectId target) const {
   const PageServerStates states = get_states();
   // Spreading the newest objects spreads them all, at a cost that does not grow with the catalog.
   constexpr uint32_t kCountedObjectCount = 1024;
@@ -46,9 +46,11 @@ void PageServerHealth::assign_replicas(const Catalog& catalog, PutTable& change)
   // The catalog may be ahead of cluster_.
   std::erase_if(candidates,
                 [&](const NodeConfig* server) { return is_removed_member(*catalog.members, server->name); });
-  change.replica_count = std::min<size_t>(replica_count_, candidates.size());
+  const std::shared_ptr<const Table> existing = catalog.find_table(target ? target : change.table.get_object_id());
+  change.replica_count =
+      existing ? catalog.find_map(existing->id)->replica_count : std::min(replica_count_, candidates.size());
   change.initial_replicas.clear();
-  while (change.initial_replicas.size() < change.replica_count) {
+  while (change.initial_replicas.size() < change.replica_count && !candidates.empty()) {
     const NodeConfig* chosen = *std::ranges::min_element(candidates, {}, get_rank);
     change.initial_replicas.push_back(chosen->name);
     std::erase(candidates, chosen);

@@ -23,8 +23,9 @@ class PageServerHealth {
   void record_responses(const std::map<NodeName, Result<ServerProgress>>& responses);
   PageServerStates get_states() const;
   // Sets the replicas of the maps that change creates: in different hosts and zones if there are enough, and
-  // among those on responsive, active and little used servers.
-  void assign_replicas(const Catalog& catalog, PutTable& change) const;
+  // among those on responsive, active and little used servers. An existing table keeps its replica count. A staging
+  // table gets that of target, the table that will take over its maps.
+  void assign_replicas(const Catalog& catalog, PutTable& change, ObjectId target = {}) const;
 
  private:
   const ClusterConfig& cluster_;

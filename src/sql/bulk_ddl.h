@@ -23,8 +23,8 @@ class BulkDdlService {
   // Waits for the end of the transactions that have started to write to table, and delays none.
   virtual Task<Status> wait_for_writers(MapId table) = 0;
 
-  // Commits a staging table with new, empty maps at once, outside the transaction. The schema is locked.
-  virtual Result<StagingTablePointer> create_staging_table(Table definition) = 0;
+  // Commits a staging table with new, empty maps for table at once, outside the transaction. The schema is locked.
+  virtual Result<StagingTablePointer> create_staging_table(ObjectId table, Table definition) = 0;
   virtual void keep_until_transaction_ends(StagingTablePointer table) = 0;
   // Fills copy.target from a position after the call. Later writes to its maps take precedence.
   virtual Task<Status> copy_table(TableCopy copy) = 0;

@@ -75,19 +75,20 @@ Task<Result<bool>> SessionBulkDdl::is_large_table(MapId table) {
 
 bool SessionBulkDdl::has_loaders() const { return shared_.bulk_ddl_client->has_loaders(); }
 
-Result<StagingTablePointer> SessionBulkDdl::create_staging_table(Table definition) {
+Result<StagingTablePointer> SessionBulkDdl::create_staging_table(ObjectId table, Table definition) {
   const CatalogPointer catalog = shared_.sequencer.get_catalog().catalog;
   uint32_t last_id = catalog->last_staging_map.value;
   definition.is_staging = true;
   definition.id = MapId(++last_id);
   for (Index& index : definition.indexes) index.id = MapId(++last_id);
   PutTable change{definition};
-  shared_.page_servers.assign_replicas(*catalog, change);
+  shared_.page_servers.assign_replicas(*catalog, change, table);
   SIDEDB_TRY(shared_.sequencer.append_changes({std::move(change)}));
-  return StagingTablePointer(new Table(std::move(definition)), [&shared = shared_, &loop = loop_](const Table* table) {
-    spawn(drop_staging_table(shared, loop, table->id));
-    delete table;
-  });
+  return StagingTablePointer(new Table(std::move(definition)),
+                             [&shared = shared_, &loop = loop_](const Table* staging) {
+                               spawn(drop_staging_table(shared, loop, staging->id));
+                               delete staging;
+                             });
 }
 
 Task<Status> SessionBulkDdl::copy_table(TableCopy copy) {

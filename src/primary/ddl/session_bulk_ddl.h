@@ -15,7 +15,7 @@ class SessionBulkDdl final : public BulkDdlService {
   Task<Result<bool>> is_large_table(MapId table) override;
   bool has_loaders() const override;
   Task<Status> wait_for_writers(MapId table) override { return shared_.table_locks.wait_for_writers(*owner_, table); }
-  Result<StagingTablePointer> create_staging_table(Table definition) override;
+  Result<StagingTablePointer> create_staging_table(ObjectId table, Table definition) override;
   // The session destroys this object when its transaction ends.
   void keep_until_transaction_ends(StagingTablePointer table) override { staging_tables_.push_back(std::move(table)); }
   Task<Status> copy_table(TableCopy copy) override;

@@ -120,8 +120,8 @@ class OnlineIndexBuild {
   // Afterwards every new statement maintains the index.
   Task<Status> commit_pending_index() {
     SIDEDB_CO_TRY(co_await begin_locked_transaction());
-    SIDEDB_CO_ASSIGN(staging_table_,
-                     get_service(context_).create_staging_table({.name = index_.name, .schema_name = ""}));
+    SIDEDB_CO_ASSIGN(staging_table_, get_service(context_).create_staging_table(
+                                         table_->get_object_id(), {.name = index_.name, .schema_name = ""}));
     index_.id = staging_table_->id;
     SIDEDB_CO_TRY(
         context_.edit_table(table_->get_object_id(), [&](Table& table) { table.pending_indexes.push_back(index_); }));
@@ -157,7 +157,7 @@ Task<Result<bool>> is_large_table(DdlContext& context, const Table& table) {
 Task<Result<MapId>> stage_index(DdlContext& context, std::shared_ptr<const Table> table, Index index) {
   BulkDdlService& service = get_service(context);
   SIDEDB_CO_ASSIGN(const StagingTablePointer staging_table,
-                   service.create_staging_table({.name = index.name, .schema_name = ""}));
+                   service.create_staging_table(table->get_object_id(), {.name = index.name, .schema_name = ""}));
   index.id = staging_table->id;
   TableCopy copy{table, staging_table, index};
   SIDEDB_CO_TRY(co_await service.copy_table(std::move(copy)));
@@ -177,7 +177,7 @@ Task<Status> stage_rewritten_table(DdlContext& context, Table definition, bool i
     layout.columns.push_back({column.id, column.name, column.type, column.is_not_null});
   for (const Index& index : definition.indexes) layout.indexes.push_back({{}, index.name, index.columns});
   TableCopy copy{.source = context.get_table(definition.object_id), .is_explicit_cast = is_explicit_cast};
-  SIDEDB_CO_ASSIGN(copy.target, service.create_staging_table(std::move(layout)));
+  SIDEDB_CO_ASSIGN(copy.target, service.create_staging_table(definition.object_id, std::move(layout)));
   SIDEDB_CO_TRY(co_await service.copy_table(copy));
   definition.id = copy.target->id;
   const auto is_cast = [&](const KeyColumn& part) {
