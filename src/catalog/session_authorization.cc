@@ -61,6 +61,25 @@ Status SessionAuthorization::check_requirements(std::span<const PrivilegeRequire
   for (const PrivilegeRequirement& requirement : requirements) {
     SIDEDB_TRY(check_privileges(*access_, current_roles_, requirement));
   }
+  return check_earlier_requirements(requirements);
+}
+
+Status SessionAuthorization::check_earlier_requirements(std::span<const PrivilegeRequirement> requirements) const {
+  if (!earlier_position_ || current_roles_.is_superuser) return Ok{};
+  const EarlierPosition& position = *earlier_position_;
+  const auto redefined = std::ranges::find_if(requirements, [&](const PrivilegeRequirement& requirement) {
+    return position.is_redefined(requirement.object.id);
+  });
+  if (redefined == requirements.end()) return Ok{};
+  const bool had_role = can_set_role(*position.access, session_role_, current_roles_.role);
+  const EffectiveRoles roles = get_effective_roles(*position.access, had_role ? current_roles_.role : kInvalidRole);
+  for (const PrivilegeRequirement& requirement : requirements) {
+    if (check_privileges(*position.access, roles, requirement)) continue;
+    Error error = make_permission_error(requirement.object);
+    error.detail = fmt::format("The privilege was granted after the snapshot, which has an earlier definition of {}.",
+                               redefined->object.name);
+    return error;
+  }
   return Ok{};
 }
 

@@ -1,6 +1,7 @@
 // The roles of one SQL session: the one that logged in, the session user and the current user.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "catalog/privileges.h"
@@ -18,6 +19,13 @@ struct Login {
   AccessPointer access = get_initial_access();  // under which the client was authenticated
 };
 
+// A log position before the newest one, whose definitions a statement uses.
+struct EarlierPosition {
+  AccessPointer access;
+  // Whether the relation had rows or columns there that its newest definition does not show.
+  std::function<bool(ObjectId relation)> is_redefined;
+};
+
 // Not thread-safe. The roles are resolved again whenever the AccessControl or the selection changes, so a session whose
 // role was dropped, or that has lost the right to its selected role, has no privileges.
 class SessionAuthorization {
@@ -29,6 +37,9 @@ class SessionAuthorization {
     if (access != access_) [[unlikely]]
       replace_access(access);
   }
+  // A grant is for the definitions of its time, so a statement that reads a redefined relation needs its privileges
+  // at position too.
+  void set_earlier_position(std::optional<EarlierPosition> position) { earlier_position_ = std::move(position); }
   // The arguments are the values of the parameters session_authorization and role.
   void select_roles(std::string_view session_user_name, std::string_view role_name);
   // The roles that those two parameters would select, or the error for setting them.
@@ -52,8 +63,10 @@ class SessionAuthorization {
  private:
   void replace_access(const AccessPointer& access);
   void resolve_roles();
+  Status check_earlier_requirements(std::span<const PrivilegeRequirement> requirements) const;
 
   AccessPointer access_;
+  std::optional<EarlierPosition> earlier_position_;
   EffectiveRoles current_roles_;
   RoleId session_role_;
   RoleId login_role_;

@@ -45,6 +45,18 @@ bool may_be_guarded(const Error& error, const ScanStatement& statement) {
          (statement.has_fallible_subquery && is_data_exception(error.code));
 }
 
+// See EarlierPosition::is_redefined. A table gets another id when it is truncated or rewritten.
+bool is_redefined(const CatalogPointer& earlier, const CatalogPointer& newest, ObjectId relation) {
+  if (const auto view = earlier->find_view(relation)) {
+    const auto newest_view = newest->find_view(relation);
+    return !newest_view || serialize(*newest_view) != serialize(*view);
+  }
+  const auto table = earlier->find_table(relation);
+  if (!table) return false;
+  const auto newest_table = newest->find_table(table->id);
+  return !newest_table || !std::ranges::includes(newest_table->columns, table->columns, {}, &Column::id, &Column::id);
+}
+
 class ScanSession final : public BaseSession {
  public:
   ScanSession(const ScanServices& services, SessionContext& connection) : BaseSession(connection), services_(services) {
@@ -330,6 +342,7 @@ class ScanSession final : public BaseSession {
   void update_access(AccessPointer access) {
     access_ = std::move(access);
     get_authorization().update_access(access_);
+    get_authorization().set_earlier_position(std::nullopt);
   }
 
   // The row executor checks privileges against its engine's catalog, so that must have the grants of
@@ -355,8 +368,15 @@ class ScanSession final : public BaseSession {
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await pin_position());
     if (is_latest || get_authorization().is_administrator()) {
       update_access(snapshot->get_catalog().access);
-    } else {
-      SIDEDB_CO_TRY(co_await refresh_authorization());
+      co_return snapshot;
+    }
+    SIDEDB_CO_ASSIGN(const CatalogPointer newest,
+                     co_await run_interruptibly(services_.load_driver.read_latest_catalog()));
+    update_access(newest->access);
+    if (newest->schema_version != snapshot->get_catalog().schema_version) {
+      // A copy, which does not keep the position pinned.
+      const auto earlier = std::make_shared<const Catalog>(snapshot->get_catalog());
+      get_authorization().set_earlier_position({{earlier->access, std::bind_front(is_redefined, earlier, newest)}});
     }
     co_return snapshot;
   }
@@ -430,10 +450,15 @@ class ScanSession final : public BaseSession {
 
   void begin_transaction() override {}
   Task<Status> commit_transaction() override {
-    transaction_snapshot_.reset();
+    release_position();
     co_return Ok{};
   }
-  void roll_back_transaction() override { transaction_snapshot_.reset(); }
+  void roll_back_transaction() override { release_position(); }
+
+  void release_position() {
+    transaction_snapshot_.reset();
+    get_authorization().set_earlier_position(std::nullopt);
+  }
 
   ScanServices services_;
   SnapshotPointer transaction_snapshot_;  // if has_transaction_snapshot(), after the first query

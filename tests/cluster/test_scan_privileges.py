@@ -1,0 +1,68 @@
+"""Privileges of scans at a position before the newest grants and definitions."""
+
+import itertools
+
+import psycopg
+import pytest
+from psycopg import errors
+
+NUMBERS = itertools.count()
+
+
+@pytest.fixture
+def administrator(cluster):
+    with cluster.connect_primary() as connection:
+        yield connection
+
+
+@pytest.fixture
+def analyst(cluster, administrator):
+    """A session that has pinned a position at which only the role NAME_readers could read the schema NAME."""
+    name = f"analyst_{next(NUMBERS)}"
+    administrator.execute(f"""
+        CREATE USER {name} PASSWORD 'password'; CREATE ROLE {name}_readers;
+        CREATE SCHEMA {name}; GRANT USAGE ON SCHEMA {name} TO PUBLIC; SET search_path = {name};
+        CREATE TABLE rates (id int PRIMARY KEY, terms text, passport text);
+        INSERT INTO rates VALUES (1, 'secret', 'secret');
+        CREATE VIEW inner_view AS SELECT id, terms FROM rates; CREATE VIEW outer_view AS TABLE inner_view;
+        GRANT SELECT ON ALL TABLES IN SCHEMA {name} TO {name}_readers""")
+    url = cluster.run_command("url", "scan", "--user", name).stdout.strip()
+    with psycopg.connect(url, password="password", autocommit=True) as connection:
+        connection.execute(f"SET search_path = {name}")
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sidedb_snapshot_lsn()")
+        yield connection
+
+
+FILTERED_VIEW = "CREATE OR REPLACE VIEW inner_view AS SELECT id, terms FROM rates WHERE id > 1"
+
+
+@pytest.mark.parametrize("join", ["", ", pg_database"], ids=["DuckDB", "row executor"])
+@pytest.mark.parametrize(
+    ("change", "relation"),
+    [
+        (FILTERED_VIEW, "inner_view"),
+        (FILTERED_VIEW, "outer_view"),
+        ("ALTER TABLE rates DROP COLUMN passport", "rates"),
+        ("ALTER TABLE rates ALTER passport TYPE text USING md5(passport)", "rates"),
+        ("TRUNCATE rates", "rates"),
+    ],
+)
+def test_grant_does_not_apply_to_an_earlier_definition(administrator, analyst, change, relation, join):
+    administrator.execute(f"{change}; GRANT SELECT ON {relation} TO {analyst.info.user}")
+    with pytest.raises(errors.InsufficientPrivilege, match="earlier definition"):
+        analyst.execute(f"SELECT {relation}.* FROM {relation}{join}")
+
+
+@pytest.mark.parametrize("sets_role", [False, True])
+def test_membership_does_not_apply_to_an_earlier_definition(administrator, analyst, sets_role):
+    administrator.execute(f"{FILTERED_VIEW}; GRANT {analyst.info.user}_readers TO {analyst.info.user}")
+    if sets_role:
+        analyst.execute(f"SET ROLE {analyst.info.user}_readers")
+    with pytest.raises(errors.InsufficientPrivilege, match="earlier definition"):
+        analyst.execute("TABLE inner_view")
+
+
+def test_grant_applies_to_an_earlier_snapshot_that_shows_no_more(administrator, analyst):
+    administrator.execute("ALTER TABLE rates ADD note text; CREATE INDEX ON rates (terms)")
+    administrator.execute(f"GRANT SELECT ON rates, outer_view TO {analyst.info.user}")
+    assert analyst.execute("SELECT count(*) FROM rates, outer_view").fetchone() == (1,)
