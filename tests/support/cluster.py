@@ -1,6 +1,7 @@
 """A SideDB cluster of real processes, driven through the installed command line."""
 
 import contextlib
+import ctypes
 import json
 import os
 import re
@@ -19,6 +20,7 @@ WORKLOAD_DIRECTORY = REPOSITORY / "bench/workload"
 # Several test clusters share one machine.
 SMALL_SETTINGS = ["thread_count=2", "cache_bytes=67108864", "memory_bytes=268435456", "log_file_bytes=8388608"]
 SMALL_SETTINGS += os.environ.get("SIDEDB_TEST_SETTINGS", "").split()
+PR_SET_CHILD_SUBREAPER = 36
 
 
 def wait_until(predicate, description, timeout=120):
@@ -44,6 +46,21 @@ def run_psql(url, *arguments, **options):
     return run_program("psql", "--no-psqlrc", "--set", "ON_ERROR_STOP=1", "--dbname", url, *arguments, **options).stdout
 
 
+def reap_nodes():
+    """Returns the exit codes, negative for signals, of the nodes that have ended since the last call.
+
+    run_cluster makes this process the parent of all nodes. Unlike other commands, each leads a process group.
+    """
+    exit_codes = {}
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            prefix = f"{path.name} (sidedb) Z {os.getpid()} {path.name} "
+            if (path / "stat").read_bytes().startswith(prefix.encode()):
+                process_id, status = os.waitpid(int(path.name), 0)
+                exit_codes[process_id] = os.waitstatus_to_exitcode(status)
+    return exit_codes
+
+
 class Cluster:
     def __init__(self, directory, executable=SIDEDB):
         self.executable = executable
@@ -51,6 +68,8 @@ class Cluster:
         self.cluster_file = self.directory / "cluster.toml"
         self.import_directory = self.directory / "import"
         self.credentials_directory = self.directory / "credentials"
+        # A removed node exits with 0. A test that makes a node fail adds 1.
+        self.expected_exit_codes = {0, -signal.SIGKILL, -signal.SIGTERM}
 
     def start(self, *options, settings=()):
         """Creates the cluster with `cluster up` options and [ROLE.]NAME=VALUE settings, or restarts it."""
@@ -118,13 +137,22 @@ class Cluster:
 
 @contextlib.contextmanager
 def run_cluster(directory, *options, settings=()):
-    """Yields a started Cluster, and afterwards fails if a node broke an invariant. Only the logs are kept."""
+    """Yields a started Cluster, and afterwards fails if a node broke an invariant or exited by itself.
+
+    Only the logs are kept.
+    """
+    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1)) == 0
     cluster = Cluster(directory)
     try:
         cluster.start(*options, settings=settings)
         yield cluster
     finally:
         cluster.stop()
+        exit_codes = reap_nodes()
         for path in (cluster.directory / "data", cluster.import_directory):
             shutil.rmtree(path, ignore_errors=True)
     assert not cluster.list_failed_checks()
+    unexpected_exits = {
+        process_id: code for process_id, code in exit_codes.items() if code not in cluster.expected_exit_codes
+    }
+    assert not unexpected_exits, f"nodes exited by themselves; exit codes by process id: {unexpected_exits}"
