@@ -185,11 +185,11 @@ class RangeScanNode : public PrefetchableScan {
       if (i > 0 && (i % kMaximumBatchRows == 0 || is_time_slice_expired()))
         SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
       KeyedRow& item = batch[i];
-      SIDEDB_CO_TRY(context.count_examined_rows(1));
       if (search_.index_position) {
         SIDEDB_CO_ASSIGN(item, co_await read_indexed_row(context, item.key));
-        if (!item.row) continue;
+        if (!item.row) continue;  // a load has left the entry, so it does not count against the row budget
       }
+      SIDEDB_CO_TRY(context.count_examined_rows(1));
       SIDEDB_CO_TRY(reference_.load_row(context.frame, std::move(item)));
       SIDEDB_CO_ASSIGN(const Flow flow, co_await consume_row());
       if (flow == Flow::kStop) co_return flow;
