@@ -1,15 +1,61 @@
 #include "duckdb_adapter/duckdb_library.h"
 
+#include <dlfcn.h>
+
 #include <algorithm>
 #include <atomic>
 #include <duckdb/common/radix_partitioning.hpp>
+#include <duckdb/common/types/row/tuple_data_iterator.hpp>
 #include <duckdb/execution/join_hashtable.hpp>
 #include <duckdb/main/database.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/subquery/flatten_dependent_join.hpp>
 #include <duckdb/planner/subquery/has_correlated_expressions.hpp>
 
+namespace duckdb {
+
+// The first members of a class that radix_partitioned_hashtable.cpp defines, and that no header has.
+class RadixHTGlobalSinkState : public GlobalSinkState {
+ public:
+  ClientContext* context;
+  void* temporary_memory_state;
+  atomic<idx_t> minimum_reservation;
+  bool finalized;
+  atomic<bool> external;
+  atomic<idx_t> active_threads;
+  idx_t number_of_threads;
+  atomic<bool> any_combined;
+};
+class RadixHTLocalSinkState;
+// NOLINTNEXTLINE(readability-identifier-naming): the library's name
+void MaybeRepartition(ClientContext& context, RadixHTGlobalSinkState& global_state, RadixHTLocalSinkState& local_state);
+
+}  // namespace duckdb
+
 namespace sidedb {
+namespace {
+
+// Distributes the rows of source over partition_count partitions, by the hashes in their last column.
+void split_partitions(duckdb::PartitionedTupleData& source, duckdb::idx_t partition_count,
+                      duckdb::BufferManager& buffer_manager) {
+  duckdb::RadixPartitionedTupleData destination(buffer_manager, source.GetLayoutPtr(),
+                                                duckdb::RadixPartitioning::RadixBitsOfPowerOfTwo(partition_count),
+                                                source.GetLayout().ColumnCount() - 1);
+  for (const auto& partition : source.GetPartitions()) {
+    if (partition->Count() == 0) continue;
+    duckdb::PartitionedTupleDataAppendState state;
+    destination.InitializeAppendState(state);
+    duckdb::TupleDataChunkIterator chunks(*partition, duckdb::TupleDataPinProperties::DESTROY_AFTER_DONE,
+                                          /*init_heap=*/true);
+    do {
+      destination.Append(state, chunks.GetChunkState(), chunks.GetCurrentChunkCount());
+    } while (chunks.Next());
+    destination.FlushAppendState(state);
+  }
+  source.GetPartitions().swap(destination.GetPartitions());
+}
+
+}  // namespace
 
 Status check_duckdb_version() {
   constexpr std::string_view kExpectedVersion = "v1.4.3";
@@ -36,6 +82,46 @@ void duckdb::RadixPartitionedTupleData::ComputePartitionIndices(PartitionedTuple
   const idx_t shift = RadixPartitioning::Shift(radix_bits);
   for (idx_t i = 0; i < append_count; ++i)
     indexes[i] = (hashes[format.sel->get_index(append_sel.get_index(i))] & mask) >> shift;
+}
+
+// The original assumes equal partition counts. But each thread of a hash aggregate raises its count by itself, when it
+// spills, so equal groups would land in different partitions, or beyond the last one. Any two counts are merged here.
+void duckdb::PartitionedTupleData::Combine(PartitionedTupleData& other) {
+  if (other.count == 0) return;
+  const std::scoped_lock guard(lock);
+  if (partitions.size() < other.partitions.size())
+    sidedb::split_partitions(*this, other.partitions.size(), buffer_manager);
+  if (other.partitions.size() < partitions.size()) sidedb::split_partitions(other, partitions.size(), buffer_manager);
+  count += other.count;
+  data_size = 0;
+  for (idx_t i = 0; i < partitions.size(); ++i) {
+    partitions[i]->Combine(*other.partitions[i]);
+    data_size += partitions[i]->SizeInBytes();
+  }
+}
+
+// Unpins the new partitions that get no more rows. The original assumes that there are more new partitions than old
+// ones, which is false for a thread that began to spill before it saw the raised count.
+void duckdb::RadixPartitionedTupleData::RepartitionFinalizeStates(PartitionedTupleData& old_partitioned_data,
+                                                                  PartitionedTupleData& new_partitioned_data,
+                                                                  PartitionedTupleDataAppendState& state,
+                                                                  idx_t finished_partition_idx) const {
+  const idx_t old_count = old_partitioned_data.PartitionCount();
+  const idx_t new_count = new_partitioned_data.PartitionCount();
+  for (idx_t i = finished_partition_idx * new_count / old_count;
+       i < (finished_partition_idx + 1) * new_count / old_count; ++i)
+    new_partitioned_data.GetPartitions()[i]->FinalizePinState(state.partition_pin_states[i]);
+}
+
+// To keep the counts equal, a hash aggregate does not begin to spill once one of its inputs has ended, such as a small
+// branch of a union. With Combine() above, it may.
+void duckdb::MaybeRepartition(ClientContext& context, RadixHTGlobalSinkState& global_state,
+                              RadixHTLocalSinkState& local_state) {
+  static const auto kLibraryFunction = reinterpret_cast<decltype(&MaybeRepartition)>(dlsym(
+      RTLD_NEXT,
+      "_ZN6duckdb16MaybeRepartitionERNS_13ClientContextERNS_22RadixHTGlobalSinkStateERNS_21RadixHTLocalSinkStateE"));
+  global_state.any_combined = false;
+  kLibraryFunction(context, global_state, local_state);
 }
 
 // The original tests only that each of its own keys is among the other's, so (a, a) passes for (a, b), and both windows

@@ -1,0 +1,16 @@
+"""Groupings are right when only some of their inputs spill."""
+
+import pytest
+
+LARGE_INPUT = "SELECT i FROM generate_series(1, 4000000) i"
+SMALL_INPUT = "SELECT i FROM generate_series(1, 20000) i"
+
+
+@pytest.mark.parametrize("thread_count", [1, 2])
+def test_grouping_of_a_large_and_a_small_input(create_cluster, thread_count):
+    settings = [f"scan_worker.thread_count={thread_count}", "scan_worker.memory_bytes=200000000"]
+    with create_cluster("--scan-workers=1", settings=settings).connect_scan() as scan:
+        for inputs in ([LARGE_INPUT, SMALL_INPUT], [SMALL_INPUT, LARGE_INPUT]):
+            groups = f"SELECT count(*) AS n, max(i) AS m FROM ({' UNION ALL '.join(inputs)}) u GROUP BY i, i % 1000003"
+            query = f"SELECT count(m), count(*) FILTER (WHERE n = 2) FROM ({groups}) g"
+            assert scan.execute(query).fetchone() == (4_000_000, 20_000)
