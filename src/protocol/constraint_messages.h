@@ -1,7 +1,8 @@
-// The RPC on a loader's bulk address that checks constraints, and the form of its errors.
+// The RPC on a loader's bulk address that checks constraints, and the form of its errors and those of a publish.
 #pragma once
 
 #include "bulk_load/constraints/load_constraints.h"
+#include "common/error_reason.h"
 
 namespace sidedb {
 
@@ -26,5 +27,8 @@ struct ViolatingRow {
 
 // The code of the elements of Error::fields that hold a serialized ViolatingRow. The driver removes them.
 constexpr char kViolatingRowField = 'k';
+
+// With kLockNotAvailable: conflicting transactions keep overlapping, so the driver stops repeating the publish.
+constexpr ErrorReason kPublishStarved{"check_publish_starvation"};
 
 }  // namespace sidedb

@@ -350,6 +350,25 @@ def test_open_transactions_that_the_load_does_not_affect_do_not_block_it(schema)
                 assert_contains(wait_for_load(load, 1), "=(2)")
 
 
+def test_open_inserts_of_other_unique_values_do_not_block_a_load(schema):
+    with schema.connect(autocommit=False) as transaction:
+        transaction.execute("INSERT INTO parents SELECT i, i FROM generate_series(100, 3000) i")
+        for inputs in ({"parents": [(4, 44, "a")]}, {"children": [(2, 3, 30)]}):
+            with start_load(schema.cluster, *schema.build_arguments("--on-conflict replace", inputs)) as load:
+                assert load.wait(timeout=60) == 0
+        with schema.start_blocked_load("--on-conflict replace", {"parents": [(4, 100, "a")]}) as load:
+            transaction.commit()
+            assert_contains(wait_for_load(load, 1), "(code)=(100)")
+
+
+def test_publish_waits_for_a_new_referenced_value_in_a_row_that_it_rewrites_unchanged(schema):
+    with schema.connect(autocommit=False) as transaction:
+        transaction.execute("UPDATE parents SET code = 41 WHERE id = 4; INSERT INTO children VALUES (9, NULL, 41)")
+        with schema.start_blocked_load("--on-conflict replace", {"parents": [(4, 40, None)]}) as load:
+            transaction.commit()
+            assert_contains(wait_for_load(load, 1), "(code)=(41)")
+
+
 def test_load_is_checked_again_after_a_failover(create_cluster, tmp_path):
     cluster = create_cluster(settings=SETTINGS)
     with (

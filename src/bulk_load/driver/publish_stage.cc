@@ -6,6 +6,7 @@
 
 #include "bulk_load/driver/conflict_check.h"
 #include "bulk_load/driver/constraint_stage.h"
+#include "protocol/constraint_messages.h"
 #include "runtime/retry.h"
 
 namespace sidedb {
@@ -32,7 +33,7 @@ class PublishStage {
       if (result) co_return result;
       const Error& error = result.get_error();
       if (!is_retryable(error.code)) co_return co_await locate_violation(build_stage_, error);
-      if (error.code == ErrorCode::kDiskFull) co_return error;
+      if (error.code == ErrorCode::kDiskFull || has_reason(error, kPublishStarved)) co_return error;
       if (error.code == ErrorCode::kSerializationFailure) {
         if (++outdated_check_count_ == kMaximumCheckCount) co_return error;
         checked_seal_lsn_ = {};

@@ -142,6 +142,9 @@ Task<Status> CacheProber::register_earlier_holders() {
     const std::optional<ClaimKind> guard = footprint.find_guard(entry.map);
     entry.lock.visit_holders([&](const RowLock::Holder& holder) {
       const TransactionId transaction = holder.owner->get_transaction();
+      if (holder.has_read && footprint.rewrites_referenced_row(entry, holder.mode)) {
+        publish_.add_parent_locker(transaction);
+      }
       if ((holder.has_read && footprint.conflicts_with_lock(entry, holder.mode)) || (guard && holder.has_removed_row)) {
         publish_.add_holder(transaction, {ClaimKind::kDefinite, entry.map, entry.key});
       } else if (guard && holder.mode == RowLockMode::kUpdate) {

@@ -12,11 +12,11 @@ using Holder = StagedPublish::Holder;
 
 }  // namespace
 
-Task<Result<bool>> HolderDrain::try_close(TimePoint deadline) {
+Task<Result<bool>> HolderDrain::try_close(absl::FunctionRef<bool()> should_stop) {
   publish_.request_hold();
   while (publish_.get_phase() != PublishPhase::kClosed) {
     SIDEDB_CO_TRY(publish_.check_cancellation());
-    if (!publish_.is_hold_pending() || get_monotonic_time() >= deadline) co_return false;
+    if (!publish_.is_hold_pending() || should_stop()) co_return false;
     // A holder that waits for a transaction that is held back could not end.
     publish_.admit_waiters(
         [&](std::vector<TransactionId> holders) { return wait_graph_.list_transitive_blockers(std::move(holders)); });
@@ -28,7 +28,7 @@ Task<Result<bool>> HolderDrain::try_close(TimePoint deadline) {
 
 Task<Status> HolderDrain::dismiss_provisional_holders() {
   // A younger one is likely to end before its probe.
-  const std::vector<Holder> holders = publish_.list_provisional_holders(kPollInterval);
+  const std::vector<Holder> holders = publish_.take_provisional_claims(kPollInterval);
   std::map<MapId, SortedKeys> values;
   for (const Holder& holder : holders) {
     for (const auto& [index, value] : holder.unique_values) values[index].push_back(value);

@@ -12,8 +12,8 @@ class HolderDrain {
   HolderDrain(StagedPublish& publish, ConflictChecker& checker, const WaitGraph& wait_graph)
       : publish_(publish), checker_(checker), wait_graph_(wait_graph) {}
 
-  // Requests one hold. Returns true in kClosed, and false if the hold has expired, or at deadline.
-  Task<Result<bool>> try_close(TimePoint deadline);
+  // Requests one hold. Returns true in kClosed, and false if the hold has expired, or once should_stop() is true.
+  Task<Result<bool>> try_close(absl::FunctionRef<bool()> should_stop);
   // kLockNotAvailable, which names the oldest holders.
   Error make_blocked_error(const Catalog& catalog) const;
 

@@ -34,10 +34,15 @@ LoadFootprint::LoadFootprint(const Catalog& catalog, OpenLoad load, const LoadCo
   for (const CheckedForeignKey& key : constraints.get_foreign_keys()) {
     const bool references_index = key.parent_key.map != key.parent_key.table;
     if (key.adds_references) {
-      add_guard(key.parent_key.table, references_index ? ClaimKind::kDefinite : ClaimKind::kPossibleRemoval);
+      add_guard(key.parent_key.table, ClaimKind::kPossibleRemoval);
+      if (references_index) index_parents_.insert(key.parent_key.table);
     }
-    // A transaction could add a value that the load lacks to a row that the load replaces, and reference it.
-    if (key.removes_values && references_index) add_guard(key.parent_key.map, ClaimKind::kDefinite);
+    // A transaction could add a value that the load lacks to a row that the load replaces, and reference it. In mode
+    // kDelete, its lock on that row conflicts by itself.
+    if (key.removes_values && references_index && load_.begin.mode != LoadMode::kDelete) {
+      add_guard(key.parent_key.map, ClaimKind::kReferencedValue);
+      tables_.at(key.parent_key.table).removes_referenced_values = true;
+    }
   }
 }
 
@@ -50,6 +55,7 @@ std::vector<MapId> LoadFootprint::list_maps() const {
 }
 
 bool LoadFootprint::conflicts_with_lock(const CacheEntry& entry, RowLockMode mode) const {
+  if (mode == RowLockMode::kUpdate && entry.version.row && index_parents_.contains(entry.map)) return true;
   if (!entry.is_in_load) return false;
   // A lock on an absent key precedes an insert, which the load would overwrite or delete.
   const RowPointer& current_row = entry.version.row;
@@ -62,6 +68,10 @@ bool LoadFootprint::conflicts_with_lock(const CacheEntry& entry, RowLockMode mod
     // The lock does not keep a concurrent writer from replacing a NULL.
     return cell.kind == CellKind::kAbsent || cell.kind == CellKind::kNull || cell != find_cell(*published_row, column);
   });
+}
+
+bool LoadFootprint::rewrites_referenced_row(const CacheEntry& entry, RowLockMode mode) const {
+  return entry.is_in_load && mode != RowLockMode::kKeyShare && tables_.at(entry.map).removes_referenced_values;
 }
 
 std::optional<ClaimKind> LoadFootprint::find_guard(MapId map) const {

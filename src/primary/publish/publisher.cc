@@ -4,6 +4,7 @@
 
 #include "primary/publish/cache_prober.h"
 #include "primary/publish/holder_drain.h"
+#include "protocol/constraint_messages.h"
 
 namespace sidedb {
 namespace {
@@ -11,6 +12,10 @@ namespace {
 // After a hold has expired, so that holds take at most 1% of the time in the long run.
 constexpr Duration kFirstHoldPause = 32ms;
 constexpr Duration kMaximumHoldPause = 1s;
+// Shorter than the time after which a wait enters the WaitGraph, so that a publish is never part of a deadlock.
+constexpr Duration kTableLockTimeout = 3ms;
+// A blocked publish lets the next one of its tables try after this time.
+constexpr Duration kMinimumTurn = 500ms;
 // The key filters of a load are fetched only if they are this much smaller than the cached rows. So the primary's work
 // is bounded by its cache, whatever the load's size.
 constexpr uint64_t kCacheBytesPerFilterByte = 32;
@@ -37,6 +42,9 @@ Task<Result<Lsn>> Publisher::publish_load(PublishLoad request) {
 
 Task<Result<Lsn>> Publisher::try_to_publish(PublishLoad request, const Catalog& catalog) {
   SIDEDB_CO_TRY(check_preconditions(request));
+  queue_.remove_closed_loads(catalog);
+  std::erase_if(starvation_detectors_,
+                [&](const auto& entry) { return catalog.find_open_load(entry.first) == nullptr; });
   const TimePoint deadline = get_deadline(shared_.settings.publish_timeout_ms);
   const OpenLoad& load = *catalog.find_open_load(request.load);
   const std::shared_ptr<ConflictChecker> checker = checkers_.get_checker(load);
@@ -46,15 +54,22 @@ Task<Result<Lsn>> Publisher::try_to_publish(PublishLoad request, const Catalog& 
   SIDEDB_CO_ASSIGN(attempt.rows, co_await read_rows_for_other_loads(*loop_.page_client, catalog, load));
   attempt.request.keeps_seals = attempt.rows != nullptr;
 
-  const PublishQueue::Ticket ticket(queue_, {load, attempt.tables});
-  SIDEDB_CO_TRY(co_await ticket.wait_for_turn(deadline));
-  SIDEDB_CO_TRY(check_preconditions(request));
-  SIDEDB_CO_TRY(co_await checker->check_commits());
-  if (!attempt.rows) SIDEDB_CO_TRY(queue_.check_reservations(*shared_.sequencer.get_catalog().catalog, load));
-  Result<Lsn> lsn = co_await stage_and_publish(attempt);
-  // Other loads need not wait for one that transactions block.
-  if (lsn.has_error(ErrorCode::kLockNotAvailable)) queue_.cancel_reservation(load.id);
-  co_return lsn;
+  // A turn that transactions block may end early, for the sake of other loads.
+  for (std::optional<Error> blocked_error;;) {
+    const PublishQueue::Ticket ticket(queue_, {load, attempt.tables});
+    if (const Status turn = co_await ticket.wait_for_turn(deadline); !turn)
+      co_return blocked_error.value_or(turn.get_error());
+    attempt.ticket = &ticket;
+    SIDEDB_CO_TRY(check_preconditions(request));
+    SIDEDB_CO_TRY(co_await checker->check_commits());
+    if (!attempt.rows) SIDEDB_CO_TRY(queue_.check_reservations(*shared_.sequencer.get_catalog().catalog, load));
+    Result<Lsn> lsn = co_await stage_and_publish(attempt);
+    if (!lsn.has_error(ErrorCode::kLockNotAvailable)) co_return lsn;
+    // Other loads need not wait for one that transactions block.
+    queue_.cancel_reservation(load.id);
+    if (get_monotonic_time() >= deadline || has_reason(lsn.get_error(), kPublishStarved)) co_return lsn;
+    blocked_error = lsn.get_error();
+  }
 }
 
 Status Publisher::check_preconditions(const PublishLoad& request) const {
@@ -93,7 +108,7 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
   CacheProber prober(shared_, loop_, *publish, maps, owner);
   co_await prober.probe_cached_keys(start_time + warmup_timeout - get_monotonic_time());
   const Duration warmup_time = get_monotonic_time() - start_time;
-  Result<Lsn> result = co_await run_phases(attempt, *publish, prober, owner);
+  Result<Lsn> result = co_await run_phases(attempt, *publish, prober, *owner, warmup_time);
   if (result && !prober.has_checked_all_keys())
     spawn(restore_unchecked_entries(shared_, loop_, publish, *result, maps));
   if (result && key_filters) retain_key_filters(key_filters);
@@ -103,7 +118,6 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
 
   publish->finish();
   attempt.checker.set_priority(PreviewPriority::kCached);
-  shared_.table_locks.release_weak_locks(*owner);
   for (const MapStatePointer& map : maps) map->set_staged_publish(nullptr);
   loop_.metrics.publish_delayed_transactions.add(publish->get_delayed_transaction_count());
   spdlog::info("publish of load \"{}\" took {} ms ({} ms for cached keys) and delayed {} transactions: {}",
@@ -114,18 +128,14 @@ Task<Result<Lsn>> Publisher::stage_and_publish(const Attempt& attempt) {
 }
 
 Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& publish, CacheProber& prober,
-                                        const LockOwnerPointer& owner) {
-  // DDL reads a table under its exclusive lock, for example to fill an index, and must not miss the loaded rows.
+                                        LockOwner& owner, Duration warmup_time) {
   const TimePoint deadline = get_deadline(shared_.settings.publish_timeout_ms);
-  for (const MapId table : attempt.tables) {
-    const bool is_loaded = std::ranges::count(attempt.load.begin.tables, table) > 0;
-    const TableLockMode mode = is_loaded ? TableLockMode::kRowExclusive : TableLockMode::kRowShare;
-    const Status status = co_await shared_.table_locks.acquire(*owner, table, mode, deadline);
-    if (!status) {
-      co_return make_error(ErrorCode::kLockNotAvailable, "the publish is blocked by DDL or LOCK on table \"{}\": {}",
-                           attempt.catalog.find_table(table)->name, status.get_error().message);
-    }
-  }
+  // A long hold must first see a transaction of each session end. The next attempt repeats the warmup.
+  const Duration long_hold = shared_.settings.publish_long_hold_ms * 1ms;
+  const TimePoint turn_deadline = get_monotonic_time() + std::max({kMinimumTurn, 2 * warmup_time, 3 * long_hold});
+  const auto should_stop = [&] {
+    return get_monotonic_time() >= deadline || (get_monotonic_time() >= turn_deadline && attempt.ticket->has_waiters());
+  };
 
   SIDEDB_CO_TRY(publish.start_tracking());
   SIDEDB_CO_TRY(co_await prober.register_earlier_holders());
@@ -135,21 +145,61 @@ Task<Result<Lsn>> Publisher::run_phases(const Attempt& attempt, StagedPublish& p
   for (Duration pause = kFirstHoldPause;; pause = std::min(2 * pause, kMaximumHoldPause)) {
     // Leaves little for the check within the hold.
     SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
-    SIDEDB_CO_ASSIGN(const bool is_closed, co_await drain.try_close(deadline));
+    // A hold would delay transactions in vain while a table is locked.
+    Status lock_status = co_await lock_tables(attempt, owner);
+    shared_.table_locks.release_weak_locks(owner);
+    bool is_closed = false;
+    if (lock_status) {
+      SIDEDB_CO_ASSIGN(is_closed, co_await drain.try_close(should_stop));
+    }
     if (is_closed) {
       // Every write that can conflict with the load has been appended by now.
       SIDEDB_CO_TRY(co_await attempt.checker.check_commits());
-      SIDEDB_CO_TRY(check_definitions(attempt));
-      const CatalogPointer previous_catalog = shared_.sequencer.get_catalog().catalog;
-      Result<Lsn> lsn = Lsn();
-      if (publish.finish_if_closed([&] { lsn = shared_.sequencer.append_changes({attempt.request}); })) {
-        if (lsn) record_publish(attempt, *previous_catalog, *lsn);
-        co_return lsn;
-      }
+      lock_status = co_await lock_tables(attempt, owner);
     }
-    if (get_monotonic_time() >= deadline) co_return drain.make_blocked_error(attempt.catalog);
-    co_await sleep_for(std::min(pause, deadline - get_monotonic_time()));
+    if (is_closed && lock_status) {
+      const Result<std::optional<Lsn>> lsn = append_publish(attempt, publish);
+      shared_.table_locks.release_weak_locks(owner);
+      SIDEDB_CO_TRY(lsn);
+      if (*lsn) co_return **lsn;
+    }
+    SIDEDB_CO_TRY(check_preconditions(attempt.request));
+    const TimePoint pause_deadline = get_monotonic_time() + pause;
+    while (!should_stop() && get_monotonic_time() < pause_deadline) co_await sleep_for(kFirstHoldPause);
+    if (!should_stop()) continue;
+    SIDEDB_CO_TRY(lock_status);
+    Error error = drain.make_blocked_error(attempt.catalog);
+    const bool is_starved = starvation_detectors_[attempt.load.id].add_blocked_attempt(publish.list_holders());
+    co_return is_starved ? add_reason(std::move(error), kPublishStarved) : error;
   }
+}
+
+// DDL reads a table under its exclusive lock, for example to fill an index, and must not miss the loaded rows.
+Task<Status> Publisher::lock_tables(const Attempt& attempt, LockOwner& owner) {
+  const TimePoint deadline = get_monotonic_time() + kTableLockTimeout;
+  for (const MapId table : attempt.tables) {
+    const bool is_loaded = std::ranges::count(attempt.load.begin.tables, table) > 0;
+    const TableLockMode mode = is_loaded ? TableLockMode::kRowExclusive : TableLockMode::kRowShare;
+    const Status status = co_await shared_.table_locks.acquire(owner, table, mode, deadline);
+    if (status) continue;
+    shared_.table_locks.release_weak_locks(owner);
+    const std::shared_ptr<const Table> definition =
+        is_loaded ? attempt.catalog.find_table(table) : attempt.constraints.get_table(table).definition;
+    co_return make_error(ErrorCode::kLockNotAvailable, "the publish is blocked by DDL or LOCK on table \"{}\": {}",
+                         definition->name, status.get_error().message);
+  }
+  co_return Ok{};
+}
+
+Result<std::optional<Lsn>> Publisher::append_publish(const Attempt& attempt, StagedPublish& publish) {
+  SIDEDB_TRY(check_definitions(attempt));
+  const CatalogPointer previous_catalog = shared_.sequencer.get_catalog().catalog;
+  Result<Lsn> lsn = Lsn();
+  if (!publish.finish_if_closed([&] { lsn = shared_.sequencer.append_changes({attempt.request}); }))
+    return std::nullopt;
+  SIDEDB_TRY(lsn);
+  record_publish(attempt, *previous_catalog, *lsn);
+  return std::optional(*lsn);
 }
 
 void Publisher::retain_key_filters(LoadKeyFiltersPointer filters) {

@@ -6,6 +6,7 @@
 #include "primary/publish/conflict_checker.h"
 #include "primary/publish/load_key_filters.h"
 #include "primary/publish/publish_queue.h"
+#include "primary/publish/starvation_detector.h"
 
 namespace sidedb {
 
@@ -29,13 +30,18 @@ class Publisher {
     const LoadConstraints& constraints;
     std::set<MapId> tables;                  // those that the load writes or checks
     std::shared_ptr<const StagedRows> rows;  // see PublishedRows
+    const PublishQueue::Ticket* ticket = nullptr;
   };
 
   Task<Result<Lsn>> try_to_publish(PublishLoad request, const Catalog& catalog);
   Task<Result<Lsn>> stage_and_publish(const Attempt& attempt);
   // Those after kWarming.
-  Task<Result<Lsn>> run_phases(const Attempt& attempt, StagedPublish& publish, CacheProber& prober,
-                               const LockOwnerPointer& owner);
+  Task<Result<Lsn>> run_phases(const Attempt& attempt, StagedPublish& publish, CacheProber& prober, LockOwner& owner,
+                               Duration warmup_time);
+  // Takes the table locks of attempt within a few milliseconds, or none of them.
+  Task<Status> lock_tables(const Attempt& attempt, LockOwner& owner);
+  // Returns nullopt if publish has left kClosed. The caller holds the table locks.
+  Result<std::optional<Lsn>> append_publish(const Attempt& attempt, StagedPublish& publish);
   Status check_preconditions(const PublishLoad& request) const;
   Status check_definitions(const Attempt& attempt) const;
   void retain_key_filters(LoadKeyFiltersPointer filters);
@@ -46,6 +52,7 @@ class Publisher {
   LoopState& loop_;
   ConflictCheckers& checkers_;
   PublishQueue queue_;
+  std::map<LoadId, StarvationDetector> starvation_detectors_;
   std::deque<LoadKeyFiltersPointer>
       key_filters_;  // of the last publishes, for the entries that have not been used since
   uint64_t key_filter_bytes_ = 0;

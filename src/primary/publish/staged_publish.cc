@@ -5,17 +5,20 @@ namespace {
 
 // An older holder is unlikely to end within a hold.
 constexpr Duration kMaximumRecentHolderAge = 4 * StagedPublish::kMaximumHold;
-// Bounds the memory and the probes for one transaction.
+// Bounds the probes for one transaction in one round.
 constexpr size_t kMaximumUniqueValues = 1024;
 
 void add_claim(StagedPublish::Holder& holder, const Claim& claim) {
   if (holder.is_definite) return;
-  holder.is_definite = claim.kind == ClaimKind::kDefinite || holder.unique_values.size() == kMaximumUniqueValues;
+  holder.is_definite = claim.kind == ClaimKind::kDefinite;
+  holder.has_referenced_value |= claim.kind == ClaimKind::kReferencedValue;
   if (holder.claim_count++ == 0 || holder.is_definite) {
     holder.map = claim.map;
     holder.key = claim.key;
   }
-  if (claim.kind == ClaimKind::kUniqueValue) holder.unique_values.emplace_back(claim.map, claim.key);
+  if (claim.kind == ClaimKind::kUniqueValue || claim.kind == ClaimKind::kReferencedValue) {
+    holder.unique_values.emplace_back(claim.map, claim.key);
+  }
   if (holder.is_definite) holder.unique_values.clear();
 }
 
@@ -23,6 +26,11 @@ StagedPublish::Holder make_holder(TransactionId transaction, TimePoint now, cons
   StagedPublish::Holder holder{transaction, now};
   add_claim(holder, claim);
   return holder;
+}
+
+StagedPublish::Holder copy_without_values(const StagedPublish::Holder& holder) {
+  return {holder.transaction, holder.start_time,           holder.map,        holder.key,
+          holder.is_definite, holder.has_referenced_value, holder.claim_count};
 }
 
 }  // namespace
@@ -63,10 +71,16 @@ void StagedPublish::add_holder(TransactionId transaction, const Claim& claim) {
   insert_holder(make_holder(transaction, get_monotonic_time(), claim));
 }
 
+void StagedPublish::add_parent_locker(TransactionId transaction) {
+  const std::scoped_lock lock(mutex_);
+  parent_lockers_.insert(transaction);
+}
+
 void StagedPublish::remove_transaction(TransactionId transaction) {
   if (phase_ == PublishPhase::kWarming) return;
   const std::scoped_lock lock(mutex_);
   waiters_.erase(transaction);
+  parent_lockers_.erase(transaction);
   const auto holder = holders_.find(transaction);
   if (holder == holders_.end()) return;
   if (long_hold_ > kMaximumHold && get_monotonic_time() - holder->second.start_time > kMaximumHold) {
@@ -124,18 +138,24 @@ std::vector<StagedPublish::Holder> StagedPublish::list_holders() const {
   std::vector<Holder> holders;
   {
     const std::scoped_lock lock(mutex_);
-    for (const auto& [transaction, holder] : holders_) holders.push_back(holder);
+    for (const auto& [transaction, holder] : holders_) holders.push_back(copy_without_values(holder));
   }
   std::ranges::stable_sort(holders, {}, &Holder::start_time);
   return holders;
 }
 
-std::vector<StagedPublish::Holder> StagedPublish::list_provisional_holders(Duration minimum_age) const {
+std::vector<StagedPublish::Holder> StagedPublish::take_provisional_claims(Duration minimum_age) {
   const TimePoint latest_start_time = get_monotonic_time() - minimum_age;
   const std::scoped_lock lock(mutex_);
   std::vector<Holder> holders;
-  for (const auto& [transaction, holder] : holders_) {
-    if (!holder.is_definite && holder.start_time <= latest_start_time) holders.push_back(holder);
+  for (auto& [transaction, holder] : holders_) {
+    holder.is_definite |= holder.has_referenced_value && parent_lockers_.contains(transaction);
+    if (holder.is_definite || holder.start_time > latest_start_time) continue;
+    auto& values = holder.unique_values;
+    const auto batch_begin = values.end() - static_cast<ptrdiff_t>(std::min(values.size(), kMaximumUniqueValues));
+    holders.push_back(copy_without_values(holder));
+    holders.back().unique_values.assign(std::make_move_iterator(batch_begin), std::make_move_iterator(values.end()));
+    values.erase(batch_begin, values.end());
   }
   return holders;
 }
@@ -143,7 +163,10 @@ std::vector<StagedPublish::Holder> StagedPublish::list_provisional_holders(Durat
 void StagedPublish::dismiss_holder(const Holder& holder) {
   const std::scoped_lock lock(mutex_);
   const auto current = holders_.find(holder.transaction);
-  if (current != holders_.end() && current->second.claim_count == holder.claim_count) erase_holder(current);
+  if (current != holders_.end() && current->second.claim_count == holder.claim_count &&
+      current->second.unique_values.empty()) {
+    erase_holder(current);
+  }
 }
 
 void StagedPublish::confirm_holder(TransactionId transaction, const Claim& claim) {

@@ -43,8 +43,9 @@ class StagedPublish {
     MapId map;
     std::string key;  // of its first definite claim, or else of its first claim
     bool is_definite = false;
+    bool has_referenced_value = false;
     uint64_t claim_count = 0;
-    std::vector<std::pair<MapId, std::string>> unique_values;  // its claims of kUniqueValue, unless it is definite
+    std::vector<std::pair<MapId, std::string>> unique_values;  // those that have not been probed yet
   };
 
   // long_hold is Settings::publish_long_hold_ms.
@@ -61,6 +62,8 @@ class StagedPublish {
   bool try_add_holder(const LockOwnerPointer& owner, const Claim& claim);
   // For a transaction that cannot wait, or that made claim before kTracking. It ends kClosed.
   void add_holder(TransactionId transaction, const Claim& claim);
+  // For a lock for which LoadFootprint::rewrites_referenced_row() is true. It precedes the claims of that row's values.
+  void add_parent_locker(TransactionId transaction);
   // Called after the transaction has released its row locks.
   void remove_transaction(TransactionId transaction);
   // Abandons the publish with error, unless it has finished.
@@ -81,11 +84,12 @@ class StagedPublish {
   bool finish_if_closed(absl::FunctionRef<void()> append);
   void finish();
 
-  // Oldest first.
+  // Oldest first, without their unique_values.
   std::vector<Holder> list_holders() const;
-  // Those that have only provisional claims, and are older than minimum_age.
-  std::vector<Holder> list_provisional_holders(Duration minimum_age) const;
-  // holder is from list_provisional_holders(). It is kept if it has made another claim since.
+  // Those that have only provisional claims, and are older than minimum_age. Moves a bounded batch of each one's
+  // unique_values into the result, so the caller must probe them or abandon the publish.
+  std::vector<Holder> take_provisional_claims(Duration minimum_age);
+  // holder is from take_provisional_claims(). It is kept if it has further values, or has made another claim since.
   void dismiss_holder(const Holder& holder);
   void confirm_holder(TransactionId transaction, const Claim& claim);
   // Lets the waiters among list_blockers(holders) become holders.
@@ -123,6 +127,7 @@ class StagedPublish {
   Status cancellation_ = Ok{};
   Holders holders_;
   Waiters waiters_;
+  std::set<TransactionId> parent_lockers_;
   TransactionId awaited_holder_;  // the oldest one, while a hold is requested and has not started
   std::optional<TimePoint> hold_deadline_;
   std::set<uint32_t> slow_sessions_;  // for a long hold: those whose last holder lasted longer than kMaximumHold

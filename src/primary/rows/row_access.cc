@@ -170,6 +170,9 @@ RowAccess::Attempt RowAccess::try_read_locked(TransactionState& transaction, Map
       !publish->try_add_holder(transaction.owner, {ClaimKind::kDefinite, entry.map, entry.key})) {
     return {};
   }
+  if (publish && publish->get_footprint().rewrites_referenced_row(entry, holder.mode)) {
+    publish->add_parent_locker(transaction.owner->get_transaction());
+  }
   holder.has_read = true;
   Attempt attempt{.version = entry.version};
   const Lsn snapshot = transaction.owner->get_snapshot();

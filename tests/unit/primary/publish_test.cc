@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/constraint_messages.h"
 #include "unit/primary/engine_fixture.h"
 
 namespace sidedb {
@@ -319,6 +320,67 @@ TEST(PublishTest, OverlappingLongTransactionsOnChangedRowsWinAndAreNamed) {
   });
 }
 
+TEST(PublishTest, OnlyTransactionsThatKeepOverlappingEndTheAttempts) {
+  for (const bool has_single_holder : {false, true}) {
+    simulate_engine([has_single_holder](EngineFixture& fixture) -> Task<> {
+      const SessionPointer holder = fixture.begin_session();
+      if (has_single_holder) co_await write_text(*holder, "a", "written");
+      LockingClients clients(fixture);
+      co_await clients.start_clients("long", 4, 1s);
+      std::map<std::string, std::string> rows = clients.make_rows("loaded");
+      rows["a"] = "loaded";
+      const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kReplace, rows);
+      bool is_starved = false;
+      const TimePoint start_time = get_monotonic_time();
+      while (!is_starved && get_monotonic_time() < start_time + 3min) {
+        is_starved = has_reason((co_await fixture.propose_change(publish)).get_error(), kPublishStarved);
+      }
+      EXPECT_EQ(is_starved, !has_single_holder);
+      EXPECT_GT(get_monotonic_time() - start_time, 2min);
+      co_await clients.stop_clients();
+    });
+  }
+}
+
+TEST(PublishTest, BlockedLoadsDoNotStarveALoadOfOtherKeys) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    const SessionPointer holder = fixture.begin_session();
+    co_await write_text(*holder, "a", "written");
+    std::vector<Future<Result<ProposalResult>>> blocked_attempts;
+    for (int i = 0; i < 3; ++i) {
+      const PublishLoad blocked = co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"a", "loaded"}});
+      blocked_attempts.push_back(start_task(fixture.propose_change(blocked)));
+    }
+    const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"b", "loaded"}});
+    EXPECT_LT(co_await measure_publish(fixture, publish), 3s);
+    for (const auto& attempt : blocked_attempts)
+      EXPECT_EQ(get_error_code(co_await attempt), ErrorCode::kLockNotAvailable);
+  });
+}
+
+TEST(PublishTest, BlockedPublishHoldsNoTableLock) {
+  for (const bool is_blocked_by_row : {true, false}) {
+    simulate_engine([is_blocked_by_row](EngineFixture& fixture) -> Task<> {
+      const SessionPointer holder = fixture.begin_session();
+      if (is_blocked_by_row) {
+        co_await lock_text(*holder, "a", kSecondTable);
+      } else {
+        EXPECT_TRUE(co_await holder->lock_table(kSecondTable, TableLockMode::kShare));
+      }
+      const std::vector tables = {kFirstTable, kSecondTable};
+      const LoadId load = co_await fixture.begin_load(ConflictPolicy::kReplace, tables);
+      const LoadRows rows = {{kFirstTable, {{"a", "loaded"}}}, {kSecondTable, {{"a", "loaded"}}}};
+      const auto result = start_task(fixture.propose_change(co_await fixture.seal_load(load, rows)));
+      EXPECT_TRUE(co_await stays_pending(result));
+      const TimePoint start_time = get_monotonic_time();
+      EXPECT_TRUE(co_await holder->lock_table(kFirstTable, TableLockMode::kShare));
+      EXPECT_LT(get_monotonic_time() - start_time, kMaximumWait);
+      holder->rollback();
+      EXPECT_TRUE(co_await result);
+    });
+  }
+}
+
 // Each expired hold releases its waiters together, which aligns the transactions until all end within one hold.
 TEST(PublishTest, HoldsThatExpireDelayNoTransactionBeyondTheLimit) {
   simulate_engine([](EngineFixture& fixture) -> Task<> {
@@ -392,6 +454,22 @@ TEST(PublishTest, LoadThatALargePublishOutdatesPrecedesTheNextLargeOne) {
     EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"b", "b"}})));
     EXPECT_TRUE(co_await fixture.propose_change(co_await fixture.seal_load(outdated.load, rows)));
     EXPECT_TRUE(co_await fixture.propose_change(large));
+  });
+}
+
+TEST(PublishTest, TableLockAfterTheLastHolderStillBlocksIt) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    const SessionPointer holder = fixture.begin_session();
+    co_await lock_text(*holder, "a");
+    const PublishLoad publish = co_await fixture.prepare_load(ConflictPolicy::kReplace, {{"a", "loaded"}});
+    const auto result = start_task(fixture.propose_change(publish));
+    EXPECT_TRUE(co_await stays_pending(result));
+    const SessionPointer locker = fixture.begin_session();
+    EXPECT_TRUE(co_await locker->lock_table(kFirstTable, TableLockMode::kShare));
+    holder->rollback();
+    EXPECT_TRUE(co_await stays_pending(result));
+    locker->rollback();
+    EXPECT_TRUE(co_await result);
   });
 }
 
