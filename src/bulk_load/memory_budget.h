@@ -29,6 +29,8 @@ struct MemoryBudget {
   // These leave each thread a task. The partition size has a margin for sampling error.
   uint64_t get_split_bytes() const { return task_bytes / (kMapBytesPerInputByte + 1); }
   uint64_t get_partition_bytes() const { return task_bytes / 5 * 3; }
+  // A map task spills its entries whenever they reach this size. The maximum keeps a block within one message.
+  uint64_t get_map_buffer_bytes() const { return std::clamp<uint64_t>(task_bytes / 3, 1 << 20, 256 << 20); }
 
   uint64_t shuffle_bytes;  // map outputs beyond it are spilled
   uint64_t working_bytes;  // shared by the running tasks

@@ -186,6 +186,7 @@ class Loader : public Node {
     if (!output.blocks.empty()) {
       mapped_row_count_ += output.result.record_count;
       track_load(request.load);
+      shuffle_store_.add_spilled_chunks(request.load, request.output, std::move(output.spilled_chunks));
       output.result.is_shuffle_memory_full =
           !shuffle_store_.has_room(output.blocks, count_task_slots(config_.settings) + 1);
       SIDEDB_CO_TRY(co_await shuffle_store_.add_output(request.load, request.output, std::move(output.blocks)));

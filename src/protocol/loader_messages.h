@@ -85,6 +85,7 @@ using PartitionBoundaries = std::vector<std::vector<std::string>>;
 struct MapOutputId {
   uint32_t split = 0;
   uint32_t attempt = 0;
+  uint32_t chunk = 0;  // up to MapResult::spilled_chunk_count; zero for the entries that the task did not spill
 
   auto operator<=>(const MapOutputId&) const = default;
 };
@@ -136,6 +137,7 @@ struct MapResult {
   uint64_t host_core_count = 0;  // zero if the loader is confined to cores of its own
   uint64_t skipped_record_count = 0;
   bool is_shuffle_memory_full = false;  // with the outputs of the tasks that the loader has already, and one more
+  uint32_t spilled_chunk_count = 0;     // how often the entries filled the memory of the task
 };
 
 // Encodes a split's records and keeps them, by partition, until the load is no longer open.

@@ -13,6 +13,7 @@ struct MappedSplit {
   NodeName loader;
   uint32_t attempt = 0;
   uint64_t skipped_record_count = 0;
+  uint32_t spilled_chunk_count = 0;
 };
 
 struct MapProgress {

@@ -44,9 +44,13 @@ MapProgress MapStage::get_progress() const {
   for (uint32_t i = 0; i < splits_.size(); ++i) {
     const SplitState& split = splits_[i];
     if (!split.input_checksum) continue;
-    progress.splits[i] = {*split.input_checksum, split.record_count,
-                          split.partition_mask,  context_.loaders->get_name(split.loader),
-                          split.attempt,         split.skipped_record_count};
+    progress.splits[i] = {*split.input_checksum,
+                          split.record_count,
+                          split.partition_mask,
+                          context_.loaders->get_name(split.loader),
+                          split.attempt,
+                          split.skipped_record_count,
+                          split.spilled_chunk_count};
   }
   return progress;
 }
@@ -72,6 +76,7 @@ Task<Result<bool>> MapStage::restore_progress(const MapProgress& progress) {
     split.partition_mask = mapped.partition_mask;
     split.loader = context_.loaders->adopt_loader(mapped.loader);
     split.attempt = mapped.attempt;
+    split.spilled_chunk_count = mapped.spilled_chunk_count;
     context_.progress.mapped_row_count += mapped.record_count;
   }
   partition_sizes_ = progress.partition_sizes;
@@ -98,7 +103,9 @@ std::optional<std::vector<LocatedSource>> MapStage::locate_sources(size_t partit
     if (!context_.loaders->is_current(split.loader)) return std::nullopt;
     LocatedSource& source = sources_by_loader[split.loader.index];
     source.loader = split.loader;
-    source.outputs.push_back({i, split.attempt});
+    for (uint32_t chunk = 0; chunk <= split.spilled_chunk_count; ++chunk) {
+      source.outputs.push_back({i, split.attempt, chunk});
+    }
   }
   std::vector<LocatedSource> sources;
   sources.reserve(sources_by_loader.size());
@@ -188,6 +195,7 @@ Status MapStage::accept_attempt(size_t split_index, const Attempt& attempt) {
   }
   split.loader = attempt.loader;
   split.attempt = attempt.number;
+  split.spilled_chunk_count = result.spilled_chunk_count;
   if (std::exchange(split.input_checksum, result.input_checksum)) return Ok{};
 
   split.record_count = result.record_count;

@@ -61,6 +61,7 @@ class MapStage {
     // The last accepted attempt.
     LoaderHandle loader;
     uint32_t attempt = 0;
+    uint32_t spilled_chunk_count = 0;
   };
 
   size_t get_table_index(size_t split_index) const { return context_.plan.splits[split_index].table_index; }

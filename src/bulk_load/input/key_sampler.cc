@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kRecordsPerProbe = 4;
 // Bounds the bytes that a probe reads after a wrong guess of its quote state.
 constexpr uint64_t kMaximumLookaheadRecords = 64;
+// Bounds the sample of rows that padding or defaults make much larger than their text.
+constexpr uint64_t kMaximumRowBytesPerTextByte = 4;
 
 }  // namespace
 
@@ -44,7 +46,10 @@ Result<SplitSample> sample_split(File& file, const FileSplit& split, SampleSize 
     SIDEDB_ASSIGN(SplitText text,
                   read_split(file, split.file->syntax, row_range, kMaximumLookaheadRecords * record_bytes));
     encoder.start_text(text);
-    while (encoder.has_next_record() && encoder.encode_next_record()) sample.rows.emplace_back(encoder.get_row());
+    for (uint64_t row_bytes = 0; row_bytes < kMaximumRowBytesPerTextByte * size.row_bytes &&
+                                 encoder.has_next_record() && encoder.encode_next_record();) {
+      row_bytes += sample.rows.emplace_back(encoder.get_row()).size();
+    }
   }
   sample.estimated_row_count = scale_to_split(sample.keys[0].size());
   return sample;

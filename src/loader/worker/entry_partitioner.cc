@@ -1,5 +1,6 @@
 #include "loader/worker/entry_partitioner.h"
 
+#include "bulk_load/input/spooled_file.h"
 #include "runtime/bulk_pacing.h"
 
 namespace sidedb {
@@ -24,8 +25,9 @@ inline size_t EntryPartitioner::MapPartitions::find_partition(std::string_view k
   return first_partition_ + index;
 }
 
-EntryPartitioner::EntryPartitioner(const TablePlan& plan, uint32_t split, uint64_t expected_row_bytes)
-    : encoding_(plan.encoding), split_(split) {
+EntryPartitioner::EntryPartitioner(const TablePlan& plan, uint32_t split, uint64_t expected_row_bytes,
+                                   MapSpillOptions spill_options)
+    : spill_options_(spill_options), encoding_(plan.encoding), split_(split) {
   const PartitionBoundaries& boundaries = plan.boundaries;
   for (const std::vector<std::string>& map_boundaries : boundaries) {
     maps_.emplace_back(map_boundaries, partitions_.size());
@@ -38,29 +40,58 @@ EntryPartitioner::EntryPartitioner(const TablePlan& plan, uint32_t split, uint64
   for (size_t i = 0; i < row_partition_count; ++i) partitions_[i].reserve(reserved_bytes / row_partition_count);
 }
 
-void EntryPartitioner::add_record(std::span<const std::string_view> keys, std::string_view row, uint64_t line_offset) {
+Status EntryPartitioner::add_record(std::span<const std::string_view> keys, std::string_view row,
+                                    uint64_t line_offset) {
   if (record_count_++ % kRowsPerPacingCall == 0) pace_bulk_thread();
   for (size_t i = 0; i < maps_.size(); ++i) {
     ShuffleEntry entry{keys[i]};
     if (i == 0) entry = {entry.key, row, {split_, line_offset}};
     const size_t partition = maps_[i].find_partition(entry.key);
-    append_shuffle_entry(partitions_[partition], entry);
+    std::string& entries = partitions_[partition];
+    const size_t previous_size = entries.size();
+    append_shuffle_entry(entries, entry);
+    buffered_bytes_ += entries.size() - previous_size;
     ++partition_sizes_[partition].entry_count;
   }
+  if (buffered_bytes_ < spill_options_.buffer_bytes) return Ok{};
+  return spill_entries();
+}
+
+Status EntryPartitioner::spill_entries() {
+  if (spill_options_.is_canceled != nullptr && *spill_options_.is_canceled) {
+    return make_error(ErrorCode::kQueryCanceled, "the load has ended");
+  }
+  SIDEDB_ASSIGN(SpoolWriter writer, SpoolWriter::create(*spill_options_.directory));
+  SpilledChunk& chunk = spilled_chunks_.emplace_back();
+  uint64_t offset = 0;
+  for (size_t i = 0; i < partitions_.size(); ++i) {
+    const std::string entries = std::exchange(partitions_[i], {});
+    partition_sizes_[i].entry_bytes += entries.size();
+    pace_bulk_thread();
+    std::string block;
+    append_shuffle_block(block, entries, ShuffleEncoding::kCompressed);
+    SIDEDB_TRY(writer.append(block));
+    chunk.blocks.push_back({offset, block.size()});
+    offset += block.size();
+  }
+  SIDEDB_ASSIGN(chunk.file, std::move(writer).finish());
+  buffered_bytes_ = 0;
+  return Ok{};
 }
 
 MapOutput EntryPartitioner::take_output(MapResult result) {
   MapBlocks blocks(result.record_error ? 0 : partitions_.size());
   for (size_t i = 0; i < blocks.size(); ++i) {
     const std::string entries = std::move(partitions_[i]);
-    partition_sizes_[i].entry_bytes = entries.size();
+    partition_sizes_[i].entry_bytes += entries.size();
     pace_bulk_thread();
-    if (!entries.empty()) append_shuffle_block(blocks[i], entries, encoding_);
+    if (!entries.empty() || !spilled_chunks_.empty()) append_shuffle_block(blocks[i], entries, encoding_);
     if (encoding_ != ShuffleEncoding::kPlain) blocks[i].shrink_to_fit();
   }
   result.record_count = record_count_;
   result.partition_sizes = std::move(partition_sizes_);
-  return {std::move(result), std::move(blocks)};
+  result.spilled_chunk_count = spilled_chunks_.size();
+  return {std::move(result), std::move(blocks), std::move(spilled_chunks_)};
 }
 
 }  // namespace sidedb

@@ -65,9 +65,11 @@ Task<Result<MapOutput>> FileTasks::map_input(const MapSplit& request, const Tabl
     SIDEDB_CO_ASSIGN(split.text, co_await fetch_text(request.load, split));
     SIDEDB_CO_TRY(check_map_request(request, plan, split));
   }
+  const MapSpillOptions spill_options{&resources_.spill_directory, resources_.budget.get_map_buffer_bytes(),
+                                      &is_canceled_};
   co_return co_await run_blocking(resources_.compute_pool, [&] {
-    return split.text ? run_map_task(request, plan, split, *std::move(split.text))
-                      : run_map_task(request, plan, split, *file.text);
+    return split.text ? run_map_task(request, plan, split, *std::move(split.text), spill_options)
+                      : run_map_task(request, plan, split, *file.text, spill_options);
   });
 }
 

@@ -23,7 +23,7 @@ class FileTasks {
   // Reads on pool, so that other loaders do not wait behind this one's map tasks.
   Task<Result<SplitText>> read_decoded_split(const FileSplit& split, Executor& pool);
 
-  // Makes the running decodings end.
+  // Makes the running decodings, and the map tasks that spill, end.
   void cancel_tasks() { is_canceled_ = true; }
 
  private:

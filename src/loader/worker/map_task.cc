@@ -14,27 +14,28 @@ constexpr uint64_t kTextBytesPerRowByte = 2;
 class MapTask {
  public:
   MapTask(const MapSplit& request, const TablePlan* plan, const FileSplit& split, RecordEncoder encoder,
-          CodedColumns coded_columns)
+          CodedColumns coded_columns, MapSpillOptions spill_options)
       : coded_columns_(std::move(coded_columns)), encoder_(std::move(encoder)) {
     result_.input_checksum = compute_checksum(serialize(split.layout.field_names) + serialize(split.file->syntax));
     encoder_.set_coded_columns(coded_columns_);
-    if (plan != nullptr)
-      partitioner_.emplace(*plan, request.output.split, (split.range.end - split.range.begin) / kTextBytesPerRowByte);
+    const uint64_t expected_row_bytes = (split.range.end - split.range.begin) / kTextBytesPerRowByte;
+    if (plan != nullptr) partitioner_.emplace(*plan, request.output.split, expected_row_bytes, spill_options);
   }
 
   // The texts of consecutive ranges must be added in order. After an invalid record they only extend the summary.
-  void add_text(SplitText text) {
+  Status add_text(SplitText text) {
     SplitSummary& summary = result_.summary;
     if (!std::exchange(has_text_, true)) summary.starts_in_quotes = text.summary.starts_in_quotes;
     result_.input_checksum = compute_checksum(serialize(text.checksum), result_.input_checksum);
     if (!partitioner_) {
       result_.record_count += encoder_.count_records(text);
     } else if (!result_.record_error) {
-      partition_records(text);
+      SIDEDB_TRY(partition_records(text));
     }
     summary.has_odd_quote_count ^= text.summary.has_odd_quote_count;
     summary.line_count += text.summary.line_count;
     summary.digest += text.summary.digest;
+    return Ok{};
   }
 
   MapOutput take_output() {
@@ -43,16 +44,17 @@ class MapTask {
   }
 
  private:
-  void partition_records(SplitText& text) {
+  Status partition_records(SplitText& text) {
     for (encoder_.start_text(text); encoder_.has_next_record();) {
       const Status status = encoder_.encode_next_record();
       const uint64_t line_offset = result_.summary.line_count + encoder_.get_line_offset();
       if (!status) {
         result_.record_error = {line_offset, status.get_error()};
-        return;
+        break;
       }
-      partitioner_->add_record(encoder_.get_keys(), encoder_.get_row(), line_offset);
+      SIDEDB_TRY(partitioner_->add_record(encoder_.get_keys(), encoder_.get_row(), line_offset));
     }
+    return Ok{};
   }
 
   const CodedColumns coded_columns_;
@@ -64,31 +66,30 @@ class MapTask {
 
 // add_texts(MapTask&) returns a Status.
 Result<MapOutput> map_texts(const MapSplit& request, const TablePlan* plan, const FileSplit& split,
-                            const auto& add_texts) {
+                            MapSpillOptions spill_options, const auto& add_texts) {
   CodedColumns coded_columns;
   if (plan != nullptr) {
     SIDEDB_ASSIGN(coded_columns, parse_shared_dictionaries(plan->shared_dictionaries));
   }
   SIDEDB_ASSIGN(RecordEncoder encoder, RecordEncoder::create(*split.file, split.layout));
-  MapTask task(request, plan, split, std::move(encoder), std::move(coded_columns));
+  MapTask task(request, plan, split, std::move(encoder), std::move(coded_columns), spill_options);
   SIDEDB_TRY(add_texts(task));
   return task.take_output();
 }
 
 }  // namespace
 
-Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, const FileSplit& split, SplitText text) {
-  return map_texts(request, plan, split, [&](MapTask& task) -> Status {
-    task.add_text(std::move(text));
-    return Ok{};
-  });
+Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, const FileSplit& split, SplitText text,
+                               MapSpillOptions spill_options) {
+  return map_texts(request, plan, split, spill_options,
+                   [&](MapTask& task) -> Status { return task.add_text(std::move(text)); });
 }
 
-Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, const FileSplit& split,
-                               File& text_file) {
+Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, const FileSplit& split, File& text_file,
+                               MapSpillOptions spill_options) {
   const uint64_t window_bytes =
       std::max(kMinimumWindowBytes, kMinimumWindowRecords * split.file->estimated_record_bytes);
-  return map_texts(request, plan, split, [&](MapTask& task) -> Status {
+  return map_texts(request, plan, split, spill_options, [&](MapTask& task) -> Status {
     SplitRange window = split.range;
     do {
       window.end = window.begin + std::min(window_bytes, split.range.end - window.begin);
@@ -96,7 +97,7 @@ Result<MapOutput> run_map_task(const MapSplit& request, const TablePlan* plan, c
       window.begin = window.end;
       window.starts_in_quotes = text.summary.starts_in_quotes != text.summary.has_odd_quote_count;
       window.starts_at_record = false;
-      task.add_text(std::move(text));
+      SIDEDB_TRY(task.add_text(std::move(text)));
     } while (window.begin < split.range.end);
     return Ok{};
   });

@@ -41,6 +41,24 @@ PartitionSorter::PartitionSorter(SpillDirectory& directory, uint64_t budget_byte
   return Ok{};
 }
 
+Status PartitionSorter::write_run(const auto& read_entry) {
+  Run& run = runs_.emplace_back();
+  std::string entries;
+  std::string block;
+  for (bool is_at_end = false; !is_at_end;) {
+    SIDEDB_ASSIGN(const ShuffleEntry* entry, read_entry());
+    is_at_end = entry == nullptr;
+    if (!is_at_end) append_shuffle_entry(entries, *entry);
+    if (is_at_end ? entries.empty() : entries.size() < kRunBlockBytes) continue;
+    run.maximum_block_bytes = std::max<uint64_t>(run.maximum_block_bytes, entries.size());
+    append_shuffle_block(block, entries, ShuffleEncoding::kCompressed);
+    SIDEDB_ASSIGN(run.unread_blocks.emplace_back(), spill_file_->append(block));
+    entries.clear();
+    block.clear();
+  }
+  return Ok{};
+}
+
 Status PartitionSorter::finish() {
   if (runs_.empty()) {
     sort_items();
@@ -48,9 +66,23 @@ Status PartitionSorter::finish() {
   }
   SIDEDB_TRY(spill_run());
   items_.shrink_to_fit();
-  SIDEDB_TRY(spill_file_->flush());
-  for (Run& run : runs_) SIDEDB_TRY(advance_run(run));
-  return Ok{};
+  while (true) {
+    SIDEDB_TRY(spill_file_->flush());
+    SIDEDB_ASSIGN(size_t run_count, start_merge());
+    if (run_count == runs_.size()) return Ok{};
+    SIDEDB_TRY(write_run([&] { return read_next(); }));
+    for (; run_count > 0; --run_count) runs_.pop_front();
+  }
+}
+
+Result<size_t> PartitionSorter::start_merge() {
+  size_t run_count = 0;
+  for (uint64_t block_bytes = 0; run_count < runs_.size(); ++run_count) {
+    block_bytes += runs_[run_count].maximum_block_bytes;
+    if (run_count >= 2 && block_bytes > budget_bytes_) break;
+    SIDEDB_TRY(advance_run(runs_[run_count]));
+  }
+  return run_count;
 }
 
 Result<const ShuffleEntry*> PartitionSorter::read_next() {
@@ -106,17 +138,7 @@ Status PartitionSorter::spill_run() {
     SIDEDB_ASSIGN(spill_file_, SpillFile::create(directory_));
   }
   sort_items();
-  Run& run = runs_.emplace_back();
-  std::string entries;
-  std::string block;
-  while (const ShuffleEntry* entry = read_next_item()) {
-    append_shuffle_entry(entries, *entry);
-    if (entries.size() < kRunBlockBytes && next_item_index_ < items_.size()) continue;
-    append_shuffle_block(block, entries, ShuffleEncoding::kCompressed);
-    SIDEDB_ASSIGN(run.unread_blocks.emplace_back(), spill_file_->append(block));
-    entries.clear();
-    block.clear();
-  }
+  SIDEDB_TRY(write_run([&]() -> Result<const ShuffleEntry*> { return read_next_item(); }));
   buffers_.clear();
   items_.clear();
   memory_bytes_ = 0;

@@ -30,7 +30,8 @@ class PartitionSorter {
   };
   struct Run {
     std::deque<FileExtent> unread_blocks;
-    std::string entries;  // of the current block
+    uint64_t maximum_block_bytes = 0;  // uncompressed
+    std::string entries;               // of the current block
     ByteReader reader{{}};
     ShuffleEntry entry;
   };
@@ -39,6 +40,10 @@ class PartitionSorter {
   void sort_items();
   const ShuffleEntry* read_next_item();
   Status spill_run();
+  // Appends a run of the entries that read_entry() returns before its first null.
+  Status write_run(const auto& read_entry);
+  // Starts a merge of the first runs whose blocks fit the budget, and of at least two. Returns their number.
+  Result<size_t> start_merge();
   // Moves run to its next entry and, unless it has none, adds it to merge_heap_.
   Status advance_run(Run& run);
   static bool has_greater_key(const Run* left, const Run* right) { return left->entry.key > right->entry.key; }

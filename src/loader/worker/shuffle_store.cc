@@ -1,5 +1,6 @@
 #include "loader/worker/shuffle_store.h"
 
+#include "bulk_load/formats/text_split.h"
 #include "common/varint_writer.h"
 #include "loader/worker/shuffle_block.h"
 
@@ -49,6 +50,14 @@ Task<Status> ShuffleStore::add_output(LoadId load, MapOutputId id, MapBlocks blo
   co_return Ok{};
 }
 
+void ShuffleStore::add_spilled_chunks(LoadId load, MapOutputId id, std::vector<SpilledChunk> chunks) {
+  LoadOutputs& load_outputs = *loads_.try_emplace(load, std::make_shared<LoadOutputs>()).first->second;
+  for (SpilledChunk& chunk : chunks) {
+    ++id.chunk;
+    load_outputs.chunks.try_emplace(id, std::move(chunk));
+  }
+}
+
 bool ShuffleStore::has_room(const MapBlocks& blocks, uint64_t output_count) const {
   return resident_bytes_ + output_count * count_memory_bytes(blocks) <= budget_bytes_;
 }
@@ -88,6 +97,7 @@ Task<Result<ShuffleBlocks>> ShuffleStore::read_blocks(FetchShuffleBlocks request
 
   std::vector<std::string_view> resident_blocks;
   std::vector<FileExtent> extents;
+  std::vector<const SpilledChunk*> chunks;
   uint64_t response_bytes = 0;
   for (const MapOutputId& id : request.outputs) {
     const auto entry = load_outputs->outputs.find(id);
@@ -96,6 +106,9 @@ Task<Result<ShuffleBlocks>> ShuffleStore::read_blocks(FetchShuffleBlocks request
       response_bytes += resident_blocks.emplace_back((*output->resident_blocks)[request.partition]).size();
     } else if (output && request.partition < output->spilled_blocks.size()) {
       response_bytes += extents.emplace_back(output->spilled_blocks[request.partition]).size;
+    } else if (const auto chunk = load_outputs->chunks.find(id);
+               chunk != load_outputs->chunks.end() && request.partition < chunk->second.blocks.size()) {
+      response_bytes += chunks.emplace_back(&chunk->second)->blocks[request.partition].size;
     } else {
       co_return make_error(ErrorCode::kUndefinedObject, "no partition {} of attempt {} of split {} of load {}",
                            request.partition, id.attempt, id.split, request.load);
@@ -104,12 +117,19 @@ Task<Result<ShuffleBlocks>> ShuffleStore::read_blocks(FetchShuffleBlocks request
   }
   ShuffleBlocks response;
   // The message's other fields follow in the same buffer.
-  response.bytes.reserve(response_bytes + (resident_blocks.size() + extents.size() + 4) * kMaximumVarintBytes);
+  response.bytes.reserve(response_bytes +
+                         (resident_blocks.size() + extents.size() + chunks.size() + 4) * kMaximumVarintBytes);
   const auto append_block = [&](std::string_view block) {
     response.bytes += block;
     response.block_sizes.push_back(block.size());
   };
   std::ranges::for_each(resident_blocks, append_block);
+  for (const SpilledChunk* chunk : chunks) {
+    const FileExtent block = chunk->blocks[request.partition];
+    SIDEDB_CO_TRY(co_await run_blocking(
+        io_pool_, [&] { return append_file_bytes(response.bytes, *chunk->file, block.offset, block.size); }));
+    response.block_sizes.push_back(block.size);
+  }
   if (extents.empty()) co_return response;
   SIDEDB_CO_ASSIGN(const auto spilled_blocks,
                    co_await run_blocking(io_pool_, [&] { return load_outputs->spill_file->read_extents(extents); }));

@@ -16,6 +16,8 @@ class ShuffleStore {
 
   // Returns once the store is within its budget again.
   Task<Status> add_output(LoadId load, MapOutputId id, MapBlocks blocks);
+  // Numbers the chunks of output id from 1.
+  void add_spilled_chunks(LoadId load, MapOutputId id, std::vector<SpilledChunk> chunks);
   Task<Result<ShuffleBlocks>> read_blocks(FetchShuffleBlocks request);
   // Whether output_count outputs of the size of blocks can be added without a spill.
   bool has_room(const MapBlocks& blocks, uint64_t output_count) const;
@@ -31,6 +33,7 @@ class ShuffleStore {
   };
   struct LoadOutputs {
     std::map<MapOutputId, Output> outputs;
+    std::map<MapOutputId, SpilledChunk> chunks;
     std::unique_ptr<SpillFile> spill_file;
     uint64_t resident_bytes = 0;
   };

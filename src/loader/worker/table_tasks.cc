@@ -43,7 +43,8 @@ Task<Result<MapOutput>> map_table_split(TaskResources& resources, PageClient& pa
       const Semaphore::Permit memory,
       co_await resources.admit_task(request.load, 0, split.estimated_output_bytes * kMapBytesPerInputByte));
   RowCopier copier(split.copy, {.load = request.load, .split = split.number});
-  EntryPartitioner partitioner(*plan, request.output.split, split.estimated_output_bytes);
+  EntryPartitioner partitioner(*plan, request.output.split, split.estimated_output_bytes,
+                               {&resources.spill_directory, resources.budget.get_map_buffer_bytes()});
   const auto start_read = [&](KeyRange range) {
     return start_task(pages.export_rows({split.copy.source->id, std::move(range), split.lsn}));
   };
@@ -54,7 +55,7 @@ Task<Result<MapOutput>> map_table_split(TaskResources& resources, PageClient& pa
     SIDEDB_CO_TRY(co_await run_blocking(resources.compute_pool, [&]() -> Status {
       for (const auto& [key, version] : batch.rows) {
         SIDEDB_TRY(copier.copy_row(key, version.row, row_count++));
-        partitioner.add_record(copier.get_keys(), copier.get_row(), 0);
+        SIDEDB_TRY(partitioner.add_record(copier.get_keys(), copier.get_row(), 0));
       }
       return Ok{};
     }));
