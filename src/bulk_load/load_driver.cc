@@ -1,7 +1,5 @@
 #include "bulk_load/load_driver.h"
 
-#include <absl/strings/ascii.h>
-
 #include "bulk_load/driver/file_source.h"
 #include "bulk_load/driver/load_opening.h"
 #include "bulk_load/driver/planning_stage.h"
@@ -19,8 +17,7 @@ constexpr Duration kProgressInterval = 100ms;
 constexpr Duration kReleaseTimeout = 100ms;
 
 Status check_read_options(const ReadOptions& options) {
-  if (const char delimiter = options.delimiter.value_or(',');
-      !absl::ascii_isascii(delimiter) || std::string_view("\0\r\n\"\\", 5).find(delimiter) != std::string_view::npos) {
+  if (const char delimiter = options.delimiter.value_or(','); !is_valid_delimiter(delimiter)) {
     return make_error(ErrorCode::kInvalidParameterValue, "{:?} cannot be a delimiter", delimiter);
   }
   SIDEDB_TRY(check_encoding_name(options.encoding));
@@ -44,6 +41,10 @@ Status check_options(const LoadOptions& options) {
                       "--mode replace-table keeps no row, so it excludes --on-conflict keep-newer");
   }
   return check_read_options(options.read_options);
+}
+
+bool uses_default_since(const LoadOptions& options) {
+  return options.policy == ConflictPolicy::kKeepNewer && !options.since_lsn && !options.since_unix_microseconds;
 }
 
 Task<Result<LoadResult>> run_stages(std::shared_ptr<LoadContext> context) {
@@ -157,6 +158,9 @@ class ClusterLoadDriver : public LoadDriver {
   Task<Result<LoadResult>> run_load(LoadOptions options) override {
     SIDEDB_CO_TRY(check_options(options));
     const auto context = std::make_shared<LoadContext>(resources_, std::move(options));
+    if (uses_default_since(context->options)) {
+      SIDEDB_CO_ASSIGN(context->default_since_lsn, co_await resources_.clients.read_latest_lsn());
+    }
     if (!context->source) {
       SIDEDB_CO_ASSIGN(context->source, co_await create_file_source(*context));
     }

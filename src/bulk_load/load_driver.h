@@ -25,6 +25,7 @@ struct LoadInput {
   std::vector<std::string> patterns;
   InputStream read_stream;  // if set, it is read instead of patterns
   std::string stream_name = "standard input";
+  std::shared_ptr<const Table> resolved_table;  // optional, with read_stream: table is then not looked up
 };
 
 enum class LoadPhase : uint8_t {

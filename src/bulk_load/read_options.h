@@ -13,7 +13,7 @@ namespace sidedb {
 
 // The spellings that are accepted beside those of each type's input function.
 struct ValueFormat {
-  std::vector<std::string> date_formats;  // of strptime(), tried in order
+  std::vector<std::string> date_formats;  // of strptime()
   std::string time_zone;                  // of a timestamptz without an offset; empty means UTC
   bool has_decimal_comma = false;         // instead of a decimal point
   bool trims_fields = false;              // spaces around a field are not data
@@ -40,6 +40,14 @@ struct ReadOptions {
   EmptyRecordPolicy empty_record_policy = EmptyRecordPolicy::kSkipBlankLines;
   bool has_loose_quotes = false;  // QuotePlacement::kAnywhere
   ValueFormat value_format;
+  // The input is a sequence of UTF-8 records that each end with LF, as COPY passes them on. No bytes of it are a
+  // signature, a byte order mark or an end-of-data marker. The skipped lines are empty.
+  bool has_only_records = false;
 };
+
+constexpr bool is_valid_delimiter(char delimiter) {
+  return static_cast<signed char>(delimiter) > 0 &&
+         std::string_view("\r\n\"\\").find(delimiter) == std::string_view::npos;
+}
 
 }  // namespace sidedb

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "bulk_load/input/value_spelling.h"
 #include "cli/pipe_input.h"
 #include "types/datetime_text.h"
 
@@ -69,10 +70,20 @@ Status add_input(LoadOptions& options, const std::string& table, const std::stri
   return Ok{};
 }
 
+// The offset of the first "=" that is not part of a quoted identifier, or npos.
+size_t find_input_separator(std::string_view input) {
+  bool is_in_quotes = false;
+  for (size_t i = 0; i < input.size(); ++i) {
+    is_in_quotes ^= input[i] == '"';
+    if (input[i] == '=' && !is_in_quotes) return i;
+  }
+  return std::string::npos;
+}
+
 Status add_inputs(LoadOptions& options, const LoadArguments& arguments) {
   for (const std::string& path : arguments.files) SIDEDB_TRY(add_input(options, arguments.table, path));
   for (const std::string& input : arguments.inputs) {
-    const size_t separator = input.find('=');
+    const size_t separator = find_input_separator(input);
     if (separator == std::string::npos) {
       return make_error(ErrorCode::kInvalidParameterValue, "--input {}: expected TABLE=GLOB", input);
     }
@@ -100,8 +111,7 @@ Status convert_input_options(ReadOptions& options, const LoadArguments& argument
 // A number is an LSN.
 Status parse_since(const std::string& text, LoadOptions& options) {
   if (absl::SimpleAtoi(text, &options.since_lsn.value) && options.since_lsn) return Ok{};
-  const std::string& zone_name = options.read_options.value_format.time_zone;
-  SIDEDB_ASSIGN(const TimeZone time_zone, zone_name.empty() ? TimeZone() : load_time_zone(zone_name));
+  SIDEDB_ASSIGN(const TimeZone time_zone, load_time_zone_or_utc(options.read_options.value_format.time_zone));
   const Result<int64_t> timestamp = parse_datetime(TypeId::kTimestampTz, text, time_zone);
   if (!timestamp ||
       __builtin_add_overflow(*timestamp, kUnixEpochOffsetMicroseconds, &options.since_unix_microseconds.emplace())) {

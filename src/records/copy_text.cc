@@ -1,5 +1,7 @@
 #include "records/copy_text.h"
 
+#include <absl/strings/ascii.h>
+
 #include <charconv>
 
 #include "records/character_mask.h"
@@ -51,8 +53,10 @@ class CopyTextTokenizer final : public Tokenizer {
     const auto add_field = [&](size_t field_end) {
       const std::string_view text(line.data() + field_begin, field_end - field_begin);
       TextField& field = fields_.emplace_back(text, text == syntax_.null_text);
+      field.is_null |= syntax_.trims_null_text && absl::StripAsciiWhitespace(text) == syntax_.null_text;
       if (escape_end > field_begin && !field.is_null) {
         field.text = remove_escapes(characters.subspan(field_begin, text.size()));
+        field.is_quoted = true;
         preserves_validity_ = false;
       }
       field_begin = field_end + 1;

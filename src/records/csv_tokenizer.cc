@@ -60,9 +60,9 @@ TextField make_field(std::span<char> field, size_t quote_count, std::string_view
   const std::string_view text(field.data(), field.size());
   if (quote_count == 0) return {text, text == null_text};
   if (quote_count == 2 && escape == quote && field.front() == quote && field.back() == quote) {
-    return {{field.data() + 1, field.size() - 2}};
+    return {.text = {field.data() + 1, field.size() - 2}, .is_quoted = true};
   }
-  return {remove_quotes(field, quote, escape)};
+  return {.text = remove_quotes(field, quote, escape), .is_quoted = true};
 }
 
 }  // namespace

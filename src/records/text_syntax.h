@@ -29,12 +29,14 @@ struct TextSyntax {
   char quote = '"';
   char escape = '"';
   QuotePlacement quote_placement = QuotePlacement::kAnywhere;  // the others require escape to equal quote
+  bool trims_null_text = false;                                // for kText: spaces may surround null_text
 };
 
 // A view.
 struct TextField {
   std::string_view text;
   bool is_null = false;
+  bool is_quoted = false;  // it was written with quotes or escapes, which distinguish a value from the null text
 };
 
 }  // namespace sidedb

@@ -1,5 +1,6 @@
 #include "scan/copy_load.h"
 
+#include "bulk_load/input/row_layout.h"
 #include "catalog/relation_privileges.h"
 #include "common/error_reason.h"
 #include "records/copy_text.h"
@@ -51,6 +52,30 @@ PrivilegeSet get_required_privileges(const LoadOptions& options) {
   return options.policy == ConflictPolicy::kFail ? kInsertPrivilege : kInsertPrivilege | kUpdatePrivilege;
 }
 
+// Those of nextval(), for the columns that the load fills from a sequence. An identity column needs none.
+Status check_default_privileges(const SessionAuthorization& authorization, const Catalog& catalog, const Table& table,
+                                const LoadOptions& options) {
+  if (!takes_defaults(options.mode, options.policy)) return Ok{};
+  for (const Column& column : table.columns) {
+    if (column.default_value.kind != DefaultKind::kSequence || column.identity != IdentityKind::kNone ||
+        std::ranges::count(options.read_options.columns, column.name) > 0) {
+      continue;
+    }
+    const CatalogRelation sequence = find_relation(catalog, ObjectId(column.default_value.sequence.value));
+    if (sequence && !authorization.has_any_privilege(ObjectKind::kSequence, sequence.get_object_id(),
+                                                     kUsagePrivilege | kUpdatePrivilege)) {
+      return make_permission_error(describe_object(sequence));
+    }
+  }
+  return Ok{};
+}
+
+// The detail of these errors may have values of stored rows.
+bool may_show_stored_values(ErrorCode code) {
+  return code == ErrorCode::kCheckViolation || code == ErrorCode::kUniqueViolation ||
+         code == ErrorCode::kForeignKeyViolation;
+}
+
 // The hints of these errors name options of `sidedb load`.
 Error replace_command_line_hint(Error error) {
   const bool is_input_error = is_data_exception(error.code) || error.code == ErrorCode::kUndefinedColumn;
@@ -81,6 +106,7 @@ class LoadText {
     read_options.has_header = false;
     read_options.empty_record_policy = EmptyRecordPolicy::kSkipNone;
     read_options.has_loose_quotes = true;
+    read_options.has_only_records = true;
     for (const ResultColumn& column : options_.columns) read_options.columns.push_back(column.name);
   }
 
@@ -101,6 +127,7 @@ class LoadText {
  private:
   static bool needs_conversion(const CopyOptions& options) {
     return options.format.kind == CopyFormat::kBinary || options.format.quote != '"' || options.format.escape != '"' ||
+           !is_valid_delimiter(options.format.delimiter) ||
            std::ranges::count(options.forces_null, true) + std::ranges::count(options.forces_not_null, true) > 0;
   }
 
@@ -157,12 +184,19 @@ Task<Result<ExecutionResult>> load_from_client(LoadDriver& driver, const PgQuery
   SIDEDB_CO_TRY(authorization.check_requirements(
       list_requirements(*catalog, {RelationKind::kTable, table}, get_required_privileges(options))));
   text.describe_text(options.read_options);
+  SIDEDB_CO_TRY(check_default_privileges(authorization, *catalog, *table, options));
+  const bool may_select = authorization.has_any_privilege(ObjectKind::kTable, table->get_object_id(), kSelectPrivilege);
   options.inputs.push_back({.table = quote_identifier(table->schema_name) + "." + quote_identifier(table->name),
                             .read_stream = [&] { return text.read_chunk(); },
-                            .stream_name = "COPY " + table->name});
+                            .stream_name = "COPY " + table->name,
+                            .resolved_table = table});
   options.is_canceled = &is_canceled;
   const Result<LoadResult> outcome = co_await driver.run_load(options);
-  if (!outcome) co_return replace_command_line_hint(outcome.get_error());
+  if (!outcome) {
+    Error error = replace_command_line_hint(outcome.get_error());
+    if (!may_select && may_show_stored_values(error.code)) error.detail.clear();
+    co_return error;
+  }
   const LoadResult& result = *outcome;
   if (result.state != LoadState::kAlreadyPublished) co_return ExecutionResult{"COPY", result.row_count};
   connection.send_notice(Severity::kNotice,

@@ -55,6 +55,7 @@ SCALARS = [
     (pa.timestamp("ns", "UTC"), "timestamptz", [INSTANT]),
     *((pa.duration(unit), "interval", DURATIONS) for unit in ("s", "ms", "us", "ns")),
     (pa.null(), "integer", []),
+    (pa.null(), "interval", []),
 ]
 
 

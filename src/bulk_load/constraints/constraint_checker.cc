@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "bulk_load/input/check_evaluator.h"
+#include "bulk_load/input/value_spelling.h"
 #include "common/serialization.h"
 #include "sql/constraints/foreign_key_access.h"
 #include "sql/constraints/violation_errors.h"
@@ -205,7 +206,9 @@ Task<Status> ConstraintChecker::evaluate_checks(MapId table, Rows rows) {
   if (checked.checks.empty()) co_return Ok{};
   const int64_t timestamp = get_current_timestamp();
   co_return co_await reader_.run_computation([&]() -> Status {
-    SIDEDB_ASSIGN(const auto evaluator, CheckEvaluator::create(checked.definition, checked.checks, timestamp, {}));
+    SIDEDB_ASSIGN(const TimeZone time_zone, load_time_zone_or_utc(constraints_.get_time_zone_name()));
+    SIDEDB_ASSIGN(const auto evaluator,
+                  CheckEvaluator::create(checked.definition, checked.checks, timestamp, time_zone));
     return reader_.decode_rows(table, rows, [&](const std::string& key, Cells cells) -> Status {
       const Status status = evaluator->check_row(cells);
       return status ? status : add_violating_row(status.get_error(), table, key);

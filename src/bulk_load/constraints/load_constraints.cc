@@ -141,7 +141,7 @@ class LoadConstraints::Builder {
 };
 
 LoadConstraints::LoadConstraints(const Catalog& catalog, const BeginLoad& load, const UpdatedColumns& updated_columns)
-    : mode_(load.mode), policy_(load.policy) {
+    : mode_(load.mode), policy_(load.policy), time_zone_name_(load.time_zone) {
   Builder builder(*this, load, updated_columns);
   for (const auto& [id, table] : list_related_tables(catalog, load)) {
     builder.add_unique_indexes(table);

@@ -58,6 +58,8 @@ class LoadConstraints {
 
   bool is_empty() const { return tables_.empty(); }
   LoadMode get_mode() const { return mode_; }
+  // As BeginLoad::time_zone.
+  const std::string& get_time_zone_name() const { return time_zone_name_; }
   // The tables that the checks read, loaded or not.
   const std::map<MapId, CheckedTable>& get_tables() const { return tables_; }
   const CheckedTable& get_table(MapId id) const { return tables_.at(id); }
@@ -79,6 +81,7 @@ class LoadConstraints {
 
   LoadMode mode_;
   ConflictPolicy policy_;
+  std::string time_zone_name_;
   std::map<MapId, CheckedTable> tables_;
   std::vector<CheckedForeignKey> foreign_keys_;
 };

@@ -27,8 +27,10 @@ PageClient& ClusterClients::get_page_client() {
   return *page_client_;
 }
 
+Task<Result<Lsn>> ClusterClients::read_latest_lsn() { return log_reader_->read_latest_lsn(kCatalogTimeout); }
+
 Task<Result<CatalogPointer>> ClusterClients::read_latest_catalog() {
-  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await log_reader_->read_latest_lsn(kCatalogTimeout));
+  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await read_latest_lsn());
   SIDEDB_CO_ASSIGN(CatalogPointer catalog, co_await log_reader_->read_catalog(lsn, kCatalogTimeout));
   if (!catalog_ || catalog->lsn > catalog_->lsn) catalog_ = std::move(catalog);
   co_return catalog_;
@@ -39,7 +41,7 @@ Task<Result<LabelPage>> ClusterClients::read_labels(std::string first_label, uin
 }
 
 Task<Result<LsnBounds>> ClusterClients::find_lsn_at_time(int64_t unix_microseconds) {
-  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await log_reader_->read_latest_lsn(kCatalogTimeout));
+  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await read_latest_lsn());
   co_return co_await log_reader_->find_lsn_at_time(lsn, unix_microseconds, kCatalogTimeout);
 }
 

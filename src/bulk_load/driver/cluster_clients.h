@@ -18,7 +18,8 @@ class ClusterClients {
   PageClient& get_page_client();
   RpcChannel& get_bulk_channel(const NodeConfig& node) { return bulk_channels_.get_channel(node.get_bulk_address()); }
 
-  // Includes every change acknowledged before this call.
+  // These two include every record acknowledged before the call.
+  Task<Result<Lsn>> read_latest_lsn();
   Task<Result<CatalogPointer>> read_latest_catalog();
   // The newest catalog read so far. Requires an earlier successful read.
   const CatalogPointer& get_cached_catalog() const { return catalog_; }

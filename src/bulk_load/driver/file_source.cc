@@ -1,5 +1,7 @@
 #include "bulk_load/driver/file_source.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "bulk_load/driver/decoding_stage.h"
 #include "bulk_load/driver/load_identity.h"
 #include "bulk_load/input/check_evaluator.h"
@@ -11,14 +13,23 @@ namespace sidedb {
 namespace {
 
 using Tables = std::vector<std::shared_ptr<const Table>>;
+using TablesByName = std::map<std::string, std::shared_ptr<const Table>>;
 
-// name is a table's exact name in the default schema, or else it has the spelling of SQL.
-Result<std::shared_ptr<const Table>> find_table(const Catalog& catalog, const std::string& name) {
-  if (std::shared_ptr<const Table> table = find_relation(catalog, QualifiedName{"", name}).table;
-      table && table->name == name)
-    return table;
-  SIDEDB_ASSIGN(const QualifiedName qualified_name, parse_qualified_name(name));
-  return resolve_table(catalog, qualified_name);
+std::string format_quoted_name(const Table& table) {
+  const auto escape_quotes = [](const std::string& name) { return absl::StrReplaceAll(name, {{"\"", "\"\""}}); };
+  return fmt::format(R"("{}"."{}")", escape_quotes(table.schema_name), escape_quotes(table.name));
+}
+
+// name is a table's exact name in the default schema, or it has the spelling of SQL.
+Result<std::shared_ptr<const Table>> resolve_table_name(const Catalog& catalog, const std::string& name) {
+  const Result<QualifiedName> qualified_name = parse_qualified_name(name);
+  Result<std::shared_ptr<const Table>> sql_table =
+      qualified_name ? resolve_table(catalog, *qualified_name) : qualified_name.get_error();
+  const CatalogRelation exact = find_relation(catalog, QualifiedName{"", name});
+  if (exact.kind != RelationKind::kTable) return sql_table;
+  if (!sql_table || (*sql_table)->id == exact.table->id) return exact.table;
+  return make_error(ErrorCode::kInvalidName, "table name {} is ambiguous: write {} or {}, with the quotes", name,
+                    format_quoted_name(**sql_table), format_quoted_name(*exact.table));
 }
 
 // Refuses a CHECK constraint that the load would need and cannot evaluate. written_table has the columns of the input.
@@ -35,7 +46,8 @@ Status check_conditions_are_supported(const std::shared_ptr<const Table>& table,
 
 class FileSource final : public InputSource {
  public:
-  explicit FileSource(SpooledStreams streams) : streams_(std::move(streams)) {}
+  FileSource(SpooledStreams streams, TablesByName initial_tables)
+      : streams_(std::move(streams)), initial_tables_(std::move(initial_tables)) {}
 
   Task<Result<uint64_t>> list_input(LoadContext& context) override {
     SIDEDB_CO_ASSIGN(files_, co_await list_input_files(context, streams_));
@@ -47,19 +59,27 @@ class FileSource final : public InputSource {
                                     const PublishedLoad& published) override {
     FileTables tables;
     for (const ListedFile& listed : files_) {
-      SIDEDB_CO_ASSIGN(tables.emplace_back(), find_table(catalog, listed.table));
+      SIDEDB_CO_ASSIGN(tables.emplace_back(), find_table(context, catalog, listed.table));
     }
     co_return co_await check_load_identity(context, files_, tables, published);
   }
 
   Result<Tables> bind_tables(LoadContext& context, const Catalog& catalog) override {
     const LoadOptions& options = context.options;
-    const BindingOptions binding_options{options.read_options, options.mode, options.policy};
+    std::map<MapId, BindingOptions> binding_options;
+    for (const ListedFile& listed : files_) {
+      SIDEDB_ASSIGN(const std::shared_ptr<const Table> table, find_table(context, catalog, listed.table));
+      BindingOptions& table_options =
+          binding_options.try_emplace(table->id, options.read_options, options.mode, options.policy).first->second;
+      const InputFile& file = *listed.file;
+      if (file.syntax.format == FileFormat::kJsonLines)
+        table_options.json_keys.insert(file.header.begin(), file.header.end());
+    }
     Tables tables;
     bindings_.clear();
     for (const ListedFile& listed : files_) {
-      SIDEDB_ASSIGN(const std::shared_ptr<const Table> table, find_table(catalog, listed.table));
-      SIDEDB_ASSIGN(RowLayout layout, bind_header(*listed.file, table, binding_options));
+      SIDEDB_ASSIGN(const std::shared_ptr<const Table> table, find_table(context, catalog, listed.table));
+      SIDEDB_ASSIGN(RowLayout layout, bind_header(*listed.file, table, binding_options.at(table->id)));
       const size_t table_index = std::ranges::find(tables, table->id, &Table::id) - tables.begin();
       if (table_index == tables.size()) {
         SIDEDB_TRY(check_conditions_are_supported(table, *layout.table, options.mode));
@@ -197,6 +217,15 @@ class FileSource final : public InputSource {
     SplitRange range;
   };
 
+  Result<std::shared_ptr<const Table>> find_table(const LoadContext& context, const Catalog& catalog,
+                                                  const std::string& name) const {
+    const auto initial = initial_tables_.find(name);
+    if (initial == initial_tables_.end()) return resolve_table_name(catalog, name);
+    std::shared_ptr<const Table> table = catalog.find_table(initial->second->id);
+    if (!table || table->schema_lsn != initial->second->schema_lsn) return context.make_aborted_error();
+    return table;
+  }
+
   const ListedFile& get_file(size_t split_index) const { return files_[splits_[split_index].file_index]; }
 
   FileSplit make_split(const LoadPlan& plan, size_t split_index) const {
@@ -212,6 +241,8 @@ class FileSource final : public InputSource {
   }
 
   SpooledStreams streams_;
+  // Of a load with streams: its tables before those were read. DDL since then aborts it, as if it had been open.
+  const TablesByName initial_tables_;
   std::vector<ListedFile> files_;
   std::vector<Binding> bindings_;  // per file
   std::vector<Split> splits_;      // parallel to LoadPlan::splits
@@ -220,8 +251,20 @@ class FileSource final : public InputSource {
 }  // namespace
 
 Task<Result<std::shared_ptr<InputSource>>> create_file_source(LoadContext& context) {
+  const std::vector<LoadInput>& inputs = context.options.inputs;
+  TablesByName tables;
+  if (std::ranges::any_of(inputs, [](const LoadInput& input) { return input.read_stream != nullptr; })) {
+    for (CatalogPointer catalog; const LoadInput& input : inputs) {
+      tables[input.table] = input.resolved_table;
+      if (input.resolved_table) continue;
+      if (!catalog) {
+        SIDEDB_CO_ASSIGN(catalog, co_await context.resources.clients.read_latest_catalog());
+      }
+      SIDEDB_CO_ASSIGN(tables[input.table], resolve_table_name(*catalog, input.table));
+    }
+  }
   SIDEDB_CO_ASSIGN(SpooledStreams streams, co_await spool_streams(context));
-  co_return std::make_shared<FileSource>(std::move(streams));
+  co_return std::make_shared<FileSource>(std::move(streams), std::move(tables));
 }
 
 std::vector<SplitRange> divide_file(const InputFile& file, uint64_t split_bytes) {

@@ -1,5 +1,7 @@
 #include "bulk_load/driver/input_listing.h"
 
+#include <filesystem>
+
 #include "bulk_load/input/file_description.h"
 #include "bulk_load/input/file_listing.h"
 #include "runtime/node.h"
@@ -39,7 +41,8 @@ Task<Result<typename Request::Response>> call_group(const LoaderGroup& group, Re
                        group.front()->name);
 }
 
-// Two groups have a file of one name, size and sampled contents, and only its whole contents can tell them apart.
+// Two groups or import directories have a file of one name, size and sampled contents, and only its whole contents can
+// tell them apart.
 Task<Status> check_copies_are_equal(const ClusterConfig& cluster, const ListedFile& listed,
                                     std::shared_ptr<const InputFile> copy, const LoaderGroup& copy_group) {
   LoaderGroup group = cluster.list_nodes(Role::kLoader);
@@ -63,19 +66,21 @@ Task<Status> add_imported_file(const ClusterConfig& cluster, std::vector<ListedF
   auto listed = std::ranges::find_if(listed_files, [&](const ListedFile& other) {
     return other.file->content_hash == file->content_hash && other.table == table &&
            other.file->get_first_row() == file->get_first_row() &&
-           (other.file->path == file->path ||
-            (other.file->relative_path == file->relative_path && !std::ranges::count(other.readers, group[0]->name)));
+           (other.file->path == file->path || other.file->relative_path == file->relative_path);
   });
   if (listed == listed_files.end()) {
     listed = listed_files.insert(listed, {table, file});
-  } else if (std::ranges::count(listed->readers, group[0]->name) > 0) {
+  } else if (listed->file->path == file->path && std::ranges::count(listed->readers, group[0]->name) > 0) {
     co_return Ok{};
   } else if (listed->file->modification_time != file->modification_time) {
     if (file->size_bytes > kMaximumFullyHashedBytes && file->get_first_row() == 0) {
       SIDEDB_CO_TRY(co_await check_copies_are_equal(cluster, *listed, file, group));
     }
-    file->modification_time = 0;
-    if (listed->file->path == file->path) listed->file = file;
+    if (listed->file->path == file->path) {
+      const auto merged = std::make_shared<InputFile>(*listed->file);
+      merged->copy_modification_times.push_back(file->modification_time);
+      listed->file = merged;
+    }
   }
   if (listed->file->path != file->path) co_return Ok{};
   for (const NodeConfig* loader : group) listed->readers.push_back(loader->name);
@@ -93,16 +98,19 @@ Task<Status> add_imported_files(const ClusterConfig& cluster, const std::string&
   for (const LoaderGroup& group : groups) listings.push_back(call_group(group, request));
   std::vector<Result<Files>> results = co_await wait_for_all(std::move(listings));
 
-  bool has_match = false;
+  // Equal paths keep their order, so the row ranges of a Parquet file stay together.
+  std::multimap<std::filesystem::path, std::pair<std::shared_ptr<InputFile>, const LoaderGroup*>> files_by_path;
   for (size_t i = 0; i < groups.size(); ++i) {
     SIDEDB_CO_TRY(results[i]);
-    has_match |= !results[i]->empty();
     for (InputFile& file : *results[i]) {
       const auto shared_file = std::make_shared<InputFile>(std::move(file));
-      SIDEDB_CO_TRY(co_await add_imported_file(cluster, listed_files, table, shared_file, groups[i]));
+      files_by_path.emplace(shared_file->listed_path, std::pair(shared_file, &groups[i]));
     }
   }
-  if (has_match) co_return Ok{};
+  for (const auto& [path, entry] : files_by_path) {
+    SIDEDB_CO_TRY(co_await add_imported_file(cluster, listed_files, table, entry.first, *entry.second));
+  }
+  if (!files_by_path.empty()) co_return Ok{};
   co_return make_error(ErrorCode::kUndefinedFile, "no file inside the loaders' import_directories matches {}",
                        request.pattern);
 }

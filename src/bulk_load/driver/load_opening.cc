@@ -50,6 +50,7 @@ uint64_t compute_command_hash(const LoadOptions& options, uint64_t input_fingerp
 }
 
 Task<Result<Lsn>> find_since_lsn(LoadContext& context) {
+  if (context.default_since_lsn) co_return context.default_since_lsn;
   const std::optional<int64_t>& time = context.options.since_unix_microseconds;
   if (!time) co_return context.options.since_lsn;
   SIDEDB_CO_ASSIGN(const LsnBounds bounds, co_await context.resources.clients.find_lsn_at_time(*time));
@@ -74,7 +75,8 @@ Task<Result<ProposalResult>> propose_begin(LoadContext& context, Term label_chec
                   .driver_token = context.driver_token,
                   .mode = options.mode,
                   .resume_window_ms = static_cast<uint64_t>(options.resume_window.count()),
-                  .label_check_term = label_check_term};
+                  .label_check_term = label_check_term,
+                  .time_zone = options.read_options.value_format.time_zone};
   SIDEDB_CO_ASSIGN(begin.since_lsn, co_await find_since_lsn(context));
   co_return co_await context.resources.clients.propose_change(std::move(begin));
 }
@@ -133,6 +135,7 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
       if (open->resume_count == 0) context.earlier_checkpoint.reset();
       context.first_attempt = open->resume_count << kAttemptBits;
       context.plan.seed = draw_generation_seed(context.load);
+      context.plan.schema_version = catalog->schema_version;
       context.enter_phase(LoadPhase::kPlanning);
       co_return std::nullopt;
     }
@@ -149,8 +152,11 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
       co_await sleep_for(kLabelPollInterval);
       continue;
     }
-    // A TRUNCATE or other DDL has replaced a table since it was bound.
-    if (result.has_error(ErrorCode::kUndefinedTable)) co_return context.make_aborted_error();
+    // A TRUNCATE or other DDL has replaced a table since it was bound, or since default_since_lsn.
+    if (result.has_error(ErrorCode::kUndefinedTable) ||
+        (context.default_since_lsn && result.has_error(ErrorCode::kInvalidParameterValue))) {
+      co_return context.make_aborted_error();
+    }
     // After these errors the catalog shows whose label it is; a repeated proposal may have met its own first.
     if (!result.has_error(ErrorCode::kObjectInUse) && !result.has_error(ErrorCode::kDuplicateObject) &&
         !result.has_error(ErrorCode::kPreconditionFailed)) {

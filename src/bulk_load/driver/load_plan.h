@@ -38,6 +38,7 @@ struct LoadPlan {
   std::vector<PlannedPartition> partitions;  // by table, map and key
   uint64_t input_fingerprint = 0;
   GenerationSeed seed;
+  uint64_t schema_version = 0;  // of a catalog from before sequence values were assigned
   size_t loader_count = 0;
   ShuffleEncoding shuffle_encoding = ShuffleEncoding::kCompressed;
   uint64_t partition_bytes = 0;  // the intended sort memory of a partition

@@ -5,6 +5,8 @@
 #include <absl/strings/ascii.h>
 #include <simdjson.h>
 
+#include "bulk_load/formats/field_names.h"
+
 namespace sidedb {
 namespace {
 
@@ -77,7 +79,10 @@ class JsonTokenizer final : public Tokenizer {
  public:
   JsonTokenizer(const TextSyntax& syntax, std::vector<JsonField> definitions)
       : Tokenizer(syntax), definitions_(std::move(definitions)) {
-    for (size_t i = 0; i < definitions_.size(); ++i) indexes_by_name_.emplace(definitions_[i].key, i);
+    for (size_t i = 0; i < definitions_.size(); ++i) {
+      indexes_by_name_.emplace(definitions_[i].key, i);
+      indexes_by_normalized_name_[normalize_name(definitions_[i].key)].push_back(i);
+    }
   }
 
   Result<std::span<const TextField>> read_record() override {
@@ -98,8 +103,12 @@ class JsonTokenizer final : public Tokenizer {
             return make_error(ErrorCode::kBadCopyFileFormat, "key {:?} occurs twice", key);
           if (definitions_[index].keeps_quotes && token.starts_with('"'))
             field.text = absl::StripTrailingAsciiWhitespace(token);
-          fields_[index++] = {{unused_characters, field.text.size()}, field.is_null};
-          unused_characters += field.text.copy(unused_characters, field.text.size());
+          const size_t size = field.text.copy(unused_characters, field.text.size());
+          const bool is_string = token.starts_with('"');
+          if (definitions_[index].has_decimal_comma && !is_string)
+            std::replace(unused_characters, unused_characters + size, '.', ',');
+          fields_[index++] = {{unused_characters, size}, field.is_null, is_string};
+          unused_characters += size;
           return Ok{};
         }));
     for (size_t i = 0; i < fields_.size(); ++i) {
@@ -116,6 +125,8 @@ class JsonTokenizer final : public Tokenizer {
 
   Result<size_t> find_field_index(std::string_view key) const {
     if (const auto found = indexes_by_name_.find(key); found != indexes_by_name_.end()) return found->second;
+    const auto similar = indexes_by_normalized_name_.find(normalize_name(key));
+    if (similar != indexes_by_normalized_name_.end() && similar->second.size() == 1) return similar->second.front();
     Error error = make_error(ErrorCode::kUndefinedColumn, "key {:?} is not one of the loaded columns",
                              key.substr(0, kMaximumReportedBytes));
     error.hint = "The keys of the first records select the columns. If later records have more, list all in --columns.";
@@ -124,6 +135,7 @@ class JsonTokenizer final : public Tokenizer {
 
   const std::vector<JsonField> definitions_;
   absl::flat_hash_map<std::string_view, size_t> indexes_by_name_;
+  absl::flat_hash_map<std::string, std::vector<size_t>> indexes_by_normalized_name_;
   ObjectParser parser_;
 };
 

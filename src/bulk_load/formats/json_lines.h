@@ -8,11 +8,13 @@ namespace sidedb {
 
 struct JsonField {
   std::string key;
-  bool is_required = false;   // otherwise a missing key is NULL
-  bool keeps_quotes = false;  // a string stays JSON text
+  bool is_required = false;        // otherwise a missing key is NULL
+  bool keeps_quotes = false;       // a string stays JSON text
+  bool has_decimal_comma = false;  // a number gets the decimal comma that strings have
 };
 
-// A record has one field per element of fields, or none if the line is blank.
+// A record has one field per element of fields, or none if the line is blank. A key selects the field of the
+// same name, or else the only one with the same normalize_name().
 std::unique_ptr<Tokenizer> create_json_tokenizer(const TextSyntax& syntax, std::vector<JsonField> fields);
 
 // The distinct keys of the objects in text, in the order of their first occurrence. It stops at a malformed line, which

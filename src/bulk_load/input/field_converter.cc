@@ -12,30 +12,41 @@ namespace {
 
 constexpr size_t kMaximumReportedValueBytes = 100;
 constexpr size_t kMaximumReportedMessageBytes = 300;
+constexpr uint64_t kMaximumConvertedRowBytes = 2 * kMaximumRecordBytes;
 
 std::string format_field(std::string_view text) {
   return fmt::format("{:?}{}", text.substr(0, kMaximumReportedValueBytes),
                      text.size() > kMaximumReportedValueBytes ? "..." : "");
 }
 
+[[gnu::noinline]] Error make_row_size_error() {
+  return make_error(ErrorCode::kProgramLimitExceeded, "the row exceeds {} bytes with its padding and defaults",
+                    kMaximumConvertedRowBytes);
+}
+
 uint32_t get_maximum_text_bytes(SqlType type) {
   if (type.id == TypeId::kVarchar && type.modifier >= 0) return get_string_length(type);
-  return is_string_type(type.id) && type.modifier < 0 ? kMaximumValueBytes : 0;
+  return is_string_type(type.id) && type.id != TypeId::kName && type.modifier < 0 ? kMaximumValueBytes : 0;
+}
+
+// A typed value of Parquet is decoded in the standard spelling, whatever the options declare.
+bool is_typed_field(const InputFile& file, uint32_t field_index) {
+  return file.parquet_rows && !std::ranges::binary_search(file.parquet_rows->string_columns, field_index);
 }
 
 }  // namespace
 
 Result<FieldConverter> FieldConverter::create(const RowLayout& layout, const InputFile& file) {
   FieldConverter converter(layout);
-  if (!layout.value_format.time_zone.empty()) {
-    SIDEDB_ASSIGN(converter.time_zone_, load_time_zone(layout.value_format.time_zone));
-    converter.is_utc_ = converter.time_zone_ == TimeZone();
-  }
+  SIDEDB_ASSIGN(converter.time_zone_, load_time_zone_or_utc(layout.value_format.time_zone));
+  converter.is_utc_ = converter.time_zone_ == TimeZone();
   converter.evaluators_.resize(layout.sources.size());
   for (size_t i = 0; i < layout.sources.size(); ++i) {
     const Column& column = layout.table->columns[i];
     Conversion conversion{layout.sources[i].field_index.value_or(kNoField), column.type};
-    if (has_declared_spelling(layout.value_format, column.type.id)) conversion.spelling = Spelling::kDeclared;
+    if (has_declared_spelling(layout.value_format, column.type.id) && !is_typed_field(file, conversion.field_index)) {
+      conversion.spelling = Spelling::kDeclared;
+    }
     if (is_array_type(column.type.id) && (file.parquet_rows || file.syntax.format == FileFormat::kJsonLines)) {
       conversion.spelling = Spelling::kJsonArray;
     }
@@ -118,6 +129,7 @@ inline bool FieldConverter::try_fast_path(const Conversion& conversion, std::str
   if (fields.size() != layout_.field_names.size() || !layout_.unnamed_fields.empty()) [[unlikely]]
     SIDEDB_TRY(check_fields(fields));
   const Conversion* const conversions = conversions_.data();
+  const uint64_t initial_bytes = converted_bytes_;
   for (size_t i = 0; i < cells.size(); ++i) {
     const Conversion& conversion = conversions[i];
     if (conversion.field_index != kNoField) [[likely]] {
@@ -126,6 +138,9 @@ inline bool FieldConverter::try_fast_path(const Conversion& conversion, std::str
         continue;
     }
     SIDEDB_TRY(convert_other_field(i, fields, record_index, cells[i], arena));
+    converted_bytes_ += cells[i].bytes.size();
+    if (converted_bytes_ - initial_bytes > kMaximumConvertedRowBytes) [[unlikely]]
+      return make_row_size_error();
   }
   if (checks_) return checks_->check_row(cells);
   return Ok{};

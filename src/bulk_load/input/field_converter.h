@@ -17,6 +17,10 @@ class FieldConverter {
   Status convert_fields(std::span<const TextField> fields, bool is_valid_utf8, uint64_t record_index,
                         std::span<Cell> cells, CellArena& arena);
 
+  // The total size of the cells that may be much larger than their fields, such as padded strings and defaults.
+  uint64_t get_converted_bytes() const { return converted_bytes_; }
+  void reset_converted_bytes() { converted_bytes_ = 0; }
+
  private:
   static constexpr uint32_t kNoField = UINT32_MAX;
   enum class Spelling : uint8_t { kStandard, kDeclared, kJsonArray };
@@ -48,6 +52,7 @@ class FieldConverter {
   const RowLayout& layout_;
   TimeZone time_zone_;
   bool is_utc_ = true;
+  uint64_t converted_bytes_ = 0;
   std::vector<Conversion> conversions_;                        // per column
   std::vector<std::unique_ptr<DefaultEvaluator>> evaluators_;  // per column; null unless it evaluates its default
   std::unique_ptr<CheckEvaluator> checks_;                     // null if the table has no CHECK constraint

@@ -23,6 +23,7 @@ using namespace std::string_view_literals;
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr uint64_t kSignatureBytes = 4;
+constexpr uint64_t kParquetHeadBytes = 256;
 // Holds the longest header: 1,600 names of 63 bytes.
 constexpr uint64_t kHeadBytes = uint64_t{128} << 10;
 constexpr uint64_t kMaximumHeaderBytes = uint64_t{1} << 20;
@@ -86,7 +87,8 @@ TextSyntax choose_syntax(const std::string& path, const ReadOptions& options) {
   return {.format = format,
           .delimiter = options.delimiter.value_or(is_copy_text || extension == ".tsv" ? '\t' : ','),
           .null_text = options.null_text.value_or(std::string(is_copy_text ? kCopyTextNull : "")),
-          .quote_placement = choose_quote_placement(options)};
+          .quote_placement = choose_quote_placement(options),
+          .trims_null_text = options.value_format.trims_fields};
 }
 
 // As in PostgreSQL, the first line's terminator is that of all lines.
@@ -118,8 +120,20 @@ Error make_header_size_error() {
 Status read_header(std::string& head, InputFile& input, const ReadOptions& options) {
   const size_t content_begin =
       head.find_first_not_of(std::string(" \t\r\n") + input.syntax.delimiter, input.data_begin);
-  while (options.empty_record_policy != EmptyRecordPolicy::kSkipNone &&
+  // COPY writes only line terminators for a table without columns. The header is then one unnamed field.
+  const bool has_only_terminators =
+      options.columns.empty() && head.find_first_not_of("\r\n", input.data_begin) == std::string::npos;
+  while (!has_only_terminators && options.empty_record_policy != EmptyRecordPolicy::kSkipNone &&
          head.find(input.syntax.line_terminator, input.data_begin) < content_begin) {
+    const std::string_view rest = std::string_view(head).substr(input.data_begin);
+    const std::string_view line = rest.substr(0, rest.find(input.syntax.line_terminator));
+    // No name would reveal that the first record has been taken for the header.
+    if (content_begin != std::string::npos &&
+        count_occurrences(line, input.syntax.delimiter) + 1 == options.columns.size()) {
+      input.header_line = input.first_line;
+      return Error{ErrorCode::kBadCopyFileFormat, "this line may be a header without names, or precede the header", "",
+                   fmt::format("Pass --skip-lines {}, and --no-header too if a record follows it.", input.first_line)};
+    }
     skip_line(head, input);
   }
   input.header_line = input.first_line;
@@ -199,7 +213,7 @@ Result<std::vector<InputFile>> describe_parquet_ranges(File& file, InputFile inp
   input.syntax = {FileFormat::kText, kCopyTextDelimiter, '\n', std::string(kCopyTextNull)};
   input.header = description.column_names;
   if (serialize(input.header).size() > kMaximumHeaderBytes) return make_header_size_error();
-  input.parquet_rows.emplace();
+  input.parquet_rows.emplace().string_columns = description.string_columns;
   std::vector<InputFile> ranges = {input};
   for (const uint64_t row_count : description.group_row_counts) {
     if (ranges.back().parquet_rows->row_count >= kMinimumParquetRangeRows) ranges.push_back(input);
@@ -214,16 +228,31 @@ Result<std::vector<InputFile>> describe_parquet_ranges(File& file, InputFile inp
   return ranges;
 }
 
+// A text may start with the same letters, as in PARENT_ID. In Parquet, a Thrift struct or a binary length follows them.
+bool has_parquet_signature(std::string_view head) {
+  return (head.starts_with("PAR1") || head.starts_with("PARE")) &&
+         head.find_first_of("\0\x15"sv) != std::string_view::npos;
+}
+
 Result<std::vector<InputFile>> read_description(File& file, InputFile& input, const ReadOptions& options) {
   SIDEDB_ASSIGN(input.size_bytes, file.get_size());
   SIDEDB_ASSIGN(input.modification_time, file.get_modification_time());
   SIDEDB_ASSIGN(input.content_hash, compute_content_hash(file, input.size_bytes));
-  std::string signature;
-  SIDEDB_TRY(append_file_bytes(signature, file, 0, std::min(input.size_bytes, kSignatureBytes)));
-  if (options.format ? options.format == FileFormat::kParquet : signature == "PAR1" || signature == "PARE") {
+  if (options.has_only_records) {
+    input.syntax = choose_syntax("", options);
+    input.data_begin = options.skipped_line_count;
+    input.first_line += options.skipped_line_count;
+    SIDEDB_TRY(measure_text(file, input));
+    input.data_end = input.size_bytes;
+    SIDEDB_ASSIGN(input.digest, read_range_digest(file, 0, input.data_begin, input.data_end));
+    return std::vector{input};
+  }
+  std::string head;
+  SIDEDB_TRY(append_file_bytes(head, file, 0, std::min(input.size_bytes, kParquetHeadBytes)));
+  if (options.format ? options.format == FileFormat::kParquet : has_parquet_signature(head)) {
     return describe_parquet_ranges(file, input);
   }
-  input.compression = identify_compression(signature);
+  input.compression = identify_compression(std::string_view(head).substr(0, kSignatureBytes));
   SIDEDB_TRY(describe_text(file, input, options));
   return std::vector{input};
 }

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "bulk_load/input/file_description.h"
+#include "bulk_load/input/read_only_file.h"
 
 namespace sidedb {
 namespace {
@@ -15,7 +16,24 @@ namespace {
 constexpr size_t kMaximumDirectoryDepth = 16;
 
 using Path = std::filesystem::path;
+// Returns false for a path that does not exist, or that must not be listed.
 using DirectoryFilter = std::function<Result<bool>(const Path&)>;
+
+// Fails if path does not resolve although a directory has an entry for its first missing component.
+Status check_link_has_target(FileSystem& file_system, Path path) {
+  for (; path.has_relative_path() && file_system.resolve_path(path).has_error(ErrorCode::kUndefinedFile);
+       path = path.parent_path()) {
+    const auto names = file_system.list_directory(path.has_parent_path() ? path.parent_path() : Path("."));
+    if (names && std::ranges::binary_search(*names, path.filename().native())) {
+      return make_error(ErrorCode::kUndefinedFile, "{} is a symbolic link whose target does not exist", path.native());
+    }
+  }
+  return Ok{};
+}
+
+Error make_removal_error(const Path& path) {
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} was removed during the load", path.native());
+}
 
 // The paths that pattern can denote; those that end in literal components may not exist.
 Result<std::vector<Path>> expand_wildcards(FileSystem& file_system, const Path& pattern,
@@ -48,7 +66,7 @@ Result<std::vector<Path>> expand_wildcards(FileSystem& file_system, const Path& 
 Status add_files_below(FileSystem& file_system, const Path& path, const DirectoryFilter& may_list, size_t depth,
                        std::vector<Path>& files) {
   SIDEDB_ASSIGN(const bool is_listable, may_list(path));
-  if (!is_listable) return Ok{};
+  if (!is_listable) return depth == 0 ? Status(Ok{}) : make_removal_error(path);
   const auto names = file_system.list_directory(path);
   if (names.has_error(ErrorCode::kUndefinedFile)) {
     files.push_back(path);
@@ -73,14 +91,6 @@ Result<std::vector<Path>> expand_pattern(FileSystem& file_system, const Path& pa
   return files;
 }
 
-// file is the result of opening path. Empty if there is no such file.
-Result<std::vector<InputFile>> describe_path(const Result<std::unique_ptr<File>>& file, const std::string& path,
-                                             const ReadOptions& options) {
-  if (file.has_error(ErrorCode::kUndefinedFile)) return std::vector<InputFile>();
-  SIDEDB_TRY(file);
-  return describe_input_file(**file, path, options);
-}
-
 std::optional<Path> get_path_below(const Path& path, const Path& directory) {
   Path relative_path = path.lexically_normal().lexically_relative(directory.lexically_normal());
   if (relative_path.empty() || *relative_path.begin() == "..") return std::nullopt;
@@ -96,7 +106,12 @@ struct ImportPath {
 Result<std::optional<ImportPath>> resolve_import_path(FileSystem& file_system, const Path& path,
                                                       std::span<const std::string> import_directories) {
   const Result<std::string> resolved_path = file_system.resolve_path(path);
-  if (resolved_path.has_error(ErrorCode::kUndefinedFile)) return std::nullopt;
+  const bool is_named_inside =
+      std::ranges::any_of(import_directories, [&](const Path& root) { return !!get_path_below(path, root); });
+  if (resolved_path.has_error(ErrorCode::kUndefinedFile)) {
+    if (is_named_inside) SIDEDB_TRY(check_link_has_target(file_system, path));
+    return std::nullopt;
+  }
   SIDEDB_TRY(resolved_path);
   for (const std::string& directory : import_directories) {
     const Result<std::string> resolved_directory = file_system.resolve_path(directory);
@@ -106,9 +121,7 @@ Result<std::optional<ImportPath>> resolve_import_path(FileSystem& file_system, c
       return ImportPath{*resolved_path, *relative_path};
     }
   }
-  if (std::ranges::none_of(import_directories, [&](const Path& root) { return !!get_path_below(path, root); })) {
-    return std::nullopt;
-  }
+  if (!is_named_inside) return std::nullopt;
   return make_error(ErrorCode::kInsufficientPrivilege, "{} is a link to a location outside import_directories",
                     path.native());
 }
@@ -120,19 +133,54 @@ Status check_file_is_unchanged(File& file, const InputFile& input) {
                       input.path, input.size_bytes, size_bytes);
   }
   SIDEDB_ASSIGN(const int64_t modification_time, file.get_modification_time());
-  if (input.modification_time == 0 || input.modification_time == modification_time) return Ok{};
+  if (input.modification_time == modification_time ||
+      std::ranges::count(input.copy_modification_times, modification_time) > 0) {
+    return Ok{};
+  }
   return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} changed during the load", input.path);
+}
+
+// A writer changes the modification time before the bytes, so a check after each read covers the bytes that it
+// returned.
+class VerifiedFile final : public ReadOnlyFile {
+ public:
+  VerifiedFile(std::unique_ptr<File> file, InputFile input) : file_(std::move(file)), input_(std::move(input)) {}
+
+  Result<size_t> read(uint64_t offset, std::span<char> buffer) override {
+    Result<size_t> size = file_->read(offset, buffer);
+    SIDEDB_TRY(check_file_is_unchanged(*file_, input_));
+    return size;
+  }
+  Result<uint64_t> get_size() override { return input_.size_bytes; }
+
+ private:
+  const std::unique_ptr<File> file_;
+  const InputFile input_;
+};
+
+Result<std::unique_ptr<File>> make_verified_file(std::unique_ptr<File> file, const InputFile& input) {
+  SIDEDB_TRY(check_file_is_unchanged(*file, input));
+  return std::unique_ptr<File>(std::make_unique<VerifiedFile>(std::move(file), input));
 }
 
 }  // namespace
 
 Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern,
                                                 const ReadOptions& options) {
-  SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, pattern, [](const Path&) { return true; }));
+  const auto may_list = [&](const Path& path) -> Result<bool> {
+    // A path in /dev/fd opens without resolving if its file has been unlinked.
+    if (path.empty() || !file_system.resolve_path(path).has_error(ErrorCode::kUndefinedFile) ||
+        file_system.open_file(path, OpenMode::kRead, Caching::kBuffered)) {
+      return true;
+    }
+    SIDEDB_TRY(check_link_has_target(file_system, path));
+    return false;
+  };
+  SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, pattern, may_list));
   std::vector<InputFile> files;
   for (const Path& path : paths) {
-    const auto file = file_system.open_file(path, OpenMode::kRead, Caching::kBuffered);
-    SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_path(file, path, options));
+    SIDEDB_ASSIGN(const auto file, file_system.open_file(path, OpenMode::kRead, Caching::kBuffered));
+    SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_input_file(*file, path, options));
     std::ranges::move(ranges, std::back_inserter(files));
   }
   return files;
@@ -150,10 +198,15 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
     SIDEDB_ASSIGN(const auto paths, expand_pattern(file_system, Path(directory) / pattern, may_list));
     for (const Path& path : paths) {
       SIDEDB_ASSIGN(const auto import_path, resolve_import_path(file_system, path, import_directories));
-      if (!import_path || std::ranges::count(files, import_path->resolved_path, &InputFile::path) > 0) continue;
-      const auto file = file_system.open_file_without_links(import_path->resolved_path, OpenMode::kRead);
-      SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_path(file, import_path->resolved_path, options));
-      for (InputFile& range : ranges) files.emplace_back(std::move(range)).relative_path = import_path->relative_path;
+      if (!import_path) return make_removal_error(path);
+      if (std::ranges::count(files, import_path->resolved_path, &InputFile::path) > 0) continue;
+      SIDEDB_ASSIGN(const auto file, file_system.open_file_without_links(import_path->resolved_path, OpenMode::kRead));
+      SIDEDB_ASSIGN(std::vector<InputFile> ranges, describe_input_file(*file, import_path->resolved_path, options));
+      for (InputFile& range : ranges) {
+        range.relative_path = import_path->relative_path;
+        range.listed_path = Path(pattern).is_absolute() ? path : path.lexically_relative(directory);
+        files.push_back(std::move(range));
+      }
     }
   }
   return files;
@@ -161,8 +214,7 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
 
 Result<std::unique_ptr<File>> open_local_file(FileSystem& file_system, const InputFile& input) {
   SIDEDB_ASSIGN(auto file, file_system.open_file(input.path, OpenMode::kRead, Caching::kBuffered));
-  SIDEDB_TRY(check_file_is_unchanged(*file, input));
-  return file;
+  return make_verified_file(std::move(file), input);
 }
 
 Result<std::unique_ptr<File>> open_import_file(FileSystem& file_system, const InputFile& input,
@@ -172,8 +224,7 @@ Result<std::unique_ptr<File>> open_import_file(FileSystem& file_system, const In
     return make_error(ErrorCode::kInsufficientPrivilege, "{} does not exist inside import_directories", input.path);
   }
   SIDEDB_ASSIGN(auto file, file_system.open_file_without_links(import_path->resolved_path, OpenMode::kRead));
-  SIDEDB_TRY(check_file_is_unchanged(*file, input));
-  return file;
+  return make_verified_file(std::move(file), input);
 }
 
 }  // namespace sidedb

@@ -6,7 +6,7 @@
 namespace sidedb {
 
 // The files that match pattern, sorted by path. A directory stands for the files below it, except for the names that
-// start with "." or "_".
+// start with "." or "_". A symbolic link without a target is kUndefinedFile.
 Result<std::vector<InputFile>> list_local_files(FileSystem& file_system, const std::string& pattern,
                                                 const ReadOptions& options);
 
@@ -16,7 +16,8 @@ Result<std::vector<InputFile>> list_import_files(FileSystem& file_system, const 
                                                  const ReadOptions& options,
                                                  std::span<const std::string> import_directories);
 
-// Fails if the file's size or modification time has changed since it was listed.
+// Fails if the file's size or modification time has changed since it was listed, and so does each read after such a
+// change.
 Result<std::unique_ptr<File>> open_local_file(FileSystem& file_system, const InputFile& input);
 // Also fails, with kInsufficientPrivilege, if the file is not inside import_directories.
 Result<std::unique_ptr<File>> open_import_file(FileSystem& file_system, const InputFile& input,

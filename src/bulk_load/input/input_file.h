@@ -17,7 +17,8 @@ struct ParquetRows {
   // The bytes whose digest is computed with these rows. The ranges of a file divide it without gaps.
   uint64_t digest_begin = 0;
   uint64_t digest_end = 0;
-  std::vector<TypeId> column_types;  // as in ParquetSelection; set when the file is bound to its table
+  std::vector<TypeId> column_types;      // as in ParquetSelection; set when the file is bound to its table
+  std::vector<uint32_t> string_columns;  // as in ParquetDescription
 };
 
 // Tasks read a file's text: the file itself, or a temporary file that it is decoded to. A Parquet file is listed as one
@@ -25,9 +26,11 @@ struct ParquetRows {
 struct InputFile {
   std::string path;
   std::string relative_path;  // imported files: below the import directory
+  std::string listed_path;    // imported files: as the pattern matches it, before links are resolved
   uint64_t size_bytes = 0;
-  int64_t modification_time = 0;  // zero if it is unknown, or differs between the file's copies
-  uint64_t content_hash = 0;      // of a sample of the bytes, or of all up to kMaximumFullyHashedBytes
+  int64_t modification_time = 0;                 // zero if it is unknown
+  std::vector<int64_t> copy_modification_times;  // imported files: those that differ on other loaders
+  uint64_t content_hash = 0;                     // of a sample of the bytes, or of all up to kMaximumFullyHashedBytes
   // The part of the file's digest (formats/file_digest.h) that map tasks do not supply. For a plain text, that of the
   // bytes before data_begin. Otherwise all of it, which is known once the file has been decoded.
   std::optional<uint64_t> digest;

@@ -10,7 +10,7 @@
 namespace sidedb {
 namespace {
 
-// document is part of a valid jsonb. A literal with too many dimensions stays invalid, though it is cut short.
+// document is part of a valid JSON text. A literal with too many dimensions stays invalid, though it is cut short.
 void append_element(std::string& output, std::string_view document, bool has_json_elements, size_t depth) {
   const JsonKind kind = get_json_kind(document);
   if (kind == JsonKind::kNull) {
@@ -35,10 +35,9 @@ void append_quoted_element(std::string& output, std::string_view text) {
 }
 
 void append_array_literal(std::string& output, TypeId array_type, std::string_view text) {
-  if (text.starts_with('[')) {
-    if (const Result<Value> document = parse_text_value(TypeId::kJsonb, text)) {
-      return append_element(output, document->get_string(), is_json_type(get_element_type(array_type)), 0);
-    }
+  // Type jsonb would change the spelling of numbers and the keys of objects.
+  if (text.starts_with('[') && parse_text_value(TypeId::kJson, text) && check_unicode_escapes(text)) {
+    return append_element(output, text, is_json_type(get_element_type(array_type)), 0);
   }
   output += text;
 }

@@ -6,6 +6,7 @@
 #include "bulk_load/formats/json_lines.h"
 #include "bulk_load/formats/tokenizer_factory.h"
 #include "bulk_load/input/input_errors.h"
+#include "bulk_load/input/value_spelling.h"
 #include "records/character_mask.h"
 #include "types/big_endian.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 constexpr size_t kBatchCellCount = 8192;
 constexpr size_t kBatchTextBytes = size_t{128} << 10;
+constexpr size_t kBatchConvertedBytes = size_t{1} << 20;
 
 std::unique_ptr<Tokenizer> create_record_tokenizer(const TextSyntax& syntax, const RowLayout& layout) {
   if (syntax.format != FileFormat::kJsonLines) return create_tokenizer(syntax);
@@ -24,7 +26,9 @@ std::unique_ptr<Tokenizer> create_record_tokenizer(const TextSyntax& syntax, con
     const std::optional<uint32_t>& index = layout.sources[i].field_index;
     if (!index) continue;
     fields[*index].is_required = layout.requires_all_fields;
-    fields[*index].keeps_quotes = is_json_type(layout.table->columns[i].type.id);
+    const TypeId type = layout.table->columns[i].type.id;
+    fields[*index].keeps_quotes = is_json_type(type);
+    fields[*index].has_decimal_comma = is_number_type(type) && has_declared_spelling(layout.value_format, type);
   }
   return create_json_tokenizer(syntax, std::move(fields));
 }
@@ -50,7 +54,7 @@ RecordEncoder::RecordEncoder(const InputFile& file, const RowLayout& layout, Fie
       column_count_(layout.table->columns.size()),
       converter_(std::move(converter)),
       tokenizer_(create_record_tokenizer(file.syntax, layout)),
-      null_text_(file.syntax.null_text),
+      null_text_(file.parquet_rows ? std::nullopt : std::optional(file.syntax.null_text)),
       keys_(1 + layout.table->indexes.size()) {}
 
 void RecordEncoder::set_coded_columns(const CodedColumns& columns) {
@@ -96,13 +100,17 @@ Status RecordEncoder::encode_next_record() {
 }
 
 void RecordEncoder::read_batch() {
+  // The arena would keep the capacity of every large value.
+  if (converter_.get_converted_bytes() >= kBatchConvertedBytes) arena_ = {};
   arena_.clear();
+  converter_.reset_converted_bytes();
   line_offsets_.clear();
   key_bytes_.clear();
   key_offsets_.assign(1, 0);
   next_record_ = 0;
   const size_t end_offset = tokenizer_->get_record_offset() + kBatchTextBytes;
   while (!tokenizer_->is_at_end() && line_offsets_.size() * column_count_ < kBatchCellCount &&
+         converter_.get_converted_bytes() < kBatchConvertedBytes &&
          (line_offsets_.empty() || tokenizer_->get_record_offset() < end_offset)) {
     error_line_offset_ = skipped_line_count_ + tokenizer_->get_line_offset();
     cells_.resize(std::max(cells_.size(), (line_offsets_.size() + 1) * column_count_));
@@ -148,9 +156,9 @@ Status RecordEncoder::encode_keys(std::span<const Cell> cells) {
 
 std::span<const TextField> RecordEncoder::normalize_fields(std::span<const TextField> fields) {
   normalized_fields_.clear();
-  for (const auto& [text, is_null] : fields) {
+  for (const auto& [text, is_null, is_quoted] : fields) {
     const std::string_view trimmed = layout_.value_format.trims_fields ? absl::StripAsciiWhitespace(text) : text;
-    const bool may_be_null = layout_.value_format.has_quoted_nulls || trimmed.size() < text.size();
+    const bool may_be_null = layout_.value_format.has_quoted_nulls || (!is_quoted && trimmed.size() < text.size());
     normalized_fields_.push_back({trimmed, is_null || (may_be_null && trimmed == null_text_)});
   }
   return normalized_fields_;

@@ -76,7 +76,7 @@ class RecordEncoder {
   bool is_valid_utf8_ = false;
   uint64_t skipped_line_count_ = 0;
   std::unique_ptr<Tokenizer> tokenizer_;
-  std::string null_text_;
+  std::optional<std::string> null_text_;  // nullopt for Parquet, in which no string means NULL
   std::vector<TextField> normalized_fields_;
   uint64_t record_index_ = 0;
   uint64_t skipped_record_count_ = 0;

@@ -1,12 +1,12 @@
 #include "bulk_load/input/row_layout.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <ranges>
 #include <set>
 
+#include "bulk_load/formats/field_names.h"
 #include "bulk_load/input/default_evaluator.h"
 #include "bulk_load/input/input_errors.h"
 
@@ -17,10 +17,6 @@ constexpr size_t kMaximumReportedNameBytes = 100;
 
 // The index of the field of each column that has one.
 using FieldIndexes = std::map<ColumnId, uint32_t>;
-
-std::string normalize_name(std::string_view name) {
-  return absl::StrReplaceAll(absl::AsciiStrToLower(absl::StripAsciiWhitespace(name)), {{" ", "_"}, {"-", "_"}});
-}
 
 Error make_unknown_column_error(const InputFile& file, const Table& table, std::string_view name) {
   Error error = make_error(ErrorCode::kUndefinedColumn, "{} {:?} is not a column of table \"{}\"",
@@ -62,16 +58,25 @@ Result<const Column*> find_column(const InputFile& file, const Table& table, std
   return matches.front();
 }
 
-bool takes_defaults(const BindingOptions& options) {
-  return options.mode == LoadMode::kReplaceTable ||
-         (options.mode == LoadMode::kUpsert && options.policy == ConflictPolicy::kFail);
+// An ignored name matches as a header's name does, unless it is exactly that of another field or column.
+bool is_ignored_field(const std::string& name, const auto& field_names, const Table& table,
+                      const ReadOptions& options) {
+  return std::ranges::any_of(options.ignored_columns, [&](const std::string& ignored) {
+    return ignored == name ||
+           (normalize_name(ignored) == normalize_name(name) && std::ranges::count(field_names, ignored) == 0 &&
+            (table.find_column(ignored) == nullptr || table.find_column(name) == nullptr));
+  });
 }
 
 Result<std::vector<std::string>> list_field_names(const InputFile& file, const Table& table,
-                                                  const ReadOptions& options) {
-  if (!options.columns.empty()) return options.columns;
+                                                  const BindingOptions& options) {
+  if (!options.read_options.columns.empty()) return options.read_options.columns;
+  if (file.header_line != 0 && file.header == std::vector<std::string>(1) && !table.columns.empty()) {
+    return make_error(ErrorCode::kBadCopyFileFormat, "no header line: the input is empty");
+  }
   if (!file.header.empty()) return file.header;
   if (file.syntax.format == FileFormat::kJsonLines) {
+    if (!options.json_keys.empty()) return file.header;
     return make_error(ErrorCode::kBadCopyFileFormat, "no record names the columns; pass --columns to load it anyway");
   }
   const auto names = table.columns | std::views::transform(&Column::name);
@@ -82,13 +87,39 @@ Result<FieldIndexes> match_field_names(const InputFile& file, const Table& table
                                        const ReadOptions& options) {
   FieldIndexes indexes;
   for (uint32_t i = 0; i < names.size(); ++i) {
-    if (names[i].empty() || std::ranges::count(options.ignored_columns, names[i]) > 0) continue;
+    if (names[i].empty() || is_ignored_field(names[i], names, table, options)) continue;
     SIDEDB_ASSIGN(const Column* column, find_column(file, table, names[i]));
     if (!indexes.emplace(column->id, i).second) {
       return make_error(ErrorCode::kDuplicateColumn, "the header names column \"{}\" twice", column->name);
     }
   }
   return indexes;
+}
+
+// Adds the columns that only other files of the table name.
+void add_json_fields(const InputFile& file, const BindingOptions& options, RowLayout& layout, FieldIndexes& fields) {
+  for (const std::string& key : options.json_keys) {
+    if (is_ignored_field(key, options.json_keys, *layout.table, options.read_options)) continue;
+    // The file that has an unknown key reports it.
+    const Result<const Column*> column = find_column(file, *layout.table, key);
+    if (column && fields.emplace((*column)->id, layout.field_names.size()).second) layout.field_names.push_back(key);
+  }
+}
+
+// Refuses a path such as day=2024-01-31/a.csv, for a column that file lacks.
+Status check_column_is_not_in_path(const InputFile& file, const Column& column) {
+  for (const std::string_view path : {std::string_view(file.path), std::string_view(file.listed_path)}) {
+    for (const std::string_view component : absl::StrSplit(path, '/')) {
+      const size_t separator = component.find('=');
+      if (separator == std::string_view::npos ||
+          normalize_name(component.substr(0, separator)) != normalize_name(column.name))
+        continue;
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "the header lacks column \"{}\", and taking it from a directory name is not supported",
+                        column.name);
+    }
+  }
+  return Ok{};
 }
 
 // The part of table that a load in mode kUpdate or kDelete writes.
@@ -133,13 +164,9 @@ Result<Table> project_table(const Table& table, const FieldIndexes& fields, Load
   return projected;
 }
 
-Result<ColumnSource> bind_missing_column(const InputFile& file, const Column& column, const BindingOptions& options) {
+Result<ColumnSource> bind_missing_column(const Column& column, const BindingOptions& options) {
   const std::string problem = fmt::format("the header lacks column \"{}\"", column.name);
-  if (file.path.find(fmt::format("/{}=", column.name)) != std::string::npos) {
-    return make_error(ErrorCode::kFeatureNotSupported, "{}, and taking it from a directory name is not supported",
-                      problem);
-  }
-  if (!takes_defaults(options)) {
+  if (!takes_defaults(options.mode, options.policy)) {
     Error error =
         make_error(ErrorCode::kBadCopyFileFormat,
                    "{}; --on-conflict replace and keep-newer write whole rows, which would reset it", problem);
@@ -172,8 +199,16 @@ Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const
                    .empty_record_policy =
                        is_json || file.parquet_rows ? EmptyRecordPolicy::kSkipNone : read_options.empty_record_policy,
                    .requires_all_fields = options.mode == LoadMode::kUpdate};
-  SIDEDB_ASSIGN(layout.field_names, list_field_names(file, *table, read_options));
-  SIDEDB_ASSIGN(const FieldIndexes fields, match_field_names(file, *table, layout.field_names, read_options));
+  SIDEDB_ASSIGN(layout.field_names, list_field_names(file, *table, options));
+  SIDEDB_ASSIGN(FieldIndexes fields, match_field_names(file, *table, layout.field_names, read_options));
+  const auto is_ignored = [&](const Column& column) {
+    return is_ignored_field(column.name, std::span<const std::string>(), *table, read_options);
+  };
+  for (const Column& column : table->columns) {
+    if (options.mode == LoadMode::kDelete || fields.contains(column.id) || is_ignored(column)) continue;
+    SIDEDB_TRY(check_column_is_not_in_path(file, column));
+  }
+  if (is_json && read_options.columns.empty()) add_json_fields(file, options, layout, fields);
   for (uint32_t i = 0; i < layout.field_names.size(); ++i) {
     if (layout.field_names[i].empty() && std::ranges::count(read_options.ignored_columns, "") == 0)
       layout.unnamed_fields.push_back(i);
@@ -188,16 +223,24 @@ Result<RowLayout> bind_fields(const InputFile& file, const std::shared_ptr<const
       source.field_index = fields.at(column.id);
       continue;
     }
-    SIDEDB_ASSIGN(source, bind_missing_column(file, column, options));
-    if (is_json && read_options.columns.empty() && column.default_value.kind == DefaultKind::kNone) {
+    SIDEDB_ASSIGN(source, bind_missing_column(column, options));
+    if (is_json && read_options.columns.empty() && column.default_value.kind == DefaultKind::kNone &&
+        !is_ignored(column)) {
       source.field_index = layout.field_names.size();  // a later record may have the key
       layout.field_names.push_back(column.name);
     }
+  }
+  for (const std::string& ignored : read_options.ignored_columns) {
+    if (is_json && std::ranges::count(layout.field_names, ignored) == 0) layout.field_names.push_back(ignored);
   }
   return layout;
 }
 
 }  // namespace
+
+bool takes_defaults(LoadMode mode, ConflictPolicy policy) {
+  return mode == LoadMode::kReplaceTable || (mode == LoadMode::kUpsert && policy == ConflictPolicy::kFail);
+}
 
 Result<RowLayout> bind_header(const InputFile& file, const std::shared_ptr<const Table>& table,
                               const BindingOptions& options) {

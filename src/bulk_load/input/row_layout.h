@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "bulk_load/input/input_file.h"
 #include "catalog/catalog_change.h"
@@ -52,7 +53,11 @@ struct BindingOptions {
   ReadOptions read_options;
   LoadMode mode = LoadMode::kUpsert;
   ConflictPolicy policy = ConflictPolicy::kFail;
+  std::set<std::string> json_keys;  // the headers of all JSON Lines files of the table, which select the same columns
 };
+
+// Whether the columns that the input lacks get their defaults.
+bool takes_defaults(LoadMode mode, ConflictPolicy policy);
 
 // Matches file's field names to table's columns: exactly, or else ignoring ASCII case and surrounding spaces, with
 // spaces and hyphens equal to underscores. The seed and the sequence values are still to be assigned.

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/binder/bind_context.h"
+#include "sql/functions/record_functions.h"
 
 namespace sidedb {
 namespace {
@@ -11,8 +12,28 @@ constexpr std::string_view kClockFunctions[] = {"now", "transaction_timestamp", 
                                                 "clock_timestamp"};
 
 // Like those of dates and times, these depend on nothing but the time zone and the output formats.
-constexpr std::string_view kFormattingFunctions[] = {
-    "||", "concat", "concat_ws", "format", "to_jsonb", "jsonb_build_object", "jsonb_build_array"};
+constexpr std::string_view kFormattingFunctions[] = {"||",
+                                                     "concat",
+                                                     "concat_ws",
+                                                     "format",
+                                                     "to_jsonb",
+                                                     "jsonb_build_object",
+                                                     "jsonb_build_array",
+                                                     "to_json",
+                                                     "json_build_object",
+                                                     "json_build_array",
+                                                     "array_to_json",
+                                                     "row_to_json",
+                                                     kRowFunction,
+                                                     "array_to_string",
+                                                     "quote_literal",
+                                                     "quote_nullable",
+                                                     "convert_from",
+                                                     "convert_to",
+                                                     "to_char",
+                                                     "to_date",
+                                                     "to_timestamp",
+                                                     "make_timestamptz"};
 
 bool needs_session(const Expression& call) {
   if (call.function->compute == nullptr || call.function->get_volatility() == Volatility::kVolatile) return true;

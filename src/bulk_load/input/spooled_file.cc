@@ -4,6 +4,7 @@
 #include "bulk_load/formats/parquet/parquet_file.h"
 #include "bulk_load/input/file_description.h"
 #include "bulk_load/input/input_errors.h"
+#include "bulk_load/input/read_only_file.h"
 
 namespace sidedb {
 namespace {
@@ -19,7 +20,7 @@ std::shared_ptr<SpillFile> take_appendable_file(SpillDirectory& directory) {
   return file;
 }
 
-class SpooledFile final : public File {
+class SpooledFile final : public ReadOnlyFile {
  public:
   SpooledFile(std::shared_ptr<SpillFile> file, uint64_t offset, uint64_t size_bytes)
       : file_(std::move(file)), offset_(offset), size_bytes_(size_bytes) {}
@@ -31,16 +32,7 @@ class SpooledFile final : public File {
   }
   Result<uint64_t> get_size() override { return size_bytes_; }
 
-  Task<Result<size_t>> read_async(uint64_t /*offset*/, std::span<char> /*buffer*/) override {
-    co_return make_usage_error();
-  }
-  Status write(uint64_t /*offset*/, std::string_view /*bytes*/) override { return make_usage_error(); }
-  Status sync() override { return make_usage_error(); }
-  Status truncate(uint64_t /*size*/) override { return make_usage_error(); }
-
  private:
-  static Error make_usage_error() { return {ErrorCode::kInternalError, "a spooled file supports only blocking reads"}; }
-
   const std::shared_ptr<SpillFile> file_;
   const uint64_t offset_;  // in file_
   const uint64_t size_bytes_;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <climits>
 #include <ctime>
@@ -12,50 +13,119 @@
 namespace sidedb {
 namespace {
 
+constexpr std::string_view kDigits = "0123456789";
 constexpr int kUnsetField = INT_MIN;
 constexpr int kBaseYear = 1900;
 // strptime() takes any number of digits for %Y, and would read 01/02/24 as a day of the first century.
 constexpr int kMinimumYear = 1000;
 
+size_t count_leading_digits(std::string_view text) { return std::min(text.find_first_not_of(kDigits), text.size()); }
+
 bool has_directive(std::string_view format, std::string_view letters) {
   return std::ranges::any_of(letters, [&](char letter) { return absl::StrContains(format, std::string{'%', letter}); });
 }
 
-// If format matches the start of text, rewrites that part in ISO form. The rest, such as a time, stays as it is.
-bool rewrite_date(const std::string& format, std::string& text) {
+// The lengths of text's digit sequences that are longer than a day, a month or a part of a time.
+std::vector<size_t> list_long_number_lengths(std::string_view text) {
+  std::vector<size_t> lengths;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const size_t length = count_leading_digits(text.substr(offset));
+    if (length > 2) lengths.push_back(length);
+    offset += length;
+  }
+  return lengths;
+}
+
+// strptime() accepts missing leading zeros even between fields without a separator, and reads 240115 as %Y%m%d.
+bool has_full_width_fields(const std::string& format, const std::tm& fields, std::string_view text) {
+  std::array<char, 256> buffer;
+  const std::string format_without_zone = absl::StrReplaceAll(format, {{"%z", ""}, {"%e", "%d"}, {"%-", "%"}});
+  const size_t size = strftime(buffer.data(), buffer.size(), format_without_zone.c_str(), &fields);
+  const std::vector<size_t> expected_lengths = list_long_number_lengths({buffer.data(), size});
+  return std::ranges::mismatch(expected_lengths, list_long_number_lengths(text)).in1 == expected_lengths.end();
+}
+
+// Whether the input function could take a part of a time in suffix for a zone offset or a fraction of a second.
+bool is_suffix_ambiguous(std::string_view format, std::string_view prefix, std::string_view suffix) {
+  const size_t digit_offset = suffix.find_first_of(kDigits);
+  if (digit_offset == std::string_view::npos || has_directive(format, "STXrc")) return false;
+  const std::string_view separator = suffix.substr(0, digit_offset);
+  return separator.ends_with('.') || (absl::StrContains(separator, '-') && !absl::StrContains(prefix, ':'));
+}
+
+struct DateMatch {
+  const std::string* format = nullptr;
+  size_t size = 0;  // of the prefix that format matches
+  std::string iso_text;
+};
+
+std::optional<DateMatch> match_date_format(const std::string& format, const std::string& text) {
   std::tm fields{.tm_hour = kUnsetField, .tm_gmtoff = kUnsetField};
   const char* const end = strptime(text.c_str(), format.c_str(), &fields);
-  if (end == nullptr || absl::ascii_isdigit(*end) || fields.tm_year + kBaseYear < kMinimumYear) return false;
+  if (end == nullptr || absl::ascii_isdigit(*end) || fields.tm_year + kBaseYear < kMinimumYear ||
+      !has_full_width_fields(format, fields, {text.c_str(), end})) {
+    return std::nullopt;
+  }
   std::string iso_text = fmt::format("{}-{:02}-{:02}", fields.tm_year + kBaseYear, fields.tm_mon + 1, fields.tm_mday);
   if (fields.tm_hour != kUnsetField) iso_text += fmt::format(" {}:{}:{}", fields.tm_hour, fields.tm_min, fields.tm_sec);
   if (fields.tm_gmtoff != kUnsetField) {
     const int64_t minutes = std::abs(fields.tm_gmtoff) / 60;
     iso_text += fmt::format(" {}{}:{}", fields.tm_gmtoff < 0 ? '-' : '+', minutes / 60, minutes % 60);
   }
-  text.replace(0, end - text.c_str(), iso_text);
-  return true;
+  return DateMatch{&format, static_cast<size_t>(end - text.c_str()), std::move(iso_text)};
 }
 
+// Whether text, which no format matches, is a word such as "infinity", or an ISO date that cannot be meant otherwise.
+bool is_standard_date(std::span<const std::string> formats, std::string_view text) {
+  constexpr size_t kYearDigits = 4;
+  constexpr size_t kDateDigits = 8;
+  text = absl::StripLeadingAsciiWhitespace(text);
+  const size_t digit_count = count_leading_digits(text);
+  if (digit_count != kYearDigits && digit_count < kDateDigits) return std::ranges::none_of(text, absl::ascii_isdigit);
+  const std::string year = fmt::format("%Y{}", text.substr(kYearDigits, digit_count == kYearDigits ? 1 : 0));
+  return std::ranges::none_of(formats, [&](const std::string& format) {
+    return format.starts_with(year + "%d") || format.starts_with(year + "%e");
+  });
+}
+
+// Rewrites the longest prefix of text that a format matches in ISO form. The rest, such as a time, stays as it is.
 Status rewrite_datetime(const ValueFormat& value_format, std::string& text) {
   const std::vector<std::string>& formats = value_format.date_formats;
-  if (std::ranges::any_of(formats, [&](const std::string& format) { return rewrite_date(format, text); })) return Ok{};
-  // Other columns may have ISO dates, which cannot be taken for a declared format unless that starts with the year too.
-  const std::string_view start = absl::StripLeadingAsciiWhitespace(text).substr(0, 4);
-  const bool starts_with_year = std::ranges::all_of(start, absl::ascii_isdigit);
-  const auto has_day_after_year = [](const std::string& format) {
-    return format.starts_with("%Y") && format.find("%d") < format.find("%m");
+  const auto make_mismatch_error = [](const std::string& format) {
+    return make_error(ErrorCode::kInvalidDatetimeFormat, "it does not match --date-format {:?}", format);
   };
-  if (starts_with_year ? std::ranges::none_of(formats, has_day_after_year)
-                       : std::ranges::none_of(text, absl::ascii_isdigit)) {
-    return Ok{};
+  std::vector<DateMatch> matches;
+  for (const std::string& format : formats) {
+    if (std::optional<DateMatch> match = match_date_format(format, text)) matches.push_back(*std::move(match));
   }
-  return make_error(ErrorCode::kInvalidDatetimeFormat, "it does not match --date-format {:?}", formats.front());
+  if (matches.empty()) return is_standard_date(formats, text) ? Status(Ok{}) : make_mismatch_error(formats.front());
+  const DateMatch& longest = *std::ranges::max_element(matches, {}, &DateMatch::size);
+  for (const DateMatch& match : matches) {
+    if (match.size < longest.size || match.iso_text == longest.iso_text) continue;
+    return make_error(ErrorCode::kInvalidDatetimeFormat, "it is {} by --date-format {:?}, but {} by {:?}",
+                      longest.iso_text, *longest.format, match.iso_text, *match.format);
+  }
+  const std::string_view view = text;
+  if (is_suffix_ambiguous(*longest.format, view.substr(0, longest.size), view.substr(longest.size))) {
+    return make_mismatch_error(*longest.format);
+  }
+  text.replace(0, longest.size, longest.iso_text);
+  return Ok{};
 }
 
 }  // namespace
 
+Result<TimeZone> load_time_zone_or_utc(std::string_view name) {
+  return name.empty() ? TimeZone() : load_time_zone(name);
+}
+
 Status check_value_format(const ValueFormat& format) {
-  if (!format.time_zone.empty()) SIDEDB_TRY(load_time_zone(format.time_zone));
+  // The name is a part of a log record.
+  if (constexpr size_t kMaximumZoneBytes = 255; format.time_zone.size() > kMaximumZoneBytes) {
+    return make_error(ErrorCode::kInvalidParameterValue, "the name of the time zone exceeds {} bytes",
+                      kMaximumZoneBytes);
+  }
+  SIDEDB_TRY(load_time_zone_or_utc(format.time_zone));
   for (const std::string& date_format : format.date_formats) {
     const bool has_date =
         has_directive(date_format, "FD") ||

@@ -3,9 +3,13 @@
 
 #include "bulk_load/read_options.h"
 #include "common/result.h"
+#include "types/datetime.h"
 #include "types/sql_type.h"
 
 namespace sidedb {
+
+// An empty name means UTC.
+Result<TimeZone> load_time_zone_or_utc(std::string_view name);
 
 // kInvalidParameterValue for an unknown time zone, or a date format that does not determine a day.
 Status check_value_format(const ValueFormat& format);

@@ -110,7 +110,7 @@ Status CopyReader::parse_line(std::span<char> line, std::span<Value> values) {
   if (!fields) return add_line_context(fields.get_error(), get_line_number());
   for (size_t i = 0; i < values.size(); ++i) {
     if (i == fields->size()) return add_line_context(make_missing_data_error(options_.columns[i]), get_line_number());
-    const auto& [text, is_unquoted_null] = (*fields)[i];
+    const auto& [text, is_unquoted_null, is_quoted] = (*fields)[i];
     const bool is_null =
         is_unquoted_null ? !options_.forces_not_null[i] : options_.forces_null[i] && text == options_.format.null_text;
     SIDEDB_ASSIGN(values[i], parse_field(i, {is_null ? std::nullopt : std::optional(text), WireFormat::kText}));

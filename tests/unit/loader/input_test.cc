@@ -106,6 +106,19 @@ TEST_F(InputFileTest, AFileThatIsModifiedAfterItWasListedIsRefused) {
   EXPECT_THAT(open_local_file(file_system, listed), fails_with(ErrorCode::kObjectNotInPrerequisiteState, "changed"));
 }
 
+TEST_F(InputFileTest, AFileThatIsModifiedAfterItWasOpenedIsNotRead) {
+  const std::string path = write_file("a.csv", "id\n1\n");
+  const InputFile listed = *describe_file(path);
+  const std::unique_ptr<File> files[] = {*open_local_file(file_system, listed),
+                                         *open_import_file(file_system, listed, std::vector<std::string>{directory})};
+  std::string buffer(4, '\0');
+  for (const auto& file : files) EXPECT_EQ(*file->read(0, buffer), buffer.size());
+  std::filesystem::last_write_time(path, std::filesystem::last_write_time(path) + 1s);
+  for (const auto& file : files) {
+    EXPECT_THAT(file->read(0, buffer), fails_with(ErrorCode::kObjectNotInPrerequisiteState, "changed"));
+  }
+}
+
 class RowLayoutTest : public LoaderFixture {
  protected:
   Result<RowLayout> bind_names(std::vector<std::string> header, ConflictPolicy policy = ConflictPolicy::kFail) {

@@ -129,7 +129,7 @@ Status check_conversion(const ParquetField& field, TypeId target) {
                  "To skip the column, pass its name to --ignore-column."};
   }
   const TypeId scalar_target = is_array_type(target) ? get_element_type(target) : target;
-  if (is_number_kind(field.kind) && scalar_target == TypeId::kInterval) {
+  if (is_number_kind(field.kind) && !field.is_always_null && scalar_target == TypeId::kInterval) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "a number cannot be loaded as an interval, because the file does not state its unit");
   }

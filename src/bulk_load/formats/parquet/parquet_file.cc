@@ -252,7 +252,12 @@ class RowWriter {
 Result<ParquetDescription> describe_parquet_file(File& file) {
   SIDEDB_ASSIGN(const Footer footer, read_footer(file));
   ParquetDescription description;
-  for (const ParquetColumn& column : footer.schema.columns) description.column_names.push_back(column.field.name);
+  for (const ParquetColumn& column : footer.schema.columns) {
+    if (column.field.kind == ParquetKind::kString || column.field.kind == ParquetKind::kBinary) {
+      description.string_columns.push_back(description.column_names.size());
+    }
+    description.column_names.push_back(column.field.name);
+  }
   for (const RowGroup& group : footer.row_groups) description.group_row_counts.push_back(group.row_count);
   return description;
 }

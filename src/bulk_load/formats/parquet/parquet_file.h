@@ -10,6 +10,7 @@ namespace sidedb {
 struct ParquetDescription {
   std::vector<std::string> column_names;
   std::vector<uint64_t> group_row_counts;  // per row group
+  std::vector<uint32_t> string_columns;    // the ascending indexes of those that hold text
 };
 
 Result<ParquetDescription> describe_parquet_file(File& file);

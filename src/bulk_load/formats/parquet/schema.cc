@@ -270,6 +270,7 @@ ParquetField convert_value(const SchemaNode& node) {
     if (node.type == PhysicalType::kInt96) field.value_bytes = kInt96Bytes;
     field.scale = static_cast<int>(node.annotation.scale);
     field.is_instant = node.annotation.is_instant;
+    field.is_always_null = logical_type == LogicalType::kNull;
     return field;
   }
   const SchemaNode& entry = node.children.front();

@@ -35,6 +35,7 @@ struct ParquetField {
   std::string unsupported_type;
   size_t value_bytes = 0;       // of INT96 and FIXED_LEN_BYTE_ARRAY
   int scale = 0;                // the decimal digits after the point: of a decimal, or of the seconds of a time
+  bool is_always_null = false;  // its logical type is NULL, whatever its kind
   bool is_instant = false;      // a timestamp in UTC, and not a local time
   bool has_infinities = false;  // the greatest date or timestamp and its negation are infinite
   // The writer may have counted the days before this one, since 1970, in another calendar.

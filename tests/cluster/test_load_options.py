@@ -1,0 +1,143 @@
+"""Combinations of input options and files, which `sidedb load` reads exactly or refuses with the cause."""
+
+import dataclasses
+
+import pytest
+from support.loading import run_failing_load, run_load
+from support.parquet import write_parquet
+
+
+@dataclasses.dataclass
+class Case:
+    columns: str
+    files: dict  # the contents by name; a query for a Parquet file
+    options: list
+    expected: list | str  # the text of each distinct row, or a part of the error
+
+
+def make_date_case(formats, value, expected):
+    return Case("at timestamp", {"a.csv": f"at\n{value}\n"}, [f"--date-format={text}" for text in formats], expected)
+
+
+KEY_ONLY = "SELECT 1 AS id"
+FIRST_MEBIBYTE = ('{"ID": 1' + " " * 1000 + "}\n") * 1100
+CASES = {
+    "relative_directory_column": Case("id int, day date", {"day=2024-01-31/a.parquet": KEY_ONLY}, [], "directory name"),
+    "upper_case_directory_column": Case("id int, day date", {"a/DAY=1/a.csv": "id\n1\n"}, [], "directory name"),
+    "ignored_directory_column": Case("id int, day date", {"day=1/a.csv": "id\n1\n"}, ["--ignore-column=day"], ["(1,)"]),
+    "longer_format_with_seconds": make_date_case(
+        ["%d.%m.%Y %H.%M", "%d.%m.%Y %H.%M.%S"], "01.02.2024 10.30.45", ['("2024-02-01 10:30:45")']
+    ),
+    "longer_format_with_time": make_date_case(
+        ["%d/%m/%Y", "%d/%m/%Y - %H:%M"], "01/02/2024 - 10:30", ['("2024-02-01 10:30:00")']
+    ),
+    "time_and_zone_after_format": make_date_case(["%d/%m/%Y"], "1/2/2024 9:30:45.5-05", ['("2024-02-01 09:30:45.5")']),
+    "zone_in_format": make_date_case(["%Y%m%d%H%M%z"], "202402011030+00:00", ['("2024-02-01 10:30:00")']),
+    "time_like_an_offset": make_date_case(["%d/%m/%Y"], "01/02/2024 - 10:30", "does not match"),
+    "seconds_like_a_fraction": make_date_case(["%d.%m.%Y %H.%M"], "01.02.2024 10.30.45", "does not match"),
+    "both_orders": make_date_case(["%d/%m/%Y", "%m/%d/%Y"], "01/02/2024", "but 2024-01-02"),
+    "short_compact_date": make_date_case(["%Y%m%d", "%y%m%d"], "240115", ['("2024-01-15 00:00:00")']),
+    "compact_date_without_zero": make_date_case(["%d%m%Y"], "1022024", "does not match"),
+    "iso_date_beside_compact_format": make_date_case(["%y%m%d"], "2024-01-15", ['("2024-01-15 00:00:00")']),
+    "typed_parquet_values": Case(
+        "day date, day_text date, price numeric, price_text numeric",
+        {"a.parquet": "SELECT DATE '2024-01-02' AS day, '2024-02-01' AS day_text, 2.5 AS price, '2,5' AS price_text"},
+        ["--date-format=%Y-%d-%m", "--decimal-comma"],
+        ["(2024-01-02,2024-01-02,2.5,2.5)"],
+    ),
+    "typed_json_number": Case(
+        "a numeric", {"a.jsonl": '{"a":1.5}\n{"a":"2,5"}'}, ["--decimal-comma"], ["(1.5)", "(2.5)"]
+    ),
+    "json_array_elements": Case(
+        "a text[], b float8[]", {"a.jsonl": '{"a": [ 1e2 ], "b": [-0.0]}'}, [], ["({1e2},{-0})"]
+    ),
+    "trimmed_csv_null": Case("a text, b text", {"a.csv": 'a,b\n NA, "NA"\n'}, ["--trim", "--null=NA"], ["(,NA)"]),
+    "trimmed_text_null": Case(
+        "a text, b text", {"a": "a\tb\n \\N\t \\\\N\n"}, ["--trim", "--format=text"], ['(,"\\\\N")']
+    ),
+    "trimmed_json_string": Case("a text", {"a.jsonl": '{"a": " "}'}, ["--trim"], ['("")']),
+    "parquet_string_like_null": Case("a text", {"a.parquet": "SELECT '\\N' AS a"}, ["--force-null"], ['("\\\\N")']),
+    "ignored_name_in_other_case": Case(
+        "id serial, a text", {"a.csv": "ID,A\n7,x\n"}, ["--ignore-column=id"], ["(1,x)"]
+    ),
+    "ignored_name_beside_other_case": Case("id int", {"a.csv": "ID,id\n7,8\n"}, ["--ignore-column=ID"], ["(8)"]),
+    "json_keys_of_another_file": Case(
+        "id int, status text DEFAULT 'new'",
+        {"a.jsonl": '{"id":1}', "b.jsonl": '{"id":2,"status":"paid"}', "c.jsonl": ""},
+        [],
+        ["(1,)", "(2,paid)"],
+    ),
+    "late_json_keys": Case(
+        "id int, note text, secret text",
+        {"a.jsonl": FIRST_MEBIBYTE + '{"id": 2, "NOTE": "a", "debug": 1, "secret": "b"}'},
+        ["--ignore-column=debug", "--ignore-column=secret"],
+        ["(1,,)", "(2,a,)"],
+    ),
+    "check_with_conversions": Case(
+        "a text CHECK (to_date(a, 'DD.MM.YYYY') > '2024-01-31' AND row_to_json(ROW(to_json(a))) IS NOT NULL)",
+        {"a.csv": "a\n01.02.2024\n02.01.2024\n"},
+        [],
+        "line 3: new row for relation",
+    ),
+    "header_like_parquet": Case("parent text", {"a.csv": "PARENT\nSPARE"}, [], ["(SPARE)"]),
+    "table_without_columns": Case("", {"a.csv": "\n\n"}, [], ["()"]),
+    "header_without_names": Case("a int, b int", {"a.csv": ",\n1,2\n3,4\n"}, ["--columns=a,b"], "--skip-lines 1"),
+    "only_blank_lines": Case("a text", {"a.csv": "\n\n"}, [], "no header line"),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_input_is_read_exactly_or_refused(cluster, tmp_path, monkeypatch, name):
+    case = CASES[name]
+    monkeypatch.chdir(tmp_path)
+    for file_name, contents in case.files.items():
+        path = tmp_path / file_name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        if path.suffix == ".parquet":
+            write_parquet(path, contents)
+        else:
+            path.write_text(contents)
+    arguments = ["--table", name, *case.options, *case.files]
+    with cluster.connect_primary() as primary:
+        primary.execute(f"CREATE TABLE {name} ({case.columns})")
+        if isinstance(case.expected, str):
+            assert case.expected in run_failing_load(cluster, *arguments)
+        else:
+            run_load(cluster, *arguments)
+            assert sorted({row[0] for row in primary.execute(f"SELECT {name}::text FROM {name}")}) == case.expected
+
+
+def test_a_quoted_table_name_of_an_input_may_have_an_equals_sign(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text("id\n1\n")
+    with cluster.connect_primary() as primary:
+        primary.execute('CREATE TABLE "a=b" (id int)')
+    assert run_load(cluster, f'--input=public."a=b"={tmp_path}/a.csv')["rows"] == 1
+
+
+@pytest.mark.parametrize("options", [[], ["--on-workers"]])
+def test_a_link_without_a_target_fails_the_load(cluster, options):
+    directory = cluster.import_directory / f"links_{len(options)}"
+    (directory / "first").mkdir(parents=True)
+    (directory / "first/a.csv").write_text("id\n1\n")
+    (directory / "second").symlink_to("unmounted")
+    with cluster.connect_primary() as primary:
+        primary.execute(f"CREATE TABLE {directory.name} (id int)")
+    for pattern in ("", "*", "*/a.csv", "*/*.csv"):
+        message = run_failing_load(cluster, "--table", directory.name, *options, directory / pattern)
+        assert "second is a symbolic link whose target does not exist" in message
+
+
+def test_imported_files_are_ordered_by_name_and_copies_load_once(create_cluster):
+    cluster = create_cluster("--loaders=2", "--scan-workers=1")
+    cluster.stop()
+    configuration = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(configuration.replace("[ 'import' ]", "[ 'first', 'second' ]", 1))
+    for number, directory in enumerate(("import", "second", "first")):
+        (cluster.directory / directory / "parts").mkdir(parents=True)
+        (cluster.directory / directory / f"parts/{number}.csv").write_text(f"part\n{number}\n")
+        (cluster.directory / directory / "parts/3.csv").write_text("part\n3\n")
+    cluster.start()
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE parts (id serial, part int)")
+        run_load(cluster, "--table=parts", "--on-workers", "parts")
+        assert primary.execute("SELECT part FROM parts ORDER BY id").fetchall() == [(0,), (1,), (2,), (3,)]
