@@ -4,6 +4,7 @@ import contextlib
 import gzip
 import os
 import signal
+import time
 
 import pytest
 from support.cluster import wait_until
@@ -141,12 +142,17 @@ def test_a_killed_driver_leaves_nothing_and_its_label_is_taken_over(cluster, row
 
 
 def stop_sealed_load(cluster, load, signal_number):
-    """One of the load's rows must be locked."""
-    wait_until(lambda: get_load_state(cluster, "night") == "sealed", "the load is sealed")
+    """A lock must block the load's publish."""
+
+    def count_attempts():
+        return (cluster.directory / "logs/primary-1.log").read_text().count('publish of load "night"')
+
+    # A load is sealed some time before its first publish request.
+    wait_until(count_attempts, "the first publish has timed out")
     load.send_signal(signal_number)
-    # Otherwise the pending publish request would succeed once the row is unlocked.
-    primary_log = cluster.directory / "logs/primary-1.log"
-    wait_until(lambda: 'publish of load "night"' in primary_log.read_text(), "the publish has timed out")
+    # A pending request would succeed once the row is unlocked. There is none if the signal came between two.
+    attempt_count, deadline = count_attempts(), time.monotonic() + 5
+    wait_until(lambda: count_attempts() > attempt_count or time.monotonic() > deadline, "no publish is pending")
 
 
 def kill_sealed_load(cluster, arguments):
@@ -173,6 +179,21 @@ def test_a_second_run_reuses_the_work_of_a_killed_one_unless_the_input_changed(c
     check_rows(cluster, rows)
     assert run_load(cluster, *arguments)["state"] == "already_published"
     wait_until_collected(cluster)
+
+
+def test_a_second_run_takes_new_sequence_values_after_setval(create_cluster, tmp_path):
+    cluster = create_cluster("--scan-workers=1", settings=[*SETTINGS, "publish_timeout_ms=1000"])
+    path = write_csv(tmp_path / "a.csv", [[1]] * 100, ["counter"])
+    arguments = ["--table=items", "--label=night", "--resume-window=600", path]
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE items (id serial PRIMARY KEY, counter int)")
+        with connection.transaction():
+            connection.execute("LOCK TABLE items IN SHARE MODE")
+            with start_load(cluster, *arguments) as load:
+                stop_sealed_load(cluster, load, signal.SIGKILL)
+        connection.execute("SELECT setval('items_id_seq', 1)")
+        assert run_load(cluster, *arguments)["state"] == "published"
+        assert connection.execute("SELECT nextval('items_id_seq') > (SELECT max(id) FROM items)").fetchone() == (True,)
 
 
 def test_a_paused_run_does_not_report_the_other_input_of_its_successor_as_published(create_cluster, rows):

@@ -22,6 +22,13 @@ Task<Result<std::shared_ptr<BuildStage>>> resume_build_stage(LoadContext& contex
   const std::optional<LoadCheckpoint> checkpoint = std::exchange(context.earlier_checkpoint, std::nullopt);
   if (!checkpoint || !std::ranges::equal(checkpoint->plan.splits, context.plan.splits, have_same_range))
     co_return nullptr;
+  // setval() and ALTER SEQUENCE change the version, and may make the sequence return the earlier run's values again.
+  const auto has_sequence_values = [](const PlannedSplit& split) { return !split.sequence_values.empty(); };
+  if (checkpoint->plan.schema_version != context.plan.schema_version &&
+      std::ranges::any_of(context.plan.splits, has_sequence_values)) {
+    context.report_notice("a sequence may have changed since the interrupted run, so its work is not reused");
+    co_return nullptr;
+  }
   LoadPlan new_plan = std::exchange(context.plan, checkpoint->plan);
   const auto stage = std::make_shared<BuildStage>(context);
   SIDEDB_CO_ASSIGN(const bool is_restored, co_await stage->restore_progress(*checkpoint));
