@@ -33,6 +33,7 @@ class Checkpointer {
   // Orphans may hold the last copy of lost data, so they are kept until the server has caught up with the log and all
   // its replicas are complete. This turns all tracked files into orphans.
   void orphan_all_files();
+  void add_orphan_files(FileNameSet file_names) { orphan_files_.merge(file_names); }
   void set_caught_up(bool is_caught_up) { is_caught_up_ = is_caught_up; }
   bool is_caught_up() const { return is_caught_up_; }
   bool is_recovering() const { return !is_caught_up_ || store_.get_view()->count_incomplete_replicas() > 0; }

@@ -208,12 +208,15 @@ Task<> LoadStaging::collect_closed_loads() {
 Task<> LoadStaging::collect_load(LoadId load, StagedLoadPointer staged) {
   const std::vector<std::string> file_names(staged->file_names.begin(), staged->file_names.end());
   const bool is_published = prepared_loads_.is_published(load);
+  // The log has published the load, but this server could not adopt it, so its replicas have yet to copy those rows.
+  const bool is_missed = !is_published && store_.get_view()->catalog->find_recent_publish(load) != nullptr;
+  if (is_missed) apply_loop_.post([this, names = staged->file_names] { checkpointer_.add_orphan_files(names); });
   const Status status = co_await run_blocking(pool_, [&]() -> Status {
     if (!is_published) prepared_loads_.remove_load(load);
     staged->segments.clear();
     for (const auto& [name, upload] : staged->uploads) SIDEDB_TRY(upload->receiver.discard_parts());
     // No replica uses the files of an aborted load, so they can go even while a full disk prevents checkpoints.
-    return is_published ? Ok{} : directory_.remove_files(file_names);
+    return is_published || is_missed ? Ok{} : directory_.remove_files(file_names);
   });
   if (!status) spdlog::warn("cannot remove the files of load {}: {}", load, status.get_error());
   // Until a checkpoint includes the publish, a restart replays it and needs the manifest and the objects.

@@ -110,11 +110,15 @@ Task<Status> LogApplier::skip_truncated_log() {
   if (lsn <= store_.get_applied_lsn()) {
     co_return make_error(ErrorCode::kUnavailable, "the log's checkpoint at LSN {} is not ahead of this server", lsn);
   }
-  spdlog::warn("the log between LSN {} and LSN {} was truncated; copying all replicas from peers",
+  spdlog::warn("the log between LSN {} and LSN {} was truncated; the replicas that need it are copied from peers",
                store_.get_applied_lsn(), lsn);
-  checkpointer_.orphan_all_files();
-  store_.reset_catalog(lsn, catalog);
-  store_.replace_replicas(make_incomplete_replicas(store_.get_config().name, *catalog, lsn));
+  if (lsn <= store_.get_catalog_position()) {
+    store_.replace_replicas(skip_mutations(*store_.get_view(), store_.get_applied_lsn(), lsn));
+  } else {
+    checkpointer_.orphan_all_files();
+    store_.reset_catalog(lsn, catalog);
+    store_.replace_replicas(skip_catalog_changes(store_.get_config().name, *store_.get_view(), store_.get_applied_lsn(), *catalog, lsn));
+  }
   binding_.update_position(lsn);
   store_.advance_applied_lsn(lsn);
   update_filter();

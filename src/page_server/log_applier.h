@@ -32,7 +32,7 @@ class LogApplier {
   uint64_t apply_batch(LogBatch& batch);
   void apply_mutations(const ServerView& view, const FilteredRecord& record);
   void apply_catalog_changes(Lsn record_lsn, std::string serialized_changes);
-  // Continues at the log's checkpoint after the applied position was truncated. Every replica becomes incomplete.
+  // Continues at the log's checkpoint after the applied position was truncated.
   Task<Status> skip_truncated_log();
   void update_filter();
 

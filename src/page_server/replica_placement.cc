@@ -79,11 +79,33 @@ std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const Ser
   return replicas;
 }
 
-std::vector<ReplicaPointer> make_incomplete_replicas(const NodeName& server, const Catalog& catalog, Lsn lsn) {
+std::vector<ReplicaPointer> skip_mutations(const ServerView& view, Lsn applied_lsn, Lsn lsn) {
   std::vector<ReplicaPointer> replicas;
+  for (const ReplicaPointer& previous : view.replicas) {
+    Replica replica = *previous;
+    const Lsn known_lsn = std::max(replica.flushed_lsn, applied_lsn);
+    const bool has_all_mutations =
+        lsn <= known_lsn || lsn < replica.start_lsn || (replica.drop_lsn && replica.drop_lsn <= known_lsn);
+    if (!has_all_mutations) {
+      replica = make_replica(*previous, previous->contents.range);
+      replica.contents.runs = previous->contents.runs;
+      replica.state = ReplicaState::kIncomplete;
+      replica.start_lsn = lsn;
+    }
+    if (!replica.has_unflushed_mutations()) replica.flushed_lsn = std::max(replica.flushed_lsn, lsn);
+    replicas.push_back(std::make_shared<Replica>(std::move(replica)));
+  }
+  return replicas;
+}
+
+std::vector<ReplicaPointer> skip_catalog_changes(const NodeName& server, const ServerView& view, Lsn applied_lsn,
+                                                 const Catalog& catalog, Lsn lsn) {
+  std::vector<ReplicaPointer> replicas = skip_mutations(view, applied_lsn, lsn);
+  std::erase_if(replicas, [](const ReplicaPointer& replica) { return !replica->drop_lsn; });
   visit_shards(server, catalog, lsn, [&](ReplicaMetadata metadata, const Shard& shard) {
     replicas.push_back(std::make_shared<Replica>(make_replica(std::move(metadata), shard.range)));
   });
+  std::ranges::stable_sort(replicas, {}, [](const ReplicaPointer& replica) { return replica->map; });
   return replicas;
 }
 

@@ -23,8 +23,13 @@ bool concerns_only_other_servers(const NodeName& server, const ServerView& view,
 std::vector<ReplicaPointer> reconcile_replicas(const NodeName& server, const ServerView& view,
                                                const CatalogTransition& transition);
 
-// An incomplete replica for each shard of server in catalog, which is the catalog at lsn.
-std::vector<ReplicaPointer> make_incomplete_replicas(const NodeName& server, const Catalog& catalog, Lsn lsn);
+// The replicas of a server that cannot read the log between applied_lsn and lsn, but whose view reflects the catalog
+// changes there. Only those that may lack a mutation of that part become incomplete, and they keep their runs.
+std::vector<ReplicaPointer> skip_mutations(const ServerView& view, Lsn applied_lsn, Lsn lsn);
+// The same if the catalog changes are lost too: an incomplete replica for each shard of server in catalog, which is the
+// catalog at lsn, and the replicas of the maps that had been dropped already.
+std::vector<ReplicaPointer> skip_catalog_changes(const NodeName& server, const ServerView& view, Lsn applied_lsn,
+                                                 const Catalog& catalog, Lsn lsn);
 
 // Adds a published load to each replica of its tables, as one run. A replica that lacks the manifest or an object
 // becomes incomplete.

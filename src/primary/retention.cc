@@ -35,9 +35,22 @@ Lsn compute_applied_lsn(const ReplicaCounts& holders, const PageServerStates& se
   return applied_lsn.value_or(Lsn());
 }
 
-// The lowest flushed position of the servers that hold or join a shard; zero if one of them has not reported any.
-Lsn compute_truncation_lsn(const ReplicaCounts& holders, const PageServerStates& servers) {
-  Lsn truncation_lsn = Lsn::get_maximum();
+bool exceeds_retention_limit(Lsn flushed_lsn, Lsn commit_lsn, const Settings& settings) {
+  return commit_lsn > flushed_lsn && commit_lsn.value - flushed_lsn.value > settings.log_retention_limit_bytes;
+}
+
+// The lowest flushed position of the servers that need the log; zero if one of them has not reported any.
+Lsn compute_truncation_lsn(const ReplicaCounts& holders, const PageServerStates& servers, Lsn commit_lsn,
+                           const Settings& settings) {
+  Lsn truncation_lsn = commit_lsn;
+  // A server without a shard may have replicas of dropped maps, which snapshots still read. It keeps the log until it
+  // is silent or lags for as long as would cost it any other replica.
+  for (const auto& [server, state] : servers) {
+    const Lsn flushed_lsn = state.progress.value_or(ServerProgress{}).flushed_lsn;
+    const bool is_dead = get_monotonic_time() - state.response_time > settings.page_server_timeout_ms * 1ms;
+    if (is_dead || (state.progress && exceeds_retention_limit(flushed_lsn, commit_lsn, settings))) continue;
+    truncation_lsn = std::min(truncation_lsn, flushed_lsn);
+  }
   for (const auto& [server, replica_count] : holders) {
     truncation_lsn = std::min(truncation_lsn, find_progress(servers, server).value_or(ServerProgress{}).flushed_lsn);
   }
@@ -112,7 +125,7 @@ Task<> Retention::watch_page_servers() {
     applied_lsn_ = std::max(applied_lsn_, compute_applied_lsn(holders, servers));
     // The removal of a replica frees its log only once it is durable.
     if (!co_await shared_.log.get_commit_watermark().wait_until(catalog->lsn, kProgressTimeout)) continue;
-    const Lsn truncation_lsn = std::min(commit_lsn, compute_truncation_lsn(holders, servers));
+    const Lsn truncation_lsn = compute_truncation_lsn(holders, servers, commit_lsn, shared_.settings);
     shared_.log.set_truncation_lsn(truncation_lsn);
     if (commit_lsn.value - truncation_lsn.value > shared_.settings.log_retention_limit_bytes) {
       co_await evict_lagging_servers(*catalog, servers);
@@ -155,7 +168,7 @@ Task<> Retention::evict_lagging_servers(const Catalog& catalog, const PageServer
   for (const auto& [server, replica_count] : count_replicas_by_server(catalog)) {
     const std::optional<ServerProgress> progress = find_progress(servers, server);
     const Lsn flushed_lsn = progress ? progress->flushed_lsn : term_start_lsn_;
-    if (commit_lsn.value > flushed_lsn.value + shared_.settings.log_retention_limit_bytes)
+    if (exceeds_retention_limit(flushed_lsn, commit_lsn, shared_.settings))
       lagging_servers.insert(server);
   }
   const GetServerReport request{.shards_to_verify = list_shards_with_replica(catalog, lagging_servers)};
