@@ -8,6 +8,8 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kApplyTimeout = 200ms;
+// The caller of an older request has timed out.
+constexpr Duration kQueueTimeout = 10s;
 constexpr uint64_t kMaximumQueuedReads = 65'536;
 constexpr size_t kTargetResponseBytes = 1 << 20;
 // A range read within these limits takes less time than handing it to another thread.
@@ -24,6 +26,18 @@ size_t count_row_bytes(const RowReadResult& result) {
 }
 
 }  // namespace
+
+template <typename Read>
+Task<std::invoke_result_t<Read, PageLoader>> RowService::run_long_read(Read read) {
+  const TimePoint deadline = get_monotonic_time() + kQueueTimeout;
+  co_return co_await run_blocking(pool_, [&]() -> std::invoke_result_t<Read, PageLoader> {
+    if (get_monotonic_time() > deadline) {
+      return make_error(ErrorCode::kTimeout, "a read was queued on page server {} for over {} s",
+                        store_.get_config().name, kQueueTimeout / 1s);
+    }
+    return read(ReadaheadPageLoader(ReadaheadPageLoader::CacheUse::kReadAndFill));
+  });
+}
 
 Task<Result<std::vector<RowReadResult>>> RowService::read_rows(ReadRows request) {
   SIDEDB_CO_TRY(check_queue_length());
@@ -80,7 +94,9 @@ Task<Result<RowReadResult>> RowService::read_version(const ReadSnapshot& snapsho
   const auto read_stored = [&](PageLoader load_page) {
     return read_row(*contents, read.key, read.position.lsn, load_page);
   };
-  SIDEDB_CO_ASSIGN(result.version, co_await page_fetcher_.run_read(read_stored, is_batched));
+  Result<RowVersion> version = co_await page_fetcher_.run_read(read_stored, is_batched);
+  if (version.has_error(ErrorCode::kProgramLimitExceeded)) version = co_await run_long_read(read_stored);
+  SIDEDB_CO_ASSIGN(result.version, std::move(version));
   co_return result;
 }
 
@@ -107,11 +123,9 @@ Task<Result<RangeReadResult>> RowService::read_range(ReadRange request) {
   const auto read_rows = [&](PageLoader load_page) {
     return sidedb::read_range(*contents, request.range, lsn, direction, limits, load_page);
   };
-  const auto read_long_range = [&] {
-    return read_rows(ReadaheadPageLoader(ReadaheadPageLoader::CacheUse::kReadAndFill));
-  };
-  Task<Result<RangeRows>> read = is_short ? page_fetcher_.run_read(read_rows) : run_blocking(pool_, read_long_range);
-  Result<RangeRows> rows = co_await read;
+  Result<RangeRows> rows = Error{ErrorCode::kProgramLimitExceeded};
+  if (is_short) rows = co_await page_fetcher_.run_read(read_rows);
+  if (rows.has_error(ErrorCode::kProgramLimitExceeded)) rows = co_await run_long_read(read_rows);
   if (!rows) co_return store_.report_read_error(rows.get_error());
   co_return RangeReadResult{std::move(rows->rows), std::move(rows->remaining), std::move(rows->tombstone_marks)};
 }

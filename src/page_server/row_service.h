@@ -25,6 +25,9 @@ class RowService {
   uint64_t get_row_read_count() const { return row_read_count_; }
 
  private:
+  // Calls read(load_page) on the pool.
+  template <typename Read>
+  Task<std::invoke_result_t<Read, PageLoader>> run_long_read(Read read);
   Status check_queue_length() const;
   Task<Result<RowReadResult>> read_version(const ReadSnapshot& snapshot, const RowRead& read, bool is_batched);
 

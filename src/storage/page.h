@@ -42,6 +42,7 @@ class Page {
   const KeyChunk& get_keys() const { return keys_; }
   // False for the pages of an index.
   bool has_columns() const { return !columns_.empty() || !layout_.empty(); }
+  size_t get_encoded_bytes() const { return bytes_.size(); }
   // Without the encoded bytes.
   size_t get_memory_bytes() const;
 

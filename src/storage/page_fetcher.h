@@ -16,6 +16,7 @@ class PageFetcher {
   // not in memory; that page is then read asynchronously and kept for the later calls, even if the cache evicts it.
   // The pages that one call lacks are read concurrently. Each repeats the read, so this suits reads of a few pages.
   //
+  // kProgramLimitExceeded if the read needs too many pages; the caller then repeats it with a blocking PageLoader.
   // kInsufficientResources if the read needs a large page, and either is_batched or their queue is full.
   template <typename Read>
   Task<std::invoke_result_t<Read, PageLoader>> run_read(Read read, bool is_batched = false) {
@@ -30,10 +31,14 @@ class PageFetcher {
       fetched_pages.push_back({&segment, index});
       return Error{ErrorCode::kUnavailable};
     };
-    for (;;) {
+    uint64_t fetched_bytes = 0;
+    for (size_t round = 0;; ++round) {
       const size_t first_missing_index = fetched_pages.size();
       auto result = read(load_page);
       if (fetched_pages.size() == first_missing_index) co_return result;
+      if (round == kMaximumRounds || (round >= kMinimumRounds && fetched_bytes > kMaximumFetchedBytes)) {
+        co_return make_error(ErrorCode::kProgramLimitExceeded, "the read needs over {} pages", first_missing_index);
+      }
       // A large page needs a permit of its size, so it is read only as the first.
       fetched_pages.erase(std::find_if(fetched_pages.begin() + first_missing_index + 1, fetched_pages.end(),
                                        [](const FetchedPage& other) { return other.count_bytes() > kLargePageBytes; }),
@@ -41,6 +46,7 @@ class PageFetcher {
       const std::span<FetchedPage> missing_pages = std::span(fetched_pages).subspan(first_missing_index);
       FetchedPage& missing = missing_pages.front();
       const uint64_t page_bytes = missing.count_bytes();
+      fetched_bytes += page_bytes;
       // A read holds one permit, and none while it waits for another.
       if (page_bytes > kLargePageBytes && permit.get() != &large_page_bytes_) {
         if (is_batched || large_page_bytes_.get_waiter_count() >= kMaximumQueuedLargeReads) {
@@ -84,6 +90,10 @@ class PageFetcher {
 
   static constexpr uint64_t kLargePageBytes = 128 << 10;
   static constexpr size_t kMaximumQueuedLargeReads = 8;
+  // A read is repeated at most kMaximumRounds times, and kMinimumRounds times whatever the size of its pages.
+  static constexpr size_t kMinimumRounds = 3;
+  static constexpr size_t kMaximumRounds = 40;
+  static constexpr uint64_t kMaximumFetchedBytes = 8 << 20;
 
   Semaphore small_read_slots_{256};
   Semaphore large_page_bytes_{8 << 20};

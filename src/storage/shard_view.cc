@@ -1,7 +1,5 @@
 #include "storage/shard_view.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "storage/readahead_page_loader.h"
 #include "storage/version_cursor.h"
 
@@ -10,6 +8,8 @@ namespace {
 
 // Passing this many keys takes about as long as a request.
 constexpr uint64_t kAbsentKeysPerMark = 1024;
+// Bounds the duration of a range read that passes large deleted rows.
+constexpr uint64_t kMaximumLoadedBytes = 64 << 20;
 
 // Finds the winning version of one key.
 class KeyLookup {
@@ -74,7 +74,8 @@ class KeyLookup {
   // The stamps of a key descend, so its first visible version is the segment's best. They may span several blocks.
   Status search_segment(const SortedRun& run, const Segment& segment) {
     KeyBuffer buffer;
-    for (size_t index = segment.find_block(key_); index < segment.get_metadata().blocks.size(); ++index) {
+    SIDEDB_ASSIGN(size_t index, find_first_visible_block(segment, key_, lsn_, load_page_));
+    for (; index < segment.get_metadata().blocks.size(); ++index) {
       SIDEDB_ASSIGN(PagePointer page, load_page_(segment, index));
       const KeyChunk& keys = page->get_keys();
       for (size_t row = keys.find_row(key_); row < keys.get_row_count(); ++row) {
@@ -123,8 +124,8 @@ class RangeDecoder {
  public:
   explicit RangeDecoder(Direction direction) : direction_(direction) {}
 
-  // Pages are identified by their addresses, so they must stay alive.
-  void retain_page(const PagePointer& page) { retained_pages_.push_back(page); }
+  // Call it for each loaded page. Pages are identified by their addresses, and it may have that of a freed one.
+  void discard_rows(const Page& page) { groups_.erase(&page); }
 
   // About expected_row_count rows will be read, this one included.
   Result<RowVersion> read_version(const VersionReference& version, size_t expected_row_count) {
@@ -132,6 +133,7 @@ class RangeDecoder {
     if (page != nullptr && page->get_decoded_page()) return read_decoded_version(version);
     if (page == nullptr || expected_row_count < kMinimumGroupRows || !page->has_columns())
       return version.read_version();
+    if (groups_.size() >= kMaximumGroupCount) groups_.clear();
     auto& [first_row, rows] = groups_[page];
     const size_t row = version.page_row;
     if (row - first_row >= rows.size()) {
@@ -147,6 +149,7 @@ class RangeDecoder {
  private:
   static constexpr size_t kMinimumGroupRows = 8;
   static constexpr size_t kMaximumGroupRows = 128;
+  static constexpr size_t kMaximumGroupCount = 64;
 
   RowVersion read_decoded_version(const VersionReference& version) {
     row_buffer_.clear();
@@ -163,7 +166,6 @@ class RangeDecoder {
 
   Direction direction_;
   std::string row_buffer_;
-  absl::InlinedVector<PagePointer, 8> retained_pages_;
   absl::flat_hash_map<const Page*, RowGroup> groups_;
 };
 
@@ -195,20 +197,23 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
   const bool reads_stripes = limits.bypasses_cache && direction == Direction::kForward;
   const PageAccess access = reads_stripes ? PageAccess::kDecoded : PageAccess::kCached;
   RangeDecoder decoder(direction);
-  const auto load_retained_page = [&](const Segment& segment, size_t page_index) {
+  uint64_t loaded_bytes = 0;
+  const auto load_counted_page = [&](const Segment& segment, size_t page_index) {
     Result<PagePointer> page = load_page(segment, page_index);
-    if (page && (*page)->has_columns()) decoder.retain_page(*page);
+    if (!page) return page;
+    decoder.discard_rows(**page);
+    loaded_bytes += (*page)->get_encoded_bytes();
     return page;
   };
   SIDEDB_ASSIGN(const auto cursor,
-                VersionCursor::open_cursor(view, {range, direction, access, lsn, lsn, {}, load_retained_page}));
+                VersionCursor::open_cursor(view, {range, direction, access, lsn, lsn, {}, load_counted_page}));
   const bool is_forward = direction == Direction::kForward;
   RangeRows result;
   uint64_t size_bytes = 0;
   uint64_t examined_key_count = 0;
   uint64_t absent_key_count = 0;  // since the last row or mark
   while (cursor->has_next_key() && result.rows.size() < limits.row_count && size_bytes < limits.size_bytes &&
-         examined_key_count < limits.examined_key_count) {
+         examined_key_count < limits.examined_key_count && (loaded_bytes < kMaximumLoadedBytes || examined_key_count == 0)) {
     SIDEDB_TRY(cursor->read_next_key());
     ++examined_key_count;
     if (const VersionReference* winner = cursor->find_existing_row(lsn)) {

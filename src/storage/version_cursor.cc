@@ -1,6 +1,7 @@
 #include "storage/version_cursor.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/row_update.h"
 #include "storage/deferred_runs.h"
@@ -94,14 +95,7 @@ class RunSource : public VersionCursor::Source {
       set_key(first_key);
       return Ok{};
     }
-    const std::string& bound = is_forward() ? range.begin : range.end;
-    page_index_ = reads_blocks() ? segment_->find_block(bound) : segment_->find_page(bound);
-    SIDEDB_TRY(load_page());
-    row_ = page_->get_keys().find_row(bound);
-    if (!is_forward()) return move_to_next_row();
-    if (row_ == page_->get_keys().get_row_count()) return segment_->make_chunk_error(page_index_, kKeyColumn);
-    set_key(page_->get_keys().get_key(row_, key_buffer_));
-    return Ok{};
+    return seek_bound(is_forward() ? range.begin : range.end);
   }
 
   Status pop_versions(std::string_view key, std::vector<VersionReference>& versions) override {
@@ -114,7 +108,52 @@ class RunSource : public VersionCursor::Source {
   }
 
  private:
+  // Moves to the first row at or after bound, or backward to the last row before it. bound is at most the segment's
+  // last key.
+  Status seek_bound(std::string_view bound) {
+    page_index_ = reads_blocks() ? segment_->find_block(bound) : segment_->find_page(bound);
+    SIDEDB_TRY(load_page());
+    row_ = page_->get_keys().find_row(bound);
+    if (!is_forward()) return move_to_next_row();
+    if (row_ == page_->get_keys().get_row_count()) return segment_->make_chunk_error(page_index_, kKeyColumn);
+    set_key(page_->get_keys().get_key(row_, key_buffer_));
+    return Ok{};
+  }
+
+  // Whether the current key's versions fill the next block in the cursor's direction.
+  bool fills_next_block(std::string_view key) const {
+    const size_t block = is_forward() ? page_index_ + 1 : page_index_ - 2;
+    return block < get_page_count() && compare_keys(get_block_key(segment_->get_metadata(), block), key) == 0;
+  }
+
+  // Appends the versions of key that may win a read from minimum_lsn to maximum_lsn.
+  Status append_readable_versions(std::string_view key, std::vector<VersionReference>& versions) {
+    const CursorOptions& options = get_options();
+    SIDEDB_ASSIGN(size_t block, find_first_visible_block(*segment_, key, options.maximum_lsn, options.load_page));
+    for (KeyBuffer buffer; block < get_page_count(); ++block) {
+      SIDEDB_ASSIGN(const PagePointer page, options.load_page(*segment_, block));
+      passed_pages_.push_back(page);
+      const KeyChunk& keys = page->get_keys();
+      for (size_t row = keys.find_row(key); row < keys.get_row_count(); ++row) {
+        if (keys.get_key(row, buffer) != key) return Ok{};
+        versions.push_back({keys.get_header(row, run_.load_stamp), {}, page.get(), row});
+        if (versions.back().header.stamp.is_visible_at(options.minimum_lsn)) return Ok{};
+      }
+    }
+    return Ok{};
+  }
+
+  // A frequently updated row may have thousands of blocks, of which this reads a few.
+  Status pop_versions_by_search(std::string_view key, std::vector<VersionReference>& versions) {
+    SIDEDB_TRY(append_readable_versions(key, versions));
+    page_ = nullptr;
+    if (!is_forward()) return seek_bound(key);
+    if (key == segment_->get_metadata().pages.back().last_key) return enter_next_segment();
+    return seek_bound(make_next_key(key));
+  }
+
   [[gnu::noinline]] Status pop_undecoded_versions(std::string_view key, std::vector<VersionReference>& versions) {
+    if (reads_blocks() && fills_next_block(key)) return pop_versions_by_search(key, versions);
     do {
       if (page_ == nullptr) SIDEDB_TRY(load_page());
       versions.push_back({page_->get_keys().get_header(row_, run_.load_stamp), {}, page_.get(), row_});
@@ -188,6 +227,27 @@ class RunSource : public VersionCursor::Source {
 };
 
 }  // namespace
+
+Result<size_t> find_first_visible_block(const Segment& segment, std::string_view key, Lsn lsn, PageLoader load_page) {
+  const SegmentMetadata& metadata = segment.get_metadata();
+  size_t begin = segment.find_block(key);
+  if (metadata.maximum_stamp.precedence <= lsn || begin + 1 >= metadata.blocks.size() ||
+      get_block_key(metadata, begin + 1) != key) {
+    return begin;
+  }
+  // These blocks end with a version of key. Precedences descend, and no version is visible before its precedence.
+  for (size_t end = segment.find_block(make_next_key(key)); begin < end;) {
+    const size_t middle = std::midpoint(begin, end);
+    SIDEDB_ASSIGN(const PagePointer page, load_page(segment, middle));
+    const KeyChunk& keys = page->get_keys();
+    if (keys.get_header(keys.get_row_count() - 1, std::nullopt).stamp.precedence > lsn) {
+      begin = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  return begin;
+}
 
 Result<RowVersion> VersionReference::read_version(const ColumnSelection& selection) const {
   RowVersion version{header.kind, header.stamp};

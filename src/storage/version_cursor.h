@@ -20,6 +20,10 @@ struct VersionReference {
   Result<RowVersion> read_version(const ColumnSelection& selection = {}) const;
 };
 
+// The block at which a read of key at lsn starts: the key's versions in earlier blocks are too new. It loads a
+// logarithmic number of the key's blocks, and none unless the key ends at least two.
+Result<size_t> find_first_visible_block(const Segment& segment, std::string_view key, Lsn lsn, PageLoader load_page);
+
 enum class PageAccess : uint8_t {
   kCached,    // single blocks through CursorOptions::load_page
   kStreamed,  // whole stripes, bypassing the cache; forward only
