@@ -36,12 +36,14 @@ Task<> Checkpointer::write_checkpoints() {
 }
 
 Task<Status> Checkpointer::write_next_checkpoint() {
+  const Semaphore::Permit permit = co_await file_mutex_.acquire();
   const uint64_t number = ++started_number_;
   const ServerCheckpoint checkpoint = make_checkpoint(store_);
   const std::weak_ptr<const ServerView> view = store_.get_view();
   const Lsn flushed_lsn = store_.compute_flushed_lsn();
   const std::vector<std::string> unused_files = list_unused_files();
-  SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] { return write_checkpoint(directory_, checkpoint); }));
+  SIDEDB_CO_ASSIGN(durable_checksum_,
+                   co_await run_blocking(pool_, [&] { return write_checkpoint(directory_, checkpoint); }));
   durable_number_ = number;
   durable_view_ = view;
   durable_position_ = checkpoint.catalog_position;
@@ -53,6 +55,16 @@ Task<Status> Checkpointer::write_next_checkpoint() {
     collection_waiters_.extract(collection_waiters_.begin()).mapped().set_value({});
   }
   co_return Ok{};
+}
+
+Task<bool> Checkpointer::verify_checkpoint() {
+  const Semaphore::Permit permit = co_await file_mutex_.acquire();
+  if (!durable_checksum_) co_return true;
+  const Result<uint64_t> checksum = co_await run_blocking(pool_, [&] { return read_checkpoint_checksum(directory_); });
+  if (checksum && *checksum == *durable_checksum_) co_return true;
+  spdlog::warn("{} is missing, corrupt or outdated; writing it again", directory_.get_checkpoint_path());
+  request_checkpoint();
+  co_return false;
 }
 
 std::vector<std::string> Checkpointer::list_unused_files() const {

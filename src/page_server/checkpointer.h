@@ -17,6 +17,8 @@ class Checkpointer {
   // Returns the number of the first checkpoint that will include the current state.
   uint64_t request_checkpoint();
   bool is_durable(uint64_t checkpoint_number) const { return checkpoint_number <= durable_number_; }
+  // Returns false, and requests a checkpoint, if a restart would not find the last one.
+  Task<bool> verify_checkpoint();
   // After a restart the server needs only the log after it.
   Lsn get_flushed_lsn() const { return flushed_lsn_; }
 
@@ -57,6 +59,8 @@ class Checkpointer {
   std::multimap<uint64_t, Future<>> collection_waiters_;  // by checkpoint number
   std::weak_ptr<const ServerView> durable_view_;
   Lsn durable_position_;
+  std::optional<uint64_t> durable_checksum_;  // of the last checkpoint that this process wrote
+  Semaphore file_mutex_{1};
   Lsn flushed_lsn_;
   FileNameSet tracked_files_;
   FileNameSet orphan_files_;

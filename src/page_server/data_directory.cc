@@ -73,6 +73,18 @@ Result<SegmentPointer> DataDirectory::open_segment(std::string_view file_name) {
   return Segment::open_file(file_system_, get_path(file_name), page_cache_);
 }
 
+Result<SegmentPointer> DataDirectory::open_stored_segment(const StoredSegment& stored) {
+  SIDEDB_ASSIGN(SegmentPointer segment, open_segment(stored.file_name));
+  SIDEDB_TRY(segment->check_identity(stored.size_bytes, stored.footer_hash));
+  return segment;
+}
+
+Status DataDirectory::verify_segment(const Segment& segment) {
+  SIDEDB_ASSIGN(const SegmentPointer reopened, Segment::open_file(file_system_, segment.get_path(), page_cache_));
+  SIDEDB_TRY(reopened->check_identity(segment.get_summary().size_bytes, segment.get_summary().footer_hash));
+  return reopened->verify_contents();
+}
+
 Result<SortedRun> DataDirectory::write_run(const ShardView& inputs, const ShardView& others,
                                            const RetentionHorizons& horizons) {
   return write_segments([&](SegmentBuilder& builder) { return merge_versions(inputs, others, horizons, builder); });
@@ -110,8 +122,9 @@ Result<SortedRun> RunFiles::open_run(const Status& write_status) {
   Result<SortedRun> result = [&]() -> Result<SortedRun> {
     SIDEDB_TRY(write_status);
     SortedRun run;
-    for (const std::string& file_name : file_names_) {
-      SIDEDB_ASSIGN(run.segments.emplace_back(), directory_.open_segment(file_name));
+    for (const SegmentSummary& summary : sink_.get_summaries()) {
+      const StoredSegment written{file_names_[run.segments.size()], summary.size_bytes, summary.footer_hash};
+      SIDEDB_ASSIGN(run.segments.emplace_back(), directory_.open_stored_segment(written));
     }
     return run;
   }();

@@ -20,6 +20,13 @@ namespace sidedb {
 
 constexpr uint32_t kPageServerFormatVersion = 1;
 
+// Stored: see common/serialization.h before changing it.
+struct StoredSegment {
+  std::string file_name;
+  uint64_t size_bytes = 0;
+  uint64_t footer_hash = 0;  // zero if an earlier release stored it
+};
+
 std::string make_object_file_name(LoadId load, const ObjectName& name);
 std::string make_manifest_file_name(LoadId load, uint64_t manifest_hash);
 // Zero if the file does not belong to a load.
@@ -46,6 +53,10 @@ class DataDirectory {
   std::string make_temporary_file_name() { return fmt::format("{:016x}.tmp", environment_.draw_random()); }
 
   Result<SegmentPointer> open_segment(std::string_view file_name);
+  // As open_segment(), but kDataCorrupted unless the file is the segment that stored describes.
+  Result<SegmentPointer> open_stored_segment(const StoredSegment& stored);
+  // Verifies all of an open segment, and that a restart would find it under its name.
+  Status verify_segment(const Segment& segment);
   // Writes what append_versions appends to the builder, which it must finish. The files are synced, but their directory
   // is not. A failure leaves no file.
   Result<SortedRun> write_segments(absl::FunctionRef<Status(SegmentBuilder&)> append_versions);

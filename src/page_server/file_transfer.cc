@@ -29,9 +29,8 @@ Task<Result<SegmentPointer>> FileTransfer::run_fetch(const NodeConfig& peer, con
   SegmentReceiver receiver(directory_, fetch.reserved_disk_bytes);
   const Status status = co_await fetch_parts(peer, fetch.source, receiver);
   co_return co_await run_blocking(pool_, [&]() -> Result<SegmentPointer> {
-    Result<SegmentPointer> segment =
-        status ? receiver.finish_segment(fetch.local_file_name, fetch.source.size_bytes, fetch.object)
-               : status.get_error();
+    const StoredSegment copy{fetch.local_file_name, fetch.source.size_bytes, fetch.source.footer_hash};
+    Result<SegmentPointer> segment = status ? receiver.finish_segment(copy, fetch.object) : status.get_error();
     if (!segment) SIDEDB_TRY(receiver.discard_parts());
     return segment;
   });
@@ -46,7 +45,11 @@ Task<Status> FileTransfer::fetch_parts(const NodeConfig& peer, const StoredSegme
       const ReadFilePart request{source.file_name, static_cast<uint32_t>(part_index + responses.size())};
       responses.push_back(start_task(channel.call(request, kPartTimeout)));
     }
-    SIDEDB_CO_ASSIGN(const std::string bytes, co_await responses.front());
+    Result<std::string> part = co_await responses.front();
+    if (part.has_error(ErrorCode::kUndefinedFile)) {
+      co_return make_error(ErrorCode::kDataCorrupted, "{} is missing on {}", source.file_name, peer.name);
+    }
+    SIDEDB_CO_ASSIGN(const std::string bytes, std::move(part));
     responses.pop_front();
     if (bytes.size() != std::min(kUploadPartBytes, source.size_bytes - uint64_t{part_index} * kUploadPartBytes)) {
       co_return make_error(ErrorCode::kDataCorrupted, "{} on {} does not have {} bytes", source.file_name, peer.name,

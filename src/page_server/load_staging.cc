@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 namespace sidedb {
 namespace {
 
@@ -47,7 +49,7 @@ LoadStaging::LoadStaging(const ClusterConfig& cluster, ReplicaStore& store, Data
       queued_parts_(std::max(store.get_config().settings.memory_bytes / 8, kMinimumQueuedPartBytes)) {}
 
 Status LoadStaging::recover_files(const std::vector<std::string>& file_names) {
-  std::vector<LoadManifest> manifests;
+  std::map<uint64_t, LoadManifest> manifests;
   for (const std::string& file_name : file_names) {
     const Status status = recover_file(file_name, manifests);
     if (!status.has_error(ErrorCode::kDataCorrupted)) {
@@ -56,14 +58,15 @@ Status LoadStaging::recover_files(const std::vector<std::string>& file_names) {
     }
     spdlog::warn("ignoring a staged file: {}", status.get_error());
   }
-  for (const LoadManifest& manifest : manifests) {
-    const bool is_only_manifest = std::ranges::count(manifests, manifest.load, &LoadManifest::load) == 1;
-    add_prepared_load(*loads_.at(manifest.load), manifest, is_only_manifest);
+  for (const auto& [manifest_hash, manifest] : manifests) {
+    const bool is_only_manifest =
+        std::ranges::count(std::views::values(manifests), manifest.load, &LoadManifest::load) == 1;
+    add_prepared_load(*loads_.at(manifest.load), manifest, manifest_hash, is_only_manifest);
   }
   return Ok{};
 }
 
-Status LoadStaging::recover_file(const std::string& file_name, std::vector<LoadManifest>& manifests) {
+Status LoadStaging::recover_file(const std::string& file_name, std::map<uint64_t, LoadManifest>& manifests) {
   StagedLoad& staged = *get_or_create_load(parse_load_id(file_name));
   staged.file_names.insert(file_name);
   if (is_segment_file_name(file_name)) {
@@ -74,7 +77,7 @@ Status LoadStaging::recover_file(const std::string& file_name, std::vector<LoadM
   SIDEDB_ASSIGN(
       const std::string payload,
       read_metadata_file(directory_.get_file_system(), directory_.get_path(file_name), kPageServerFormatVersion));
-  SIDEDB_ASSIGN(manifests.emplace_back(), deserialize<LoadManifest>(payload));
+  SIDEDB_ASSIGN(manifests[compute_checksum(payload)], deserialize<LoadManifest>(payload));
   return Ok{};
 }
 
@@ -106,8 +109,9 @@ Task<Status> LoadStaging::finish_upload(FinishUpload request) {
   if (staged->segments.contains(file_name)) co_return check_object_summary(*staged->segments.at(file_name), object);
   staged->file_names.insert(file_name);
   const Semaphore::Permit pool_permit = co_await pool_slots_.acquire();
-  const Result<SegmentPointer> segment = co_await run_blocking(
-      pool_, [&] { return upload.receiver.finish_segment(file_name, object.size_bytes, &object); });
+  const Result<SegmentPointer> segment = co_await run_blocking(pool_, [&] {
+    return upload.receiver.finish_segment({file_name, object.size_bytes, object.footer_hash}, &object);
+  });
   if (segment) add_segment(*staged, *segment);
   update_upload_bytes(*staged, upload);
   SIDEDB_CO_TRY(segment);
@@ -125,13 +129,14 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
     if (!staged->segments.contains(file_name)) SIDEDB_CO_TRY(co_await fetch_object(*staged, load, *object));
     SIDEDB_CO_TRY(check_object_summary(*staged->segments.at(file_name), *object));
   }
-  const std::string file_name = make_manifest_file_name(load, compute_manifest_hash(request.manifest));
+  const uint64_t manifest_hash = compute_manifest_hash(request.manifest);
+  const std::string file_name = make_manifest_file_name(load, manifest_hash);
   staged->file_names.insert({file_name, file_name + ".tmp"});
   SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] {
     return write_metadata_file(directory_.get_file_system(), directory_.get_path(file_name), kPageServerFormatVersion,
                                serialize(request.manifest));
   }));
-  add_prepared_load(*staged, std::move(request.manifest), true);
+  add_prepared_load(*staged, std::move(request.manifest), manifest_hash, true);
   co_return Ok{};
 }
 
@@ -179,7 +184,7 @@ Task<Status> LoadStaging::fetch_object(StagedLoad& staged, LoadId load, const Lo
       peers, [&](const NodeConfig* peer) { return std::ranges::count(object.holders, peer->name) > 0; });
   const std::string file_name = make_object_file_name(load, object.name);
   const FileTransfer::Fetch fetch{
-      {file_name, object.size_bytes}, file_name, config.settings.reserved_disk_bytes, &object};
+      {file_name, object.size_bytes, object.footer_hash}, file_name, config.settings.reserved_disk_bytes, &object};
   staged.file_names.insert(file_name);
   for (const NodeConfig* peer : peers) {
     const Result<SegmentPointer> segment = co_await transfer_.fetch_segment(*peer, fetch);
@@ -261,8 +266,8 @@ void LoadStaging::add_segment(StagedLoad& staged, SegmentPointer segment) {
   staged_bytes_ += segment->get_summary().size_bytes;
 }
 
-void LoadStaging::add_prepared_load(const StagedLoad& staged, LoadManifest manifest, bool is_latest) {
-  const uint64_t manifest_hash = compute_manifest_hash(manifest);
+void LoadStaging::add_prepared_load(const StagedLoad& staged, LoadManifest manifest, uint64_t manifest_hash,
+                                    bool is_latest) {
   auto prepared = std::make_shared<PreparedLoad>(PreparedLoad{std::move(manifest)});
   for (const LoadObject& object : prepared->manifest.objects) {
     const auto found = staged.segments.find(make_object_file_name(prepared->manifest.load, object.name));

@@ -117,7 +117,8 @@ Task<Status> LogApplier::skip_truncated_log() {
   } else {
     checkpointer_.orphan_all_files();
     store_.reset_catalog(lsn, catalog);
-    store_.replace_replicas(skip_catalog_changes(store_.get_config().name, *store_.get_view(), store_.get_applied_lsn(), *catalog, lsn));
+    store_.replace_replicas(
+        skip_catalog_changes(store_.get_config().name, *store_.get_view(), store_.get_applied_lsn(), *catalog, lsn));
   }
   binding_.update_position(lsn);
   store_.advance_applied_lsn(lsn);

@@ -114,7 +114,7 @@ Task<Result<Ok>> LogBinding::discard_lost_commits(DiscardLostCommits request) {
     ServerCheckpoint checkpoint = make_checkpoint(store_);
     checkpoint.cluster_id = state.cluster_id;
     rewind_checkpoint(checkpoint, request.position.lsn);
-    const Status written =
+    const Result<uint64_t> written =
         co_await run_blocking(checkpoint_pool_, [&] { return write_checkpoint(directory_, checkpoint); });
     if (!written) spdlog::error("cannot write the checkpoint: {}", written.get_error());
   }

@@ -143,8 +143,8 @@ Status MergeReceiver::write_parts(Merge& merge, std::span<const MergeOutputPart>
     SIDEDB_TRY(merge.receiver.write_part(part.part_index, part.bytes));
     if (!part.segment) continue;
     const std::string& file_name = merge.file_names.emplace_back(directory_.make_run_file_name());
-    SIDEDB_ASSIGN(SegmentPointer segment,
-                  merge.receiver.finish_segment(file_name, part.segment->size_bytes, &*part.segment));
+    const StoredSegment stored{file_name, part.segment->size_bytes, part.segment->footer_hash};
+    SIDEDB_ASSIGN(SegmentPointer segment, merge.receiver.finish_segment(stored, &*part.segment));
     merge.output.segments.push_back(std::move(segment));
   }
   return Ok{};

@@ -27,7 +27,8 @@ class CopyingSink : public SegmentSink {
     parts_.back().segment = {.range = summary.range,
                              .row_count = summary.row_count,
                              .size_bytes = summary.size_bytes,
-                             .checksum = checksum_};
+                             .checksum = checksum_,
+                             .footer_hash = summary.footer_hash};
     return base_.finish_segment(summary);
   }
 

@@ -12,12 +12,12 @@ namespace sidedb {
 // Belongs to the apply loop.
 class MetadataService {
  public:
-  MetadataService(ReplicaStore& store, const Checkpointer& checkpointer, const PreparedLoads& prepared_loads,
-                  Executor& verification_pool)
+  MetadataService(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer,
+                  const PreparedLoads& prepared_loads, Executor& verification_pool)
       : store_(store),
         checkpointer_(checkpointer),
         prepared_loads_(prepared_loads),
-        verifier_(store, verification_pool),
+        verifier_(store, directory, checkpointer, verification_pool),
         report_tracker_(store.get_config().settings.hot_shard_requests_per_second / kRateResolutionDivisor) {}
 
   Task<Result<ServerProgress>> renew_read_lease(RenewReadLease request);

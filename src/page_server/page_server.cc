@@ -180,7 +180,7 @@ class PageServer : public Node {
                  executors.load_pool),
         row_service_(store_, prepared_loads_, executors.range_pool),
         scan_service_(store_, prepared_loads_, executors.scan_pool, executors.probe_pool),
-        metadata_service_(store_, checkpointer_, prepared_loads_, executors.salvage_pool) {}
+        metadata_service_(store_, *directory_, checkpointer_, prepared_loads_, executors.salvage_pool) {}
 
   Status recover_staged_files(const std::vector<std::string>& file_names) { return staging_.recover_files(file_names); }
 
@@ -254,7 +254,7 @@ class PageServer : public Node {
       spawn(compactor_.run_worker(CompactionClass::kBulk, executors_.compaction_pool));
     }
     spawn(warm_sealed_loads(store_, prepared_loads_, executors_.merge_output_pool));
-    spawn(scrub_segments(store_, executors_.compaction_pool));
+    spawn(scrub_segments(store_, *directory_, checkpointer_, executors_.compaction_pool));
   }
 
   Task<> resize_cache() {

@@ -139,7 +139,7 @@ Task<Status> ReplicaCopier::repair_replica(ShardId shard, FetchedSegments& fetch
   const ReplicaPointer initial = find_incomplete_replica(shard);
   if (!initial || initial->state != ReplicaState::kDamaged) co_return Ok{};
   const std::vector<const NodeConfig*> peers = list_peers(*initial);
-  const ReplicaDamage damage = co_await run_blocking(pool_, [&] { return find_damage(initial->contents); });
+  const ReplicaDamage damage = co_await run_blocking(pool_, [&] { return find_damage(directory_, initial->contents); });
   if (damage.corrupt_ranges.empty()) {
     const ReplicaExport empty_source{.lsn = initial->missing_publish_lsn};  // an earlier copy has brought that load
     co_return co_await replace_corrupt_ranges(*initial, damage, empty_source, fetched);

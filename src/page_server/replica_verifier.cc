@@ -36,6 +36,8 @@ Task<> ReplicaVerifier::run_verification(ShardId shard) {
 
 Task<bool> ReplicaVerifier::verify_files(ShardId shard) {
   const Semaphore::Permit permit = co_await verification_mutex_.acquire();
+  const bool has_checkpoint = co_await checkpointer_.verify_checkpoint();
+  if (!has_checkpoint) co_return false;
   // The view is read again after each file, to include the files that flushes and compactions add meanwhile.
   for (std::set<std::string> verified_paths;;) {
     ServerViewPointer view = store_.get_view();
@@ -44,7 +46,7 @@ Task<bool> ReplicaVerifier::verify_files(ShardId shard) {
     const SegmentPointer segment = find_unverified_segment(*replica, verified_paths);
     if (!segment) co_return true;
     view.reset();  // its memtables must be freed when they are flushed
-    const bool is_intact = co_await scrub_segment(store_, pool_, *segment);
+    const bool is_intact = co_await scrub_segment(store_, directory_, pool_, *segment);
     if (!is_intact) co_return false;
     verified_paths.insert(segment->get_path());
   }

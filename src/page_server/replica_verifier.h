@@ -4,14 +4,15 @@
 
 #include <set>
 
-#include "page_server/replica_store.h"
+#include "page_server/checkpointer.h"
 
 namespace sidedb {
 
 // Belongs to the apply loop. It verifies one replica at a time, without pauses.
 class ReplicaVerifier {
  public:
-  ReplicaVerifier(ReplicaStore& store, Executor& pool) : store_(store), pool_(pool) {}
+  ReplicaVerifier(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool)
+      : store_(store), directory_(directory), checkpointer_(checkpointer), pool_(pool) {}
 
   // True if a verification of the shard's replica has just succeeded. Otherwise it schedules one, and the caller polls.
   // A failed verification marks the replica as damaged.
@@ -23,6 +24,8 @@ class ReplicaVerifier {
   Task<bool> verify_files(ShardId shard);
 
   ReplicaStore& store_;
+  DataDirectory& directory_;
+  Checkpointer& checkpointer_;
   Executor& pool_;
   Semaphore verification_mutex_{1};
   std::set<ShardId> pending_shards_;

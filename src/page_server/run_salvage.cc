@@ -4,11 +4,11 @@
 
 namespace sidedb {
 
-ReplicaDamage find_damage(const ShardView& view) {
+ReplicaDamage find_damage(DataDirectory& directory, const ShardView& view) {
   ReplicaDamage damage;
   for (const RunPointer& run : view.runs) {
     for (const SegmentPointer& segment : run->segments) {
-      if (segment->verify_contents()) continue;
+      if (directory.verify_segment(*segment) && segment->verify_contents()) continue;
       damage.corrupt_segments.push_back(segment);
       std::ranges::move(find_corrupt_ranges(*segment, view.range), std::back_inserter(damage.corrupt_ranges));
     }

@@ -21,23 +21,24 @@ std::map<std::string, std::weak_ptr<const Segment>> list_segments(const ServerVi
 
 }  // namespace
 
-Task<bool> scrub_segment(ReplicaStore& store, Executor& pool, const Segment& segment) {
-  const Status status = co_await run_blocking(pool, [&] { return segment.verify_contents(); });
+Task<bool> scrub_segment(ReplicaStore& store, DataDirectory& directory, Executor& pool, const Segment& segment) {
+  const Status status = co_await run_blocking(pool, [&] { return directory.verify_segment(segment); });
   if (!status && !status.has_error(ErrorCode::kInsufficientResources)) {
     store.report_damaged_file(get_file_name(segment), status.get_error().message);
   }
   co_return status.is_ok();
 }
 
-Task<> scrub_segments(ReplicaStore& store, Executor& pool) {
+Task<> scrub_segments(ReplicaStore& store, DataDirectory& directory, Checkpointer& checkpointer, Executor& pool) {
   for (;;) {
     co_await sleep_for(std::chrono::milliseconds(store.get_config().settings.scrub_interval_ms));
+    co_await checkpointer.verify_checkpoint();
     const auto segments = list_segments(*store.get_view());
     for (const auto& [file_name, weak_segment] : segments) {
       SegmentPointer segment = weak_segment.lock();
       if (!segment) continue;
       const TimePoint start_time = get_monotonic_time();
-      co_await scrub_segment(store, pool, *segment);
+      co_await scrub_segment(store, directory, pool, *segment);
       const Duration pause = segment->get_summary().size_bytes / kScrubBytesPerMillisecond * 1ms;
       segment.reset();
       co_await sleep_for(

@@ -34,13 +34,13 @@ Status SegmentReceiver::write_part(uint32_t part_index, std::string_view bytes) 
   return Ok{};
 }
 
-Result<SegmentPointer> SegmentReceiver::finish_segment(const std::string& file_name, uint64_t size_bytes,
-                                                       const LoadObject* object) {
+Result<SegmentPointer> SegmentReceiver::finish_segment(const StoredSegment& stored, const LoadObject* object) {
+  const auto& [file_name, size_bytes, footer_hash] = stored;
   if (!file_ || received_bytes_ < size_bytes) {
     return make_error(ErrorCode::kUnavailable, "only {} of the {} bytes of {} were received; upload it again",
                       received_bytes_, size_bytes, file_name);
   }
-  if (const Status status = verify_file(size_bytes, object); !status) {
+  if (const Status status = verify_file(stored, object); !status) {
     SIDEDB_TRY(discard_parts());
     return make_error(status.get_error().code, "{} failed verification: {}", file_name, status.get_error().message);
   }
@@ -50,15 +50,17 @@ Result<SegmentPointer> SegmentReceiver::finish_segment(const std::string& file_n
   SIDEDB_TRY(discard_parts());
   SIDEDB_TRY(rename_status);
   SIDEDB_TRY(directory_.sync_segment_directory());
-  return directory_.open_segment(file_name);
+  return directory_.open_stored_segment(stored);
 }
 
-Status SegmentReceiver::verify_file(uint64_t size_bytes, const LoadObject* object) {
+Status SegmentReceiver::verify_file(const StoredSegment& stored, const LoadObject* object) {
+  const uint64_t size_bytes = stored.size_bytes;
   SIDEDB_ASSIGN(const uint64_t file_bytes, file_->get_size());
   if (file_bytes != size_bytes || received_bytes_ != size_bytes) {
     return make_error(ErrorCode::kDataCorrupted, "it has {} bytes instead of {}", file_bytes, size_bytes);
   }
   SIDEDB_ASSIGN(const SegmentPointer segment, directory_.open_segment(temporary_name_));
+  SIDEDB_TRY(segment->check_identity(size_bytes, stored.footer_hash));
   if (object) {
     for (; checksummed_part_count_ < received_parts_.size(); ++checksummed_part_count_) {
       SIDEDB_ASSIGN(const std::string part, read_file_part(*file_, checksummed_part_count_));
@@ -85,7 +87,7 @@ Status check_object_summary(const Segment& segment, const LoadObject& object) {
   const SegmentSummary& summary = segment.get_summary();
   if (summary.size_bytes == object.size_bytes && summary.range == object.range &&
       summary.row_count == object.row_count) {
-    return Ok{};
+    return segment.check_identity(object.size_bytes, object.footer_hash);
   }
   return make_error(ErrorCode::kDataCorrupted,
                     "an object of task {} does not have the size_bytes, range and row_count of its description",

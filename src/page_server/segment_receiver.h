@@ -17,16 +17,16 @@ class SegmentReceiver {
 
   // Parts may come in any order, and more than once. All but the last have kUploadPartBytes.
   Status write_part(uint32_t part_index, std::string_view bytes);
-  // Verifies the file, and the object's description if there is one, and makes the file durable as file_name.
+  // Verifies the file, and the object's description if there is one, and makes the file durable as stored.file_name.
   // kUnavailable if a part is missing, kDataCorrupted if the verification fails.
-  Result<SegmentPointer> finish_segment(const std::string& file_name, uint64_t size_bytes, const LoadObject* object);
+  Result<SegmentPointer> finish_segment(const StoredSegment& stored, const LoadObject* object);
   // Removes the received parts. The receiver can then start again.
   Status discard_parts();
 
   uint64_t get_received_bytes() const { return received_bytes_; }
 
  private:
-  Status verify_file(uint64_t size_bytes, const LoadObject* object);
+  Status verify_file(const StoredSegment& stored, const LoadObject* object);
 
   DataDirectory& directory_;
   uint64_t reserved_bytes_;
@@ -40,7 +40,7 @@ class SegmentReceiver {
   PageStreamVerifier page_verifier_;  // has seen the same parts
 };
 
-// kDataCorrupted unless segment has the size, key range and row count that object states.
+// kDataCorrupted unless segment has the size, footer hash, key range and row count that object states.
 Status check_object_summary(const Segment& segment, const LoadObject& object);
 
 // Reads part part_index of file, which is open for direct I/O. The result is shorter than a part at the file's end.

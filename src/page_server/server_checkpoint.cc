@@ -11,9 +11,11 @@ Result<ReplicaPointer> recover_replica(DataDirectory& directory, const StoredRep
   Replica replica = make_replica(stored.metadata, stored.range);
   for (auto stored_run = stored.runs.rbegin(); stored_run != stored.runs.rend(); ++stored_run) {
     SortedRun run{.load_stamp = stored_run->load_stamp, .kind = stored_run->kind};
-    for (const auto& [file_name, size_bytes] : stored_run->segments) {
-      if (!open_segments.contains(file_name)) open_segments.emplace(file_name, directory.open_segment(file_name));
-      const Result<SegmentPointer>& segment = open_segments.at(file_name);
+    for (const StoredSegment& file : stored_run->segments) {
+      if (!open_segments.contains(file.file_name)) {
+        open_segments.emplace(file.file_name, directory.open_stored_segment(file));
+      }
+      const Result<SegmentPointer>& segment = open_segments.at(file.file_name);
       if (segment.has_error(ErrorCode::kDataCorrupted) || segment.has_error(ErrorCode::kUndefinedFile)) {
         spdlog::warn("the replica of shard {} is incomplete: {}", replica.shard, segment.get_error());
         replica.state = ReplicaState::kIncomplete;
@@ -27,6 +29,10 @@ Result<ReplicaPointer> recover_replica(DataDirectory& directory, const StoredRep
   return std::make_shared<Replica>(std::move(replica));
 }
 
+Result<std::string> read_checkpoint_payload(DataDirectory& directory) {
+  return read_metadata_file(directory.get_file_system(), directory.get_checkpoint_path(), kPageServerFormatVersion);
+}
+
 }  // namespace
 
 std::vector<StoredRun> make_stored_runs(const Replica& replica) {
@@ -34,7 +40,8 @@ std::vector<StoredRun> make_stored_runs(const Replica& replica) {
   for (const RunPointer& run : replica.contents.runs) {
     StoredRun& stored_run = stored_runs.emplace_back(StoredRun{.load_stamp = run->load_stamp, .kind = run->kind});
     for (const SegmentPointer& segment : run->segments) {
-      stored_run.segments.push_back({get_file_name(*segment), segment->get_summary().size_bytes});
+      const SegmentSummary& summary = segment->get_summary();
+      stored_run.segments.push_back({get_file_name(*segment), summary.size_bytes, summary.footer_hash});
     }
   }
   return stored_runs;
@@ -62,15 +69,21 @@ ServerCheckpoint make_checkpoint(ReplicaStore& store) {
   return checkpoint;
 }
 
-Status write_checkpoint(DataDirectory& directory, const ServerCheckpoint& checkpoint) {
+Result<uint64_t> write_checkpoint(DataDirectory& directory, const ServerCheckpoint& checkpoint) {
   SIDEDB_TRY(directory.sync_segment_directory());
-  return write_metadata_file(directory.get_file_system(), directory.get_checkpoint_path(), kPageServerFormatVersion,
-                             serialize(checkpoint));
+  const std::string payload = serialize(checkpoint);
+  SIDEDB_TRY(write_metadata_file(directory.get_file_system(), directory.get_checkpoint_path(), kPageServerFormatVersion,
+                                 payload));
+  return compute_checksum(payload);
+}
+
+Result<uint64_t> read_checkpoint_checksum(DataDirectory& directory) {
+  SIDEDB_ASSIGN(const std::string payload, read_checkpoint_payload(directory));
+  return compute_checksum(payload);
 }
 
 Result<RecoveredState> recover_state(DataDirectory& directory) {
-  const Result<std::string> payload =
-      read_metadata_file(directory.get_file_system(), directory.get_checkpoint_path(), kPageServerFormatVersion);
+  const Result<std::string> payload = read_checkpoint_payload(directory);
   if (payload.has_error(ErrorCode::kUndefinedFile)) return RecoveredState{};
   if (payload.has_error(ErrorCode::kDataCorrupted)) {
     spdlog::warn("restoring all replicas from the log and from peers: {}", payload.get_error());

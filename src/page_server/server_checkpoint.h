@@ -10,11 +10,6 @@
 
 namespace sidedb {
 
-struct StoredSegment {
-  std::string file_name;
-  uint64_t size_bytes = 0;
-};
-
 struct StoredRun {
   std::vector<StoredSegment> segments;
   std::optional<VersionStamp> load_stamp;
@@ -45,8 +40,10 @@ FileNameSet list_file_names(const std::vector<ReplicaPointer>& replicas);
 
 // On the apply loop.
 ServerCheckpoint make_checkpoint(ReplicaStore& store);
-// Blocks. Makes the names of the segment files durable first.
-Status write_checkpoint(DataDirectory& directory, const ServerCheckpoint& checkpoint);
+// Blocks. Makes the names of the segment files durable first. Returns the checkpoint's checksum.
+Result<uint64_t> write_checkpoint(DataDirectory& directory, const ServerCheckpoint& checkpoint);
+// Blocks.
+Result<uint64_t> read_checkpoint_checksum(DataDirectory& directory);
 // Blocks. A missing or corrupt checkpoint yields the state of an empty server, and a missing or corrupt segment file
 // an incomplete replica.
 Result<RecoveredState> recover_state(DataDirectory& directory);

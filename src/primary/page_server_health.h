@@ -10,8 +10,8 @@
 namespace sidedb {
 
 struct PageServerState {
-  bool is_responsive = true;               // it answered the last request, or none has ended yet
-  std::optional<ServerProgress> progress;  // from its last answer in this term
+  bool is_responsive = true;                       // it answered the last request, or none has ended yet
+  std::optional<ServerProgress> progress;          // from its last answer in this term
   TimePoint response_time = get_monotonic_time();  // of that answer, or the start of the term
 };
 

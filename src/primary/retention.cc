@@ -168,8 +168,7 @@ Task<> Retention::evict_lagging_servers(const Catalog& catalog, const PageServer
   for (const auto& [server, replica_count] : count_replicas_by_server(catalog)) {
     const std::optional<ServerProgress> progress = find_progress(servers, server);
     const Lsn flushed_lsn = progress ? progress->flushed_lsn : term_start_lsn_;
-    if (exceeds_retention_limit(flushed_lsn, commit_lsn, shared_.settings))
-      lagging_servers.insert(server);
+    if (exceeds_retention_limit(flushed_lsn, commit_lsn, shared_.settings)) lagging_servers.insert(server);
   }
   const GetServerReport request{.shards_to_verify = list_shards_with_replica(catalog, lagging_servers)};
   const auto reports = co_await loop_.page_client->read_server_reports(request, kProgressTimeout);

@@ -27,6 +27,7 @@ struct LoadObject {
   uint64_t size_bytes = 0;
   uint64_t checksum = 0;          // see extend_object_checksum()
   std::vector<NodeName> holders;  // page servers that acknowledged its upload
+  uint64_t footer_hash = 0;       // see SegmentSummary; zero if an earlier release stored it
 };
 
 // Objects are uploaded in parts of this size, except for the last.

@@ -74,7 +74,8 @@ Status ColumnCopyWriter::write_frames(uint64_t file_offset, SegmentMetadata& met
     for (auto& [stripe, frame] : copies) {
       seal_frame(frame.data(), frame.size(), file_offset);
       SIDEDB_TRY(write_frame(frame));
-      metadata.stripes[stripe].copies.push_back({column, static_cast<uint32_t>(frame.size()), file_offset});
+      metadata.stripes[stripe].copies.push_back(
+          {column, static_cast<uint32_t>(frame.size()), file_offset, get_frame_checksum(frame)});
       file_offset += frame.size();
     }
   }

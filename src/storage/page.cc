@@ -52,6 +52,7 @@ std::vector<ChunkLocation> read_page_directory(size_t page, std::string_view pag
 
 Result<std::vector<ChunkLocation>> parse_page_directory(const Segment& segment, size_t page,
                                                         std::string_view page_bytes) {
+  SIDEDB_TRY(segment.check_plain_page(page, page_bytes));
   std::vector<ChunkLocation> chunks = read_page_directory(page, page_bytes);
   if (!chunks.empty() && chunks.back().offset + chunks.back().size == page_bytes.size()) return chunks;
   return segment.make_corruption_error(fmt::format("the directory of page {} is invalid", page));
@@ -88,7 +89,7 @@ Result<std::shared_ptr<Page>> Page::parse_block(const Segment& segment, const Bl
     return result;
   }
   prefetch_bytes(result->layout_);
-  SIDEDB_ASSIGN(const std::string_view payload, segment.get_frame_payload(bytes, block.begin_offset));
+  SIDEDB_ASSIGN(const std::string_view payload, segment.get_frame_payload(bytes, block.begin_offset, block.checksum));
   const auto [keys, cells] = RowBlockPayload::parse_bytes(payload);
   result->bytes_ = cells;
   result->first_row_ = block.first_row;

@@ -114,18 +114,27 @@ size_t RowBlockEncoder::write_frame(std::span<const std::string_view> keys, std:
   return position - frame_.data() + sizeof(uint64_t);
 }
 
+uint64_t compute_minimum_block_bytes(std::span<const std::string_view> keys) {
+  constexpr uint64_t kWideKeyBytes = 128;
+  constexpr uint64_t kWideKeysPerBlock = 32;
+  uint64_t key_bytes = 0;
+  for (const std::string_view key : keys) key_bytes += key.size();
+  return key_bytes <= kWideKeyBytes * keys.size() ? 0 : kWideKeysPerBlock * key_bytes / keys.size();
+}
+
 std::string RowBlockEncoder::encode_blocks(std::span<const std::string_view> keys,
                                            std::span<const VersionHeader> headers,
                                            std::span<const ChunkLocation> chunks, std::string_view chunk_bytes,
                                            uint64_t file_offset, BlockVisitor visit) {
   const size_t row_count = keys.size();
   std::string page_layout = add_parts(chunks, chunk_bytes, row_count);
+  const size_t minimum_bytes = compute_minimum_block_bytes(keys);
   const auto round_up_size = [&](size_t size) {
     return size + (alignment_bytes_ - (file_offset + size) % alignment_bytes_) % alignment_bytes_;
   };
   for (size_t begin = 0, end = 0; begin < row_count; begin = end) {
-    const size_t efficient_bytes =
-        std::min(estimate_block_bytes(begin, row_count), kMinimumOverheadRatio * overhead_bytes_);
+    const size_t efficient_bytes = std::min(estimate_block_bytes(begin, row_count),
+                                            std::max(minimum_bytes, kMinimumOverheadRatio * overhead_bytes_));
     const size_t limit = round_up_size(std::max({estimate_block_bytes(begin, begin + 1), efficient_bytes, size_t{1}}));
     for (end = begin + 1; end < row_count && estimate_block_bytes(begin, end + 1) <= limit;) ++end;
     size_t size = write_frame(keys, headers, begin, end);

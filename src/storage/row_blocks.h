@@ -13,6 +13,9 @@
 
 namespace sidedb {
 
+// The last key of each block stays in memory, so a block of wide keys needs this size. Zero for other keys.
+uint64_t compute_minimum_block_bytes(std::span<const std::string_view> keys);
+
 struct ChunkLocation;
 
 // The parts of one chunk. It points into a chunk or a page's layout.

@@ -67,15 +67,19 @@ Status Segment::read_metadata() {
   metadata_ = *std::move(metadata);
   metadata_.pages.shrink_to_fit();
   metadata_.blocks.shrink_to_fit();
-  footer_hash_ = compute_checksum(footer);
   for (StoredDictionary& stored : metadata_.dictionaries) {
     dictionaries_.push_back(cache_.dictionaries.parse_bytes(std::exchange(stored.bytes, {})));
     if (dictionaries_.back() == nullptr) {
       return make_corruption_error(fmt::format("the dictionary of column {} is invalid", stored.column));
     }
   }
-  summary_ = {get_key_range(metadata_), metadata_.pages.back().end_row, size};
+  summary_ = {get_key_range(metadata_), metadata_.pages.back().end_row, size, compute_checksum(footer)};
   return Ok{};
+}
+
+Status Segment::check_identity(uint64_t size_bytes, uint64_t footer_hash) const {
+  if (summary_.size_bytes == size_bytes && (footer_hash == 0 || summary_.footer_hash == footer_hash)) return Ok{};
+  return make_corruption_error("the file has the contents of another segment");
 }
 
 const Dictionary* Segment::find_dictionary(ColumnId column) const {
@@ -111,8 +115,12 @@ size_t Segment::find_block_of_row(size_t page, size_t row_in_page) const {
 BlockLocation Segment::locate_block(size_t page, size_t block) const {
   const BlockMetadata previous = block == get_first_block(page) ? BlockMetadata() : metadata_.blocks[block - 1];
   const uint64_t offset = metadata_.pages[page].file_offset;
-  return {page, previous.end_row, metadata_.blocks[block].end_row, offset + previous.end_offset,
-          offset + metadata_.blocks[block].end_offset};
+  return {page,
+          previous.end_row,
+          metadata_.blocks[block].end_row,
+          offset + previous.end_offset,
+          offset + metadata_.blocks[block].end_offset,
+          metadata_.blocks[block].checksum};
 }
 
 BlockLocation Segment::locate_block(size_t block) const {
@@ -126,9 +134,17 @@ std::pair<uint64_t, uint64_t> Segment::locate_stripe(size_t stripe) const {
           locate_block(end_page - 1, get_first_block(end_page) - 1).end_offset};
 }
 
-Result<std::string_view> Segment::get_frame_payload(std::string_view frame, uint64_t file_offset) const {
-  if (const std::optional<std::string_view> payload = verify_frame(frame, file_offset)) return *payload;
+Result<std::string_view> Segment::get_frame_payload(std::string_view frame, uint64_t file_offset,
+                                                    uint32_t checksum) const {
+  const std::optional<std::string_view> payload = verify_frame(frame, file_offset);
+  if (payload && (!has_checksums_in_footer() || get_frame_checksum(frame) == checksum)) return *payload;
   return make_corruption_error(fmt::format("the frame at offset {} is invalid", file_offset));
+}
+
+Status Segment::check_plain_page(size_t page, std::string_view page_bytes) const {
+  const uint32_t checksum = metadata_.blocks[get_first_block(page)].checksum;
+  if (!has_checksums_in_footer() || compute_plain_page_checksum(page_bytes) == checksum) return Ok{};
+  return make_corruption_error(fmt::format("the checksum of page {} differs", page));
 }
 
 Result<std::shared_ptr<Page>> Segment::parse_block(const FileBytes& bytes, const BlockLocation& location) const {
@@ -188,9 +204,9 @@ Status Segment::add_row_blocks(const FileBytes& bytes, size_t page, ChunkAssembl
   bool is_valid = assembler.reset_page(metadata_.pages[page].layout);
   for (size_t block = get_first_block(page); is_valid && block < get_first_block(page + 1); ++block) {
     const BlockLocation location = locate_block(page, block);
-    SIDEDB_ASSIGN(
-        const std::string_view payload,
-        get_frame_payload(bytes.get_range(location.begin_offset, location.end_offset), location.begin_offset));
+    SIDEDB_ASSIGN(const std::string_view payload,
+                  get_frame_payload(bytes.get_range(location.begin_offset, location.end_offset), location.begin_offset,
+                                    location.checksum));
     is_valid = assembler.add_block(RowBlockPayload::parse_bytes(payload).cells, location.end_row);
   }
   if (is_valid) return Ok{};
@@ -199,7 +215,7 @@ Status Segment::add_row_blocks(const FileBytes& bytes, size_t page, ChunkAssembl
 
 Result<StripeColumnPointer> Segment::parse_copy(const FileBytes& bytes, size_t stripe, const ColumnCopy& copy) const {
   const std::string_view frame = bytes.get_range(copy.file_offset, copy.file_offset + copy.size_bytes);
-  SIDEDB_ASSIGN(const std::string_view payload, get_frame_payload(frame, copy.file_offset));
+  SIDEDB_ASSIGN(const std::string_view payload, get_frame_payload(frame, copy.file_offset, copy.checksum));
   StripeColumnPointer chunks = parse_column_copy(payload, get_first_page(stripe + 1) - get_first_page(stripe));
   if (chunks == nullptr) return make_chunk_error(get_first_page(stripe), copy.column);
   return chunks;

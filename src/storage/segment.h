@@ -36,6 +36,7 @@ struct BlockLocation {
   size_t end_row = 0;
   uint64_t begin_offset = 0;  // in the file
   uint64_t end_offset = 0;
+  uint32_t checksum = 0;
 };
 
 // The disk blocks that cover a range of a file.
@@ -70,13 +71,15 @@ class Segment {
 
   // Reads the whole file, bypassing the cache, and checks every checksum, the key order and the page index.
   Status verify_contents(const ProgressCallback& on_progress = {}) const;
+  // kDataCorrupted if this is another segment than the one described. A footer_hash of zero is unknown.
+  Status check_identity(uint64_t size_bytes, uint64_t footer_hash) const;
 
   // ---- For the other parts of this library ----
 
   // Distinct among all segments that have used its PageCache.
   uint64_t get_id() const { return id_; }
   // Equal for the copies of a file on all servers, and distinct otherwise. For format 1 it is get_id().
-  uint64_t get_content_id() const { return format_version_ == 1 ? id_ : footer_hash_; }
+  uint64_t get_content_id() const { return format_version_ == 1 ? id_ : summary_.footer_hash; }
   const SegmentMetadata& get_metadata() const { return metadata_; }
   PageCache& get_cache() const { return cache_; }
   // Null if the column has none.
@@ -119,7 +122,8 @@ class Segment {
   // Resets assembler to the page, which must not be plain, and adds its row blocks.
   Status add_row_blocks(const FileBytes& bytes, size_t page, ChunkAssembler& assembler) const;
   Result<StripeColumnPointer> parse_copy(const FileBytes& bytes, size_t stripe, const ColumnCopy& copy) const;
-  Result<std::string_view> get_frame_payload(std::string_view frame, uint64_t file_offset) const;
+  Result<std::string_view> get_frame_payload(std::string_view frame, uint64_t file_offset, uint32_t checksum) const;
+  Status check_plain_page(size_t page, std::string_view page_bytes) const;
 
   // Adds a column to PageCache::stripe_columns. See stripe_reader.h for the reads of scans.
   void cache_column(size_t stripe, ColumnId column, StripeColumnPointer chunks, CachePriority priority) const;
@@ -138,6 +142,7 @@ class Segment {
  private:
   Segment(std::string path, std::unique_ptr<File> file, PageCache& cache);
   Status read_metadata();
+  bool has_checksums_in_footer() const { return format_version_ >= 3; }
   Status check_read_size(const FileBytes& bytes, size_t size, uint64_t end) const;
   void count_page_read(const FileBytes& bytes) const;
   BlockLocation locate_block(size_t page, size_t block) const;
@@ -152,7 +157,6 @@ class Segment {
   ColumnCache::SegmentLifetime lifetime_ = std::make_shared<bool>();
   mutable std::atomic<bool> has_cached_index_page_ = false;
   uint32_t format_version_ = 0;
-  uint64_t footer_hash_ = 0;
   SegmentSummary summary_;
   SegmentMetadata metadata_;
   std::vector<DictionaryPointer> dictionaries_;  // parallel to metadata_.dictionaries, whose bytes they take

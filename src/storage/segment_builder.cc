@@ -1,5 +1,8 @@
 #include "storage/segment_builder.h"
 
+#include <random>
+#include <ranges>
+
 #include "common/serialization.h"
 #include "storage/key_order.h"
 #include "storage/page_encoder.h"
@@ -22,6 +25,9 @@ constexpr uint64_t kPendingCopyBytes = 4 << 20;
 constexpr uint64_t kMaximumSegmentRows = 4 << 20;
 // Bounds the decoded size of a page.
 constexpr uint64_t kMaximumCompressionRatio = 16;
+// The sampled keys take at most one byte in kBytesPerSampledKeyByte.
+constexpr size_t kMaximumSampledKeys = 128;
+constexpr uint64_t kBytesPerSampledKeyByte = 1024;
 
 // Unlike operator<, it has no branch on equal precedences, which the rows of a merge take unpredictably.
 bool is_stamp_less(const VersionStamp& left, const VersionStamp& right) {
@@ -80,6 +86,7 @@ class SegmentBuilder::SegmentWriter {
     SIDEDB_TRY(write_buffered_rows());
     SIDEDB_TRY(end_stripe());
     SIDEDB_TRY(write_copies());
+    limit_sampled_keys();
     metadata_.dictionaries = encoder_.serialize_dictionaries();
     if (key_filter_) metadata_.key_filter = key_filter_->build_filter();
 
@@ -94,7 +101,7 @@ class SegmentBuilder::SegmentWriter {
     if (const size_t part_bytes = size_bytes_ % kSegmentPartBytes; part_bytes > 0) {
       SIDEDB_TRY(sink_.write_part(size_bytes_ - part_bytes, part_.get_view().substr(0, part_bytes)));
     }
-    return sink_.finish_segment({get_key_range(metadata_), row_count_, size_bytes_});
+    return sink_.finish_segment({get_key_range(metadata_), row_count_, size_bytes_, compute_checksum(footer)});
   }
 
  private:
@@ -103,7 +110,9 @@ class SegmentBuilder::SegmentWriter {
   // A plain page is unaligned, so one of at most a block's size takes a read of two.
   uint64_t get_target_page_bytes() const {
     if (encoder_.has_columns()) return options_.target_page_bytes;
-    return std::min(options_.target_page_bytes, options_.block_bytes - options_.block_bytes / 8);
+    const uint64_t block_bytes = options_.block_bytes - options_.block_bytes / 8;
+    return std::min<uint64_t>(options_.target_page_bytes,
+                              std::max(block_bytes, compute_minimum_block_bytes(encoder_.get_keys())));
   }
 
   [[gnu::noinline]] Status write_buffered_rows() {
@@ -151,6 +160,7 @@ class SegmentBuilder::SegmentWriter {
     PageMetadata page{
         .end_row = first_row + keys.size(), .last_key = std::string(keys.back()), .file_offset = size_bytes_};
     SIDEDB_TRY(has_row_blocks_ ? write_row_blocks(begin, end, page) : write_plain_page(begin, end));
+    if (has_row_blocks_) record_row_sizes(begin, end, continues_key, size_bytes_ - page.file_offset);
     page.end_offset = get_stored_bytes();
     page.end_block = metadata_.blocks.size();
     metadata_.pages.push_back(std::move(page));
@@ -160,11 +170,43 @@ class SegmentBuilder::SegmentWriter {
     return is_stripe_full ? end_stripe() : Ok{};
   }
 
+  // Attributes page_bytes to the page's rows in proportion to their unencoded sizes.
+  void record_row_sizes(size_t begin, size_t end, bool continues_key, uint64_t page_bytes) {
+    const auto keys = encoder_.get_keys();
+    const auto get_offset = [&](size_t row) {
+      const uint64_t base = encoder_.get_raw_bytes(begin);
+      return (encoder_.get_raw_bytes(row) - base) * page_bytes / (encoder_.get_raw_bytes(end) - base);
+    };
+    for (size_t row = begin; row < end && metadata_.key_count != row_count_; ++row) {
+      if (row == begin ? continues_key : keys[row] == keys[row - 1]) {
+        metadata_.superseded_bytes += get_offset(row + 1) - get_offset(row);
+      }
+    }
+    // Each element is a reservoir sample of one byte.
+    sampled_bytes_ += page_bytes;
+    metadata_.sampled_keys.resize(kMaximumSampledKeys);
+    for (std::string& sampled_key : metadata_.sampled_keys) {
+      const uint64_t offset = random_generator_() % sampled_bytes_;
+      if (offset >= page_bytes) continue;
+      const auto rows = std::views::iota(static_cast<uint32_t>(begin), static_cast<uint32_t>(end));
+      sampled_key =
+          keys[*std::ranges::partition_point(rows, [&](uint32_t row) { return get_offset(row + 1) <= offset; })];
+    }
+  }
+
+  void limit_sampled_keys() {
+    std::vector<std::string>& keys = metadata_.sampled_keys;
+    if (keys.empty()) return;
+    const size_t key_bytes = std::ranges::max_element(keys, {}, &std::string::size)->size();
+    keys.resize(std::min<size_t>(keys.size(), sampled_bytes_ / (kBytesPerSampledKeyByte * (key_bytes + 1))));
+  }
+
   Status write_plain_page(size_t begin, size_t end) {
     page_bytes_.clear();
     append_page_directory(encoder_.get_chunks(), metadata_.pages.size(), page_bytes_);
     page_bytes_ += encoder_.get_chunk_bytes();
     append_block(metadata_, page_bytes_.size(), end - begin, encoder_.get_keys()[end - 1]);
+    metadata_.blocks.back().checksum = compute_plain_page_checksum(page_bytes_);
     metadata_.data_checksum = compute_checksum(page_bytes_, metadata_.data_checksum);
     return write_bytes(page_bytes_);
   }
@@ -175,6 +217,7 @@ class SegmentBuilder::SegmentWriter {
     const auto write_block = [&](std::string_view frame, size_t end_row) {
       if (status) status = write_frame(frame);
       append_block(metadata_, size_bytes_ - page.file_offset, end_row, keys[end_row - 1]);
+      metadata_.blocks.back().checksum = get_frame_checksum(frame);
     };
     page.layout =
         block_encoder_.encode_blocks(keys, encoder_.get_headers().subspan(begin, end - begin), encoder_.get_chunks(),
@@ -226,6 +269,8 @@ class SegmentBuilder::SegmentWriter {
   uint64_t page_raw_bytes_ = 0;  // a page ends at this unencoded size
   uint64_t size_bytes_ = 0;
   uint64_t row_count_ = 0;
+  uint64_t sampled_bytes_ = 0;
+  std::mt19937_64 random_generator_;  // its constant seed gives equal rows equal files
   bool is_stripe_open_ = false;
   bool has_row_blocks_ = false;  // of the open stripe
   uint64_t stripe_offset_ = 0;

@@ -22,6 +22,7 @@ struct SegmentSummary {
   KeyRange range;          // from the first key to just after the last
   uint64_t row_count = 0;  // it counts versions
   uint64_t size_bytes = 0;
+  uint64_t footer_hash = 0;  // identifies the file's contents
 };
 
 // Receives segment files, one after the other. Calls come from the thread that calls the builder, and may block.

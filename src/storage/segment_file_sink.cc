@@ -10,7 +10,8 @@ Status SegmentFileSink::write_part(uint64_t offset, std::string_view part) {
   return file_->write(offset, part);
 }
 
-Status SegmentFileSink::finish_segment(const SegmentSummary& /*summary*/) {
+Status SegmentFileSink::finish_segment(const SegmentSummary& summary) {
+  summaries_.push_back(summary);
   return std::exchange(file_, nullptr)->sync();
 }
 

@@ -21,11 +21,14 @@ class SegmentFileSink : public SegmentSink {
 
   // Every file that was started, in key order.
   const std::vector<std::string>& get_paths() const { return paths_; }
+  // Of the finished files.
+  const std::vector<SegmentSummary>& get_summaries() const { return summaries_; }
 
  private:
   FileSystem& file_system_;
   std::function<std::string()> make_path_;
   std::vector<std::string> paths_;
+  std::vector<SegmentSummary> summaries_;
   std::unique_ptr<File> file_;
 };
 

@@ -51,7 +51,7 @@ bool is_stripe_valid(const SegmentMetadata& metadata, const StripeMetadata& stri
     offset += metadata.blocks[page.end_block - 1].end_offset;
   }
   for (size_t i = 0; i < stripe.copies.size(); ++i) {
-    const auto [column, size_bytes, file_offset] = stripe.copies[i];
+    const auto [column, size_bytes, file_offset, checksum] = stripe.copies[i];
     if (i == 0 ? column != kKeyColumn : column <= stripe.copies[i - 1].column) return false;
     if (size_bytes == 0 || !is_inside_data(file_offset, size_bytes, metadata_offset)) return false;
   }

@@ -14,7 +14,7 @@
 
 namespace sidedb {
 
-constexpr uint32_t kSegmentFormatVersion = 2;
+constexpr uint32_t kSegmentFormatVersion = 3;
 constexpr uint32_t kOldestSegmentFormatVersion = 1;
 constexpr uint32_t kSegmentMagic = 0x47455353;  // "SSEG"
 constexpr uint32_t kMaximumPageRows = 1024;
@@ -70,11 +70,21 @@ struct PageMetadata {
   std::string layout;  // see row_blocks.h; empty if the page is plain
 };
 
+// The footer has this checksum of each block and column copy. Their own checksums would also accept the bytes that
+// another segment had at the same offset, as a lost write leaves them. A frame ends with a checksum of its contents.
+inline uint32_t get_frame_checksum(std::string_view frame) {
+  return load_fixed<uint32_t>(&frame[frame.size() - sizeof(uint32_t)]);
+}
+inline uint32_t compute_plain_page_checksum(std::string_view page) {
+  return static_cast<uint32_t>(compute_checksum(page));
+}
+
 // The unit of row and range reads.
 struct BlockMetadata {
   uint32_t end_offset = 0;      // from the page's file_offset
   uint32_t end_row = 0;         // from the page's first row
   uint32_t key_end_offset = 0;  // of its last key in SegmentMetadata::block_keys
+  uint32_t checksum = 0;        // from format 3 on
 };
 
 // The frame that holds the chunks of one column of one stripe.
@@ -82,6 +92,7 @@ struct ColumnCopy {
   ColumnId column;
   uint32_t size_bytes = 0;
   uint64_t file_offset = 0;
+  uint32_t checksum = 0;  // from format 3 on
 };
 
 // Consecutive pages: the unit of a scan's caching and skipping.
@@ -114,6 +125,9 @@ struct SegmentMetadata {
   std::vector<BlockMetadata> blocks;
   std::string block_keys;
   uint64_t data_checksum = 0;  // depends on every byte before the footer
+  // Format 2 does not store the other fields.
+  std::vector<std::string> sampled_keys;  // each of a random stored byte; none in a small segment or an index
+  uint64_t superseded_bytes = 0;          // about the size of the versions that follow another of their key
 };
 
 inline KeyRange get_key_range(const SegmentMetadata& metadata) {

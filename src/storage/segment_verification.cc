@@ -75,7 +75,8 @@ Status Segment::verify_copies(const ProgressCallback& on_progress) const {
 
 Status Segment::verify_contents(const ProgressCallback& on_progress) const {
   SIDEDB_ASSIGN(const FileBytes footer, read_bytes(metadata_.pages.back().end_offset, summary_.size_bytes));
-  if (compute_checksum(footer.get_range(metadata_.pages.back().end_offset, summary_.size_bytes)) != footer_hash_) {
+  if (compute_checksum(footer.get_range(metadata_.pages.back().end_offset, summary_.size_bytes)) !=
+      summary_.footer_hash) {
     return make_corruption_error("the footer changed after the file was opened");
   }
   std::string previous_key;

@@ -213,7 +213,8 @@ Result<RangeRows> read_range(const ShardView& view, const KeyRange& range, Lsn l
   uint64_t examined_key_count = 0;
   uint64_t absent_key_count = 0;  // since the last row or mark
   while (cursor->has_next_key() && result.rows.size() < limits.row_count && size_bytes < limits.size_bytes &&
-         examined_key_count < limits.examined_key_count && (loaded_bytes < kMaximumLoadedBytes || examined_key_count == 0)) {
+         examined_key_count < limits.examined_key_count &&
+         (loaded_bytes < kMaximumLoadedBytes || examined_key_count == 0)) {
     SIDEDB_TRY(cursor->read_next_key());
     ++examined_key_count;
     if (const VersionReference* winner = cursor->find_existing_row(lsn)) {

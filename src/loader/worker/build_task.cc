@@ -37,7 +37,8 @@ class SegmentCollector : public SegmentSink {
     get_open_piece().object = {.range = summary.range,
                                .row_count = summary.row_count,
                                .size_bytes = summary.size_bytes,
-                               .checksum = std::exchange(checksum_, 0)};
+                               .checksum = std::exchange(checksum_, 0),
+                               .footer_hash = summary.footer_hash};
     return Ok{};
   }
 
