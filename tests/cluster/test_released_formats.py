@@ -14,7 +14,7 @@ from support.cluster import REPOSITORY, Cluster, run_cluster, wait_until
 from support.loading import generate_items, run_load, write_csv
 from support.sql_results import read_text_rows
 
-SEGMENT_FORMAT_VERSION = 2
+SEGMENT_FORMAT_VERSION = 3
 ARCHIVES = sorted((REPOSITORY / "tests/released_formats").glob("*.tar.xz"))
 
 

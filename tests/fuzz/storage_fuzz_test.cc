@@ -106,6 +106,10 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
     trailer.metadata_bytes = bytes.size() - metadata_offset;
     if (mutator.draw_integer(16) == 0) mutator.mutate_value(trailer);
     bytes.resize(round_up_to_block(bytes.size() + sizeof trailer));
+    return seal_footer(std::move(bytes), metadata_offset, trailer);
+  }
+
+  static std::string seal_footer(std::string bytes, size_t metadata_offset, SegmentTrailer trailer) {
     char* const trailer_bytes = &bytes[bytes.size() - sizeof trailer];
     store_fixed(trailer_bytes, trailer);
     trailer.checksum = compute_footer_checksum(std::string_view(bytes).substr(metadata_offset));
@@ -113,17 +117,24 @@ class StorageFuzzTest : public StorageTest, public FuzzTest {
     return bytes;
   }
 
+  // Its footer has no block checksums, so a mutated block reaches the decoders.
+  static std::string convert_to_format_2(std::string bytes) {
+    auto trailer = load_fixed<SegmentTrailer>(&bytes[bytes.size() - sizeof(SegmentTrailer)]);
+    trailer.format_version = 2;
+    return seal_footer(std::move(bytes), trailer.metadata_offset, trailer);
+  }
+
   std::string mutate_segment() {
     switch (mutator.draw_integer(6)) {
       case 0:
-        return mutate_plain_page();
+        return convert_to_format_2(mutate_plain_page());
       case 1:
         return mutate_footer(plain_file, kOldestSegmentFormatVersion);
       case 2:
       case 3:
         return mutate_footer(file, kSegmentFormatVersion);
       default:
-        return mutate_frame();
+        return convert_to_format_2(mutate_frame());
     }
   }
 

@@ -276,6 +276,47 @@ TEST_P(DirectedFaultsTest, PageServersAreLostOneAfterAnotherAtPublishes) {
   }
 }
 
+TEST_P(DirectedFaultsTest, ServersThatHadOnlyDroppedReplicasKeepALaterLoadAcrossAPowerLoss) {
+  adjust_settings_ = [](Settings& settings) {
+    settings.memory_bytes = settings.minimum_shard_bytes = settings.log_retention_limit_bytes = 16 << 20;
+    settings.log_file_bytes = 128 << 10;
+    settings.minimum_history_ms = 30'000;
+    settings.flush_interval_ms = 120'000;
+    settings.page_server_timeout_ms = 60'000;
+  };
+  start_cluster(8);
+  Workload& workload = cluster_->get_workload();
+  workload.ddl_probability = 0;
+  const auto get_map = [&] { return *workload.catalog->find_map(workload.catalog->find_table(get_table_name(0))->id); };
+  const auto get_servers = [&] { return get_map().shards.front().replicas; };
+  const auto replace_table_until = [&](const std::function<bool()>& is_done) {
+    workload.is_running = workload.replaces_first_table = true;
+    ASSERT_TRUE(get_simulation().run_until(is_done, kEventTimeout));
+    workload.replaces_first_table = false;
+  };
+  const auto restart_server = [&](const NodeName& name) {
+    get_machine(name).cut_power();
+    get_machine(name).start();
+  };
+  const std::vector<NodeName> servers = get_servers();
+  workload.is_running = false;  // so that no transaction waits for these servers while it holds a lock
+  get_simulation().run_for(4s);
+  for (const NodeName& server : servers) get_simulation().get_network().block_link("primary-1", server);
+  get_simulation().run_for(1500ms);
+  replace_table_until([&] { return get_servers() != servers; });
+  // Every other server flushes after its restart, which would permit a truncation of the log.
+  get_simulation().get_network().heal();
+  get_simulation().run_for(8s);
+  for (const NodeConfig* node : cluster_->get_config().list_nodes(Role::kPageServer)) {
+    if (std::ranges::count(servers, node->name) == 0) restart_server(node->name);
+  }
+  get_simulation().run_for(2s);
+  replace_table_until([&] { return get_servers() == servers; });
+  ASSERT_TRUE(poll_until([&] { return get_map().last_publish_lsn > Lsn(); }, kEventTimeout));
+  get_simulation().run_for(1s);
+  for (const NodeName& server : servers) restart_server(server);
+}
+
 TEST_P(DirectedFaultsTest, RemainingLogNodesRestartAfterPowerLosses) {
   start_cluster(2);
   cluster_->lose_machine("log_node-1");

@@ -26,7 +26,8 @@ class TransactionClient {
     index_ = history_.transactions.size();
     TransactionRecord& record = history_.transactions.emplace_back();
     SnapshotRead read{.begin_time = events_.get_time()};
-    const bool is_ddl = !is_read_only && events_.draw_chance(workload_.ddl_probability);
+    const bool is_ddl =
+        !is_read_only && (workload_.replaces_first_table || events_.draw_chance(workload_.ddl_probability));
     const bool is_repeatable_read = !is_ddl && events_.draw_chance(0.3);
     session_.begin_transaction();
     if (is_repeatable_read) session_.set_isolation_level(IsolationLevel::kRepeatableRead);
@@ -75,12 +76,13 @@ class TransactionClient {
 
   // Replaces a table by an empty one, which the history records as a delete of every key, or replaces its index.
   Task<Status> change_schema(TransactionRecord& record) {
-    const size_t table = events_.draw_integer(kDataTableCount);
+    const bool is_directed = workload_.replaces_first_table;
+    const size_t table = is_directed ? 0 : events_.draw_integer(kDataTableCount);
     SIDEDB_CO_TRY(co_await session_.lock_schema());
     SIDEDB_CO_TRY(co_await lock_table(table, TableLockMode::kAccessExclusive));
     SIDEDB_CO_TRY(co_await lock_table(kEventTable, TableLockMode::kRowExclusive));
     session_.begin_statement();
-    if (events_.draw_chance(0.3)) {
+    if (is_directed || events_.draw_chance(0.3)) {
       SIDEDB_CO_TRY(session_.change_catalog(DropTable{get_table_map(table)}));
       SIDEDB_CO_TRY(session_.change_catalog(PutTable{make_table(table, get_unused_id())}));
       cover_keys(record.written_rows, table, 0, kKeyCount);

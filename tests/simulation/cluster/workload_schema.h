@@ -21,11 +21,12 @@ struct Workload {
   EventQueue& events;
   History history;
   ProtocolEventCounts event_counts;
-  bool is_running = true;            // false: the clients start nothing new
-  double ddl_probability = 0;        // of a transaction
-  double abort_probability = 0;      // of a load, just before its publish
-  std::set<NodeName> lost_machines;  // never run again
-  NodeName read_only_primary;        // none of its clients writes
+  bool is_running = true;             // false: the clients start nothing new
+  double ddl_probability = 0;         // of a transaction
+  bool replaces_first_table = false;  // every transaction that may write does only that
+  double abort_probability = 0;       // of a load, just before its publish
+  std::set<NodeName> lost_machines;   // never run again
+  NodeName read_only_primary;         // none of its clients writes
   // As far as the observer has seen.
   CatalogPointer catalog = std::make_shared<Catalog>();
   Lsn log_start_lsn;

@@ -249,6 +249,43 @@ class PageServerScrubTest : public PageServerCorruptionTest {
   }
 };
 
+TEST_F(PageServerScrubTest, RestoresEachFileThatIsDeletedWhileItIsOpen) {
+  fill_table_and_truncate_log();
+  for (const std::string& path : {list_files(kServerA, "-0-0-0.segment").at(0), std::string("/data/checkpoint")}) {
+    simulation.run_for(10s);
+    get_machine(kServerB).kill();
+    ASSERT_TRUE(get_machine(kServerA).get_disk().create_file_system([] { return true; })->remove_path(path));
+    simulation.run_for(5s);
+    ASSERT_TRUE(wait_until_complete(kServerA));
+    restart_server(kServerA);
+    expect_model_contents(kServerA);
+  }
+}
+
+TEST_F(PageServerCorruptionTest, DeletedFileThatACopyRequestsIsRestored) {
+  fill_table_and_truncate_log();
+  const std::string path = list_files(kServerA, "-0-0-0.segment").at(0);
+  ASSERT_TRUE(get_machine(kServerA).get_disk().create_file_system([] { return true; })->remove_path(path));
+  replace_disk(kServerB, {});
+  expect_model_contents(kServerB);
+}
+
+TEST_F(PageServerCorruptionTest, FileWithTheContentsOfAnotherSegmentIsReplacedAtTheStart) {
+  std::vector<std::string> paths;
+  for (int i = 0; i < 2; ++i) {
+    const TestLoad load = begin_load(i * 10, 10);
+    stage_load(load);
+    publish_load(load);
+    paths.push_back(list_files(kServerA, fmt::format("-{}-0-0-0.segment", load.manifest.load)).at(0));
+  }
+  ASSERT_TRUE(wait_until_flushed(kServerA));
+  SimulatedDisk::Image image = get_machine(kServerA).get_disk().copy_image();
+  ASSERT_EQ(image.at(paths[0]).size(), image.at(paths[1]).size());
+  image.at(paths[0]) = image.at(paths[1]);
+  replace_disk(kServerA, image);
+  expect_model_contents(kServerA);
+}
+
 TEST_F(PageServerScrubTest, RepairsAPageThatNobodyReads) {
   fill_table_and_truncate_log();
   corrupt_file(kServerA, "-0-0-0.segment");

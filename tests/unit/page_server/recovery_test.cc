@@ -44,6 +44,27 @@ TEST_F(PageServerRecoveryTest, CompleteReplicaDoesNotNeedTheLogThatALostDiskHadR
   expect_model_contents(kServerA);
 }
 
+TEST_F(PageServerRecoveryTest, LogGapThatOnlyADroppedReplicaNeedsLosesNoOtherReplica) {
+  const MapId dropped_table(3);
+  write_rows(0, 10);
+  ASSERT_TRUE(wait_until_flushed(kServerA));
+  const Lsn pinned_lsn = append_change(PutTable{{.id = dropped_table, .name = "dropped"}, {kServerA}, 1});
+  ASSERT_TRUE(call(kServerA, RenewReadLease{1, pinned_lsn}));
+  const Lsn write_lsn = *log.append_record({}, {{dropped_table, VersionKind::kRow, "key", ""}});
+  append_change(DropTable{dropped_table});
+  const TestLoad load = begin_load(10, 10);
+  stage_load(load);
+  publish_load(load);
+  ASSERT_TRUE(wait_until([&] { return list_files(kServerA, ".manifest").empty(); }));
+  ASSERT_LT(get_metric(kServerA, "flushed_lsn"), write_lsn.value);
+
+  get_machine(kServerB).kill();
+  log.truncate_before(log.get_end_lsn());
+  restart_server(kServerA);
+  expect_model_contents(kServerA);
+  EXPECT_TRUE(call(kServerA, ReadRows{{{dropped_table, "key", {write_lsn, write_lsn}}}})->at(0).error);
+}
+
 TEST_F(PageServerRecoveryTest, CopyIsNotReportedCompleteBeforeACheckpoint) {
   SimulatedDisk& disk = get_machine(kServerC).get_disk();
   disk.set_capacity(0);

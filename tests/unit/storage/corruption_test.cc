@@ -109,8 +109,36 @@ TEST_F(CorruptionTest, DetectsAnIntactRowBlockAtTheWrongOffset) {
   const SegmentPointer segment = *open_segment(file);
   const BlockLocation location = segment->locate_block(0);
   const std::string_view frame = std::string_view(file).substr(0, location.end_offset);
-  EXPECT_TRUE(segment->get_frame_payload(frame, 0));
-  EXPECT_TRUE(segment->get_frame_payload(frame, options.block_bytes).has_error(ErrorCode::kDataCorrupted));
+  EXPECT_TRUE(segment->get_frame_payload(frame, 0, location.checksum));
+  EXPECT_TRUE(
+      segment->get_frame_payload(frame, options.block_bytes, location.checksum).has_error(ErrorCode::kDataCorrupted));
+}
+
+TEST_F(CorruptionTest, DetectsAnIntactBlockOfAnotherSegment) {
+  const auto build_file = [&](uint64_t value_offset) {
+    versions.clear();
+    rows.clear();
+    for (uint64_t i = 0; i < 450; ++i) {
+      const Cell cell = Cell::make_integer((i + value_offset) % 2);
+      versions.push_back(make_row_version(i, make_stamp(1), rows.emplace_back(make_row({cell, cell, cell}))));
+    }
+    return build_segments(versions).files.at(0);
+  };
+  for (const bool has_only_plain_pages : {false, true}) {
+    options.has_only_plain_pages = has_only_plain_pages;
+    const std::string other_file = build_file(1);
+    file = build_file(0);
+    const SegmentPointer segment = *open_segment(file);
+    std::vector<std::pair<uint64_t, uint64_t>> extents{{0, segment->locate_block(0).end_offset}};
+    for (const ColumnCopy& copy : segment->get_metadata().stripes.at(0).copies) {
+      if (copy.column != kKeyColumn) extents.emplace_back(copy.file_offset, copy.size_bytes);
+    }
+    for (const auto& [offset, size] : extents) {
+      const std::string damaged = std::string(file).replace(offset, size, other_file, offset, size);
+      ASSERT_TRUE(verify_stream(damaged, 1000, *segment)) << "the block's own checksums must be valid";
+      check_damaged_segment(*open_segment(damaged));
+    }
+  }
 }
 
 TEST_F(CorruptionTest, VerificationRereadsTheFooter) {
@@ -151,7 +179,7 @@ TEST_F(CorruptionTest, RefusesANewerFormatVersion) {
   trailer.checksum = compute_footer_checksum(std::string_view(file).substr(trailer.metadata_offset));
   store_fixed(position, trailer);
   ASSERT_TRUE(open_segment(file).has_error(ErrorCode::kFeatureNotSupported));
-  EXPECT_THAT(open_segment(file).get_error().message, testing::HasSubstr("has format version 3"));
+  EXPECT_THAT(open_segment(file).get_error().message, testing::HasSubstr("has format version 4"));
 }
 
 TEST_F(CorruptionTest, DetectsDamageAnywhereInAScanBatch) {

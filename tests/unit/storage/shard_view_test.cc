@@ -14,6 +14,70 @@ using ShardViewTest = StorageTest;
 
 constexpr Lsn kLatest{1000};
 
+TEST_F(ShardViewTest, ReadsLoadFewBlocksOfAFrequentlyUpdatedRow) {
+  options.block_bytes = 256;
+  const std::vector<uint64_t> version_counts{999, 1, 9, 999, 999, 30, 999};
+  const auto make_version = [](uint64_t key, uint64_t lsn) {
+    std::vector<Cell> cells;
+    for (uint64_t i = 0; i < 16; ++i) cells.push_back(Cell::make_integer(compute_checksum("", lsn * 16 + i)));
+    return make_row_version(key, make_stamp(lsn), make_row(cells));
+  };
+  std::vector<KeyedVersion> versions;
+  for (uint64_t key = 0; key < version_counts.size(); ++key) {
+    for (uint64_t lsn = version_counts[key] + 1; lsn > 1; --lsn) versions.push_back(make_version(key, lsn));
+  }
+  const ShardView view{{}, {}, {build_run(versions)}};
+  size_t load_count = 0;
+  const auto load_page = [&](const Segment& segment, size_t block) {
+    ++load_count;
+    return segment.read_block(block);
+  };
+  for (uint64_t lsn = 1; lsn <= kLatest.value; ++lsn) {
+    std::vector<KeyedVersion> expected;
+    for (uint64_t key = 0; key < version_counts.size() && lsn > 1; ++key) {
+      expected.push_back(make_version(key, std::min(lsn, version_counts[key] + 1)));
+      ASSERT_EQ(*read_row(view, expected.back().key, Lsn(lsn), load_page), expected.back().version);
+      ASSERT_LE(std::exchange(load_count, 0), 12);
+    }
+    for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+      ASSERT_EQ(read_range(view, {}, Lsn(lsn), direction, {}, load_page)->rows, expected);
+      ASSERT_LE(std::exchange(load_count, 0), 80);
+      std::ranges::reverse(expected);
+    }
+  }
+}
+
+TEST_F(ShardViewTest, RangeReadFreesTheBlocksOfDeletedRows) {
+  std::vector<KeyedVersion> rows;
+  std::vector<KeyedVersion> tombstones;
+  for (uint64_t key = 0; key < 20'000; ++key) {
+    rows.push_back(make_row_version(key, make_stamp(1), make_row({Cell::make_bytes(make_address(key))})));
+    tombstones.push_back(make_tombstone(key, make_stamp(2)));
+  }
+  std::vector<std::weak_ptr<const Page>> pages;
+  const auto load_page = [&](const Segment& segment, size_t block) {
+    std::erase_if(pages, [](const auto& page) { return page.expired(); });
+    EXPECT_LE(pages.size(), 4);
+    Result<PagePointer> page = read_uncached_page(segment, block);
+    pages.push_back(*page);
+    return page;
+  };
+  const ShardView view{{}, {}, {build_run(tombstones), build_run(rows)}};
+  EXPECT_THAT(read_range(view, {}, kLatest, Direction::kForward, {}, load_page)->rows, testing::IsEmpty());
+}
+
+TEST_F(ShardViewTest, MetadataOfWideKeysIsASmallPartOfASegment) {
+  for (const std::string& row : {std::string(), make_row({Cell::make_integer(1)})}) {
+    std::vector<KeyedVersion> versions;
+    for (uint64_t key = 0; key < 2000; ++key) {
+      std::string& bytes = versions.emplace_back(make_row_version(key, make_stamp(1), row)).key;
+      while (bytes.size() < 2000) append_fixed(bytes, compute_checksum(bytes));
+    }
+    const SegmentPointer segment = build_run(versions)->segments.at(0);
+    EXPECT_GT(segment->get_metadata().pages.back().end_offset, segment->get_summary().size_bytes * 9 / 10);
+  }
+}
+
 TEST_F(ShardViewTest, PointReadLoadsOnePageWhateverTheRunCount) {
   const ShardView view{
       {}, {}, {build_load(1, 20'000, 5, 30), build_load(0, 20'000, 5, 20), build_load(0, 20'000, 1, 10)}};
