@@ -24,6 +24,9 @@ constexpr size_t kOtherRunCount = 4;
 constexpr uint64_t kLargeMergePercent = 75;
 // A long snapshot defers the merge of at most this many loads.
 constexpr ptrdiff_t kMaximumLoadsAfterSnapshot = 2;
+// A sample is imprecise, so it replaces the estimate from row counts only above this percentage of it.
+constexpr uint64_t kSampledEstimatePercent = 150;
+constexpr size_t kMaximumCachedEstimates = 8;
 
 bool has_open_load(const Catalog& catalog, MapId table) {
   return std::ranges::any_of(
@@ -50,6 +53,42 @@ std::vector<RunPointer> select_runs(const ShardView& view, const std::vector<siz
   runs.reserve(indexes.size());
   for (const size_t index : indexes) runs.push_back(view.runs[index]);
   return runs;
+}
+
+// estimate_replaced_bytes() for those runs of group whose versions are all visible at lsn.
+uint64_t sample_replaced_bytes(const Replica& replica, ShardView group, Lsn lsn) {
+  std::erase_if(group.runs, [&](const RunPointer& run) {
+    return run->segments.empty() || std::ranges::any_of(run->segments, [&](const SegmentPointer& segment) {
+             return segment->get_metadata().maximum_visibility > lsn;
+           });
+  });
+  std::vector<uint64_t> run_ids;
+  run_ids.reserve(group.runs.size());
+  for (const RunPointer& run : group.runs) run_ids.push_back(run->segments.front()->get_id());
+  auto& cache = *replica.replaced_bytes_cache;
+  if (cache.size() > kMaximumCachedEstimates) cache.clear();
+  const auto [entry, is_new] = cache.try_emplace(std::move(run_ids));
+  if (is_new) entry->second = estimate_replaced_bytes(group);
+  return entry->second;
+}
+
+// The share of replica in the bytes of segment that belong to none of the server's replicas that use the file.
+uint64_t estimate_unused_bytes(const ServerView& view, const Replica& replica, const SegmentPointer& segment) {
+  const KeyRange& range = segment->get_summary().range;
+  if (intersect_ranges(range, replica.contents.range) == range) return 0;
+  const auto estimate_bytes = [run = SortedRun{{segment}}](const Replica& user) {
+    return estimate_run_size(run, user.contents.range).size_bytes;
+  };
+  const auto has_segment = [&](const RunPointer& run) { return std::ranges::count(run->segments, segment) > 0; };
+  uint64_t used_bytes = 0;
+  for (const ReplicaPointer& other : view.find_overlapping_replicas(replica.map, range)) {
+    if (other->state == ReplicaState::kIncomplete || std::ranges::any_of(other->contents.runs, has_segment)) {
+      used_bytes += estimate_bytes(*other);
+    }
+  }
+  const uint64_t data_bytes = segment->get_metadata().pages.back().end_offset;
+  if (used_bytes == 0 || used_bytes >= data_bytes) return 0;
+  return __uint128_t{data_bytes - used_bytes} * estimate_bytes(replica) / used_bytes;
 }
 
 }  // namespace
@@ -154,13 +193,22 @@ MergePolicy::Reclamation MergePolicy::plan_reclamation(const Replica& replica) c
   for (const ShardView* group : {&older, &newer}) {
     const OverlapEstimate overlap = estimate_overlap(*group, horizons);
     if (overlap.obsolete_count == 0) continue;
-    const auto obsolete_bytes = static_cast<uint64_t>(static_cast<double>(estimate_run_bytes(*group)) *
-                                                      static_cast<double>(overlap.obsolete_count) /
-                                                      static_cast<double>(overlap.obsolete_count + overlap.live_count));
+    auto obsolete_bytes = static_cast<uint64_t>(static_cast<double>(estimate_run_bytes(*group)) *
+                                                static_cast<double>(overlap.obsolete_count) /
+                                                static_cast<double>(overlap.obsolete_count + overlap.live_count));
+    uint64_t obsolete_percent = overlap.obsolete_count * 100 / std::max<uint64_t>(overlap.live_count, 1);
+    // The replaced rows may be much larger than the others.
+    const uint64_t sampled_bytes =
+        sample_replaced_bytes(replica, *group, group == &older ? horizons.history : horizons.get_continuous_begin());
+    if (sampled_bytes * 100 > obsolete_bytes * kSampledEstimatePercent) {
+      const uint64_t group_bytes = estimate_run_bytes(*group);
+      obsolete_bytes = std::min(sampled_bytes, group_bytes);
+      obsolete_percent = obsolete_bytes * 100 / std::max<uint64_t>(group_bytes - obsolete_bytes, 1);
+    }
     if (obsolete_bytes <= best.obsolete_bytes) continue;
     best.runs = select_runs(*group, overlap.run_indexes);
     best.obsolete_bytes = obsolete_bytes;
-    best.obsolete_percent = overlap.obsolete_count * 100 / std::max<uint64_t>(overlap.live_count, 1);
+    best.obsolete_percent = obsolete_percent;
   }
   return best;
 }
@@ -198,10 +246,28 @@ MergePolicy::RunsByShard MergePolicy::select_reclamations(MapId table) const {
   return selected;
 }
 
+RunPointer MergePolicy::pick_oversized_run(const Replica& replica, const ShardView& candidates) const {
+  for (const RunPointer& run : candidates.runs) {
+    uint64_t unused_bytes = 0;
+    for (const SegmentPointer& segment : run->segments) {
+      if (segment->get_summary().size_bytes < settings_.large_merge_bytes) continue;
+      unused_bytes += estimate_unused_bytes(*view_, replica, segment);
+    }
+    if (unused_bytes == 0) continue;
+    if (unused_bytes * 100 / estimate_run_bytes(replica.contents) > settings_.obsolete_version_percent) return run;
+  }
+  return nullptr;
+}
+
 std::vector<RunPointer> MergePolicy::pick_bulk_runs(const Replica& replica) {
   if (RunPointer run = pick_deferred_run(replica)) return {std::move(run)};
-  const RetentionHorizons horizons = compute_horizons(replica);
+  RetentionHorizons horizons = compute_horizons(replica);
   const auto [candidates, is_postponed] = list_candidates(replica, horizons);
+  // A merge keeps the tombstones that may hide a row of a load that is no candidate.
+  for (const RunPointer& run : replica.contents.runs) {
+    if (std::ranges::count(candidates.runs, run) > 0) continue;
+    horizons.tombstone = std::min(horizons.tombstone, run->load_stamp->precedence);
+  }
   CompactionPolicy policy;
   if (is_large_table_replica(replica)) {
     const auto [selected, is_new] = reclamations_.try_emplace(replica.map);
@@ -214,6 +280,8 @@ std::vector<RunPointer> MergePolicy::pick_bulk_runs(const Replica& replica) {
   }
   std::vector<RunPointer> runs = select_runs(candidates, pick_compaction(candidates, horizons, policy));
   if (runs.empty()) std::ranges::copy_if(candidates.runs, std::back_inserter(runs), &SortedRun::has_outdated_segment);
+  if (!runs.empty()) return runs;
+  if (RunPointer run = pick_oversized_run(replica, candidates)) runs.push_back(std::move(run));
   return runs;
 }
 

@@ -58,6 +58,8 @@ class MergePolicy {
 
   bool is_large_table_replica(const Replica& replica) const;
   Candidates list_candidates(const Replica& replica, const RetentionHorizons& horizons) const;
+  // A run whose files hold too many rows of other shards that this server does not read from them, or null.
+  RunPointer pick_oversized_run(const Replica& replica, const ShardView& candidates) const;
   Reclamation plan_reclamation(const Replica& replica) const;
   // The reclamations that bring the table's large replicas within obsolete_version_percent.
   RunsByShard select_reclamations(MapId table) const;

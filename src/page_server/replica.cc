@@ -58,6 +58,7 @@ Replica make_replica(ReplicaMetadata metadata, KeyRange range) {
   Replica replica{std::move(metadata), ShardView{std::move(range)}};
   replica.freeze_memtable();
   replica.request_meter = std::make_shared<RequestMeter>();
+  replica.replaced_bytes_cache = std::make_shared<std::map<std::vector<uint64_t>, uint64_t>>();
   return replica;
 }
 
@@ -97,6 +98,15 @@ const Replica* ServerView::find_replica_before(MapId map, std::string_view end) 
   const Replica& replica = **std::prev(next);
   const std::string& replica_end = replica.contents.range.end;
   return replica.map == map && (replica_end.empty() || (!end.empty() && end <= replica_end)) ? &replica : nullptr;
+}
+
+std::span<const ReplicaPointer> ServerView::find_overlapping_replicas(MapId map, const KeyRange& range) const {
+  const auto begin = std::ranges::partition_point(replicas, [&](const ReplicaPointer& replica) {
+    return replica->map != map ? replica->map < map : !replica->contents.range.is_before_end(range.begin);
+  });
+  return {begin, std::partition_point(begin, replicas.end(), [&](const ReplicaPointer& replica) {
+            return replica->map == map && range.is_before_end(replica->contents.range.begin);
+          })};
 }
 
 size_t ServerView::count_incomplete_replicas() const {

@@ -44,6 +44,8 @@ struct Replica : ReplicaMetadata {
   std::shared_ptr<Memtable> active_memtable;
   uint64_t required_checkpoint = 0;             // the state is durable once the checkpoint with this number is
   std::shared_ptr<RequestMeter> request_meter;  // shared by the successive values of one replica
+  // Shared likewise, for the apply loop: recent results of estimate_replaced_bytes(), by the first segment of each run.
+  std::shared_ptr<std::map<std::vector<uint64_t>, uint64_t>> replaced_bytes_cache;
 
   // Starts a new active memtable, unless the current one is empty.
   void freeze_memtable();
@@ -75,6 +77,7 @@ struct ServerView {
   const Replica* find_replica_of_key(MapId map, std::string_view key) const;
   // The replica of the keys just before end. An empty end means unbounded.
   const Replica* find_replica_before(MapId map, std::string_view end) const;
+  std::span<const ReplicaPointer> find_overlapping_replicas(MapId map, const KeyRange& range) const;
   size_t count_incomplete_replicas() const;
 };
 using ServerViewPointer = std::shared_ptr<const ServerView>;

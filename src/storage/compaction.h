@@ -68,6 +68,9 @@ struct OverlapEstimate {
 
 // Never blocks.
 OverlapEstimate estimate_overlap(const ShardView& view, const RetentionHorizons& horizons);
+// The bytes of the versions that another run supersedes, from the segments' sampled keys. Unlike a count
+// of rows, it reflects their sizes. Never blocks, but probes the key filters for each sampled key.
+uint64_t estimate_replaced_bytes(const ShardView& view);
 
 // Returns the ascending indexes of the runs in view.runs to merge next; none if no compaction is due. Repeating it
 // after each merge terminates. Never blocks.

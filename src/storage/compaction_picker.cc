@@ -42,7 +42,8 @@ std::vector<RunProfile> profile_runs(const ShardView& view) {
 }
 
 bool exceeds_obsolete_limit(uint64_t obsolete_count, uint64_t total_count, const CompactionPolicy& policy) {
-  return obsolete_count > 0 && obsolete_count * 100 >= (total_count - obsolete_count) * policy.maximum_obsolete_percent;
+  return obsolete_count > 0 && __uint128_t{obsolete_count} * 100 >=
+                                   __uint128_t{total_count - obsolete_count} * policy.maximum_obsolete_percent;
 }
 
 // All overlapping runs, once they may have superseded too many of each other's versions.
@@ -95,18 +96,23 @@ bool has_expired_versions(const ShardView& view, const RunProfile& run, const Re
   }
   uint64_t total_count = 0;
   uint64_t expired_count = 0;
+  uint64_t total_bytes = 0;
+  uint64_t expired_bytes = 0;
   for (const SegmentPointer& segment : run.segments) {
     const SegmentMetadata& metadata = segment->get_metadata();
     const uint64_t row_count = segment->get_summary().row_count;
     total_count += row_count;
     const uint64_t position_count = count_earlier_positions(metadata, horizons);
+    total_bytes += segment->get_summary().size_bytes;
+    if (position_count == 0) expired_bytes += std::min(metadata.superseded_bytes, segment->get_summary().size_bytes);
     if (position_count >= row_count) continue;
     const uint64_t kept_count = std::min(row_count, metadata.key_count * (position_count + 1));
     const bool can_drop_tombstones =
         position_count == 0 && !run.overlaps_other_run && metadata.maximum_visibility <= tombstone_limit;
     expired_count += std::min(row_count, row_count - kept_count + (can_drop_tombstones ? metadata.tombstone_count : 0));
   }
-  return exceeds_obsolete_limit(expired_count, total_count, policy);
+  return exceeds_obsolete_limit(expired_count, total_count, policy) ||
+         exceeds_obsolete_limit(expired_bytes, total_bytes, policy);
 }
 
 }  // namespace
@@ -152,6 +158,25 @@ OverlapEstimate estimate_overlap(const ShardView& view, const RetentionHorizons&
   estimate.live_count = row_count - estimate.obsolete_count;
   std::ranges::sort(estimate.run_indexes);
   return estimate;
+}
+
+uint64_t estimate_replaced_bytes(const ShardView& view) {
+  uint64_t replaced_bytes = 0;
+  for (const RunPointer& run : view.runs) {
+    for (const SegmentPointer& segment : run->find_segments(view.range)) {
+      const auto is_replaced = [&](const std::string& key) {
+        return view.range.contains(key) && std::ranges::any_of(view.runs, [&](const RunPointer& other_run) {
+                 const Segment* other = other_run->find_segment(key);
+                 return other != nullptr && other_run->get_maximum_stamp(*other) > run->get_maximum_stamp(*segment) &&
+                        other->get_metadata().key_filter.may_contain(key);
+               });
+      };
+      const std::vector<std::string>& keys = segment->get_metadata().sampled_keys;
+      if (keys.empty()) continue;
+      replaced_bytes += segment->get_summary().size_bytes * std::ranges::count_if(keys, is_replaced) / keys.size();
+    }
+  }
+  return replaced_bytes;
 }
 
 std::pair<uint64_t, uint64_t> estimate_existing_row_bounds(const ShardView& view) {

@@ -60,6 +60,17 @@ TEST_F(LongSnapshotTest, GapSurvivesARestartASplitAndACopy) {
   expect_only_leased_history(kServerC);
 }
 
+TEST_F(LongSnapshotTest, TombstonesOverALoadAfterTheSnapshotAreNotMergedRepeatedly) {
+  const TestLoad load = begin_load(1000, 500);
+  stage_load(load);
+  publish_load(load);
+  for (int i = 0; i < 10; ++i) renew_lease_and_wait();
+  write_rows(1000, 500, VersionKind::kTombstone);
+  for (int i = 0; i < 30; ++i) renew_lease_and_wait();
+  EXPECT_LT(get_metric(kServerA, "compactions"), 10);
+  EXPECT_EQ(get_metric(kServerA, "pending_compactions"), 0);
+}
+
 TEST_F(LongSnapshotTest, LoadsAfterTheSnapshotAreMerged) {
   uint64_t early_peak_bytes = 0;
   for (int round = 0; round < 40; ++round) {

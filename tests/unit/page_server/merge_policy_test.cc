@@ -79,6 +79,38 @@ TEST_F(MergePolicyTest, SeriesOfRefreshesStaysWithinTheBudgetAndSharesMerges) {
   expect_model_contents(kServerB);
 }
 
+TEST_F(MergePolicyTest, FewLargeRowsThatAreReplacedAreReclaimed) {
+  const uint64_t live_bytes = get_metric(kServerA, "stored_bytes");
+  for (const bool is_flushed_before_replacement : {true, false}) {
+    value_bytes = 100'000;
+    pinned_lsn_ = write_rows(100, 20);
+    const auto is_flushed = [&] {
+      renew_pin();
+      return get_metric(kServerA, "flushed_lsn") == log.get_end_lsn().value;
+    };
+    ASSERT_TRUE(!is_flushed_before_replacement || wait_until(is_flushed));
+    value_bytes = 64;
+    write_rows(100, 20);
+    ASSERT_TRUE(wait_until(is_flushed));
+    ASSERT_GT(get_metric(kServerA, "stored_bytes"), 2 * live_bytes);
+    pinned_lsn_ = Lsn();
+    simulation.run_for(3s);
+    wait_until_merged();
+    EXPECT_LT(get_metric(kServerA, "stored_bytes"), live_bytes * 130 / 100);
+  }
+}
+
+TEST(MergePolicySplitTest, RowsOfAShardThatHasMovedAreRemovedFromASharedFile) {
+  PageServerCluster cluster(1, make_policy_settings());
+  cluster.write_rows(0, 8000);
+  ASSERT_TRUE(cluster.wait_until_flushed(kServerA));
+  const uint64_t initial_bytes = cluster.get_metric(kServerA, "stored_bytes");
+  cluster.split_shard(kTable, 2000);
+  cluster.change_replicas(kTable, 2000, {kServerB}, {});
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_metric(kServerA, "stored_bytes") < initial_bytes / 3; }));
+  cluster.expect_model_contents(kServerA);
+}
+
 TEST_F(MergePolicyTest, NothingIsPendingUnderALongSnapshot) {
   pinned_lsn_ = log.get_end_lsn();
   renew_pin();

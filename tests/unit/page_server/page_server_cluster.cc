@@ -83,7 +83,7 @@ const Shard& PageServerCluster::get_shard(MapId map, uint64_t key_number) const 
 
 std::string PageServerCluster::make_row(const std::string& key) {
   std::string value;
-  for (int i = 0; i < 8; ++i) append_fixed(value, simulation.get_events().draw_bits());
+  while (value.size() < value_bytes) append_fixed(value, simulation.get_events().draw_bits());
   return encode_row(Cell::make_bytes(key), Cell::make_bytes(value));
 }
 

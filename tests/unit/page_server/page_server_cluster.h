@@ -35,6 +35,7 @@ class PageServerCluster {
   ClusterConfig config;
   FakeLog log;
   Simulation simulation;
+  size_t value_bytes = 64;  // of each new row
 
   SimulatedMachine& get_machine(const NodeName& server) { return simulation.get_machine(server); }
   const Shard& get_shard(MapId map, uint64_t key_number) const;
