@@ -15,7 +15,9 @@ Checkpointer::Checkpointer(ReplicaStore& store, DataDirectory& directory, Execut
       pool_(pool),
       flushed_lsn_(store.compute_flushed_lsn()),
       tracked_files_(list_file_names(store.get_view()->replicas)),
-      orphan_files_(std::move(orphan_files)) {}
+      orphan_files_(std::move(orphan_files)) {
+  record_file_ranges();
+}
 
 Task<> Checkpointer::write_checkpoints() {
   for (;;) {
@@ -29,6 +31,8 @@ Task<> Checkpointer::write_checkpoints() {
     }
     if (const Status status = co_await write_next_checkpoint(); !status) {
       spdlog::warn("checkpoint failed: {}", status.get_error());
+      // A file that cannot be removed stays tracked, for the next attempt.
+      if (status.has_error(ErrorCode::kDiskFull)) std::ignore = co_await remove_files_of_removed_shards();
       request_checkpoint();
       co_await sleep_for(kCheckpointInterval);
     }
@@ -38,6 +42,7 @@ Task<> Checkpointer::write_checkpoints() {
 Task<Status> Checkpointer::write_next_checkpoint() {
   const Semaphore::Permit permit = co_await file_mutex_.acquire();
   const uint64_t number = ++started_number_;
+  record_file_ranges();
   const ServerCheckpoint checkpoint = make_checkpoint(store_);
   const std::weak_ptr<const ServerView> view = store_.get_view();
   const Lsn flushed_lsn = store_.compute_flushed_lsn();
@@ -73,6 +78,30 @@ std::vector<std::string> Checkpointer::list_unused_files() const {
   std::vector<std::string> unused_files;
   std::ranges::set_difference(tracked_files_, used_files, std::back_inserter(unused_files));
   return unused_files;
+}
+
+void Checkpointer::record_file_ranges() {
+  std::erase_if(file_ranges_, [&](const auto& entry) { return !tracked_files_.contains(entry.first); });
+  for (const ServerViewPointer view = store_.get_view(); const ReplicaPointer& replica : view->replicas) {
+    for (const RunPointer& run : replica->contents.runs) {
+      for (const SegmentPointer& segment : run->segments) {
+        file_ranges_.try_emplace(get_file_name(*segment), replica->map, segment->get_summary().range);
+      }
+    }
+  }
+}
+
+Task<Status> Checkpointer::remove_files_of_removed_shards() {
+  std::vector<std::string> file_names = list_unused_files();
+  std::erase_if(file_names, [&, view = store_.get_view()](const std::string& file_name) {
+    const auto found = file_ranges_.find(file_name);
+    if (found == file_ranges_.end()) return true;
+    const auto& [map, range] = found->second;
+    return !std::ranges::all_of(view->find_overlapping_replicas(map, range), &Replica::is_abandoned);
+  });
+  SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] { return directory_.remove_files(file_names); }));
+  for (const std::string& file_name : file_names) tracked_files_.erase(file_name);
+  co_return Ok{};
 }
 
 uint64_t Checkpointer::request_checkpoint() {

@@ -48,6 +48,10 @@ class Checkpointer {
 
   Task<Status> write_next_checkpoint();
   std::vector<std::string> list_unused_files() const;
+  void record_file_ranges();
+  // Removes the unused files of shards that the server no longer has, without a checkpoint. A restart finds those
+  // replicas incomplete, until it applies their removal again.
+  Task<Status> remove_files_of_removed_shards();
 
   ReplicaStore& store_;
   DataDirectory& directory_;
@@ -64,6 +68,7 @@ class Checkpointer {
   Lsn flushed_lsn_;
   FileNameSet tracked_files_;
   FileNameSet orphan_files_;
+  std::map<std::string, std::pair<MapId, KeyRange>> file_ranges_;  // of the files that replicas have used
   std::map<uint64_t, Pin> pins_;
   bool is_caught_up_ = false;
 };

@@ -79,8 +79,9 @@ Task<Status> Flusher::flush_replica(ShardId shard) {
     builder.suggest_symbols(current_symbols);
     return merge_versions(inputs, {}, horizons, builder);
   };
-  SIDEDB_CO_ASSIGN(const SortedRun run,
-                   co_await run_blocking(pool_, [&] { return directory_.write_segments(append_versions); }));
+  Result<SortedRun> written = co_await run_blocking(pool_, [&] { return directory_.write_segments(append_versions); });
+  is_disk_full_ = written.has_error(ErrorCode::kDiskFull);
+  SIDEDB_CO_ASSIGN(const SortedRun run, std::move(written));
   checkpointer_.track_run(run);
 
   const ServerViewPointer view = store_.get_view();
@@ -116,6 +117,10 @@ Task<> Flusher::wait_for_memory(uint64_t added_bytes) {
   unchecked_bytes_ = 0;
   work_notifier_.notify();
   while (compute_memtable_bytes() > get_memtable_limit(settings_)) co_await memory_notifier_.wait_for(kPollInterval);
+}
+
+bool Flusher::is_blocked_by_full_disk() const {
+  return is_disk_full_ && compute_memtable_bytes() > get_memtable_limit(settings_);
 }
 
 uint64_t Flusher::compute_memtable_bytes() const {

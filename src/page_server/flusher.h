@@ -22,6 +22,8 @@ class Flusher {
 
   // Includes frozen memtables.
   uint64_t compute_memtable_bytes() const;
+  // True while wait_for_memory() cannot return because the disk is full.
+  bool is_blocked_by_full_disk() const;
 
  private:
   // Zero if no flush is due.
@@ -34,6 +36,7 @@ class Flusher {
   const Settings& settings_;
   Notifier work_notifier_;
   Notifier memory_notifier_;
+  bool is_disk_full_ = false;  // at the last flush
   uint64_t unchecked_bytes_ = 0;
   uint64_t log_limit_bytes_ = 0;  // mutations this far behind the applied position are due
   Lsn age_limit_lsn_;             // mutations up to it are due because of their age

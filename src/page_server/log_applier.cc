@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/log_record.h"
+#include "page_server/replica_abandonment.h"
 #include "page_server/replica_placement.h"
 #include "runtime/retry.h"
 
@@ -16,6 +17,7 @@ constexpr Duration kRetryDelay = 50ms;
 
 Task<> LogApplier::follow_log() {
   spawn(detect_catch_up());
+  spawn(abandon_removed_replicas(store_, flusher_, *log_reader_));
   update_filter();
   for (;;) {
     Result<LogBatch> batch = co_await log_reader_->read_batch(store_.get_applied_lsn());
@@ -74,7 +76,7 @@ void LogApplier::apply_mutations(const ServerView& view, const FilteredRecord& r
   MutationReader reader(record.mutations);
   for (Mutation mutation; reader.read_next(mutation);) {
     const Replica* replica = view.find_replica_of_key(mutation.map, mutation.key);
-    if (replica && record.lsn > replica->flushed_lsn) {
+    if (replica && record.lsn > replica->flushed_lsn && !replica->is_abandoned) {
       replica->active_memtable->insert_version(mutation.key, mutation.kind, record.lsn, mutation.row);
       replica->request_meter->add_mutation();
     }

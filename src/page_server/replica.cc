@@ -65,6 +65,7 @@ Replica make_replica(ReplicaMetadata metadata, KeyRange range) {
 Replica make_child_replica(const Replica& parent, const Shard& child) {
   Replica replica = make_replica(parent, child.range);
   replica.shard = child.id;
+  replica.is_abandoned = parent.is_abandoned;
   replica.required_checkpoint = parent.required_checkpoint;
   for (const MemtablePointer& memtable : parent.contents.memtables) {
     if (!memtable->is_empty()) replica.contents.memtables.push_back(memtable);

@@ -42,6 +42,8 @@ struct Replica : ReplicaMetadata {
   // contents.memtables is active_memtable, then the frozen ones, newest first.
   ShardView contents;
   std::shared_ptr<Memtable> active_memtable;
+  // A committed record that is not applied yet removes the replica, so it is incomplete and ignores the log.
+  bool is_abandoned = false;
   uint64_t required_checkpoint = 0;             // the state is durable once the checkpoint with this number is
   std::shared_ptr<RequestMeter> request_meter;  // shared by the successive values of one replica
   // Shared likewise, for the apply loop: recent results of estimate_replaced_bytes(), by the first segment of each run.

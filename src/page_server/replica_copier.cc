@@ -79,7 +79,7 @@ Task<Status> ReplicaCopier::copy_dropped_replicas(CopyDroppedReplicas request) {
 }
 
 bool ReplicaCopier::needs_copy(const Replica& replica) const {
-  return replica.state != ReplicaState::kComplete &&
+  return replica.state != ReplicaState::kComplete && !replica.is_abandoned &&
          (!replica.drop_lsn || store_.get_retention().has_lease_before(replica.drop_lsn));
 }
 

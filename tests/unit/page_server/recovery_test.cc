@@ -173,6 +173,36 @@ TEST_F(PageServerRecoveryTest, FailedSyncTerminatesTheNode) {
   expect_model_contents(kServerA);
 }
 
+TEST_F(PageServerRecoveryTest, DropFreesAFullDiskThatBlocksTheLogOnceNoLeaseNeedsTheTable) {
+  fill_table_and_truncate_log();
+  const Lsn pinned_lsn = log.get_end_lsn();
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes());
+  for (uint64_t round = 0; round < 50; ++round) write_rows(round * 100, 100);
+  const Lsn drop_lsn = append_change(DropTable{kTable});
+  for (int round = 0; round < 40; ++round) {
+    ASSERT_TRUE(call(kServerA, RenewReadLease{1, pinned_lsn}));
+    simulation.run_for(500ms);
+  }
+  ASSERT_LT(get_metric(kServerA, "applied_lsn"), drop_lsn.value);
+  EXPECT_TRUE(check_range(kServerA, kTable, {}, pinned_lsn));
+
+  EXPECT_TRUE(wait_until_flushed(kServerA));
+  EXPECT_TRUE(list_files(kServerA, "").empty());
+}
+
+TEST_F(PageServerRecoveryTest, EvictionFreesAFullDiskThatBlocksTheLog) {
+  fill_table_and_truncate_log();
+  SimulatedDisk& disk = get_machine(kServerA).get_disk();
+  disk.set_capacity(disk.get_used_bytes());
+  for (uint64_t round = 0; round < 50; ++round) write_rows(round * 100, 100);
+  change_replicas(kTable, 0, {kServerB}, {});
+  ASSERT_TRUE(wait_until_flushed(kServerA));
+  get_machine(kServerB).kill();
+  restart_server(kServerA);
+  expect_model_contents(kServerA);
+}
+
 TEST_F(PageServerRecoveryTest, FullDiskRefusesUploadsFirstAndRecovers) {
   SimulatedDisk& disk = get_machine(kServerA).get_disk();
   disk.set_capacity(disk.get_used_bytes() + make_test_settings().reserved_disk_bytes);

@@ -1,0 +1,14 @@
+// A server with a full disk stops applying the log once its memtables are full, so it would never reach the record that
+// drops a table or moves a shard away. It reads those records' effect from the log nodes' catalog instead.
+#pragma once
+
+#include "log_client/log_reader.h"
+#include "page_server/flusher.h"
+
+namespace sidedb {
+
+// While flusher is blocked, discards the contents of the replicas that a committed record has removed, and that no
+// snapshot can read. On the apply loop. Never returns.
+Task<> abandon_removed_replicas(ReplicaStore& store, const Flusher& flusher, LogReader& log_reader);
+
+}  // namespace sidedb
