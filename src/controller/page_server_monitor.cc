@@ -66,6 +66,7 @@ Task<Status> PageServerMonitor::fetch_changes(Connection& connection, PageServer
     for (const ShardId shard : changes.removed) view.replicas.erase(shard);
     for (ReplicaReport& replica : changes.changed) view.replicas[replica.shard] = std::move(replica);
     const auto [applied_lsn, flushed_lsn] = changes.progress;
+    view.is_disk_full = changes.is_disk_full;
     view.applied_lsn = applied_lsn;
     view.unflushed_log_bytes = std::max(applied_lsn, flushed_lsn).value - flushed_lsn.value;
     if (changes.has_more) continue;

@@ -122,11 +122,18 @@ Task<Ok> Checkpointer::collect_files(std::vector<std::string> file_names) {
   co_return co_await collected;
 }
 
-void Checkpointer::add_pin(uint64_t pin_id, const ReplicaPointer& replica, Duration duration) {
-  pins_[pin_id] = {list_file_names({replica}), get_monotonic_time() + duration};
+void Checkpointer::add_pin(uint64_t pin_id, FileNameSet file_names, Duration duration) {
+  pins_[pin_id] = {std::move(file_names), get_monotonic_time() + duration};
 }
 
 void Checkpointer::release_pin(uint64_t pin_id) { pins_.erase(pin_id); }
+
+bool Checkpointer::is_file_in_use(const std::string& file_name) const {
+  return std::ranges::any_of(pins_, [&](const auto& pin) { return pin.second.file_names.contains(file_name); }) ||
+         std::ranges::any_of(store_.get_view()->replicas, [&](const ReplicaPointer& replica) {
+           return replica->find_segment(file_name) != nullptr;
+         });
+}
 
 void Checkpointer::orphan_all_files() {
   orphan_files_.merge(list_file_names(store_.get_view()->replicas));

@@ -28,9 +28,11 @@ class Checkpointer {
   // Takes ownership of files, and returns once those that no replica uses are removed.
   Task<Ok> collect_files(std::vector<std::string> file_names);
 
-  // Postpones the removal of replica's current files until release_pin() or the end of duration.
-  void add_pin(uint64_t pin_id, const ReplicaPointer& replica, Duration duration);
+  // Postpones the removal of files until release_pin() or the end of duration.
+  void add_pin(uint64_t pin_id, FileNameSet file_names, Duration duration);
   void release_pin(uint64_t pin_id);
+  // If so, its removal has not begun.
+  bool is_file_in_use(const std::string& file_name) const;
 
   // Orphans may hold the last copy of lost data, so they are kept until the server has caught up with the log and all
   // its replicas are complete. This turns all tracked files into orphans.

@@ -209,7 +209,7 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::renew_read_lease);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_catalog_at);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_server_report);
-    add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::poll_replica_changes);
+    add_method(foreground_server_, apply_loop, *this, &PageServer::poll_replica_changes);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::list_incomplete_replicas);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::list_dropped_replicas);
     add_method(foreground_server_, apply_loop, copier_, &ReplicaCopier::copy_dropped_replicas);
@@ -272,6 +272,12 @@ class PageServer : public Node {
       directory_->get_page_cache().lend_free_scan_budget();
       co_await sleep_for(kCacheBalanceInterval);
     }
+  }
+
+  Task<Result<ReplicaChanges>> poll_replica_changes(PollReplicaChanges request) {
+    Result<ReplicaChanges> changes = co_await metadata_service_.poll_replica_changes(request);
+    if (changes) changes->is_disk_full = copier_.is_disk_full();
+    co_return changes;
   }
 
   Task<Result<NodeStatus>> get_node_status(GetNodeStatus /*request*/) {

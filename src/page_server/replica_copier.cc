@@ -16,6 +16,8 @@ constexpr Duration kRangeExportTimeout = 60s;
 constexpr uint64_t kMaximumAttemptsPerRepair = 32;
 constexpr Duration kMinimumRetryDelay = 5ms;
 constexpr Duration kMaximumRetryDelay = 1s;
+// A copy releases its own pin.
+constexpr Duration kPinDuration = std::chrono::years(10);
 
 // The state and runs of replica. Its memtables must be freed when they are flushed.
 Replica copy_without_memtables(const Replica& replica) {
@@ -41,11 +43,23 @@ ReplicaCopier::ReplicaCopier(const ClusterConfig& cluster, ReplicaStore& store, 
   store.add_listener(view_notifier_);
 }
 
+Task<> ReplicaCopier::watch_disk_space() {
+  for (;; co_await sleep_for(kMaximumRetryDelay)) {
+    const uint64_t size_bytes = missing_disk_bytes_;
+    if (size_bytes == 0) continue;
+    const Status status = co_await run_blocking(pool_, [&] { return directory_.check_space_for_rewrite(size_bytes); });
+    if (status) missing_disk_bytes_ = 0;
+  }
+}
+
 Task<> ReplicaCopier::restore_replicas() {
+  spawn(watch_disk_space());
   for (;;) {
     for (const ServerViewPointer view = store_.get_view(); const ReplicaPointer& replica : view->replicas) {
       if (needs_copy(*replica) && active_shards_.insert(replica->shard).second) spawn(restore_replica(replica->shard));
     }
+    std::erase_if(shared_copies_,
+                  [](const auto& entry) { return entry.second.use_count() == 1 && entry.second->segment.expired(); });
     co_await view_notifier_.wait_for(kMaximumRetryDelay);
   }
 }
@@ -84,7 +98,7 @@ bool ReplicaCopier::needs_copy(const Replica& replica) const {
 }
 
 Task<> ReplicaCopier::restore_replica(ShardId shard) {
-  FetchedSegments fetched;
+  FetchedSegments fetched{get_environment().draw_random()};
   Backoff backoff({kMinimumRetryDelay, kMaximumRetryDelay});
   for (uint64_t attempt = 1; const ReplicaPointer replica = find_incomplete_replica(shard); ++attempt) {
     const std::vector<const NodeConfig*> peers = list_peers(*replica);
@@ -102,7 +116,7 @@ Task<> ReplicaCopier::restore_replica(ShardId shard) {
     }
     co_await backoff.wait_for_retry();
   }
-  for (const auto& [peer_file_name, segment] : fetched) checkpointer_.track_file(get_file_name(*segment));
+  checkpointer_.release_pin(fetched.pin_id);
   active_shards_.erase(shard);
 }
 
@@ -219,24 +233,52 @@ Lsn ReplicaCopier::find_collected_publish_lsn(const Replica& replica, const Repl
 
 Task<Status> ReplicaCopier::fetch_runs(const NodeConfig& peer, const ReplicaExport& source, FetchedSegments& fetched) {
   std::vector<StoredSegment> missing_segments;
-  FetchedSegments obsolete = std::exchange(fetched, {});
+  uint64_t total_bytes = 0;
+  auto obsolete = std::exchange(fetched.by_peer_file_name, {});
   for (const StoredRun& run : source.runs) {
     for (const StoredSegment& segment : run.segments) {
-      if (!fetched.insert(obsolete.extract(segment.file_name)).inserted) missing_segments.push_back(segment);
+      total_bytes += segment.size_bytes;
+      if (!fetched.by_peer_file_name.insert(obsolete.extract(segment.file_name)).inserted) {
+        missing_segments.push_back(segment);
+      }
     }
   }
-  for (const auto& [peer_file_name, segment] : obsolete) checkpointer_.track_file(get_file_name(*segment));
   obsolete.clear();
+  pin_segments(fetched);
 
   for (const StoredSegment& segment : missing_segments) {
-    // Like a compaction, a copy leaves the space that flushes need.
-    const FileTransfer::Fetch fetch{segment, directory_.make_run_file_name(),
-                                    store_.get_config().settings.memory_bytes};
-    const Result<SegmentPointer> copy = co_await transfer_.fetch_segment(peer, fetch);
-    if (!copy) co_return Error{copy.get_error().code, copy.get_error().message, segment.file_name};
-    fetched.emplace(segment.file_name, *copy);
+    const Status status = co_await fetch_segment(peer, segment, fetched);
+    if (status.has_error(ErrorCode::kDiskFull)) missing_disk_bytes_ = total_bytes;
+    if (!status) co_return Error{status.get_error().code, status.get_error().message, segment.file_name};
   }
   co_return Ok{};
+}
+
+Task<Status> ReplicaCopier::fetch_segment(const NodeConfig& peer, const StoredSegment& source,
+                                          FetchedSegments& fetched) {
+  const std::shared_ptr<SharedCopy> shared =
+      shared_copies_.try_emplace(source.file_name, std::make_shared<SharedCopy>()).first->second;
+  const Semaphore::Permit permit = co_await shared->mutex.acquire();
+  if (const SegmentPointer copy = shared->segment.lock(); copy && checkpointer_.is_file_in_use(get_file_name(*copy))) {
+    fetched.by_peer_file_name[source.file_name] = copy;
+    pin_segments(fetched);
+    const Status status = co_await run_blocking(pool_, [&] { return directory_.verify_segment(*copy); });
+    if (status) co_return Ok{};
+    fetched.by_peer_file_name.erase(source.file_name);
+  }
+  // Like a compaction, a copy leaves the space that flushes need.
+  const FileTransfer::Fetch fetch{source, directory_.make_run_file_name(), store_.get_config().settings.memory_bytes};
+  SIDEDB_CO_ASSIGN(const SegmentPointer copy, co_await transfer_.fetch_segment(peer, fetch));
+  shared->segment = fetched.by_peer_file_name[source.file_name] = copy;
+  pin_segments(fetched);
+  checkpointer_.track_file(fetch.local_file_name);
+  co_return Ok{};
+}
+
+void ReplicaCopier::pin_segments(const FetchedSegments& fetched) {
+  FileNameSet file_names;
+  for (const auto& [peer_file_name, segment] : fetched.by_peer_file_name) file_names.insert(get_file_name(*segment));
+  checkpointer_.add_pin(fetched.pin_id, std::move(file_names), kPinDuration);
 }
 
 Result<Replica> ReplicaCopier::get_target_replica(const Replica& initial, const ReplicaExport& source) const {
@@ -252,7 +294,8 @@ Result<Replica> ReplicaCopier::get_target_replica(const Replica& initial, const 
 void ReplicaCopier::install_runs(Replica replica, const ReplicaExport& source, const FetchedSegments& fetched) {
   for (const StoredRun& stored_run : source.runs) {
     auto run = std::make_shared<SortedRun>(SortedRun{.load_stamp = stored_run.load_stamp, .kind = stored_run.kind});
-    for (const StoredSegment& segment : stored_run.segments) run->segments.push_back(fetched.at(segment.file_name));
+    for (const StoredSegment& segment : stored_run.segments)
+      run->segments.push_back(fetched.by_peer_file_name.at(segment.file_name));
     replica.contents.runs.push_back(std::move(run));
   }
   replica.state = ReplicaState::kComplete;

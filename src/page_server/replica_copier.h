@@ -27,15 +27,28 @@ class ReplicaCopier {
   // Never returns.
   Task<> restore_replicas();
   Task<Status> copy_dropped_replicas(CopyDroppedReplicas request);
+  // True from a copy that failed for lack of disk space until that space is free.
+  bool is_disk_full() const { return missing_disk_bytes_ > 0; }
   // The repairs that took only the corrupt key ranges from a peer.
   uint64_t get_range_repair_count() const { return range_repair_count_; }
 
  private:
-  // The verified local copies, by the file name on the peer. They outlast a failed attempt, so the next one resumes.
-  using FetchedSegments = std::map<std::string, SegmentPointer>;
+  // The verified local copies. They outlast a failed attempt, so the next one resumes.
+  struct FetchedSegments {
+    uint64_t pin_id = 0;  // keeps their files
+    std::map<std::string, SegmentPointer> by_peer_file_name;
+  };
+
+  // The children of a split share files, and so do their copies.
+  struct SharedCopy {
+    Semaphore mutex{1};
+    std::weak_ptr<const Segment> segment;
+  };
 
   // A replica of a dropped map is copied only while a read lease needs it.
   bool needs_copy(const Replica& replica) const;
+  // Ends is_disk_full(). Never returns.
+  Task<> watch_disk_space();
   // Retries until the replica is complete or gone.
   Task<> restore_replica(ShardId shard);
   // The replica without its memtables. Null if the shard needs no copy.
@@ -51,6 +64,9 @@ class ReplicaCopier {
   Task<Result<ReplicaExport>> fetch_export(const Replica& initial, const NodeConfig& peer, KeyRanges ranges,
                                            FetchedSegments& fetched);
   Task<Status> fetch_runs(const NodeConfig& peer, const ReplicaExport& source, FetchedSegments& fetched);
+  // Adds a copy of the peer's file to fetched: that of another shard if it is intact, or a new one.
+  Task<Status> fetch_segment(const NodeConfig& peer, const StoredSegment& source, FetchedSegments& fetched);
+  void pin_segments(const FetchedSegments& fetched);
   // The last position at which a load may have written a tombstone that source no longer has.
   Lsn find_collected_publish_lsn(const Replica& replica, const ReplicaExport& source) const;
   // The current replica. kPreconditionFailed if source cannot complete it.
@@ -68,6 +84,8 @@ class ReplicaCopier {
   RpcChannelPool channels_;
   Notifier view_notifier_;
   std::set<ShardId> active_shards_;
+  std::map<std::string, std::shared_ptr<SharedCopy>> shared_copies_;  // by the file name on the peer
+  uint64_t missing_disk_bytes_ = 0;  // the size of the last copy that did not fit; zero once it would
   uint64_t range_repair_count_ = 0;
 };
 

@@ -25,7 +25,7 @@ Task<Result<ReplicaExport>> ReplicaExporter::export_replica(ExportReplica reques
     SIDEDB_CO_ASSIGN(replica, co_await extract_ranges(std::move(replica), request.ranges));
   }
   const uint64_t export_id = get_environment().draw_random();
-  checkpointer_.add_pin(export_id, replica, kPinDuration);
+  checkpointer_.add_pin(export_id, list_file_names({replica}), kPinDuration);
   co_return ReplicaExport{export_id, applied_lsn, replica->history_horizon, make_stored_runs(*replica),
                           replica->history_gaps};
 }

@@ -44,7 +44,7 @@ const NodeName* find_destination(ShardId id, const DroppedShard& shard, const Pa
   std::pair<int, size_t> best_rank;
   for (const auto& server : servers) {
     const auto& [name, view] = server;
-    if (is_holder(server) || view.liveness != Liveness::kResponsive || view.is_draining) continue;
+    if (is_holder(server) || view.liveness != Liveness::kResponsive || view.is_draining || view.is_disk_full) continue;
     std::pair<int, size_t> rank(0, view.dropped_replicas.size());
     for (const Location* location : locations) rank.first += compute_colocation_cost(view.location, *location);
     if (const auto planned = planned_copies.find(name); planned != planned_copies.end()) {
@@ -75,7 +75,9 @@ DroppedReplicasByServer plan_dropped_shard_copies(const PageServerViews& servers
   std::map<ShardId, DroppedShard> shards;
   for (const auto& [name, view] : servers) {
     if (view.liveness == Liveness::kDead) continue;
-    for (const DroppedReplica& replica : view.dropped_replicas) shards[replica.shard].add_replica(name, replica);
+    for (const DroppedReplica& replica : view.dropped_replicas) {
+      if (replica.is_complete || !view.is_disk_full) shards[replica.shard].add_replica(name, replica);
+    }
   }
   DroppedReplicasByServer copies;
   for (const auto& [id, shard] : shards) {

@@ -25,6 +25,7 @@ struct PageServerView {
   Location location;
   bool is_draining = false;
   std::vector<DroppedReplica> dropped_replicas;
+  bool is_disk_full = false;  // see ReplicaChanges
 
   // Null unless the server is responsive and its replica of shard is complete.
   const ReplicaReport* find_complete_report(ShardId shard) const;

@@ -56,8 +56,11 @@ class PlacementPlanner {
 
   void plan_shard(const ShardModel& shard) {
     const size_t replica_count = map_->map.replica_count;
-    if (shard.replicas.size() - std::ranges::count_if(shard.replicas, &ServerModel::is_dead) < replica_count) {
-      if (ServerModel* destination = find_destination(shard, nullptr)) start_join(shard, nullptr, *destination);
+    const auto has_failed = [&](const ServerModel* server) { return shard.has_failed_on(*server); };
+    if (shard.replicas.size() - std::ranges::count_if(shard.replicas, has_failed) < replica_count) {
+      ServerModel* destination = find_destination(shard, nullptr);
+      if (!destination) destination = find_full_destination(shard);
+      if (destination) start_join(shard, nullptr, *destination);
     } else if (needs_split(shard)) {
       ++start_count_;
       changes_.emplace_back(SplitShard{map_->id, shard.shard->id, {shard.report->middle_key}});
@@ -123,7 +126,10 @@ class PlacementPlanner {
     // Another replica has failed since the join began, or a zone has returned.
     const int cost = shard.compute_colocation_cost(server, source);
     const bool is_misplaced = shard.report && cost > 0 && cost > find_least_colocation_cost(shard, source);
-    if (server.is_dead() || is_misplaced || (is_unneeded && (!server.is_responsive() || server.view.is_draining))) {
+    const bool is_stalled =
+        shard.has_failed_on(server) && (is_unneeded || (shard.report && find_destination(shard, nullptr)));
+    if (server.is_dead() || is_misplaced || is_stalled ||
+        (is_unneeded && (!server.is_responsive() || server.view.is_draining))) {
       add_replica_change(shard, nullptr);
       return;
     }
@@ -152,6 +158,20 @@ class PlacementPlanner {
   }
 
   bool can_hold_replica(const ShardModel& shard, const ServerModel& server) const {
+    return !server.view.is_disk_full && can_follow_log(shard, server);
+  }
+
+  // If only servers on which a copy did not fit are left, this shard may still fit, or space may become free.
+  ServerModel* find_full_destination(const ShardModel& shard) {
+    ServerModel* destination = nullptr;
+    for (ServerModel& server : model_.get_servers()) {
+      if (can_hold_replica(shard, server)) return nullptr;
+      if (server.is_responsive() && can_follow_log(shard, server)) destination = &server;
+    }
+    return destination;
+  }
+
+  bool can_follow_log(const ShardModel& shard, const ServerModel& server) const {
     // Above the limit the primary would evict it at once: its disk is full or too slow.
     return !server.is_dead() && std::ranges::count(shard.replicas, &server) == 0 &&
            server.view.unflushed_log_bytes <= input_.settings.log_retention_limit_bytes;
@@ -161,7 +181,7 @@ class PlacementPlanner {
   int find_least_colocation_cost(const ShardModel& shard, const ServerModel* source) {
     int least_cost = std::numeric_limits<int>::max();
     for (const ServerModel& server : model_.get_servers()) {
-      if (&server == source ? !server.is_dead() : can_hold_replica(shard, server)) {
+      if (&server == source ? !shard.has_failed_on(server) : can_hold_replica(shard, server)) {
         least_cost = std::min(least_cost, shard.compute_colocation_cost(server, source));
       }
     }

@@ -7,12 +7,16 @@
 
 #include "catalog/catalog_update.h"
 #include "catalog/placement_summary.h"
+#include "common/error_reason.h"
 #include "common/lsn_set.h"
 #include "protocol/load_manifest.h"
 #include "storage/scan_request.h"
 #include "storage/segment_metadata.h"
 
 namespace sidedb {
+
+// With kWrongServer: the read needs a page that is corrupt on this replica.
+constexpr ErrorReason kReplicaDamaged{"check_page"};
 
 struct ReadPosition {
   Lsn lsn;
@@ -162,6 +166,7 @@ struct ReplicaChanges {
   std::vector<ReplicaReport> changed;
   std::vector<ShardId> removed;
   std::vector<DroppedReplica> dropped_replicas;  // all of them, unless has_more is set
+  bool is_disk_full = false;                     // a copy has failed for lack of space, which is still missing
 };
 
 // The controller's heartbeat: up to kMaximumReplicaChanges replicas that have changed since the response that had

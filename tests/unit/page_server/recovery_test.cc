@@ -104,6 +104,19 @@ TEST_F(PageServerRecoveryTest, EmptyDiskRefusesReadsUntilItHasCopied) {
   EXPECT_FALSE(call(kServerA, GetNodeStatus{})->is_recovering);
 }
 
+TEST_F(PageServerRecoveryTest, CopiesOfTheChildrenOfASplitShareTheirFiles) {
+  fill_table_and_truncate_log();
+  for (uint64_t key_number = 200; key_number < 2000; key_number += 200) split_shard(kTable, key_number);
+  ASSERT_TRUE(wait_until_flushed(kServerA) && wait_until_flushed(kServerB));
+  truncate_log({kServerA, kServerB});
+  replace_disk(kServerA, {});
+  ASSERT_TRUE(wait_until_complete(kServerA));
+  EXPECT_EQ(get_metric(kServerA, "stored_bytes"), get_metric(kServerB, "stored_bytes"));
+  get_machine(kServerB).kill();
+  restart_server(kServerA);
+  expect_model_contents(kServerA);
+}
+
 TEST_F(PageServerRecoveryTest, OldDiskKeepsItsFilesUntilTheCopyIsComplete) {
   fill_table_and_truncate_log();
   const SimulatedDisk::Image old_image = get_machine(kServerA).get_disk().copy_image();
