@@ -97,6 +97,9 @@ Task<Status> Flusher::flush_replica(ShardId shard) {
   flushed.add_run(run);
   flushed.flushed_lsn = std::max(flushed.flushed_lsn, flushed_lsn);
   flushed.record_collected_history(horizons.history, horizons.gaps);
+  if (flushed.history_of_new_runs) {
+    flushed.history_of_new_runs->record_collected_history(horizons.history, horizons.gaps);
+  }
   store_.replace_replica(std::move(flushed));
   co_return Ok{};
 }

@@ -32,6 +32,8 @@ class HistoryRetention {
   // Versions that only positions before it see may be collected now. At most get_horizon().
   Lsn get_collection_horizon() const { return std::min(horizon_, get_oldest_lease_lsn()); }
   bool has_lease_before(Lsn lsn) const { return get_oldest_lease_lsn() < lsn; }
+  // positions without those that a lease names.
+  LsnSet remove_leased_positions(LsnSet positions) const;
   // The positions above the horizon that a new lease cannot keep. A position never leaves them before the horizon
   // passes.
   const LsnSet& get_gaps() const { return gaps_; }
@@ -58,7 +60,6 @@ class HistoryRetention {
   };
 
   Lsn get_oldest_lease_lsn() const;
-  LsnSet remove_leased_positions(LsnSet positions) const;
 
   Duration lease_duration_;
   TimePoint collection_start_time_;

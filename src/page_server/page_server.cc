@@ -14,6 +14,7 @@
 
 #include "page_server/catalog_history_copier.h"
 #include "page_server/compactor.h"
+#include "page_server/history_restorer.h"
 #include "page_server/index_sweeper.h"
 #include "page_server/index_warmer.h"
 #include "page_server/load_staging.h"
@@ -176,6 +177,7 @@ class PageServer : public Node {
         exporter_(store_, *directory_, checkpointer_, flusher_, executors.salvage_pool),
         copier_(cluster, store_, *directory_, checkpointer_, flusher_, transfer_, executors.salvage_pool),
         history_copier_(cluster, store_, checkpointer_),
+        history_restorer_(cluster, store_),
         staging_(cluster, store_, *directory_, checkpointer_, prepared_loads_, transfer_, executors.apply_loop,
                  executors.load_pool),
         row_service_(store_, prepared_loads_, executors.range_pool),
@@ -214,6 +216,7 @@ class PageServer : public Node {
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::list_dropped_replicas);
     add_method(foreground_server_, apply_loop, copier_, &ReplicaCopier::copy_dropped_replicas);
     add_method(foreground_server_, apply_loop, history_copier_, &CatalogHistoryCopier::export_history);
+    add_method(foreground_server_, apply_loop, history_restorer_, &HistoryRestorer::get_collected_history);
     add_method(foreground_server_, apply_loop, metadata_service_, &MetadataService::get_shared_symbols);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::export_replica);
     add_method(foreground_server_, apply_loop, exporter_, &ReplicaExporter::release_export);
@@ -249,6 +252,7 @@ class PageServer : public Node {
     spawn(flusher_.flush_due_replicas());
     spawn(copier_.restore_replicas());
     spawn(history_copier_.restore_history());
+    spawn(history_restorer_.watch_leases());
     spawn(compactor_.run_worker(CompactionClass::kUrgent, executors_.urgent_compaction_pool));
     for (size_t i = 0; i < executors_.compaction_thread_count; ++i) {
       spawn(compactor_.run_worker(CompactionClass::kBulk, executors_.compaction_pool));
@@ -338,6 +342,7 @@ class PageServer : public Node {
   ReplicaExporter exporter_;
   ReplicaCopier copier_;
   CatalogHistoryCopier history_copier_;
+  HistoryRestorer history_restorer_;
   LoadStaging staging_;
   RowService row_service_;
   ScanService scan_service_;

@@ -43,6 +43,13 @@ struct ExportCatalogHistory {
   Lsn end_lsn;
 };
 
+// The positions that the server's complete replicas of shards have collected.
+struct GetCollectedHistory {
+  static constexpr std::string_view kMethod = "page_server.get_collected_history";
+  using Response = std::map<ShardId, RetentionHorizons>;
+  std::vector<ShardId> shards;  // ascending
+};
+
 // ---- On the repair address ----
 
 // Returns up to kUploadPartBytes of a segment file. kUndefinedFile if the server does not have it.

@@ -12,7 +12,7 @@ namespace sidedb {
 enum class ReplicaState : uint8_t {
   kComplete,
   kIncomplete,  // lacks data: refuses reads, and copies the shard from a peer
-  kDamaged,     // has a corrupt file: answers the reads that pass their checksums, and repairs itself from a peer
+  kDamaged,     // has a corrupt file or lacks leased history: answers the reads that it can, and copies from a peer
 };
 
 // Stored: see common/serialization.h before changing it.
@@ -44,6 +44,8 @@ struct Replica : ReplicaMetadata {
   std::shared_ptr<Memtable> active_memtable;
   // A committed record that is not applied yet removes the replica, so it is incomplete and ignores the log.
   bool is_abandoned = false;
+  // Set while an intact replica is copied for the history that a peer has: what the flushes since then have collected.
+  std::optional<ReplicaMetadata> history_of_new_runs;
   uint64_t required_checkpoint = 0;             // the state is durable once the checkpoint with this number is
   std::shared_ptr<RequestMeter> request_meter;  // shared by the successive values of one replica
   // Shared likewise, for the apply loop: recent results of estimate_replaced_bytes(), by the first segment of each run.

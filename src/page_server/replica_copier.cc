@@ -1,5 +1,6 @@
 #include "page_server/replica_copier.h"
 
+#include "page_server/history_restorer.h"
 #include "runtime/retry.h"
 
 #include <spdlog/spdlog.h>
@@ -103,8 +104,9 @@ Task<> ReplicaCopier::restore_replica(ShardId shard) {
   for (uint64_t attempt = 1; const ReplicaPointer replica = find_incomplete_replica(shard); ++attempt) {
     const std::vector<const NodeConfig*> peers = list_peers(*replica);
     Status status = make_error(ErrorCode::kUnavailable, "no other page server has the shard");
-    // Most peers lack the shard of a dropped map, so an attempt asks them all.
-    const size_t peer_count = replica->drop_lsn ? peers.size() : std::min<size_t>(peers.size(), 1);
+    // Most peers lack the shard of a dropped map, and some may lack history, so an attempt asks them all.
+    const size_t peer_count =
+        replica->drop_lsn || replica->history_of_new_runs ? peers.size() : std::min<size_t>(peers.size(), 1);
     for (size_t i = 0; i < peer_count && !status; ++i) {
       status = co_await copy_replica(*replica, *peers[(shard.value + attempt + i) % peers.size()], fetched);
     }
@@ -144,6 +146,10 @@ Task<Status> ReplicaCopier::copy_replica(const Replica& initial, const NodeConfi
   SIDEDB_CO_ASSIGN(const ReplicaExport source, co_await fetch_export(initial, peer, {}, fetched));
   SIDEDB_CO_ASSIGN(Replica replica, get_target_replica(initial, source));
   std::erase_if(replica.contents.runs, [&](const RunPointer& run) { return is_superseded(run, initial, source); });
+  if (replica.history_of_new_runs) {
+    replica.history_horizon = replica.history_of_new_runs->history_horizon;
+    replica.history_gaps = replica.history_of_new_runs->history_gaps;
+  }
   install_runs(std::move(replica), source, fetched);
   spdlog::info("copied shard {} from {} at LSN {}", initial.shard, peer.name, source.lsn);
   co_return Ok{};
@@ -208,7 +214,13 @@ Task<Result<ReplicaExport>> ReplicaCopier::fetch_export(const Replica& initial, 
   const Duration timeout = ranges.empty() ? kRequestTimeout : kRangeExportTimeout;
   const ExportReplica request{initial.shard, store_.get_catalog_position(), initial.flushed_lsn, std::move(ranges)};
   SIDEDB_CO_ASSIGN(const ReplicaExport source, co_await channel.call(request, timeout));
-  const Status status = co_await fetch_runs(peer, source, fetched);
+  Status status =
+      make_error(ErrorCode::kSnapshotTooOld, "{} has no more history of shard {}", peer.name, initial.shard);
+  if (!initial.history_of_new_runs || !request.ranges.empty() ||
+      has_more_leased_history({.history = source.history_horizon, .gaps = source.history_gaps}, initial,
+                              store_.get_retention())) {
+    status = co_await fetch_runs(peer, source, fetched);
+  }
   ReleaseExport release{source.export_id};
   if (status.has_error(ErrorCode::kDataCorrupted)) release.corrupt_file_name = status.get_error().detail;
   start_task(channel.call(release, kRequestTimeout));  // the pin expires if this call fails
@@ -300,6 +312,7 @@ void ReplicaCopier::install_runs(Replica replica, const ReplicaExport& source, c
   }
   replica.state = ReplicaState::kComplete;
   replica.damaged_file_name.clear();
+  replica.history_of_new_runs.reset();
   replica.record_collected_history(source.history_horizon, source.history_gaps);
   replica.required_checkpoint = checkpointer_.request_checkpoint();
   store_.replace_replica(std::move(replica));

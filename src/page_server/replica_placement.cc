@@ -125,6 +125,7 @@ void adopt_load(std::vector<ReplicaPointer>& replicas, const Result<PreparedLoad
     } else {
       spdlog::info("the replica of shard {} is incomplete: {}", replica->shard, run.get_error());
       updated->state = ReplicaState::kIncomplete;
+      updated->history_of_new_runs.reset();
       updated->missing_publish_lsn = transition.record_lsn;
     }
     replica = std::move(updated);

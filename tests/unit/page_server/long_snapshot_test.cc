@@ -71,6 +71,27 @@ TEST_F(LongSnapshotTest, TombstonesOverALoadAfterTheSnapshotAreNotMergedRepeated
   EXPECT_EQ(get_metric(kServerA, "pending_compactions"), 0);
 }
 
+TEST_F(LongSnapshotTest, ServerOnWhichTheLeaseExpiredCopiesItsHistoryFromAPeer) {
+  ASSERT_TRUE(wait_until([&] {
+    EXPECT_TRUE(call(kServerB, make_lease_request(1, {pinned_lsn_})));
+    write_rows(0, 90);
+    return read_row(kServerA, 0, pinned_lsn_).has_error(ErrorCode::kSnapshotTooOld);
+  }));
+  const auto renew_leases = [&] {
+    std::ignore = call(kServerA, make_lease_request(1, {pinned_lsn_}));  // kSnapshotTooOld, but it takes effect
+    EXPECT_TRUE(call(kServerB, make_lease_request(1, {pinned_lsn_})));
+  };
+  for (int round = 0; round < 100; ++round) {
+    renew_leases();
+    write_rows(0, 90);
+    simulation.run_for(100ms);
+  }
+  renew_leases();
+  get_machine(kServerB).kill();
+  expect_model_contents(kServerA, pinned_lsn_);
+  expect_model_contents(kServerA);
+}
+
 TEST_F(LongSnapshotTest, LoadsAfterTheSnapshotAreMerged) {
   uint64_t early_peak_bytes = 0;
   for (int round = 0; round < 40; ++round) {
