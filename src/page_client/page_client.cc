@@ -26,6 +26,8 @@ bool is_transient(const Error& error) {
 }
 
 constexpr RetryPolicy kRetryPolicy{1ms, 100ms, 30s, is_transient};
+// A bulk request may be queued for minutes. It is given up earlier if its server does not answer a probe.
+constexpr Duration kProbeInterval = 5s;
 
 bool is_history_missing(const Error& error) { return has_reason(error, kHistoryMissing); }
 
@@ -222,13 +224,39 @@ class RoutingPageClient final : public PageClient {
     Notifier attempt_ended;
     size_t pending_count = 0;
     size_t missing_history_count = 0;  // of answers with kHistoryMissing
+    size_t damaged_count = 0;          // of answers with kReplicaDamaged
     std::optional<ResultOf<Request>> best_result;
+
+    void end_attempt(ResultOf<Request> result) {
+      --pending_count;
+      missing_history_count += !result && is_history_missing(result.get_error());
+      damaged_count += !result && has_reason(result.get_error(), kReplicaDamaged);
+      if (!is_decided() &&
+          (!best_result || result || rank_error(result.get_error()) > rank_error(best_result->get_error()))) {
+        best_result = std::move(result);
+      }
+      attempt_ended.notify();
+    }
 
     // A load that one replica has discarded is closed, so no other needs to be asked.
     bool is_decided() const {
       return best_result && (best_result->is_ok() || best_result->has_error(ErrorCode::kLoadNotSealed));
     }
   };
+
+  // Calls the function that on_silence refers to, unless it has been destroyed, once server misses a probe.
+  Task<> watch_server(const NodeConfig& server, std::weak_ptr<std::function<void(const Error&)>> on_silence) {
+    for (;;) {
+      co_await sleep_for(kProbeInterval);
+      if (on_silence.expired()) co_return;
+      const RenewReadLease probe;  // releases a lease that does not exist
+      const auto response =
+          co_await foreground_.channels.get_channel(server.get_rpc_address()).call(probe, kProbeInterval);
+      if (!response.has_error(ErrorCode::kTimeout)) continue;
+      if (const auto function = on_silence.lock()) (*function)(response.get_error());
+      co_return;
+    }
+  }
 
   template <typename Request>
   Task<> run_attempt(RequestClass& request_class, NodeName server, std::shared_ptr<const Request> request,
@@ -237,26 +265,30 @@ class RoutingPageClient final : public PageClient {
     ++attempts->pending_count;
     request_class.selector.record_start(server, start);
     std::optional<ResultOf<Request>> result;
+    bool has_ended = false;
     const PageServers& servers = get_page_servers();
     if (const auto node = servers.find(server); node != servers.end()) {
       RpcChannel& channel = request_class.channels.get_channel((node->second->*request_class.get_address)());
+      std::shared_ptr<std::function<void(const Error&)>> on_silence;
+      if (&request_class != &foreground_) {
+        on_silence = std::make_shared<std::function<void(const Error&)>>([&](const Error& error) {
+          has_ended = true;
+          attempts->end_attempt(error);
+        });
+        spawn(watch_server(*node->second, on_silence));
+      }
       result = co_await send_request(channel, *request, request_class.attempt_timeout);
     } else {
       result = make_error(ErrorCode::kUnavailable, "page server {} is not a known member", server);
     }
     request_class.selector.record_end(server, start, get_monotonic_time(),
                                       !*result && is_server_failure(result->get_error()));
-    --attempts->pending_count;
-    attempts->missing_history_count += !*result && is_history_missing(result->get_error());
-    if (!attempts->is_decided() && (!attempts->best_result || *result ||
-                                    rank_error(result->get_error()) > rank_error(attempts->best_result->get_error()))) {
-      attempts->best_result = std::move(result);
-    }
-    attempts->attempt_ended.notify();
+    if (!has_ended) attempts->end_attempt(*std::move(result));
   }
 
   // Asks each server at most once, moving on after a failure or the hedge delay. Returns the first success; otherwise
-  // the error of the greatest rank, or kSnapshotTooOld if all servers of the cluster lack the history.
+  // the error of the greatest rank, kSnapshotTooOld if all servers of the cluster lack the history, or
+  // kDataCorrupted if each of servers needs a corrupt page.
   template <typename Request>
   Task<ResultOf<Request>> call_hedged(RequestClass& request_class, std::vector<NodeName> servers, uint64_t affinity,
                                       std::shared_ptr<const Request> request) {
@@ -274,6 +306,9 @@ class RoutingPageClient final : public PageClient {
     if (attempts->missing_history_count == servers.size() && servers.size() == get_page_servers().size()) {
       co_return make_error(ErrorCode::kSnapshotTooOld, "no page server has the history of the snapshot: {}",
                            attempts->best_result->get_error().message);
+    }
+    if (attempts->damaged_count == servers.size()) {
+      co_return Error{ErrorCode::kDataCorrupted, attempts->best_result->get_error().message};
     }
     // An error is copied, because attempts that end later still examine it.
     if (!*attempts->best_result) co_return *attempts->best_result;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/page_server_messages.h"
+
 namespace sidedb {
 namespace {
 
@@ -51,7 +53,9 @@ void ReplicaStore::report_damaged_file(std::string file_name, std::string reason
 Error ReplicaStore::report_read_error(const Error& error) {
   if (error.code != ErrorCode::kDataCorrupted && error.code != ErrorCode::kIoError) return error;
   report_damaged_file(error.detail.substr(error.detail.rfind('/') + 1), error.message);
-  return make_error(ErrorCode::kWrongServer, "page server {} cannot read its replica: {}", config_.name, error);
+  Error refusal =
+      make_error(ErrorCode::kWrongServer, "page server {} cannot read its replica: {}", config_.name, error);
+  return error.code == ErrorCode::kDataCorrupted ? add_reason(std::move(refusal), kReplicaDamaged) : refusal;
 }
 
 Lsn ReplicaStore::compute_flushed_lsn() const {

@@ -3,6 +3,7 @@
 #include "page_server/load_preview.h"
 #include "page_server/row_export.h"
 #include "storage/batch_extent.h"
+#include "storage/deferred_runs.h"
 
 namespace sidedb {
 namespace {
@@ -54,6 +55,11 @@ Task<Result<ScanResponse>> ScanService::scan_range(ScanRange scan) {
   const Semaphore::Permit pool_slot = co_await pool_slots_.acquire();
   Result<ScanResponse> response =
       co_await run_blocking(pool_, [&] { return sidedb::scan_range(source.contents, request, recent_columns); });
+  // A batch reads whole stripes, so the damage may be outside its range.
+  if (response.has_error(ErrorCode::kDataCorrupted)) {
+    store_.report_read_error(response.get_error());
+    response = co_await run_blocking(pool_, [&] { return scan_row_blocks(source.contents, request); });
+  }
   if (!response) co_return store_.report_read_error(response.get_error());
   if (response->resume_key.empty() && request.range.end != requested_range.end)
     response->resume_key = request.range.end;

@@ -41,27 +41,12 @@ Status append_versions_by_lookup(const ShardView& view, const SortedRun& run, Se
   return Ok{};
 }
 
-}  // namespace
-
-Lsn find_deferred_base_lsn(const ShardView& view) {
-  Lsn base_lsn = Lsn::get_maximum();
-  for (const RunPointer& run : view.runs) {
-    if (run->is_deferred()) base_lsn = std::min(base_lsn, Lsn(run->load_stamp->visibility.value - 1));
-  }
-  return base_lsn;
-}
-
-bool has_deferred_versions(const ShardView& view, const ScanRequest& request) {
-  return std::ranges::any_of(view.runs, [&](const RunPointer& run) {
-    return run->is_deferred() && run->load_stamp->is_visible_at(request.lsn) && run->overlaps_range(request.range);
-  });
-}
-
-Result<ScanResponse> scan_resolved_rows(const ShardView& view, const ScanRequest& request) {
+Result<ScanResponse> scan_by_cursor(const ShardView& view, const ScanRequest& request, PageAccess access) {
   const CursorOptions options{.range = request.range,
-                              .access = PageAccess::kStreamed,
+                              .access = access,
                               .minimum_lsn = request.lsn,
                               .maximum_lsn = request.lsn,
+                              .load_page = read_uncached_page,
                               .resolved_columns = request.columns};
   SIDEDB_ASSIGN(const auto cursor, VersionCursor::open_cursor(view, options));
   ScanBatchWriter writer(request, 0);
@@ -82,6 +67,30 @@ Result<ScanResponse> scan_resolved_rows(const ShardView& view, const ScanRequest
       cursor->has_next_key() ? make_next_key(cursor->get_key()) : intersect_ranges(request.range, view.range).end;
   if (end_key == request.range.end) end_key.clear();
   return ScanResponse{std::move(batch), std::move(end_key)};
+}
+
+}  // namespace
+
+Lsn find_deferred_base_lsn(const ShardView& view) {
+  Lsn base_lsn = Lsn::get_maximum();
+  for (const RunPointer& run : view.runs) {
+    if (run->is_deferred()) base_lsn = std::min(base_lsn, Lsn(run->load_stamp->visibility.value - 1));
+  }
+  return base_lsn;
+}
+
+bool has_deferred_versions(const ShardView& view, const ScanRequest& request) {
+  return std::ranges::any_of(view.runs, [&](const RunPointer& run) {
+    return run->is_deferred() && run->load_stamp->is_visible_at(request.lsn) && run->overlaps_range(request.range);
+  });
+}
+
+Result<ScanResponse> scan_resolved_rows(const ShardView& view, const ScanRequest& request) {
+  return scan_by_cursor(view, request, PageAccess::kStreamed);
+}
+
+Result<ScanResponse> scan_row_blocks(const ShardView& view, const ScanRequest& request) {
+  return scan_by_cursor(view, request, PageAccess::kCached);
 }
 
 Status materialize_run(const ShardView& view, const RunPointer& run, SegmentBuilder& output) {

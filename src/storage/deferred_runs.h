@@ -13,6 +13,8 @@ Lsn find_deferred_base_lsn(const ShardView& view);
 bool has_deferred_versions(const ShardView& view, const ScanRequest& request);
 // As scan_range(), but row by row. Blocks.
 Result<ScanResponse> scan_resolved_rows(const ShardView& view, const ScanRequest& request);
+// The same, from only the row blocks in request.range, for a view with corrupt pages elsewhere.
+Result<ScanResponse> scan_row_blocks(const ShardView& view, const ScanRequest& request);
 
 // Writes the rows and tombstones that run, a deferred run of view, stands for, without stamps, and finishes output. The
 // view must hold everything that is visible at the run's publish. Blocks, and bypasses the cache.

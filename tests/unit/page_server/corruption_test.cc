@@ -146,6 +146,16 @@ TEST_F(PageServerCorruptionTest, PageThatIsCorruptOnBothReplicasFailsOnlyTheRead
   EXPECT_FALSE(is_complete(kServerA));
 }
 
+TEST_F(PageServerCorruptionTest, CorruptRowBlockFailsNoScanOfOtherKeysInItsStripe) {
+  value_bytes = 200;  // too wide for a column copy
+  fill_table_and_truncate_log();
+  for (const NodeName& server : {kServerA, kServerB}) corrupt_file(server, "-0-0-0.segment");
+  EXPECT_TRUE(check_range(kServerA, kTable, {make_key(1300), make_key(1400)}, log.get_end_lsn()));
+  const auto refused = call_bulk(kServerA, ScanRange{kTable, {{make_key(1200), ""}, log.get_end_lsn(), {ColumnId(2)}}});
+  ASSERT_FALSE(refused);
+  EXPECT_TRUE(has_reason(refused.get_error(), kReplicaDamaged));
+}
+
 TEST_F(PageServerCorruptionTest, CorruptFooterOfAnOpenFileIsRepairedWithoutAPeer) {
   fill_table_and_truncate_log();
   get_machine(kServerB).kill();
