@@ -3,6 +3,11 @@
 #include "catalog/log_record.h"
 
 namespace sidedb {
+namespace {
+
+constexpr uint64_t kVersionsPerCatalog = 128;
+
+}  // namespace
 
 CatalogHistory::CatalogHistory(Lsn begin_lsn, const CatalogPointer& catalog) {
   versions_[begin_lsn].catalog = omit_labels(catalog);
@@ -25,12 +30,25 @@ StoredCatalogHistory CatalogHistory::make_stored_history() const {
 Status CatalogHistory::append_changes(Lsn record_lsn, std::string changes) {
   SIDEDB_ASSIGN(const std::vector<CatalogChange> parsed_changes, parse_catalog_changes(changes));
   SIDEDB_ASSIGN(CatalogPointer catalog, get_latest_catalog()->apply(parsed_changes, record_lsn));
+  if (++appended_count_ % kVersionsPerCatalog != 0 && versions_.size() > 1) versions_.rbegin()->second.catalog.reset();
   versions_[record_lsn] = {std::move(catalog), std::move(changes)};
   return Ok{};
 }
 
+CatalogPointer CatalogHistory::compute_catalog(VersionIterator version) {
+  auto base = version;
+  while (!base->second.catalog) --base;
+  CatalogPointer catalog = base->second.catalog;
+  // append_changes() has applied each of these changes before.
+  while (base++ != version) catalog = *catalog->apply(*parse_catalog_changes(base->second.changes), base->first);
+  return catalog;
+}
+
 void CatalogHistory::discard_before(Lsn lsn) {
-  while (versions_.size() > 1 && std::next(versions_.begin())->first <= lsn) versions_.erase(versions_.begin());
+  if (lsn < get_begin_lsn()) return;
+  const auto first = std::prev(versions_.upper_bound(lsn));
+  first->second.catalog = compute_catalog(first);
+  versions_.erase(versions_.begin(), first);
 }
 
 void CatalogHistory::prepend_history(CatalogHistory earlier) {
@@ -44,10 +62,13 @@ Result<CatalogUpdate> CatalogHistory::make_update(Lsn known_lsn, Lsn lsn) const 
     return make_error(ErrorCode::kSnapshotTooOld, "the catalog at LSN {} was collected; history begins at LSN {}", lsn,
                       next_version->first);
   }
-  const CatalogPointer& catalog = std::prev(next_version)->second.catalog;
+  const auto get_catalog_lsn = [](VersionIterator version) {
+    return version->second.catalog ? version->second.catalog->lsn : version->first;
+  };
   auto version = versions_.lower_bound(known_lsn);
-  if (!known_lsn || known_lsn > catalog->lsn || version->second.catalog->lsn != known_lsn)
-    return CatalogUpdate{catalog};
+  if (!known_lsn || known_lsn > get_catalog_lsn(std::prev(next_version)) || get_catalog_lsn(version) != known_lsn) {
+    return CatalogUpdate{compute_catalog(std::prev(next_version))};
+  }
   CatalogUpdate update;
   while (++version != next_version) update.changes.emplace_back(version->first, version->second.changes);
   return update;

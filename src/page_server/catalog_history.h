@@ -37,11 +37,16 @@ class CatalogHistory {
 
  private:
   struct Version {
-    CatalogPointer catalog;
+    CatalogPointer catalog;  // null in most versions between the first and the last, to save memory
     std::string changes;
   };
+  using VersionIterator = std::map<Lsn, Version>::const_iterator;
+
+  // Applies the changes since the nearest earlier version that has its catalog.
+  static CatalogPointer compute_catalog(VersionIterator version);
 
   std::map<Lsn, Version> versions_;  // by the first position at which each is in effect; never empty
+  uint64_t appended_count_ = 0;
 };
 
 }  // namespace sidedb
