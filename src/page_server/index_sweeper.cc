@@ -20,6 +20,7 @@ constexpr uint64_t kFilterMemoryDivisor = 4;  // of memory_bytes
 // each entry.
 constexpr uint64_t kPeerTimeoutLeaseCount = 3;
 constexpr Duration kPeerTimeoutPerEntry = 2us;
+constexpr uint64_t kDeletedRowsPerSweep = 50'000;
 
 // The entries of index, if it certainly has more than threshold_percent per 100 rows. It reads no page.
 std::optional<uint64_t> count_excess_index_entries(const Catalog& catalog, MapId index,
@@ -108,13 +109,12 @@ Task<> IndexSweeper::sweep_indexes() {
     for (auto& [index, unswept] : indexes) {
       const std::optional<uint64_t> entry_count =
           count_excess_index_entries(*catalog, index, reports, settings.index_sweep_percent);
+      const Duration peer_timeout =
+          kPeerTimeoutLeaseCount * settings.read_lease_ms * 1ms + entry_count.value_or(0) * kPeerTimeoutPerEntry;
       if (!entry_count) {
         excess_times.erase(index);
-        continue;
-      }
-      const Duration peer_timeout =
-          kPeerTimeoutLeaseCount * settings.read_lease_ms * 1ms + *entry_count * kPeerTimeoutPerEntry;
-      if (now >= excess_times.try_emplace(index, now).first->second + peer_timeout) {
+        unswept.own_shards = unswept.shards_with_deleted_rows;
+      } else if (now >= excess_times.try_emplace(index, now).first->second + peer_timeout) {
         unswept.own_shards.merge(unswept.peer_shards);
       }
       if (unswept.own_shards.empty()) continue;
@@ -139,6 +139,7 @@ std::map<MapId, IndexSweeper::UnsweptShards> IndexSweeper::list_unswept_shards(c
       UnsweptShards& shards = indexes[replica->map];
       (is_swept_by_peer(*replica, map, store_.get_config()) ? shards.peer_shards : shards.own_shards)
           .insert(replica->shard);
+      if (replica->deleted_row_count >= kDeletedRowsPerSweep) shards.shards_with_deleted_rows.insert(replica->shard);
     }
   }
   return indexes;
@@ -146,18 +147,22 @@ std::map<MapId, IndexSweeper::UnsweptShards> IndexSweeper::list_unswept_shards(c
 
 Task<Status> IndexSweeper::sweep_index(MapId index, const std::set<ShardId>& shards) {
   std::map<ShardId, Lsn> publish_lsns;
+  std::map<ShardId, uint64_t> deleted_row_counts;
   uint64_t partition_count = 0;
   {
     const ServerViewPointer view = store_.get_view();
     const std::vector<ReplicaPointer> replicas = list_complete_replicas(*view, index, shards);
-    for (const auto& replica : replicas)
+    for (const auto& replica : replicas) {
       publish_lsns[replica->shard] = view->catalog->find_map(index)->last_publish_lsn;
+      deleted_row_counts[replica->shard] = replica->deleted_row_count;
+    }
     partition_count = StaleEntryFinder::compute_partition_count(
         list_contents(replicas), store_.get_config().settings.memory_bytes / kFilterMemoryDivisor);
   }
   for (uint64_t i = 0; i < partition_count; ++i)
     SIDEDB_CO_TRY(co_await sweep_partition(index, shards, {i, partition_count}));
   for (const auto& [shard, lsn] : publish_lsns) swept_publish_lsns_[shard] = lsn;
+  co_await run_on_loop(apply_loop_, [&] { return subtract_deleted_rows(index, deleted_row_counts); });
   ++sweep_count_;
   co_return Ok{};
 }
@@ -207,6 +212,17 @@ Task<Status> IndexSweeper::scan_table(MapId table, Lsn lsn, StaleEntryFinder& fi
     }));
     scan.request.range.begin = std::move(response.resume_key);
   } while (!scan.request.range.begin.empty());
+  co_return Ok{};
+}
+
+Task<Ok> IndexSweeper::subtract_deleted_rows(MapId index, const std::map<ShardId, uint64_t>& row_counts) {
+  for (const ReplicaPointer& replica : list_complete_replicas(*store_.get_view(), index)) {
+    const auto row_count = row_counts.find(replica->shard);
+    if (row_count == row_counts.end() || row_count->second == 0) continue;
+    Replica swept = *replica;
+    swept.deleted_row_count -= std::min(swept.deleted_row_count, row_count->second);
+    store_.replace_replica(std::move(swept));
+  }
   co_return Ok{};
 }
 

@@ -41,6 +41,8 @@ class IndexSweeper {
     std::set<ShardId> own_shards;
     // Another replica sweeps these first, and normally shares the merge that follows.
     std::set<ShardId> peer_shards;
+    // Due whatever the number of entries is: those of deleted rows are often adjacent, so one read passes them all.
+    std::set<ShardId> shards_with_deleted_rows;
   };
 
   // The replicas here that were not swept since the last load of their index.
@@ -50,6 +52,7 @@ class IndexSweeper {
   Task<Status> scan_table(MapId table, Lsn lsn, StaleEntryFinder& finder);
   // On the apply loop.
   Task<Ok> install_tombstones(MapId index, const SortedRun& run);
+  Task<Ok> subtract_deleted_rows(MapId index, const std::map<ShardId, uint64_t>& row_counts);
 
   const ClusterConfig& cluster_;
   ReplicaStore& store_;

@@ -29,6 +29,7 @@ struct ReplicaMetadata {
   std::string damaged_file_name;
   LsnSet history_gaps;                 // the positions above history_horizon at which reads may lack collected versions
   uint32_t dropped_replica_count = 0;  // ShardMap::replica_count at drop_lsn
+  uint64_t deleted_row_count = 0;      // for an index: the keys of the table's delete loads since the last sweep
 
   bool has_history_at(Lsn lsn) const { return lsn >= history_horizon && !history_gaps.contains(lsn); }
   RetentionHorizons get_collected_history() const { return {.history = history_horizon, .gaps = history_gaps}; }

@@ -118,6 +118,7 @@ void adopt_load(std::vector<ReplicaPointer>& replicas, const Result<PreparedLoad
     Result<SortedRun> run =
         prepared ? (*prepared)->make_run(replica->map, replica->contents.range, stamp) : prepared.get_error();
     auto updated = std::make_shared<Replica>(*replica);
+    if (updated->is_index && load.begin.mode == LoadMode::kDelete) updated->deleted_row_count += load.seal.row_count;
     if (run) {
       for (const SortedRun& added : list_published_runs(load, replica->map, *run, transition.record_lsn)) {
         updated->add_run(added);

@@ -44,6 +44,23 @@ def test_refreshes_of_an_indexed_column_leave_a_bounded_number_of_entries(create
         check_index(connection)
 
 
+def test_entries_of_deleted_rows_do_not_count_against_the_row_budget_and_are_swept(create_cluster):
+    cluster = create_cluster(settings=["index_sweep_percent=1000", "statement_row_budget=1000"])
+
+    def load_ids(ids, *options):
+        path = write_csv(cluster.import_directory / "events.csv", [[n] for n in ids], header=["id"])
+        run_load(cluster, "--table=events", *options, path)
+
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE events (id int PRIMARY KEY, created int DEFAULT 0)")
+        connection.execute("CREATE INDEX ON events (created, id)")
+        load_ids(range(100_000))
+        load_ids(range(5000), "--mode=delete")
+        assert connection.execute("SELECT id FROM events ORDER BY created, id LIMIT 1").fetchone() == (5000,)
+        load_ids(range(5000, 50_000), "--mode=delete")
+        wait_until(lambda: sum_metric(cluster, "swept_index_entries") > 0.9 * REPLICA_COUNT * 50_000, "a sweep")
+
+
 def test_open_snapshot_keeps_the_entries_that_it_needs(create_cluster):
     cluster = create_cluster(settings=[*SETTINGS, "index_sweep_percent=1"])
     with cluster.connect_primary() as connection, cluster.connect_primary() as reader:
