@@ -94,11 +94,22 @@ def record_with_faults(output_directory, seed, duration, fault_count, uses_names
                 nodes.wait_for_recovery()
             recorder.record_final_state()
             wait_until(lambda: cluster.get_status()["staged_bytes"] == 0, "staged_bytes is 0", 60)
+            wait_until(lambda: is_idle(cluster), "the page servers have all copies and stop writing", 90)
             # With each page server down in turn, every replica has to answer.
             for name in nodes.list_names("page_server"):
                 nodes.wait_for_recovery()
                 with nodes.keep_killed([name]):
                     recorder.read_all_rows("scan")
+
+
+def is_idle(cluster):
+    def read_metric(name):
+        return [node["metrics"].get(name) for node in cluster.list_nodes("page_server")]
+
+    written_bytes = read_metric("disk_written_bytes")
+    time.sleep(2)
+    has_written = read_metric("disk_written_bytes") != written_bytes
+    return not has_written and not any(read_metric("pending_compactions")) and is_recovered(cluster.get_status())
 
 
 def record_failed_checks(workload, cluster):

@@ -220,6 +220,20 @@ std::string SimulatedCluster::find_colocated_replicas() const {
   return "";
 }
 
+std::string SimulatedCluster::find_disk_activity() {
+  const ClusterSummary earlier = summarize();
+  simulation_->run_for(3s);
+  for (const ClusterSummary later = summarize(); const auto& [name, status] : later.statuses) {
+    if (config_.find_node(name)->role != Role::kPageServer) continue;
+    const Result<NodeStatus>& earlier_status = earlier.statuses.at(name);
+    if (!status || !earlier_status || status->get_metric("pending_compactions") > 0 ||
+        status->get_metric("disk_written_bytes") != earlier_status->get_metric("disk_written_bytes")) {
+      return fmt::format("{} is not idle", name);
+    }
+  }
+  return "";
+}
+
 std::string SimulatedCluster::find_garbage() {
   const ClusterSummary summary = summarize();
   for (const auto& [name, status] : summary.statuses) {
@@ -305,7 +319,8 @@ std::vector<std::string> SimulatedCluster::finish_and_check() {
   simulation_->run_for(8s);  // for the open transactions
   if (has_recovered && wait_for_recovery(find_unfinished_work) && wait_for_recovery(find_unreadable_replica) &&
       wait_for_recovery([&] { return find_colocated_replicas(); }) &&
-      wait_for_recovery([&] { return find_garbage(); })) {
+      wait_for_recovery([&] { return find_disk_activity(); }) &&
+      wait_for_recovery([&] { return find_degradation(); }) && wait_for_recovery([&] { return find_garbage(); })) {
     workload_.event_counts.add_event(ProtocolEvent::kRecoveryWithoutLostMachine, workload_.lost_machines.size());
   }
   simulation_->run_for(1s);  // for the observer

@@ -63,6 +63,8 @@ class SimulatedCluster {
   std::string find_colocated_replicas() const;
   // What the nodes keep on disk although an idle cluster does not need it, or nothing.
   std::string find_garbage();
+  // Runs the simulation for a few seconds. Names a page server that writes or has pending merges then, or nothing.
+  std::string find_disk_activity();
   // A write that a power loss has torn may look damaged, and only the lost log node could tell. This is the operator.
   void accept_uncertain_tail_beside_lost_node();
   // Adds a violation if find_obstacle still returns text after the recovery timeout.

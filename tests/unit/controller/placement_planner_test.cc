@@ -96,6 +96,20 @@ TEST_F(PlacementPlannerTest, SpreadsALargeLoadOverAllServers) {
   for (const auto& [name, view] : servers_) EXPECT_EQ(count_replicas(name), 4) << name;
 }
 
+TEST_F(PlacementPlannerTest, RepairLeavesAFullDestinationOnlyForOneWithSpace) {
+  create_cluster(4);
+  servers_.at("page-00").liveness = Liveness::kDead;
+  apply_changes(plan_placement_changes(get_input()));
+  ASSERT_TRUE(get_shards().front().has_joining_replica("page-02"));
+  servers_.at("page-02").replicas.begin()->second.is_complete = false;
+  servers_.at("page-02").is_disk_full = servers_.at("page-03").is_disk_full = true;
+  EXPECT_TRUE(plan_placement_changes(get_input()).empty());
+
+  servers_.at("page-03").is_disk_full = false;
+  run_until_stable();
+  EXPECT_EQ(get_shards().front().replicas, (std::vector<NodeName>{"page-01", "page-03"}));
+}
+
 TEST_F(PlacementPlannerTest, SpreadsSingleCopies) {
   create_cluster(3, 1);
   split_table(uint64_t{1} << 30);
