@@ -114,7 +114,7 @@ Task<Status> LogApplier::skip_truncated_log() {
   }
   spdlog::warn("the log between LSN {} and LSN {} was truncated; the replicas that need it are copied from peers",
                store_.get_applied_lsn(), lsn);
-  if (lsn <= store_.get_catalog_position()) {
+  if (catalog->lsn <= store_.get_catalog_position()) {
     store_.replace_replicas(skip_mutations(*store_.get_view(), store_.get_applied_lsn(), lsn));
   } else {
     checkpointer_.orphan_all_files();

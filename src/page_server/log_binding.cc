@@ -10,7 +10,7 @@ constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kMismatchRetryInterval = 500ms;
 
 // The files must have no version after lsn, so that the state at any later position equals the state at lsn.
-void rewind_checkpoint(ServerCheckpoint& checkpoint, Lsn lsn) {
+void rewind_checkpoint(ServerCheckpoint& checkpoint, Term term, Lsn lsn) {
   const auto rewind_history = [lsn](Lsn& horizon, LsnSet& gaps) {
     horizon = std::min(horizon, lsn);
     gaps.remove_range({lsn, Lsn::get_maximum()});
@@ -19,6 +19,8 @@ void rewind_checkpoint(ServerCheckpoint& checkpoint, Lsn lsn) {
   checkpoint.catalog_history.begin_lsn = std::min(checkpoint.catalog_history.begin_lsn, lsn);
   rewind_history(checkpoint.history_horizon, checkpoint.history_gaps);
   for (StoredReplica& replica : checkpoint.replicas) {
+    if (std::exchange(replica.metadata.rewound_term, term) != term) replica.metadata.rewound_lsn = {};
+    replica.metadata.rewound_lsn = std::max(replica.metadata.rewound_lsn, replica.metadata.flushed_lsn);
     replica.metadata.flushed_lsn = std::min(replica.metadata.flushed_lsn, lsn);
     rewind_history(replica.metadata.history_horizon, replica.metadata.history_gaps);
   }
@@ -94,12 +96,11 @@ Status LogBinding::check_files_end_at(Lsn lsn) const {
   const ServerViewPointer view = store_.get_view();
   if (view->catalog->lsn > lsn) return make_refusal("a catalog change", view->catalog->lsn);
   for (const ReplicaPointer& replica : view->replicas) {
+    Lsn stored_lsn = replica->merged_lsn;
     for (const RunPointer& run : replica->contents.runs) {
-      for (const SegmentPointer& segment : run->segments) {
-        const Lsn visibility = segment->get_metadata().maximum_visibility;
-        if (!run->load_stamp && visibility > lsn) return make_refusal("rows", visibility);
-      }
+      stored_lsn = std::max(stored_lsn, run->compute_maximum_visibility());
     }
+    if (stored_lsn > lsn) return make_refusal("rows", stored_lsn);
   }
   return Ok{};
 }
@@ -110,10 +111,11 @@ Task<Result<Ok>> LogBinding::discard_lost_commits(DiscardLostCommits request) {
   // After the restart the server has only its checkpoint, which nothing else writes before the confirmation.
   if (!is_confirmed_) {
     SIDEDB_CO_TRY(check_files_end_at(request.position.lsn));
+    if (request.is_dry_run) co_return Ok{};
     if (std::exchange(is_discarding_, true)) co_return make_error(ErrorCode::kUnavailable, "a request is in progress");
     ServerCheckpoint checkpoint = make_checkpoint(store_);
     checkpoint.cluster_id = state.cluster_id;
-    rewind_checkpoint(checkpoint, request.position.lsn);
+    rewind_checkpoint(checkpoint, state.position.term, request.position.lsn);
     const Result<uint64_t> written =
         co_await run_blocking(checkpoint_pool_, [&] { return write_checkpoint(directory_, checkpoint); });
     if (!written) spdlog::error("cannot write the checkpoint: {}", written.get_error());

@@ -58,9 +58,7 @@ std::vector<RunPointer> select_runs(const ShardView& view, const std::vector<siz
 // estimate_replaced_bytes() for those runs of group whose versions are all visible at lsn.
 uint64_t sample_replaced_bytes(const Replica& replica, ShardView group, Lsn lsn) {
   std::erase_if(group.runs, [&](const RunPointer& run) {
-    return run->segments.empty() || std::ranges::any_of(run->segments, [&](const SegmentPointer& segment) {
-             return segment->get_metadata().maximum_visibility > lsn;
-           });
+    return run->segments.empty() || run->compute_maximum_visibility() > lsn;
   });
   std::vector<uint64_t> run_ids;
   run_ids.reserve(group.runs.size());

@@ -16,12 +16,6 @@ constexpr uint64_t kMinimumRowPercent = 90;
 // Each has one request of about 1 MiB in memory.
 constexpr size_t kMaximumMergeCount = 8;
 
-bool has_version_after(const SortedRun& run, Lsn lsn) {
-  if (run.load_stamp) return run.load_stamp->visibility > lsn;
-  return std::ranges::any_of(
-      run.segments, [&](const SegmentPointer& segment) { return segment->get_metadata().maximum_visibility > lsn; });
-}
-
 bool has_version_up_to(const SortedRun& run, Lsn lsn) {
   if (run.load_stamp) return run.load_stamp->visibility <= lsn;
   return std::ranges::any_of(run.segments,
@@ -97,7 +91,7 @@ Task<Result<Lsn>> MergeReceiver::cut_replica(const BeginSharedMerge& request, Me
   claim.runs.clear();
   for (const RunPointer& run : replica.contents.runs) {
     if (!has_version_up_to(*run, cutoff_lsn)) continue;
-    if (run->is_deferred() || has_version_after(*run, cutoff_lsn)) co_return make_busy_error(request.shard);
+    if (run->is_deferred() || run->compute_maximum_visibility() > cutoff_lsn) co_return make_busy_error(request.shard);
     claim.runs.push_back(run);
   }
   if (claim.runs.empty()) co_return make_error(ErrorCode::kPreconditionFailed, "shard {} has no run", request.shard);
@@ -190,7 +184,7 @@ Task<Status> MergeReceiver::install_output(Merge& merge, const FinishSharedMerge
   if (!replica.replace_runs(merge.claim->runs, std::move(merge.output))) {
     co_return make_error(ErrorCode::kPreconditionFailed, "the runs of shard {} changed during its merge", shard);
   }
-  replica.record_collected_history(request.collected.history, request.collected.gaps);
+  replica.record_peer_history(request.collected);
   store_.replace_replica(std::move(replica));
   ++installed_count_;
   merge.has_ended = true;

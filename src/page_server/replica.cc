@@ -10,6 +10,12 @@ void ReplicaMetadata::record_collected_history(Lsn horizon, const LsnSet& gaps) 
   history_gaps.remove_range({Lsn(), history_horizon});
 }
 
+void ReplicaMetadata::record_peer_history(const RetentionHorizons& collected) {
+  record_collected_history(collected.history, collected.gaps);
+  // A table keeps its tombstones until a later catalog change.
+  if (is_index) merged_lsn = std::max(merged_lsn, collected.get_continuous_begin());
+}
+
 RetentionHorizons ReplicaMetadata::make_horizons(Lsn horizon, LsnSet gaps, Lsn load_horizon) const {
   RetentionHorizons horizons{.history = horizon, .gaps = std::move(gaps)};
   // The stamp of a table's tombstone also matters to keep-newer loads and to the write-conflict checks of snapshots.
@@ -46,6 +52,7 @@ void Replica::add_run(const SortedRun& run) {
 bool Replica::replace_runs(std::span<const RunPointer> inputs, SortedRun output) {
   if (!can_compact() || !std::ranges::all_of(inputs, [&](const RunPointer& run) { return has_run(run); })) return false;
   const auto is_input = [&](const RunPointer& run) { return std::ranges::find(inputs, run) != inputs.end(); };
+  for (const RunPointer& run : inputs) merged_lsn = std::max(merged_lsn, run->compute_maximum_visibility());
   std::vector<RunPointer>& runs = contents.runs;
   if (!output.segments.empty()) {
     runs.insert(std::ranges::find_if(runs, is_input), std::make_shared<SortedRun>(std::move(output)));

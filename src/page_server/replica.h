@@ -30,11 +30,17 @@ struct ReplicaMetadata {
   LsnSet history_gaps;                 // the positions above history_horizon at which reads may lack collected versions
   uint32_t dropped_replica_count = 0;  // ShardMap::replica_count at drop_lsn
   uint64_t deleted_row_count = 0;      // for an index: the keys of the table's delete loads since the last sweep
+  Lsn merged_lsn;  // merges may have applied deletions up to it, of which no run has a tombstone any more
+  // flushed_lsn before `log accept-data-loss` lowered it, which still holds if the log of that term returns.
+  Term rewound_term;
+  Lsn rewound_lsn;
 
   bool has_history_at(Lsn lsn) const { return lsn >= history_horizon && !history_gaps.contains(lsn); }
   RetentionHorizons get_collected_history() const { return {.history = history_horizon, .gaps = history_gaps}; }
   // Must accompany the addition of runs that may lack the versions for reads before horizon or in gaps.
   void record_collected_history(Lsn horizon, const LsnSet& gaps);
+  // As record_collected_history(), for the runs of a peer.
+  void record_peer_history(const RetentionHorizons& collected);
   // The horizons of a compaction that collects that history. load_horizon is Catalog::tombstone_horizon.
   RetentionHorizons make_horizons(Lsn horizon, LsnSet gaps, Lsn load_horizon) const;
 };

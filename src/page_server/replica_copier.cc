@@ -313,7 +313,7 @@ void ReplicaCopier::install_runs(Replica replica, const ReplicaExport& source, c
   replica.state = ReplicaState::kComplete;
   replica.damaged_file_name.clear();
   replica.history_of_new_runs.reset();
-  replica.record_collected_history(source.history_horizon, source.history_gaps);
+  replica.record_peer_history({.history = source.history_horizon, .gaps = source.history_gaps});
   replica.required_checkpoint = checkpointer_.request_checkpoint();
   store_.replace_replica(std::move(replica));
 }

@@ -83,7 +83,8 @@ std::vector<ReplicaPointer> skip_mutations(const ServerView& view, Lsn applied_l
   std::vector<ReplicaPointer> replicas;
   for (const ReplicaPointer& previous : view.replicas) {
     Replica replica = *previous;
-    const Lsn known_lsn = std::max(replica.flushed_lsn, applied_lsn);
+    const Lsn rewound_lsn = replica.rewound_term == view.catalog->term ? replica.rewound_lsn : Lsn();
+    const Lsn known_lsn = std::max({replica.flushed_lsn, applied_lsn, rewound_lsn});
     const bool has_all_mutations =
         lsn <= known_lsn || lsn < replica.start_lsn || (replica.drop_lsn && replica.drop_lsn <= known_lsn);
     if (!has_all_mutations) {

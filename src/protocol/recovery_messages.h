@@ -13,6 +13,7 @@ struct DiscardLostCommits {
   static constexpr bool kIsForAnyCluster = true;
   using Response = Ok;
   LogPosition position;
+  bool is_dry_run = false;  // only checks the files
 };
 
 }  // namespace sidedb

@@ -186,6 +186,12 @@ const Segment* SortedRun::find_segment(std::string_view key) const {
   return found != segments.end() && (*found)->get_summary().range.begin <= key ? found->get() : nullptr;
 }
 
+Lsn SortedRun::compute_maximum_visibility() const {
+  Lsn lsn = load_stamp ? load_stamp->visibility : Lsn();
+  for (const SegmentPointer& segment : segments) lsn = std::max(lsn, segment->get_metadata().maximum_visibility);
+  return lsn;
+}
+
 Result<RowVersion> read_row(const ShardView& view, std::string_view key, Lsn lsn, PageLoader load_page) {
   KeyLookup lookup(key, lsn, load_page);
   SIDEDB_TRY(lookup.search_view(view));

@@ -45,6 +45,7 @@ struct SortedRun {
   // Null if key is outside the key ranges of all segments.
   const Segment* find_segment(std::string_view key) const;
 
+  Lsn compute_maximum_visibility() const;
   // Bounds on the stamps of one of the segments.
   VersionStamp get_minimum_stamp(const Segment& segment) const {
     return load_stamp.value_or(segment.get_metadata().minimum_stamp);

@@ -35,6 +35,7 @@ class FakeLog::Reader : public LogReader {
   }
 
   Task<Result<ClusterId>> confirm_follower(FollowerState follower, Duration /*timeout*/) override {
+    if (log_.is_unavailable_) co_return Error{ErrorCode::kUnavailable};
     co_return follower.cluster_id;
   }
 

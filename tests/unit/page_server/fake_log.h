@@ -15,6 +15,9 @@ class FakeLog {
   // While it is set, the readers of server receive nothing.
   void set_stalled(const NodeName& server, bool is_stalled) { is_stalled_[server] = is_stalled; }
 
+  // While it is set, no starting server is confirmed.
+  void set_unavailable(bool is_unavailable) { is_unavailable_ = is_unavailable; }
+
   Lsn get_end_lsn() const { return records_.rbegin()->first; }
   const Catalog& get_catalog() const { return *records_.rbegin()->second.catalog; }
   std::unique_ptr<LogReader> create_reader(const NodeName& server);
@@ -29,6 +32,7 @@ class FakeLog {
 
   std::map<Lsn, Record> records_{{Lsn(), {"", std::make_shared<Catalog>()}}};
   Lsn begin_lsn_;
+  bool is_unavailable_ = false;
   std::map<NodeName, bool> is_stalled_;
 };
 
