@@ -29,7 +29,9 @@ Task<> Checkpointer::write_checkpoints() {
         durable_position_ == store_.get_catalog_position() && list_unused_files().empty()) {
       continue;
     }
-    if (const Status status = co_await write_next_checkpoint(); !status) {
+    const Status status = co_await write_next_checkpoint();
+    is_unwritable_ = status.has_error(ErrorCode::kIoError);
+    if (!status) {
       spdlog::warn("checkpoint failed: {}", status.get_error());
       // A file that cannot be removed stays tracked, for the next attempt.
       if (status.has_error(ErrorCode::kDiskFull)) std::ignore = co_await remove_files_of_removed_shards();

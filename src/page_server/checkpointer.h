@@ -39,8 +39,10 @@ class Checkpointer {
   void orphan_all_files();
   void add_orphan_files(FileNameSet file_names) { orphan_files_.merge(file_names); }
   void set_caught_up(bool is_caught_up) { is_caught_up_ = is_caught_up; }
-  bool is_caught_up() const { return is_caught_up_; }
-  bool is_recovering() const { return !is_caught_up_ || store_.get_view()->count_incomplete_replicas() > 0; }
+  // The last checkpoint failed although the disk is not full.
+  bool is_unwritable() const { return is_unwritable_; }
+  bool is_caught_up() const { return is_caught_up_ && !is_unwritable_; }
+  bool is_recovering() const { return !is_caught_up() || store_.get_view()->count_incomplete_replicas() > 0; }
 
  private:
   struct Pin {
@@ -73,6 +75,7 @@ class Checkpointer {
   std::map<std::string, std::pair<MapId, KeyRange>> file_ranges_;  // of the files that replicas have used
   std::map<uint64_t, Pin> pins_;
   bool is_caught_up_ = false;
+  bool is_unwritable_ = false;
 };
 
 }  // namespace sidedb

@@ -189,6 +189,7 @@ Task<Status> LoadStaging::fetch_object(StagedLoad& staged, LoadId load, const Lo
   for (const NodeConfig* peer : peers) {
     const Result<SegmentPointer> segment = co_await transfer_.fetch_segment(*peer, fetch);
     if (segment.has_error(ErrorCode::kDiskFull)) co_return segment.get_error();
+    if (segment.has_error(ErrorCode::kIoError)) co_return Error{ErrorCode::kUnavailable, segment.get_error().message};
     if (!segment) continue;
     add_segment(staged, *segment);
     co_return Ok{};

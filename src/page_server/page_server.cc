@@ -280,7 +280,7 @@ class PageServer : public Node {
 
   Task<Result<ReplicaChanges>> poll_replica_changes(PollReplicaChanges request) {
     Result<ReplicaChanges> changes = co_await metadata_service_.poll_replica_changes(request);
-    if (changes) changes->is_disk_full = copier_.is_disk_full();
+    if (changes) changes->is_disk_full = copier_.is_disk_full() || checkpointer_.is_unwritable();
     co_return changes;
   }
 

@@ -166,7 +166,7 @@ struct ReplicaChanges {
   std::vector<ReplicaReport> changed;
   std::vector<ShardId> removed;
   std::vector<DroppedReplica> dropped_replicas;  // all of them, unless has_more is set
-  bool is_disk_full = false;                     // a copy has failed for lack of space, which is still missing
+  bool is_disk_full = false;                     // a copy does not fit, or the disk accepts no write
 };
 
 // The controller's heartbeat: up to kMaximumReplicaChanges replicas that have changed since the response that had
