@@ -1,6 +1,8 @@
-"""Page servers keep their replicas, and the log that those need, across restarts."""
+"""Page servers keep their replicas, and the log that those need, across restarts and disk errors."""
 
+import contextlib
 import time
+from pathlib import Path
 
 import pytest
 from support.cluster import wait_until
@@ -53,3 +55,21 @@ def test_new_maps_of_a_table_keep_its_replica_count_after_the_setting_changes(cr
             primary.execute(f"CREATE INDEX CONCURRENTLY ON {table} (amount, id)")
         primary.execute("CREATE TABLE later (id int PRIMARY KEY)")
     assert sorted(node["replicas"] for node in cluster.list_nodes("page_server")) == [7, 8, 8]
+
+
+def test_a_page_server_that_cannot_write_is_replaced(create_cluster):
+    cluster = create_cluster("--page-servers=3")
+    with cluster.connect_primary() as primary:
+        primary.execute("CREATE TABLE accounts AS SELECT 1 AS id")
+    server = next(node for node in cluster.list_nodes("page_server") if node["replicas"])
+
+    def block_checkpoint_writes():
+        with contextlib.suppress(FileExistsError):
+            Path(server["data_directory"], "checkpoint.tmp").mkdir()
+            return True
+
+    wait_until(block_checkpoint_writes, "no checkpoint is being written")
+    with cluster.connect_primary() as primary:
+        primary.execute("INSERT INTO accounts VALUES (2)")
+    wait_until(lambda: cluster.get_node(server["name"])["replicas"] == 0, "its replica has moved")
+    wait_until(lambda: cluster.get_status()["under_replicated_shards"] == 0, "the table has all its copies")
