@@ -19,7 +19,7 @@ Connection::Connection(std::unique_ptr<Stream> stream, StartupRequest request, c
       request_(std::move(request)),
       control_(memory),
       channel_(std::move(stream), options.maximum_message_bytes, control_.get_memory()),
-      settings_(options.setting_definitions) {}
+      settings_(options.setting_definitions, &control_.get_memory()) {}
 
 Task<> Connection::serve_client(Result<CancelKey> key) {
   check_client();

@@ -89,6 +89,7 @@ Task<Status> MessageChannel::write_output() {
   is_writing_ = true;
   // If this revokes the account, the connection ends unless the client reads the output soon.
   if (output_.capacity() > kRetainedBufferBytes) std::ignore = output_memory_.set_bytes(memory_, output_.capacity());
+  if (probe_write_) co_await *probe_write_;
   Status status = co_await stream_->write(std::string_view(output_).substr(0, kRetainedBufferBytes));
   for (size_t offset = kRetainedBufferBytes; status && offset < output_.size(); offset += kRetainedBufferBytes) {
     co_await yield_to_foreground();  // writes to a fast client never suspend
@@ -105,17 +106,33 @@ Task<Status> MessageChannel::write_output() {
 }
 
 void MessageChannel::start_background_read() {
-  if (is_closed_ || is_reading_ || background_input_.size() >= kMaximumBackgroundInputBytes) return;
+  if (is_closed_ || is_reading_) return;
+  if (background_input_.size() >= kMaximumBackgroundInputBytes) return start_probe();
   if (!background_read_ || background_read_->is_ready()) background_read_ = start_task(read_in_background());
 }
 
 Task<Ok> MessageChannel::read_in_background() {
   std::vector<char> buffer(std::min(input_buffer_.size(), kInputBufferBytes));
-  if (const Result<size_t> size = co_await stream_->read_some(buffer)) {
-    background_input_.append(buffer.data(), *size);
-  } else {
-    close();
+  while (!is_closed_ && !is_reading_ && background_input_.size() < kMaximumBackgroundInputBytes) {
+    if (const Result<size_t> size = co_await stream_->read_some(buffer)) {
+      background_input_.append(buffer.data(), *size);
+    } else {
+      close();
+    }
   }
+  co_return Ok{};
+}
+
+void MessageChannel::start_probe() {
+  if (!is_writing_ && (!probe_write_ || probe_write_->is_ready())) probe_write_ = start_task(write_probe());
+}
+
+// The protocol allows a ParameterStatus message at any time, and this parameter never changes.
+Task<Ok> MessageChannel::write_probe() {
+  constexpr char kParameterStatus = 'S';
+  std::string message;
+  MessageBuilder(message, kParameterStatus).add_string("server_encoding").add_string("UTF8");
+  if (!co_await stream_->write(message)) close();
   co_return Ok{};
 }
 
@@ -128,6 +145,7 @@ void MessageChannel::close(std::optional<Error> fatal_error) {
 }
 
 Task<Ok> MessageChannel::send_error_and_close(Error fatal_error) {
+  if (probe_write_) co_await *probe_write_;
   co_await send_fatal_error(*stream_, std::move(fatal_error));
   if (refused_message_bytes_ > 0) co_await discard_refused_message();
   stream_->close();
@@ -149,6 +167,7 @@ Task<> MessageChannel::discard_refused_message() {
 
 Task<> MessageChannel::wait_for_background_tasks() {
   if (fatal_error_write_) co_await *fatal_error_write_;
+  if (probe_write_) co_await *probe_write_;
   if (background_read_) co_await *background_read_;
 }
 

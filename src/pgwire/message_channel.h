@@ -43,6 +43,10 @@ class MessageChannel {
   // Moves the unread input to the start of the buffer, and returns the free space, which is at least minimum_size.
   Result<std::span<char>> prepare_input_space(size_t minimum_size);
   Task<Ok> read_in_background();
+  // The end of the stream is queued behind the unread input. A closed socket answers a write with a reset, which
+  // fails the next write.
+  void start_probe();
+  Task<Ok> write_probe();
   // A client reads the error only after it has sent its whole message.
   Task<> discard_refused_message();
   Task<Ok> send_error_and_close(Error fatal_error);
@@ -57,6 +61,7 @@ class MessageChannel {
   std::string background_input_;   // follows unread_input_ in the stream
   std::string output_;
   std::optional<Future<>> background_read_;
+  std::optional<Future<>> probe_write_;
   std::optional<Future<>> fatal_error_write_;
   size_t refused_message_bytes_ = 0;
   TimePoint discard_deadline_;  // for the next part of the refused message

@@ -68,6 +68,7 @@ Status PortalStore::reserve_statement_name(std::string_view name) {
 Status PortalStore::add_statement(std::string_view name, WireStatementPointer statement) {
   StoredStatement stored(std::move(statement));
   SIDEDB_TRY(stored.memory.add_bytes(control_.get_memory(), std::exchange(stored.statement->uncounted_bytes, 0)));
+  SIDEDB_TRY(stored.name_memory.add_bytes(control_.get_memory(), name.size()));
   statements_.emplace(name, std::move(stored));
   return Ok{};
 }
@@ -113,7 +114,10 @@ Result<BoundPortal*> PortalStore::allocate_portal(std::string_view name) {
     return make_error(ErrorCode::kProgramLimitExceeded, "a session cannot have more than {} portals",
                       kMaximumPortalCount);
   }
+  MemoryCharge name_memory;
+  SIDEDB_TRY(name_memory.add_bytes(control_.get_memory(), name.size()));
   BoundPortal& bound = named_portals_[std::string(name)];
+  bound.name_memory = std::move(name_memory);
   bound.number = ++last_portal_number_;
   return &bound;
 }

@@ -18,6 +18,7 @@ struct BoundPortal {
   PortalLifetime lifetime = PortalLifetime::kTransaction;
   uint64_t number = 0;                        // of a named portal, ascending from 1
   std::unique_ptr<PortalState> cursor_state;  // the handler's, for FETCH
+  MemoryCharge name_memory;
 };
 
 // The unnamed statement and the unnamed portal have the empty name. Opening them replaces their predecessors, and
@@ -73,6 +74,7 @@ class PortalStore {
 
     WireStatementPointer statement;
     MemoryCharge memory;
+    MemoryCharge name_memory;
   };
 
   Result<BoundPortal*> allocate_portal(std::string_view name);

@@ -143,6 +143,8 @@ Task<Status> QueryProcessor::process_buffered_messages() {
         channel_.close();
         co_return Ok{};
       case FrontendType::kFlush:
+        status = co_await process_flush();
+        break;
       case FrontendType::kCopyData:  // a client may still send these after a COPY has failed
       case FrontendType::kCopyDone:
       case FrontendType::kCopyFail:
@@ -291,6 +293,14 @@ Status QueryProcessor::process_close(std::string_view body) {
   }
   append_empty_message(channel_.get_output(), kCloseComplete);
   return Ok{};
+}
+
+Task<Status> QueryProcessor::process_flush() {
+  if (is_skipping_until_sync_ || !portals_.may_have_runnable_portal()) co_return Ok{};
+  monitor_.begin_statement(settings_.get_statement_timeout());
+  const Status status = co_await handler_.start_bound_portals();
+  monitor_.end_statement();
+  co_return status;
 }
 
 Result<std::vector<std::string_view>> QueryProcessor::split_query(std::string_view sql) {

@@ -46,6 +46,7 @@ class QueryProcessor {
   Status process_describe(std::string_view body);
   Task<Status> process_execute(std::string_view body);
   Status process_close(std::string_view body);
+  Task<Status> process_flush();
 
   Result<std::vector<std::string_view>> split_query(std::string_view sql);
   Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql, std::span<const TypeId> parameter_types);

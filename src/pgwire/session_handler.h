@@ -3,6 +3,7 @@
 //   Parse      prepare_statement()
 //   Bind       bind_portal()
 //   Execute    execute_portal()
+//   Flush      start_bound_portals()
 //   Sync       end_implicit_transaction()
 //   Query      split_query(); the first three for each statement; end_implicit_transaction()
 //
@@ -129,6 +130,8 @@ class SessionHandler {
   virtual Status bind_portal(Portal& /*portal*/) { return Ok{}; }
   // Not called again for a portal that has completed or failed.
   virtual Task<Result<ExecutionResult>> execute_portal(Portal& portal, ResultWriter& writer) = 0;
+  // Takes the snapshots of the portals that are bound and have not run.
+  virtual Task<Status> start_bound_portals() { co_return Ok{}; }
   // Commits the statements executed outside a transaction block, if any.
   virtual Task<Status> end_implicit_transaction() = 0;
   // Rolls back an implicit transaction, or marks a transaction block as failed.

@@ -14,6 +14,8 @@ namespace sidedb {
 namespace {
 
 constexpr size_t kMaximumEntryCount = 1000;
+// Entry::value, commit_value and rollback_value.
+constexpr size_t kValueCopyCount = 3;
 constexpr SettingDefinition kUserDefinition = {.validate = validate_text_setting};
 
 // Two or more identifiers, separated by dots.
@@ -53,9 +55,11 @@ struct SessionSettings::Change {
   size_t entry_index = 0;
   std::string value;
   std::string commit_value;
+  MemoryCharge memory;
 };
 
-SessionSettings::SessionSettings(std::span<const SettingDefinition> endpoint_definitions) {
+SessionSettings::SessionSettings(std::span<const SettingDefinition> endpoint_definitions, MemoryAccount* memory)
+    : memory_(memory) {
   for (const SettingDefinition& definition : endpoint_definitions) add_entry(definition);
   for (const SettingDefinition& definition : get_common_setting_definitions()) {
     if (definition.is_reported && find_entry(definition.name) == nullptr) add_entry(definition);
@@ -80,14 +84,17 @@ Status SessionSettings::set_startup_value(std::string_view name, std::string_vie
 Status SessionSettings::set_value(std::string_view name, std::string_view value, SettingScope scope) {
   SIDEDB_ASSIGN(Entry* const entry, find_writable_entry(name));
   SIDEDB_ASSIGN(const std::string canonical_value, validate_value(*entry, value));
+  if (canonical_value.size() > entry->value.size())
+    SIDEDB_TRY(check_memory(kValueCopyCount * (canonical_value.size() - entry->value.size())));
   assign_value(*entry, canonical_value, scope);
   return Ok{};
 }
 
 Status SessionSettings::reset_value(std::string_view name, SettingScope scope) {
   SIDEDB_ASSIGN(Entry* const entry, find_writable_entry(name));
+  const bool resets_role = entry->name == kSessionUserSetting;  // to that of the startup packet, if it has one
   assign_value(*entry, entry->reset_value, scope);
-  return Ok{};
+  return resets_role ? reset_value(kRoleSetting, scope) : Ok{};
 }
 
 void SessionSettings::reset_all_values() {
@@ -109,6 +116,8 @@ SessionSettings::Mark SessionSettings::get_mark() {
     const Entry& entry = entries_[i];
     if (entry.value == entry.rollback_value && entry.commit_value == entry.rollback_value) continue;
     changes.push_back({i, entry.value, entry.commit_value});
+    const size_t size_bytes = sizeof(Change) + entry.value.size() + entry.commit_value.size();
+    if (memory_ != nullptr) std::ignore = changes.back().memory.add_bytes(*memory_, size_bytes);
   }
   return current_mark_ = std::make_shared<const std::vector<Change>>(std::move(changes));
 }
@@ -189,6 +198,7 @@ Result<SessionSettings::Entry*> SessionSettings::find_writable_entry(std::string
     return make_error(ErrorCode::kProgramLimitExceeded, "a session cannot have more than {} parameters",
                       kMaximumEntryCount);
   }
+  SIDEDB_TRY(check_memory(name.size()));
   return &entries_.emplace_back(std::string(name), kUserDefinition);
 }
 
@@ -235,6 +245,25 @@ void SessionSettings::update_parsed_values() {
   is_default_read_only_ = get_value("default_transaction_read_only") == "on";
   is_default_deferrable_ = get_value("default_transaction_deferrable") == "on";
   has_unreported_changes_ = true;
+  count_entry_memory();
+}
+
+Status SessionSettings::check_memory(uint64_t size_bytes) const {
+  return memory_ == nullptr ? Ok{} : MemoryCharge().add_bytes(*memory_, size_bytes);
+}
+
+void SessionSettings::count_entry_memory() {
+  if (memory_ == nullptr) return;
+  uint64_t size_bytes = std::span(search_path_).size_bytes();
+  for (Entry& entry : entries_) {
+    size_t largest_size = 0;  // the end of the transaction may copy that value to the others
+    for (std::string* value : {&entry.value, &entry.commit_value, &entry.rollback_value}) {
+      value->shrink_to_fit();
+      largest_size = std::max(largest_size, value->size());
+    }
+    size_bytes += entry.name.size() + kValueCopyCount * largest_size;
+  }
+  std::ignore = entry_memory_.set_bytes(*memory_, size_bytes);
 }
 
 }  // namespace sidedb

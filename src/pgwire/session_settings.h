@@ -10,6 +10,7 @@
 #include "catalog/name_resolution.h"
 #include "catalog/session_authorization.h"
 #include "runtime/environment.h"
+#include "runtime/memory_account.h"
 #include "types/text_format.h"
 
 namespace sidedb {
@@ -52,8 +53,10 @@ class SessionSettings {
   struct Change;
   using Mark = std::shared_ptr<const std::vector<Change>>;
 
-  // endpoint_definitions add to the common parameters, or replace those of the same name.
-  explicit SessionSettings(std::span<const SettingDefinition> endpoint_definitions = {});
+  // endpoint_definitions add to the common parameters, or replace those of the same name. memory, unless it is null,
+  // counts the values and marks, and outlives them. A change that it cannot hold is kOutOfMemory.
+  explicit SessionSettings(std::span<const SettingDefinition> endpoint_definitions = {},
+                           MemoryAccount* memory = nullptr);
 
   // Before any other change. Without it, the session is the administrator's.
   void set_login(Login login);
@@ -65,6 +68,7 @@ class SessionSettings {
   void reset_all_values();
   void commit_changes();
   void roll_back_changes();
+  // The mark counts as memory even if that revokes the account.
   Mark get_mark();
   void roll_back_to_mark(const Mark& mark);
 
@@ -121,7 +125,12 @@ class SessionSettings {
   void assign_value(Entry& entry, const std::string& value, SettingScope scope);
   void end_transaction(std::string Entry::* final_value);
   void update_parsed_values();
+  // kOutOfMemory unless the account can hold size_bytes more.
+  Status check_memory(uint64_t size_bytes) const;
+  void count_entry_memory();
 
+  MemoryAccount* memory_;
+  MemoryCharge entry_memory_;
   std::vector<Entry> entries_;  // a common parameter has none until it is set, unless it is reported
   Mark current_mark_;           // shared by savepoints until the next change
   bool has_provisional_changes_ = false;

@@ -130,7 +130,7 @@ Task<Result<RowPointer>> Session::resolve_concurrent_update(MapId map, std::stri
 
 Status Session::write_row(MapId map, std::string_view key, RowPointer row) {
   SIDEDB_ASSIGN(MapState* const state, catalog_.find_map(map));
-  if (views_) views_->detach_views();
+  if (views_) SIDEDB_TRY(views_->detach_views(shared_.settings.memory_bytes));
   if (!transaction_.writes) transaction_.writes = std::make_shared<WriteSet>();
   if (savepoints_) {
     if (savepoints_->undo_log.get_memory_bytes() > kMaximumLogRecordBytes) {

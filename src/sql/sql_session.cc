@@ -13,17 +13,22 @@ namespace {
 
 using StatementPointer = std::shared_ptr<SqlStatement>;
 
-// A short text can have a large plan, if its constants are large.
-constexpr uint64_t kMaximumCachedStatementBytes = uint64_t{4} << 20;
+struct StatementRequest {
+  std::string_view sql;
+  std::span<const TypeId> parameter_types;
+  bool has_extracted_literals = false;  // the parameters of sql stand for the client's literals
+};
 
-// sql has no NUL, so the key is unambiguous.
-std::string make_cache_key(std::string_view sql, std::span<const TypeId> parameter_types,
-                           const SessionSettings& settings) {
+// Neither sql nor a schema name has a NUL, so the key is unambiguous.
+std::string make_cache_key(const StatementRequest& request, const SessionSettings& settings) {
+  constexpr size_t kTypicalSuffixBytes = 32;
   std::string key;
-  key.reserve(sql.size() + 1 + parameter_types.size_bytes() + sizeof(uint64_t));
-  key.append(sql).push_back('\0');
-  for (const TypeId type : parameter_types) append_fixed(key, type);
-  append_fixed(key, settings.get_search_path_hash());
+  key.reserve(request.sql.size() + request.parameter_types.size_bytes() + kTypicalSuffixBytes);
+  key.append(request.sql).push_back('\0');
+  append_fixed(key, request.has_extracted_literals);
+  append_fixed(key, static_cast<uint32_t>(request.parameter_types.size()));
+  for (const TypeId type : request.parameter_types) append_fixed(key, type);
+  for (const std::string& schema_name : settings.get_search_path()) key.append(schema_name).push_back('\0');
   return key;
 }
 
@@ -39,10 +44,10 @@ class SqlSession final : public BaseSession {
   Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql,
                                                        std::span<const TypeId> parameter_types) override {
     while (true) {
-      StatementPointer statement = find_cached_statement(sql, parameter_types);
+      StatementPointer statement = find_cached_statement({sql, parameter_types});
       if (!statement && parameter_types.empty()) statement = prepare_with_extracted_literals(sql);
       if (!statement) {
-        SIDEDB_CO_ASSIGN(statement, create_statement(sql, parameter_types));
+        SIDEDB_CO_ASSIGN(statement, create_statement({sql, parameter_types}));
         if (depends_on_session(*statement)) SIDEDB_CO_TRY(co_await describe_statement(*statement));
       }
       SIDEDB_CO_TRY(check_statement_allowed(*statement));
@@ -115,12 +120,13 @@ class SqlSession final : public BaseSession {
   }
 
   // Null unless the cache has a statement that suits this session's catalog and time zone.
-  StatementPointer find_cached_statement(std::string_view sql, std::span<const TypeId> parameter_types) {
-    if (!StatementCache::can_hold_key(sql.size())) return nullptr;
+  StatementPointer find_cached_statement(const StatementRequest& request) {
+    if (!StatementCache::can_hold_key(request.sql.size())) return nullptr;
     StatementPointer statement =
-        statement_cache_.find_statement(make_cache_key(sql, parameter_types, get_connection().get_settings()));
+        statement_cache_.find_statement(make_cache_key(request, get_connection().get_settings()));
     if (!statement || !statement->plan) return statement;
-    const bool is_reusable = statement->time_zone == get_connection().get_settings().get_time_zone() &&
+    const bool is_reusable = !statement->has_replaced_plan &&
+                             statement->time_zone == get_connection().get_settings().get_time_zone() &&
                              statement->plan->is_valid_for(*engine_->get_catalog());
     return is_reusable ? statement : nullptr;
   }
@@ -131,9 +137,10 @@ class SqlSession final : public BaseSession {
     if (!query) return nullptr;
     std::vector<TypeId> types;
     for (const Literal& literal : query->literals) types.push_back(literal.type);
-    StatementPointer shared_statement = find_cached_statement(query->text, types);
+    const StatementRequest request{query->text, types, true};
+    StatementPointer shared_statement = find_cached_statement(request);
     if (!shared_statement) {
-      const Result<StatementPointer> created = create_statement(query->text, types);
+      const Result<StatementPointer> created = create_statement(request);
       if (!created) return nullptr;
       shared_statement = *created;
     }
@@ -145,30 +152,34 @@ class SqlSession final : public BaseSession {
       statement->literal_values.push_back(*std::move(value));
     }
     statement->parameter_types.clear();
+    statement->text_with_literals = sql;
+    statement->uncounted_bytes += 2 * sql.size();  // for the text and the values
     return statement;
   }
 
-  Result<StatementPointer> create_statement(std::string_view sql, std::span<const TypeId> parameter_types) {
+  Result<StatementPointer> create_statement(const StatementRequest& request) {
+    const auto& [sql, parameter_types, has_extracted_literals] = request;
     auto statement = std::make_shared<SqlStatement>();
     SIDEDB_TRY(parse_statement(sql, parameter_types, *statement));
     if (!statement->is_empty && is_plannable_statement(statement->get_node())) {
       statement->time_zone = get_connection().get_settings().get_time_zone();
       BindOptions options{statement->time_zone, parameter_types};
       options.search_path = &get_connection().get_settings().get_search_path();
+      options.has_extracted_literals = has_extracted_literals;
       MemoryCharge memory;
       const Computation computation(state_.control);
-      statement->uncounted_bytes *= 2;  // for the plan
       SIDEDB_TRY(memory.add_bytes(state_.control.get_memory(), statement->uncounted_bytes));
       SIDEDB_ASSIGN(statement->plan, plan_statement(statement->get_node(), *engine_->get_catalog(), options));
-      statement->uncounted_bytes += computation.get_allocated_bytes();  // folded constants can be large
+      // The computation has not counted the plan's small nodes, which take about as much as the parse tree.
+      statement->uncounted_bytes += std::max(statement->uncounted_bytes, computation.get_allocated_bytes());
       statement->parameter_types = statement->plan->parameter_types;
       statement->returns_rows = statement->plan->returns_rows;
       statement->columns = statement->plan->columns;
     }
-    if (!depends_on_session(*statement) && StatementCache::can_hold_key(sql.size()) &&
-        statement->uncounted_bytes <= kMaximumCachedStatementBytes)
-      statement_cache_.insert_statement(make_cache_key(sql, parameter_types, get_connection().get_settings()),
-                                        statement);
+    if (!depends_on_session(*statement) && StatementCache::can_hold_key(sql.size())) {
+      statement_cache_.insert_statement(make_cache_key(request, get_connection().get_settings()), statement,
+                                        statement->uncounted_bytes);
+    }
     return statement;
   }
 

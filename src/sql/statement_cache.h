@@ -14,17 +14,19 @@ namespace sidedb {
 
 struct SqlStatement;
 
-// Bounded by the total size of its keys, to which the size of parse trees and plans is proportional. It evicts the
-// least recently used statement.
+// Bounded by the total size of its statements. It evicts the least recently used one.
 class StatementCache {
  public:
+  // The caches of loop_count event loops divide one capacity among them.
+  explicit StatementCache(size_t loop_count = 1);
+
   // A larger statement is not worth keeping, and its destructor may be detached from the loop.
   static bool can_hold_key(size_t key_bytes) { return key_bytes < DetachableSection::kMinimumBytes; }
 
   // Null if key is not cached.
   std::shared_ptr<SqlStatement> find_statement(std::string_view key);
-  // Replaces any statement under key. A key too large to be worth keeping is ignored.
-  void insert_statement(std::string_view key, std::shared_ptr<SqlStatement> statement);
+  // Replaces any statement under key. It is ignored if key or size_bytes is too large to be worth keeping.
+  void insert_statement(std::string_view key, std::shared_ptr<SqlStatement> statement, uint64_t size_bytes);
 
   QueryTemplates& get_query_templates() { return query_templates_; }
 
@@ -32,11 +34,15 @@ class StatementCache {
   struct Entry {
     std::string key;
     std::shared_ptr<SqlStatement> statement;
+    uint64_t size_bytes = 0;
   };
 
+  void erase_entry(std::list<Entry>::iterator entry);
+
+  const uint64_t capacity_bytes_;
   std::list<Entry> entries_;  // the most recently used first
   absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> entries_by_key_;
-  size_t key_bytes_ = 0;
+  uint64_t size_bytes_ = 0;
   QueryTemplates query_templates_;
 };
 

@@ -1,5 +1,6 @@
 #include "types/array.h"
 
+#include "common/interruption.h"
 #include "types/input_error.h"
 
 namespace sidedb {
@@ -97,6 +98,7 @@ Result<Value> transform_array(TypeId source_type, TypeId target_type, std::strin
   ArrayReader reader(array);
   ArrayBuilder builder;
   while (!reader.is_at_end() && !builder.is_full()) {
+    SIDEDB_TRY(check_interruption());
     Value element = reader.read_value(source_type);
     if (!element.is_null()) {
       SIDEDB_ASSIGN(element, convert_element(std::move(element)));

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "common/interruption.h"
 #include "types/big_endian.h"
 #include "types/binary_format.h"
 #include "types/input_error.h"
@@ -98,6 +99,7 @@ class ArrayParser {
   }
 
   Status read_element() {
+    SIDEDB_TRY(check_interruption());  // a short text can be a number of 100,000 digits
     has_elements_ = true;
     element_text_.clear();
     const bool is_quoted = cursor_.consume_character('"');
@@ -232,6 +234,7 @@ Result<Value> parse_binary_array(TypeId type, std::string_view bytes) {
   }
   ArrayBuilder builder;
   for (int64_t i = 0; i < element_count; ++i) {
+    SIDEDB_TRY(check_interruption());
     const auto size = read_big_endian<int32_t>(reader);
     const std::string_view element_bytes = reader.read_bytes(size == -1 ? 0 : static_cast<uint32_t>(size));
     if (reader.has_failed() || (size == -1 && is_vector_type(type))) return make_binary_array_error();

@@ -4,12 +4,15 @@ import contextlib
 import hashlib
 import os
 import random
+import re
 import resource
+from pathlib import Path
 
 import psycopg
 import pytest
 from support.cluster import wait_until
 from support.loading import run_failing_load, run_load
+from support.sanitizers import requires_own_allocator
 
 MEBIBYTE = 1 << 20
 MAXIMUM_VALUE_BYTES = 16 * MEBIBYTE
@@ -77,6 +80,9 @@ OVERSIZED_QUERIES = {
     "subqueries": (lambda: "SELECT " + "(SELECT " * 5000 + "1" + ")" * 5000, "54001"),
     "jsonb depth": (lambda: f"SELECT '{'[' * 1_000_000}'::jsonb", "54001"),
     "numeric digits": (lambda: "SELECT '1e999999999'::numeric", "22003"),
+    "operators without white space": (lambda: "SELECT 1" + "+-" * 900_000 + "1", "54001"),
+    "type name": (lambda: "SELECT ('numeric(' || repeat('1,', 900000) || '1)')::regtype", "54000"),
+    "window keys": (lambda: f"SELECT rank() OVER (PARTITION BY {', '.join(map(str, range(2000)))})", "54011"),
     "column count": (lambda: "SELECT " + "1," * 70_000 + "1", "54011"),
 }
 
@@ -90,6 +96,34 @@ def test_oversized_query_fails_and_keeps_the_session(cluster, endpoint, limit):
             connection.execute(build_query())
         assert error.value.sqlstate == sqlstate, str(error.value)[:300]
         assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+@pytest.mark.parametrize("prefix", ["--\r", "/* /* */ ' */", r"E'a''\''", "E''\n'\\''", "$1$$'$$", "1e5$$'$$"])
+def test_no_comment_or_string_hides_tokens_from_the_size_estimate(cluster, prefix):
+    """The lexer's own check, which comes after it has allocated all tokens, has another message."""
+    with cluster.connect_primary() as connection, pytest.raises(psycopg.Error, match="query exceeds the limit"):
+        connection.execute(f"SELECT {prefix} {',1' * 1_100_000}")
+
+
+@requires_own_allocator
+def test_multiple_column_assignments_take_linear_memory(create_cluster):
+    cluster = create_cluster()
+    status_path = Path(f"/proc/{cluster.get_node('primary-1')['pid']}/status")
+
+    def read_peak_bytes():
+        return int(re.search(r"VmHWM:\s+(\d+)", status_path.read_text())[1]) << 10
+
+    names = [f"c{index}" for index in range(1599)]
+    assignment = f"({', '.join(names)}) = ({', '.join(f'excluded.{name}' for name in names)})"
+    with cluster.connect_primary() as connection:
+        connection.execute(f"CREATE TABLE wide (id int PRIMARY KEY, {' int, '.join(names)} int)")
+        initial_peak_bytes = read_peak_bytes()
+        for value in (1, 2):
+            connection.execute(f"INSERT INTO wide VALUES (1, {value}) ON CONFLICT (id) DO UPDATE SET {assignment}")
+        assert connection.execute("SELECT c0 FROM wide").fetchall() == [(2,)]
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            connection.execute("UPDATE missing SET (a, b, c) = (WITH w AS (" * 12 + "SELECT" + ") SELECT)" * 12)
+    assert read_peak_bytes() - initial_peak_bytes < 400 * MEBIBYTE
 
 
 def test_oversized_result_row_fails_and_keeps_the_session(create_cluster):

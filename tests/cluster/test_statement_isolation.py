@@ -1,6 +1,7 @@
 """A statement takes neither the event loop nor the memory of other sessions, and reads uncached rows in batches."""
 
 import contextlib
+import itertools
 import os
 import select
 
@@ -18,6 +19,7 @@ ENDLESS_STATEMENTS = {
     "one expression": f"SELECT greatest({', '.join([SLOW_CALL] * 20_000)}) FROM generate_series(1, 1) g",
     "constant folding": f"SELECT greatest({', '.join([SLOW_CALL.replace('g)', '1)')] * 20_000)})",
     "one conversion": "SELECT count(('[' || repeat('1e131000,', 120) || g || ']')::jsonb) FROM generate_series(1, 9) g",
+    "array conversion": "SELECT ('{' || repeat('1e131000,', 290) || random() || '}')::numeric[]::text[]",
     "slow rows": f"SELECT sum(greatest({', '.join([SLOW_CALL] * 20)})) FROM generate_series(1, 1000) g",
 }
 
@@ -131,6 +133,8 @@ OVERSIZED_STATEMENTS = {
     "constants": f"SELECT {', '.join([LARGE_VALUE.replace('g)', '1)')] * 30)}",
     "aggregate states": f"SELECT max({LARGE_VALUE}) FROM generate_series(1, 30) g GROUP BY g",
     "parse tree": f"SELECT 1 IN ({'1,' * 500_000}1)",
+    "copies of a column": f"SELECT greatest({'x,' * 40_000}x) FROM repeat('x', 3000) x",
+    "whole rows": f"SELECT greatest({'t,' * 400}t) FROM (SELECT {'1,' * 1500}1) t LIMIT 0",
 }
 
 
@@ -146,6 +150,47 @@ def test_statement_beyond_the_memory_budget_fails_and_keeps_its_session(small_cl
         with pytest.raises(psycopg.errors.OutOfMemory, match="memory_bytes"):
             connection.execute(OVERSIZED_STATEMENTS[kind])
         assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+def raise_unless_successful(result):
+    if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
+        raise psycopg.errors.error_from_result(result)
+
+
+LARGE_TEXT = f"repeat('x', {MEBIBYTE})"
+# Each call leaves a mebibyte in the session.
+SESSION_STATE_STEPS = {
+    "setting values": lambda session, i: session.execute(f"SELECT FROM set_config('app.v{i}', {LARGE_TEXT}, false)"),
+    "setting names": lambda session, i: session.execute(f"SELECT set_config('app.v{i}' || {LARGE_TEXT}, '', false)"),
+    "savepoints": lambda session, i: session.execute(f"SAVEPOINT s; SET LOCAL app.step = {i}"),
+    "statement names": lambda session, i: raise_unless_successful(
+        session.pgconn.prepare(b"%d" % i + b"x" * MEBIBYTE, b"SELECT 1")
+    ),
+    "plans": lambda session, i: session.execute(f"PREPARE p{i} AS SELECT count(*) FROM large_plan v{i}"),
+}
+LARGE_PLAN_VIEW = f"""CREATE OR REPLACE VIEW large_plan AS
+    SELECT 1 AS n FROM (SELECT {", ".join(f"random() AS c{index}" for index in range(1000))}) t
+    WHERE greatest(t, t, t, t) IS NULL"""
+
+
+@pytest.mark.parametrize("kind", SESSION_STATE_STEPS)
+def test_session_state_counts_as_session_memory(small_cluster, kind):
+    with contextlib.closing(small_cluster.connect_primary()) as connection:
+        connection.execute(LARGE_PLAN_VIEW)
+        connection.execute(f"BEGIN; SELECT FROM set_config('app.context', {LARGE_TEXT}, true)")
+        with pytest.raises(psycopg.errors.OutOfMemory, match="memory_bytes"):
+            list(map(SESSION_STATE_STEPS[kind], itertools.repeat(connection), range(2 * MEMORY_BYTES // MEBIBYTE)))
+    wait_until(lambda: get_primary_metric(small_cluster, "session_memory_bytes") == 0, "all memory is released")
+
+
+def test_copies_of_the_writes_for_open_cursors_are_bounded(small_cluster):
+    with contextlib.closing(small_cluster.connect_primary()) as connection:
+        connection.execute("CREATE TABLE cursor_rows (body text)")
+        connection.execute(f"BEGIN; INSERT INTO cursor_rows {build_rows_query(MEMORY_BYTES // 16)}")
+        step = "DECLARE c{0} CURSOR FOR SELECT * FROM cursor_rows; INSERT INTO cursor_rows VALUES ('');"
+        connection.execute("".join(f"{step} CLOSE ALL;".format(index) for index in range(32)))
+        with pytest.raises(psycopg.errors.OutOfMemory, match="open cursors"):
+            connection.execute("".join(step.format(index) for index in range(32)))
 
 
 ROW_COUNT = 2000

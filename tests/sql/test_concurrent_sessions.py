@@ -65,6 +65,45 @@ def test_read_committed_update_rechecks_the_newest_row(connect, executor, concur
     assert read_cells(holder) == expected_cells
 
 
+LATERAL_LOOKUP = "(SELECT o.id + c.value AS total FROM cells o WHERE o.value {} c.value) s"
+RECHECKED_STATEMENTS = [
+    "UPDATE cells SET value = -value WHERE (id, value) IN ((1, 10), (2, 20), (2, 25)) RETURNING *",
+    "DELETE FROM cells WHERE (id, value) IN ((1, 10), (2, 20), (1, 25)) RETURNING *",
+    *(
+        f"SELECT * FROM cells c {joins} FOR UPDATE OF c"
+        for joins in [
+            "WHERE id = 1 AND value = 10 OR id = 2 AND value = 20 OR id = 2 AND value = 25 ORDER BY id",
+            ", LATERAL (SELECT value - 5 AS rest) s ORDER BY rest",
+            ", LATERAL (SELECT value - 5 AS rest) s, LATERAL (VALUES (rest * 2)) v (total) WHERE total < 35",
+            ", LATERAL (SELECT * FROM (SELECT value + 1 AS a) i WHERE a > 0) s",
+            ", LATERAL (SELECT value - 5 OFFSET 0) s",
+            "LEFT JOIN LATERAL (SELECT 1 AS flag WHERE value > 22) s ON true",
+            "LEFT JOIN LATERAL (SELECT 1 AS flag WHERE value < 22) s ON true",
+            *(f", LATERAL {LATERAL_LOOKUP.format(symbol)} ORDER BY value" for symbol in ("=", "<=")),
+            *(f"LEFT JOIN LATERAL {LATERAL_LOOKUP.format(symbol)} ON true" for symbol in ("=", "<=", ">")),
+            "LEFT JOIN LATERAL (SELECT c.value FROM cells o WHERE o.value IS NULL) s ON true",
+        ]
+    ),
+]
+
+
+@pytest.mark.parametrize("connect", ["sidedb"], indirect=True)
+@pytest.mark.parametrize("statement", RECHECKED_STATEMENTS)
+def test_read_committed_rechecks_row_lists_and_lateral_subqueries(connect, postgres, executor, statement):
+    def run_beside_update(open_session):
+        holder = open_session()
+        holder.execute("BEGIN; UPDATE cells SET value = 25 WHERE id = 2")
+        _, pending = start_blocked_statement(open_session, executor, statement)
+        holder.execute("COMMIT")
+        return sorted(pending.result().fetchall(), key=str)
+
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(postgres.connect()).execute(
+            "DROP TABLE IF EXISTS cells CASCADE; CREATE TABLE cells (id, value) AS VALUES (1, 10), (2, 20)"
+        )
+        assert run_beside_update(connect) == run_beside_update(lambda: stack.enter_context(postgres.connect()))
+
+
 @pytest.mark.parametrize(
     ("statement", "expected_rows"),
     [

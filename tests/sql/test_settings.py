@@ -11,3 +11,14 @@ def test_no_parameter_of_postgres_is_unknown(cluster, postgres):
             assert run_simple_query(primary, f"SHOW {name}").sqlstate in (None, "0A000"), name
             if context == "user" and name != "search_path":
                 assert run_simple_query(primary, f"SET {name} = '{value}'").sqlstate in (None, "0A000"), name
+
+
+def test_resets_return_to_the_role_of_the_startup_packet(cluster, postgres):
+    for open_connection in (postgres.connect, cluster.connect_primary):
+        with open_connection() as connection:
+            connection.execute("CREATE ROLE startup_role")
+    for open_connection in (postgres.connect, cluster.connect_primary, cluster.connect_scan):
+        with open_connection(options="-c role=startup_role") as connection:
+            for reset in ("DISCARD ALL", "RESET SESSION AUTHORIZATION"):
+                connection.execute(reset)
+                assert connection.execute("SELECT current_user").fetchone() == ("startup_role",)

@@ -13,14 +13,16 @@ def build_execute_message(portal, row_limit=0):
     return (b"E", portal.encode() + struct.pack("!xi", row_limit))
 
 
+def encode_messages(*messages):
+    return b"".join(kind + struct.pack("!i", len(body) + 4) + body for kind, body in messages)
+
+
 def exchange_messages(connection, *messages):
     """Sends messages and Sync on a connection without TLS. Returns the (type, body) pairs before ReadyForQuery."""
     replies = []
     with socket.fromfd(connection.fileno(), socket.AF_INET, socket.SOCK_STREAM) as duplicate:
         duplicate.settimeout(120)
-        duplicate.sendall(
-            b"".join(kind + struct.pack("!i", len(body) + 4) + body for kind, body in [*messages, (b"S", b"")])
-        )
+        duplicate.sendall(encode_messages(*messages, (b"S", b"")))
         with duplicate.makefile("rb") as stream:
             while True:
                 kind, size = struct.unpack("!ci", stream.read(5))

@@ -13,6 +13,14 @@ WriteSetPointer copy_writes(const WriteSet& writes) {
   return copy;
 }
 
+Error make_copy_limit_error(uint64_t maximum_bytes) {
+  Error error =
+      make_error(ErrorCode::kOutOfMemory,
+                 "the copies of the transaction's writes for its open cursors exceed memory_bytes ({})", maximum_bytes);
+  error.hint = "Close cursors before further writes.";
+  return error;
+}
+
 }  // namespace
 
 std::shared_ptr<StatementView> StatementViews::create_view() {
@@ -42,17 +50,23 @@ void StatementViews::swap_state(View& view) {
   if (view.writes) writes_.swap(*view.writes);
 }
 
-void StatementViews::detach_views() {
+Status StatementViews::detach_views(uint64_t maximum_bytes) {
   SIDEDB_CHECK(entered_view_ == nullptr);
-  if (!std::exchange(has_attached_view_, false)) return;
+  if (!has_attached_view_) return Ok{};
   std::erase_if(copies_, [](const auto& copy) { return copy.expired(); });
   WriteSetPointer copy;
   for (const std::weak_ptr<View>& pointer : views_) {
     const std::shared_ptr<View> view = pointer.lock();
     if (!view || view->writes) continue;
-    if (writes_ && !copy) copies_.push_back(copy = copy_writes(*writes_));
+    if (writes_ && !copy) {
+      if (!copies_.empty() && get_memory_bytes() + writes_->estimate_memory_bytes() > maximum_bytes)
+        return make_copy_limit_error(maximum_bytes);
+      copies_.push_back(copy = copy_writes(*writes_));
+    }
     view->writes = copy;
   }
+  has_attached_view_ = false;
+  return Ok{};
 }
 
 bool StatementViews::is_written_after_view(MapId map, std::string_view key) const {

@@ -17,8 +17,8 @@ class StatementViews {
   // False if view belongs to another transaction.
   bool try_enter_view(StatementView& view);
   void leave_view();
-  // Call it before each change of the write set.
-  void detach_views();
+  // Call it before each change of the write set. kOutOfMemory if several copies would exceed maximum_bytes.
+  Status detach_views(uint64_t maximum_bytes);
   // True if a view is entered, and the transaction has written key after that view's creation.
   bool is_written_after_view(MapId map, std::string_view key) const;
   uint64_t get_memory_bytes() const;

@@ -8,13 +8,21 @@
 namespace sidedb {
 namespace {
 
-// The value of a SET item, or null for DEFAULT. The first item of "(a, b) = (SELECT ...)" fills subquery_columns.
+// The right side of "(a, b) = ...".
+struct AssignmentSource {
+  const ParseNode* node = nullptr;
+  ExpressionList subquery_columns;
+};
+
+// The value of a SET item, or null for DEFAULT. The first item of a multiple-column assignment sets current_source.
 Result<ExpressionPointer> bind_assigned_value(ClauseBinder& binder, const ParseNode& node,
-                                              ExpressionList& subquery_columns) {
+                                              AssignmentSource& current_source) {
   if (node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) return nullptr;
   if (node.node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return binder.bind_expression(node);
   const PgQuery__MultiAssignRef& assignment = *node.multi_assign_ref;
-  const ParseNode& source = *assignment.source;
+  if (assignment.colno == 1) current_source.node = assignment.source;
+  const ParseNode& source = *current_source.node;
+  ExpressionList& subquery_columns = current_source.subquery_columns;
   const bool is_row = source.node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
   if (!is_row && (source.node_case != PG_QUERY__NODE__NODE_SUB_LINK ||
                   source.sub_link->sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK)) {
@@ -28,7 +36,7 @@ Result<ExpressionPointer> bind_assigned_value(ClauseBinder& binder, const ParseN
     return Error{ErrorCode::kSyntaxError, "number of columns does not match number of values"};
   }
   if (!is_row) return subquery_columns[assignment.colno - 1];
-  return bind_assigned_value(binder, *source.row_expr->args[assignment.colno - 1], subquery_columns);
+  return bind_assigned_value(binder, *source.row_expr->args[assignment.colno - 1], current_source);
 }
 
 bool is_key_column(const Table& table, ColumnId column) {
@@ -81,7 +89,7 @@ Result<ExpressionPointer> bind_column_default(BindContext& context, const Column
 Result<RowAssignments> bind_assignments(BindContext& context, const NameScope& scope, const Table& table,
                                         ParseNodeList nodes) {
   ClauseBinder binder(context, scope, {"UPDATE"});
-  ExpressionList subquery_columns;
+  AssignmentSource current_source;
   RowAssignments assignments{ExpressionList(table.columns.size()), false};
   for (const ParseNode* node : nodes) {
     const PgQuery__ResTarget& target = *node->res_target;
@@ -90,7 +98,7 @@ Result<RowAssignments> bind_assignments(BindContext& context, const NameScope& s
     const Column& column = table.columns[column_index];
     ExpressionPointer& value = assignments.column_values[column_index];
     if (value) return make_error(ErrorCode::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
-    SIDEDB_ASSIGN(value, bind_assigned_value(binder, *target.val, subquery_columns));
+    SIDEDB_ASSIGN(value, bind_assigned_value(binder, *target.val, current_source));
     if (value && column.identity == IdentityKind::kAlways) {
       return make_identity_error(column, fmt::format("column \"{}\" can only be updated to DEFAULT", column.name));
     }

@@ -80,6 +80,10 @@ Result<TableReference*> BindContext::add_table_reference(const PgQuery__RangeVar
 }
 
 TableReference& BindContext::add_table_reference(std::shared_ptr<const Table> table, std::string name) {
+  // An estimate of the small blocks of the codec, the column slots and the nodes that read the table.
+  constexpr size_t kBytesPerColumn = 64;
+  constexpr size_t kBytesPerKey = 512;
+  Computation::count_allocation(table->columns.size() * kBytesPerColumn + (table->indexes.size() + 1) * kBytesPerKey);
   TableCodec codec(*table);
   return plan_.table_references.emplace_back(
       TableReference{std::move(table), std::move(name), plan_.table_references.size(), std::move(codec)});
@@ -105,6 +109,13 @@ Result<ExpressionPointer> BindContext::bind_parameter(int32_t number) {
     return resolve_object_reference(make_constant({type}, options_.parameter_values[index]));
   return resolve_object_reference(
       make_expression({.kind = ExpressionKind::kParameter, .type = {type}, .index = index}));
+}
+
+Result<ExpressionPointer> BindContext::apply_inferred_type(ExpressionPointer expression) {
+  if (expression->kind != ExpressionKind::kParameter || expression->type.id != TypeId::kUnknown ||
+      options_.has_extracted_literals)
+    return expression;
+  return bind_parameter(static_cast<int32_t>(expression->index + 1));
 }
 
 Status BindContext::check_parameter_types() const {

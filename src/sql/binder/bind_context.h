@@ -23,6 +23,8 @@ struct BindOptions {
   // apply.
   bool is_for_planner = true;
   std::span<const Value> parameter_values;  // if it is not empty, parameters are bound as these constants
+  // The parameters stand for literals. Binding fails if one would be read as two types, which a literal can be.
+  bool has_extracted_literals = false;
 };
 
 struct QueryBindingState;
@@ -69,6 +71,8 @@ class BindContext {
   ExpressionPointer bind_column(TableReference& reference, size_t column_index);
   // A parameter whose type is not known yet has type kUnknown until it is coerced.
   Result<ExpressionPointer> bind_parameter(int32_t number);
+  // For the second use of an operand: an untyped parameter gets the type that the first use has inferred.
+  Result<ExpressionPointer> apply_inferred_type(ExpressionPointer expression);
   // kIndeterminateDatatype if a parameter still has no type.
   Status check_parameter_types() const;
   // The sequence's id as a bigint constant.

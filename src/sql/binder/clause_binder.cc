@@ -88,10 +88,13 @@ Result<ExpressionPointer> ClauseBinder::bind_set_call(const ParseNode& node) {
   }
   SIDEDB_ASSIGN(const ExpressionPointer call, bind_table_function(node));
   SetCallLevels& levels = clause_.select->query.set_calls;
+  // A key of GROUP BY or ORDER BY denotes the equal output column, but each output column has its own volatile calls.
+  const bool is_shareable = call->volatility != Volatility::kVolatile || clause_.name != "SELECT";
   size_t level = 0;
   for (size_t i = 0; i < levels.size(); ++i) {
     for (const SetCall& other : levels[i]) {
-      if (are_expressions_equal(*other.expression, *call)) return make_set_call_result(*call, other.first_slot);
+      if (is_shareable && are_expressions_equal(*other.expression, *call))
+        return make_set_call_result(*call, other.first_slot);
       if (reads_any_slot(call, {other.first_slot})) level = i + 1;
     }
   }

@@ -10,7 +10,7 @@ namespace sidedb {
 struct SelectState {
   QueryBlock& query;  // receives the aggregates, windows and set-returning calls
   const PgQuery__SelectStmt& statement;
-  // By their text, so that GROUP BY and DISTINCT recognize one of the select list.
+  // By serialize_node(), so that GROUP BY and DISTINCT recognize one of the select list.
   struct Subquery {
     ExpressionPointer expression;
     std::string column_name;

@@ -81,6 +81,7 @@ ExpressionPointer make_builtin_call(std::string_view name, ExpressionList argume
 }
 
 Result<ExpressionPointer> ExpressionBinder::bind_expression(const ParseNode& node) {
+  SIDEDB_TRY(Computation::check_current());
   Result<ExpressionPointer> expression = bind_node(node);
   if (expression && (*expression)->node_count > kMaximumExpressionNodes) {
     return make_error(ErrorCode::kStatementTooComplex, "expression exceeds the limit of {} nodes",

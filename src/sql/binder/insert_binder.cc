@@ -73,8 +73,29 @@ class InsertBinder {
         SIDEDB_ASSIGN(values[i], binder.bind_expression(*row->list->items[i]));
       }
       SIDEDB_TRY(add_row(values));
+      if (source.n_values_lists > 1) order_volatile_values(rows_.back(), values.size());
     }
     return Ok{};
+  }
+
+  // A row is computed in the order of the table's columns. For several rows, PostgreSQL computes the value_count listed
+  // values first, as they are written. So the first volatile column computes those into slots.
+  void order_volatile_values(ExpressionList& row, size_t value_count) {
+    if (std::ranges::count(row, Volatility::kVolatile, &Expression::volatility) < 2) return;
+    ExpressionPointer& first_value = *std::ranges::find(row, Volatility::kVolatile, &Expression::volatility);
+    ExpressionList assignments;
+    for (const size_t column_index : std::span(column_indexes_).first(value_count)) {
+      ExpressionPointer& value = row[column_index];
+      if (value->volatility != Volatility::kVolatile) continue;
+      const size_t slot = context_.allocate_slots();
+      assignments.push_back(make_assignment(slot, value));
+      value = make_slot_reference(value->type, slot);
+    }
+    if (assignments.empty()) return;
+    first_value = make_expression({.kind = ExpressionKind::kLet,
+                                   .type = first_value->type,
+                                   .arguments = {make_conjunction(std::move(assignments)), first_value},
+                                   .index = context_.allocate_slots()});
   }
 
   // values follow the column list; a null one stands for DEFAULT.
@@ -85,6 +106,9 @@ class InsertBinder {
     if (values.size() < statement_.n_cols) {
       return Error{ErrorCode::kSyntaxError, "INSERT has more target columns than expressions"};
     }
+    // A short row of VALUES becomes one with all columns of the table.
+    Computation::count_allocation(table_.columns.size() * sizeof(ExpressionPointer));
+    SIDEDB_TRY(Computation::check_current());
     ExpressionList& row = rows_.emplace_back(table_.columns.size());
     for (size_t i = 0; i < values.size(); ++i) {
       if (!values[i]) continue;

@@ -95,15 +95,29 @@ Result<ExpressionPointer> ExpressionBinder::bind_operator(const PgQuery__AExpr& 
   }
 }
 
-// As in PostgreSQL, a list of several values without columns shares one type with the operand. Any other list is a
-// chain of comparisons.
+// As in PostgreSQL, several items without columns get their common type with the operand. Other items are compared one
+// by one.
 Result<ExpressionPointer> ExpressionBinder::bind_in_list(std::string_view operator_name, ExpressionList operands) {
   const std::span items = std::span(operands).subspan(1);
   const bool is_negated = operator_name != "=";
-  if (items.size() > 1 && std::ranges::none_of(items, &Expression::reads_slots) &&
-      select_common_type(list_expression_types(operands), "IN")) {
-    SIDEDB_ASSIGN(const SqlType type, context_.coerce_to_common_type(operands, "IN"));
-    SIDEDB_TRY(check_comparable_type(type.id));
+  std::vector<TypeId> types = {operands[0]->type.id};
+  for (const ExpressionPointer& item : items) {
+    if (!item->reads_slots) types.push_back(item->type.id);
+  }
+  const Result<TypeId> common_type = select_common_type(types, "IN");
+  const bool has_common_type = types.size() > 2 && common_type;
+  for (size_t i = 0; has_common_type && i < operands.size(); ++i) {
+    if (i == 0 ? types[0] != TypeId::kUnknown : operands[i]->reads_slots) continue;
+    SIDEDB_ASSIGN(operands[i], context_.coerce_expression(operands[i], {*common_type}));
+  }
+  if (has_common_type && types.size() == operands.size()) {
+    // The operator for another number type and real converts to double precision.
+    const TypeId type =
+        *common_type == TypeId::kReal && operands[0]->type.id != TypeId::kReal ? TypeId::kDouble : *common_type;
+    for (ExpressionPointer& operand : operands) {
+      SIDEDB_ASSIGN(operand, context_.coerce_expression(operand, {type}));
+    }
+    SIDEDB_TRY(check_comparable_type(type));
     ExpressionPointer is_member =
         make_expression({.kind = ExpressionKind::kIn, .type = {TypeId::kBoolean}, .arguments = std::move(operands)});
     return is_negated ? make_builtin_call(kNotFunction, {is_member}) : is_member;
@@ -120,10 +134,15 @@ Result<ExpressionPointer> ExpressionBinder::bind_between(PgQuery__AExprKind kind
       kind == PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN_SYM || kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN_SYM;
   const bool is_negated =
       kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN || kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN_SYM;
+  const auto compare_with_bound = [&](std::string_view symbol, size_t bound_index) -> Result<ExpressionPointer> {
+    SIDEDB_ASSIGN(ExpressionPointer operand, context_.apply_inferred_type(operands[0]));
+    SIDEDB_ASSIGN(ExpressionPointer bound, context_.apply_inferred_type(operands[bound_index]));
+    return make_resolved_call(symbol, {std::move(operand), std::move(bound)});
+  };
   ExpressionList alternatives;
   for (size_t lower = 1; lower <= (is_symmetric ? 2 : 1); ++lower) {
-    SIDEDB_ASSIGN(ExpressionPointer lower_test, make_resolved_call(">=", {operands[0], operands[lower]}));
-    SIDEDB_ASSIGN(ExpressionPointer upper_test, make_resolved_call("<=", {operands[0], operands[3 - lower]}));
+    SIDEDB_ASSIGN(ExpressionPointer lower_test, compare_with_bound(">=", lower));
+    SIDEDB_ASSIGN(ExpressionPointer upper_test, compare_with_bound("<=", 3 - lower));
     alternatives.push_back(make_logical_expression(ExpressionKind::kAnd, {lower_test, upper_test}));
   }
   ExpressionPointer is_between = make_logical_expression(ExpressionKind::kOr, std::move(alternatives));

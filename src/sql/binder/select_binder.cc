@@ -122,13 +122,23 @@ class SelectBinder {
                   target != nullptr ? target->expression
                                     : make_binder({"GROUP BY", &state_, false, false, true}).bind_expression(node));
     SIDEDB_ASSIGN(key, context_.resolve_unknown_type(key));
+    if (target != nullptr && key->volatility == Volatility::kVolatile) {  // it may be named twice
+      const auto same_target = std::ranges::find(query_.group_projections, key, &Projection::expression);
+      if (same_target != query_.group_projections.end()) return same_target->slot;
+    }
     SIDEDB_TRY(check_group_key(query_, key));
     if (target != nullptr) {
       target->expression = key;
       has_duplicate_key_targets_ |= std::any_of(
           targets_.data(), target, [&](const Target& other) { return are_expressions_equal(*other.expression, *key); });
     }
-    SIDEDB_ASSIGN(const SortKey group_key, make_sort_key(*add_projection(context_, query_.group_projections, key)));
+    const bool is_repeated = std::ranges::any_of(query_.group_projections, [&](const Projection& other) {
+      return are_expressions_equal(*other.expression, *key);
+    });
+    const ExpressionPointer key_value = add_projection(context_, query_.group_projections, key);
+    // apply_grouping() would replace the target by the first of the equal keys.
+    if (target != nullptr && is_repeated && key->volatility == Volatility::kVolatile) target->expression = key_value;
+    SIDEDB_ASSIGN(const SortKey group_key, make_sort_key(*key_value));
     if (std::ranges::count(query_.group_keys, group_key) == 0) query_.group_keys.push_back(group_key);
     return group_key.slot;
   }
@@ -217,7 +227,8 @@ class SelectBinder {
     if (!query_.aggregate_calls.empty() && query_.source && reads_working_table(*query_.source)) {
       return Error{ErrorCode::kInvalidRecursion, "aggregate functions are not allowed in a recursive term"};
     }
-    query_.is_volatile =
+    if (query_.execution_count_slot) query_.outer_slots.erase(*query_.execution_count_slot);
+    query_.is_volatile |=
         (query_.source && query_.source->is_volatile) ||
         std::ranges::count(query_.list_expressions(), Volatility::kVolatile, &Expression::volatility) > 0;
     if (context_.get_options().is_for_planner) context_.get_query_state().planner.convert_to_semi_joins(query_);
@@ -250,6 +261,7 @@ class SelectBinder {
 Result<QueryBlockPointer> bind_query(BindContext& context, const NameScope& scope, const PgQuery__SelectStmt& statement,
                                      QueryOptions options) {
   SIDEDB_TRY(check_stack_depth());
+  SIDEDB_TRY(Computation::check_current());
   SIDEDB_TRY(context.get_query_state().count_relation());
   auto query = std::make_shared<QueryBlock>();
   SIDEDB_TRY(SelectBinder(context, scope, statement, *query).bind_statement(options));

@@ -1,6 +1,7 @@
 // The methods of ClauseBinder for subqueries.
 #include "sql/binder/clause_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/parser/expression_text.h"
 
 namespace sidedb {
 
@@ -48,8 +49,7 @@ Result<ExpressionPointer> ClauseBinder::bind_shared_subquery(const ParseNode& no
   if (select == nullptr || select->statement.n_group_clause + select->statement.n_distinct_clause == 0) {
     return bind_subquery(*node.sub_link);
   }
-  SIDEDB_ASSIGN(const std::string text, deparse_expression(node));
-  auto& [subquery, column_name] = select->subqueries[text];
+  auto& [subquery, column_name] = select->subqueries[serialize_node(node)];
   SubqueryColumnNames& column_names = context_.get_subquery_column_names();
   if (!subquery || find_subquery_function(*subquery)->has_volatile_query) {
     SIDEDB_ASSIGN(subquery, bind_subquery(*node.sub_link));

@@ -1,6 +1,7 @@
 // The methods of ClauseBinder for window functions and their frames.
 #include <algorithm>
 
+#include "pgwire/result_limits.h"
 #include "sql/binder/clause_binder.h"
 #include "sql/binder/window_definition.h"
 
@@ -34,6 +35,7 @@ bool are_calls_equal(const WindowCall& left, const WindowCall& right) {
 }  // namespace
 
 Result<Window> ClauseBinder::bind_window_keys(const PgQuery__WindowDef& definition) {
+  SIDEDB_TRY(check_result_column_count(std::max(definition.n_partition_clause, definition.n_order_clause)));
   const auto bind_key = [&](const ParseNode& node, const PgQuery__SortBy* sort_by) -> Result<SortKey> {
     SIDEDB_ASSIGN(ExpressionPointer key, bind_expression(node));
     SIDEDB_ASSIGN(key, context_.resolve_unknown_type(key));

@@ -20,6 +20,16 @@ Status bind_modifying_query(BindContext& context, const NameScope& scope, const 
   return set_with_query_columns(definition, std::move(columns));
 }
 
+// A correlated WITH query that is volatile or recursive starts again with each execution of its owner, even for equal
+// outer values. So does everything that keeps rows or results derived from it.
+void bind_to_owner_executions(BindContext& context, QueryBlock& owner, QueryBlock& query) {
+  owner.is_volatile |= query.is_volatile;
+  if (!context.get_options().is_for_planner) return;
+  if (!owner.execution_count_slot) owner.execution_count_slot = context.allocate_slots();
+  query.outer_slots.insert(*owner.execution_count_slot);
+  owner.outer_slots.insert(*owner.execution_count_slot);  // until it is bound: LIMIT may read only outer slots
+}
+
 Status bind_with_query(BindContext& context, const NameScope& scope, const PgQuery__WithClause& clause,
                        const PgQuery__CommonTableExpr& item, const std::shared_ptr<WithQuery>& definition) {
   SIDEDB_TRY(check_supported_fields(item.base, {"ctename", "aliascolnames", "ctematerialized", "ctequery"}));
@@ -34,6 +44,14 @@ Status bind_with_query(BindContext& context, const NameScope& scope, const PgQue
   }
   SIDEDB_ASSIGN(definition->query, bind_query(context, scope, *item.ctequery->select_stmt,
                                               {.recursive_query = clause.recursive != 0 ? definition.get() : nullptr}));
+  QueryBlock& query = *definition->query;
+  if (definition->is_recursive) {  // the query sets that slot itself
+    query.outer_slots.erase(
+        std::get<SetOperationSource>(query.source->definition).options.working_table->iteration_slot);
+  }
+  // Only the WITH clause of a SELECT can be correlated.
+  if (!query.outer_slots.empty() && (query.is_volatile || definition->is_recursive))
+    bind_to_owner_executions(context, *scope.parent->query, query);
   definition->requires_materialization =
       definition->query->is_volatile || item.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways;
   return set_with_query_columns(*definition, list_result_columns(*definition->query));

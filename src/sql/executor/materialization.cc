@@ -49,7 +49,7 @@ class MaterializedScanNode : public PlanNode {
                             RowConsumer consume_row) const override {
     SIDEDB_CO_ASSIGN(MaterializedRows* const rows, co_await MaterializedRows::load_rows(*rows_, context));
     for (size_t i = 0;; ++i) {
-      if (i == rows->get_rows().get_row_count()) {
+      while (i >= rows->get_rows().get_row_count()) {
         SIDEDB_CO_ASSIGN(const bool has_row, co_await rows->load_next_row());
         if (!has_row) co_return Ok{};
       }
@@ -63,6 +63,21 @@ class MaterializedScanNode : public PlanNode {
  private:
   std::shared_ptr<const Materialization> rows_;
   std::vector<size_t> slots_;
+};
+
+class ExecutionCountNode : public PlanNode {
+ public:
+  ExecutionCountNode(PlanNodePointer input, size_t slot) : input_(std::move(input)), slot_(slot) {}
+
+  Task<Status> produce_rows(ExecutionContext& context, uint64_t expected_row_count,
+                            RowConsumer consume_row) const override {
+    context.frame.slots[slot_] = Value::make_integer(++context.get_node_state<int64_t>(this));
+    return input_->produce_rows(context, expected_row_count, consume_row);
+  }
+
+ private:
+  PlanNodePointer input_;
+  size_t slot_;
 };
 
 class SideEffectNode : public PlanNode {
@@ -169,6 +184,10 @@ PlanNodePointer make_hash_lookup_node(Materialization rows, std::vector<Projecti
 
 PlanNodePointer make_materialized_scan_node(std::shared_ptr<const Materialization> rows, std::vector<size_t> slots) {
   return std::make_unique<MaterializedScanNode>(std::move(rows), std::move(slots));
+}
+
+PlanNodePointer make_execution_count_node(PlanNodePointer input, size_t slot) {
+  return std::make_unique<ExecutionCountNode>(std::move(input), slot);
 }
 
 PlanNodePointer make_side_effect_node(PlanNodePointer input, MaterializationList earlier, MaterializationList later) {

@@ -59,6 +59,8 @@ class MaterializedRows {
 PlanNodePointer make_hash_lookup_node(Materialization rows, std::vector<Projection> probes);
 // Produces all rows, in slots instead of those of their layout.
 PlanNodePointer make_materialized_scan_node(std::shared_ptr<const Materialization> rows, std::vector<size_t> slots);
+// Increments slot before each execution of input, which outdates the materializations that depend on slot.
+PlanNodePointer make_execution_count_node(PlanNodePointer input, size_t slot);
 // Computes earlier before the first row of input, and later after its last.
 PlanNodePointer make_side_effect_node(PlanNodePointer input,
                                       std::vector<std::shared_ptr<const Materialization>> earlier,

@@ -25,7 +25,11 @@ Task<Status> compute_scalars(const SubqueryFunction& subquery, ExecutionContext&
     }
     co_return Flow::kContinue;
   };
-  co_return co_await subquery.rows.input->produce_rows(context, kAllRows, consume_row);
+  if (subquery.is_correlated || subquery.argument_slots.empty())
+    co_return co_await subquery.rows.input->produce_rows(context, kAllRows, consume_row);
+  // "(a, b) = (SELECT ...)" compares all operands with the row of one execution.
+  SIDEDB_CO_ASSIGN(const MaterializedRows* rows, co_await MaterializedRows::load_rows(subquery.rows, context));
+  co_return co_await produce_buffered_rows(rows->get_rows(), subquery.rows.layout.slots, context, consume_row);
 }
 
 Task<Result<Value>> compute_existence(const SubqueryFunction& subquery, ExecutionContext& context) {

@@ -19,7 +19,7 @@ struct SubqueryFunction : Function {
   bool has_volatile_query = false;
   // Evaluated for each row. kAny and kAll have the comparison. A kScalar call yields the one at its Expression::index.
   ExpressionList results;
-  // The query. Only an uncorrelated kAny or kAll materializes it; the others just run its input.
+  // The query. Only an uncorrelated comparison materializes it; the others just run its input.
   Materialization rows;
   FirstScan first_scan;
   std::vector<Projection> probes;  // if the comparison is an equality: store the operands in the slots of rows.keys

@@ -8,11 +8,15 @@
 namespace sidedb {
 namespace {
 
+// In a Computation, the allocator counts the large operands of a node. Many small ones are counted from this number on.
+constexpr size_t kUncountedOperandCount = 16;
+
 // The progress of one inner node. It decides which argument is evaluated next, so that the synchronous and the
 // asynchronous evaluator share the short-circuit rules.
 class NodeState {
  public:
-  NodeState(const Expression& node, ExecutionContext& context) : node_(node), context_(context) {
+  NodeState(const Expression& node, ExecutionContext& context, size_t uncounted_operand_count)
+      : node_(node), context_(context), uncounted_operand_count_(uncounted_operand_count) {
     if (node.kind == ExpressionKind::kAnd || node.kind == ExpressionKind::kOr || node.kind == ExpressionKind::kIn) {
       result_ = Value::make_boolean(node.kind == ExpressionKind::kAnd);
     }
@@ -34,12 +38,18 @@ class NodeState {
     const size_t position = position_++;
     if (is_retained_argument(position)) {
       operands_.push_back(std::forward<ValueReference>(value));
+      if (position >= uncounted_operand_count_) [[unlikely]]
+        count_last_operand();
     } else if (is_result_argument(position, value)) {
       set_final_result(std::forward<ValueReference>(value));
     } else {
       inspect_argument_value(value);
     }
   }
+
+  // If it is true once find_next_argument() has returned null, the operands are incomplete.
+  bool is_out_of_memory() const { return is_out_of_memory_; }
+  Error make_memory_error() const { return context_.session->control.get_memory().make_revocation_error(); }
 
   FunctionCall get_call() const { return {operands_, node_, context_}; }
 
@@ -59,6 +69,13 @@ class NodeState {
   }
 
  private:
+  void count_last_operand() {
+    if (context_.session == nullptr) return;
+    is_out_of_memory_ =
+        !operand_memory_.add_bytes(context_.session->control.get_memory(), operands_.back().get_memory_bytes());
+    if (is_out_of_memory_) position_ = node_.arguments.size();
+  }
+
   bool is_retained_argument(size_t position) const {
     return node_.function != nullptr || node_.kind == ExpressionKind::kCast ||
            (node_.kind == ExpressionKind::kIn && position == 0);
@@ -99,7 +116,10 @@ class NodeState {
 
   const Expression& node_;
   ExecutionContext& context_;
+  const size_t uncounted_operand_count_;
   size_t position_ = 0;
+  MemoryCharge operand_memory_;
+  bool is_out_of_memory_ = false;
   absl::InlinedVector<Value, 2> operands_;
   Value result_;
 };
@@ -123,13 +143,15 @@ Result<Value> evaluate_node(const Expression& expression, ExecutionContext& cont
     SIDEDB_ASSIGN(std::optional<Value> result, search_hashed_list(expression, context));
     if (result) return *std::move(result);
   }
-  NodeState state(expression, context);
+  NodeState state(expression, context, kUncountedOperandCount);
   while (const Expression* argument = state.find_next_argument()) {
     Result<Value> value = evaluate_node(*argument, context);
     if (!value) [[unlikely]]
       return is_always_null(expression, context) ? Result<Value>(Value()) : std::move(value);
     state.add_argument_value(*std::move(value));
   }
+  if (state.is_out_of_memory()) [[unlikely]]
+    return state.make_memory_error();
   return state.compute_result();
 }
 
@@ -158,11 +180,12 @@ Result<Value> evaluate_synchronously(const Expression& expression, ExecutionCont
 }
 
 Task<Result<Value>> Evaluation::evaluate_asynchronously() {
-  NodeState state(expression_, context_);
+  NodeState state(expression_, context_, 0);
   while (const Expression* argument = state.find_next_argument()) {
     SIDEDB_CO_ASSIGN(Value value, co_await evaluate_expression(*argument, context_));
     state.add_argument_value(std::move(value));
   }
+  if (state.is_out_of_memory()) co_return state.make_memory_error();
   const Function* function = expression_.function;
   if (function == nullptr || function->compute_asynchronously == nullptr || state.is_strict_call_with_null()) {
     co_return compute_for_session(expression_, context_, [&] { return state.compute_result(); });

@@ -11,13 +11,35 @@ namespace {
 
 bool is_foldable(const Expression& expression) {
   return !expression.arguments.empty() && expression.volatility == Volatility::kImmutable &&
-         std::ranges::all_of(expression.arguments,
-                             [](const auto& argument) { return argument->kind == ExpressionKind::kConstant; });
+         expression.kind != ExpressionKind::kLet && std::ranges::all_of(expression.arguments, [](const auto& argument) {
+           return argument->kind == ExpressionKind::kConstant;
+         });
 }
 
 bool has_time_zone(TypeId type) {
   return type == TypeId::kTimestampTz || get_element_type(type) == TypeId::kTimestampTz;
 }
+
+// Views, * and whole rows let a short text have any number of nodes, so each counts as memory of the current
+// Computation, although it is too small for the allocator to count it.
+class CountedExpression : public Expression {
+ public:
+  explicit CountedExpression(Expression expression) : Expression(std::move(expression)) {
+    Computation::count_allocation(compute_size_bytes());
+  }
+  CountedExpression(const CountedExpression&) = delete;
+  ~CountedExpression() {
+    if (Computation::has_counted_allocations()) Computation::count_deallocation(compute_size_bytes());
+  }
+
+ private:
+  // The allocator counts a block of this size.
+  static constexpr size_t kLargeBlockBytes = size_t{4} << 10;
+
+  size_t compute_size_bytes() const {
+    return sizeof(*this) + std::min(constant.get_memory_bytes() + std::span(arguments).size_bytes(), kLargeBlockBytes);
+  }
+};
 
 }  // namespace
 
@@ -54,7 +76,7 @@ ExpressionPointer make_expression(Expression expression) {
     Result<Value> value = evaluate_synchronously(expression, context);
     if (value) return make_constant(expression.type, *std::move(value));
   }
-  return std::make_shared<const Expression>(std::move(expression));
+  return std::make_shared<const CountedExpression>(std::move(expression));
 }
 
 ExpressionPointer make_constant(SqlType type, Value value) {
@@ -94,7 +116,8 @@ bool are_expressions_equal(const Expression& left, const Expression& right) {
           : left.constant != right.constant)
     return false;
   return std::ranges::equal(left.arguments, right.arguments, [](const auto& first, const auto& second) {
-    return are_expressions_equal(*first, *second);
+    // A function such as pg_typeof tells the types of one slot apart.
+    return first->type.id == second->type.id && are_expressions_equal(*first, *second);
   });
 }
 

@@ -19,6 +19,14 @@ bool has_matching_slot(const ExpressionPointer& expression, absl::FunctionRef<bo
 
 }  // namespace
 
+ExpressionPointer make_assignment(size_t slot, ExpressionPointer value) {
+  constexpr SqlType kType{TypeId::kBoolean};
+  return make_expression({.kind = ExpressionKind::kLet,
+                          .type = kType,
+                          .arguments = {std::move(value), make_constant(kType, Value::make_boolean(true))},
+                          .index = slot});
+}
+
 void collect_slots(const ExpressionPointer& expression, SlotSet& slots) {
   has_matching_slot(expression, [&](size_t slot) {
     slots.insert(slot);

@@ -22,6 +22,9 @@ inline ExpressionPointer make_conjunction(ExpressionList conjuncts) {
   return make_logical_expression(ExpressionKind::kAnd, std::move(conjuncts));
 }
 
+// An expression that stores value in slot and yields true.
+ExpressionPointer make_assignment(size_t slot, ExpressionPointer value);
+
 // In the functions below, expression may be null.
 
 void collect_slots(const ExpressionPointer& expression, SlotSet& slots);

@@ -13,7 +13,10 @@ struct ParsedExpression {
   const ParseNode& get_node() const { return *tree->get_statement(0).select_stmt->target_list[0]->res_target->val; }
 };
 
-// SQL text that parses to the same tree.
+// Equal for two nodes exactly if their trees differ at most in locations.
+std::string serialize_node(const ParseNode& node);
+
+// SQL text that parses to an equivalent tree, or kFeatureNotSupported. The binder must have accepted expression.
 Result<std::string> format_expression(const ParseNode& expression);
 // text is the result of format_expression().
 Result<ParsedExpression> parse_expression(std::string_view text);

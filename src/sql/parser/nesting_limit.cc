@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "sql/parser/tokens.h"
-
 namespace sidedb {
 namespace {
 
@@ -92,9 +90,7 @@ class DepthEstimator {
 
 }  // namespace
 
-Status check_nesting_limit(const std::string& query) {
-  if (query.size() <= kMaximumNestingDepth) return Ok{};
-  SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(query));
+Status check_nesting_limit(std::span<const Token> tokens) {
   DepthEstimator estimator;
   for (const Token& token : tokens) estimator.add_token(token.kind);
   if (estimator.finish_estimate() > kMaximumNestingDepth) {

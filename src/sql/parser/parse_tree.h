@@ -21,7 +21,8 @@ constexpr size_t kMaximumNestingDepth = 1000;
 using ParseNode = PgQuery__Node;
 using ParseNodeList = std::span<ParseNode* const>;
 
-// The statements of one query string. Immutable; it owns their nodes and text.
+// The statements of one query string. Immutable; it owns their nodes and text, to which all offsets and locations
+// refer. In "SET (a, b) = source", only the MultiAssignRef of the first column has the source.
 class ParseTree {
  public:
   // Fails with kSyntaxError, kProgramLimitExceeded or kStatementTooComplex.
@@ -43,9 +44,6 @@ class ParseTree {
   std::string query_;
   PgQuery__ParseResult* root_;
 };
-
-// The SQL text of an expression node.
-Result<std::string> deparse_expression(const ParseNode& expression);
 
 // The name of the node's type in PostgreSQL's source, such as "CopyStmt".
 std::string_view get_node_type_name(const ParseNode& node);

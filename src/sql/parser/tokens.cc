@@ -5,8 +5,13 @@
 #include "sql/parser/syntax_errors.h"
 
 namespace sidedb {
+namespace {
 
-Result<std::vector<Token>> scan_tokens(const std::string& query) {
+bool is_comment(const Token& token) {
+  return token.kind == PG_QUERY__TOKEN__SQL_COMMENT || token.kind == PG_QUERY__TOKEN__C_COMMENT;
+}
+
+Result<std::vector<Token>> scan_tokens_with_comments(const std::string& query) {
   const PgQueryScanResult result = pg_query_scan(query.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
   if (result.error != nullptr) return convert_lexer_error(query, *result.error);
@@ -19,10 +24,32 @@ Result<std::vector<Token>> scan_tokens(const std::string& query) {
                       scan->n_tokens, kMaximumQueryTokens);
   }
   std::vector<Token> tokens;
-  for (const PgQuery__ScanToken* token : std::span(scan->tokens, scan->n_tokens)) {
-    if (token->token == PG_QUERY__TOKEN__SQL_COMMENT || token->token == PG_QUERY__TOKEN__C_COMMENT) continue;
-    tokens.push_back({token->token, static_cast<size_t>(token->start), static_cast<size_t>(token->end)});
+  tokens.reserve(scan->n_tokens);
+  for (size_t i = 0; i < scan->n_tokens; ++i) {
+    // libpg_query reports a wrong end for U&'...' and U&"...".
+    const size_t next_begin = i + 1 < scan->n_tokens ? scan->tokens[i + 1]->start : query.size();
+    tokens.push_back({scan->tokens[i]->token, static_cast<size_t>(scan->tokens[i]->start),
+                      query.find_last_not_of(kSqlWhitespace, next_begin - 1) + 1});
   }
+  return tokens;
+}
+
+}  // namespace
+
+Result<std::vector<Token>> scan_tokens(const std::string& query) {
+  SIDEDB_ASSIGN(std::vector<Token> tokens, scan_tokens_with_comments(query));
+  std::erase_if(tokens, is_comment);
+  return tokens;
+}
+
+Result<std::vector<Token>> scan_tokens_and_erase_comments(std::string& query) {
+  SIDEDB_ASSIGN(std::vector<Token> tokens, scan_tokens(query));
+  size_t previous_end = 0;
+  for (const Token& token : tokens) {
+    std::fill(query.data() + previous_end, query.data() + token.begin, ' ');
+    previous_end = token.end;
+  }
+  std::fill(query.data() + previous_end, query.data() + query.size(), ' ');
   return tokens;
 }
 

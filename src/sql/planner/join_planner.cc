@@ -85,6 +85,7 @@ class JoinPlanner {
       rows.root = make_filter_node(std::move(rows.root), make_conjunction(steps[i].later_conjuncts));
       rows.root = planner_.describe_node(std::move(rows.root), 2, get_join_label(steps[i].kind));
     }
+    if (execution_count_slot_) rows.root = make_execution_count_node(std::move(rows.root), *execution_count_slot_);
     return apply_constant_conjuncts(std::move(rows));
   }
 
@@ -223,6 +224,10 @@ class JoinPlanner {
   Planner::HashedRows hash_source(const RowSource& source, PlanNodePointer input, const ExpressionList& conjuncts) {
     Planner::HashedRows hashed = planner_.hash_rows(std::move(input), make_output_layout(source), conjuncts);
     hashed.rows.dependencies = source.outer_slots;
+    if (source.is_volatile && !source.outer_slots.empty()) {  // it runs again even for equal outer values
+      if (!execution_count_slot_) execution_count_slot_ = planner_.allocate_slot();
+      hashed.rows.dependencies.insert(*execution_count_slot_);
+    }
     return hashed;
   }
 
@@ -270,6 +275,7 @@ class JoinPlanner {
   RowRequest request_;
   JoinGraph graph_;
   std::map<std::tuple<size_t, ExpressionList, size_t, bool>, RowEstimate> estimates_;
+  std::optional<size_t> execution_count_slot_;
 };
 
 }  // namespace

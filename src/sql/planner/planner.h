@@ -56,6 +56,7 @@ class Planner {
 
   // ---- For the join planner ----
 
+  size_t allocate_slot() { return plan_.slot_count++; }
   Result<PlannedRows> plan_source(const RowSource& source, RowRequest request);
   RowEstimate estimate_source(const RowSource& source, const RowRequest& request);
 
@@ -75,8 +76,6 @@ class Planner {
     ExpressionList residual_conjuncts;
     bool has_order = false;
   };
-
-  size_t allocate_slot() { return plan_.slot_count++; }
 
   Result<PlannedRows> plan_input(const QueryBlock& query, RowRequest request);
   Result<PlannedRows> plan_aggregation(const QueryBlock& query, ExpressionList conjuncts, const SlotSet& used_slots);

@@ -30,34 +30,6 @@ bool reads_set_call(const ExpressionPointer& expression, const SetCallLevels& le
   return reads_any_slot(expression, slots);
 }
 
-// An expression that sets slots to NULL and yields true.
-ExpressionPointer make_null_extension(const SlotSet& slots) {
-  constexpr SqlType kType{TypeId::kBoolean};
-  ExpressionList assignments = {make_constant(kType, Value::make_boolean(true))};
-  for (const size_t slot : slots) {
-    const ExpressionPointer is_null =
-        make_call(FunctionRegistry::get_instance().get_function(kIsNullFunction), {make_slot_reference(kType, slot)});
-    assignments.push_back(make_expression({.kind = ExpressionKind::kLet,
-                                           .type = kType,
-                                           .arguments = {make_constant(kType, {}), is_null},
-                                           .index = slot}));
-  }
-  return make_conjunction(std::move(assignments));
-}
-
-void append_join_rechecks(const RowSource& source, ExpressionList& conjuncts) {
-  const auto* join = std::get_if<JoinSource>(&source.definition);
-  if (join == nullptr || join->kind == JoinKind::kFull) return;
-  append_join_rechecks(*join->left, conjuncts);
-  if (join->kind != JoinKind::kLeft) {
-    append_join_rechecks(*join->right, conjuncts);
-    std::ranges::move(split_conjuncts(join->condition), std::back_inserter(conjuncts));
-  } else if (join->condition) {
-    conjuncts.push_back(make_logical_expression(
-        ExpressionKind::kOr, {join->condition, make_null_extension(list_output_slots(*join->right))}));
-  }
-}
-
 }  // namespace
 
 std::optional<HashEquality> match_hash_equality(const Expression& conjunct, const SlotSet& hashed_slots) {
@@ -129,13 +101,6 @@ ExpressionPointer push_into_query(const ExpressionPointer& conjunct, const Query
   pushed = inline_projections(pushed, query.group_projections);
   if (reads_set_call(pushed, query.group_set_calls) || pushed->volatility == Volatility::kVolatile) return nullptr;
   return pushed->node_count <= std::max(conjunct->node_count, kMaximumInlinedNodes) ? pushed : nullptr;
-}
-
-ExpressionPointer make_recheck_predicate(const RowSource& source, const ExpressionList& conjuncts) {
-  ExpressionList rechecks;
-  append_join_rechecks(source, rechecks);
-  rechecks.insert(rechecks.end(), conjuncts.begin(), conjuncts.end());
-  return make_conjunction(std::move(rechecks));
 }
 
 }  // namespace sidedb

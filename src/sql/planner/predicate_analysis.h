@@ -29,8 +29,4 @@ double estimate_selectivity(std::span<const ExpressionPointer> conjuncts);
 ExpressionPointer push_into_query(const ExpressionPointer& conjunct, const QueryBlock& query,
                                   std::span<const Projection> outputs);
 
-// The condition that a row of source must still satisfy after a lock has replaced one of its table rows by a newer
-// version. Like PostgreSQL, it keeps the joined rows, and sets them to NULL where an outer join no longer matches.
-ExpressionPointer make_recheck_predicate(const RowSource& source, const ExpressionList& conjuncts);
-
 }  // namespace sidedb

@@ -43,6 +43,8 @@ struct JoinSource {
   RowSourcePointer left;
   RowSourcePointer right;
   ExpressionPointer condition;  // may be null
+  // Of a semi join with a list of rows: the condition that it stands for. A changed row may match another of them.
+  ExpressionPointer row_list_condition;
 };
 
 struct SubquerySource {
@@ -135,6 +137,8 @@ struct QueryBlock {
 
   SlotSet outer_slots;       // those of enclosing queries that it reads
   bool is_volatile = false;  // it calls a volatile function or locks rows
+  // Changes with each execution. It is an outer slot of the WITH queries that must then run again.
+  std::optional<size_t> execution_count_slot;
 
   // True if each result row is computed from one row of source alone.
   bool is_row_by_row() const { return !is_aggregated && windows.empty() && set_calls.empty(); }

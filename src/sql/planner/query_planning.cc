@@ -5,6 +5,7 @@
 #include "sql/executor/prefetch_node.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/predicate_analysis.h"
+#include "sql/planner/recheck_predicate.h"
 #include "sql/stack_limit.h"
 
 namespace sidedb {
@@ -192,7 +193,7 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
   request = make_input_request(query, std::move(request));
   ExpressionPointer recheck;
   if (!query.locks.empty()) {
-    recheck = make_recheck_predicate(*query.source, request.conjuncts);
+    recheck = make_recheck_predicate(query, request.conjuncts, referenced_slots_, plan_.slot_count);
     // The result shows the locked version of a row, even if it was sorted by an older one.
     std::vector<Projection> keys = query.key_projections;
     std::erase_if(keys, [](const Projection& key) { return is_volatile(key.expression); });
@@ -232,6 +233,7 @@ Result<PlannedRows> Planner::plan_query(const QueryBlock& query, std::vector<Pro
     root = describe_node(make_limit_node(std::move(root), query.limit, query.offset), 1, "Limit");
     if (rows.provides_order) rows.first_scan.expected_row_count = estimate_limit(query);
   }
+  if (query.execution_count_slot) root = make_execution_count_node(std::move(root), *query.execution_count_slot);
   rows.root = std::move(root);
   return rows;
 }

@@ -29,6 +29,7 @@ struct Planner::SemiJoin {
   RowSourcePointer source;
   ExpressionList conjuncts;  // of source alone
   std::vector<HashEquality> equalities;
+  ExpressionPointer row_list_condition;
 };
 
 std::optional<Planner::SemiJoin> Planner::match_subquery_semi_join(const Expression& conjunct) {
@@ -47,7 +48,8 @@ std::optional<Planner::SemiJoin> Planner::match_subquery_semi_join(const Express
     join.source = make_row_source(SubquerySource{subquery.query}, subquery.columns);
     conditions = split_conjuncts(function->results[0]);
   } else if (function->kind == SubqueryKind::kExists && query.source && query.source->outer_slots.empty() &&
-             query.is_row_by_row() && !query.limit && !query.offset && !query.is_volatile) {
+             query.is_row_by_row() && !query.limit && !query.offset && !query.is_volatile &&
+             !query.execution_count_slot) {
     join.source = query.source;
     for (const ExpressionPointer& condition : split_conjuncts(query.predicate)) {
       (reads_any_slot(condition, query.outer_slots) ? conditions : join.conjuncts).push_back(condition);
@@ -105,7 +107,7 @@ RowSourcePointer Planner::make_semi_join(RowSourcePointer left, SemiJoin join) {
     conditions.push_back(make_call(*function, {probe, columns.back()}));
   }
   return make_row_source(JoinSource{JoinKind::kSemi, std::move(left), make_row_source(SubquerySource{keys}, columns),
-                                    make_conjunction(std::move(conditions))});
+                                    make_conjunction(std::move(conditions)), std::move(join.row_list_condition)});
 }
 
 void Planner::convert_to_semi_joins(QueryBlock& query) {
@@ -114,7 +116,10 @@ void Planner::convert_to_semi_joins(QueryBlock& query) {
   const auto convert_conjunct = [&](const ExpressionPointer& conjunct) {
     if (query.source->relation_count == kMaximumJoinedRelations) return false;
     std::optional<SemiJoin> join = match_subquery_semi_join(*conjunct);
-    if (!join) join = match_row_list_semi_join(*conjunct);
+    if (!join) {
+      join = match_row_list_semi_join(*conjunct);
+      if (join) join->row_list_condition = conjunct;
+    }
     if (join) query.source = make_semi_join(query.source, *join);
     return join.has_value();
   };

@@ -82,7 +82,7 @@ Status BaseSession::parse_statement(std::string_view sql, std::span<const TypeId
                                     ParsedStatement& statement) const {
   SIDEDB_ASSIGN(ParsedText parsed, parse_text(sql, connection_));
   statement.tree = std::move(parsed.tree);
-  statement.uncounted_bytes = parsed.size_bytes;
+  statement.uncounted_bytes = parsed.size_bytes + parameter_types.size_bytes();
   statement.parameter_types.assign(parameter_types.begin(), parameter_types.end());
   statement.search_path_hash = connection_.get_settings().get_search_path_hash();
   statement.is_empty = statement.tree->get_statement_count() == 0;
@@ -119,8 +119,11 @@ Task<Status> BaseSession::end_implicit_transaction() {
 }
 
 Task<Status> BaseSession::start_bound_portals() {
+  if (get_transaction_status() == TransactionStatus::kFailed) co_return Ok{};
   for (BoundPortal* bound : connection_.get_portals().list_idle_portals()) {
-    if (bound->is_runnable && !bound->portal.state) SIDEDB_CO_TRY(co_await start_portal(bound->portal));
+    if (!bound->is_runnable || bound->portal.state) continue;
+    transaction_.begin_implicit_transaction();
+    SIDEDB_CO_TRY(co_await start_portal(bound->portal));
   }
   co_return Ok{};
 }

@@ -19,6 +19,8 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   Result<std::vector<std::string_view>> split_query(std::string_view sql) final;
   Status bind_portal(Portal& portal) final;
   Task<Result<ExecutionResult>> execute_portal(Portal& portal, ResultWriter& writer) final;
+  // A query sees the state at its Bind. Its snapshot is taken only when something else is about to happen.
+  Task<Status> start_bound_portals() final;
   Task<Status> end_implicit_transaction() final;
   void fail_transaction(const Error& error) final;
   std::optional<int64_t> get_transaction_start() const final { return transaction_.get_start_timestamp(); }
@@ -49,8 +51,6 @@ class BaseSession : public SessionHandler, private TransactionBackend {
   virtual void discard_sequence_values() {}
   virtual void release_advisory_locks() {}
 
-  // A query sees the state at its Bind. Its snapshot is taken only when something else is about to happen.
-  Task<Status> start_bound_portals();
   Task<Result<ExecutionResult>> execute_session_statement(Portal& portal, ResultWriter& writer);
   Result<ShowResult> read_settings(const PgQuery__VariableShowStmt& statement) const;
   Result<std::unique_ptr<PortalState>> execute_show(const PgQuery__VariableShowStmt& statement) const;

@@ -1,5 +1,7 @@
 #include "sql/session/cursors.h"
 
+#include "sql/session/plan_execution.h"
+
 namespace sidedb {
 namespace {
 
@@ -71,6 +73,24 @@ Task<Status> move_in_buffered_rows(CursorState& cursor, const Movement& movement
   co_return Ok{};
 }
 
+// Serves an Execute message that names a SCROLL cursor, as FETCH FORWARD.
+class ScrollResult final : public PendingResult {
+ public:
+  explicit ScrollResult(CursorState& cursor) : cursor_(cursor) {}
+
+  Task<Result<ExecutionResult>> write_rows(ResultWriter& writer) override {
+    NestedWriter rows(writer, writer.get_encoder(), writer.get_remaining_row_count(),
+                      [&](std::string_view messages) { writer.write_encoded_rows(messages, 0); });
+    Movement movement;
+    movement.start_position = cursor_.position;
+    SIDEDB_CO_TRY(co_await move_in_buffered_rows(cursor_, movement, rows));
+    co_return ExecutionResult{"SELECT", rows.get_written_row_count(), rows.get_remaining_row_count() == 0};
+  }
+
+ private:
+  CursorState& cursor_;
+};
+
 // Continues the cursor's query until writer's row limit.
 Task<Status> resume_query(SessionHandler& session, BoundPortal& cursor, NestedWriter& writer) {
   if (!cursor.is_runnable) co_return Ok{};
@@ -103,7 +123,7 @@ Task<Status> start_query(SessionHandler& session, BoundPortal& cursor, int32_t o
   state->options = options;
   if ((options & kScrollOption) != 0) {
     SIDEDB_CO_ASSIGN(state->rows, co_await collect_rows(session, cursor.portal, writer, state->memory));
-    cursor.is_runnable = false;
+    cursor.portal.state = std::make_unique<ScrollResult>(*state);
   } else {
     NestedWriter starter(writer, make_cursor_encoder(cursor, writer), 0, discard_messages);
     SIDEDB_CO_TRY(co_await resume_query(session, cursor, starter));
@@ -183,6 +203,7 @@ Task<Result<ExecutionResult>> fetch_from_cursor(SessionHandler& session, PortalS
                     });
   if (is_buffered) {
     SIDEDB_CO_TRY(co_await move_in_buffered_rows(state, movement, rows));
+    cursor->is_runnable = true;  // an Execute message may have read it to its end before
   } else {
     SIDEDB_CO_TRY(co_await move_in_query(session, *cursor, movement, rows));
   }

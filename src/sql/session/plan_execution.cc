@@ -14,11 +14,14 @@ namespace {
 using PlanPointer = std::shared_ptr<const Plan>;
 
 Result<PlanPointer> plan_again(SessionState& session, const SqlStatement& statement, MapId newest_usable_index) {
-  const PlanPointer previous_plan = statement.plan;  // another session may replace it during the computation
   const Computation computation(session.control);
-  BindOptions options{statement.time_zone, previous_plan->parameter_types, newest_usable_index};
+  std::shared_ptr<const ParseTree> tree = statement.tree;
+  if (!statement.literal_values.empty()) {  // unlike parameters, literals take the new types of the columns
+    SIDEDB_ASSIGN(tree, ParseTree::parse(statement.text_with_literals));
+  }
+  BindOptions options{statement.time_zone, statement.parameter_types, newest_usable_index};
   options.search_path = &session.connection.get_settings().get_search_path();
-  SIDEDB_ASSIGN(PlanPointer plan, plan_statement(statement.get_node(), *session.engine.get_catalog(), options));
+  SIDEDB_ASSIGN(PlanPointer plan, plan_statement(tree->get_statement(0), *session.engine.get_catalog(), options));
   if (plan->columns != statement.columns) return make_changed_result_error();
   return plan;
 }
@@ -33,6 +36,7 @@ Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& state
         !statement.plan->is_valid_for(*session.engine.get_catalog())) {
       SIDEDB_CO_ASSIGN(statement.plan, plan_again(session, statement, MapId::get_maximum()));
       statement.search_path_hash = search_path_hash;
+      statement.has_replaced_plan = true;
     }
     PlanPointer plan = statement.plan;
     for (const TableReference& reference : plan->table_references) {

@@ -1,5 +1,6 @@
 #include "sql/session/prepared_statements.h"
 
+#include "sql/parser/tokens.h"
 #include "types/cast.h"
 
 namespace sidedb {
@@ -14,7 +15,27 @@ struct TypedValue {
   Value value;
 };
 
-Task<Result<TypedValue>> evaluate_argument(SessionHandler& session, const ParseNode& node, ResultWriter& writer) {
+// The source text of each argument of an EXECUTE statement.
+Result<std::vector<std::string_view>> split_arguments(std::string_view statement_text) {
+  const DetachableSection section(statement_text.size());
+  SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(std::string(statement_text)));
+  std::vector<std::string_view> arguments;
+  size_t begin = 0;
+  int depth = 0;
+  for (const auto& [kind, token_begin, token_end] : tokens) {
+    const bool is_closing = kind == PG_QUERY__TOKEN__ASCII_41 || kind == PG_QUERY__TOKEN__ASCII_93;
+    if (depth == 1 && (is_closing || kind == PG_QUERY__TOKEN__ASCII_44)) {
+      arguments.push_back(statement_text.substr(begin, token_begin - begin));
+      begin = token_end;
+    }
+    if (depth == 0) begin = token_end;
+    depth += int{kind == PG_QUERY__TOKEN__ASCII_40 || kind == PG_QUERY__TOKEN__ASCII_91} - int{is_closing};
+  }
+  return arguments;
+}
+
+Task<Result<TypedValue>> evaluate_argument(SessionHandler& session, const ParseNode& node, std::string_view text,
+                                           ResultWriter& writer) {
   if (node.node_case == PG_QUERY__NODE__NODE_A_CONST) {
     const PgQuery__AConst& constant = *node.a_const;
     if (constant.isnull != 0) co_return TypedValue{};
@@ -25,8 +46,7 @@ Task<Result<TypedValue>> evaluate_argument(SessionHandler& session, const ParseN
       co_return TypedValue{TypeId::kInteger, Value::make_integer(constant.ival->ival)};
     }
   }
-  SIDEDB_CO_ASSIGN(const std::string expression, deparse_expression(node));
-  const std::string query = "SELECT " + expression;
+  const std::string query = fmt::format("SELECT {}", text);
   Portal portal;
   SIDEDB_CO_ASSIGN(portal.statement, co_await session.prepare_statement(query, {}));
   if (!portal.statement->parameter_types.empty()) co_return make_unsupported_error("a parameter in EXECUTE");
@@ -36,8 +56,9 @@ Task<Result<TypedValue>> evaluate_argument(SessionHandler& session, const ParseN
   co_return TypedValue{portal.statement->columns[0].type.id, std::move(rows[0][0])};
 }
 
-Task<Status> bind_arguments(SessionHandler& session, const PgQuery__ExecuteStmt& execution, Portal& portal,
+Task<Status> bind_arguments(SessionHandler& session, const ParsedStatement& statement, Portal& portal,
                             ResultWriter& writer) {
+  const PgQuery__ExecuteStmt& execution = *statement.get_node().execute_stmt;
   const std::vector<TypeId>& types = portal.statement->parameter_types;
   if (types.empty()) co_return Ok{};  // PostgreSQL ignores the arguments then
   if (execution.n_params != types.size()) {
@@ -45,8 +66,10 @@ Task<Status> bind_arguments(SessionHandler& session, const PgQuery__ExecuteStmt&
                     fmt::format("wrong number of parameters for prepared statement \"{}\"", execution.name),
                     fmt::format("Expected {} parameters but got {}.", types.size(), execution.n_params)};
   }
+  SIDEDB_CO_ASSIGN(const auto argument_texts, split_arguments(statement.tree->get_statement_text(0)));
   for (size_t i = 0; i < types.size(); ++i) {
-    SIDEDB_CO_ASSIGN(TypedValue argument, co_await evaluate_argument(session, *execution.params[i], writer));
+    SIDEDB_CO_ASSIGN(TypedValue argument,
+                     co_await evaluate_argument(session, *execution.params[i], argument_texts[i], writer));
     if (!is_cast_allowed(argument.type, types[i], CastContext::kAssignment)) {
       co_return make_error(ErrorCode::kDatatypeMismatch,
                            "parameter ${} of type {} cannot be coerced to the expected type {}", i + 1,
@@ -92,7 +115,7 @@ Task<Result<ExecutionResult>> execute_named_statement(SessionHandler& session, c
     if (!(*prepared)->has_result_of(*portal.statement)) co_return make_changed_result_error();
     auto nested = std::make_unique<NestedPortal>();
     nested->portal.statement = *prepared;
-    SIDEDB_CO_TRY(co_await bind_arguments(session, execution, nested->portal, writer));
+    SIDEDB_CO_TRY(co_await bind_arguments(session, get_parsed_statement(portal), nested->portal, writer));
     portal.state = std::move(nested);
   }
   co_return co_await session.execute_portal(static_cast<NestedPortal&>(*portal.state).portal, writer);

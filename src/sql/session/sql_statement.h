@@ -10,8 +10,12 @@ struct SqlStatement : ParsedStatement {
   TimeZone time_zone;  // in which its literals are read, also when it is planned again
   // Null for a utility statement. After a schema change it is replaced by one with the same parameters and columns.
   std::shared_ptr<const Plan> plan;
-  // If the plan has parameters in place of literals, their values. The client then sees no parameters.
+  // Once plan is replaced, a new preparation of the text could give other parameter types and columns.
+  bool has_replaced_plan = false;
+  // If tree and the first plan have parameters in place of literals, their values, and the text with the literals, from
+  // which later plans are made. The client sees no parameters.
   std::vector<Value> literal_values;
+  std::string text_with_literals;
 
   SqlStatement() = default;
   SqlStatement(const SqlStatement&) = default;

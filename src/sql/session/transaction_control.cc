@@ -104,9 +104,10 @@ Result<std::string_view> TransactionControl::execute_savepoint_command(const PgQ
       return make_error(ErrorCode::kProgramLimitExceeded,
                         "a transaction cannot have more than {} unreleased savepoints", kMaximumSavepointCount);
     }
+    SessionSettings::Mark settings = connection_.get_settings().get_mark();
+    SIDEDB_TRY(connection_.get_computation_control().get_memory().check_status());
     backend_.create_savepoint();
-    savepoints_.push_back(
-        {std::string(name), properties_, connection_.get_settings().get_mark(), portals_.get_last_portal_number()});
+    savepoints_.push_back({std::string(name), properties_, std::move(settings), portals_.get_last_portal_number()});
     if (properties_.foreign_key_queue) savepoints_.back().foreign_keys = properties_.foreign_key_queue->get_mark();
     return "SAVEPOINT";
   }

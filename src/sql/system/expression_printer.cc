@@ -150,7 +150,7 @@ class ExpressionPrinter {
       case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
         return print_array(SIDEDB_NODE_LIST(*node.a_array_expr, elements), get_element_type(bound.type.id));
       case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION: {
-        SIDEDB_ASSIGN(const std::string keyword, deparse_expression(node));
+        SIDEDB_ASSIGN(const std::string keyword, format_expression(node));
         return Fragment{absl::AsciiStrToUpper(keyword)};
       }
       default:

@@ -23,6 +23,12 @@ Result<uint32_t> resolve_schema(const SystemCatalog& catalog, std::string_view n
 
 // DROP is the statement whose grammar has a bare type name or function signature. It is only parsed.
 Result<std::shared_ptr<const ParseTree>> parse_object_name(std::string_view object_keyword, std::string_view text) {
+  // No memory account counts this parse tree.
+  constexpr size_t kMaximumNameBytes = 10'000;
+  if (text.size() > kMaximumNameBytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "object name of {} bytes exceeds the limit of {} bytes",
+                      text.size(), kMaximumNameBytes);
+  }
   SIDEDB_ASSIGN(auto tree, ParseTree::parse(fmt::format("DROP {} IF EXISTS {}\nCASCADE", object_keyword, text)));
   if (tree->get_statement_count() == 1 && tree->get_statement(0).drop_stmt->n_objects == 1) return tree;
   return make_error(ErrorCode::kSyntaxError, "invalid name \"{}\"", text);

@@ -1,0 +1,10 @@
+# Bind with Flush took no snapshot, and Execute refused a SCROLL cursor
+
+**Found** by model testers, as leads from reading the code.
+
+**Cause.** A portal takes its snapshot only when something else is about to happen, and Flush did not count. A `SCROLL`
+cursor's portal counted as finished once its rows were buffered.
+
+**Fix.** Flush starts the bound portals. An Execute message reads a `SCROLL` cursor as `FETCH FORWARD` does.
+
+**Test.** `tests/sql/test_portals.py`.

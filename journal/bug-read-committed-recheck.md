@@ -1,0 +1,12 @@
+# The recheck after a lock wait skipped rows or kept old LATERAL values
+
+**Found** by a model tester of transactions. `UPDATE ... WHERE (a, b) IN (...)` skipped a row that had moved to another
+listed pair, and `FOR UPDATE` joined a new row version with values computed from the old one.
+
+**Cause.** A row list runs as a join, and the recheck compared only the pair that had matched. It had no conditions or
+columns of subqueries.
+
+**Fix.** `recheck_predicate.cc` evaluates the original list. It also evaluates the `LATERAL` subqueries that PostgreSQL
+would merge into the query, on the table rows that they had joined.
+
+**Test.** `test_read_committed_rechecks_row_lists_and_lateral_subqueries` compares with PostgreSQL.

@@ -1,0 +1,140 @@
+#include "sql/planner/recheck_predicate.h"
+
+#include <algorithm>
+
+namespace sidedb {
+namespace {
+
+constexpr SqlType kBooleanType{TypeId::kBoolean};
+
+ExpressionPointer make_boolean_constant(bool value) { return make_constant(kBooleanType, Value::make_boolean(value)); }
+
+// AND continues after NULL, and the assignments that follow a condition must not run unless it is true.
+ExpressionPointer replace_null_by_false(ExpressionPointer condition) {
+  return make_expression({.kind = ExpressionKind::kCoalesce,
+                          .type = kBooleanType,
+                          .arguments = {std::move(condition), make_boolean_constant(false)}});
+}
+
+bool has_volatile_expression(const ExpressionList& expressions) {
+  return std::ranges::count(expressions, Volatility::kVolatile, &Expression::volatility) > 0;
+}
+
+// The subquery of source, if PostgreSQL would merge it into the enclosing query. It keeps the old row of any other.
+QueryBlock* find_simple_subquery(const RowSource& source) {
+  const auto* subquery = std::get_if<SubquerySource>(&source.definition);
+  if (subquery == nullptr) return nullptr;
+  QueryBlock& query = *subquery->query;
+  const bool is_simple = query.is_row_by_row() && query.sort_keys.empty() && !query.distinct_keys && !query.limit &&
+                         !query.offset && query.locks.empty() && query.with_queries.empty() &&
+                         !has_volatile_expression(query.targets);
+  return is_simple ? &query : nullptr;
+}
+
+// The same for a VALUES list.
+const ExpressionList* find_simple_values(const RowSource& source) {
+  const auto* values = std::get_if<ValuesSource>(&source.definition);
+  const bool is_simple = values != nullptr && values->rows.size() == 1 && !has_volatile_expression(values->rows[0]);
+  return is_simple ? values->rows.data() : nullptr;
+}
+
+// True if the row of source follows from the outer values alone.
+bool is_computed_row(const RowSource& source) {
+  if (const QueryBlock* query = find_simple_subquery(source)) return !query->source || is_computed_row(*query->source);
+  return find_simple_values(source) != nullptr;
+}
+
+class RecheckBuilder {
+ public:
+  RecheckBuilder(std::span<const RowLockRequest> locks, SlotSet& referenced_slots, size_t& slot_count)
+      : referenced_slots_(referenced_slots), slot_count_(slot_count) {
+    for (const RowLockRequest& lock : locks) {
+      for (const ColumnSlot& column : lock.reference->column_slots) changing_slots_.insert(column.slot);
+    }
+  }
+
+  // is_nullable: an outer join may have found no row of source.
+  void append_rechecks(RowSource& source, bool is_nullable, ExpressionList& rechecks) {
+    if (const auto* join = std::get_if<JoinSource>(&source.definition))
+      return append_join_rechecks(*join, is_nullable, rechecks);
+    if (!reads_changing_slot(source) && !(is_nullable && is_computed_row(source))) return;
+    if (const ExpressionList* values = find_simple_values(source)) append_assignments(source, *values, rechecks);
+    if (QueryBlock* query = find_simple_subquery(source))
+      append_subquery_rechecks(source, *query, is_nullable, rechecks);
+  }
+
+ private:
+  bool reads_changing_slot(const RowSource& source) const {
+    return std::ranges::any_of(source.outer_slots, [&](size_t slot) { return changing_slots_.contains(slot); });
+  }
+
+  void append_join_rechecks(const JoinSource& join, bool is_nullable, ExpressionList& rechecks) {
+    if (join.kind == JoinKind::kFull) return;
+    append_rechecks(*join.left, is_nullable, rechecks);
+    const ExpressionPointer& condition = join.row_list_condition ? join.row_list_condition : join.condition;
+    if (join.kind != JoinKind::kLeft) {
+      append_rechecks(*join.right, is_nullable, rechecks);
+      std::ranges::transform(split_conjuncts(condition), std::back_inserter(rechecks), replace_null_by_false);
+      return;
+    }
+    ExpressionList match_rechecks;
+    if (reads_changing_slot(*join.right) || is_computed_row(*join.right))
+      append_rechecks(*join.right, true, match_rechecks);
+    if (condition) match_rechecks.push_back(condition);
+    ExpressionList null_assignments = {make_boolean_constant(true)};
+    for (const size_t slot : list_output_slots(*join.right)) {
+      null_assignments.push_back(make_assignment(slot, make_constant(kBooleanType, {})));
+      changing_slots_.insert(slot);
+    }
+    if (match_rechecks.empty()) return;
+    rechecks.push_back(make_logical_expression(ExpressionKind::kOr, {make_conjunction(std::move(match_rechecks)),
+                                                                     make_conjunction(std::move(null_assignments))}));
+  }
+
+  void append_subquery_rechecks(RowSource& source, QueryBlock& query, bool is_nullable, ExpressionList& rechecks) {
+    ExpressionList inner_rechecks;
+    if (query.source) append_rechecks(*query.source, is_nullable && is_computed_row(source), inner_rechecks);
+    std::ranges::transform(split_conjuncts(query.predicate), std::back_inserter(inner_rechecks), replace_null_by_false);
+    append_assignments(source, query.targets, inner_rechecks);
+    // As columns, the subquery's own slots pass through the buffers between it and the locks.
+    const SlotSet inner_slots = query.source ? list_output_slots(*query.source) : SlotSet();
+    for (const size_t slot : list_slots(inner_rechecks)) {
+      if (inner_slots.contains(slot)) add_column(source, query, make_slot_reference({}, slot), slot);
+    }
+    if (is_nullable && !is_computed_row(source))
+      rechecks.push_back(replace_null_by_false(add_column(source, query, make_boolean_constant(true), slot_count_++)));
+    std::ranges::move(inner_rechecks, std::back_inserter(rechecks));
+  }
+
+  void append_assignments(const RowSource& source, const ExpressionList& values, ExpressionList& rechecks) {
+    for (size_t i = 0; i < source.columns.size(); ++i) {
+      const size_t slot = source.columns[i]->index;
+      if (!referenced_slots_.contains(slot)) continue;
+      rechecks.push_back(make_assignment(slot, values[i]));
+      changing_slots_.insert(slot);
+    }
+  }
+
+  ExpressionPointer add_column(RowSource& source, QueryBlock& query, const ExpressionPointer& value, size_t slot) {
+    query.targets.push_back(value);
+    query.target_names.emplace_back();
+    referenced_slots_.insert(slot);
+    return source.columns.emplace_back(make_slot_reference(value->type, slot));
+  }
+
+  SlotSet& referenced_slots_;
+  size_t& slot_count_;
+  SlotSet changing_slots_;  // those that a lock or an earlier recheck may overwrite
+};
+
+}  // namespace
+
+ExpressionPointer make_recheck_predicate(const QueryBlock& query, const ExpressionList& conjuncts,
+                                         SlotSet& referenced_slots, size_t& slot_count) {
+  ExpressionList rechecks;
+  RecheckBuilder(query.locks, referenced_slots, slot_count).append_rechecks(*query.source, false, rechecks);
+  rechecks.insert(rechecks.end(), conjuncts.begin(), conjuncts.end());
+  return make_conjunction(std::move(rechecks));
+}
+
+}  // namespace sidedb

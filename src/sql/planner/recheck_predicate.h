@@ -1,0 +1,15 @@
+// What READ COMMITTED evaluates after a lock has replaced one of the table rows of a query by a newer version.
+#pragma once
+
+#include "sql/planner/query_block.h"
+
+namespace sidedb {
+
+// The condition that a row of query.source must still satisfy, conjuncts included. Like PostgreSQL, it keeps the joined
+// table rows, sets them to NULL where an outer join no longer matches, and computes the columns of simple LATERAL
+// subqueries again. Those subqueries get further columns for that, which are added to referenced_slots and may take new
+// slots from slot_count, so call it before they are planned.
+ExpressionPointer make_recheck_predicate(const QueryBlock& query, const ExpressionList& conjuncts,
+                                         SlotSet& referenced_slots, size_t& slot_count);
+
+}  // namespace sidedb

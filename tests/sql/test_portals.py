@@ -1,0 +1,59 @@
+"""Portals in exchanges that libpq does not offer."""
+
+import socket
+
+import pytest
+from support.cluster import wait_until
+from support.protocol import (
+    build_execute_message,
+    build_portal_messages,
+    encode_messages,
+    exchange_messages,
+    list_integers,
+)
+
+PARSE_AND_BIND_COMPLETE = encode_messages((b"1", b""), (b"2", b""))
+
+
+@pytest.mark.parametrize("first_statement", ["BEGIN", "SELECT 1"])
+def test_query_sees_the_state_at_a_bind_that_only_flush_follows(cluster, first_statement):
+    with cluster.connect_primary(sslmode="disable") as reader, cluster.connect_primary() as writer:
+        writer.execute("DROP TABLE IF EXISTS bound_rows; CREATE TABLE bound_rows AS SELECT 1 AS id")
+        reader.execute(first_statement)
+        with socket.fromfd(reader.fileno(), socket.AF_INET, socket.SOCK_STREAM) as duplicate:
+            duplicate.settimeout(120)
+            duplicate.sendall(encode_messages(*build_portal_messages("p", "SELECT id FROM bound_rows"), (b"H", b"")))
+            with duplicate.makefile("rb") as stream:
+                assert stream.read(len(PARSE_AND_BIND_COMPLETE)) == PARSE_AND_BIND_COMPLETE
+        writer.execute("UPDATE bound_rows SET id = 2")
+        assert list_integers(exchange_messages(reader, build_execute_message("p"))) == [1]
+
+
+@pytest.mark.parametrize("endpoint", ["primary", "scan"])
+def test_execute_message_moves_a_scroll_cursor(cluster, endpoint):
+    with getattr(cluster, f"connect_{endpoint}")(sslmode="disable") as connection:
+        connection.execute("BEGIN; DECLARE c SCROLL CURSOR FOR SELECT generate_series(1, 5); FETCH c")
+        assert list_integers(exchange_messages(connection, build_execute_message("c", 2))) == [2, 3]
+        assert list_integers(exchange_messages(connection, build_execute_message("c"))) == [4, 5]
+        assert connection.execute("FETCH BACKWARD 2 c").fetchall() == [(5,), (4,)]
+        assert list_integers(exchange_messages(connection, build_execute_message("c"))) == [5]
+
+
+@pytest.mark.parametrize("is_disconnected", [True, False])
+def test_waiting_statement_with_a_long_pipeline_ends_only_with_its_client(cluster, is_disconnected):
+    padding = [(b"d", bytes(1000))] * 300  # more than the server reads ahead; it ignores CopyData outside COPY
+    messages = [*build_portal_messages("", "SELECT 7 FROM pg_advisory_xact_lock(2)"), build_execute_message("")]
+    with cluster.connect_primary() as holder, cluster.connect_primary(sslmode="disable") as client:
+        holder.execute("SELECT pg_advisory_lock(2)")
+        client.execute("SELECT pg_advisory_lock(1)")
+        with socket.fromfd(client.fileno(), socket.AF_INET, socket.SOCK_STREAM) as duplicate:
+            duplicate.settimeout(120)
+            duplicate.sendall(encode_messages(*messages, *padding))
+        if is_disconnected:
+            client.close()
+            wait_until(
+                lambda: holder.execute("SELECT pg_try_advisory_xact_lock(1)").fetchone()[0], "lock 1 is free", 30
+            )
+        else:
+            holder.execute("SELECT pg_sleep(1), pg_advisory_unlock(2)")
+            assert list_integers(exchange_messages(client)) == [7]
