@@ -24,6 +24,7 @@ Status check_role_is_elastic(Role role);
 struct Address {
   std::string host;
   uint16_t port = 0;
+  NodeName node_name;  // if set, any other node refuses the RPCs that are sent to this address
 
   auto operator<=>(const Address&) const = default;
   friend std::string format_as(const Address& address) { return fmt::format("{}:{}", address.host, address.port); }
@@ -41,11 +42,11 @@ struct NodeConfig {
 
   static constexpr uint16_t kPortsPerNode = 3;
   // RPCs of transactions, leases and status.
-  Address get_rpc_address() const { return {host, port}; }
+  Address get_rpc_address() const { return {host, port, name}; }
   // RPCs of loads and scans. On the gateway: the SQL address that follows the primary.
-  Address get_bulk_address() const { return {host, static_cast<uint16_t>(port + 1)}; }
+  Address get_bulk_address() const { return {host, static_cast<uint16_t>(port + 1), name}; }
   // The PostgreSQL protocol, on primaries, scan workers and the gateway.
-  Address get_sql_address() const { return {host, static_cast<uint16_t>(port + 2)}; }
+  Address get_sql_address() const { return {host, static_cast<uint16_t>(port + 2), name}; }
   // File copies between page servers, which have no SQL address.
   Address get_repair_address() const { return get_sql_address(); }
 };
@@ -92,6 +93,7 @@ struct ClusterConfig {
   // Like find_node(), for names that a user typed.
   Result<const NodeConfig*> get_node(std::string_view name) const;
   // The nodes that are not removed: those of the file in its order, then the added ones by name.
+  // With Role::kLogNode, the result is sorted by name.
   std::vector<const NodeConfig*> list_nodes(std::optional<Role> role = std::nullopt) const;
   // Like list_nodes(), without the draining ones.
   std::vector<const NodeConfig*> list_active_nodes(Role role) const;
@@ -104,7 +106,7 @@ struct ClusterConfig {
   std::string format_scan_url() const;
 };
 
-// Sets the field of settings called name. value must be positive.
+// Sets the field of settings called name. value must be positive, or zero where that has a meaning.
 Status assign_setting(Settings& settings, std::string_view name, int64_t value);
 
 Member make_member(const NodeConfig& node);

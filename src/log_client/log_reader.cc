@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kHedgeDelay = 20ms;
 constexpr Duration kAttemptTimeout = 1s;
 constexpr Duration kRetryInterval = 20ms;
-// Long enough to transfer the largest record.
+// Long enough to assemble the largest record.
 constexpr Duration kBatchTimeout = 30s;
 constexpr Duration kProbeInterval = 40ms;
 
@@ -180,7 +180,7 @@ class ReplicatedLogReader : public LogReader {
     SIDEDB_CO_TRY(co_await learn_cluster_id(state_channels_, timeout));
     ConcurrentCalls<LogCheckpoint> calls(read_channels_, ReadCheckpoint{}, timeout);
     Result<std::pair<Lsn, CatalogPointer>> earliest = make_error(ErrorCode::kUnavailable, "no log node is available");
-    while (const auto response = co_await calls.wait_for_response(earliest ? kHedgeDelay : timeout)) {
+    while (const auto response = co_await calls.wait_for_response(earliest ? kHedgeDelay : Duration(1h))) {
       if (response->result && (!earliest || response->result->position.lsn < earliest->first)) {
         earliest = std::pair(response->result->position.lsn, response->result->catalog);
       }

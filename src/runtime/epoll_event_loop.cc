@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
+#include <algorithm>
 #include <array>
 
 #include "common/check.h"
@@ -45,9 +46,16 @@ bool EpollEventLoop::change_watch(int operation, const FileDescriptor& descripto
   return epoll_ctl(epoll_.get_number(), operation, descriptor.get_number(), &event) == 0;
 }
 
-Executor& EpollEventLoop::get_resolver() {
-  if (resolver_ == nullptr) resolver_ = &get_environment().create_thread_pool("resolver", 1, Priority::kForeground);
-  return *resolver_;
+EpollEventLoop::Resolver& EpollEventLoop::get_resolver(const std::string& host) {
+  constexpr size_t kMaximumResolverCount = 16;
+  auto resolver = std::ranges::find(resolvers_, host, &Resolver::host);
+  if (resolver != resolvers_.end()) return *resolver;
+  resolver = std::ranges::min_element(resolvers_, {}, &Resolver::pending_count);
+  if (resolver == resolvers_.end() || (resolver->pending_count > 0 && resolvers_.size() < kMaximumResolverCount)) {
+    return resolvers_.emplace_back(get_environment().create_thread_pool("resolver", 1, Priority::kForeground), host);
+  }
+  resolver->host = host;
+  return *resolver;
 }
 
 void EpollEventLoop::run_until_handover() {

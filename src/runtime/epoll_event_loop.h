@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <deque>
+#include <list>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -38,8 +39,14 @@ class EpollEventLoop final : public EventLoop {
   DiskReadQueue& get_disk_read_queue() { return disk_read_queue_ ? *disk_read_queue_ : disk_read_queue_.emplace(); }
   // Call it before destroy_coroutines(), which frees the buffers of pending reads.
   void stop_disk_reads() { disk_read_queue_.reset(); }
-  // A thread for this loop's blocking lookups of host names, which the first call starts.
-  Executor& get_resolver();
+  // A thread for the loop's lookups of host names.
+  struct Resolver {
+    Executor& thread;
+    std::string host;          // of the last lookup
+    size_t pending_count = 0;  // the caller of get_resolver() maintains it
+  };
+  // The lookups of one host share a thread, so a name whose lookups time out delays no other.
+  Resolver& get_resolver(const std::string& host);
 
  private:
   // Returns after stop(), or when a detached thread is due to get the loop back.
@@ -71,7 +78,7 @@ class EpollEventLoop final : public EventLoop {
   const std::function<LoopMonitor&()> start_monitor_;
   LoopMonitor* monitor_ = nullptr;  // null without time slices
   std::optional<DiskReadQueue> disk_read_queue_;
-  Executor* resolver_ = nullptr;
+  std::list<Resolver> resolvers_;
 
   // What other threads write.
   alignas(64) std::mutex mutex_;

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <list>
 #include <mutex>
 #include <thread>
@@ -41,6 +42,8 @@ FileUse find_other_use(const RemovedFile& file) {
 class FileReleaser {
  public:
   FileReleaser() {
+    // Linux sends it if another process opens a file while find_other_use() has its lease.
+    std::signal(SIGIO, SIG_IGN);
     std::thread([this] { release_files(); }).detach();
   }
 

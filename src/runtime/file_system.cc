@@ -43,8 +43,8 @@ Result<std::string> read_metadata_file(FileSystem& file_system, const std::strin
   if (reader.has_failed() || checksum != stored_checksum) {
     return make_error(ErrorCode::kDataCorrupted, "{} has a wrong checksum", path);
   }
-  if (stored_version != format_version) {
-    return make_error(ErrorCode::kFeatureNotSupported, "{} has format version {}; this release reads {}", path,
+  if (stored_version == 0 || stored_version > format_version) {
+    return make_error(ErrorCode::kFeatureNotSupported, "{} has format version {}; this release reads 1 to {}", path,
                       stored_version, format_version);
   }
   return std::string(reader.get_remaining());

@@ -108,7 +108,7 @@ Status replace_file(FileSystem& file_system, const std::string& path, std::strin
 // Like replace_file(), with payload, format_version and a checksum.
 Status write_metadata_file(FileSystem& file_system, const std::string& path, uint32_t format_version,
                            std::string_view payload);
-// Returns the payload. A bad checksum is kDataCorrupted; another version is kFeatureNotSupported.
+// Returns the payload. A bad checksum is kDataCorrupted; a version above format_version is kFeatureNotSupported.
 Result<std::string> read_metadata_file(FileSystem& file_system, const std::string& path, uint32_t format_version);
 
 }  // namespace sidedb

@@ -147,6 +147,7 @@ Task<Status> FrameConnection::read_exactly(std::span<char> destination) {
       unread_input_ = {input_buffer_.data(), buffered_size};
     }
     destination = destination.subspan(size);
+    received_bytes_ += size;
   }
   co_return Ok{};
 }
@@ -160,6 +161,7 @@ Task<Result<Frame>> FrameConnection::read_frame() {
                          kRpcFormatVersion);
   }
   Frame frame{header.call_id, header.method_id, header.kind == FrameKind::kError, {}, header.sender};
+  incoming_call_id_ = header.call_id;
   while (frame.payload.size() < header.payload_size) {
     const size_t received_size = frame.payload.size();
     const size_t maximum_size = std::max(kInitialPayloadBytes, received_size * kPayloadGrowthFactor);
@@ -167,6 +169,7 @@ Task<Result<Frame>> FrameConnection::read_frame() {
                                    [](char*, size_t size) { return size; });
     SIDEDB_CO_TRY(co_await read_exactly(std::span(frame.payload).subspan(received_size)));
   }
+  incoming_call_id_.reset();
   if (header.kind == FrameKind::kCompressed) {
     SIDEDB_CO_ASSIGN(frame.payload, decompress_payload(frame.payload));
   }

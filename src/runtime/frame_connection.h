@@ -30,6 +30,9 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   bool is_closed() const { return is_closed_; }
   // True while the peer is so far behind that no more should be queued.
   bool is_congested() const;
+  uint64_t get_received_bytes() const { return received_bytes_; }
+  // That of the frame whose payload is arriving, if there is one.
+  std::optional<uint64_t> get_incoming_call_id() const { return incoming_call_id_; }
 
  private:
   bool has_queued_output() const { return !queued_buffers_.empty() || !queued_output_.empty(); }
@@ -41,6 +44,8 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   bool is_closed_ = false;
   bool is_remote_ = false;
   bool is_writing_ = false;
+  uint64_t received_bytes_ = 0;
+  std::optional<uint64_t> incoming_call_id_;
   // They precede queued_output_. A large payload is queued here as it is, instead of being copied.
   std::list<std::string> queued_buffers_;
   size_t queued_buffer_bytes_ = 0;

@@ -10,7 +10,13 @@ constexpr Duration kConnectTimeout = 2s;
 // A connection on which calls time out for this long with nothing received is replaced: after a partition heals, a new
 // connection works sooner than TCP's retransmission back-off.
 constexpr Duration kSilenceLimit = 1s;
+// A large response fails if no byte of it arrives within this time, or within the call's timeout if that is longer.
+constexpr Duration kTransferStallTimeout = 3s;
 constexpr size_t kMaximumCallsPerConnection = 65'536;
+// Of a connection's first frame, whose payload is Address::node_name. It has no response.
+constexpr uint32_t kReceiverMethodId = compute_method_id("node.name_receiver");
+
+NodeName own_node_name;
 
 struct ErrorResponse {
   Error error;
@@ -48,6 +54,7 @@ struct RpcChannel::Session {
   std::map<uint64_t, Response> pending_calls;
   uint64_t last_call_id = 0;
   std::optional<TimePoint> first_timeout_since_receive;
+  uint64_t received_bytes_at_timeout = 0;
   Stream* handshake_stream = nullptr;  // set until it is attached to connection
 
   void close() const {
@@ -75,7 +82,6 @@ struct RpcChannel::Session {
     connection->attach_stream(*std::move(stream));
     for (;;) {
       SIDEDB_CO_ASSIGN(Frame frame, co_await connection->read_frame());
-      first_timeout_since_receive.reset();
       const auto call = pending_calls.find(frame.call_id);
       if (call == pending_calls.end()) continue;
       if (frame.is_error) {
@@ -89,12 +95,23 @@ struct RpcChannel::Session {
   }
 
   static Task<Result<std::string>> wait_for_response(std::shared_ptr<Session> session, uint64_t call_id,
-                                                     Response response, Duration timeout) {
+                                                     Response response, bool has_large_response, Duration timeout) {
+    const FrameConnection& connection = *session->connection;
+    uint64_t received_bytes = connection.get_received_bytes();
     std::optional<Result<std::string>> result = co_await response.wait_for(timeout);
+    // The response may also be queued behind that of an earlier call.
+    while (!result && has_large_response && connection.get_incoming_call_id().value_or(call_id + 1) <= call_id &&
+           connection.get_received_bytes() > received_bytes) {
+      received_bytes = connection.get_received_bytes();
+      result = co_await response.wait_for(std::max(timeout, kTransferStallTimeout));
+    }
     if (result) co_return *std::move(result);
     session->pending_calls.erase(call_id);
     const TimePoint now = get_monotonic_time();
-    if (!session->first_timeout_since_receive) session->first_timeout_since_receive = now;
+    if (!session->first_timeout_since_receive || connection.get_received_bytes() > session->received_bytes_at_timeout) {
+      session->first_timeout_since_receive = now;
+      session->received_bytes_at_timeout = connection.get_received_bytes();
+    }
     if (now - *session->first_timeout_since_receive >= kSilenceLimit) session->close();
     co_return make_error(ErrorCode::kTimeout, "{}: no response within {} ms", session->address, timeout / 1ms);
   }
@@ -107,10 +124,14 @@ RpcChannel::~RpcChannel() {
 }
 
 Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::string payload, bool is_compressible,
-                                                   Duration timeout) {
+                                                   bool has_large_response, Duration timeout) {
   if (const Status status = check_message_size(payload.size()); !status) return fail_call(status.get_error());
   const bool needs_session = !session_ || session_->connection->is_closed();
-  if (needs_session) session_ = std::make_shared<Session>(address_);
+  if (needs_session) {
+    session_ = std::make_shared<Session>(address_);
+    if (!address_.node_name.empty())
+      session_->connection->queue_frame({0, kReceiverMethodId, false, address_.node_name});
+  }
   if (session_->connection->is_congested()) {
     return fail_call(make_error(ErrorCode::kUnavailable, "{}: the send queue is full", address_));
   }
@@ -119,7 +140,7 @@ Task<Result<std::string>> RpcChannel::send_request(uint32_t method_id, std::stri
   session_->connection->queue_frame(
       {call_id, method_id, false, std::move(payload), get_environment().log_identity.get_identity()}, is_compressible);
   if (needs_session) spawn(Session::run(session_));
-  return Session::wait_for_response(session_, call_id, response, timeout);
+  return Session::wait_for_response(session_, call_id, response, has_large_response, timeout);
 }
 
 Status check_cluster_id(ClusterId receiver, ClusterId sender) {
@@ -127,6 +148,8 @@ Status check_cluster_id(ClusterId receiver, ClusterId sender) {
   return make_error(ErrorCode::kUnavailable, "the node belongs to cluster {}, but the request is from cluster {}",
                     receiver, sender);
 }
+
+void set_own_node_name(NodeName name) { own_node_name = std::move(name); }
 
 RpcServer::RpcServer() {
   set_sender_check([](const LogIdentity& sender) {
@@ -159,6 +182,10 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) const {
   const auto running_count = std::make_shared<size_t>();
   connection->attach_stream(wrap_stream_(*std::move(authenticated)));
   while (const Result<Frame> request = co_await connection->read_frame()) {
+    if (request->method_id == kReceiverMethodId) {
+      if (!own_node_name.empty() && request->payload != own_node_name) break;
+      continue;
+    }
     const auto handler = handlers_.find(request->method_id);
     spawn(send_response(connection, request->call_id,
                         handler != handlers_.end()

@@ -4,6 +4,7 @@
 //   static constexpr std::string_view kMethod = "role.verb_noun";
 //   using Response = ...;
 // With `static constexpr bool kIsCompressible = true`, it is compressed on its way to another machine.
+// With `static constexpr bool kHasLargeResponse = true`, a call outlasts its timeout while the response is arriving.
 // A server refuses the requests of another cluster, except those with `static constexpr bool kIsForAnyCluster = true`.
 // A call is sent at most once. After kUnavailable or kTimeout its outcome is unknown. The handlers of calls made on one
 // channel start in the order of the calls, unless the connection broke between them.
@@ -34,8 +35,15 @@ concept CompressibleRequest = Request::kIsCompressible;
 template <typename Request>
 concept RequestForAnyCluster = Request::kIsForAnyCluster;
 
+template <typename Request>
+concept RequestWithLargeResponse = Request::kHasLargeResponse;
+
 // kUnavailable if both ids are known and differ.
 Status check_cluster_id(ClusterId receiver, ClusterId sender);
+
+// Makes the servers of this process close connections that are meant for another node, as after a stale DNS record.
+// Otherwise one node could count as two copies of a commit or of a load. Call it before any server listens.
+void set_own_node_name(NodeName name);
 
 // A response may name one large string, as `static constexpr auto kBulkField = &Response::field`. That string's buffer
 // becomes the message's, and the other fields and their size follow it, so neither side copies it.
@@ -82,8 +90,9 @@ class RpcChannel {
   // must be awaited; timeout counts from then.
   template <typename Request>
   Task<Result<typename Request::Response>> call(const Request& request, Duration timeout) {
-    return decode_response<typename Request::Response>(
-        send_request(compute_method_id(Request::kMethod), serialize(request), CompressibleRequest<Request>, timeout));
+    return decode_response<typename Request::Response>(send_request(compute_method_id(Request::kMethod),
+                                                                    serialize(request), CompressibleRequest<Request>,
+                                                                    RequestWithLargeResponse<Request>, timeout));
   }
 
   const Address& get_address() const { return address_; }
@@ -92,7 +101,7 @@ class RpcChannel {
   struct Session;
 
   Task<Result<std::string>> send_request(uint32_t method_id, std::string payload, bool is_compressible,
-                                         Duration timeout);
+                                         bool has_large_response, Duration timeout);
 
   template <typename Response>
   static Task<Result<Response>> decode_response(Task<Result<std::string>> payload_task) {

@@ -31,6 +31,7 @@ constexpr int kMaximumRetransmissionTimeoutOption = 44;
 constexpr int kMaximumRetransmissionTimeoutMilliseconds = 5000;
 // Generous, because a bulk thread at idle priority may perform the handshake.
 constexpr Duration kHandshakeTimeout = 30s;
+constexpr size_t kMaximumPendingLookups = 4096;  // per resolver thread
 
 // Threads use different counters, so that a write does not wait for a cache line of another core.
 struct alignas(64) SentByteCounter {
@@ -110,8 +111,15 @@ std::optional<SocketAddress> find_local_alias(const SocketAddress& address) {
 
 Task<Result<SocketAddress>> resolve_without_blocking(const Address& address) {
   if (Result<SocketAddress> numeric = resolve_address(address, AI_NUMERICHOST)) co_return numeric;
-  Executor& resolver = get_current_epoll_loop().get_resolver();
-  co_return co_await run_blocking(resolver, [&] { return resolve_address(address, AI_ADDRCONFIG); });
+  EpollEventLoop::Resolver& resolver = get_current_epoll_loop().get_resolver(address.host);
+  if (resolver.pending_count >= kMaximumPendingLookups) {
+    co_return make_error(ErrorCode::kUnavailable, "{} lookups of host names are pending", resolver.pending_count);
+  }
+  ++resolver.pending_count;
+  Result<SocketAddress> resolved =
+      co_await run_blocking(resolver.thread, [&] { return resolve_address(address, AI_ADDRCONFIG); });
+  --resolver.pending_count;
+  co_return resolved;
 }
 
 class SocketStream final : public Stream {

@@ -113,7 +113,7 @@ class SimulatedNetwork::HostNetwork final : public Network {
       if (get_monotonic_time() >= deadline) co_return make_error(ErrorCode::kUnavailable, "connection timed out");
       co_await sleep_for(kRetransmissionInterval);
     }
-    const std::shared_ptr<AcceptQueue> queue = network_.listeners_[address].lock();
+    const std::shared_ptr<AcceptQueue> queue = network_.listeners_[{address.host, address.port}].lock();
     if (!queue) co_return make_error(ErrorCode::kUnavailable, "connection refused");
     const auto client = std::make_shared<Socket>(host_, address.host);
     const auto server = std::make_shared<Socket>(address.host, host_, client);

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <latch>
+
+#include "runtime/epoll_event_loop.h"
 #include "runtime/system_environment.h"
 
 namespace sidedb {
@@ -57,6 +60,25 @@ TEST_F(RpcTest, ReturnsSmallAndLargeResponses) {
 }
 
 TEST_F(RpcTest, ResolvesHostNames) { EXPECT_EQ(*call_echo({"localhost", address_.port}, {"text"}), "text"); }
+
+TEST_F(RpcTest, RunsNoRequestThatIsMeantForAnotherNode) {
+  set_own_node_name("log-3");
+  EXPECT_TRUE(call_echo({address_.host, address_.port, "log-1"}, {"other"}).has_error(ErrorCode::kUnavailable));
+  EXPECT_TRUE(call_echo({address_.host, address_.port, "log-3"}, {"own"}));
+  EXPECT_EQ(received_texts_, std::vector<std::string>{"own"});
+}
+
+TEST_F(RpcTest, ResolvesAHostNameWhileTheLookupOfAnotherBlocks) {
+  const auto release = std::make_shared<std::latch>(1);
+  run_synchronously(loop_, [&]() -> Task<> {
+    EpollEventLoop::Resolver& resolver = get_current_epoll_loop().get_resolver("blocked.invalid");
+    ++resolver.pending_count;
+    resolver.thread.post([release] { release->wait(); });
+    co_return;
+  });
+  EXPECT_TRUE(call_echo({"localhost", address_.port}, {"text"}));
+  release->count_down();
+}
 
 TEST_F(RpcTest, ReturnsTheHandlersError) {
   const Error error = call_echo(address_, {""}).get_error();
