@@ -20,6 +20,12 @@ namespace {
 constexpr std::array<std::string_view, 8> kRoleNames{"primary",    "standby", "log_node", "page_server",
                                                      "controller", "gateway", "loader",   "scan_worker"};
 constexpr auto kSettingNames = boost::pfr::names_as_array<Settings>();
+// The settings that are either on or off.
+constexpr std::array<std::string_view, 4> kSwitchNames{"disable_isolation", "disable_read_confirmation",
+                                                       "force_distribution", "log_disks_can_roll_back"};
+// A longer duration, as for "never", is reduced to these 31 years, so that its multiples fit 64 bits of nanoseconds.
+constexpr int64_t kMaximumMilliseconds = 1'000'000'000'000;
+constexpr int64_t kMaximumThreadCount = 4096;
 
 Error make_config_error(const toml::node& node, std::string_view message) {
   return make_error(ErrorCode::kConfigFileError, "{}:{}: {}", *node.source().path, node.source().begin.line, message);
@@ -28,7 +34,9 @@ Error make_config_error(const toml::node& node, std::string_view message) {
 Status parse_settings(const toml::node& node, Settings& settings) {
   if (!node.is_table()) return make_config_error(node, "settings must be a table");
   for (const auto& [key, value] : *node.as_table()) {
-    const Status status = assign_setting(settings, key.str(), value.value_exact<int64_t>().value_or(0));
+    std::optional<int64_t> number = value.value_exact<int64_t>();
+    if (value.is_boolean() && std::ranges::count(kSwitchNames, key.str()) > 0) number = value.ref<bool>() ? 1 : 0;
+    const Status status = assign_setting(settings, key.str(), number.value_or(-1));
     if (!status) return make_config_error(value, status.get_error().message);
   }
   return Ok{};
@@ -38,6 +46,7 @@ Status parse_settings(const toml::node& node, Settings& settings) {
 bool parse_node_field(std::string_view key, const toml::node& value, const std::filesystem::path& base_directory,
                       NodeConfig& config) {
   const std::string text = value.value_exact<std::string>().value_or("");
+  const int64_t number = value.value_exact<int64_t>().value_or(0);
   if (key == "name" && !text.empty()) {
     config.name = text;
   } else if (key == "host" && !text.empty()) {
@@ -46,8 +55,8 @@ bool parse_node_field(std::string_view key, const toml::node& value, const std::
     config.zone = text;
   } else if (const std::optional<Role> role = parse_role(text); key == "role" && role) {
     config.role = *role;
-  } else if (key == "port" && value.value_or(0) > 0 && value.value_or(0) <= 65536 - NodeConfig::kPortsPerNode) {
-    config.port = value.value_or(0);
+  } else if (key == "port" && number > 0 && number <= 65536 - NodeConfig::kPortsPerNode) {
+    config.port = number;
   } else if (key == "data_directory" && !text.empty()) {
     config.data_directory = (base_directory / text).lexically_normal();
   } else if (key == "import_directories" && value.is_array()) {
@@ -179,18 +188,29 @@ Member make_member(const NodeConfig& node) {
 
 Status assign_setting(Settings& settings, std::string_view name, int64_t value) {
   // In release 0.1.0, a grace period above the default was the way to wait for all peers.
-  if (name == "log_recovery_grace_ms") return assign_setting(settings, "log_disks_can_roll_back", value > 3000 ? 1 : 0);
+  if (name == "log_recovery_grace_ms" && value >= 0) {
+    if (value > 3000) settings.log_disks_can_roll_back = 1;
+    return Ok{};
+  }
   const size_t setting_index = std::ranges::find(kSettingNames, name) - kSettingNames.begin();
   if (setting_index == kSettingNames.size()) {
     return make_error(ErrorCode::kConfigFileError, "unknown setting \"{}\"; the settings are {}", name,
                       fmt::join(kSettingNames, ", "));
   }
-  bool is_valid = false;
+  bool accepts_zero = name == "slow_transaction_ms" || name == "chunk_cache_bytes";
   const Settings defaults;
   boost::pfr::for_each_field(defaults, [&](uint64_t default_value, size_t index) {
-    if (index == setting_index) is_valid = value > 0 || (value == 0 && default_value == 0);
+    if (index == setting_index && default_value == 0) accepts_zero = true;
   });
-  if (!is_valid) return make_error(ErrorCode::kConfigFileError, "setting {} must be a positive integer", name);
+  if (value < (accepts_zero ? 0 : 1)) {
+    return make_error(ErrorCode::kConfigFileError, "setting {} must be {}a positive integer", name,
+                      accepts_zero ? "0 or " : "");
+  }
+  if (name == "thread_count" && value > kMaximumThreadCount) {
+    return make_error(ErrorCode::kConfigFileError, "setting thread_count must be at most {}, not {}",
+                      kMaximumThreadCount, value);
+  }
+  if (name.ends_with("_ms")) value = std::min(value, kMaximumMilliseconds);
   boost::pfr::for_each_field(settings, [&](uint64_t& field, size_t index) {
     if (index == setting_index) field = value;
   });
@@ -257,6 +277,8 @@ std::vector<const NodeConfig*> ClusterConfig::list_nodes(std::optional<Role> rol
   for (const auto& [name, entry] : *entries) {
     if (!members_in_file.contains(name)) add_if_matching(*entry.config);
   }
+  // All processes must agree on a log node's index, whatever the order of the entries in their copies of the file.
+  if (role == Role::kLogNode) std::ranges::sort(matches, {}, &NodeConfig::name);
   return matches;
 }
 
