@@ -50,6 +50,7 @@ class DelayLog final : public LogWriter {
 
   CatalogPointer get_initial_catalog() const override { return catalog_; }
   Lsn append(std::string_view record) override { return Lsn(end_offset_ += record.size()); }
+  Lsn get_capacity_lsn() const override { return Lsn::get_maximum(); }
   Lsn get_end_lsn() const override { return Lsn(end_offset_); }
   LsnWatermark& get_commit_watermark() override { return commit_watermark_; }
   bool has_lease() const override { return true; }

@@ -1,5 +1,8 @@
 # What a restarted log node can prove
 
+A node no longer trusts its own files without a proof from running processes, and the file attributes described below are
+not used: see [the later fix](bug-rolled-back-log-directory.md).
+
 ## Problem
 
 A node that found no sign of damage voted after waiting 3 s for its peers. But a damaged last write, or a deleted log

@@ -25,9 +25,9 @@ struct Settings {
   uint64_t primary_lease_ms = 1000;
   uint64_t log_file_bytes = uint64_t{64} << 20;
   uint64_t log_retention_limit_bytes = uint64_t{4} << 30;  // beyond it, the primary evicts lagging replicas
-  // 1 makes a restarting log node wait for its peers even if its own files look complete, which also covers a volume
-  // that was rolled back to a snapshot. Off because no log node can then restart while another one is down; turn it on
-  // if the volumes have snapshots. See journal/log-recovery.md.
+  // 1 makes a restarting log node wait for its peers even if the running primary and standbys prove that its log is
+  // current. Off because no log node can then restart while another one is down, and rolled-back disks are safe without
+  // it. See journal/bug-rolled-back-log-directory.md.
   uint64_t log_disks_can_roll_back = 0;
   // 1 answers reads under the lease alone, which saves them a round trip to the log nodes. Off because a frozen virtual
   // machine then returns stale rows; turn it on where no clock can stop. See journal/read-confirmation.md.

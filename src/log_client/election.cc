@@ -1,6 +1,7 @@
 #include "log_client/election.h"
 
 #include "log_client/cluster_identity.h"
+#include "log_client/election_number.h"
 
 namespace sidedb {
 namespace {
@@ -16,10 +17,13 @@ Candidate::Candidate(const ClusterConfig& cluster, const NodeConfig& config)
     : cluster_(cluster),
       lease_duration_(config.settings.primary_lease_ms * 1ms),
       channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
+      name_(config.name),
+      start_tokens_(channels_.size()),
       defers_to_primary_(config.role == Role::kStandby) {}
 
 Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote request, Duration timeout) {
   ConcurrentCalls<LogVote> calls(channels_, request, timeout);
+  LogNodeStates states(channels_.size());
   LogNodeStates voters(channels_.size());
   VoteCount count;
   while (auto response = co_await calls.wait_for_response()) {
@@ -27,6 +31,11 @@ Task<std::optional<Candidate::VoteCount>> Candidate::collect_votes(RequestVote r
     LogVote& vote = *response->result;
     if (vote.state.has_lease_holder) defers_to_primary_ = false;
     count.highest_term = std::max(count.highest_term, vote.state.term);
+    start_tokens_[response->node_index] = vote.state.start_token;
+    states[response->node_index] = vote.state;
+    if (!highest_term_ && select_quorum_members(states).size() >= get_majority(states.size())) {
+      highest_term_ = count.highest_term;
+    }
     if (!vote.is_granted) continue;
     count.latest_position = std::max(count.latest_position, vote.position);
     voters[response->node_index] = std::move(vote.state);
@@ -42,14 +51,21 @@ Task<ElectionResult> Candidate::win_votes() {
   for (;;) {
     const Duration timeout = lease_duration_ / kPreVoteTimeoutDivisor;
     std::optional<VoteCount> pre_votes;
-    if (co_await learn_cluster_id(channels_, timeout)) pre_votes = co_await collect_votes({}, timeout);
+    RequestVote pre_vote;
+    if (highest_term_) pre_vote.report = {name_, start_tokens_, *highest_term_};
+    if (co_await learn_cluster_id(channels_, timeout)) pre_votes = co_await collect_votes(pre_vote, timeout);
     if (pre_votes) {
       if (std::exchange(defers_to_primary_, false)) {
         co_await sleep_for(lease_duration_);
         continue;
       }
-      const Term term(pre_votes->highest_term.value + 1);
-      if (const auto votes = co_await collect_votes({term}, 2 * lease_duration_)) {
+      // The salt is random, but the same for concurrent candidates, so the loser's votes do not depose the winner.
+      const uint64_t salt = compute_checksum(serialize(start_tokens_));
+      const Term term =
+          pre_votes->highest_term ? make_term(get_election_number(pre_votes->highest_term) + 1, salt) : Term(1);
+      const RequestVote request{term};
+      if (const auto votes = co_await collect_votes(request, 2 * lease_duration_)) {
+        highest_term_ = term;
         co_return ElectionResult{term, votes->latest_position};
       }
     }

@@ -35,6 +35,10 @@ class Candidate {
   const Duration lease_duration_;
   LogNodeChannels channels_;
   RpcChannelPool page_server_channels_;
+  const NodeName name_;
+  std::vector<uint64_t> start_tokens_;  // by log node
+  // See CandidateReport. Unknown until a majority has answered, which covers the elections of earlier processes.
+  std::optional<Term> highest_term_;
   bool defers_to_primary_;  // a standby that has seen no primary yet
 };
 

@@ -23,7 +23,7 @@ class ElectedLogWriter : public LogWriter {
   Task<> establish_term() {
     for (;;) {
       const ElectionResult election = co_await candidate_.win_votes();
-      proposer_ = std::make_shared<Proposer>(cluster_, config_.settings, election);
+      proposer_ = std::make_shared<Proposer>(cluster_, config_, election);
       proposer_->start_heartbeats();
       const Status status = co_await start_term(election);
       if (status) break;
@@ -37,6 +37,7 @@ class ElectedLogWriter : public LogWriter {
   CatalogPointer get_initial_catalog() const override { return catalog_; }
   Lsn append(std::string_view record) override { return proposer_->append_record(record); }
   Lsn get_end_lsn() const override { return proposer_->get_end_lsn(); }
+  Lsn get_capacity_lsn() const override { return proposer_->get_capacity_lsn(); }
   LsnWatermark& get_commit_watermark() override { return proposer_->get_commit_watermark(); }
   bool has_lease() const override { return proposer_->has_lease(); }
   Lsn get_next_round() const override { return proposer_->get_next_round(); }

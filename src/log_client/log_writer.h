@@ -23,6 +23,9 @@ class LogWriter {
   virtual Lsn append(std::string_view record) = 0;
   // Callers bound the buffer by waiting for the commit watermark while it is far behind this.
   virtual Lsn get_end_lsn() const = 0;
+  // A majority of log nodes has disk space for the log up to here, and a reserve beyond it. Only the records that a
+  // truncation may depend on, such as an election's or an eviction's, may use that reserve.
+  virtual Lsn get_capacity_lsn() const = 0;
   // A majority of log nodes durably holds every record up to it.
   virtual LsnWatermark& get_commit_watermark() = 0;
 

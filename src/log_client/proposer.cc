@@ -31,12 +31,13 @@ constexpr int kDriftMarginDivisor = 8;
 
 }  // namespace
 
-Proposer::Proposer(const ClusterConfig& cluster, const Settings& settings, ElectionResult election)
+Proposer::Proposer(const ClusterConfig& cluster, const NodeConfig& config, ElectionResult election)
     : environment_(get_environment()),
       loop_(get_current_loop()),
+      name_(config.name),
       election_(election),
-      lease_duration_(settings.primary_lease_ms * 1ms),
-      retention_bytes_(std::min(settings.log_file_bytes / 2, settings.memory_bytes / 16)),
+      lease_duration_(config.settings.primary_lease_ms * 1ms),
+      retention_bytes_(std::min(config.settings.log_file_bytes / 2, config.settings.memory_bytes / 16)),
       append_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
       heartbeat_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
       followers_(append_channels_.size(), {.next_lsn = election.start.lsn, .response_time = get_monotonic_time()}),
@@ -47,7 +48,7 @@ Proposer::Proposer(const ClusterConfig& cluster, const Settings& settings, Elect
       retained_end_lsn_(election.start.lsn),
       send_interval_(kMinimumSendInterval),
       maximum_send_interval_(kMinimumSendInterval),
-      confirms_reads_(settings.disable_read_confirmation == 0) {}
+      confirms_reads_(config.settings.disable_read_confirmation == 0) {}
 
 template <typename T>
 T Proposer::find_majority_value(T Follower::* member) const {
@@ -241,13 +242,16 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
                                 commit_watermark_.get_lsn(),
                                 truncation_lsn_,
                                 flush_lsns_,
-                                flush_incarnations_};
+                                flush_incarnations_,
+                                {name_, {follower.start_token}, election_.term, {election_.term, get_end_lsn()}}};
     const uint64_t round = started_round_;
     auto state = co_await heartbeat_channels_[node_index].call(request, lease_duration_);
     if (is_stopped_) break;
     if (state.has_error(ErrorCode::kInvalidParameterValue)) environment_.terminate_node(state.get_error().message);
+    record_capacity(follower, state);
     const bool has_responded = state.is_ok();
     if (has_responded) {
+      follower.start_token = state->start_token;
       if (state->term == election_.term && !state->is_recovering) {
         follower.response_time = get_monotonic_time();
         if (requests_lease) follower.lease_start_time = send_time;
@@ -262,6 +266,12 @@ Task<> Proposer::send_heartbeats([[maybe_unused]] std::shared_ptr<Proposer> self
     const bool awaits_catch_up = has_responded && !follower.is_streaming;
     co_await sleep_for(lease_duration_ / (awaits_catch_up ? kResumeIntervalDivisor : kHeartbeatIntervalDivisor));
   }
+}
+
+void Proposer::record_capacity(Follower& follower, const Result<LogNodeState>& state) {
+  const bool is_active = state && !state->is_recovering;
+  follower.capacity_lsn = is_active ? Lsn(state->flushed.lsn.value + state->available_bytes) : Lsn();
+  if (const Lsn capacity_lsn = find_majority_value(&Follower::capacity_lsn)) capacity_lsn_ = capacity_lsn;
 }
 
 void Proposer::resume_stream(size_t node_index, LogPosition follower_end) {

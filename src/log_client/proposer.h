@@ -9,7 +9,7 @@ namespace sidedb {
 // Belongs to the loop that creates it, except where noted. Its coroutines share its ownership.
 class Proposer : public std::enable_shared_from_this<Proposer> {
  public:
-  Proposer(const ClusterConfig& cluster, const Settings& settings, ElectionResult election);
+  Proposer(const ClusterConfig& cluster, const NodeConfig& config, ElectionResult election);
 
   void start_heartbeats();
   // Ends the lease and all replication. It also happens when a log node reports a higher term.
@@ -21,6 +21,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   // These are thread-safe; see LogWriter.
   Lsn append_record(std::string_view record);
   Lsn get_end_lsn() const { return append_buffer_.get_end_lsn(); }
+  Lsn get_capacity_lsn() const { return capacity_lsn_; }
   LsnWatermark& get_commit_watermark() { return commit_watermark_; }
   bool has_lease() const { return environment_.get_monotonic_time() < lease_expiration_time_.load(); }
   Lsn get_next_round() const { return Lsn(started_round_ + 1); }
@@ -35,7 +36,9 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
     bool is_streaming = true;
     Lsn next_lsn;
     Lsn sent_commit_lsn;
+    Lsn capacity_lsn;  // zero unless the last heartbeat found the follower active
     uint64_t confirmed_round = 0;
+    uint64_t start_token = 0;
     Duration mean_latency{};  // of appends
     size_t pending_request_count = 0;
     size_t pending_round_count = 0;
@@ -61,6 +64,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   void send_entries(size_t node_index);
   Task<> send_request(std::shared_ptr<Proposer> self, size_t node_index, AppendEntries request);
   Task<> send_heartbeats(std::shared_ptr<Proposer> self, size_t node_index);
+  void record_capacity(Follower& follower, const Result<LogNodeState>& state);
   void resume_stream(size_t node_index, LogPosition follower_end);
   void record_state(size_t node_index, LogNodeState state);
   // The greatest value that a majority of followers has reached in member.
@@ -69,6 +73,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
 
   Environment& environment_;
   EventLoop& loop_;
+  const NodeName name_;
   const ElectionResult election_;
   const Duration lease_duration_;
   const size_t retention_bytes_;
@@ -98,6 +103,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   LsnWatermark confirmation_watermark_;
   std::atomic<TimePoint> lease_expiration_time_ = TimePoint::min();
   std::atomic<Lsn> truncation_lsn_;
+  std::atomic<Lsn> capacity_lsn_;
   bool is_stopped_ = false;
   bool is_restart_enabled_ = false;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log_client/cluster_identity.h"
+#include "log_client/election_number.h"
 
 namespace sidedb {
 namespace {
@@ -11,13 +12,28 @@ constexpr std::string_view kControlFileName = "control";
 constexpr Duration kFlushTimeout = 5s;
 constexpr Duration kStreamingTimeout = 50ms;
 constexpr Duration kAcknowledgmentWriteInterval = 1s;
-// After a vote, the candidate has this fraction of a lease to send its first heartbeat before another can depose it.
-constexpr int kVoteHoldDivisor = 10;
+// Once a vote is durable, the candidate has this fraction of a lease to send its first heartbeat before another can
+// depose it.
+constexpr int kVoteHoldDivisor = 3;
 constexpr uint64_t kSkippedTermCount = 1'000'000;
 
 Error make_flush_error() { return make_error(ErrorCode::kUnavailable, "the log's disk is full or stalled"); }
 
+std::vector<NodeName> list_log_node_names(const ClusterConfig& cluster) {
+  std::vector<NodeName> names;
+  for (const NodeConfig* node : cluster.list_nodes(Role::kLogNode)) names.push_back(node->name);
+  return names;
+}
+
 }  // namespace
+
+Acceptor::Acceptor(LogDirectory& directory, LogStore& store, const ClusterConfig& cluster, const Settings& settings)
+    : directory_(directory),
+      store_(store),
+      lease_duration_(settings.primary_lease_ms * 1ms),
+      can_disk_roll_back_(settings.log_disks_can_roll_back != 0),
+      node_names_(list_log_node_names(cluster)),
+      proof_(cluster, get_environment().draw_random()) {}
 
 Task<Status> Acceptor::recover_state() {
   // The previous process may have granted a lease just before it ended.
@@ -31,15 +47,21 @@ Task<Status> Acceptor::recover_state() {
   } else if (!record.has_error(ErrorCode::kUndefinedFile)) {
     co_return record.get_error();
   }
+  if (std::exchange(record_.node_names, node_names_) != node_names_) {
+    // After an upgrade or a renaming, an index may stand for another node. Every log node discards these values then.
+    record_.incarnations = {};
+    record_.acknowledgments = {};
+    record_.rebuilt_incarnation = 0;
+  }
   record_.incarnations.resize(node_count_);
   // Only votes are written to the control file at once: stored entries prove their own term.
   record_.term = std::max(record_.term, recovered.highest_term);
-  if (!record_.cluster_id && recovered.mark) record_.cluster_id = recovered.mark->record.cluster_id;
+  if (!record_.cluster_id && recovered.mark) record_.cluster_id = recovered.mark->cluster_id;
   cluster_id_ = record_.cluster_id;
   proposed_cluster_id_ = 1 + get_environment().draw_random() % (kUpgradedClusterFlag - 1);
   // Later writes replace the evidence, so the control file must have its result first.
   if (record_lost_entries(recovered)) SIDEDB_CO_TRY(co_await write_record());
-  if (!recovered.mark || recovered.mark->record.position <= recovered.highest_boundary) co_return Ok{};
+  if (!recovered.mark || recovered.mark->position <= recovered.highest_boundary) co_return Ok{};
   co_return co_await directory_.update_mark([](FlushRecord& mark) { mark.position = {}; });
 }
 
@@ -54,7 +76,7 @@ bool Acceptor::record_lost_entries(const LogStore::RecoveryResult& recovered) {
   }
   record_.uncertain_position = std::max(record_.uncertain_position, recovered.uncertain_position);
   if (record_.has_continuous_mark && !recovered.mark) record_.uncertain_position = kUnknownPosition;
-  if (!recovered.mark || recovered.mark->is_copy) record_.has_continuous_mark = false;
+  if (!recovered.mark) record_.has_continuous_mark = false;
   return serialize(record_) != previous_record;
 }
 
@@ -70,11 +92,25 @@ Status Acceptor::check_sender(ClusterId sender_cluster_id) const {
   return check_cluster_id(get_cluster_id(), sender_cluster_id);
 }
 
-void Acceptor::skip_forgotten_terms() { record_.term.value += kSkippedTermCount; }
+void Acceptor::skip_forgotten_terms() {
+  record_.term = make_term(get_election_number(record_.term) + kSkippedTermCount, 0);
+}
 
 Task<Status> Acceptor::write_record() {
   const Semaphore::Permit permit = co_await record_mutex_.acquire();
-  co_return co_await directory_.write_metadata(kControlFileName, record_);
+  co_return co_await write_control_file(record_);
+}
+
+Task<Status> Acceptor::repair_record() {
+  const Semaphore::Permit permit = co_await record_mutex_.acquire();
+  if (co_await directory_.verify_metadata(kControlFileName)) co_return Ok{};
+  co_return co_await write_control_file(record_);
+}
+
+Task<Status> Acceptor::write_control_file(AcceptorRecord record) {
+  // The flush mark, which would reveal the loss at the next start, may be gone too.
+  if (directory_.has_lost_file()) record.lost_position = std::max(record.lost_position, store_.get_positions().flushed);
+  return directory_.write_metadata(kControlFileName, std::move(record));
 }
 
 Task<Status> Acceptor::mark_state_lost() {
@@ -124,25 +160,30 @@ LogNodeState Acceptor::get_state() const {
           .acknowledgments = record_.acknowledgments,
           .has_damaged_entry = store_.has_damaged_entry(),
           .has_uncertain_tail = has_uncertain_tail,
-          .is_proven = is_intact && !has_uncertain_tail && record_.has_continuous_mark && !can_disk_roll_back_,
+          .is_proven = is_intact && proof_.is_log_current(positions.flushed) && !can_disk_roll_back_,
           .cluster_id = cluster_id_,
           .proposed_cluster_id = get_cluster_id() ? 0 : proposed_cluster_id_,
-          .rebuilt_incarnation = record_.rebuilt_incarnation};
+          .rebuilt_incarnation = record_.rebuilt_incarnation,
+          .start_token = proof_.get_start_token(),
+          .available_bytes = directory_.get_available_bytes()};
 }
 
 bool Acceptor::is_streaming() const { return get_monotonic_time() < streaming_expiration_time_; }
 
 Task<Result<LogVote>> Acceptor::handle_vote(RequestVote request) {
+  if (request.report) proof_.add_report(*request.report);
   const TimePoint now = get_monotonic_time();
   const bool may_vote = !is_recovering_ && now >= std::max(next_vote_time_, lease_expiration_time_);
   if (!request.term) co_return LogVote{may_vote, {}, get_state()};
   if (!may_vote || request.term <= record_.term) co_return LogVote{false, {}, get_state()};
 
   record_.term = request.term;
-  next_vote_time_ = now + lease_duration_ / kVoteHoldDivisor;
+  next_vote_time_ = TimePoint::max();
   const LogPosition position = store_.get_positions().boundary;
-  if (!co_await store_.wait_for_flush(kFlushTimeout)) co_return make_flush_error();
-  SIDEDB_CO_TRY(co_await write_record());
+  Status status = make_flush_error();
+  if (co_await store_.wait_for_flush(kFlushTimeout)) status = co_await write_record();
+  next_vote_time_ = get_monotonic_time() + lease_duration_ / kVoteHoldDivisor;
+  SIDEDB_CO_TRY(status);
   co_return LogVote{true, position, get_state()};
 }
 
@@ -174,6 +215,7 @@ Task<Result<LogNodeState>> Acceptor::handle_heartbeat(SendHeartbeat request) {
   }
   const TimePoint now = get_monotonic_time();
   record_.term = request.term;
+  proof_.add_report(request.report);
   if (request.lease_ms > 0) lease_expiration_time_ = now + lease_duration_;
   store_.advance_commit({request.term, request.commit_lsn});
   truncation_lsn_ = std::max(truncation_lsn_.load(), request.truncation_lsn);
@@ -205,10 +247,13 @@ Task<Result<LogNodeState>> Acceptor::handle_announcement(AnnounceIncarnation req
   // It becomes visible only when durable: a peer that knew the node's own incarnation earlier would, after a crash,
   // take the node's disk for an old copy.
   const Semaphore::Permit permit = co_await record_mutex_.acquire();
+  // On a slow disk, the sender repeats a request that has timed out.
+  if (announced_incarnations_[request.node_index] >= request.incarnation) co_return get_state();
   AcceptorRecord new_record = record_;
   raise_incarnation(new_record);
-  SIDEDB_CO_TRY(co_await directory_.write_metadata(kControlFileName, std::move(new_record)));
+  SIDEDB_CO_TRY(co_await write_control_file(std::move(new_record)));
   raise_incarnation(record_);
+  announced_incarnations_[request.node_index] = request.incarnation;
   co_return get_state();
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "log_node/log_store.h"
+#include "log_node/restart_proof.h"
 
 namespace sidedb {
 
@@ -16,19 +17,15 @@ struct AcceptorRecord {
   LogAcknowledgments acknowledgments;
   ClusterId cluster_id;
   LogPosition uncertain_position;  // see LogStore::RecoveryResult
-  // The flush mark has been in place, in this very directory, since the node last finished a recovery.
+  // The flush mark has been in place since the node last finished a recovery.
   bool has_continuous_mark = false;
   uint64_t rebuilt_incarnation = 0;  // see LogNodeState
+  std::vector<NodeName> node_names;  // of the log nodes, by the index that incarnations and acknowledgments use
 };
 
 class Acceptor {
  public:
-  Acceptor(LogDirectory& directory, LogStore& store, const Settings& settings, size_t node_count)
-      : directory_(directory),
-        store_(store),
-        lease_duration_(settings.primary_lease_ms * 1ms),
-        can_disk_roll_back_(settings.log_disks_can_roll_back != 0),
-        node_count_(node_count) {}
+  Acceptor(LogDirectory& directory, LogStore& store, const ClusterConfig& cluster, const Settings& settings);
 
   // Reads the control file and recovers the store. The node is then recovering until finish_recovery().
   Task<Status> recover_state();
@@ -43,6 +40,8 @@ class Acceptor {
   void merge_peer_state(const LogNodeState& peer);
   // Makes the current state and log durable, after which the node votes and acknowledges.
   Task<Status> finish_recovery(uint64_t incarnation);
+  // Writes the control file anew if a restart would not read what was last written to it.
+  Task<Status> repair_record();
 
   LogNodeState get_state() const;
   // These four are thread-safe.
@@ -68,14 +67,19 @@ class Acceptor {
   // Adds to record_ the signs of lost entries that the store has found. Returns true if that changes it.
   bool record_lost_entries(const LogStore::RecoveryResult& recovered);
   Task<Status> write_record();
+  // Requires record_mutex_.
+  Task<Status> write_control_file(AcceptorRecord record);
   Task<> write_acknowledgments();
 
   LogDirectory& directory_;
   LogStore& store_;
   const Duration lease_duration_;
   const bool can_disk_roll_back_;
-  const size_t node_count_;
+  const std::vector<NodeName> node_names_;
+  const size_t node_count_ = node_names_.size();
+  RestartProof proof_;
   AcceptorRecord record_;
+  std::vector<uint64_t> announced_incarnations_ = std::vector<uint64_t>(node_count_);  // known to be durable
   Semaphore record_mutex_{1};
   std::atomic<ClusterId> cluster_id_;  // that of record_, once it is durable
   uint64_t proposed_cluster_id_ = 0;

@@ -6,7 +6,7 @@
 //   any           all, and enough intact ones for the same intersection
 //   any           all, and no node has ever seen a term: the cluster is new
 //   intact        all; a node without peers must have no uncertain tail
-//   proven        enough intact ones to form a majority with this node
+//   proven        enough intact ones to form a majority with this node; see RestartProof
 //   any           enough to form a majority with this node, and an operator accepts the loss of data
 //
 // No timeout replaces a condition. LogNodeState defines the terms, and journal/log-recovery.md has the reasons.

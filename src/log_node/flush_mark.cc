@@ -2,29 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/serialization.h"
-
 namespace sidedb {
 
 // File layout: u64 checksum of the payload, the length-prefixed payload, and zeros up to kBlockSize. The payload is
 // shorter than a sector, so a power loss leaves either the old or the new one.
 
-FlushMark::FlushMark(FileSystem& file_system, std::string directory)
-    : file_system_(file_system),
-      directory_(std::move(directory)),
-      mark_path_(directory_ + "/flush-mark"),
-      anchor_path_(directory_ + "/anchor") {}
+FlushMark::FlushMark(FileSystem& file_system, const std::string& directory)
+    : file_system_(file_system), mark_path_(directory + "/flush-mark") {}
 
-// A restore that creates new files changes the mark's inode. One that overwrites the existing files changes the
-// status-change time of the anchor, an empty file that the node never modifies.
-Result<uint64_t> FlushMark::compute_directory_stamp() const {
-  SIDEDB_ASSIGN(const FileStamp mark, file_system_.get_file_stamp(mark_path_));
-  SIDEDB_ASSIGN(const FileStamp anchor, file_system_.get_file_stamp(anchor_path_));
-  return compute_checksum(serialize(std::vector{mark.inode_number, mark.birth_time_ns, anchor.change_time_ns}));
-}
-
-Result<FlushMark::Recovered> FlushMark::read_record() {
-  SIDEDB_ASSIGN(auto file, file_system_.open_file(mark_path_, OpenMode::kReadWrite, Caching::kBuffered));
+Result<std::string> FlushMark::read_payload() const {
+  SIDEDB_ASSIGN(const auto file, file_system_.open_file(mark_path_, OpenMode::kRead, Caching::kBuffered));
   std::string contents(kBlockSize, '\0');
   SIDEDB_TRY(file->read(0, contents));
   ByteReader reader(contents);
@@ -33,29 +20,30 @@ Result<FlushMark::Recovered> FlushMark::read_record() {
   if (reader.has_failed() || checksum != compute_checksum(payload)) {
     return make_error(ErrorCode::kDataCorrupted, "{} has a wrong checksum", mark_path_);
   }
-  SIDEDB_ASSIGN(record_, deserialize<FlushRecord>(payload));
-  const Result<uint64_t> stamp = compute_directory_stamp();
-  const bool is_copy = !stamp || *stamp != record_.directory_stamp;
-  if (!is_copy) file_ = std::move(file);
-  return Recovered{record_, is_copy};
+  return std::string(payload);
 }
 
-Result<std::optional<FlushMark::Recovered>> FlushMark::recover_record() {
+Result<FlushRecord> FlushMark::read_record() {
+  SIDEDB_ASSIGN(const std::string payload, read_payload());
+  SIDEDB_ASSIGN(record_, deserialize_intact_file<FlushRecord>(payload, mark_path_));
+  SIDEDB_ASSIGN(file_, file_system_.open_file(mark_path_, OpenMode::kReadWrite, Caching::kBuffered));
+  return record_;
+}
+
+Result<std::optional<FlushRecord>> FlushMark::recover_record() {
   const std::scoped_lock lock(mutex_);
-  Result<Recovered> recovered = read_record();
+  Result<FlushRecord> recovered = read_record();
   if (recovered) return std::optional(*std::move(recovered));
   if (recovered.has_error(ErrorCode::kDataCorrupted)) {
     spdlog::error("the log's flush mark is damaged: {}", recovered.get_error());
   } else if (!recovered.has_error(ErrorCode::kUndefinedFile)) {
     return recovered.get_error();
   }
-  return std::optional<Recovered>();
+  return std::optional<FlushRecord>();
 }
 
 Status FlushMark::create_files() {
-  SIDEDB_TRY(replace_file(file_system_, anchor_path_, ""));
   SIDEDB_TRY(replace_file(file_system_, mark_path_, std::string(kBlockSize, '\0')));
-  SIDEDB_ASSIGN(record_.directory_stamp, compute_directory_stamp());
   SIDEDB_ASSIGN(file_, file_system_.open_file(mark_path_, OpenMode::kReadWrite, Caching::kBuffered));
   return Ok{};
 }
@@ -74,6 +62,21 @@ Status FlushMark::update_record(absl::FunctionRef<void(FlushRecord&)> change_rec
   written_payload_ = std::move(payload);
   needs_sync_ = true;
   return Ok{};
+}
+
+Status FlushMark::repair_file() {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (written_payload_.empty()) return Ok{};
+    const Result<std::string> payload = read_payload();
+    if (payload && *payload == written_payload_) return Ok{};
+    if (payload.has_error(ErrorCode::kInsufficientResources)) return payload.get_error();
+    spdlog::error("{} is missing, damaged or outdated; writing it again", mark_path_);
+    file_.reset();
+    written_payload_.clear();
+  }
+  SIDEDB_TRY(update_record([](FlushRecord&) {}));
+  return sync_record();
 }
 
 Status FlushMark::sync_record() {

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <optional>
 
+#include "common/serialization.h"
 #include "protocol/log_entry.h"
 #include "runtime/file_system.h"
 
@@ -21,37 +22,40 @@ struct FlushRecord {
   LogPosition position;
   // The size of each file that may receive the next writes or hold the last one, by sequence number.
   std::vector<std::pair<uint64_t, uint64_t>> file_sizes;
-  // Derived from file attributes that a copy does not preserve. A copy of the directory may be an old one.
-  uint64_t directory_stamp = 0;
+  uint64_t directory_stamp = 0;  // unused; earlier releases have stored it
 };
+
+// payload has passed the checksum of the file at path. If it does not parse, the file is not damaged, and must not be
+// repaired: a later release has written it.
+template <typename T>
+Result<T> deserialize_intact_file(std::string_view payload, const std::string& path) {
+  Result<T> value = deserialize<T>(payload);
+  if (value) return value;
+  return make_error(ErrorCode::kFeatureNotSupported, "{} has a newer format than this release reads", path);
+}
 
 // Thread-safe. Every call blocks.
 class FlushMark {
  public:
-  struct Recovered {
-    FlushRecord record;
-    bool is_copy = false;
-  };
-
-  FlushMark(FileSystem& file_system, std::string directory);
+  FlushMark(FileSystem& file_system, const std::string& directory);
 
   // Returns nullopt if the file is missing or damaged. Call it once, first.
-  Result<std::optional<Recovered>> recover_record();
+  Result<std::optional<FlushRecord>> recover_record();
   // Changes the record, which survives the end of the process from then on. The first call replaces a file that is
-  // missing, damaged or copied.
+  // missing or damaged.
   Status update_record(absl::FunctionRef<void(FlushRecord&)> change_record);
   // Makes the earlier updates survive a power loss.
   Status sync_record();
+  // Writes the file anew if a restart would not read the current record from it.
+  Status repair_file();
 
  private:
-  Result<uint64_t> compute_directory_stamp() const;
-  Result<Recovered> read_record();
+  Result<std::string> read_payload() const;
+  Result<FlushRecord> read_record();
   Status create_files();  // requires mutex_
 
   FileSystem& file_system_;
-  const std::string directory_;
   const std::string mark_path_;
-  const std::string anchor_path_;
 
   std::mutex sync_mutex_;  // an update does not wait for a sync
   std::mutex mutex_;

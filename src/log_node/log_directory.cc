@@ -20,11 +20,15 @@ constexpr Duration kPreallocationPause = 1ms;
 // log file could be released. Extending a file stops earlier, so that a spare file can still replace it.
 constexpr uint64_t kPreallocationReserve = 4;
 constexpr uint64_t kExtensionReserve = 8;
+// The primary admits no transaction into this much. It is for restarts, elections and the catalog changes that let the
+// log be truncated.
+constexpr uint64_t kRecoveryReserve = 16;
 
 }  // namespace
 
 Status terminate_on_io_error(Status status) {
-  if (!status && !status.has_error(ErrorCode::kDiskFull) && !status.has_error(ErrorCode::kInsufficientResources)) {
+  if (!status && !status.has_error(ErrorCode::kDiskFull) && !status.has_error(ErrorCode::kInsufficientResources) &&
+      !status.has_error(ErrorCode::kUndefinedFile)) {
     get_environment().terminate_node(status.get_error().message);
   }
   return status;
@@ -40,7 +44,8 @@ LogDirectory::LogDirectory(const NodeConfig& config)
 
 Result<std::shared_ptr<const LogFile>> LogDirectory::open_file(LogFileName name, OpenMode mode) {
   SIDEDB_ASSIGN(auto file, file_system_.open_file(get_path(name), mode, Caching::kDirect));
-  return std::make_shared<const LogFile>(LogFile{name, std::move(file)});
+  SIDEDB_ASSIGN(const FileStamp stamp, file_system_.get_file_stamp(get_path(name)));
+  return std::make_shared<const LogFile>(LogFile{name, std::move(file), stamp.inode_number});
 }
 
 Result<LogDirectory::WriteEvidence> LogDirectory::open_files(
@@ -73,7 +78,7 @@ Result<LogDirectory::WriteEvidence> LogDirectory::open_files(
     (has_entries ? full_files_ : obsolete_files_).push_back({*file, size});
   }
   if (!evidence.mark) return evidence;
-  for (const auto& [sequence, size] : evidence.mark->record.file_sizes) {
+  for (const auto& [sequence, size] : evidence.mark->file_sizes) {
     evidence.lacks_file = evidence.lacks_file || file_sizes[sequence] < size;
   }
   return evidence;
@@ -84,6 +89,54 @@ Task<Status> LogDirectory::update_mark(std::function<void(FlushRecord&)> change_
     SIDEDB_TRY(mark_.update_record(change_record));
     return mark_.sync_record();
   }));
+}
+
+Task<Status> LogDirectory::repair_mark() {
+  co_return terminate_on_io_error(co_await run_blocking(maintenance_pool_, [this] { return mark_.repair_file(); }));
+}
+
+Status LogDirectory::write_payload(std::string_view file_name, std::string_view payload) {
+  // A node whose directory was removed must still record the incarnation of a peer that is repaired before it.
+  if (has_lost_file_) SIDEDB_TRY(file_system_.create_directories(path_));
+  SIDEDB_TRY(write_metadata_file(file_system_, get_path(file_name), kMetadataFormatVersion, payload));
+  record_checksum(file_name, payload);
+  return Ok{};
+}
+
+void LogDirectory::record_checksum(std::string_view file_name, std::string_view payload) {
+  const uint64_t checksum = compute_checksum(payload);
+  const std::scoped_lock lock(mutex_);
+  metadata_checksums_[std::string(file_name)] = checksum;
+}
+
+Task<bool> LogDirectory::verify_metadata(std::string_view file_name) {
+  const bool is_intact = co_await run_blocking(maintenance_pool_, [&] {
+    const Result<std::string> payload = read_metadata_file(file_system_, get_path(file_name), kMetadataFormatVersion);
+    const std::optional<uint64_t> checksum = payload ? std::optional(compute_checksum(*payload)) : std::nullopt;
+    const std::scoped_lock lock(mutex_);
+    const auto expected = metadata_checksums_.find(file_name);
+    return expected == metadata_checksums_.end() || expected->second == checksum;
+  });
+  if (!is_intact) spdlog::error("{} is missing, damaged or outdated; writing it again", get_path(file_name));
+  co_return is_intact;
+}
+
+bool LogDirectory::is_file_lost(const AllocatedFile& file) const {
+  const Result<FileStamp> stamp = file_system_.get_file_stamp(get_path(file.file->name));
+  if (!stamp || stamp->inode_number != file.file->inode_number) return true;
+  const Result<uint64_t> size = file.file->file->get_size();
+  return size && *size < file.size;
+}
+
+Task<> LogDirectory::verify_log_files() {
+  if (has_lost_file_) co_return;
+  const std::vector<AllocatedFile> files = list_files();
+  const auto lost_file = co_await run_blocking(maintenance_pool_, [&] {
+    return std::ranges::find_if(files, [this](const AllocatedFile& file) { return is_file_lost(file); });
+  });
+  if (lost_file == files.end()) co_return;
+  spdlog::error("{} was removed, replaced or truncated", get_path(lost_file->file->name));
+  has_lost_file_ = true;
 }
 
 Status LogDirectory::mark_files(std::optional<AllocatedFile> new_spare) {
@@ -99,17 +152,25 @@ Status LogDirectory::mark_files(std::optional<AllocatedFile> new_spare) {
     std::ranges::for_each(spare_files_, add_file);
   }
   if (new_spare) add_file(*new_spare);
+  SIDEDB_TRY(measure_free_space());
   SIDEDB_TRY(mark_.update_record([&](FlushRecord& record) { record.file_sizes = std::move(file_sizes); }));
   return mark_.sync_record();
 }
 
+Status LogDirectory::measure_free_space() {
+  SIDEDB_ASSIGN(free_bytes_, file_system_.get_free_bytes(path_));
+  return Ok{};
+}
+
 Status LogDirectory::check_free_space(uint64_t required_bytes) {
-  SIDEDB_ASSIGN(const uint64_t free_bytes, file_system_.get_free_bytes(path_));
+  SIDEDB_TRY(measure_free_space());
+  const uint64_t free_bytes = free_bytes_;
   if (free_bytes >= required_bytes) return Ok{};
   return make_error(ErrorCode::kDiskFull, "{} has {} free bytes; {} are required", path_, free_bytes, required_bytes);
 }
 
 Result<LogDirectory::WriteLocation> LogDirectory::write_entries(const LogEntries& entries) {
+  if (has_lost_file_) return make_error(ErrorCode::kUndefinedFile, "{} has lost a log file", path_);
   const uint64_t write_bytes = compute_write_size(entries);
   if (write_offset_ + write_bytes > current_file_.size) {
     const std::scoped_lock lock(mutex_);
@@ -140,13 +201,14 @@ Result<LogDirectory::WriteLocation> LogDirectory::write_entries(const LogEntries
       mark_.update_record([&](FlushRecord& record) { record.position = entries.back()->get_boundary(); })));
   // The durable mark has a smaller size for this file, so it would not reveal a truncation that removes this write.
   if (extends_file) SIDEDB_TRY(terminate_on_io_error(mark_.sync_record()));
-  write_offset_ += bytes.size();
   const std::scoped_lock lock(mutex_);
+  write_offset_ += bytes.size();
   current_file_.size = std::max(current_file_.size, write_offset_);
   return location;
 }
 
 Task<Status> LogDirectory::maintain_files(uint64_t first_needed_sequence) {
+  if (has_lost_file_) co_return Ok{};  // the directory may be another one now
   bool has_spare_file = false;
   {
     const std::scoped_lock lock(mutex_);
@@ -169,6 +231,11 @@ Task<Status> LogDirectory::maintain_files(uint64_t first_needed_sequence) {
   }
   if (has_spare_file) co_return Ok{};
 
+  // Files shrink as the disk fills, because a truncation never releases the last one.
+  while (next_file_bytes_ > minimum_file_bytes_ &&
+         2 * next_file_bytes_ + kRecoveryReserve * minimum_file_bytes_ > free_bytes_) {
+    next_file_bytes_ = std::max(round_down_to_block(next_file_bytes_ / 2), minimum_file_bytes_);
+  }
   const LogFileName name = allocate_name();
   const Status status = co_await preallocate_file(name, next_file_bytes_);
   next_file_bytes_ = status ? std::min(2 * next_file_bytes_, maximum_file_bytes_) : minimum_file_bytes_;
@@ -223,11 +290,25 @@ Status LogDirectory::add_spare_file(AllocatedFile spare) {
   return Ok{};
 }
 
-uint64_t LogDirectory::get_disk_bytes() const {
+std::vector<LogDirectory::AllocatedFile> LogDirectory::list_files() const {
   const std::scoped_lock lock(mutex_);
-  uint64_t bytes = current_file_.size;
-  for (const AllocatedFile& file : full_files_) bytes += file.size;
+  std::vector<AllocatedFile> files(full_files_.begin(), full_files_.end());
+  if (current_file_.file) files.push_back(current_file_);
+  files.insert(files.end(), spare_files_.begin(), spare_files_.end());
+  return files;
+}
+
+uint64_t LogDirectory::get_available_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  uint64_t bytes = free_bytes_;
   for (const AllocatedFile& file : spare_files_) bytes += file.size;
+  // The rest of the current file cannot be part of the reserve: it is not written after a restart.
+  return bytes - std::min(bytes, kRecoveryReserve * minimum_file_bytes_) + (current_file_.size - write_offset_);
+}
+
+uint64_t LogDirectory::get_disk_bytes() const {
+  uint64_t bytes = 0;
+  for (const AllocatedFile& file : list_files()) bytes += file.size;
   return bytes;
 }
 

@@ -11,8 +11,8 @@
 
 namespace sidedb {
 
-// Terminates the node if status is an error other than a lack of disk space or descriptors: after a failed write or
-// fsync, the contents of the file are unknown. Returns status.
+// Terminates the node if status is an error other than a missing file or a lack of disk space or descriptors: after a
+// failed write or fsync, the contents of the file are unknown. Returns status.
 Status terminate_on_io_error(Status status);
 
 class LogDirectory {
@@ -24,7 +24,7 @@ class LogDirectory {
 
   // What the directory shows of earlier writes, apart from their entries.
   struct WriteEvidence {
-    std::optional<FlushMark::Recovered> mark;
+    std::optional<FlushRecord> mark;
     ScanSummary tail;
     bool lacks_file = false;  // a file that may hold the last write is missing, truncated or cannot be opened
   };
@@ -39,6 +39,9 @@ class LogDirectory {
   // Durably changes the flush mark.
   Task<Status> update_mark(std::function<void(FlushRecord&)> change_record);
 
+  // See FlushMark::repair_file().
+  Task<Status> repair_mark();
+
   // Appends entries durably, and advances the flush mark. After kDiskFull, the next call must have the same entries.
   // One call at a time; it blocks.
   Result<WriteLocation> write_entries(const LogEntries& entries);
@@ -46,31 +49,40 @@ class LogDirectory {
   // Recycles or removes the files before first_needed_sequence, and preallocates a spare file if there is none.
   // The file being written is always kept. It also syncs the flush mark. One call at a time.
   Task<Status> maintain_files(uint64_t first_needed_sequence);
+  // Looks for log files that were removed, replaced or truncated from outside. Not during maintain_files().
+  Task<> verify_log_files();
+  // True once verify_log_files() has found one. write_entries() fails from then on. Thread-safe.
+  bool has_lost_file() const { return has_lost_file_; }
   // Returns after timeout, or earlier if a spare file was taken.
   Task<bool> wait_for_file_switch(Duration timeout) { return file_switch_.wait_for(timeout); }
   // Thread-safe.
   uint64_t get_disk_bytes() const;
+  // The bytes that can still be written before only the space for recovery is left. Thread-safe.
+  uint64_t get_available_bytes() const;
 
-  // A missing file is kUndefinedFile and a damaged one kDataCorrupted.
+  // A missing file is kUndefinedFile, a damaged one kDataCorrupted, and that of a later release kFeatureNotSupported.
   template <typename T>
   Task<Result<T>> read_metadata(std::string_view file_name) {
     SIDEDB_CO_ASSIGN(const std::string payload, co_await run_blocking(maintenance_pool_, [&] {
                        return read_metadata_file(file_system_, get_path(file_name), kMetadataFormatVersion);
                      }));
-    co_return deserialize<T>(payload);
+    record_checksum(file_name, payload);
+    co_return deserialize_intact_file<T>(payload, get_path(file_name));
   }
 
-  // Replaces the file atomically and durably. One call at a time per file_name.
+  // Replaces the file atomically and durably. One call at a time per file_name, including those of verify_metadata().
   template <typename T>
   Task<Status> write_metadata(std::string_view file_name, T value) {
-    co_return co_await run_blocking(maintenance_pool_, [&] {
-      return terminate_on_io_error(
-          write_metadata_file(file_system_, get_path(file_name), kMetadataFormatVersion, serialize(value)));
-    });
+    co_return co_await run_blocking(maintenance_pool_,
+                                    [&] { return terminate_on_io_error(write_payload(file_name, serialize(value))); });
   }
 
+  // Returns false, and logs an error, if the file no longer has the contents that were last read or written.
+  Task<bool> verify_metadata(std::string_view file_name);
+
  private:
-  static constexpr uint32_t kMetadataFormatVersion = 1;
+  // The releases of version 1 exit at a later version, but overwrite a file that they merely cannot parse.
+  static constexpr uint32_t kMetadataFormatVersion = 2;
 
   struct AllocatedFile {
     std::shared_ptr<const LogFile> file;
@@ -83,6 +95,11 @@ class LogDirectory {
   Result<std::shared_ptr<const LogFile>> open_file(LogFileName name, OpenMode mode);
   // Durably lists, in the flush mark, the files that must exist after a restart.
   Status mark_files(std::optional<AllocatedFile> new_spare = std::nullopt);
+  Status write_payload(std::string_view file_name, std::string_view payload);
+  void record_checksum(std::string_view file_name, std::string_view payload);
+  std::vector<AllocatedFile> list_files() const;
+  bool is_file_lost(const AllocatedFile& file) const;
+  Status measure_free_space();
   Status check_free_space(uint64_t required_bytes);
   size_t get_spare_file_limit() const;  // requires mutex_
   Status release_file(const AllocatedFile& obsolete);
@@ -104,11 +121,15 @@ class LogDirectory {
 
   // Used by write_entries().
   AlignedBuffer write_buffer_;
-  uint64_t write_offset_ = 0;
+
+  std::atomic<bool> has_lost_file_ = false;
+  std::atomic<uint64_t> free_bytes_ = 0;  // at the last measure_free_space()
 
   mutable std::mutex mutex_;
+  std::map<std::string, uint64_t, std::less<>> metadata_checksums_;  // by file name
   std::deque<AllocatedFile> full_files_;
   AllocatedFile current_file_;  // changed only by write_entries()
+  uint64_t write_offset_ = 0;   // likewise
   std::deque<AllocatedFile> spare_files_;
   TimePoint file_switch_time_ = TimePoint::min();
 };

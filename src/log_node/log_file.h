@@ -28,6 +28,7 @@ std::optional<LogFileName> parse_log_file_name(std::string_view text);
 struct LogFile {
   LogFileName name;
   std::unique_ptr<File> file;
+  uint64_t inode_number = 0;
 };
 
 struct ScannedEntry {

@@ -1,5 +1,6 @@
 #include "log_node/log_node.h"
 
+#include "log_client/election_number.h"
 #include "log_node/catalog_follower.h"
 #include "log_node/disk_validator.h"
 #include "log_node/log_scrubber.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kFetchBytes = size_t{2} << 20;
 // A live primary announces a commit well within this time.
 constexpr Duration kCommitAnnouncementTimeout = 20ms;
+constexpr Duration kRepairRetryInterval = 1s;
 
 // The calling loop serves the primary. Readers and peers that catch up have their own address and loops.
 class LogNode : public Node {
@@ -22,7 +24,7 @@ class LogNode : public Node {
         node_index_(node_index),
         directory_(config),
         store_(directory_, config.settings),
-        acceptor_(directory_, store_, config.settings, cluster.list_nodes(Role::kLogNode).size()),
+        acceptor_(directory_, store_, cluster, config.settings),
         synchronizer_(cluster, node_index, acceptor_, store_),
         scanner_(store_),
         catalog_follower_(store_, scanner_, acceptor_),
@@ -46,12 +48,27 @@ class LogNode : public Node {
     // Until a damaged log is repaired, its files may hold the only copy of the entries after the damage.
     spawn(store_.run_maintenance([this] { return acceptor_.get_state().is_intact; }));
     synchronizer_.start_polling();
+    spawn(scrub_metadata());
     spawn_on(*read_loops.front(), [this] { return catalog_follower_.follow_log(); });
     spawn_on(*read_loops.back(), [this] { return scrub_log(store_, config_.settings); });
     co_return Ok{};
   }
 
  private:
+  // The node has the contents of these files in memory, so their repair needs no peer.
+  Task<> scrub_metadata() {
+    for (;;) {
+      const Duration interval =
+          has_damaged_metadata_ ? kRepairRetryInterval : Duration(config_.settings.scrub_interval_ms * 1ms);
+      co_await sleep_for(interval);
+      if (directory_.has_lost_file()) co_return;
+      Status status = co_await directory_.repair_mark();
+      if (status) status = co_await store_.repair_checkpoint();
+      if (status) status = co_await acceptor_.repair_record();
+      has_damaged_metadata_ = !status;
+    }
+  }
+
   void add_protocol_handlers() {
     RpcServer& server = protocol_server_;
     server.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });
@@ -104,9 +121,11 @@ class LogNode : public Node {
 
   Task<Result<NodeStatus>> get_status() const {
     const LogNodeState state = acceptor_.get_state();
-    NodeStatus status{.is_recovering = state.is_recovering, .wait = validator_->get_wait()};
+    // While this node is damaged, no second one may lose data.
+    NodeStatus status{.is_recovering = state.is_recovering || state.has_damaged_entry || has_damaged_metadata_,
+                      .wait = state.is_recovering ? validator_->get_wait() : synchronizer_.describe_repair_wait()};
     status.metrics = {{"cluster_id", state.cluster_id.value},
-                      {"term", state.term.value},
+                      {"term", get_election_number(state.term)},
                       {"commit_lsn", state.committed.lsn.value},
                       {"flush_lsn", state.flushed.lsn.value},
                       {"start_lsn", store_.get_positions().start.lsn.value},
@@ -159,6 +178,7 @@ class LogNode : public Node {
   RecordScanner scanner_;
   CatalogFollower catalog_follower_;
   SubscriptionTable subscriptions_;
+  bool has_damaged_metadata_ = false;  // its repair has failed, as on a full disk
   RpcServer protocol_server_;
   RpcServer read_server_;
 };

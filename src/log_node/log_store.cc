@@ -11,6 +11,7 @@ constexpr std::string_view kCheckpointFileName = "checkpoint";
 constexpr size_t kMaximumWriteBytes = size_t{2} << 20;
 constexpr uint64_t kMaximumUnwrittenBytes = uint64_t{64} << 20;
 constexpr Duration kMaintenanceInterval = 100ms;
+constexpr Duration kMaximumFileCheckInterval = 1s;
 // A loop with time slices makes such writes itself, which saves a commit two wake-ups. Its other requests wait
 // meanwhile, but only until the section is detached. See journal/log-protocol.md.
 constexpr Duration kMaximumLoopWriteTime = 600us;
@@ -31,6 +32,7 @@ Error make_truncation_error(Lsn from_lsn, Lsn start_lsn) {
 LogStore::LogStore(LogDirectory& directory, const Settings& settings)
     : directory_(directory),
       cache_limit_bytes_(settings.log_file_bytes),
+      file_check_interval_(std::min<Duration>(settings.scrub_interval_ms * 1ms, kMaximumFileCheckInterval)),
       write_thread_(get_environment().create_thread_pool("log-write", 1, Priority::kInteractive)),
       read_pool_(get_environment().create_thread_pool("log-disk-read", 2, Priority::kForeground)) {}
 
@@ -53,8 +55,8 @@ Task<Result<LogStore::RecoveryResult>> LogStore::recover_log() {
                      });
                    }));
   result.mark = evidence.mark;
-  if (evidence.mark && evidence.mark->record.position > result.highest_boundary) {
-    result.lost_position = std::max(result.lost_position, evidence.mark->record.position);
+  if (evidence.mark && evidence.mark->position > result.highest_boundary) {
+    result.lost_position = std::max(result.lost_position, evidence.mark->position);
   }
   if (checkpoint.has_error(ErrorCode::kDataCorrupted) && !result.lost_position.lsn && !boundary_.lsn) {
     result.lost_position = kUnknownPosition;
@@ -97,7 +99,12 @@ void LogStore::replay_entry(ScannedEntry scanned, const std::shared_ptr<const Lo
 }
 
 Task<> LogStore::run_maintenance(std::function<bool()> may_release_files) {
+  TimePoint file_check_time = get_monotonic_time();
   for (bool was_disk_full = false;;) {
+    if (get_monotonic_time() >= file_check_time + file_check_interval_) {
+      file_check_time = get_monotonic_time();
+      co_await directory_.verify_log_files();
+    }
     uint64_t first_needed_sequence = 0;
     if (may_release_files()) {
       const std::scoped_lock lock(mutex_);
@@ -275,6 +282,12 @@ std::optional<LogPosition> LogStore::find_checkpoint_position(Lsn limit_lsn) con
   // Extents describe the disk, which may not reflect the latest truncation yet.
   const std::optional<LogPosition> position = extents_.find_checkpoint_position(limit_lsn);
   return position && position->lsn > checkpoint_.position.lsn && history_.contains(*position) ? position : std::nullopt;
+}
+
+Task<Status> LogStore::repair_checkpoint() {
+  const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
+  if (co_await directory_.verify_metadata(kCheckpointFileName)) co_return Ok{};
+  co_return co_await directory_.write_metadata(kCheckpointFileName, get_checkpoint());
 }
 
 Task<Status> LogStore::install_checkpoint(LogCheckpoint checkpoint) {

@@ -32,15 +32,15 @@ class LogStore {
     LogPosition uncertain_position;
     // The greatest boundary that the log had during the replay.
     LogPosition highest_boundary;
-    std::optional<FlushMark::Recovered> mark;
+    std::optional<FlushRecord> mark;
   };
 
   LogStore(LogDirectory& directory, const Settings& settings);
 
   // Reads the checkpoint and the log files. Call it once, first.
   Task<Result<RecoveryResult>> recover_log();
-  // Releases obsolete files unless may_release_files returns false, preallocates files, and resumes writing after the
-  // disk was full. It runs forever.
+  // Releases obsolete files unless may_release_files returns false, preallocates files, looks for lost ones, and
+  // resumes writing after the disk was full. It runs forever.
   Task<> run_maintenance(std::function<bool()> may_release_files);
 
   LogPositions get_positions() const;
@@ -52,8 +52,9 @@ class LogStore {
   // kObjectNotInPrerequisiteState if it never will, because its history is another one.
   Result<bool> has_committed(LogPosition position) const;
   LsnWatermark& get_commit_watermark() { return commit_watermark_; }
-  // True once a read or verify_extent() has found a damaged entry.
-  bool has_damaged_entry() const { return has_damaged_entry_; }
+  // True once a read or verify_extent() has found a damaged entry, or a log file is lost.
+  bool has_damaged_entry() const { return has_damaged_entry_ || has_lost_file(); }
+  bool has_lost_file() const { return directory_.has_lost_file(); }
 
   // Appends the entries that the log lacks, truncating it first where it differs. Returns false at an entry that is
   // malformed, does not connect to the log or would replace committed entries, or if too many bytes await the disk.
@@ -74,6 +75,8 @@ class LogStore {
   // Durably makes checkpoint, which is committed, the start of the log, unless the log starts later. A log that does
   // not contain its position is discarded.
   Task<Status> install_checkpoint(LogCheckpoint checkpoint);
+  // Writes the checkpoint's file anew if a restart would not read the current checkpoint from it.
+  Task<Status> repair_checkpoint();
 
  private:
   void replay_entry(ScannedEntry scanned, const std::shared_ptr<const LogFile>& file, RecoveryResult& result);
@@ -89,6 +92,7 @@ class LogStore {
 
   LogDirectory& directory_;
   const size_t cache_limit_bytes_;
+  const Duration file_check_interval_;
   Executor& write_thread_;
   Executor& read_pool_;
   Semaphore checkpoint_mutex_{1};

@@ -14,7 +14,8 @@ constexpr Duration kRepairDelay = 2 * kStateTimeout;
 }  // namespace
 
 PeerSynchronizer::PeerSynchronizer(const ClusterConfig& cluster, size_t node_index, Acceptor& acceptor, LogStore& store)
-    : node_index_(node_index),
+    : log_nodes_(cluster.list_nodes(Role::kLogNode)),
+      node_index_(node_index),
       acceptor_(acceptor),
       store_(store),
       state_channels_(create_log_node_channels(cluster, &NodeConfig::get_rpc_address)),
@@ -38,6 +39,7 @@ Task<> PeerSynchronizer::poll_peer(size_t peer_index) {
       const bool is_peer = state && state->cluster_id && state->cluster_id == acceptor_.get_cluster_id();
       states_[peer_index] = is_peer ? std::optional(*std::move(state)) : std::nullopt;
       while (co_await fetch_entries(peer_index)) co_await store_.wait_for_flush(kFlushTimeout);
+      co_await adopt_later_incarnation(peer_index);
       restart_if_damaged();
     }
     derive_commit_position();
@@ -59,6 +61,16 @@ Task<bool> PeerSynchronizer::fetch_entries(size_t peer_index) {
   co_return co_await acceptor_.apply_fetched_entries(*std::move(fetched));
 }
 
+// A node that has recovered without a peer, from an old disk, may have chosen a lower incarnation than that peer
+// remembers. The two would then never count towards one quorum.
+Task<> PeerSynchronizer::adopt_later_incarnation(size_t peer_index) {
+  if (!states_[peer_index] || acceptor_.is_recovering()) co_return;
+  const AnnounceIncarnation announcement{static_cast<uint32_t>(node_index_),
+                                         states_[peer_index]->get_incarnation(node_index_), acceptor_.get_cluster_id()};
+  if (announcement.incarnation <= acceptor_.get_state().get_incarnation(node_index_)) co_return;
+  std::ignore = co_await acceptor_.handle_announcement(announcement);  // after an error, the next poll repeats it
+}
+
 void PeerSynchronizer::derive_commit_position() {
   states_[node_index_] = acceptor_.get_state();
   for (const std::optional<LogNodeState>& state : states_) {
@@ -68,12 +80,27 @@ void PeerSynchronizer::derive_commit_position() {
   store_.advance_commit({term, compute_commit_lsn(states_, term)});
 }
 
+std::optional<RecoveryWait> PeerSynchronizer::describe_repair_wait() const {
+  if (!store_.has_damaged_entry()) return std::nullopt;
+  RecoveryWait wait{"a file of its log is damaged or lost"};
+  for (size_t index = 0; index < states_.size(); ++index) {
+    if (index != node_index_ && (!states_[index] || states_[index]->is_recovering)) {
+      wait.awaited_nodes.push_back(log_nodes_[index]->name);
+    }
+  }
+  return wait.awaited_nodes.empty() && states_.size() > 1 ? std::nullopt : std::optional(wait);
+}
+
 // Recovery drops the log from the damaged entry on and copies it again, so the restart waits until no peer is missing.
 // If all nodes dropped their logs at once, none could supply the rest, so damaged nodes restart in index order.
 void PeerSynchronizer::restart_if_damaged() {
   if (!store_.has_damaged_entry()) return;
   if (!repair_time_) repair_time_ = get_monotonic_time() + kRepairDelay;
-  if (get_monotonic_time() < *repair_time_ || select_quorum_members(states_).size() < states_.size()) return;
+  if (get_monotonic_time() < *repair_time_) return;
+  if (acceptor_.is_recovering() && store_.has_lost_file()) {
+    return get_environment().restart_node("a log file was lost during recovery, which therefore starts again");
+  }
+  if (select_quorum_members(states_).size() < states_.size()) return;
   if (std::ranges::none_of(std::span(states_).first(node_index_),
                            [](const auto& state) { return state->has_damaged_entry; })) {
     get_environment().restart_node("the log has a damaged entry, which recovery repairs from peers");

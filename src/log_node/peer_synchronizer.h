@@ -5,6 +5,7 @@
 
 #include "log_client/quorum.h"
 #include "log_node/acceptor.h"
+#include "runtime/node.h"
 
 namespace sidedb {
 
@@ -16,13 +17,17 @@ class PeerSynchronizer {
   void start_polling();
   // Polls all peers now. Thread-safe.
   void request_poll();
+  // Set while the log is damaged and a peer that its repair needs is missing, or there is no peer.
+  std::optional<RecoveryWait> describe_repair_wait() const;
 
  private:
   Task<> poll_peer(size_t peer_index);
   Task<bool> fetch_entries(size_t peer_index);
+  Task<> adopt_later_incarnation(size_t peer_index);
   void derive_commit_position();
   void restart_if_damaged();
 
+  const std::vector<const NodeConfig*> log_nodes_;
   const size_t node_index_;
   Acceptor& acceptor_;
   LogStore& store_;

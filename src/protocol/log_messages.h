@@ -1,4 +1,4 @@
-// The RPCs that log nodes serve. A node's index is its position among the log nodes of the cluster file.
+// The RPCs that log nodes serve. A node's index is its position among the log nodes, sorted by name.
 #pragma once
 
 #include <optional>
@@ -31,16 +31,27 @@ struct LogNodeState {
   LogAcknowledgments acknowledgments;
   bool has_damaged_entry = false;   // the node will restart to repair it
   bool has_uncertain_tail = false;  // a write is missing that was either torn, or acknowledged and then damaged
-  bool is_proven = false;           // the node's own disk shows that it holds all that it has acknowledged
+  bool is_proven = false;           // CandidateReports show that the node holds all that it has acknowledged
   ClusterId cluster_id;
   uint64_t proposed_cluster_id = 0;  // until there is a cluster_id
   // The last incarnation that replaced lost entries with the peers' log. What earlier ones acknowledged and no peer
   // had was not committed, so the node may lack it.
   uint64_t rebuilt_incarnation = 0;
+  uint64_t start_token = 0;      // random for each process; see CandidateReport
+  uint64_t available_bytes = 0;  // that transactions may still add to the log after flushed
 
   uint64_t get_incarnation(size_t node_index) const {
     return node_index < incarnations.size() ? incarnations[node_index] : 0;
   }
+};
+
+// What a running primary or standby remembers. It is in memory, so no rollback of a disk changes it, and it bounds what
+// the earlier processes of a log node can have voted for and acknowledged.
+struct CandidateReport {
+  NodeName name;
+  std::vector<uint64_t> start_tokens;  // of log node processes that started before the report was made
+  Term highest_term;                   // no process of this candidate has won a later one, or awaits votes for it
+  LogPosition end;                     // of the candidate's log while it proposes; otherwise zero
 };
 
 // The records after the previous interval and up to lsn were written between two times, in microseconds since 1970.
@@ -93,6 +104,7 @@ struct RequestVote {
   static constexpr std::string_view kMethod = "log.request_vote";
   using Response = LogVote;
   Term term;  // zero is a pre-vote: it changes nothing and is granted if a vote for a new term would be
+  std::optional<CandidateReport> report;
 };
 
 struct AppendResult {
@@ -120,6 +132,7 @@ struct SendHeartbeat {
   Lsn truncation_lsn;
   std::vector<Lsn> flush_lsns;  // this and flush_incarnations: see LogAcknowledgments
   std::vector<uint64_t> flush_incarnations;
+  CandidateReport report;
 };
 
 // Requests to the bulk address.
@@ -134,6 +147,7 @@ struct FetchedEntries {
 // Returns the entries after the last position that the caller's log and the source's log have in common.
 struct FetchEntries {
   static constexpr std::string_view kMethod = "log.fetch_entries";
+  static constexpr bool kHasLargeResponse = true;
   static constexpr bool kIsForAnyCluster = true;  // as AnnounceIncarnation
   using Response = FetchedEntries;
   std::vector<LogPosition> term_ends;
@@ -158,6 +172,7 @@ struct ConfirmPosition {
 
 struct ReadCatalog {
   static constexpr std::string_view kMethod = "log.read_catalog";
+  static constexpr bool kHasLargeResponse = true;
   using Response = CatalogUpdate;
   Lsn minimum_lsn;
   uint32_t timeout_ms = 0;
@@ -211,12 +226,14 @@ struct SummarizePlacement {
 // The response has neither labels nor record times.
 struct ReadCheckpoint {
   static constexpr std::string_view kMethod = "log.read_checkpoint";
+  static constexpr bool kHasLargeResponse = true;
   using Response = LogCheckpoint;
 };
 
 // A long poll. The node remembers the filter of each reader; kUndefinedObject asks the reader to send it again.
 struct ReadLogBatch {
   static constexpr std::string_view kMethod = "log.read_batch";
+  static constexpr bool kHasLargeResponse = true;
   using Response = LogBatch;
   uint64_t reader_id = 0;
   uint64_t filter_version = 0;

@@ -22,6 +22,14 @@ void commit_on_bare_majority(LogCluster& cluster, void (SimulatedMachine::*stop)
   for (SimulatedMachine* machine : cluster.list_machines()) (machine->*stop)();
 }
 
+// As commit_on_bare_majority(), but only the log nodes stop, so the primary and the standby can report.
+void stop_log_nodes_after_commit(LogCluster& cluster, void (SimulatedMachine::*stop)()) {
+  const size_t node_count = cluster.get_log_node_count();
+  for (size_t index = node_count / 2 + 1; index < node_count; ++index) cluster.get_log_node(index).kill();
+  ASSERT_TRUE(cluster.wait_for_commit());
+  for (size_t index = 0; index < node_count; ++index) (cluster.get_log_node(index).*stop)();
+}
+
 // Starts everything except the peers with which node 0 formed that majority.
 void start_without_late_peers(LogCluster& cluster) {
   std::set<const SimulatedMachine*> late_peers;
@@ -92,14 +100,14 @@ TEST(LogProofTest, TruncationOfAWriteThatExtendedItsFileIsNoticedAfterAPowerLoss
       co_return LogDirectory(config).open_files(skip_entry);
     });
     ASSERT_TRUE(evidence && evidence->mark);
-    EXPECT_TRUE(evidence->lacks_file || evidence->mark->record.position.lsn == Lsn(2 * kEntryBytes)) << "seed " << seed;
+    EXPECT_TRUE(evidence->lacks_file || evidence->mark->position.lsn == Lsn(2 * kEntryBytes)) << "seed " << seed;
   }
 }
 
 TEST(LogProofTest, RestoredCopyOfADirectoryWaitsForThePeers) {
   LogCluster cluster(1);
   cluster.run_for(2s);
-  for (SimulatedMachine* machine : cluster.list_machines()) machine->cut_power();
+  for (size_t index = 0; index < 3; ++index) cluster.get_log_node(index).cut_power();
   const SimulatedDisk::Image old_image = cluster.get_log_node(0).get_disk().copy_image();
   for (SimulatedMachine* machine : cluster.list_machines()) {
     if (machine != &cluster.get_log_node(2)) machine->start();
@@ -109,10 +117,58 @@ TEST(LogProofTest, RestoredCopyOfADirectoryWaitsForThePeers) {
   expect_wait_for_late_peers(cluster);
 }
 
+TEST(LogProofTest, VolumeSnapshotWaitsForThePeersIfNoPrimaryHasKeptRunning) {
+  LogCluster cluster(1);
+  cluster.run_for(2s);
+  cluster.get_log_node(2).kill();
+  const SimulatedDisk::Image old_image = cluster.get_log_node(0).get_disk().copy_image();
+  commit_on_bare_majority(cluster, &SimulatedMachine::kill);
+  cluster.get_log_node(0).get_disk().restore_snapshot(old_image);
+  expect_wait_for_late_peers(cluster);
+}
+
+TEST(LogProofTest, DeposedPrimaryDoesNotProveASnapshotOfItsTerm) {
+  for (const bool restarts_standby : {false, true}) {
+    LogCluster cluster(1);
+    cluster.run_for(2s);
+    SimulatedMachine& standby = cluster.simulation.get_machine("standby");
+    SimulatedMachine& primary = cluster.simulation.get_machine("primary");
+    primary.pause();
+    cluster.run_for(100ms);
+    cluster.get_log_node(2).kill();
+    const SimulatedDisk::Image old_image = cluster.get_log_node(0).get_disk().copy_image();
+    stop_log_nodes_after_commit(cluster, &SimulatedMachine::kill);
+    standby.kill();
+    cluster.get_log_node(0).get_disk().restore_snapshot(old_image);
+    for (const size_t index : {0, 2}) cluster.get_log_node(index).start();
+    if (restarts_standby) standby.start();
+    primary.resume();
+    EXPECT_FALSE(cluster.wait_for_commit(10s));
+    cluster.heal_and_verify();
+  }
+}
+
+TEST(LogProofTest, RunningPrimaryProvesANodeWhoseLastWriteIsUncertain) {
+  LogCluster cluster(1);
+  cluster.run_for(2s);
+  cluster.get_log_node(2).kill();
+  SimulatedMachine& log_node = cluster.get_log_node(0);
+  log_node.cut_power();
+  // This file is a spare one, but it might have received the last write.
+  SimulatedDisk::Image image = log_node.get_disk().copy_image();
+  image.erase(std::prev(image.end()));
+  log_node.get_disk().restore_snapshot(image);
+  log_node.start();
+  cluster.run_for(50ms);
+  ASSERT_TRUE(cluster.get_state(0)->has_uncertain_tail);
+  EXPECT_TRUE(cluster.wait_for_commit(10s));
+  cluster.heal_and_verify();
+}
+
 TEST(LogProofTest, NoDiskIsTrustedIfDisksCanRollBack) {
   LogCluster cluster(1, {.can_disks_roll_back = true});
   cluster.run_for(2s);
-  commit_on_bare_majority(cluster, &SimulatedMachine::kill);
+  stop_log_nodes_after_commit(cluster, &SimulatedMachine::kill);
   expect_wait_for_late_peers(cluster);
 }
 
@@ -120,7 +176,7 @@ TEST(LogProofTest, IntactMajorityRestartsAtOnce) {
   for (const size_t node_count : {1, 3, 5}) {
     LogCluster cluster(node_count, {.log_node_count = node_count});
     cluster.run_for(2s);
-    commit_on_bare_majority(cluster, &SimulatedMachine::kill);
+    stop_log_nodes_after_commit(cluster, &SimulatedMachine::kill);
     start_without_late_peers(cluster);
     EXPECT_TRUE(cluster.wait_for_commit(2s));
     cluster.heal_and_verify();
@@ -130,7 +186,7 @@ TEST(LogProofTest, IntactMajorityRestartsAtOnce) {
 TEST(LogProofTest, DamagedLastWriteThatThePresentPeerHasNeedsNoOtherPeer) {
   LogCluster cluster(1);
   cluster.run_for(2s);
-  commit_on_bare_majority(cluster, &SimulatedMachine::kill);
+  stop_log_nodes_after_commit(cluster, &SimulatedMachine::kill);
   cluster.workload.is_appending = false;
   for (size_t index = 0; index < 2; ++index) cluster.get_log_node(index).start();
   ASSERT_TRUE(cluster.wait_until_active(0) && cluster.wait_until_active(1));
@@ -154,6 +210,24 @@ TEST(LogProofTest, UnreadableBlockInAnyFileIsRepairedFromPeers) {
     ASSERT_TRUE(cluster.wait_until_active(0, 5s)) << path;
   }
   cluster.heal_and_verify();
+}
+
+TEST(LogProofTest, DirectoryOfALaterReleaseIsRefusedUnchanged) {
+  LogCluster cluster(1);
+  cluster.run_for(2s);
+  SimulatedMachine& log_node = cluster.get_log_node(0);
+  log_node.kill();
+  const auto files = log_node.get_disk().create_file_system([] { return true; });
+  // The releases of version 1 exit at this error.
+  EXPECT_TRUE(read_metadata_file(*files, "/data/control", 1).has_error(ErrorCode::kFeatureNotSupported));
+  std::string payload = *read_metadata_file(*files, "/data/control", 2);
+  ++payload.front();  // the field count
+  ASSERT_TRUE(write_metadata_file(*files, "/data/control", 2, payload + '\0'));
+  const SimulatedDisk::Image image = log_node.get_disk().copy_image();
+  log_node.start();
+  cluster.run_for(2s);
+  EXPECT_FALSE(log_node.is_running());
+  EXPECT_TRUE(log_node.get_disk().copy_image() == image);
 }
 
 TEST(LogProofTest, NodeWithoutPeersWaitsForAnOperatorAfterAnyDamage) {

@@ -186,7 +186,6 @@ TEST_P(LogRandomFaultsTest, KeepsAcknowledgedRecordsAndRecovers) {
   LogClusterOptions options{.log_node_count = kNodeCounts[seed % kNodeCounts.size()]};
   const DataLoss data_loss =
       options.log_node_count == 1 ? DataLoss::kNone : static_cast<DataLoss>(seed % kDataLossCount);
-  options.can_disks_roll_back = data_loss == DataLoss::kOldSnapshot;
   LogCluster cluster(seed, options);
 
   EventQueue& events = cluster.simulation.get_events();

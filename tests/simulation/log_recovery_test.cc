@@ -62,7 +62,7 @@ TEST_P(LogRecoveryTest, RebuildChoosesTheLogByItsLastTermNotByTheCurrentTerm) {
 
 TEST_P(LogRecoveryTest, TwoOfThreeRestartAfterAPowerLoss) {
   LogCluster& cluster = start_cluster();
-  for (SimulatedMachine* machine : cluster.list_machines()) machine->cut_power();
+  for (size_t index = 0; index < 3; ++index) cluster.get_log_node(index).cut_power();
   for (SimulatedMachine* machine : cluster.list_machines()) {
     if (machine != &cluster.get_log_node(1)) machine->start();
   }

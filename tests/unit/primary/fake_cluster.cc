@@ -199,6 +199,7 @@ Task<> FakeCluster::advance_positions() {
 }
 
 Lsn FakeCluster::append(std::string_view record) {
+  if (observe_append) observe_append();
   const std::scoped_lock lock(mutex_);
   const Lsn lsn(state_.record_lsns.back().value + record.size());
   state_.record_lsns.push_back(lsn);

@@ -20,6 +20,7 @@ class FakeCluster final : public LogWriter {
   CatalogPointer get_initial_catalog() const override { return initial_catalog_; }
   Lsn append(std::string_view record) override;
   Lsn get_end_lsn() const override;
+  Lsn get_capacity_lsn() const override { return Lsn::get_maximum(); }
   LsnWatermark& get_commit_watermark() override { return commit_watermark_; }
   bool has_lease() const override { return is_lease_valid; }
   Lsn get_next_round() const override { return Lsn(1); }
@@ -41,6 +42,7 @@ class FakeCluster final : public LogWriter {
   // The LSNs from the record before first_lsn to the end of the log.
   std::vector<Lsn> list_record_lsns(Lsn first_lsn) const;
 
+  std::function<void()> observe_append;  // if set, append() calls it first
   std::atomic<bool> is_log_paused = false;
   std::atomic<bool> is_apply_paused = false;
   std::atomic<bool> are_reads_paused = false;  // the response is computed first, then delayed
