@@ -16,6 +16,7 @@ statement began.
   empty append, which the log nodes answer without a sync; at most one such round is in flight.
 - A statement is confirmed once, not for each part of a large result. `BEGIN` and `Parse` read nothing and are not.
 - A transaction that holds row locks is confirmed when it ends, because a round trip per statement would prolong its locks.
+  That allowed stale rows, and [was changed later](bug-stale-read-under-row-lock.md).
 
 ## Measurements
 

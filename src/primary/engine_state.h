@@ -39,6 +39,7 @@ struct SharedState {
   PageServerHealth page_servers;
   BulkDdlClient* bulk_ddl_client = nullptr;  // set before the first session, if at all
   std::atomic<uint64_t> hidden_key_count = 0;
+  std::atomic<uint64_t> catalog_headroom_bytes = 0;  // DDL may add this much before the catalog is measured again
   std::atomic<bool> has_dropped_unapplied_versions = false;  // no load may begin until page servers have caught up
 };
 

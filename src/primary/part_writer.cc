@@ -53,6 +53,8 @@ Task<Status> PartWriter::write_part(std::string_view bytes) {
   // Several large transactions take turns, so that together they delay others no more than one does.
   const Semaphore::Permit permit = co_await shared_.part_permits.acquire();
   const std::string record = build_part_record({.start_lsn = start_lsn_, .offset = size_bytes_, .bytes = bytes});
+  // Waiting for space might never end: the earlier parts prevent a truncation.
+  SIDEDB_CO_TRY(shared_.sequencer.check_log_space(record.size()));
   SIDEDB_CO_ASSIGN(const Lsn lsn, shared_.sequencer.append_record({.record = record}));
   if (!start_lsn_) start_lsn_ = Lsn(lsn.value - record.size());
   size_bytes_ += bytes.size();

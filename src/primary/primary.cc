@@ -23,11 +23,10 @@ class Primary final : public PrimaryNode {
       : cluster_(cluster),
         config_(config),
         governor_(cluster, config.settings),
-        wire_server_(
-            {.create_handler = [this](SessionContext& connection) { return create_handler(connection); },
-             .memory_bytes = config.settings.memory_bytes,
-             .read_access = [this]() -> Task<Result<AccessPointer>> { co_return engine_->get_catalog()->access; },
-             .credentials = std::move(credentials)}) {}
+        wire_server_({.create_handler = [this](SessionContext& connection) { return create_handler(connection); },
+                      .memory_bytes = config.settings.memory_bytes,
+                      .read_access = [this] { return engine_->read_access(); },
+                      .credentials = std::move(credentials)}) {}
 
   Status start() {
     rpc_server_.add_handler<GetNodeStatus>([this](GetNodeStatus) { return get_status(); });

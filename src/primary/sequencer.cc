@@ -32,6 +32,15 @@ MapStatePointer Sequencer::find_map(MapId map) const {
   return found == maps_.end() ? nullptr : found->second;
 }
 
+Status Sequencer::check_log_space(uint64_t record_bytes) const {
+  if (has_log_space(record_bytes)) return Ok{};
+  Error error = make_error(ErrorCode::kDiskFull, "the disks of the log nodes have no space for the commit");
+  error.hint =
+      "The log is truncated once every page server has flushed it. Start those that are down, use smaller "
+      "transactions, or enlarge the disks.";
+  return error;
+}
+
 Result<Lsn> Sequencer::append_record(AppendRequest request) {
   const std::scoped_lock lock(append_mutex_);
   const Lsn lsn(visible_lsn_.load(std::memory_order_relaxed).value + request.record.size());
@@ -40,8 +49,6 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
   if (!request.changes.empty()) {
     SIDEDB_ASSIGN(catalog, apply_changes(request, lsn));
   }
-  const Lsn appended_lsn = log_.append(request.record);
-  SIDEDB_CHECK(appended_lsn == lsn, "record has LSN {} instead of {}", appended_lsn, lsn);
   if (request.writes) {
     request.writes->set_commit_lsn(lsn);
     request.owner->set_commit_lsn(lsn);
@@ -54,6 +61,9 @@ Result<Lsn> Sequencer::append_record(AppendRequest request) {
   } else {
     visible_lsn_ = lsn;
   }
+  // Last, because from here on a scan may read the commit, and every later snapshot must then include it.
+  const Lsn appended_lsn = log_.append(request.record);
+  SIDEDB_CHECK(appended_lsn == lsn, "record has LSN {} instead of {}", appended_lsn, lsn);
   return lsn;
 }
 
@@ -105,6 +115,7 @@ void Sequencer::install_catalog(CatalogPointer catalog, const AppendRequest& req
     last_publish_record_bytes_ = request.record.size();
   }
   const std::scoped_lock lock(catalog_mutex_);
+  if (catalog->access != previous_catalog->access) catalog_.schema_lsn = lsn;
   if (catalog->schema_version != previous_catalog->schema_version) {
     catalog_.schema_lsn = lsn;
     add_new_maps(*catalog, request);

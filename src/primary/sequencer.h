@@ -29,7 +29,7 @@ struct AppendRequest {
 
 struct CatalogSnapshot {
   CatalogPointer catalog;
-  Lsn schema_lsn;  // the last record that changed a definition, or zero
+  Lsn schema_lsn;  // the last record that changed a definition, a role or a grant, or zero
 };
 
 // Thread-safe.
@@ -50,6 +50,13 @@ class Sequencer {
   CatalogSnapshot get_catalog() const;
   // Null if the catalog has no such map.
   MapStatePointer find_map(MapId map) const;
+
+  // See LogWriter::get_capacity_lsn(). append_record() does not check it.
+  bool has_log_space(uint64_t record_bytes) const {
+    return get_visible_lsn().value + record_bytes < log_.get_capacity_lsn().value;
+  }
+  // kDiskFull unless has_log_space().
+  Status check_log_space(uint64_t record_bytes) const;
 
   // Fails, without any effect, only if request.changes do not apply or request.condition fails. If there are too many
   // commits to check under the mutex, that is kPreconditionFailed.

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/log_record.h"
+#include "common/serialization.h"
+#include "log_client/election_number.h"
 #include "primary/ddl/session_bulk_ddl.h"
 #include "primary/part_writer.h"
 #include "runtime/detachable_section.h"
@@ -13,13 +15,17 @@ namespace sidedb {
 namespace {
 
 constexpr uint64_t kMaximumUndurableBytes = uint64_t{64} << 20;
+// Every role holds the catalog in memory, and reads it in one message.
+constexpr uint64_t kMaximumCatalogBytes = uint64_t{256} << 20;
+constexpr Duration kTruncationDelay = 5s;  // from a page server's flush until the log nodes report the free space
+constexpr Duration kMaximumLogSpaceWait = 60s;
 constexpr size_t kMaximumRetainedBufferBytes = size_t{1} << 20;
 constexpr size_t kMaximumRetainedRowLocks = 1024;
 constexpr size_t kMaximumTimedCommits = 4096;
 // A transaction reserves its memory in these steps, and nothing for the first.
 constexpr uint64_t kReservationStepBytes = uint64_t{64} << 10;
 constexpr uint64_t kRowLockBytes = sizeof(CacheEntry) + 2 * sizeof(TransactionState::LockRequest);
-// A hidden key is the term followed by a counter of this width.
+// A hidden key is the term's election number followed by a counter of this width.
 constexpr int kHiddenKeyCounterBits = 40;
 constexpr uint64_t kReadSetMemoryDivisor = 16;  // of memory_bytes
 // A larger transaction commits in steps, between which its loop serves others.
@@ -108,7 +114,8 @@ Task<Status> Session::commit() {
   if (transaction_.writes || catalog_.has_changes()) {
     const TimePoint start_time = get_monotonic_time();
     owner_.get_trace().set_cause(DelayCause::kExecution, start_time);
-    if (is_log_backlogged()) status = co_await wait_for_log_backlog();
+    if (catalog_.has_changes()) status = check_catalog_size();
+    if (status && is_log_backlogged()) status = co_await wait_for_log_backlog();
     if (status && (reads_ || reserved_bytes_ > kLargeTransactionBytes || needs_parts())) {
       status = co_await append_commit_record_in_steps();
     } else if (status) {
@@ -183,13 +190,33 @@ Status Session::reserve_transaction_memory() {
   return error;
 }
 
+Status Session::check_catalog_size() {
+  if (catalog_.get_change_bytes() <= shared_.catalog_headroom_bytes) {
+    shared_.catalog_headroom_bytes -= catalog_.get_change_bytes();
+    return Ok{};
+  }
+  const DetachableSection section;
+  const uint64_t size_bytes = serialize(*catalog_.get_catalog()).size();
+  const uint64_t committed_bytes = serialize(*shared_.sequencer.get_catalog().catalog).size();
+  shared_.catalog_headroom_bytes =
+      kMaximumCatalogBytes - std::min(std::max(size_bytes, committed_bytes), kMaximumCatalogBytes);
+  if (size_bytes <= std::max(kMaximumCatalogBytes, committed_bytes)) return Ok{};
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "the definitions of all objects would take {} bytes, which exceeds the limit of {}", size_bytes,
+                    kMaximumCatalogBytes);
+}
+
+uint64_t Session::estimate_commit_bytes() const {
+  return catalog_.get_change_bytes() + (transaction_.writes ? transaction_.writes->get_payload_bytes() : 0);
+}
+
 bool Session::is_log_backlogged() const {
   const Lsn commit_lsn = shared_.log.get_commit_watermark().get_lsn();
   // The versions of large commits delay only other large ones.
   const uint64_t version_bytes = reserved_bytes_ > kLargeTransactionBytes ? shared_.sequencer.get_recent_version_bytes()
                                                                           : shared_.sequencer.get_small_commit_bytes();
   return shared_.sequencer.get_visible_lsn().value > commit_lsn.value + kMaximumUndurableBytes ||
-         version_bytes > shared_.settings.memory_bytes / 2;
+         version_bytes > shared_.settings.memory_bytes / 2 || !shared_.sequencer.has_log_space(estimate_commit_bytes());
 }
 
 bool Session::needs_parts() const {
@@ -199,7 +226,12 @@ bool Session::needs_parts() const {
 
 Task<Status> Session::wait_for_log_backlog() {
   const TracedWait wait(owner_.get_trace(), DelayCause::kLog);
+  const TimePoint space_deadline =
+      get_monotonic_time() +
+      std::min<Duration>(shared_.settings.flush_interval_ms * 1ms + kTruncationDelay, kMaximumLogSpaceWait);
   while (is_log_backlogged()) {
+    if (get_monotonic_time() >= space_deadline)
+      SIDEDB_CO_TRY(shared_.sequencer.check_log_space(estimate_commit_bytes()));
     SIDEDB_CO_TRY(owner_.check_interrupt());
     co_await owner_.wait_for_notification(2ms);
   }
@@ -305,12 +337,10 @@ void Session::end_transaction() {
 Task<Status> Session::wait_until_durable() {
   transaction_.observe_lsn(catalog_.get_schema_lsn());
   if (may_show_writes_) transaction_.observe_lsn(hidden_lsn_);
-  // A round trip would prolong the row locks, so a transaction that has some is confirmed when it ends.
-  const Lsn round = transaction_.row_locks.empty() ? unconfirmed_round_ : Lsn();
   DelayTrace& trace = owner_.get_trace();
   if (trace.is_started()) trace.set_cause(DelayCause::kLog, get_monotonic_time());
-  SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(transaction_.observed_lsn, round));
-  if (round) unconfirmed_round_ = Lsn();
+  SIDEDB_CO_TRY(co_await loop_.durability.wait_until_durable(transaction_.observed_lsn, unconfirmed_round_));
+  unconfirmed_round_ = Lsn();
   const TimePoint now = get_monotonic_time();
   if (trace.is_started() && is_in_transaction_) trace.set_cause(DelayCause::kClient, now);
   if (trace.is_started() && !is_in_transaction_) record_delays(trace.finish(now), now);
@@ -411,7 +441,7 @@ std::string Session::generate_hidden_key() {
   const uint64_t count = shared_.hidden_key_count++;
   if (count >> kHiddenKeyCounterBits != 0) get_environment().restart_node("the term's hidden keys are used up");
   std::string key;
-  append_big_endian(key, shared_.term.value << kHiddenKeyCounterBits | count);
+  append_big_endian(key, get_election_number(shared_.term) << kHiddenKeyCounterBits | count);
   return key;
 }
 

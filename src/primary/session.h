@@ -105,7 +105,11 @@ class Session final : public EngineSession {
   // kOutOfMemory if the writes and row locks of the transaction do not fit beside those of the others.
   Status reserve_transaction_memory();
   Task<Status> lock_sequence(SequenceId sequence);
+  // kProgramLimitExceeded if the transaction's changes make the catalog too large.
+  Status check_catalog_size();
+  uint64_t estimate_commit_bytes() const;
   bool is_log_backlogged() const;
+  // kDiskFull if the log nodes have no space for the commit even after the page servers' next flush.
   Task<Status> wait_for_log_backlog();
   // Whether the transaction's writes are too large for one log record.
   bool needs_parts() const;

@@ -1,8 +1,22 @@
 #include "primary/session_catalog.h"
 
+#include "catalog/log_record.h"
 #include "catalog/sequence_change.h"
+#include "common/serialization.h"
 
 namespace sidedb {
+namespace {
+
+// The record also holds the final state of each changed sequence, and the rows of a small transaction.
+constexpr uint64_t kMaximumChangeBytes = kMaximumLogRecordBytes / 4;
+
+// True if one PutTable with the later definition has the effect of both: no map or object id comes and goes between.
+bool can_merge_definitions(const Table& earlier, const Table& later) {
+  return earlier.list_maps() == later.list_maps() && !earlier.is_staging &&
+         earlier.checks.size() <= later.checks.size() && earlier.foreign_keys.size() <= later.foreign_keys.size();
+}
+
+}  // namespace
 
 const CatalogPointer& SessionCatalog::get_catalog() {
   if (catalog_ && committed_.catalog->lsn == sequencer_.get_catalog_lsn()) return catalog_;
@@ -35,7 +49,26 @@ Result<MapState*> SessionCatalog::find_map(MapId map) {
 }
 
 Status SessionCatalog::add_change(CatalogChange change) {
+  // Each PutTable has a whole definition, so a series of them for one table would take quadratic space.
+  auto* const put_table = std::get_if<PutTable>(&change);
+  const auto* const previous =
+      changes_.size() > marked_change_count_ ? std::get_if<PutTable>(&changes_.back()) : nullptr;
+  const bool replaces_previous = put_table && previous && can_merge_definitions(previous->table, put_table->table);
+  if (replaces_previous) {
+    put_table->initial_replicas = previous->initial_replicas;
+    put_table->replica_count = previous->replica_count;
+  }
+  const uint64_t change_bytes =
+      change_bytes_ + serialize(change).size() - (replaces_previous ? serialize(changes_.back()).size() : 0);
+  if (change_bytes > kMaximumChangeBytes) {
+    Error error = make_error(ErrorCode::kProgramLimitExceeded,
+                             "the schema changes of the transaction exceed the limit of {} bytes", kMaximumChangeBytes);
+    error.hint = "Use several transactions.";
+    return error;
+  }
   SIDEDB_ASSIGN(catalog_, apply_privately(*get_catalog(), std::span(&change, 1)));
+  change_bytes_ = change_bytes;
+  if (replaces_previous) changes_.pop_back();
   if (const auto* put = std::get_if<PutSequence>(&change)) {
     const bool is_private = private_sequences_.contains(put->sequence.id);
     if (is_private) replaced_sequences_[changes_.size()] = private_sequences_.at(put->sequence.id);
@@ -90,9 +123,15 @@ std::vector<MapStatePointer> SessionCatalog::list_new_maps() const {
   return new_maps;
 }
 
+SessionCatalog::Mark SessionCatalog::get_mark() {
+  marked_change_count_ = changes_.size();
+  return {changes_.size(), get_catalog()};
+}
+
 void SessionCatalog::undo_changes(const Mark& mark) {
   if (changes_.size() == mark.change_count) return;
   for (; changes_.size() > mark.change_count; changes_.pop_back()) {
+    change_bytes_ -= serialize(changes_.back()).size();
     const auto* put = std::get_if<PutSequence>(&changes_.back());
     if (put == nullptr) continue;
     private_sequences_.erase(put->sequence.id);
@@ -107,8 +146,10 @@ void SessionCatalog::undo_changes(const Mark& mark) {
 
 void SessionCatalog::end_transaction() {
   if (std::exchange(may_have_dropped_maps_, false) || has_changes()) maps_.clear();
+  marked_change_count_ = 0;
   if (!has_changes()) return;
   changes_.clear();
+  change_bytes_ = 0;
   private_sequences_.clear();
   replaced_sequences_.clear();
   catalog_ = committed_.catalog;

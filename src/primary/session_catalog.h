@@ -26,6 +26,7 @@ class SessionCatalog {
   Result<MapState*> find_map(MapId map);
   void prefetch_maps() const { prefetch_small_table(maps_); }
 
+  // kProgramLimitExceeded if the changes would make the transaction's log record too large.
   Status add_change(CatalogChange change);
   // The state of a sequence that the transaction has created or replaced, for the caller to advance; else null.
   Sequence* find_private_sequence(SequenceId sequence);
@@ -34,10 +35,12 @@ class SessionCatalog {
   Status check_shared_sequence_value(SequenceId sequence, std::optional<int64_t> value) const;
 
   bool has_changes() const { return !changes_.empty(); }
+  // The serialized size of the changes.
+  uint64_t get_change_bytes() const { return change_bytes_; }
   // The changes to log, with the final state of the private sequences.
   std::vector<CatalogChange> list_changes() const;
   std::vector<MapStatePointer> list_new_maps() const;
-  Mark get_mark() { return {changes_.size(), get_catalog()}; }
+  Mark get_mark();
   // Values that were drawn from a sequence stay used, except those drawn after a change of it that is undone.
   void undo_changes(const Mark& mark);
   void end_transaction();
@@ -51,6 +54,8 @@ class SessionCatalog {
   CatalogSnapshot committed_;
   CatalogPointer catalog_;
   std::vector<CatalogChange> changes_;
+  uint64_t change_bytes_ = 0;
+  size_t marked_change_count_ = 0;  // a savepoint may need these first changes as they are
   std::map<SequenceId, Sequence> private_sequences_;
   std::map<size_t, Sequence> replaced_sequences_;     // by index in changes_, the private state before that change
   absl::flat_hash_map<MapId, MapStatePointer> maps_;  // those that the session has used

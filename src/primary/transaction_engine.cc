@@ -1,5 +1,6 @@
 #include "primary/transaction_engine.h"
 
+#include "log_client/election_number.h"
 #include "primary/hot_keys.h"
 #include "primary/publish/publisher.h"
 #include "primary/retention.h"
@@ -46,6 +47,15 @@ struct TransactionEngine::Components {
     return *state;
   }
 
+  Status check_members_are_unchanged(Lsn checked_lsn) const {
+    const CatalogPointer catalog = shared.sequencer.get_catalog().catalog;
+    for (const auto& [name, member] : *catalog->members) {
+      if (member->version <= checked_lsn) continue;
+      return make_error(ErrorCode::kPreconditionFailed, "another command has changed the state of {}", name);
+    }
+    return Ok{};
+  }
+
   Task<Result<ProposalResult>> append_proposal(const ProposeChange& request) {
     if (std::visit([]<typename Change>(const Change&) { return kIsReservedChange<Change>; }, request.change)) {
       co_return make_error(ErrorCode::kFeatureNotSupported, "{} does not accept DDL or StartTerm changes",
@@ -57,6 +67,11 @@ struct TransactionEngine::Components {
                            "quarter of memory_bytes ({})",
                            shared.settings.memory_bytes);
     }
+    if (std::holds_alternative<BeginLoad>(request.change) || std::holds_alternative<RecordTime>(request.change)) {
+      SIDEDB_CO_TRY(shared.sequencer.check_log_space(0));
+    }
+    // Only this loop changes the members, and it does not suspend before the append.
+    if (request.checked_members_lsn) SIDEDB_CO_TRY(check_members_are_unchanged(request.checked_members_lsn));
     if (const auto* reservation = std::get_if<ReserveSequenceValues>(&request.change)) {
       co_return shared.sequences.reserve_values(*reservation);
     }
@@ -129,7 +144,7 @@ HotKeySlice TransactionEngine::list_hot_keys(const ListHotKeys& request) const {
 MetricValues TransactionEngine::get_metrics() const {
   const SharedState& shared = components_->shared;
   MetricValues metrics = {
-      {"term", shared.term.value},
+      {"term", get_election_number(shared.term)},
       {"commit_lsn", shared.log.get_commit_watermark().get_lsn().value},
       {"end_lsn", shared.sequencer.get_visible_lsn().value},
       {"cache_bytes", shared.cache.get_size_bytes()},
@@ -141,7 +156,11 @@ MetricValues TransactionEngine::get_metrics() const {
   return metrics;
 }
 
-CatalogPointer TransactionEngine::get_catalog() const { return components_->shared.sequencer.get_catalog().catalog; }
+Task<Result<AccessPointer>> TransactionEngine::read_access() {
+  const CatalogSnapshot snapshot = components_->shared.sequencer.get_catalog();
+  SIDEDB_CO_TRY(co_await components_->get_loop_state().durability.wait_until_durable(snapshot.schema_lsn));
+  co_return snapshot.catalog->access;
+}
 
 ForegroundLatencies TransactionEngine::get_latencies() const {
   ForegroundLatencies latencies;

@@ -38,7 +38,8 @@ class TransactionEngine {
   // On the maintenance loop. The position is durable.
   MetricValues get_metrics() const;
   ForegroundLatencies get_latencies() const;
-  CatalogPointer get_catalog() const;
+  // For any event loop. The current roles and grants, once they are durable.
+  Task<Result<AccessPointer>> read_access();
 
  private:
   struct Components;

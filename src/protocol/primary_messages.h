@@ -17,7 +17,8 @@ struct ProposeChange {
   static constexpr std::string_view kMethod = "primary.propose_change";
   using Response = ProposalResult;
   CatalogChange change;
-  Lsn controller_epoch;  // if set, the change is kPreconditionFailed unless this is the current epoch
+  Lsn controller_epoch;     // if set, the change is kPreconditionFailed unless this is the current epoch
+  Lsn checked_members_lsn;  // if set, the change is kPreconditionFailed if a member has changed after this position
 };
 
 struct HotKey {

@@ -324,7 +324,10 @@ TEST_P(DirectedFaultsTest, RemainingLogNodesRestartAfterPowerLosses) {
     ASSERT_TRUE(cluster_->wait_for_event(kAcknowledgment, kEventTimeout));
     get_simulation().run_for(2s);
     ASSERT_TRUE(cluster_->wait_for_event(kAcknowledgment, kEventTimeout));
-    for (const std::string& name : cluster_->list_machines()) get_machine(name).cut_power();
+    // Without the lost node, only the running candidates can prove that the logs are current.
+    for (const std::string& name : cluster_->list_machines()) {
+      if (!name.starts_with("primary") && !name.starts_with("standby")) get_machine(name).cut_power();
+    }
     for (const std::string& name : cluster_->list_machines()) cluster_->restore_machine(name);
   }
 }

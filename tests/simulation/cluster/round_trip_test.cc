@@ -102,6 +102,11 @@ Statements make_listing(uint64_t customer_id) {
 
 class RoundTripTest : public testing::Test {
  protected:
+  explicit RoundTripTest(uint64_t disable_read_confirmation = 0)
+      : config_(make_cluster_config(
+            {.node_counts = {{Role::kLogNode, 3}, {Role::kPageServer, 2}, {Role::kPrimary, 1}},
+             .settings = {.thread_count = 1, .disable_read_confirmation = disable_read_confirmation}})) {}
+
   // Afterwards the primary has no row in memory.
   void SetUp() override {
     simulation_.get_network().conditions = {
@@ -190,9 +195,7 @@ class RoundTripTest : public testing::Test {
 
   SimulatedMachine& get_client_machine() { return simulation_.get_machine("client"); }
 
-  const ClusterConfig config_ =
-      make_cluster_config({.node_counts = {{Role::kLogNode, 3}, {Role::kPageServer, 2}, {Role::kPrimary, 1}},
-                           .settings = {.thread_count = 1}});
+  const ClusterConfig config_;
   std::deque<SqlClient> clients_;
   int64_t last_event_id_ = 0;
   Simulation simulation_{1};
@@ -202,7 +205,7 @@ class RoundTripTest : public testing::Test {
 TEST_F(RoundTripTest, IdleClusterAddsOnlyTheConfirmationOfReads) {
   EXPECT_THAT(
       measure_bookings(),
-      ElementsAre(Pair("interactive amendment", Lt(11.4)), Pair("interactive creation", Lt(7.3)),
+      ElementsAre(Pair("interactive amendment", Lt(14.4)), Pair("interactive creation", Lt(10.3)),
                   Pair("listing", Lt(4.3)), Pair("pipelined amendment", Lt(3.3)), Pair("pipelined creation", Lt(3.3))));
 }
 
@@ -210,7 +213,7 @@ TEST_F(RoundTripTest, BusyClusterConfirmsReadsDuringTheirMissesAndBarelyDelaysMe
   start_other_writers();
   EXPECT_THAT(
       measure_bookings(),
-      ElementsAre(Pair("interactive amendment", Lt(10.9)), Pair("interactive creation", Lt(7.5)),
+      ElementsAre(Pair("interactive amendment", Lt(12.4)), Pair("interactive creation", Lt(9.9)),
                   Pair("listing", Lt(3.4)), Pair("pipelined amendment", Lt(3.5)), Pair("pipelined creation", Lt(3.5))));
 }
 
@@ -227,7 +230,13 @@ TEST_F(RoundTripTest, HotRowIsLockedForOneRoundTripOfTheClientAndNoneOfTheLog) {
   EXPECT_GE(commit_count, 90);
 }
 
-TEST_F(RoundTripTest, OnlyResultsThatShowAValueWaitForItsCommit) {
+// Isolated log nodes would otherwise withhold the confirmation of every statement too.
+class UnconfirmedRoundTripTest : public RoundTripTest {
+ protected:
+  UnconfirmedRoundTripTest() : RoundTripTest(/*disable_read_confirmation=*/1) {}
+};
+
+TEST_F(UnconfirmedRoundTripTest, OnlyResultsThatShowAValueWaitForItsCommit) {
   SqlClient& writer = open_client();
   SqlClient& client = open_client();
   const std::vector<std::pair<Statements, bool>> cases = {

@@ -267,7 +267,9 @@ void SimulatedCluster::accept_uncertain_tail_beside_lost_node() {
     ConcurrentCalls<LogNodeState> calls(channels, GetLogNodeState{}, 200ms);
     while (const auto response = co_await calls.wait_for_response()) {
       const Result<LogNodeState>& state = response->result;
-      if (state && state->is_intact && state->has_uncertain_tail) SIDEDB_CO_TRY(co_await accept_data_loss(config_));
+      if (state && state->is_recovering && state->is_intact && !state->is_proven) {
+        SIDEDB_CO_TRY(co_await accept_data_loss(config_));
+      }
     }
     co_return Ok{};
   });

@@ -65,7 +65,7 @@ class SimulatedCluster {
   std::string find_garbage();
   // Runs the simulation for a few seconds. Names a page server that writes or has pending merges then, or nothing.
   std::string find_disk_activity();
-  // A write that a power loss has torn may look damaged, and only the lost log node could tell. This is the operator.
+  // A restarted log node may lack its last writes, and only the lost one could tell. This is the operator.
   void accept_uncertain_tail_beside_lost_node();
   // Adds a violation if find_obstacle still returns text after the recovery timeout.
   bool wait_for_recovery(const std::function<std::string()>& find_obstacle);

@@ -1,5 +1,7 @@
 // Random transactions and loads on several loops, with a tiny cache. Every answer is compared with the version history
 // that FakeCluster derives from the log.
+#include <thread>
+
 #include "simulator/simulation.h"
 #include "unit/primary/engine_fixture.h"
 
@@ -163,10 +165,17 @@ class ModelClient {
     for (const Read& read : reads_) EXPECT_EQ(read.rows, list_expected_rows(read, Lsn(commit_lsn.value - 1)));
   }
 
+  // Another thread's commit is visible just before the log receives it.
+  std::vector<Lsn> list_visible_lsns(Lsn first_lsn) const {
+    const Lsn visible_lsn = position_session_->get_current_lsn();
+    while (cluster_.get_end_lsn() < visible_lsn) std::this_thread::yield();
+    return cluster_.list_record_lsns(first_lsn);
+  }
+
   void begin_statement(bool is_first) {
     const Lsn end_lsn = cluster_.get_end_lsn();
     session_->begin_statement();
-    if (is_first || !has_transaction_snapshot(level_)) possible_snapshots_ = cluster_.list_record_lsns(end_lsn);
+    if (is_first || !has_transaction_snapshot(level_)) possible_snapshots_ = list_visible_lsns(end_lsn);
   }
 
   // The rows that the transaction should see in read's range at snapshot, as "key=row".
@@ -256,7 +265,7 @@ class ModelClient {
     } else if (!is_repeatable) {
       // Others may update the row at any time.
       const auto has_row = [&](Lsn lsn) { return cluster_.get_version(table, key, lsn).row == row; };
-      EXPECT_TRUE(std::ranges::any_of(cluster_.list_record_lsns(earlier_lsn), has_row)) << "locked key " << key;
+      EXPECT_TRUE(std::ranges::any_of(list_visible_lsns(earlier_lsn), has_row)) << "locked key " << key;
     }
     HeldLocks locks = locks_;
     if (mode >= locks[map_key].mode) locks[map_key] = {mode, newest.row};
@@ -279,6 +288,7 @@ class ModelClient {
   Workload& workload_;
   FakeCluster& cluster_;
   const SessionPointer session_;
+  const SessionPointer position_session_ = workload_.fixture.get_engine().create_session();
   IsolationLevel level_ = IsolationLevel::kReadCommitted;
   std::vector<Lsn> possible_snapshots_;
   RowsByKey writes_;

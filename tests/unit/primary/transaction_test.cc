@@ -27,6 +27,18 @@ TEST(TransactionTest, RepeatableReadKeepsItsSnapshotAfterVersionsAreDropped) {
   });
 }
 
+// A scan can read a commit as soon as the log has it.
+TEST(TransactionTest, CommitIsVisibleBeforeTheLogReceivesIt) {
+  simulate_engine([](EngineFixture& fixture) -> Task<> {
+    const SessionPointer reader = fixture.begin_session();
+    Lsn visible_lsn;
+    fixture.get_cluster().observe_append = [&] { visible_lsn = reader->get_current_lsn(); };
+    co_await fixture.commit_row("a", "new");
+    fixture.get_cluster().observe_append = nullptr;
+    EXPECT_EQ(visible_lsn, fixture.get_cluster().get_end_lsn());
+  });
+}
+
 TEST(TransactionTest, CommitIsAtomicForAReaderOnAnotherThread) {
   const auto scenario = [](EngineFixture& fixture) -> Task<> {
     constexpr int kKeyCount = 1000;

@@ -1,0 +1,19 @@
+# Full log disks were never truncated
+
+**Found.** By a model tester of the log. Nothing committed again if a catalog change, an election or an unfinished large
+transaction met the full disks.
+
+**Cause.** Each of them needed a record before the log could be truncated, and transactions had taken all the space.
+
+**Fix.** Log nodes report their free space, less a reserve of 16 MiB, and the primary admits a commit only if a majority
+has room for it. Otherwise the commit waits for the page servers' next flush, and then fails with `53100`. Elections,
+restarts, evictions and the records that discard parts use the reserve. Log files shrink as the disk fills, because the
+last one is never released.
+
+**Rejected.** Letting log nodes ask the page servers for the truncation position. After a restart they would still lack
+the space to recover and to learn the commit position.
+
+**Cost.** A log disk needs at least 32 MiB. If another program takes the reserve, the log waits until that space
+returns.
+
+**Test.** `tests/faults/test_full_log_disks.py`.
