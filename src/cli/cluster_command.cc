@@ -51,7 +51,7 @@ Status start_single_node(const ClusterDirectory& directory, const NodeName& name
 
 Status stop_cluster(const ClusterDirectory& directory) {
   SIDEDB_ASSIGN(const ClusterConfig cluster, read_cluster_config(directory.get_cluster_path()));
-  return kill_node_processes(cluster.nodes);
+  return kill_node_processes(directory.get_cluster_path(), cluster);
 }
 
 void add_layout_options(CLI::App& group, LocalClusterOptions& options) {

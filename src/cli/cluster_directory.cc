@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "cli/command.h"
@@ -14,6 +15,8 @@ namespace sidedb {
 namespace {
 
 constexpr Duration kStartTimeout = 120s;
+// A killed process releases its data directory's lock before its ports.
+constexpr Duration kPortReleaseTimeout = 5s;
 
 std::string read_last_line(const std::string& path) {
   std::ifstream file(path);
@@ -25,7 +28,7 @@ std::string read_last_line(const std::string& path) {
 // Returns what the start still waits for, or nothing once nodes answer and, if needs_sql is set, SQL works.
 std::string find_missing_service(const std::vector<NodeConfig>& nodes, const NodeStatuses& statuses, bool needs_sql) {
   for (const NodeConfig& node : nodes) {
-    if (!statuses.at(node.name)) return fmt::format("{} does not answer", node.name);
+    if (!statuses.at(node.name) || !is_node_listening(node)) return fmt::format("{} does not answer", node.name);
   }
   if (!needs_sql) return "";
   const ClusterConfig cluster{nodes};
@@ -42,21 +45,55 @@ std::string find_missing_service(const std::vector<NodeConfig>& nodes, const Nod
   return "";
 }
 
+// Fails if a process has a port of one of nodes, or serves one of them without the lock of its data directory.
+Task<Status> check_nodes_can_start(const ClusterDirectory& directory, const std::vector<NodeConfig>& nodes) {
+  const std::multimap<NodeName, pid_t> processes = list_serve_processes(directory.get_cluster_path());
+  for (const NodeConfig& node : nodes) {
+    if (const auto process = processes.find(node.name); process != processes.end()) {
+      co_return make_error(ErrorCode::kObjectInUse,
+                           "{} runs as process {}, but not in {}, which may have been deleted or replaced; stop that "
+                           "process first",
+                           node.name, process->second, node.data_directory);
+    }
+    const Status status = check_ports_free(node.host, node.port, NodeConfig::kPortsPerNode);
+    if (!status.has_error(ErrorCode::kUnavailable)) continue;  // the node itself reports any other error
+    co_return Error{ErrorCode::kObjectInUse, fmt::format("cannot start {}: {}", node.name, status.get_error().message),
+                    "",
+                    fmt::format("If this is a copy of a running cluster, stop that one, or change the ports in {}.",
+                                directory.get_cluster_path())};
+  }
+  co_return Ok{};
+}
+
 }  // namespace
 
 Status start_nodes(const ClusterDirectory& directory, std::vector<NodeConfig> nodes, bool needs_sql) {
   SIDEDB_TRY(get_system_file_system().create_directories(directory.path + "/logs"));
   std::map<pid_t, NodeName> children;
-  for (const NodeConfig& node : nodes) {
-    if (find_node_process(node)) continue;
-    SIDEDB_ASSIGN(const pid_t child,
-                  start_node_process(directory.get_cluster_path(), node, directory.get_log_path(node.name)));
-    children.emplace(child, node.name);
-  }
-
+  std::set<NodeName> started_names;
   const auto deadline = std::chrono::steady_clock::now() + kStartTimeout;
-  for (;; std::this_thread::sleep_for(20ms)) {
+  for (auto unblocked_time = std::chrono::steady_clock::now();; std::this_thread::sleep_for(20ms)) {
+    // In every round, because a node that was killed just before holds its lock until it has exited.
+    std::vector<NodeConfig> stopped_nodes;
+    std::ranges::copy_if(nodes, std::back_inserter(stopped_nodes), [&](const NodeConfig& node) {
+      return !started_names.contains(node.name) && !find_node_process(node);
+    });
+    if (!stopped_nodes.empty()) {
+      // None starts unless all can: a node of a copied cluster would join the original.
+      Status status =
+          run_synchronously(get_main_loop(), [&] { return check_nodes_can_start(directory, stopped_nodes); });
+      if (!status && std::chrono::steady_clock::now() > unblocked_time + kPortReleaseTimeout) return status;
+      if (!status) continue;
+    }
+    for (const NodeConfig& node : stopped_nodes) {
+      SIDEDB_ASSIGN(const pid_t child,
+                    start_node_process(directory.get_cluster_path(), node, directory.get_log_path(node.name)));
+      children.emplace(child, node.name);
+      started_names.insert(node.name);
+    }
+
     const NodeStatuses statuses = run_synchronously(get_main_loop(), [&] { return poll_node_statuses(nodes); });
+    unblocked_time = std::chrono::steady_clock::now();
     int exit_status = 0;
     const pid_t child = waitpid(-1, &exit_status, WNOHANG);
     if (children.contains(child) && exit_status == 0) {

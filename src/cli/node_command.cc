@@ -128,8 +128,13 @@ Status remove_node(const ClusterConfig& cluster, MembershipEditor& editor, const
                                [&] { return editor.remove_node(arguments.name, arguments.interrupts_work); }));
   const NodeConfig& node = *cluster.find_node(arguments.name);
   if (arguments.is_local()) {
-    SIDEDB_TRY(kill_node_processes({node}));
+    SIDEDB_TRY(kill_node_processes(arguments.get_cluster_path(), cluster, node.name));
     SIDEDB_TRY(replace_file_entry(arguments.directory, node.name, std::nullopt));
+  }
+  if (const NodeConfig* other = find_node_sharing_directory(cluster, node)) {
+    fmt::print("{} is removed; keep its data directory {}, which overlaps that of {}\n", node.name, node.data_directory,
+               other->name);
+    return Ok{};
   }
   fmt::print("{} is removed; its data directory {} on {} can be deleted\n", node.name, node.data_directory, node.host);
   return Ok{};

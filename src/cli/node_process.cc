@@ -1,5 +1,6 @@
 #include "cli/node_process.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
@@ -8,6 +9,8 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
+#include <thread>
 
 #include "runtime/file_system.h"
 #include "runtime/network.h"
@@ -19,23 +22,77 @@ namespace {
 // The build's kernel headers predate pidfd_open (Linux 5.3).
 constexpr long kPidfdOpenSystemCall = 434;
 
+// The bytes of node.lock that a node locks.
+constexpr off_t kRunningOffset = 0;
+constexpr off_t kListeningOffset = 1;
+constexpr Duration kExecTimeout = 1s;
+
+// Of node.lock. Closing any descriptor of that file would release the locks of this process.
+int lock_descriptor = -1;
+
 std::string get_lock_path(const NodeConfig& node) { return node.data_directory + "/node.lock"; }
 
 Error make_system_error(std::string_view operation, int error_number = errno) {
   return make_error(ErrorCode::kIoError, "cannot {}: {}", operation, std::generic_category().message(error_number));
 }
 
+bool try_lock_byte(off_t offset) {
+  const flock lock{.l_type = F_WRLCK, .l_start = offset, .l_len = 1};
+  return fcntl(lock_descriptor, F_SETLK, &lock) == 0;
+}
+
+std::optional<pid_t> find_lock_holder(const NodeConfig& node, off_t offset) {
+  const int descriptor = open(get_lock_path(node).c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return std::nullopt;
+  flock lock{.l_type = F_WRLCK, .l_start = offset, .l_len = 1};
+  const bool is_locked = fcntl(descriptor, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  close(descriptor);
+  // The id is zero for a process in another PID namespace.
+  return is_locked && lock.l_pid > 0 ? std::optional(lock.l_pid) : std::nullopt;
+}
+
+// Empty for a kernel thread and for a process that is exiting, neither of which has an executable. A process in the
+// middle of execv() has one, but no arguments yet, so they are awaited.
+std::vector<std::string> read_process_arguments(pid_t process_id) {
+  const auto deadline = std::chrono::steady_clock::now() + kExecTimeout;
+  for (;; std::this_thread::sleep_for(1ms)) {
+    std::vector<std::string> arguments;
+    std::ifstream file(fmt::format("/proc/{}/cmdline", process_id));
+    for (std::string argument; std::getline(file, argument, '\0');) arguments.push_back(argument);
+    std::error_code error;
+    if (!arguments.empty() || std::chrono::steady_clock::now() > deadline ||
+        std::filesystem::read_symlink(fmt::format("/proc/{}/exe", process_id), error).empty()) {
+      return arguments;
+    }
+  }
+}
+
+// Empty unless arguments are those of `sidedb serve`, and have option.
+std::string find_serve_option(const std::vector<std::string>& arguments, const std::string& option) {
+  for (size_t index = 2; index < arguments.size() && arguments[1] == "serve"; ++index) {
+    if (arguments[index - 1] == option) return arguments[index];
+    if (arguments[index].starts_with(option + "=")) return arguments[index].substr(option.size() + 1);
+  }
+  return "";
+}
+
 }  // namespace
 
 Status lock_data_directory(const NodeConfig& node) {
   SIDEDB_TRY(get_system_file_system().create_directories(node.data_directory));
-  const int descriptor = open(get_lock_path(node).c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600);
-  if (descriptor < 0) return make_system_error("open " + get_lock_path(node));
-  const flock lock{.l_type = F_WRLCK};
-  if (fcntl(descriptor, F_SETLK, &lock) == 0) return Ok{};
+  lock_descriptor = open(get_lock_path(node).c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600);
+  if (lock_descriptor < 0) return make_system_error("open " + get_lock_path(node));
+  if (try_lock_byte(kRunningOffset)) return Ok{};
   return make_error(ErrorCode::kObjectInUse, "data directory {} is in use by process {}", node.data_directory,
-                    find_node_process(node).value_or(0));
+                    find_lock_holder(node, kRunningOffset).value_or(0));
 }
+
+Status mark_node_listening(const NodeConfig& node) {
+  if (try_lock_byte(kListeningOffset)) return Ok{};
+  return make_system_error("lock " + get_lock_path(node));
+}
+
+bool is_node_listening(const NodeConfig& node) { return find_lock_holder(node, kListeningOffset).has_value(); }
 
 Status lock_cluster_directory(const std::string& path) {
   const int descriptor = open((path + "/cluster.lock").c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600);
@@ -55,13 +112,27 @@ Status check_ports_free(const std::string& host, size_t first_port, size_t port_
 }
 
 std::optional<pid_t> find_node_process(const NodeConfig& node) {
-  const int descriptor = open(get_lock_path(node).c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return std::nullopt;
-  flock lock{.l_type = F_WRLCK};
-  const bool is_locked = fcntl(descriptor, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-  close(descriptor);
-  // The id is zero for a process in another PID namespace.
-  return is_locked && lock.l_pid > 0 ? std::optional(lock.l_pid) : std::nullopt;
+  const std::optional<pid_t> process_id = find_lock_holder(node, kRunningOffset);
+  if (!process_id) return std::nullopt;
+  const NodeName name = find_serve_option(read_process_arguments(*process_id), "--node");
+  return name.empty() || name == node.name ? process_id : std::nullopt;
+}
+
+std::multimap<NodeName, pid_t> list_serve_processes(const std::string& cluster_path) {
+  std::multimap<NodeName, pid_t> processes;
+  for (const std::filesystem::path& directory : std::filesystem::directory_iterator("/proc")) {
+    pid_t process_id = 0;
+    if (!absl::SimpleAtoi(directory.filename().string(), &process_id)) continue;
+    const std::vector<std::string> arguments = read_process_arguments(process_id);
+    const std::filesystem::path path = find_serve_option(arguments, "--cluster");
+    // In another container, the same path names another file.
+    const std::filesystem::path base_directory = directory / (path.is_absolute() ? "root" : "cwd");
+    std::error_code error;
+    if (!path.empty() && std::filesystem::equivalent(base_directory / path.relative_path(), cluster_path, error)) {
+      processes.emplace(find_serve_option(arguments, "--node"), process_id);
+    }
+  }
+  return processes;
 }
 
 Result<pid_t> start_node_process(const std::string& cluster_path, const NodeConfig& node, const std::string& log_path) {
@@ -88,13 +159,18 @@ Result<pid_t> start_node_process(const std::string& cluster_path, const NodeConf
   return process_id;
 }
 
-Status kill_node_processes(const std::vector<NodeConfig>& nodes) {
+Status kill_node_processes(const std::string& cluster_path, const ClusterConfig& cluster,
+                           const std::optional<NodeName>& name) {
+  std::map<pid_t, NodeName> node_names;
+  for (const auto& [node_name, process_id] : list_serve_processes(cluster_path)) node_names[process_id] = node_name;
+  for (const NodeConfig* node : name ? std::vector{cluster.find_node(*name)} : cluster.list_nodes()) {
+    if (const std::optional<pid_t> process_id = find_node_process(*node)) node_names[*process_id] = node->name;
+  }
   std::vector<pollfd> processes;
-  for (const NodeConfig& node : nodes) {
-    const std::optional<pid_t> process_id = find_node_process(node);
-    if (!process_id) continue;
-    const auto descriptor = static_cast<int>(syscall(kPidfdOpenSystemCall, *process_id, 0));
-    if (kill(*process_id, SIGKILL) != 0 && errno != ESRCH) return make_system_error("stop " + node.name);
+  for (const auto& [process_id, node_name] : node_names) {
+    if (name && node_name != *name) continue;
+    const auto descriptor = static_cast<int>(syscall(kPidfdOpenSystemCall, process_id, 0));
+    if (kill(process_id, SIGKILL) != 0 && errno != ESRCH) return make_system_error("stop " + node_name);
     if (descriptor >= 0) processes.push_back({.fd = descriptor, .events = POLLIN});
   }
   for (pollfd& process : processes) {

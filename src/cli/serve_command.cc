@@ -19,6 +19,7 @@
 #include "runtime/bulk_gate.h"
 #include "runtime/core_affinity.h"
 #include "runtime/node.h"
+#include "runtime/rpc.h"
 #include "scan/gateway.h"
 #include "scan/scan_worker.h"
 
@@ -74,15 +75,19 @@ uint64_t get_heap_limit(const NodeConfig& config) {
          (has_cache ? config.settings.cache_bytes : kRetainedFreeBytes);
 }
 
-// A node that was added after the cluster file was copied finds its definition in the log.
+// A node that was added after the cluster file was copied finds its definition in the log. Like the nodes of the file,
+// it waits for the log without a timeout.
 Task<Status> read_added_nodes(const ClusterConfig& cluster, NodeName name) {
   static const std::unique_ptr<LogReader> log_reader = LogReader::create(cluster);
-  const Result<Lsn> lsn = co_await log_reader->read_latest_lsn(kMembershipTimeout);
-  if (!lsn) {
-    co_return make_error(ErrorCode::kUnavailable, "the cluster file has no node \"{}\", and the log cannot be read: {}",
-                         name, lsn.get_error().message);
+  for (;;) {
+    const Result<Lsn> lsn = co_await log_reader->read_latest_lsn(kMembershipTimeout);
+    if (!lsn) {
+      spdlog::warn("the cluster file has no node \"{}\"; waiting for the log, which may define it: {}", name,
+                   lsn.get_error());
+    } else if (co_await log_reader->refresh_members(*lsn, kMembershipTimeout)) {
+      co_return Ok{};
+    }
   }
-  co_return co_await log_reader->refresh_members(*lsn, kMembershipTimeout);
 }
 
 Task<> exit_after_removal(const ClusterConfig& cluster, NodeName name) {
@@ -96,6 +101,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
   if (!is_in_file) SIDEDB_TRY(run_synchronously(get_main_loop(), [&] { return read_added_nodes(cluster, name); }));
   SIDEDB_ASSIGN(const NodeConfig* config, cluster.get_node(name));
   SIDEDB_TRY(lock_data_directory(*config));
+  set_own_node_name(name);
   const Settings& settings = config->settings;
   if (settings.core_count > 0) {
     const auto restrict_thread = [&] { return restrict_current_thread(settings.first_core, settings.core_count); };
@@ -118,6 +124,7 @@ Status serve_node(const ClusterConfig& cluster, const std::string& name) {
     spawn(exit_after_removal(cluster, name));
   });
   SIDEDB_ASSIGN(const auto node, run_synchronously(get_main_loop(), [&] { return start_node(cluster, *config); }));
+  SIDEDB_TRY(mark_node_listening(*config));
   spdlog::info("{} {} listens on {}", format_role(config->role), name, config->get_rpc_address());
   for (;;) pause();
 }

@@ -1,5 +1,8 @@
 #include "cluster_admin/loss_acceptance.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include "cluster_admin/cluster_observer.h"
 #include "log_client/cluster_identity.h"
 #include "log_client/follower_state.h"
@@ -13,11 +16,13 @@ namespace {
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kTotalTimeout = 60s;
+constexpr Duration kElectionTimeout = 15s;
 
 // The log nodes that respond, apart from those of another cluster.
 struct AvailableLog {
   ClusterId cluster_id;
   LogPosition end;
+  Term committed_term;
   size_t active_count = 0;
   std::vector<size_t> recovering_indexes;
 };
@@ -32,6 +37,7 @@ Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
   for (size_t index = 0; index < states.size(); ++index) {
     if (!states[index]) continue;
     log.end = std::max(log.end, states[index]->flushed);
+    log.committed_term = std::max(log.committed_term, states[index]->committed.term);
     if (states[index]->is_recovering) {
       log.recovering_indexes.push_back(index);
     } else {
@@ -59,11 +65,67 @@ Task<Result<bool>> rewind_page_server(const NodeConfig& server, const NodeStatus
   const RetryPolicy policy{kRetryInterval, kRetryInterval, deadline - get_monotonic_time(), is_retried};
   const Status discarded =
       co_await retry_with_backoff(policy, [&] { return channel.call(DiscardLostCommits{log.end}, kRequestTimeout); });
-  if (discarded) co_return true;
-  Error error = discarded.get_error();
-  if (!is_retried(error))
-    error.message += "; start a log node that has a longer log, or empty that page server's directory";
-  co_return error;
+  SIDEDB_CO_TRY(discarded);
+  co_return true;
+}
+
+// Returns true if one of servers was ahead of the log. A refusal names all that cannot be rewound, because emptying
+// them in turn would destroy the shards that no other server has.
+Task<Result<bool>> rewind_page_servers(const std::vector<NodeConfig>& servers, const NodeStatuses& statuses,
+                                       const AvailableLog& log, TimePoint deadline) {
+  bool has_changes = false;
+  std::optional<Error> refusal;
+  std::vector<NodeName> refusing_servers;
+  for (const NodeConfig& server : servers) {
+    if (!statuses.at(server.name)) continue;
+    const Result<bool> is_rewound = co_await rewind_page_server(server, *statuses.at(server.name), log, deadline);
+    if (is_rewound.has_error(ErrorCode::kObjectNotInPrerequisiteState)) {
+      refusal = is_rewound.get_error();
+      refusing_servers.push_back(server.name);
+      continue;
+    }
+    SIDEDB_CO_TRY(is_rewound);
+    has_changes = has_changes || *is_rewound;
+  }
+  if (!refusal) co_return has_changes;
+  refusal->detail = fmt::format("These page servers cannot be rewound: {}.", fmt::join(refusing_servers, ", "));
+  refusal->hint =
+      "Start a log node that has a longer log, or restore all directories from a copy. Emptying the "
+      "directories of these page servers destroys every row of the shards that no other server has.";
+  co_return *refusal;
+}
+
+// Until a later term has committed, an absent node that returns has the most recent log, and the others copy it.
+Task<Result<Term>> wait_for_later_term(LogNodeChannels& channels, Term term) {
+  for (const TimePoint deadline = get_monotonic_time() + kElectionTimeout; get_monotonic_time() < deadline;) {
+    SIDEDB_CO_ASSIGN(const AvailableLog log, co_await find_available_log(channels));
+    if (log.committed_term > term) co_return log.committed_term;
+    co_await sleep_for(kRetryInterval);
+  }
+  co_return make_error(ErrorCode::kTimeout, "no primary has started within {} s", kElectionTimeout / 1s);
+}
+
+// Only the log names the page servers that were added after the cluster file was copied.
+Task<Status> rewind_added_page_servers(const ClusterConfig& cluster, const AvailableLog& log, Term new_term,
+                                       TimePoint deadline) {
+  const std::unique_ptr<LogReader> reader = LogReader::create(cluster);
+  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await reader->read_latest_lsn(kElectionTimeout));
+  SIDEDB_CO_TRY(co_await reader->refresh_members(lsn, kElectionTimeout));
+  std::vector<NodeConfig> servers;
+  for (const NodeConfig* server : cluster.list_nodes(Role::kPageServer)) {
+    if (std::ranges::count(cluster.nodes, server->name, &NodeConfig::name) == 0) servers.push_back(*server);
+  }
+  for (size_t attempt = 0;; ++attempt) {
+    const NodeStatuses statuses = co_await poll_node_statuses(servers);
+    std::erase_if(servers, [&](const NodeConfig& server) {
+      const Result<NodeStatus>& status = statuses.at(server.name);
+      return status && FollowerState::read_from_status(*status).position.term >= new_term;
+    });
+    // A server that was rewound and has then applied the new term refuses the repeated request.
+    const Result<bool> is_rewound = co_await rewind_page_servers(servers, statuses, log, deadline);
+    if (is_rewound) co_return Ok{};
+    if (attempt > 0) co_return is_rewound.get_error();
+  }
 }
 
 }  // namespace
@@ -76,15 +138,10 @@ Task<Result<std::optional<Lsn>>> accept_data_loss(const ClusterConfig& cluster) 
   // In this order, a page server is ahead of the log only if the log has lost commits.
   const NodeStatuses statuses = co_await poll_node_statuses(servers);
   SIDEDB_CO_ASSIGN(AvailableLog log, co_await find_available_log(channels));
-  const Lsn end_lsn = log.end.lsn;
+  const AvailableLog initial_log = log;
   const size_t majority = get_majority(channels.size());
-  bool has_changes = log.active_count < majority;
-  for (const NodeConfig& server : servers) {
-    if (!statuses.at(server.name)) continue;
-    SIDEDB_CO_ASSIGN(const bool is_rewound,
-                     co_await rewind_page_server(server, *statuses.at(server.name), log, deadline));
-    has_changes = has_changes || is_rewound;
-  }
+  SIDEDB_CO_ASSIGN(const bool is_rewound, co_await rewind_page_servers(servers, statuses, log, deadline));
+  const bool has_changes = is_rewound || log.active_count < majority;
   while (log.active_count < majority) {
     if (get_monotonic_time() >= deadline) {
       co_return make_error(ErrorCode::kTimeout, "the log nodes are still recovering after {} s", kTotalTimeout / 1s);
@@ -95,7 +152,17 @@ Task<Result<std::optional<Lsn>>> accept_data_loss(const ClusterConfig& cluster) 
     co_await sleep_for(kRetryInterval);
     SIDEDB_CO_ASSIGN(log, co_await find_available_log(channels));
   }
-  co_return has_changes ? std::optional(end_lsn) : std::nullopt;
+  if (initial_log.active_count < majority) {
+    if (const Result<Term> new_term = co_await wait_for_later_term(channels, initial_log.end.term)) {
+      SIDEDB_CO_TRY(co_await rewind_added_page_servers(cluster, initial_log, *new_term, deadline));
+    } else {
+      spdlog::warn(
+          "{}; until one does, a log node that returns brings its commits back. If the primary's output names a page "
+          "server, repeat this command with a cluster file that lists it",
+          new_term.get_error().message);
+    }
+  }
+  co_return has_changes ? std::optional(initial_log.end.lsn) : std::nullopt;
 }
 
 }  // namespace sidedb

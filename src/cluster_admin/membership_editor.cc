@@ -2,12 +2,15 @@
 
 #include <absl/strings/ascii.h>
 
+#include <filesystem>
 #include <set>
 
 #include "catalog/placement_summary.h"
 #include "cluster_admin/cluster_observer.h"
+#include "common/connection_url.h"
 #include "protocol/primary_messages.h"
 #include "runtime/node.h"
+#include "runtime/retry.h"
 
 namespace sidedb {
 namespace {
@@ -15,6 +18,11 @@ namespace {
 constexpr Duration kAttemptTimeout = 2s;
 constexpr Duration kTotalTimeout = 10s;
 constexpr size_t kMaximumNameLength = 63;
+constexpr RetryPolicy kConcurrentChangePolicy{
+    10ms, 200ms, 60s, [](const Error& error) { return error.code == ErrorCode::kPreconditionFailed; }};
+// A node that is paused or overloaded still has its work. One that refuses the connection is down.
+constexpr RetryPolicy kStatusPolicy{10ms, 10ms, kTotalTimeout,
+                                    [](const Error& error) { return error.code == ErrorCode::kTimeout; }};
 
 // A name becomes part of file names and of systemd unit names.
 Status check_name(const NodeName& name) {
@@ -41,7 +49,27 @@ Error make_refusal(std::string message, std::string hint) {
   return {ErrorCode::kObjectNotInPrerequisiteState, std::move(message), "", std::move(hint)};
 }
 
+// Ends with a slash. Symbolic links are followed only for a node of this machine.
+std::string normalize_data_directory(const NodeConfig& node) {
+  std::filesystem::path path = node.data_directory;
+  if (is_loopback(node.get_rpc_address())) {
+    std::error_code error;
+    if (auto resolved_path = std::filesystem::weakly_canonical(path, error); !error) path = std::move(resolved_path);
+  }
+  return (path / "").lexically_normal();
+}
+
 }  // namespace
+
+const NodeConfig* find_node_sharing_directory(const ClusterConfig& cluster, const NodeConfig& node) {
+  const std::string directory = normalize_data_directory(node);
+  for (const NodeConfig* other : cluster.list_nodes()) {
+    if (other->name == node.name || other->host != node.host) continue;
+    const std::string other_directory = normalize_data_directory(*other);
+    if (directory.starts_with(other_directory) || other_directory.starts_with(directory)) return other;
+  }
+  return nullptr;
+}
 
 Task<Status> MembershipEditor::refresh_catalog() {
   SIDEDB_CO_ASSIGN(const Lsn lsn, co_await log_reader_->read_latest_lsn(kTotalTimeout));
@@ -50,6 +78,10 @@ Task<Status> MembershipEditor::refresh_catalog() {
 }
 
 Task<Status> MembershipEditor::add_node(NodeConfig node) {
+  return retry_with_backoff(kConcurrentChangePolicy, [this, node = std::move(node)] { return try_add_node(node); });
+}
+
+Task<Status> MembershipEditor::try_add_node(NodeConfig node) {
   SIDEDB_CO_TRY(co_await refresh_catalog());
   const NodeConfig* existing = cluster_.find_node(node.name);
   if (!existing) {
@@ -63,6 +95,10 @@ Task<Status> MembershipEditor::add_node(NodeConfig node) {
 }
 
 Task<Status> MembershipEditor::drain_node(NodeName name) {
+  return retry_with_backoff(kConcurrentChangePolicy, [this, name = std::move(name)] { return try_drain_node(name); });
+}
+
+Task<Status> MembershipEditor::try_drain_node(NodeName name) {
   SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await get_elastic_node(name));
   SIDEDB_CO_TRY(check_node_is_dispensable(*node));
   co_return co_await propose_state(*node, MemberState::kDraining);
@@ -75,6 +111,12 @@ Task<Result<std::string>> MembershipEditor::describe_remaining_work(NodeName nam
 }
 
 Task<Status> MembershipEditor::remove_node(NodeName name, bool interrupts_work) {
+  return retry_with_backoff(kConcurrentChangePolicy, [this, name = std::move(name), interrupts_work] {
+    return try_remove_node(name, interrupts_work);
+  });
+}
+
+Task<Status> MembershipEditor::try_remove_node(NodeName name, bool interrupts_work) {
   SIDEDB_CO_ASSIGN(const NodeConfig* node, co_await get_elastic_node(name));
   if (cluster_.get_state(name) == MemberState::kRemoved) co_return Ok{};
   SIDEDB_CO_TRY(check_node_is_dispensable(*node));
@@ -105,10 +147,10 @@ Status MembershipEditor::check_address_is_unused(const NodeConfig& node) const {
       return make_error(ErrorCode::kDuplicateObject, "{} uses the {} ports from {}", other->name,
                         NodeConfig::kPortsPerNode, other->get_rpc_address());
     }
-    if (other->data_directory == node.data_directory) {
-      return make_error(ErrorCode::kDuplicateObject, "{} uses data directory {} on {}", other->name,
-                        node.data_directory, node.host);
-    }
+  }
+  if (const NodeConfig* other = find_node_sharing_directory(cluster_, node)) {
+    return make_error(ErrorCode::kDuplicateObject, "{} uses data directory {} on {}", other->name,
+                      other->data_directory, other->host);
   }
   return Ok{};
 }
@@ -152,8 +194,9 @@ Task<std::string> MembershipEditor::describe_running_work(const NodeConfig& node
     }
   }
   // A node that is down runs nothing.
+  RpcChannel& channel = channels_.get_channel(node.get_rpc_address());
   const Result<NodeStatus> status =
-      co_await channels_.get_channel(node.get_rpc_address()).call(GetNodeStatus{}, kAttemptTimeout);
+      co_await retry_with_backoff(kStatusPolicy, [&] { return channel.call(GetNodeStatus{}, kAttemptTimeout); });
   if (!status) co_return "";
   if (const uint64_t connection_count = status->get_metric("connections")) {
     co_return fmt::format("has {} open sessions", connection_count);
@@ -181,7 +224,8 @@ Task<Status> MembershipEditor::propose_state(const NodeConfig& node, MemberState
   const auto logged = catalog_->members->find(node.name);
   PutMember change{logged == catalog_->members->end() ? make_member(node) : *logged->second};
   change.member.state = state;
-  SIDEDB_CO_TRY(co_await primary_.call(ProposeChange{std::move(change)}, kAttemptTimeout, kTotalTimeout));
+  const ProposeChange request{.change = std::move(change), .checked_members_lsn = catalog_->lsn};
+  SIDEDB_CO_TRY(co_await primary_.call(request, kAttemptTimeout, kTotalTimeout));
   co_return Ok{};
 }
 

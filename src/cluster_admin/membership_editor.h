@@ -6,6 +6,9 @@
 
 namespace sidedb {
 
+// Another member whose data directory is that of node, contains it or is inside it; null if there is none.
+const NodeConfig* find_node_sharing_directory(const ClusterConfig& cluster, const NodeConfig& node);
+
 // Belongs to the event loop that created it, and lives as long as its process. Every call may be repeated.
 class MembershipEditor {
  public:
@@ -25,6 +28,11 @@ class MembershipEditor {
   Task<Status> remove_node(NodeName name, bool interrupts_work);
 
  private:
+  // These fail with kPreconditionFailed if another command has changed the members since their checks.
+  Task<Status> try_add_node(NodeConfig node);
+  Task<Status> try_drain_node(NodeName name);
+  Task<Status> try_remove_node(NodeName name, bool interrupts_work);
+
   Task<Result<const NodeConfig*>> get_elastic_node(NodeName name);
   Status check_address_is_unused(const NodeConfig& node) const;
   Status check_node_is_dispensable(const NodeConfig& node) const;

@@ -35,13 +35,6 @@ std::string format_file_parameter(std::string_view name, const ClusterConfig& cl
   return fmt::format("{}={}", name, absl::StrReplaceAll(path, {{"%2F", "/"}}));
 }
 
-bool is_loopback(const Address& address) {
-  in_addr numeric{};
-  return address.host == "localhost" || address.host == "::1" ||
-         (inet_pton(AF_INET, address.host.c_str(), &numeric) == 1 &&
-          ntohl(numeric.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
-}
-
 std::vector<Address> list_addresses(const ClusterConfig& cluster, SqlEndpoint endpoint) {
   std::vector<const NodeConfig*> nodes =
       endpoint == SqlEndpoint::kPrimary ? cluster.list_primary_candidates() : cluster.list_nodes(Role::kGateway);
@@ -55,6 +48,13 @@ std::vector<Address> list_addresses(const ClusterConfig& cluster, SqlEndpoint en
 }
 
 }  // namespace
+
+bool is_loopback(const Address& address) {
+  in_addr numeric{};
+  return address.host == "localhost" || address.host == "::1" ||
+         (inet_pton(AF_INET, address.host.c_str(), &numeric) == 1 &&
+          ntohl(numeric.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
+}
 
 std::string format_connection_url(const ClusterConfig& cluster, SqlEndpoint endpoint, const UrlOptions& options) {
   std::vector<Address> addresses = list_addresses(cluster, endpoint);

@@ -19,4 +19,7 @@ struct UrlOptions {
 // Empty if no node serves endpoint.
 std::string format_connection_url(const ClusterConfig& cluster, SqlEndpoint endpoint, const UrlOptions& options = {});
 
+// Judges by the text of the host, without resolving it.
+bool is_loopback(const Address& address);
+
 }  // namespace sidedb

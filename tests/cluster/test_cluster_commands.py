@@ -1,9 +1,15 @@
+import os
+import shutil
 import signal
+import subprocess
+import time
 
 import pytest
 import tomllib
 from faults.injector.namespaces import can_create_namespaces
-from support.cluster import SIDEDB, run_program, wait_until
+from support.cluster import SIDEDB, Cluster, run_program, wait_until
+
+SMALL_CLUSTER = ("--log-nodes=1", "--page-servers=1", "--loaders=1", "--scan-workers=1", "--standbys=0")
 
 
 def test_status_lists_every_role_on_loopback(cluster):
@@ -38,6 +44,51 @@ def test_status_follows_killed_paused_and_restarted_nodes(create_cluster):
     assert {(node["state"], node["pid"]) for node in cluster.get_status()["nodes"]} == {("down", None)}
 
 
+def test_zero_and_boolean_settings_have_their_documented_meaning(create_cluster):
+    settings = ["slow_transaction_ms=0", "chunk_cache_bytes=0", f"scan_queue_timeout_ms={2**63 - 1}"]
+    cluster = create_cluster(*SMALL_CLUSTER, settings=[*settings, "disable_isolation=1"])
+    with cluster.connect_primary() as primary, cluster.connect_scan() as scan:
+        primary.execute("CREATE TABLE rates (lane integer PRIMARY KEY); INSERT INTO rates VALUES (7)")
+        assert scan.execute("SELECT lane FROM rates").fetchall() == [(7,)]
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace("disable_isolation = 1", "disable_isolation = true"))
+    # An added node gets the settings that were read for its peer.
+    run_program(SIDEDB, "node", "add", "--role", "loader", "--dir", cluster.directory)
+    assert tomllib.loads(cluster.cluster_file.read_text())["node"][-1]["settings"]["disable_isolation"] == 1
+
+
+def test_a_copy_of_a_running_cluster_starts_no_node(cluster, tmp_path):
+    copy = Cluster(shutil.copytree(cluster.directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data")))
+    result = run_program(SIDEDB, "cluster", "up", "--dir", copy.directory, check=False)
+    run_program(SIDEDB, "cluster", "down", "--dir", copy.directory)
+    assert result.returncode == 1
+    assert "copy of a running cluster" in result.stderr
+    assert not (copy.directory / "data").exists()
+    assert all(node["pid"] for node in cluster.get_status()["nodes"])
+
+
+def test_a_node_that_exits_during_the_command_is_started(create_cluster):
+    cluster = create_cluster(*SMALL_CLUSTER)
+    process_id = cluster.get_node("loader-1")["pid"]
+    os.kill(process_id, signal.SIGSTOP)
+    with subprocess.Popen([SIDEDB, "cluster", "start", "--dir", cluster.directory, "loader-1"]) as command:
+        time.sleep(0.5)
+        os.kill(process_id, signal.SIGKILL)
+        assert command.wait() == 0
+    assert cluster.get_node("loader-1")["pid"] not in (None, process_id)
+
+
+def test_a_node_whose_data_directory_was_deleted_is_stopped(create_cluster):
+    cluster = create_cluster(*SMALL_CLUSTER)
+    node = cluster.get_node("gateway-1")
+    shutil.rmtree(node["data_directory"])
+    run_program(SIDEDB, "cluster", "down", "--dir", cluster.directory)
+    state = cluster.get_node("gateway-1")["state"]
+    if state != "down":
+        os.kill(node["pid"], signal.SIGKILL)
+    assert state == "down"
+
+
 def test_a_node_cannot_run_twice(cluster):
     result = cluster.run_command("serve", "--node", "log-1", check=False)
     assert result.returncode == 1
@@ -48,6 +99,13 @@ def test_a_node_cannot_run_twice(cluster):
     ("old", "new", "message"),
     [
         ("cache_bytes", "cache_size", 'unknown setting "cache_size"'),
+        (
+            "cache_bytes",
+            "log_disks_can_roll_back = '1', cache_bytes",
+            "log_disks_can_roll_back must be 0 or a positive",
+        ),
+        ("cache_bytes", "core_count = 1.5, cache_bytes", "core_count must be 0 or a positive integer"),
+        ("cache_bytes", "publish_long_hold_ms = true, cache_bytes", "publish_long_hold_ms must be 0 or a positive"),
         ("'gateway'", "'gatewy'", 'node key "role"'),
         ("'log-2'", "'log-1'", "log-1 repeats"),
         ("[security]", "[security", "cluster.toml:1:"),

@@ -5,9 +5,11 @@ import random
 import shutil
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from faults.scenario import pause_node
 from support.cluster import REPOSITORY, SIDEDB, run_cluster, run_program, wait_until
 
 ROW_COUNT = 60_000
@@ -185,6 +187,9 @@ def test_a_node_that_no_cluster_file_lists_is_served_and_exits_after_its_removal
     ("arguments", "expected_message"),
     [
         (["drain", "log-1"], "only page servers, loaders and scan workers"),
+        (["add", "--role", "loader", "--data-directory", "data/page-1/"], "page-1 uses data directory"),
+        (["add", "--role", "loader", "--data-directory", "data/page-1/segments"], "page-1 uses data directory"),
+        (["add", "--role", "loader", "--data-directory", "data"], "uses data directory"),
         (["add", "log-1"], "only page servers, loaders and scan workers"),
         (["remove", "unknown"], 'no node "unknown"'),
         (["add"], "pass --role"),
@@ -196,6 +201,30 @@ def test_a_node_that_no_cluster_file_lists_is_served_and_exits_after_its_removal
 )
 def test_an_invalid_command_is_refused(loaded_cluster, arguments, expected_message):
     assert_is_refused(loaded_cluster, expected_message, *arguments)
+
+
+def test_concurrent_removals_keep_the_last_node_of_a_role(create_cluster):
+    cluster = create_cluster("--page-servers=1", "--loaders=2", "--scan-workers=0", "--standbys=0")
+    with pause_node(cluster, "primary-1"):
+        commands = [subprocess.Popen(cluster.build_command("node remove", name)) for name in ("loader-1", "loader-2")]
+        time.sleep(1)  # both commands make their checks meanwhile
+    assert sorted(command.wait() for command in commands) == [0, 1]
+
+
+def test_an_added_node_that_its_cluster_file_lacks_waits_for_the_log(create_cluster):
+    cluster = create_cluster("--log-nodes=1", "--page-servers=1", *WORKER_OPTIONS)
+    earlier_text = cluster.cluster_file.read_text()
+    run_node_command(cluster, "add", "--role", "loader")
+    cluster.stop()
+    cluster.cluster_file.write_text(earlier_text)
+    command = cluster.build_command("serve", "--node", "loader-2")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+        try:
+            assert "waiting for the log" in process.stdout.readline()
+            cluster.start()
+            wait_until(lambda: [node["state"] for node in cluster.list_nodes("loader")] == ["up"] * 2, "loader-2 is up")
+        finally:
+            process.kill()
 
 
 def test_a_hot_shard_is_split(loaded_cluster):

@@ -7,6 +7,7 @@ import signal
 import struct
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import psycopg
@@ -115,6 +116,95 @@ def test_a_log_node_that_may_lack_a_commit_waits_for_the_node_that_has_it(create
     assert cluster.get_status()["waiting_for"] == []
 
 
+def test_a_directory_that_was_restored_in_place_waits_for_the_node_that_has_the_commit(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    directory = get_data_directory(cluster, "log-1")
+    cluster.kill_node("log-3")
+    with pause_node(cluster, "log-1"):
+        backup = {path: path.read_bytes() for path in directory.iterdir()}
+    kill_nodes(cluster, "page_server")
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE VIEW v AS SELECT 2")
+    cluster.stop()
+    for path in set(directory.iterdir()) - set(backup):
+        path.unlink()
+    for path, contents in backup.items():
+        if contents:
+            path.write_bytes(contents)
+    for name in ("primary-1", "log-3", "log-1"):
+        cluster.start_node(name)
+    time.sleep(1)  # a node that trusts its files is active by now
+    assert cluster.get_node("log-1")["state"] == "recovering"
+    cluster.start()
+    assert query_rows(cluster.connect_primary, "SELECT * FROM v") == [(2,)]
+
+
+def test_a_log_node_restarts_beside_a_dead_one_whatever_the_order_in_its_cluster_file(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    # Gives log-3 a later incarnation than log-1 has.
+    cluster.kill_node("log-3")
+    cluster.start_node("log-3")
+    wait_for_recovery(cluster)
+    header, *entries = cluster.cluster_file.read_text().split("[[node]]")
+    cluster.cluster_file.write_text("[[node]]".join([header, *reversed(entries)]))
+    process_id = cluster.get_node("log-1")["pid"]
+    cluster.kill_node("log-2")
+    os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: cluster.get_node("log-1")["pid"] is None, "log-1 has exited")
+    cluster.start_node("log-1")
+    assert query_rows(cluster.connect_primary, "UPDATE t SET k = 2 RETURNING k") == [(2,)]
+
+
+def test_a_log_node_writes_lost_metadata_files_again(create_cluster):
+    cluster = start_cluster_with_row(create_cluster, "--log-nodes=1", settings=["scrub_interval_ms=100"])
+    directory = get_data_directory(cluster, "log-1")
+    with pause_node(cluster, "log-1"):
+        (directory / "control").write_bytes(b"damaged")
+        (directory / "flush-mark").unlink()
+    wait_until(lambda: (directory / "control").read_bytes() != b"damaged", "control is repaired", timeout=30)
+    mark = directory / "flush-mark"
+    wait_until(lambda: mark.exists() and any(mark.read_bytes()), "flush-mark is repaired")
+    cluster.stop()
+    cluster.start()
+    assert query_rows(cluster.connect_primary, "SELECT k FROM t") == [(1,)]
+
+
+def test_running_log_nodes_whose_directories_were_removed_copy_the_log_again(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(create_cluster, "--standbys=0")
+    directories = [get_data_directory(cluster, name) for name in ("log-1", "log-2", "log-3")]
+    for directory in directories[:2]:
+        directory.rename(tmp_path / directory.name)
+    for directory in directories[:2]:
+        wait_until((directory / "flush-mark").exists, f"{directory.name} is rebuilt", timeout=60)
+    wait_for_recovery(cluster)
+    cluster.stop()
+    shutil.rmtree(directories[2])
+    cluster.start()
+    assert query_rows(cluster.connect_primary, "UPDATE t SET k = 2 RETURNING k") == [(2,)]
+
+
+def test_an_accepted_loss_is_final_and_includes_page_servers_that_the_file_lacks(create_cluster):
+    cluster = create_cluster(*SMALL_CLUSTER, "--standbys=0", settings=["flush_interval_ms=3600000", "replica_count=3"])
+    earlier_text = cluster.cluster_file.read_text()
+    run_program(cluster.executable, "node", "add", "--role", "page_server", "--dir", cluster.directory)
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    cluster.kill_node("controller-1")  # a page server cannot be rewound past a catalog change
+    commit_without_log_3(cluster)
+    commit_until_checkpointed(cluster)
+    directory = get_data_directory(cluster, "log-1")
+    cluster.stop()
+    shutil.rmtree(directory)
+    cluster.start_node("page-3")
+    cluster.cluster_file.write_text(earlier_text)
+    for name in ("log-1", "log-3", "page-1", "page-2", "primary-1"):
+        cluster.start_node(name)
+    cluster.run_command("log accept-data-loss")
+    cluster.start()
+    assert query_rows(cluster.connect_primary, "SELECT k FROM t") == [(1,)]
+    wait_for_recovery(cluster)
+
+
 def test_an_operator_accepts_the_loss_of_a_commit(create_cluster):
     cluster = start_cluster_with_row(create_cluster, "--standbys=0", settings=["flush_interval_ms=3600000"])
     assert "nothing was changed" in cluster.run_command("log accept-data-loss").stdout
@@ -133,6 +223,28 @@ def test_an_operator_accepts_the_loss_of_a_commit(create_cluster):
     cluster.kill_node("log-1")
     for connect in (cluster.connect_primary, cluster.connect_scan):
         assert query_rows(connect, "SELECT k FROM t ORDER BY k") == [(1,), (3,)]
+
+
+def test_a_page_server_that_missed_the_restore_of_its_cluster_is_blocked(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(
+        create_cluster, "--log-nodes=1", "--standbys=0", settings=["flush_interval_ms=100"]
+    )
+    cluster.stop()
+    backup = shutil.copytree(cluster.directory / "data", tmp_path / "backup")
+    cluster.start()
+    query_rows(cluster.connect_primary, "INSERT INTO t VALUES (2) RETURNING k")
+    wait_for_page_servers(cluster, "flushed_lsn")
+    cluster.stop()
+    for name in ("log-1", "page-2"):
+        shutil.rmtree(cluster.directory / "data" / name)
+        (backup / name).rename(cluster.directory / "data" / name)
+    start_nodes(cluster, excluded_names=["page-1"])
+    query_rows(cluster.connect_primary, "INSERT INTO t SELECT generate_series(3, 1000) RETURNING k")
+    cluster.start_node("page-1")
+    assert (
+        "does not contain"
+        in wait_until(lambda: cluster.get_node("page-1")["blocked"], "it is blocked", timeout=30)["reason"]
+    )
 
 
 def test_page_servers_refuse_a_log_that_was_started_anew(create_cluster):
@@ -163,9 +275,13 @@ def test_page_servers_refuse_a_log_that_was_started_anew(create_cluster):
 
 
 @pytest.mark.parametrize(
-    ("stops_boot_time", "settings"), [(False, ["disable_read_confirmation=1"]), (True, [])], ids=["suspend", "freeze"]
+    ("stops_boot_time", "settings", "holds_row_lock"),
+    [(False, ["disable_read_confirmation=1"], False), (True, [], False), (True, [], True)],
+    ids=["suspend", "freeze", "freeze with a row lock"],
 )
-def test_a_primary_whose_clock_has_stopped_returns_no_stale_row(create_cluster, tmp_path, stops_boot_time, settings):
+def test_a_primary_whose_clock_has_stopped_returns_no_stale_row(
+    create_cluster, tmp_path, stops_boot_time, settings, holds_row_lock
+):
     cluster = start_cluster_with_row(create_cluster, settings=settings)
     library, clock_file = compile_library("stopped_clock", tmp_path), tmp_path / "clock"
     clock_file.write_bytes(bytes(16))
@@ -178,6 +294,8 @@ def test_a_primary_whose_clock_has_stopped_returns_no_stale_row(create_cluster, 
             cluster.start_node("standby-1")
             with contextlib.closing(cluster.connect_primary()) as reader:
                 reader.execute("SELECT k FROM t WHERE k = 1")
+                if holds_row_lock:
+                    reader.execute("BEGIN; INSERT INTO t VALUES (2)")
                 with pause_node(cluster, "primary-1"):
                     pause_time = time.monotonic_ns()
                     query_rows(cluster.connect_primary, "DELETE FROM t WHERE k = 1 RETURNING k")
@@ -211,3 +329,52 @@ def test_a_log_node_whose_write_stalls_still_confirms_reads(create_cluster, tmp_
                 assert writer.pgconn.get_result() is None
         finally:
             log_node.kill()
+
+
+def test_roles_and_grants_take_effect_only_when_they_are_durable(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(create_cluster, "--log-nodes=1", "--standbys=0")
+    with cluster.connect_primary() as connection:
+        connection.execute("CREATE USER analyst PASSWORD 'old'")
+    library, stall_file = compile_library("stalled_sync", tmp_path), tmp_path / "stall"
+    kill_nodes(cluster, "controller", "log_node")
+    environment = {**os.environ, "LD_PRELOAD": str(library), "STALLED_SYNC_FILE": str(stall_file)}
+
+    def has_undurable_record():
+        metrics = cluster.get_node("primary-1")["metrics"]
+        return metrics.get("end_lsn", 0) > metrics.get("commit_lsn", 0)
+
+    with subprocess.Popen(cluster.build_command("serve", "--node", "log-1"), env=environment) as log_node:
+        try:
+            query_rows(cluster.connect_primary, "UPDATE t SET k = 1 RETURNING k")
+            with (
+                cluster.connect_primary() as administrator,
+                cluster.connect_primary(user="analyst", password="old") as analyst,
+                ThreadPoolExecutor() as executor,
+            ):
+                stall_file.touch()
+                executor.submit(
+                    administrator.execute, "GRANT SELECT ON t TO analyst; ALTER USER analyst PASSWORD 'new'"
+                )
+                wait_until(has_undurable_record, "the grant awaits the log")
+                read = executor.submit(analyst.execute, "SELECT k FROM t WHERE k = 1")
+                login = executor.submit(cluster.connect_primary, user="analyst", password="old")
+                finished = wait([read, login], timeout=1).done
+                stall_file.unlink()
+                assert not finished
+                assert read.result().fetchall() == [(1,)]
+                assert "password authentication failed" in str(login.exception())
+        finally:
+            log_node.kill()
+
+
+def test_log_nodes_with_slow_syncs_recover_and_elect_a_primary(create_cluster, tmp_path):
+    cluster = start_cluster_with_row(create_cluster)
+    library = compile_library("stalled_sync", tmp_path)
+    kill_nodes(cluster, "log_node", "primary")
+    environment = {**os.environ, "LD_PRELOAD": str(library), "STALLED_SYNC_FILE": "", "SYNC_DELAY_MS": "520"}
+    with contextlib.ExitStack() as stack:
+        for name in ("log-1", "log-2", "log-3"):
+            command = cluster.build_command("serve", "--node", name)
+            stack.callback(stack.enter_context(subprocess.Popen(command, env=environment)).kill)
+        cluster.start_node("primary-1")
+        assert query_rows(cluster.connect_primary, "UPDATE t SET k = 2 RETURNING k") == [(2,)]

@@ -1,0 +1,11 @@
+# `cluster up` of a copy reported the running original as its own
+
+**Found.** By a model tester of operations. The command exited with 0, and a `DELETE` through its URL reached the
+original.
+
+**Cause.** Any answer on a node's port counted as that node's.
+
+**Fix.** No node is started unless the ports of all stopped nodes are free. A node also locks a second byte of
+`node.lock` once it listens, and the command waits for that lock.
+
+**Test.** `test_a_copy_of_a_running_cluster_starts_no_node`.
