@@ -17,6 +17,7 @@ from support.sql_results import run_simple_query
 WORKER_COUNT = 4
 ROW_COUNT = 120_000
 RUNNING_STATEMENT_LIMIT = 16
+MINIMUM_BACKUP_DELAY_SECONDS = 0.4
 SCHEMA = """
 CREATE TABLE sales (id int PRIMARY KEY, shop int, buyer bigint, price numeric(10, 2), exact numeric, weight float8,
                     label text, token uuid, day date, pause interval, tags int[]);
@@ -153,13 +154,15 @@ def test_stages_give_the_answer_of_postgres(scan, postgres, query):
     with postgres.connect() as reference:
         expected = run_simple_query(reference, query)
     assert expected.rows, expected.message
-    actual = run_simple_query(scan, query)
-    assert actual == expected, actual.message
 
     def list_stages_without_backups():
-        """On a busy machine, backups may do all the work of one worker."""
+        """Returns None if a busy machine delayed a worker for so long that backups may have done all its work."""
+        start_time = time.monotonic()
+        actual = run_simple_query(scan, query)
+        assert actual == expected, actual.message
         stages = list_stages(scan, query)
-        return None if any(stage["abandoned"] for stage in stages) else stages
+        is_delayed = time.monotonic() - start_time >= MINIMUM_BACKUP_DELAY_SECONDS
+        return None if is_delayed and any(stage["abandoned"] for stage in stages) else stages
 
     stages = wait_until(list_stages_without_backups, "no fragment is abandoned")
     assert max(stage["workers"] for stage in stages) == WORKER_COUNT

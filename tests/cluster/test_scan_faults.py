@@ -1,5 +1,6 @@
 """Scans while other nodes fail, and the history that scans hold."""
 
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +26,15 @@ def count_scanned_rows(cluster):
     return sum(node["metrics"]["scanned_rows"] for node in cluster.list_nodes("scan_worker"))
 
 
+def restore_page_server(cluster, name, signal_number):
+    if signal_number == signal.SIGSTOP:
+        cluster.signal_node(name, signal.SIGCONT)
+    else:
+        wait_until(lambda: cluster.get_node(name)["pid"] is None, "the page server has exited")
+        cluster.start_node(name)
+    wait_until(lambda: cluster.get_node(name)["state"] == "up", "the page server is up")
+
+
 def test_new_scan_completes_while_the_primary_is_stopped(create_cluster):
     cluster = create_cluster("--standbys=0")
     with cluster.connect_primary() as primary:
@@ -48,11 +58,31 @@ def test_scan_resumes_after_a_page_server_fails(create_cluster, signal_number):
             assert count_scanned_rows(cluster) - initial_row_count < ROW_COUNT
             keys += [key for key, _ in rows]
             assert sorted(keys) == list(range(ROW_COUNT))
-            if signal_number == signal.SIGSTOP:
-                cluster.signal_node(server["name"], signal.SIGCONT)
-            else:
-                cluster.start_node(server["name"])
-            wait_until(lambda name=server["name"]: cluster.get_node(name)["state"] == "up", "the page server is up")
+            restore_page_server(cluster, server["name"], signal_number)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_fragment_resumes_after_a_page_server_fails(create_cluster, signal_number):
+    cluster = create_cluster("--page-servers=2", settings=["force_distribution=1"])
+    load_items(cluster)
+    # A fragment does not wait for the client, so an expensive filter keeps its scan running.
+    query = "SELECT id FROM items WHERE length(md5(repeat(payload, 20))) > 0"
+
+    def interrupt_scan(name):
+        """Checks the result. Returns whether the signal was sent during the first half of the scan."""
+        process_id = cluster.get_node(name)["pid"]
+        initial_row_count = count_scanned_rows(cluster)
+        result = executor.submit(scan.execute, query)
+        row_count = wait_until(lambda: count_scanned_rows(cluster) - initial_row_count, "the scan has started")
+        os.kill(process_id, signal_number)
+        assert sorted(key for (key,) in result.result()) == list(range(ROW_COUNT))
+        restore_page_server(cluster, name, signal_number)
+        return row_count < ROW_COUNT / 2
+
+    with cluster.connect_scan() as scan, ThreadPoolExecutor(1) as executor:
+        assert any("divided by key range" in line for (line,) in scan.execute(f"EXPLAIN {query}"))
+        for server in cluster.list_nodes("page_server"):
+            wait_until(lambda name=server["name"]: interrupt_scan(name), "the page server fails during a scan")
 
 
 def test_lease_keeps_history_until_the_transaction_ends(create_cluster):

@@ -13,7 +13,7 @@ import tomllib
 from support.cluster import run_cluster, run_psql
 from support.postgres import run_postgres
 
-from differential.comparison import Comparison, Verdict
+from differential.comparison import Comparison, Verdict, describe_columns
 from differential.execution import run_statement
 from differential.psql_scripts import read_psql_script
 from differential.report import Report
@@ -58,6 +58,15 @@ def read_exclusions():
     }
 
 
+def can_exclude_finding(finding, verdict):
+    """Only rows can be unspecified. Other columns, or success where PostgreSQL fails, must be documented."""
+    if finding.verdict != Verdict.WRONG:
+        return False
+    return verdict == Verdict.DOCUMENTED or (
+        not finding.expected.sqlstate and describe_columns(finding.actual) == describe_columns(finding.expected)
+    )
+
+
 def read_statements(path, arguments):
     statements = filter(None, map(rewrite_for_coverage, READERS[path.suffix](path)))
     return [statement for statement in statements if not (arguments.autocommit and statement.is_transaction_control())]
@@ -91,7 +100,7 @@ def compare_file(path, arguments, cluster, postgres):
         for statement in read_statements(path, arguments):
             for finding in comparison.compare_statement(statement):
                 exclusion = exclusions.get(f"{path.name} {statement.compute_digest()}")
-                if exclusion and finding.verdict == Verdict.WRONG:
+                if exclusion and can_exclude_finding(finding, exclusion[0]):
                     finding.verdict, finding.reason = exclusion
                 report.add_finding(path.name, finding)
             if not comparison.is_connected():

@@ -29,8 +29,10 @@ def run_history_check(output_directory, *options):
     return summary
 
 
-def test_process_and_disk_faults_change_no_answer(tmp_path):
-    summary = run_history_check(tmp_path, "--seed=1")
+# Of the seeds in this file, only 6 draws the default large_merge_bytes and the small chunk_cache_bytes.
+@pytest.mark.parametrize("seed", [1, 6])
+def test_process_and_disk_faults_change_no_answer(tmp_path, seed):
+    summary = run_history_check(tmp_path, f"--seed={seed}")
     assert summary["faults"].keys() >= {"kill", "pause", "empty directory"}
 
 

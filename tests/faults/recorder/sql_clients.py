@@ -2,7 +2,7 @@
 
 import time
 
-from faults.history import Position, Statement
+from faults.history import Position, Statement, Violation
 from faults.recorder.sql_connection import SqlError
 from faults.recorder.statements import (
     COMMIT_TABLE,
@@ -25,12 +25,17 @@ UNKNOWN_OUTCOME_SQLSTATES = (None, "08007")
 
 def run_statements(workload, connection, transaction, statements, pipelines=None):
     """Sends statements as one pipeline, or sends pipelines, whose last one has a query for each statement. Returns the
-    rows of each statement."""
+    rows of each statement. The last queries of all pipelines must have the same row count."""
     connection.ensure_connected()
     start = workload.get_time()
+    row_counts = []
     for queries in pipelines or [[build_query(statement, transaction.id) for statement in statements]]:
         results = connection.execute_pipeline(queries)
+        row_counts.append(connection.last_row_count)
     end = workload.get_time()
+    if len(set(row_counts)) > 1:
+        message = f"transaction {transaction.id} got the row counts {row_counts} from {pipelines}"
+        workload.history.append_record(Violation("wrong row count", message))
     for statement, rows in zip(statements, results, strict=True):
         statement.start, statement.end, statement.rows = start, end, convert_rows(statement, rows)
         narrow_range(statement)

@@ -28,6 +28,7 @@ class SqlConnection:
         self.owner = None  # the psycopg connection around the libpq connection
         self.connection = None
         self.keeps_transaction = False
+        self.last_row_count = None  # from the command tag of the last successful query
 
     @contextlib.contextmanager
     def keep_transaction_after_violation(self):
@@ -75,6 +76,7 @@ class SqlConnection:
                 if not (self.keeps_transaction and error.is_violation()):
                     self.roll_back()
                 raise error
+        self.last_row_count = results[-1].command_tuples
         return [read_rows(result) for result in results]
 
     def receive_results(self):
