@@ -1,0 +1,49 @@
+# Test changes and fixes without a second review
+
+[The fault campaigns](fault-campaigns.md) changed tests after they had failed, and made two fixes that nobody else read.
+A model that wrote none of them reviewed them, and ran its experiments on real processes of 439e76b.
+
+## Test changes
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| 15e8660: two assertions on distributed scans need to hold only once | **Weaker** | Replaced by 76b9331 |
+| 76b9331, the slow worker | As strict: it repeats only if the test's own pauses were late | None |
+| 76b9331, all workers take part | **Weaker**: the product's own count of abandoned fragments excused a run, so needless backups passed | A run is excused only if it also took the 400 ms that a backup needs. Each repeat checks the answer |
+| 8f3e256: a disk fills once its server has a replica | As strict, by reading: the precondition is asserted, and the limits are unchanged | None |
+| 362f020: early replies and exchanges in the history checker | No rule is weaker. But the row count of an early reply was discarded, and neither seed of CI draws the default `large_merge_bytes` or the small chunk cache | The count must equal that of the following read. CI also runs seed 6, which draws both, in 72-88 s |
+| 5021dc2: exclusions of the comparison with PostgreSQL | **Weaker**: an exclusion accepted any difference. Of the 134 entries, 129 applied in a run on the files of 17.10; none hid a wrong answer about a user's rows. Two "unspecified" ones were a column type and a missing error | "Unspecified" covers only rows. Those two are documented differences |
+| `test_scan_resumes_after_a_page_server_fails` does not run under `force_distribution` | The test is unchanged, and its precondition cannot hold there. But no directed test failed a page server under a fragment | `test_fragment_resumes_after_a_page_server_fails` does, and passes |
+
+The excluded view definitions are still not checked for equivalence by that comparison. The planted bugs were not run again.
+
+## 07a6391: the flush mark after a write that extends its file
+
+No hole was found. A preloaded library kept the mark as of its last sync, which it delayed by 60 ms. Restoring that copy after
+a kill stood for a power loss. The extending write was then truncated, zeroed or deleted, and in all four runs the node
+refused to form a majority with a lagging peer. A truncated ordinary write was noticed too. A zeroed ordinary write was
+not: that is the known gap of 100 ms in [log recovery](log-recovery.md).
+
+## 4bff217: an early reply after an assigned primary key
+
+The fix holds. Of 34 sequences of statements beside a stalled log, two others showed a commit that was not durable, and in
+both a restart then lost it.
+
+| Statements | Cause | Fix |
+| --- | --- | --- |
+| An `UPDATE` calls `set_config` in a subquery's materialized `WITH` query, then `SHOW` | The subquery's volatility omitted its `WITH` queries | The binder now propagates it, which a fix for correlated volatile queries had just added |
+| An `UPDATE` of a child row, then `SET CONSTRAINTS ALL IMMEDIATE` | The check read the session's own write without beginning a statement | It needs to begin one |
+
+`tests/faults/test_early_replies.py` has both. It also has, as an expected failure, the documented case that an `UPDATE`
+shows the absence of an error.
+
+## Contradictions between documents
+
+| Subject | What the system does |
+| --- | --- |
+| Floating-point output; `GRANT ... WITH INHERIT` and `WITH SET` | PostgreSQL's text, and `0A000`: both documented exceptions were stale. `WITH ADMIN TRUE` and `REVOKE SET OPTION FOR` gave syntax errors |
+| A load beside dead page servers | It waited 90 s for one of two replicas and published. With both down it exits with 75 |
+| The conflict policy of `COPY` in modes other than `upsert` | `fail` acts as `replace`, and only the mode's privileges are needed |
+| A scan worker's memory budget | **Broken**: 2,052 and 2,272 MiB with a `memory_bytes` of 512 MiB, because sessions, buffers and row values each get that much. `test_scan_memory_budget.py` is an expected failure |
+| A client may pause its reading for any time | **Broken** when session memory is full: the largest session is disconnected |
+| A vanished client's locks are released within 30 s | **Broken** before Linux 6.15 if the client had stopped reading. By reading; no such kernel was available |
