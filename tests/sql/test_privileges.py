@@ -35,3 +35,10 @@ def test_script_matches_postgres(cluster, postgres):
 def test_other_forms_are_refused(cluster, statement):
     with cluster.connect_primary() as connection, pytest.raises(psycopg.errors.FeatureNotSupported):
         connection.execute(statement)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SyntaxError, reason="the parser lacks these membership options")
+@pytest.mark.parametrize("statement", ["GRANT a TO b WITH ADMIN TRUE", "REVOKE SET OPTION FOR a FROM b"])
+def test_newer_membership_options_are_refused(cluster, statement):
+    with cluster.connect_primary() as connection, pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute(statement)
