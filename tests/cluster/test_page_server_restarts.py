@@ -10,10 +10,12 @@ from support.loading import run_load, write_csv
 
 
 @pytest.mark.parametrize(
-    "statement", ["DROP TABLE accounts; CREATE TABLE accounts (id int PRIMARY KEY)", "TRUNCATE accounts"]
+    "statement",
+    ["DROP TABLE accounts; CREATE TABLE accounts (id int PRIMARY KEY)", "TRUNCATE accounts; TRUNCATE accounts"],
 )
 def test_restart_after_the_last_shard_was_dropped_loses_no_row(create_cluster, statement):
-    cluster = create_cluster("--page-servers=2", settings=["flush_interval_ms=600000", "log_file_bytes=1048576"])
+    """The first statement leaves two servers without a shard, and the second gives them one again."""
+    cluster = create_cluster("--page-servers=4", settings=["flush_interval_ms=600000", "log_file_bytes=1048576"])
     with cluster.connect_primary() as primary, cluster.connect_scan() as snapshot:
         primary.execute("CREATE TABLE accounts (id int PRIMARY KEY, note text)")
         primary.execute("INSERT INTO accounts SELECT generate_series(1, 100)")

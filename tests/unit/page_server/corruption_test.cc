@@ -27,6 +27,11 @@ class PageServerCorruptionTest : public PageServerRecoveryTest {
     get_machine(server).get_disk().corrupt_byte(path, open_segment(server, path)->locate_block(block).begin_offset);
   }
 
+  void remove_file(const NodeName& server, const std::string& path) {
+    const auto file_system = get_machine(server).get_disk().create_file_system([] { return true; });
+    ASSERT_TRUE(file_system->remove_path(path) && file_system->sync_directory(path.substr(0, path.rfind('/'))));
+  }
+
   void block_peer_links() {
     simulation.get_network().block_link(kServerA, kServerB);
     simulation.get_network().block_link(kServerB, kServerA);
@@ -264,7 +269,7 @@ TEST_F(PageServerScrubTest, RestoresEachFileThatIsDeletedWhileItIsOpen) {
   for (const std::string& path : {list_files(kServerA, "-0-0-0.segment").at(0), std::string("/data/checkpoint")}) {
     simulation.run_for(10s);
     get_machine(kServerB).kill();
-    ASSERT_TRUE(get_machine(kServerA).get_disk().create_file_system([] { return true; })->remove_path(path));
+    remove_file(kServerA, path);
     simulation.run_for(5s);
     ASSERT_TRUE(wait_until_complete(kServerA));
     restart_server(kServerA);
@@ -275,7 +280,7 @@ TEST_F(PageServerScrubTest, RestoresEachFileThatIsDeletedWhileItIsOpen) {
 TEST_F(PageServerCorruptionTest, DeletedFileThatACopyRequestsIsRestored) {
   fill_table_and_truncate_log();
   const std::string path = list_files(kServerA, "-0-0-0.segment").at(0);
-  ASSERT_TRUE(get_machine(kServerA).get_disk().create_file_system([] { return true; })->remove_path(path));
+  remove_file(kServerA, path);
   replace_disk(kServerB, {});
   expect_model_contents(kServerB);
 }

@@ -86,7 +86,8 @@ TEST_F(MergePolicyTest, FewLargeRowsThatAreReplacedAreReclaimed) {
     pinned_lsn_ = write_rows(100, 20);
     const auto is_flushed = [&] {
       renew_pin();
-      return get_metric(kServerA, "flushed_lsn") == log.get_end_lsn().value;
+      return std::min(get_metric(kServerA, "flushed_lsn"), get_metric(kServerB, "flushed_lsn")) ==
+             log.get_end_lsn().value;
     };
     ASSERT_TRUE(!is_flushed_before_replacement || wait_until(is_flushed));
     value_bytes = 64;
