@@ -61,4 +61,12 @@ void PageServerHealth::assign_replicas(const Catalog& catalog, PutTable& change,
   }
 }
 
+void PageServerHealth::replace_removed_servers(const Catalog& catalog, std::vector<CatalogChange>& changes) const {
+  const auto is_removed = [&](const NodeName& server) { return is_removed_member(*catalog.members, server); };
+  for (CatalogChange& change : changes) {
+    auto* put = std::get_if<PutTable>(&change);
+    if (put != nullptr && std::ranges::any_of(put->initial_replicas, is_removed)) assign_replicas(catalog, *put);
+  }
+}
+
 }  // namespace sidedb

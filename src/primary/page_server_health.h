@@ -28,6 +28,8 @@ class PageServerHealth {
   // among those on responsive, active and little used servers. An existing table keeps its replica count. A staging
   // table gets that of target, the table that will take over its maps.
   void assign_replicas(const Catalog& catalog, PutTable& change, ObjectId target = {}) const;
+  // Calls assign_replicas() again for the changes that name a server which catalog has removed since.
+  void replace_removed_servers(const Catalog& catalog, std::vector<CatalogChange>& changes) const;
 
  private:
   const ClusterConfig& cluster_;

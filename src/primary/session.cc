@@ -45,7 +45,7 @@ Session::Session(SharedState& shared, LoopState& loop)
       loop_(loop),
       transaction_{shared.owners.create_owner()},
       owner_(*transaction_.owner),
-      catalog_(shared.sequencer),
+      catalog_(shared.sequencer, shared.page_servers),
       locks_(shared.table_locks, shared.wait_graph, owner_) {}
 
 Session::~Session() { end_transaction(); }

@@ -28,6 +28,7 @@ const CatalogPointer& SessionCatalog::get_catalog() {
 }
 
 void SessionCatalog::rebase_changes() {
+  page_servers_.replace_removed_servers(*committed_.catalog, changes_);
   if (changes_.empty()) {
     catalog_ = committed_.catalog;
   } else if (Result<CatalogPointer> rebased = apply_privately(*committed_.catalog, changes_)) {
@@ -107,7 +108,8 @@ Status SessionCatalog::check_shared_sequence_value(SequenceId sequence, std::opt
   return error;
 }
 
-std::vector<CatalogChange> SessionCatalog::list_changes() const {
+std::vector<CatalogChange> SessionCatalog::list_changes() {
+  get_catalog();  // a page server may have been removed since the last statement
   std::vector<CatalogChange> changes = changes_;
   for (const auto& [id, sequence] : private_sequences_) {
     if (catalog_->sequences.contains(id)) changes.emplace_back(PutSequence{sequence, SequencePart::kPosition});

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "primary/page_server_health.h"
 #include "primary/sequencer.h"
 
 namespace sidedb {
@@ -17,7 +18,8 @@ class SessionCatalog {
     CatalogPointer catalog;
   };
 
-  explicit SessionCatalog(const Sequencer& sequencer) : sequencer_(sequencer) {}
+  SessionCatalog(const Sequencer& sequencer, const PageServerHealth& page_servers)
+      : sequencer_(sequencer), page_servers_(page_servers) {}
 
   const CatalogPointer& get_catalog();
   // The last DDL record that the results of this object so far reflect.
@@ -38,7 +40,7 @@ class SessionCatalog {
   // The serialized size of the changes.
   uint64_t get_change_bytes() const { return change_bytes_; }
   // The changes to log, with the final state of the private sequences.
-  std::vector<CatalogChange> list_changes() const;
+  std::vector<CatalogChange> list_changes();
   std::vector<MapStatePointer> list_new_maps() const;
   Mark get_mark();
   // Values that were drawn from a sequence stay used, except those drawn after a change of it that is undone.
@@ -51,6 +53,7 @@ class SessionCatalog {
   Result<CatalogPointer> apply_privately(const Catalog& catalog, std::span<const CatalogChange> changes) const;
 
   const Sequencer& sequencer_;
+  const PageServerHealth& page_servers_;
   CatalogSnapshot committed_;
   CatalogPointer catalog_;
   std::vector<CatalogChange> changes_;

@@ -203,6 +203,18 @@ def test_an_invalid_command_is_refused(loaded_cluster, arguments, expected_messa
     assert_is_refused(loaded_cluster, expected_message, *arguments)
 
 
+def test_ddl_commits_after_the_removal_of_a_page_server_that_it_had_chosen(create_cluster):
+    cluster = create_cluster("--page-servers=3", *WORKER_OPTIONS)
+    with cluster.connect_primary(autocommit=False) as connection:
+        for number in range(3):
+            connection.execute(f"CREATE TABLE ports_{number} AS SELECT 1 AS id")
+        run_node_command(cluster, "remove", "page-1")
+        connection.execute("CREATE INDEX ON ports_0 (id)")
+    with cluster.connect_scan() as connection:
+        assert connection.execute("SELECT * FROM ports_0, ports_1, ports_2").fetchall() == [(1, 1, 1)]
+    assert get_replica_counts(cluster) == {"page-2": 4, "page-3": 4}
+
+
 def test_concurrent_removals_keep_the_last_node_of_a_role(create_cluster):
     cluster = create_cluster("--page-servers=1", "--loaders=2", "--scan-workers=0", "--standbys=0")
     with pause_node(cluster, "primary-1"):
