@@ -55,7 +55,7 @@ Task<Result<AvailableLog>> find_available_log(LogNodeChannels& channels) {
 
 // Returns true if the server was ahead of the log. It restarts in between, so the request is repeated.
 Task<Result<bool>> rewind_page_server(const NodeConfig& server, const NodeStatus& status, const AvailableLog& log,
-                                      TimePoint deadline) {
+                                      TimePoint deadline, bool is_dry_run) {
   const FollowerState state = FollowerState::read_from_status(status);
   // Logs in format 1 have no id yet, and neither have their page servers.
   const bool is_member = log.cluster_id ? state.may_belong_to_cluster(log.cluster_id) : !state.cluster_id;
@@ -63,8 +63,8 @@ Task<Result<bool>> rewind_page_server(const NodeConfig& server, const NodeStatus
   RpcChannel channel(server.get_rpc_address());
   const auto is_retried = [](const Error& error) { return error.code != ErrorCode::kObjectNotInPrerequisiteState; };
   const RetryPolicy policy{kRetryInterval, kRetryInterval, deadline - get_monotonic_time(), is_retried};
-  const Status discarded =
-      co_await retry_with_backoff(policy, [&] { return channel.call(DiscardLostCommits{log.end}, kRequestTimeout); });
+  const Status discarded = co_await retry_with_backoff(
+      policy, [&] { return channel.call(DiscardLostCommits{log.end, is_dry_run}, kRequestTimeout); });
   SIDEDB_CO_TRY(discarded);
   co_return true;
 }
@@ -72,13 +72,14 @@ Task<Result<bool>> rewind_page_server(const NodeConfig& server, const NodeStatus
 // Returns true if one of servers was ahead of the log. A refusal names all that cannot be rewound, because emptying
 // them in turn would destroy the shards that no other server has.
 Task<Result<bool>> rewind_page_servers(const std::vector<NodeConfig>& servers, const NodeStatuses& statuses,
-                                       const AvailableLog& log, TimePoint deadline) {
+                                       const AvailableLog& log, TimePoint deadline, bool is_dry_run) {
   bool has_changes = false;
   std::optional<Error> refusal;
   std::vector<NodeName> refusing_servers;
   for (const NodeConfig& server : servers) {
     if (!statuses.at(server.name)) continue;
-    const Result<bool> is_rewound = co_await rewind_page_server(server, *statuses.at(server.name), log, deadline);
+    const Result<bool> is_rewound =
+        co_await rewind_page_server(server, *statuses.at(server.name), log, deadline, is_dry_run);
     if (is_rewound.has_error(ErrorCode::kObjectNotInPrerequisiteState)) {
       refusal = is_rewound.get_error();
       refusing_servers.push_back(server.name);
@@ -122,7 +123,8 @@ Task<Status> rewind_added_page_servers(const ClusterConfig& cluster, const Avail
       return status && FollowerState::read_from_status(*status).position.term >= new_term;
     });
     // A server that was rewound and has then applied the new term refuses the repeated request.
-    const Result<bool> is_rewound = co_await rewind_page_servers(servers, statuses, log, deadline);
+    const Result<bool> is_rewound =
+        co_await rewind_page_servers(servers, statuses, log, deadline, /*is_dry_run=*/false);
     if (is_rewound) co_return Ok{};
     if (attempt > 0) co_return is_rewound.get_error();
   }
@@ -140,7 +142,9 @@ Task<Result<std::optional<Lsn>>> accept_data_loss(const ClusterConfig& cluster) 
   SIDEDB_CO_ASSIGN(AvailableLog log, co_await find_available_log(channels));
   const AvailableLog initial_log = log;
   const size_t majority = get_majority(channels.size());
-  SIDEDB_CO_ASSIGN(const bool is_rewound, co_await rewind_page_servers(servers, statuses, log, deadline));
+  SIDEDB_CO_TRY(co_await rewind_page_servers(servers, statuses, log, deadline, /*is_dry_run=*/true));
+  SIDEDB_CO_ASSIGN(const bool is_rewound,
+                   co_await rewind_page_servers(servers, statuses, log, deadline, /*is_dry_run=*/false));
   const bool has_changes = is_rewound || log.active_count < majority;
   while (log.active_count < majority) {
     if (get_monotonic_time() >= deadline) {
