@@ -18,7 +18,7 @@
 
 namespace sidedb {
 
-constexpr uint32_t kPageServerFormatVersion = 1;
+constexpr uint32_t kPageServerFormatVersion = 2;
 
 // Stored: see common/serialization.h before changing it.
 struct StoredSegment {
