@@ -205,8 +205,8 @@ Task<std::string> MembershipEditor::describe_running_work(const NodeConfig& node
     const size_t redundant_count = co_await count_redundant_replicas(node);
     if (replica_count > redundant_count) co_return "holds rows that open snapshots may read";
   }
-  const uint64_t load_bytes = status->get_metric("staged_bytes") + status->get_metric("shuffle_memory_bytes") +
-                              status->get_metric("spill_file_bytes");
+  // Objects may still reach a page server after its last replica has left, but a load needs only those of replicas.
+  const uint64_t load_bytes = status->get_metric("shuffle_memory_bytes") + status->get_metric("spill_file_bytes");
   co_return load_bytes == 0 ? "" : fmt::format("holds {} bytes of an open load", load_bytes);
 }
 

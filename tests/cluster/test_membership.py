@@ -9,8 +9,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from faults.scenario import pause_node
+from faults.scenario import NEW_ROWS, assert_rows, pause_node, start_loaded_cluster, start_sealed_load
 from support.cluster import REPOSITORY, SIDEDB, run_cluster, run_program, wait_until
+from support.loading import wait_for_load
 
 ROW_COUNT = 60_000
 WORKER_OPTIONS = ["--loaders=1", "--scan-workers=1"]
@@ -213,6 +214,24 @@ def test_ddl_commits_after_the_removal_of_a_page_server_that_it_had_chosen(creat
     with cluster.connect_scan() as connection:
         assert connection.execute("SELECT * FROM ports_0, ports_1, ports_2").fetchall() == [(1, 1, 1)]
     assert get_replica_counts(cluster) == {"page-2": 4, "page-3": 4}
+
+
+def test_a_page_server_without_replicas_is_removed_although_it_has_objects_of_an_open_load(create_cluster):
+    cluster = start_loaded_cluster(
+        create_cluster,
+        "--page-servers=3",
+        settings=["page_server_timeout_ms=1000", "minimum_shard_bytes=8388608", "publish_timeout_ms=120000"],
+    )
+    with start_sealed_load(cluster) as (load, blocker):
+        cluster.kill_node("page-1")
+        wait_until(lambda: cluster.get_node("page-1")["replicas"] == 0, "its replicas are replaced")
+        cluster.start_node("page-1")
+        wait_until(lambda: cluster.get_node("page-1")["metrics"].get("replica_count") == 0, "it has applied that")
+        assert cluster.get_node("page-1")["metrics"]["staged_bytes"] > 0
+        run_node_command(cluster, "remove", "page-1")
+        blocker.commit()
+        wait_for_load(load)
+    assert_rows(cluster, NEW_ROWS)
 
 
 def test_concurrent_removals_keep_the_last_node_of_a_role(create_cluster):
