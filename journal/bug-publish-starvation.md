@@ -10,4 +10,5 @@ must wait for longer than 10 ms, fail, or undo the load for its row. [publish-pr
 been replaced by new ones at least three times and for two minutes. One long transaction does not end it. `publish_long_hold_ms`
 lets it publish.
 
-**Test:** `PublishTest.OnlyTransactionsThatKeepOverlappingEndTheAttempts`.
+**Test:** `PublishTest.OnlyTransactionsThatKeepOverlappingEndTheAttempts`. In `tests/cluster/test_load_constraints.py`,
+`test_load_is_published_beside_transactions_that_always_overlap` is expected to fail.

@@ -369,6 +369,24 @@ def test_publish_waits_for_a_new_referenced_value_in_a_row_that_it_rewrites_unch
             assert_contains(wait_for_load(load, 1), "(code)=(41)")
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a publish needs a moment without a conflicting lock")
+def test_load_is_published_beside_transactions_that_always_overlap(schema):
+    arguments = schema.build_arguments("--on-conflict replace", {"parents": [(5, 50, "loaded")]})
+    lock_statement = "SELECT FROM parents WHERE id = 5 FOR SHARE; SELECT pg_sleep(0.05)"
+    maximum_count = count_blocked_publishes(schema.cluster) + 5
+    with schema.connect(autocommit=False) as older, schema.connect(autocommit=False) as newer:
+        older.execute(lock_statement)
+        with start_load(schema.cluster, "--label=starved", *arguments) as load:
+            while load.poll() is None:
+                if count_blocked_publishes(schema.cluster) > maximum_count:
+                    schema.cluster.run_command("loads abort", "starved")
+                    raise TimeoutError("transactions blocked every attempt to publish")
+                newer.execute(lock_statement)
+                older.commit()
+                older, newer = newer, older
+            wait_for_load(load)
+
+
 def test_load_is_checked_again_after_a_failover(create_cluster, tmp_path):
     cluster = create_cluster(settings=SETTINGS)
     with (
