@@ -12,6 +12,10 @@ constexpr Duration kCollectionInterval = 200ms;
 // How long RowRead::staged_load keeps working after the publish.
 constexpr Duration kPublishedRetention = 5s;
 constexpr uint64_t kMinimumQueuedPartBytes = 16 * kUploadPartBytes;
+// A read needs a block of each run. The rewrite of deferred runs is urgent from half of this number on.
+constexpr ptrdiff_t kMaximumDeferredRunCount = 12;
+// That rewrite takes precedence over merges, so its outputs can accumulate too.
+constexpr size_t kMaximumRunCount = 32;
 
 Status validate_manifest(const LoadManifest& manifest) {
   const LoadObject* previous = nullptr;
@@ -24,6 +28,25 @@ Status validate_manifest(const LoadManifest& manifest) {
                         manifest.load, object.name.task);
     }
     previous = &object;
+  }
+  return Ok{};
+}
+
+// Fails if load would add a deferred run to a replica that has too many.
+Status check_deferred_run_count(const ServerView& view, LoadId load) {
+  const OpenLoad* open = view.catalog->find_open_load(load);
+  if (open == nullptr || (open->begin.mode != LoadMode::kUpdate && open->begin.mode != LoadMode::kReplaceTable)) {
+    return Ok{};
+  }
+  for (const ReplicaPointer& replica : view.replicas) {
+    const ptrdiff_t run_count = std::ranges::count_if(replica->contents.runs, &SortedRun::is_deferred);
+    const bool is_behind =
+        run_count >= kMaximumDeferredRunCount || (run_count > 0 && replica->contents.runs.size() >= kMaximumRunCount);
+    if (!is_behind || !replica->can_compact()) continue;
+    const ShardMap* map = view.catalog->find_map(replica->map);
+    if (map == nullptr || std::ranges::count(open->begin.tables, map->table) == 0) continue;
+    return make_error(ErrorCode::kInsufficientResources, "shard {} has {} loads that have not been rewritten yet",
+                      replica->shard, run_count);
   }
   return Ok{};
 }
@@ -131,6 +154,8 @@ Task<Status> LoadStaging::prepare_load(PrepareLoad request) {
   }
   const uint64_t manifest_hash = compute_manifest_hash(request.manifest);
   const std::string file_name = make_manifest_file_name(load, manifest_hash);
+  // The confirmation after the seal must not fail for this reason, which would cause another seal.
+  if (!staged->file_names.contains(file_name)) SIDEDB_CO_TRY(check_deferred_run_count(*store_.get_view(), load));
   staged->file_names.insert({file_name, file_name + ".tmp"});
   SIDEDB_CO_TRY(co_await run_blocking(pool_, [&] {
     return write_metadata_file(directory_.get_file_system(), directory_.get_path(file_name), kPageServerFormatVersion,
