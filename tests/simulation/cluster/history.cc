@@ -118,8 +118,14 @@ class HistoryChecker {
         report("load {} overwrote table {} key {} although its policy is fail", write.index, key.table, key.key);
       }
     }
+    const auto precedes_load = [&](const auto& entry) { return entry.second.acknowledged_time < load.begin_time; };
+    if (write.load_since_lsn > write.load_begin_lsn ||
+        std::any_of(write_times_.upper_bound(write.load_since_lsn), write_times_.end(), precedes_load)) {
+      report("extract position {} of load {} is not between its start and its BeginLoad", write.load_since_lsn,
+             write.index);
+    }
     write_rows(list_load_writes(load, write.lsn), write.lsn,
-               load.policy == ConflictPolicy::kKeepNewer ? write.load_begin_lsn : write.lsn);
+               load.policy == ConflictPolicy::kKeepNewer ? write.load_since_lsn : write.lsn);
     write_times_[write.lsn] = {load.begin_time, load.acknowledged_time};
   }
 

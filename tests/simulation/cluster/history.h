@@ -61,6 +61,7 @@ struct LoggedWrite {
   Lsn lsn;
   size_t index = 0;  // in transactions, or in loads if load_begin_lsn is set
   Lsn load_begin_lsn;
+  Lsn load_since_lsn;
 };
 
 struct History {

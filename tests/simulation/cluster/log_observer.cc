@@ -40,8 +40,9 @@ void record_catalog_changes(Workload& workload, const LogBatch& batch) {
   for (const CatalogChange& change : changes) {
     count_events(change, *workload.catalog, workload.event_counts);
     if (const auto* publish = std::get_if<PublishLoad>(&change)) {
-      const std::string& label = workload.catalog->find_open_load(publish->load)->begin.label;
-      workload.history.log.push_back({batch.end_lsn, std::stoul(label), Lsn(publish->load.value)});
+      const BeginLoad& begin = workload.catalog->find_open_load(publish->load)->begin;
+      workload.history.log.push_back(
+          {batch.end_lsn, std::stoul(begin.label), Lsn(publish->load.value), begin.since_lsn});
     }
   }
   workload.catalog = *workload.catalog->apply(changes, batch.end_lsn);
