@@ -146,17 +146,21 @@ Task<Result<std::optional<LoadResult>>> open_load(LoadContext& context) {
       co_await sleep_for(kLabelPollInterval);
       continue;
     }
+    // A table that was truncated or recreated has no record of the rows that were deleted since the extract position.
+    const auto is_changed = [&](const PlannedTable& planned) {
+      return planned.table->schema_lsn > context.default_since_lsn;
+    };
+    if (context.default_since_lsn && std::ranges::any_of(context.plan.tables, is_changed)) {
+      co_return context.make_aborted_error();
+    }
     const Result<ProposalResult> result = co_await propose_begin(context, labels.term);
     if (result.has_error(ErrorCode::kInsufficientResources) && get_monotonic_time() < admission_deadline) {
       context.progress.delay_reason = result.get_error().message;
       co_await sleep_for(kLabelPollInterval);
       continue;
     }
-    // A TRUNCATE or other DDL has replaced a table since it was bound, or since default_since_lsn.
-    if (result.has_error(ErrorCode::kUndefinedTable) ||
-        (context.default_since_lsn && result.has_error(ErrorCode::kInvalidParameterValue))) {
-      co_return context.make_aborted_error();
-    }
+    // A TRUNCATE or other DDL has replaced a table since it was bound.
+    if (result.has_error(ErrorCode::kUndefinedTable)) co_return context.make_aborted_error();
     // After these errors the catalog shows whose label it is; a repeated proposal may have met its own first.
     if (!result.has_error(ErrorCode::kObjectInUse) && !result.has_error(ErrorCode::kDuplicateObject) &&
         !result.has_error(ErrorCode::kPreconditionFailed)) {
