@@ -16,6 +16,11 @@ Result<RoleId> resolve_parameter_value(const AccessControl& access, std::string_
   return role;
 }
 
+RoleId get_bound_role(const std::map<std::string, RoleId>& ids, const std::string& name) {
+  const auto found = ids.find(name);
+  return found == ids.end() ? kInvalidRole : found->second;
+}
+
 }  // namespace
 
 bool is_role_setting(std::string_view name) {
@@ -27,7 +32,8 @@ SessionAuthorization::SessionAuthorization(Login login)
       login_role_(login.role),
       login_name_(std::move(login.user_name)),
       session_user_name_(login_name_),
-      role_name_(kNoRoleName) {
+      role_name_(kNoRoleName),
+      session_user_ids_{{login_name_, login_role_}} {
   resolve_roles();
 }
 
@@ -38,23 +44,40 @@ void SessionAuthorization::select_roles(std::string_view session_user_name, std:
   resolve_roles();
 }
 
-Result<RoleId> SessionAuthorization::resolve_session_user(std::string_view session_user_name) const {
-  if (session_user_name == login_name_) return login_role_;
+Status SessionAuthorization::bind_session_user(std::string_view session_user_name) {
+  if (session_user_name == login_name_) return Ok{};
   SIDEDB_ASSIGN(const RoleId role, resolve_parameter_value(*access_, session_user_name));
-  if (get_effective_roles(*access_, login_role_).is_superuser) return role;
-  return make_error(ErrorCode::kInsufficientPrivilege, "permission denied to set session authorization \"{}\"",
-                    session_user_name);
+  if (role != login_role_ && !get_effective_roles(*access_, login_role_).is_superuser) {
+    return make_error(ErrorCode::kInsufficientPrivilege, "permission denied to set session authorization \"{}\"",
+                      session_user_name);
+  }
+  session_user_ids_[std::string(session_user_name)] = role;
+  return Ok{};
 }
 
-Result<RoleId> SessionAuthorization::resolve_current_user(std::string_view role_name) const {
-  if (role_name == kNoRoleName || role_name == session_user_name_) return session_role_;
-  SIDEDB_ASSIGN(const RoleId role, resolve_parameter_value(*access_, role_name));
-  if (can_set_role(*access_, session_role_, role)) return role;
-  return make_error(ErrorCode::kInsufficientPrivilege, "permission denied to set role \"{}\"", role_name);
+Status SessionAuthorization::bind_current_user(std::string_view role_name) {
+  if (role_name == kNoRoleName) return Ok{};
+  SIDEDB_ASSIGN(const RoleId role,
+                role_name == get_session_user_name() ? session_role_ : resolve_parameter_value(*access_, role_name));
+  if (role != session_role_ && !can_set_role(*access_, session_role_, role))
+    return make_error(ErrorCode::kInsufficientPrivilege, "permission denied to set role \"{}\"", role_name);
+  role_ids_[std::string(role_name)] = role;
+  return Ok{};
+}
+
+const std::string& SessionAuthorization::get_user_name(RoleId role, const std::string& bound_name) const {
+  const auto found = access_->roles.find(role);
+  // In a cluster without authentication, any unknown name stands for the administrator.
+  return found == access_->roles.end() || role == kAdministratorRole ? bound_name : found->second.name;
+}
+
+const std::string& SessionAuthorization::get_session_user_name() const {
+  return get_user_name(get_bound_role(session_user_ids_, session_user_name_), session_user_name_);
 }
 
 const std::string& SessionAuthorization::get_current_user_name() const {
-  return role_name_ == kNoRoleName ? session_user_name_ : role_name_;
+  return role_name_ == kNoRoleName ? get_session_user_name()
+                                   : get_user_name(get_bound_role(role_ids_, role_name_), role_name_);
 }
 
 Status SessionAuthorization::check_requirements(std::span<const PrivilegeRequirement> requirements) const {
@@ -93,10 +116,12 @@ void SessionAuthorization::replace_access(const AccessPointer& access) {
 }
 
 void SessionAuthorization::resolve_roles() {
-  const Result<RoleId> session_role = resolve_session_user(session_user_name_);
-  session_role_ = session_role ? *session_role : kInvalidRole;
-  const Result<RoleId> current_role = resolve_current_user(role_name_);
-  current_roles_ = get_effective_roles(*access_, current_role ? *current_role : kInvalidRole);
+  session_role_ = get_bound_role(session_user_ids_, session_user_name_);
+  if (session_role_ != login_role_ && !get_effective_roles(*access_, login_role_).is_superuser)
+    session_role_ = kInvalidRole;
+  const RoleId role = role_name_ == kNoRoleName ? session_role_ : get_bound_role(role_ids_, role_name_);
+  const bool is_permitted = role == session_role_ || can_set_role(*access_, session_role_, role);
+  current_roles_ = get_effective_roles(*access_, is_permitted ? role : kInvalidRole);
 }
 
 }  // namespace sidedb

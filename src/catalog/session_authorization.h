@@ -27,7 +27,8 @@ struct EarlierPosition {
 };
 
 // Not thread-safe. The roles are resolved again whenever the AccessControl or the selection changes, so a session whose
-// role was dropped, or that has lost the right to its selected role, has no privileges.
+// role was dropped, or that has lost the right to its selected role, has no privileges. A parameter
+// keeps the role that it named when it was set, whatever is renamed later.
 class SessionAuthorization {
  public:
   explicit SessionAuthorization(Login login = {});
@@ -42,9 +43,9 @@ class SessionAuthorization {
   void set_earlier_position(std::optional<EarlierPosition> position) { earlier_position_ = std::move(position); }
   // The arguments are the values of the parameters session_authorization and role.
   void select_roles(std::string_view session_user_name, std::string_view role_name);
-  // The roles that those two parameters would select, or the error for setting them.
-  Result<RoleId> resolve_session_user(std::string_view session_user_name) const;
-  Result<RoleId> resolve_current_user(std::string_view role_name) const;
+  // These precede an assignment to those two parameters, and return its error.
+  Status bind_session_user(std::string_view session_user_name);
+  Status bind_current_user(std::string_view role_name);
 
   const AccessControl& get_access() const { return *access_; }
   const EffectiveRoles& get_current_roles() const { return current_roles_; }
@@ -53,7 +54,7 @@ class SessionAuthorization {
   bool is_administrator() const {
     return login_role_ == kAdministratorRole && current_roles_.role == kAdministratorRole;
   }
-  const std::string& get_session_user_name() const { return session_user_name_; }
+  const std::string& get_session_user_name() const;
   const std::string& get_current_user_name() const;
 
   Status check_requirements(std::span<const PrivilegeRequirement> requirements) const;
@@ -63,6 +64,8 @@ class SessionAuthorization {
  private:
   void replace_access(const AccessPointer& access);
   void resolve_roles();
+  // The name that role has now, or bound_name if it was dropped.
+  const std::string& get_user_name(RoleId role, const std::string& bound_name) const;
   Status check_earlier_requirements(std::span<const PrivilegeRequirement> requirements) const;
 
   AccessPointer access_;
@@ -73,6 +76,9 @@ class SessionAuthorization {
   std::string login_name_;
   std::string session_user_name_;
   std::string role_name_;
+  // The roles of the values that the two parameters have had, any of which a rollback or RESET may restore.
+  std::map<std::string, RoleId> session_user_ids_;
+  std::map<std::string, RoleId> role_ids_;
 };
 
 }  // namespace sidedb

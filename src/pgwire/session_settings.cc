@@ -73,6 +73,13 @@ void SessionSettings::set_login(Login login) {
   update_parsed_values();
 }
 
+void SessionSettings::update_access(const AccessPointer& access) {
+  if (access.get() == &authorization_.get_access()) return;
+  const std::string user_name = authorization_.get_current_user_name();
+  authorization_.update_access(access);
+  if (authorization_.get_current_user_name() != user_name) update_parsed_values();
+}
+
 Status SessionSettings::set_startup_value(std::string_view name, std::string_view value) {
   SIDEDB_ASSIGN(Entry* const entry, find_writable_entry(name));
   SIDEDB_ASSIGN(const std::string canonical_value, validate_value(*entry, value));
@@ -202,9 +209,9 @@ Result<SessionSettings::Entry*> SessionSettings::find_writable_entry(std::string
   return &entries_.emplace_back(std::string(name), kUserDefinition);
 }
 
-Result<std::string> SessionSettings::validate_value(const Entry& entry, std::string_view value) const {
-  if (entry.name == kSessionUserSetting) SIDEDB_TRY(authorization_.resolve_session_user(value));
-  if (entry.name == kRoleSetting) SIDEDB_TRY(authorization_.resolve_current_user(value));
+Result<std::string> SessionSettings::validate_value(const Entry& entry, std::string_view value) {
+  if (entry.name == kSessionUserSetting) SIDEDB_TRY(authorization_.bind_session_user(value));
+  if (entry.name == kRoleSetting) SIDEDB_TRY(authorization_.bind_current_user(value));
   return entry.definition.validate(entry.name, value);
 }
 

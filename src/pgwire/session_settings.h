@@ -95,6 +95,8 @@ class SessionSettings {
   const std::string& get_default_isolation() const { return default_isolation_; }
   bool is_default_read_only() const { return is_default_read_only_; }
   bool is_default_deferrable() const { return is_default_deferrable_; }
+  // As SessionAuthorization::update_access(). "$user" in the search path follows a new name of the current user.
+  void update_access(const AccessPointer& access);
   // It follows the parameters role and session_authorization.
   SessionAuthorization& get_authorization() { return authorization_; }
   const SessionAuthorization& get_authorization() const { return authorization_; }
@@ -118,8 +120,8 @@ class SessionSettings {
   const Entry* find_entry(std::string_view name) const;
   Entry& add_entry(const SettingDefinition& definition);
   Result<Entry*> find_writable_entry(std::string_view name);
-  // Returns the canonical form of value.
-  Result<std::string> validate_value(const Entry& entry, std::string_view value) const;
+  // Precedes the assignment of value, and returns its canonical form.
+  Result<std::string> validate_value(const Entry& entry, std::string_view value);
   // name is defined.
   std::string_view get_value(std::string_view name) const;
   void assign_value(Entry& entry, const std::string& value, SettingScope scope);

@@ -341,7 +341,7 @@ class ScanSession final : public BaseSession {
 
   void update_access(AccessPointer access) {
     access_ = std::move(access);
-    get_authorization().update_access(access_);
+    get_connection().get_settings().update_access(access_);
     get_authorization().set_earlier_position(std::nullopt);
   }
 

@@ -43,6 +43,7 @@ class SqlSession final : public BaseSession {
 
   Task<Result<WireStatementPointer>> prepare_statement(std::string_view sql,
                                                        std::span<const TypeId> parameter_types) override {
+    get_authorization(state_);  // for "$user" in the search path
     while (true) {
       StatementPointer statement = find_cached_statement({sql, parameter_types});
       if (!statement && parameter_types.empty()) statement = prepare_with_extracted_literals(sql);
