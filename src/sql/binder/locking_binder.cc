@@ -41,7 +41,9 @@ class LockingBinder {
       return make_unsupported_error("FOR UPDATE of a function, a set operation or a WITH query");
     }
     if (subquery != nullptr) {
-      SIDEDB_TRY(LockingBinder(context_, *subquery->query, request_, {}).lock_query());
+      RowLockRequest inherited = request_;
+      inherited.is_inherited = true;
+      SIDEDB_TRY(LockingBinder(context_, *subquery->query, inherited, {}).lock_query());
       if (!subquery->query->is_volatile) return Ok{};  // it has no table
     }
     if (is_nullable) return make_unsupported_error("FOR UPDATE of the nullable side of an outer join");
@@ -61,7 +63,9 @@ class LockingBinder {
     std::string_view& writing_command = context_.get_plan().writing_command;
     if (writing_command.empty()) writing_command = "SELECT FOR UPDATE";
     auto lock = std::ranges::find(query_.locks, &reference, &RowLockRequest::reference);
-    if (lock == query_.locks.end()) lock = query_.locks.insert(lock, {&reference, request_.mode});
+    if (lock == query_.locks.end())
+      lock = query_.locks.insert(
+          lock, {.reference = &reference, .mode = request_.mode, .is_inherited = request_.is_inherited});
     lock->mode = std::max(lock->mode, request_.mode);
     // NOWAIT takes precedence over SKIP LOCKED.
     if (lock->conflict_action != LockConflictAction::kFail && request_.conflict_action != LockConflictAction::kWait) {

@@ -1,4 +1,5 @@
 // The plan nodes that handle one row at a time.
+#include "sql/executor/original_rows.h"
 #include "sql/executor/plan_node.h"
 #include "sql/expression/evaluator.h"
 
@@ -126,6 +127,9 @@ class LockNode : public PlanNode {
     const KeyedRow& current = context.frame.rows[reference_.row_index];
     const MapId map = reference_.table->id;
     EngineSession& engine = context.get_engine();
+    // As in PostgreSQL, a row that the statement itself has written is skipped.
+    if (context.original_rows != nullptr && context.original_rows->find_row(map, current.key) != nullptr)
+      co_return Flow::kContinue;
     std::string_view key = current.key;
     RowRelocation last_relocation;
     RowPointer newest;
@@ -156,6 +160,13 @@ class LockNode : public PlanNode {
       SIDEDB_CO_ASSIGN(newest, std::move(locked_row));
     }
     if (!newest) co_return Flow::kContinue;
+    if (mode_ == RowLockMode::kKeyShare && has_transaction_snapshot(context.session->transaction.isolation_level)) {
+      // The engine has returned the snapshot's row, and knows only the primary key.
+      SIDEDB_CO_ASSIGN(const RowPointer latest, co_await engine.read_latest_row(map, key));
+      SIDEDB_CO_ASSIGN(const bool keeps_keys, latest ? have_equal_unique_keys(reference_, *newest, *latest) : false);
+      if (!keeps_keys)
+        co_return Error{ErrorCode::kSerializationFailure, "could not serialize access due to concurrent update"};
+    }
     if (keeps_snapshot_row && newest != current.row) {
       SIDEDB_CO_ASSIGN(keeps_snapshot_row, have_equal_unique_keys(reference_, *current.row, *newest));
     }
