@@ -125,7 +125,7 @@ Task<Status> QueryProcessor::process_buffered_messages() {
         status = co_await process_execute(body);
         break;
       case FrontendType::kSync:
-        status = co_await handler_.end_implicit_transaction();
+        status = co_await end_implicit_transaction();
         break;
       case FrontendType::kParse:
         status = co_await process_parse(body);
@@ -235,7 +235,15 @@ Task<Status> QueryProcessor::process_query(std::string_view body) {
   }
   if (!has_result) append_empty_message(channel_.get_output(), kEmptyQueryResponse);
   if (has_ended_transaction || channel_.is_closed()) co_return Ok{};
-  co_return co_await handler_.end_implicit_transaction();
+  co_return co_await end_implicit_transaction();
+}
+
+// Deferred checks may wait for locks. As in PostgreSQL, a cancel request ends that, but statement_timeout does not.
+Task<Status> QueryProcessor::end_implicit_transaction() {
+  monitor_.begin_statement(Duration::zero());
+  Status status = co_await handler_.end_implicit_transaction();
+  monitor_.end_statement();
+  co_return status;
 }
 
 Task<Status> QueryProcessor::process_parse(std::string_view body) {
@@ -346,7 +354,7 @@ Task<Status> QueryProcessor::execute_portal(BoundPortal& bound, uint64_t row_lim
     co_return Ok{};
   }
   if (bound.portal.statement->returns_rows) bound.completed_command = result->command;
-  if (ends_implicit_transaction && !channel_.is_closed()) SIDEDB_CO_TRY(co_await handler_.end_implicit_transaction());
+  if (ends_implicit_transaction && !channel_.is_closed()) SIDEDB_CO_TRY(co_await end_implicit_transaction());
   append_command_complete(channel_.get_output(), result->command, result->row_count);
   if (was_in_block && handler_.get_transaction_status() == TransactionStatus::kIdle)
     portals_.close_transaction_portals();

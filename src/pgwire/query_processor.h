@@ -41,6 +41,7 @@ class QueryProcessor {
 
   // An error of these is reported to the client.
   Task<Status> process_query(std::string_view body);
+  Task<Status> end_implicit_transaction();
   Task<Status> process_parse(std::string_view body);
   Status process_bind(std::string_view body);
   Status process_describe(std::string_view body);
