@@ -32,7 +32,7 @@ both a restart then lost it.
 | Statements | Cause | Fix |
 | --- | --- | --- |
 | An `UPDATE` calls `set_config` in a subquery's materialized `WITH` query, then `SHOW` | The subquery's volatility omitted its `WITH` queries | The binder now propagates it, which a fix for correlated volatile queries had just added |
-| An `UPDATE` of a child row, then `SET CONSTRAINTS ALL IMMEDIATE` | The check read the session's own write without beginning a statement | It needs to begin one |
+| An `UPDATE` of a child row, then `SET CONSTRAINTS ALL IMMEDIATE` | The check read the session's own write without beginning a statement | It now begins one |
 
 `tests/faults/test_early_replies.py` has both. It also has, as an expected failure, the documented case that an `UPDATE`
 shows the absence of an error.

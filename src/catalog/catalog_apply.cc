@@ -50,6 +50,14 @@ class ChangeApplier {
         SIDEDB_TRY(create_map(id, previous_last_id, change));
       }
     }
+    // An index that becomes pending is being dropped. A staging table keeps its map for the remaining readers.
+    for (const Index& index : definition.pending_indexes) {
+      const ShardMap* map = catalog_.find_map(index.id);
+      if (map == nullptr || map->table != definition.id) continue;
+      edit_map(index.id).table = index.id;
+      catalog_.tables[index.id] = std::make_shared<Table>(
+          Table{.id = index.id, .name = index.name, .schema_lsn = catalog_.lsn, .schema_name = "", .is_staging = true});
+    }
     if (const auto previous = catalog_.find_table(definition.get_object_id())) {
       replaced_tables.insert(previous->id);
       if (previous->id != definition.id) {

@@ -14,7 +14,8 @@ struct TableCopy {
   std::shared_ptr<const Table> target;
   // If set, the map of target receives the entries of this index of source.
   std::optional<Index> index;
-  bool is_explicit_cast = false;  // otherwise values are cast as in an assignment
+  bool is_explicit_cast = false;       // otherwise values are cast as in an assignment
+  std::string time_zone_name = "UTC";  // of the casts
 };
 
 }  // namespace sidedb

@@ -179,6 +179,7 @@ Task<Status> IndexSweeper::sweep_partition(MapId index, const std::set<ShardId>&
                          lsn);
   }
   const size_t index_position = std::ranges::find(table->indexes, index, &Index::id) - table->indexes.begin();
+  if (index_position == table->indexes.size()) co_return Ok{};  // it is being dropped
   std::vector<ShardView> contents = list_contents(std::exchange(replicas, {}));
   view.reset();  // the other replicas' memtables and files must not be kept during the scan
 

@@ -67,7 +67,7 @@ Result<ProposalResult> SequenceAllocator::reserve_values(const ReserveSequenceVa
   const std::scoped_lock lock(get_stripe(request.sequence).mutex);
   SIDEDB_ASSIGN(const Sequence sequence, get_sequence(request.sequence));
   SIDEDB_ASSIGN(const Range range, reserve_range(sequence, request.count));
-  return ProposalResult{range.reservation_lsn, range.next_value};
+  return ProposalResult{range.reservation_lsn, range.next_value, range.increment};
 }
 
 Status SequenceAllocator::set_value(SequenceId sequence, int64_t value, bool is_called) {
@@ -92,13 +92,11 @@ Result<Sequence> SequenceAllocator::get_used_state(SequenceId id, const Ranges& 
   return state;
 }
 
-Result<std::optional<int64_t>> SequenceAllocator::get_last_value(SequenceId sequence) {
+Result<Sequence> SequenceAllocator::get_state(SequenceId sequence) {
   Stripe& stripe = get_stripe(sequence);
   const std::scoped_lock lock(stripe.mutex);
   const auto entry = stripe.sequences.find(sequence);
-  SIDEDB_ASSIGN(const Sequence state,
-                get_used_state(sequence, entry == stripe.sequences.end() ? Ranges{} : entry->second));
-  return get_last_reserved_value(state);
+  return get_used_state(sequence, entry == stripe.sequences.end() ? Ranges{} : entry->second);
 }
 
 Status SequenceAllocator::release_unused_values(SequenceId sequence) {

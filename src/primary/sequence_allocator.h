@@ -27,8 +27,8 @@ class SequenceAllocator {
   explicit SequenceAllocator(Sequencer& sequencer) : sequencer_(sequencer) {}
 
   Result<SequenceValue> take_next_value(SequenceId sequence);
-  // The last value that was handed out or, after a restart or a load, that may have been.
-  Result<std::optional<int64_t>> get_last_value(SequenceId sequence);
+  // Its position is after the last value that was handed out or, after a restart or a load, that may have been.
+  Result<Sequence> get_state(SequenceId sequence);
   // For a caller outside the primary.
   Result<ProposalResult> reserve_values(const ReserveSequenceValues& request);
   Status set_value(SequenceId sequence, int64_t value, bool is_called);

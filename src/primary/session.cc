@@ -46,7 +46,7 @@ Session::Session(SharedState& shared, LoopState& loop)
       transaction_{shared.owners.create_owner()},
       owner_(*transaction_.owner),
       catalog_(shared.sequencer, shared.page_servers),
-      locks_(shared.table_locks, shared.wait_graph, owner_) {}
+      locks_(shared.table_locks, shared.wait_graph, shared.transaction_memory, owner_) {}
 
 Session::~Session() { end_transaction(); }
 
@@ -114,7 +114,8 @@ Task<Status> Session::commit() {
   if (transaction_.writes || catalog_.has_changes()) {
     const TimePoint start_time = get_monotonic_time();
     owner_.get_trace().set_cause(DelayCause::kExecution, start_time);
-    if (catalog_.has_changes()) status = check_catalog_size();
+    if (catalog_.has_changes() && !catalog_.needs_schema_lock()) status = co_await lock_schema();
+    if (status && catalog_.has_changes()) status = check_catalog_size();
     if (status && is_log_backlogged()) status = co_await wait_for_log_backlog();
     if (status && (reads_ || reserved_bytes_ > kLargeTransactionBytes || needs_parts())) {
       status = co_await append_commit_record_in_steps();
@@ -316,7 +317,6 @@ void Session::release_transaction_resources() {
   catalog_.end_transaction();
   transaction_.writes = nullptr;
   relocations_ = nullptr;
-  bulk_ddl_ = nullptr;
   views_ = nullptr;
   savepoints_ = nullptr;
   reads_ = nullptr;
@@ -327,6 +327,8 @@ void Session::release_transaction_resources() {
 }
 
 void Session::end_transaction() {
+  // It starts tasks, which a DetachableSection must not. Those who get the locks see which indexes it has abandoned.
+  bulk_ddl_ = nullptr;
   release_transaction_resources();
   transaction_.observe_lsn(hidden_lsn_);
   if (!std::exchange(is_in_transaction_, false)) return;
@@ -412,17 +414,15 @@ Task<Result<int64_t>> Session::get_next_sequence_value(SequenceId sequence) {
   }
   const Result<SequenceValue> next = shared_.sequences.take_next_value(sequence);
   transaction_.observe_lsn(next ? next->reservation_lsn : shared_.sequencer.get_catalog_lsn());
-  if (catalog_.has_changes())
-    SIDEDB_CO_TRY(catalog_.check_shared_sequence_value(sequence, next ? std::optional(next->value) : std::nullopt));
   SIDEDB_CO_TRY(next);
   co_return next->value;
 }
 
-Result<std::optional<int64_t>> Session::get_last_sequence_value(SequenceId sequence) {
-  if (const Sequence* state = catalog_.find_private_sequence(sequence)) return get_last_reserved_value(*state);
-  Result<std::optional<int64_t>> value = shared_.sequences.get_last_value(sequence);
+Result<Sequence> Session::get_sequence_state(SequenceId sequence) {
+  if (const Sequence* state = catalog_.find_private_sequence(sequence)) return *state;
+  Result<Sequence> state = shared_.sequences.get_state(sequence);
   transaction_.observe_lsn(shared_.sequencer.get_catalog_lsn());
-  return value;
+  return state;
 }
 
 Task<Status> Session::set_sequence_value(SequenceId sequence, int64_t value, bool is_called) {

@@ -44,7 +44,12 @@ class Session final : public EngineSession {
   Task<Status> lock_schema() override {
     return lock_table(kSchemaLockTable, TableLockMode::kAccessExclusive, LockWaitPolicy::kWait);
   }
+  Task<Status> lock_table_and_schema(MapId table, TableLockMode mode) override;
+  void unlock_unchanged_schema() override;
   Status change_catalog(CatalogChange change) override;
+  Status change_access(const AccessEdit& edit) override { return catalog_.add_access_edit(edit); }
+  bool is_index_abandoned(MapId index) override;
+  bool is_map_in_snapshot(MapId map) override;
   BulkDdlService* get_bulk_ddl_service() override;
 
   Task<Result<RowPointer>> read_row(MapId map, std::string_view key) override;
@@ -72,7 +77,7 @@ class Session final : public EngineSession {
 
   Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) override;
   Task<Status> set_sequence_value(SequenceId sequence, int64_t value, bool is_called) override;
-  Result<std::optional<int64_t>> get_last_sequence_value(SequenceId sequence) override;
+  Result<Sequence> get_sequence_state(SequenceId sequence) override;
   std::string generate_hidden_key() override;
   Lsn get_current_lsn() override;
 

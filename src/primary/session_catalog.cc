@@ -1,5 +1,6 @@
 #include "primary/session_catalog.h"
 
+#include "catalog/access_change.h"
 #include "catalog/log_record.h"
 #include "catalog/sequence_change.h"
 #include "common/serialization.h"
@@ -29,6 +30,16 @@ const CatalogPointer& SessionCatalog::get_catalog() {
 
 void SessionCatalog::rebase_changes() {
   page_servers_.replace_removed_servers(*committed_.catalog, changes_);
+  if (!access_edits_.empty()) {
+    Catalog edited = *committed_.catalog;
+    for (size_t i = 0; i < access_edits_.size(); ++i) {
+      ChangeAccess change = access_edits_[i](*edited.access);
+      edited.access = apply_access_change(edited, change);
+      change_bytes_ -= serialize(changes_[i]).size();
+      changes_[i] = std::move(change);
+      change_bytes_ += serialize(changes_[i]).size();
+    }
+  }
   if (changes_.empty()) {
     catalog_ = committed_.catalog;
   } else if (Result<CatalogPointer> rebased = apply_privately(*committed_.catalog, changes_)) {
@@ -85,31 +96,20 @@ Status SessionCatalog::add_change(CatalogChange change) {
   return Ok{};
 }
 
+Status SessionCatalog::add_access_edit(const AccessEdit& edit) {
+  const bool is_locked = needs_schema_lock();
+  SIDEDB_TRY(add_change(edit(*get_catalog()->access)));
+  if (!is_locked) access_edits_.push_back(edit);
+  return Ok{};
+}
+
 Sequence* SessionCatalog::find_private_sequence(SequenceId sequence) {
   const auto found = private_sequences_.find(sequence);
   return found == private_sequences_.end() || !catalog_->sequences.contains(sequence) ? nullptr : &found->second;
 }
 
-Status SessionCatalog::check_shared_sequence_value(SequenceId sequence, std::optional<int64_t> value) const {
-  const auto altered = catalog_->sequences.find(sequence);
-  const auto committed = committed_.catalog->sequences.find(sequence);
-  if (altered == catalog_->sequences.end() || committed == committed_.catalog->sequences.end()) return Ok{};
-  const Sequence& definition = altered->second;
-  const bool has_same_limits =
-      definition.minimum == committed->second.minimum && definition.maximum == committed->second.maximum;
-  if (definition.increment == committed->second.increment &&
-      (value ? *value >= definition.minimum && *value <= definition.maximum : has_same_limits)) {
-    return Ok{};
-  }
-  Error error = make_error(ErrorCode::kFeatureNotSupported,
-                           "a value of sequence \"{}\" that depends on an uncommitted ALTER SEQUENCE is not supported",
-                           definition.name);
-  error.hint = "Commit first, or add RESTART WITH to the ALTER SEQUENCE.";
-  return error;
-}
-
 std::vector<CatalogChange> SessionCatalog::list_changes() {
-  get_catalog();  // a page server may have been removed since the last statement
+  get_catalog();  // page servers, roles and grants may have changed since the last statement
   std::vector<CatalogChange> changes = changes_;
   for (const auto& [id, sequence] : private_sequences_) {
     if (catalog_->sequences.contains(id)) changes.emplace_back(PutSequence{sequence, SequencePart::kPosition});
@@ -136,14 +136,19 @@ void SessionCatalog::undo_changes(const Mark& mark) {
     change_bytes_ -= serialize(changes_.back()).size();
     const auto* put = std::get_if<PutSequence>(&changes_.back());
     if (put == nullptr) continue;
-    private_sequences_.erase(put->sequence.id);
-    if (const auto replaced = replaced_sequences_.extract(changes_.size() - 1))
-      private_sequences_[put->sequence.id] = std::move(replaced.mapped());
+    const auto replaced = replaced_sequences_.extract(changes_.size() - 1);
+    if (replaced) {
+      apply_sequence_change(private_sequences_.at(put->sequence.id), {replaced.mapped(), put->part});
+    } else {
+      private_sequences_.erase(put->sequence.id);
+    }
   }
+  access_edits_.resize(std::min(access_edits_.size(), changes_.size()));
   catalog_ = mark.catalog;
   rebase_changes();
-  absl::erase_if(maps_,
-                 [&](const auto& map) { return map.second->is_private() && catalog_->find_map(map.first) == nullptr; });
+  // An older map keeps its state even if it was dropped before the mark: an earlier savepoint may restore it.
+  absl::erase_if(
+      maps_, [&](const auto& map) { return map.second->is_private() && map.first.value > catalog_->last_object_id; });
 }
 
 void SessionCatalog::end_transaction() {
@@ -152,6 +157,7 @@ void SessionCatalog::end_transaction() {
   if (!has_changes()) return;
   changes_.clear();
   change_bytes_ = 0;
+  access_edits_.clear();
   private_sequences_.clear();
   replaced_sequences_.clear();
   catalog_ = committed_.catalog;

@@ -5,10 +5,11 @@
 
 #include "primary/page_server_health.h"
 #include "primary/sequencer.h"
+#include "sql/engine.h"
 
 namespace sidedb {
 
-// Belongs to the session's event loop. While it has changes, the session holds the schema lock, so the changes of
+// Belongs to the session's event loop. While needs_schema_lock(), the session holds that lock, so the changes of
 // others are not DDL and its own still apply after them.
 class SessionCatalog {
  public:
@@ -30,20 +31,20 @@ class SessionCatalog {
 
   // kProgramLimitExceeded if the changes would make the transaction's log record too large.
   Status add_change(CatalogChange change);
+  // As EngineSession::change_access().
+  Status add_access_edit(const AccessEdit& edit);
   // The state of a sequence that the transaction has created or replaced, for the caller to advance; else null.
   Sequence* find_private_sequence(SequenceId sequence);
-  // value follows from the committed definition, and is nullopt if that has none left. kFeatureNotSupported if the
-  // transaction's own definition would give another result.
-  Status check_shared_sequence_value(SequenceId sequence, std::optional<int64_t> value) const;
-
   bool has_changes() const { return !changes_.empty(); }
+  // Otherwise only the commit needs it.
+  bool needs_schema_lock() const { return changes_.size() > access_edits_.size(); }
   // The serialized size of the changes.
   uint64_t get_change_bytes() const { return change_bytes_; }
   // The changes to log, with the final state of the private sequences.
   std::vector<CatalogChange> list_changes();
   std::vector<MapStatePointer> list_new_maps() const;
   Mark get_mark();
-  // Values that were drawn from a sequence stay used, except those drawn after a change of it that is undone.
+  // Values that were drawn from a sequence stay used, except those drawn after a replacement that is undone.
   void undo_changes(const Mark& mark);
   void end_transaction();
 
@@ -57,6 +58,7 @@ class SessionCatalog {
   CatalogSnapshot committed_;
   CatalogPointer catalog_;
   std::vector<CatalogChange> changes_;
+  std::vector<AccessEdit> access_edits_;  // they compute the first elements of changes_
   uint64_t change_bytes_ = 0;
   size_t marked_change_count_ = 0;  // a savepoint may need these first changes as they are
   std::map<SequenceId, Sequence> private_sequences_;

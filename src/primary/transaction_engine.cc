@@ -56,6 +56,17 @@ struct TransactionEngine::Components {
     return Ok{};
   }
 
+  // It takes the lock of nextval(), but does not wait for it: the caller would repeat the request, and skip values.
+  Result<ProposalResult> reserve_sequence_values(const ReserveSequenceValues& request) {
+    const LockOwnerPointer owner = shared.owners.create_owner();
+    if (!shared.table_locks.try_acquire(*owner, get_lock_id(request.sequence), TableLockMode::kRowExclusive)) {
+      return make_error(ErrorCode::kLockNotAvailable, "a transaction is changing sequence {}", request.sequence);
+    }
+    Result<ProposalResult> result = shared.sequences.reserve_values(request);
+    shared.table_locks.release_weak_locks(*owner);
+    return result;
+  }
+
   Task<Result<ProposalResult>> append_proposal(const ProposeChange& request) {
     if (std::visit([]<typename Change>(const Change&) { return kIsReservedChange<Change>; }, request.change)) {
       co_return make_error(ErrorCode::kFeatureNotSupported, "{} does not accept DDL or StartTerm changes",
@@ -73,7 +84,7 @@ struct TransactionEngine::Components {
     // Only this loop changes the members, and it does not suspend before the append.
     if (request.checked_members_lsn) SIDEDB_CO_TRY(check_members_are_unchanged(request.checked_members_lsn));
     if (const auto* reservation = std::get_if<ReserveSequenceValues>(&request.change)) {
-      co_return shared.sequences.reserve_values(*reservation);
+      co_return reserve_sequence_values(*reservation);
     }
     if (const auto* publish = std::get_if<PublishLoad>(&request.change)) {
       SIDEDB_CO_ASSIGN(const Lsn lsn, co_await publisher.publish_load(*publish));

@@ -8,6 +8,7 @@ namespace sidedb {
 struct ProposalResult {
   Lsn lsn;
   int64_t first_sequence_value = 0;  // ReserveSequenceValues: the first of the reserved values
+  int64_t sequence_increment = 0;    // ReserveSequenceValues: the difference between them
 };
 
 // Commits one catalog change and answers once it is durable; errors are those of Catalog::apply(). A PublishLoad first

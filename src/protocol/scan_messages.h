@@ -17,6 +17,8 @@ struct FindFirstRow {
   Lsn lsn;                    // committed; the caller has a read lease for it
   std::vector<Table> tables;  // all that the query can name; their maps exist at lsn
   std::string query;
+  std::string time_zone_name = "UTC";
+  int32_t extra_float_digits = 1;
 };
 
 }  // namespace sidedb

@@ -52,6 +52,7 @@ Task<Result<FindFirstRow::Response>> find_first_row(ScanServices services, FindF
   SIDEDB_CO_ASSIGN(const auto tree, ParseTree::parse(request.query));
   if (tree->get_statement_count() != 1) co_return Error{ErrorCode::kSyntaxError, "query must have one statement"};
   SIDEDB_CO_TRY(check_is_query(tree->get_statement(0)));
+  SIDEDB_CO_ASSIGN(const TimeZone time_zone, load_time_zone(request.time_zone_name));
   SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot,
                    co_await services.snapshots.pin_snapshot(request.lsn, /*is_recent=*/false));
   for (const Table& table : request.tables) {
@@ -60,8 +61,12 @@ Task<Result<FindFirstRow::Response>> find_first_row(ScanServices services, FindF
   }
   if (request.tables.size() > 1) co_await services.snapshots.refresh_row_counts(snapshot->get_catalog());
   const Semaphore::Permit thread = co_await services.query_threads.acquire();
-  RunningQuery query(services.engine.create_query({tree, std::make_shared<RedefinedTables>(snapshot, request.tables)}),
-                     services.query_pool, services.metrics);
+  QueryRequest query_request{
+      tree, std::make_shared<RedefinedTables>(snapshot, request.tables), {time_zone, request.extra_float_digits}};
+  query_request.get_setting = [](std::string_view name) -> Result<std::string> {
+    return make_error(ErrorCode::kFeatureNotSupported, "only the session has the value of parameter \"{}\"", name);
+  };
+  RunningQuery query(services.engine.create_query(std::move(query_request)), services.query_pool, services.metrics);
   co_return co_await query.run_call(fetch_first_row);
 }
 

@@ -26,6 +26,9 @@ class BulkDdlService {
   // Commits a staging table with new, empty maps for table at once, outside the transaction. The schema is locked.
   virtual Result<StagingTablePointer> create_staging_table(ObjectId table, Table definition) = 0;
   virtual void keep_until_transaction_ends(StagingTablePointer table) = 0;
+  // Drops an index that a commit has just made pending, after the transactions that use table now have ended. If the
+  // wait for them fails, it continues in the background.
+  virtual Task<> drop_pending_index(MapId table, MapId index) = 0;
   // Fills copy.target from a position after the call. Later writes to its maps take precedence.
   virtual Task<Status> copy_table(TableCopy copy) = 0;
 
@@ -33,8 +36,8 @@ class BulkDdlService {
   virtual Task<Result<std::optional<std::string>>> find_duplicate_entry(MapId index, std::vector<KeyPartFormat> parts,
                                                                         bool are_nulls_distinct,
                                                                         std::string first_key) = 0;
-  // Runs query on a scan worker, as FindFirstRow.
-  virtual Task<Result<std::optional<TextRow>>> find_first_row(std::vector<Table> tables, std::string query) = 0;
+  // Runs request on a scan worker, after setting its position to the newest one.
+  virtual Task<Result<std::optional<TextRow>>> find_first_row(FindFirstRow request) = 0;
 };
 
 }  // namespace sidedb

@@ -7,6 +7,7 @@
 #include <memory>
 #include <span>
 
+#include <functional>
 #include "catalog/catalog.h"
 #include "catalog/sequence_change.h"
 #include "runtime/task.h"
@@ -67,6 +68,9 @@ struct RowRelocation {
   std::optional<std::string> new_key;  // nullopt if the row was deleted
   Lsn commit_lsn;
 };
+
+// Computes a change from the roles and grants that it will apply to.
+using AccessEdit = std::function<ChangeAccess(const AccessControl&)>;
 
 // What a statement sees: its snapshot, and the writes that its transaction had made before it.
 struct StatementView {
@@ -133,8 +137,22 @@ class EngineSession {
   virtual bool may_have_strong_lock(MapId /*table*/) { return false; }
   // Excludes other transactions' DDL until this one ends. Take it before choosing ids from Catalog::last_object_id.
   virtual Task<Status> lock_schema() = 0;
+  // Takes both locks. A long wait for one of them does not hold the other.
+  virtual Task<Status> lock_table_and_schema(MapId table, TableLockMode mode) {
+    SIDEDB_CO_TRY(co_await lock_table(table, mode));
+    co_return co_await lock_schema();
+  }
+  // Undoes the current statement's lock_schema(), unless the transaction has a change from change_catalog().
+  virtual void unlock_unchanged_schema() {}
   // Adds a change to the transaction; lock_schema() is held. The engine fills in PutTable's replicas.
   virtual Status change_catalog(CatalogChange change) = 0;
+  // The same for a change that needs no privilege, and so must not keep the schema locked. Until the commit, edit runs
+  // again after the changes of other transactions.
+  virtual Status change_access(const AccessEdit& edit) { return change_catalog(edit(*get_catalog()->access)); }
+  // Whether a pending index needs no more entries. The catalog has such an index until the schema can be locked.
+  virtual bool is_index_abandoned(MapId /*index*/) { return false; }
+  // False if DDL has filled map after the snapshot, which therefore cannot read it.
+  virtual bool is_map_in_snapshot(MapId /*map*/) { return true; }
 
   // Valid until the transaction ends. Null if the engine is not part of a cluster.
   virtual BulkDdlService* get_bulk_ddl_service() { return nullptr; }
@@ -196,11 +214,9 @@ class EngineSession {
   virtual Task<Result<int64_t>> get_next_sequence_value(SequenceId sequence) = 0;
   // As setval().
   virtual Task<Status> set_sequence_value(SequenceId sequence, int64_t value, bool is_called) = 0;
-  // The latest value of nextval() or setval() in any session; nullopt unless is_called. sequence is in the catalog,
-  // which only knows the end of the reserved values.
-  virtual Result<std::optional<int64_t>> get_last_sequence_value(SequenceId sequence) {
-    return get_last_reserved_value(get_catalog()->sequences.at(sequence));
-  }
+  // sequence, which is in the catalog, at the position after the latest nextval() or setval() of any session. The
+  // catalog only knows the end of the reserved values.
+  virtual Result<Sequence> get_sequence_state(SequenceId sequence) { return get_catalog()->sequences.at(sequence); }
   // A key for a table without a primary key: unique in the cluster's lifetime, and ascending.
   virtual std::string generate_hidden_key() = 0;
   // At or after every commit that was acknowledged or read so far. Like a row, it is shown only once it is durable.

@@ -44,7 +44,6 @@ def cluster_with_stall_file(create_cluster, tmp_path):
         pytest.param(
             "UPDATE children SET value = 1 WHERE id = 1; SET CONSTRAINTS ALL IMMEDIATE",
             id="deferred_foreign_key",
-            marks=pytest.mark.xfail(raises=AssertionError, reason="SET CONSTRAINTS does not wait for that commit"),
         ),
         pytest.param(
             "UPDATE children SET value = 1 / (parent_id - 1) WHERE id = 1",

@@ -14,6 +14,64 @@ def test_script_matches_postgres(cluster, postgres):
     assert not differences, "\n".join(differences)
 
 
+def test_errors_and_sequences_hide_values_as_in_postgres(cluster, postgres):
+    script = Path(__file__).parent / "access/hidden_values.sql"
+    with postgres.connect() as reference, cluster.connect_primary() as primary:
+        differences = list_script_differences(script, reference, primary, compares_violations=True)
+    assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DROP TABLE IF EXISTS missing",
+        "GRANT SELECT ON secrets TO PUBLIC",
+        "ALTER ROLE visitor PASSWORD 'second'",
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO members",
+        "DROP OWNED BY visitor",
+        "REASSIGN OWNED BY visitor TO visitor",
+        pytest.param(
+            "TRUNCATE secrets",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=psycopg.errors.LockNotAvailable,
+                reason="a transaction that has changed a relation holds the schema lock until it ends",
+            ),
+        ),
+    ],
+)
+def test_unprivileged_statement_neither_blocks_nor_undoes_revocation(cluster, statement):
+    with cluster.connect_primary(options="-c lock_timeout=10s") as administrator:
+        administrator.execute("""DROP TABLE IF EXISTS secrets; DROP ROLE IF EXISTS visitor, members;
+            CREATE ROLE members; CREATE USER visitor PASSWORD 'first' IN ROLE members;
+            CREATE TABLE secrets (id int); GRANT SELECT, TRUNCATE ON secrets TO members""")
+        with cluster.connect_primary(user="visitor", password="first") as visitor, visitor.transaction():
+            visitor.execute(statement)
+            administrator.execute("REVOKE members FROM visitor; ALTER ROLE visitor NOLOGIN")
+            with pytest.raises(psycopg.errors.InsufficientPrivilege), visitor.transaction():
+                visitor.execute("SELECT * FROM secrets")
+            administrator.execute("DROP OWNED BY members; DROP ROLE members")
+        query = """SELECT rolcanlogin, oid IN (SELECT member FROM pg_auth_members),
+                   oid IN (SELECT defaclrole FROM pg_default_acl) FROM pg_roles WHERE rolname = 'visitor'"""
+        assert administrator.execute(query).fetchone() == (False, False, False)
+        administrator.execute("ALTER ROLE visitor LOGIN")
+        cluster.connect_primary(user="visitor", password="second" if "second" in statement else "first").close()
+
+
+@pytest.mark.parametrize("endpoint", ["primary", "scan"])
+@pytest.mark.parametrize("selection", ["RESET ROLE", "SET ROLE alice", "SET SESSION AUTHORIZATION alice"])
+def test_session_keeps_its_role_after_rename(cluster, endpoint, selection):
+    login = {"user": "alice", "password": "first"} if selection == "RESET ROLE" else {}
+    with cluster.connect_primary() as administrator:
+        administrator.execute("""DROP SCHEMA IF EXISTS alicia CASCADE; DROP ROLE IF EXISTS alice, alicia;
+            CREATE USER alice PASSWORD 'first'; CREATE SCHEMA alicia AUTHORIZATION alice;
+            CREATE TABLE alicia.letters AS SELECT 1; GRANT SELECT ON alicia.letters TO alice""")
+        with getattr(cluster, f"connect_{endpoint}")(**login) as session:
+            session.execute(selection)
+            administrator.execute("ALTER ROLE alice RENAME TO alicia; CREATE ROLE alice")
+            assert session.execute("SELECT current_user FROM letters").fetchall() == [("alicia",)]
+
+
 @pytest.mark.parametrize(
     "statement",
     [

@@ -1,10 +1,10 @@
-"""Random DDL, writes and savepoints on three small tables succeed and fail as they do in PostgreSQL."""
+"""Random DDL, writes, savepoints and pipelines on three tables succeed and fail as they do in PostgreSQL."""
 
 import os
 import random
 
 import pytest
-from support.sql_results import run_simple_query
+from support.sql_results import run_pipeline, run_simple_query
 
 SEED_COUNT = int(os.environ.get("SIDEDB_SCHEMA_SEEDS", 3))
 TABLES = ["p", "q", "r"]
@@ -86,3 +86,67 @@ def test_random_schema_changes_match_postgres(cluster, postgres, seed):
             compare_statement("COMMIT" if generator.random() < 0.9 else "ROLLBACK")
             for table in TABLES:
                 compare_statement(f"SELECT * FROM {table}")
+
+
+# These mostly succeed, and create, replace or drop the maps of a table.
+MAP_CHANGES = [
+    "CREATE UNIQUE INDEX IF NOT EXISTS items_code ON items (code)",
+    "CREATE INDEX IF NOT EXISTS items_size ON items (size)",
+    "DROP INDEX IF EXISTS items_code",
+    "DROP INDEX IF EXISTS items_size",
+    "ALTER TABLE items ALTER size TYPE numeric(10, {scale})",
+    "ALTER TABLE items ALTER code SET NOT NULL",
+    "ALTER TABLE items ALTER code DROP NOT NULL",
+    "ALTER TABLE items ADD CHECK (id < 0)",
+    "ALTER SEQUENCE items_id_seq INCREMENT {key}",
+    "INSERT INTO items (code, size) VALUES (-{key}, -{key})",
+    "UPDATE items SET size = -{key} WHERE id = {key}",
+    "DELETE FROM items WHERE id = {key}",
+]
+STATE_QUERIES = [
+    "SELECT count(*), sum(id), sum(code), sum(size) FROM items",
+    "SELECT * FROM items WHERE code < 10",
+    "SELECT * FROM items WHERE size < 10",
+    "SELECT indexdef FROM pg_indexes WHERE tablename = 'items'",
+]
+
+
+def draw_map_change(generator):
+    return generator.choice(MAP_CHANGES).format(key=generator.randint(1, 9), scale=generator.randrange(3))
+
+
+def draw_savepoint_block(generator):
+    """The statements of a transaction block with up to three nested savepoints."""
+    statements = ["BEGIN", draw_map_change(generator)]
+    depth = generator.randint(1, 3)
+    for level in range(depth):
+        statements += [f"SAVEPOINT level_{level}", generator.choice([draw_map_change(generator), "TRUNCATE items"])]
+    for level in reversed(range(1, depth)):
+        statements += [f"{generator.choice(['ROLLBACK TO', 'RELEASE'])} level_{level}", draw_map_change(generator)]
+    return [*statements, "ROLLBACK TO level_0", draw_map_change(generator), "COMMIT"]
+
+
+@pytest.mark.parametrize(
+    ("row_count", "round_count", "seed"),
+    [(20, 60, seed) for seed in range(SEED_COUNT)] + [(21_000, 3, seed) for seed in range(SEED_COUNT // 3)],
+)
+def test_nested_savepoints_and_pipelines_match_postgres(cluster, postgres, row_count, round_count, seed):
+    generator = random.Random(seed)
+    history = []
+    with postgres.connect() as reference, cluster.connect_primary() as primary:
+
+        def compare_request(run_request, request):
+            history.append(str(request))
+            assert run_request(primary, request) == run_request(reference, request), "\n".join(history)
+
+        compare_request(
+            run_simple_query,
+            f"""DROP TABLE IF EXISTS items; CREATE TABLE items (id serial PRIMARY KEY, code int, size int);
+                INSERT INTO items (code, size) SELECT i, i FROM generate_series(1, {row_count}) i""",
+        )
+        for _ in range(round_count):
+            for statement in draw_savepoint_block(generator) + STATE_QUERIES:
+                compare_request(run_simple_query, statement)
+            compare_request(run_pipeline, [draw_map_change(generator) for _ in range(3)])
+            for statement in STATE_QUERIES:
+                compare_request(run_simple_query, statement)

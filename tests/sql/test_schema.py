@@ -32,13 +32,3 @@ def test_statement_that_would_corrupt_rows_is_refused(cluster, statement, sqlsta
             CREATE TABLE sales (amount numeric(5, 2) REFERENCES prices ON UPDATE CASCADE, x int, y int);
             INSERT INTO prices VALUES (1); INSERT INTO sales VALUES (1, 2, 3)""")
         assert run_simple_query(primary, statement).sqlstate == sqlstate
-
-
-@pytest.mark.parametrize("option", ["INCREMENT 10", "MAXVALUE 2"])
-def test_value_that_depends_on_an_uncommitted_sequence_change_is_refused(cluster, option):
-    with cluster.connect_primary() as primary:
-        primary.execute("DROP SEQUENCE IF EXISTS altered; CREATE SEQUENCE altered")
-        primary.execute("SELECT nextval('altered'), nextval('altered')")
-        assert (
-            run_simple_query(primary, f"ALTER SEQUENCE altered {option}; SELECT nextval('altered')").sqlstate == "0A000"
-        )

@@ -63,6 +63,21 @@ def run_prepared_statement(connection, statement, parameters):
     return outcome
 
 
+def run_pipeline(connection, statements):
+    """Sends statements before one Sync. Returns the SQLSTATE of the first that fails, or None."""
+    connection.pgconn.enter_pipeline_mode()
+    for statement in statements:
+        connection.pgconn.send_query_params(statement.encode(), None)
+    connection.pgconn.pipeline_sync()
+    sqlstate = None
+    while (result := connection.pgconn.get_result()) is None or result.status != pq.ExecStatus.PIPELINE_SYNC:
+        assert connection.pgconn.status == pq.ConnStatus.OK, connection.pgconn.error_message
+        if result is not None and result.status == pq.ExecStatus.FATAL_ERROR:
+            sqlstate = read_outcome(connection, result).sqlstate
+    connection.pgconn.exit_pipeline_mode()
+    return sqlstate
+
+
 def read_text_rows(connection, query):
     """The rows of a query that must succeed, as lists of strings and None."""
     outcome = run_simple_query(connection, query)

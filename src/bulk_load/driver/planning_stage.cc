@@ -19,6 +19,7 @@ constexpr uint64_t kSortBytesPerStoredByte = 4;
 constexpr Duration kPrepareShardsTimeout = 30s;
 constexpr Duration kSharedSymbolsTimeout = 1s;
 constexpr Duration kControllerSearchTimeout = 2s;
+constexpr Duration kSequenceLockRetryInterval = 100ms;
 
 // Calls visit(SequenceValues&, record count) for each column of each split that takes sequence values.
 void visit_sequence_columns(LoadPlan& plan, const auto& visit) {
@@ -27,16 +28,17 @@ void visit_sequence_columns(LoadPlan& plan, const auto& visit) {
   }
 }
 
+// Like nextval(), it waits for a transaction that changes the sequence.
 Task<Result<SequenceValues>> reserve_values(LoadContext& context, SequenceId id, uint64_t count) {
-  ClusterClients& clients = context.resources.clients;
-  const CatalogPointer catalog = clients.get_cached_catalog();
-  const auto sequence = catalog->sequences.find(id);
-  if (sequence == catalog->sequences.end()) {
-    co_return make_error(ErrorCode::kUndefinedObject, "sequence {} of a column's default does not exist", id);
-  }
   if (count == 0) co_return SequenceValues{id};
-  SIDEDB_CO_ASSIGN(const ProposalResult result, co_await clients.propose_change(ReserveSequenceValues{id, count}));
-  co_return SequenceValues{id, result.first_sequence_value, sequence->second.increment};
+  while (true) {
+    const Result<ProposalResult> result =
+        co_await context.resources.clients.propose_change(ReserveSequenceValues{id, count});
+    if (result) co_return SequenceValues{id, result->first_sequence_value, result->sequence_increment};
+    if (!result.has_error(ErrorCode::kLockNotAvailable)) co_return result.get_error();
+    co_await sleep_for(kSequenceLockRetryInterval);
+    SIDEDB_CO_TRY(context.check_is_running());
+  }
 }
 
 // A split whose loader fails is left out: the sample affects only the balance of the partitions.

@@ -26,7 +26,7 @@ class ConditionEvaluator final : public CheckEvaluator {
   }
 
   Status check_row(std::span<const Cell> cells) override {
-    for (const auto& [column_index, slot] : expressions_.get_reference().column_slots) {
+    for (const auto& [column_index, slot, is_only_row_field] : expressions_.get_reference().column_slots) {
       context_.frame.slots[slot] = convert_cell_to_value(get_table().columns[column_index].type, cells[column_index]);
     }
     for (const auto& [check, condition] : conditions_) {

@@ -10,6 +10,7 @@ namespace sidedb {
 RowCopier::RowCopier(const TableCopy& copy, const GenerationSeed& seed)
     : copy_(copy),
       seed_(seed),
+      time_zone_(load_time_zone(copy.time_zone_name)),
       source_codec_(*copy.source),
       target_codec_(*copy.target),
       cells_(copy.source->columns.size()),
@@ -39,14 +40,16 @@ Status RowCopier::copy_row(std::string_view key, std::string_view row, uint64_t 
 }
 
 Status RowCopier::cast_cells() {
+  SIDEDB_TRY(time_zone_);
   arena_.clear();
   for (size_t i = 0; i < cells_.size(); ++i) {
     const SqlType source_type = copy_.source->columns[i].type;
     const Column& column = copy_.target->columns[i];
     if (source_type != column.type) {
-      SIDEDB_ASSIGN(cast_values_[i],
-                    cast_value(source_type.id, column.type, convert_cell_to_value(source_type, cells_[i]),
-                               copy_.is_explicit_cast ? CastContext::kExplicit : CastContext::kAssignment));
+      SIDEDB_ASSIGN(
+          cast_values_[i],
+          cast_value(source_type.id, column.type, convert_cell_to_value(source_type, cells_[i]),
+                     copy_.is_explicit_cast ? CastContext::kExplicit : CastContext::kAssignment, *time_zone_));
       cells_[i] = convert_value_to_cell(column.type, cast_values_[i], arena_);
     }
     if (column.is_not_null && is_null_cell(cells_[i])) return make_existing_null_error(*copy_.source, column);

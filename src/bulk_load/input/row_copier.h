@@ -3,6 +3,7 @@
 
 #include "bulk_load/input/file_split.h"
 #include "catalog/table_copy.h"
+#include "types/datetime.h"
 #include "types/table_codec.h"
 
 namespace sidedb {
@@ -26,6 +27,7 @@ class RowCopier {
 
   const TableCopy& copy_;
   GenerationSeed seed_;
+  Result<TimeZone> time_zone_;
   TableCodec source_codec_;
   TableCodec target_codec_;
   std::optional<KeyCodec> index_codec_;

@@ -106,7 +106,7 @@ class FromTranslator {
            context_.add_column(column.name, column.type,
                                VectorType::convert_from(get_scanned_type(context_.request, column)), key_slots)});
     }
-    for (const auto& [column_index, slot] : source.reference->column_slots)
+    for (const auto& [column_index, slot, is_only_row_field] : source.reference->column_slots)
       context_.columns_by_slot[slot] = relation.columns[column_index].expression;
     relation.sql = context_.write_alias(fmt::format("{}({})", kTableScanFunction, table.id.value), relation.columns);
     relation.is_projection = !relation.sql.starts_with(kTableScanFunction);

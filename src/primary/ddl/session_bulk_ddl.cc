@@ -15,10 +15,10 @@ constexpr size_t kMaximumSmallTableBytes = size_t{16} << 20;
 constexpr size_t kProbeBatchRows = 2048;
 constexpr RetryPolicy kDropRetryPolicy{500ms, 2s};
 
-// Afterwards no transaction uses the map of index.
+// Afterwards no transaction uses the map of index. It takes no table lock, which the holder of the schema lock may
+// need.
 Task<Status> remove_pending_index(Session& session, MapId table, MapId index) {
   session.begin_transaction();
-  SIDEDB_CO_TRY(co_await session.lock_table(table, TableLockMode::kShareUpdateExclusive, LockWaitPolicy::kWait));
   SIDEDB_CO_TRY(co_await session.lock_schema());
   if (const std::shared_ptr<const Table> current = session.get_catalog()->find_table(table)) {
     Table definition = *current;
@@ -34,6 +34,8 @@ Task<Status> remove_pending_index(Session& session, MapId table, MapId index) {
 Task<Status> try_drop_staging_table(SharedState& shared, LoopState& loop, MapId staging_table) {
   const CatalogPointer catalog = shared.sequencer.get_catalog().catalog;
   if (const auto table = catalog->find_table(staging_table); !table || !table->is_staging) co_return Ok{};
+  // Before the first suspension, so that the session's client learns of the failure only afterwards.
+  shared.sequencer.find_map(staging_table)->mark_abandoned();
   for (const auto& [id, table] : catalog->tables) {
     if (std::ranges::count(table->pending_indexes, staging_table, &Index::id) == 0) continue;
     Session session(shared, loop);
@@ -51,7 +53,20 @@ Task<> drop_staging_table(SharedState& shared, LoopState& loop, MapId staging_ta
   }
 }
 
+Task<> drop_index_after_readers(SharedState& shared, LoopState& loop, MapId table, MapId index) {
+  const LockOwnerPointer owner = shared.owners.create_owner();
+  // Nothing interrupts this owner or waits for it.
+  const Status status = co_await shared.table_locks.wait_for_holders(*owner, table, TableLockMode::kAccessExclusive);
+  SIDEDB_CHECK(status);
+  co_await drop_staging_table(shared, loop, index);
+}
+
 }  // namespace
+
+Task<> SessionBulkDdl::drop_pending_index(MapId table, MapId index) {
+  const Status status = co_await shared_.table_locks.wait_for_holders(*owner_, table, TableLockMode::kAccessExclusive);
+  spawn(status ? drop_staging_table(shared_, loop_, index) : drop_index_after_readers(shared_, loop_, table, index));
+}
 
 Task<Result<bool>> SessionBulkDdl::is_large_table(MapId table) {
   const MapStatePointer map = shared_.sequencer.find_map(table);
@@ -126,9 +141,8 @@ Task<Result<std::optional<std::string>>> SessionBulkDdl::find_duplicate_entry(Ma
   }
 }
 
-Task<Result<std::optional<TextRow>>> SessionBulkDdl::find_first_row(std::vector<Table> tables, std::string query) {
-  SIDEDB_CO_ASSIGN(const Lsn lsn, co_await wait_for_latest_lsn());
-  FindFirstRow request{lsn, std::move(tables), std::move(query)};
+Task<Result<std::optional<TextRow>>> SessionBulkDdl::find_first_row(FindFirstRow request) {
+  SIDEDB_CO_ASSIGN(request.lsn, co_await wait_for_latest_lsn());
   co_return co_await await_interruptibly(owner_, shared_.bulk_ddl_client->find_first_row(std::move(request)));
 }
 

@@ -14,15 +14,18 @@ class SessionBulkDdl final : public BulkDdlService {
 
   Task<Result<bool>> is_large_table(MapId table) override;
   bool has_loaders() const override;
-  Task<Status> wait_for_writers(MapId table) override { return shared_.table_locks.wait_for_writers(*owner_, table); }
+  Task<Status> wait_for_writers(MapId table) override {
+    return shared_.table_locks.wait_for_holders(*owner_, table, TableLockMode::kShare);
+  }
   Result<StagingTablePointer> create_staging_table(ObjectId table, Table definition) override;
   // The session destroys this object when its transaction ends.
   void keep_until_transaction_ends(StagingTablePointer table) override { staging_tables_.push_back(std::move(table)); }
+  Task<> drop_pending_index(MapId table, MapId index) override;
   Task<Status> copy_table(TableCopy copy) override;
   Task<Result<std::optional<std::string>>> find_duplicate_entry(MapId index, std::vector<KeyPartFormat> parts,
                                                                 bool are_nulls_distinct,
                                                                 std::string first_key) override;
-  Task<Result<std::optional<TextRow>>> find_first_row(std::vector<Table> tables, std::string query) override;
+  Task<Result<std::optional<TextRow>>> find_first_row(FindFirstRow request) override;
 
  private:
   // Returns the newest position, and leases all history from there on.

@@ -9,9 +9,17 @@ namespace {
 constexpr std::array<uint8_t, 8> kConflictingModes = {0b1000'0000, 0b1100'0000, 0b1111'0000, 0b1111'1000,
                                                       0b1110'1100, 0b1111'1100, 0b1111'1110, 0b1111'1111};
 
+// A deadlock check reads the whole queue, so this bounds the rate of all its waiters' checks together.
+constexpr Duration kCheckIntervalPerRequest = 1ms;
+
 uint8_t get_mode_bit(TableLockMode mode) { return 1 << static_cast<int>(mode); }
 bool has_conflict(TableLockMode mode, uint8_t mode_bits) {
   return (kConflictingModes[static_cast<size_t>(mode)] & mode_bits) != 0;
+}
+
+// Whether some mode conflicts with other_mode but not with mode.
+bool has_further_conflicts(TableLockMode other_mode, TableLockMode mode) {
+  return has_conflict(other_mode, ~kConflictingModes[static_cast<size_t>(mode)]);
 }
 
 }  // namespace
@@ -24,9 +32,11 @@ bool TableLocks::try_acquire_weak(LockOwner& owner, MapId table, TableLockMode m
 
 Task<Status> TableLocks::acquire(LockOwner& owner, LockTarget target, TableLockMode mode, TimePoint deadline) {
   Queue::iterator request;
+  Duration check_interval;
   {
     const std::scoped_lock lock(mutex_);
     request = add_request(owner, target, mode);
+    check_interval = kCheckIntervalPerRequest * std::ssize(queues_.at(target));
   }
   const absl::Cleanup leave_queue = [&] {
     const std::scoped_lock lock(mutex_);
@@ -36,7 +46,7 @@ Task<Status> TableLocks::acquire(LockOwner& owner, LockTarget target, TableLockM
     const std::scoped_lock lock(mutex_);
     return try_grant_request(target, *request);
   };
-  co_return co_await wait_graph_.wait_for_lock(owner, try_grant, deadline);
+  co_return co_await wait_graph_.wait_for_lock(owner, try_grant, deadline, check_interval);
 }
 
 bool TableLocks::try_acquire(LockOwner& owner, const LockTarget& target, TableLockMode mode) {
@@ -47,13 +57,13 @@ bool TableLocks::try_acquire(LockOwner& owner, const LockTarget& target, TableLo
   return is_acquired;
 }
 
-Task<Status> TableLocks::wait_for_writers(LockOwner& owner, MapId table) {
-  const Blockers writers = list_weak_blockers(owner, table, TableLockMode::kShare);
-  const std::set<TransactionId> earlier_writers(writers.begin(), writers.end());
+Task<Status> TableLocks::wait_for_holders(LockOwner& owner, MapId table, TableLockMode mode) {
+  const Blockers holders = list_weak_blockers(owner, table, mode);
+  const std::set<TransactionId> earlier_holders(holders.begin(), holders.end());
   co_return co_await wait_graph_.wait_for_lock(owner, [&] {
     Blockers remaining;
-    std::ranges::copy_if(list_weak_blockers(owner, table, TableLockMode::kShare), std::back_inserter(remaining),
-                         [&](TransactionId writer) { return earlier_writers.contains(writer); });
+    std::ranges::copy_if(list_weak_blockers(owner, table, mode), std::back_inserter(remaining),
+                         [&](TransactionId holder) { return earlier_holders.contains(holder); });
     return remaining;
   });
 }
@@ -103,13 +113,24 @@ TableLocks::Queue::iterator TableLocks::add_request(LockOwner& owner, const Lock
 Blockers TableLocks::try_grant_request(const LockTarget& target, Request& request) {
   Blockers blockers;
   bool is_ahead = true;
+  // By mode, the last conflicting waiter ahead, which waits for all that earlier ones of its mode do.
+  std::array<const LockOwner*, kConflictingModes.size()> last_waiters{};
   for (const Request& other : queues_.at(target)) {
     // A holder goes ahead of the first request that waits for it.
     if (&other == &request || (!other.is_granted && has_conflict(other.mode, request.held_modes))) is_ahead = false;
-    if (other.owner != request.owner && (other.is_granted || is_ahead) &&
-        has_conflict(request.mode, get_mode_bit(other.mode))) {
-      blockers.push_back(other.owner->get_transaction());
+    if (other.owner == request.owner || !(other.is_granted || is_ahead) ||
+        !has_conflict(request.mode, get_mode_bit(other.mode))) {
+      continue;
     }
+    if (other.is_granted && other.mode == TableLockMode::kAccessExclusive) return {other.owner->get_transaction()};
+    if (other.is_granted || other.held_modes != 0 || blockers.empty()) {
+      blockers.push_back(other.owner->get_transaction());
+    } else if (has_further_conflicts(other.mode, request.mode)) {
+      last_waiters[static_cast<size_t>(other.mode)] = other.owner;
+    }
+  }
+  for (const LockOwner* waiter : last_waiters) {
+    if (waiter != nullptr) blockers.push_back(waiter->get_transaction());
   }
   const MapId* table = std::get_if<MapId>(&target);
   if (is_weak_mode(request.mode)) {

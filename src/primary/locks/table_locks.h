@@ -31,9 +31,9 @@ class TableLocks {
   Task<Status> acquire(LockOwner& owner, LockTarget target, TableLockMode mode, TimePoint deadline = TimePoint::max());
   // Returns false where acquire() would wait.
   bool try_acquire(LockOwner& owner, const LockTarget& target, TableLockMode mode);
-  // Waits for the end of the other transactions that hold kRowExclusive on table now, and delays none. Fails as
-  // acquire() does.
-  Task<Status> wait_for_writers(LockOwner& owner, MapId table);
+  // Waits for the end of the other transactions whose weak locks on table conflict with mode now, and delays none.
+  // Fails as acquire() does.
+  Task<Status> wait_for_holders(LockOwner& owner, MapId table, TableLockMode mode);
   bool may_have_strong_request(MapId table) { return get_strong_count(table) != 0; }
 
   // Releases owner's weak locks, except for the first kept_count.
@@ -56,7 +56,8 @@ class TableLocks {
   Blockers list_weak_blockers(const LockOwner& owner, MapId table, TableLockMode mode) const;
   // These need mutex_.
   Queue::iterator add_request(LockOwner& owner, const LockTarget& target, TableLockMode mode);
-  // Grants request if the result is empty.
+  // Grants request if the result is empty. The result omits waiters that lead to no other holder than the listed
+  // transactions do, so a long queue adds few edges to the WaitGraph.
   Blockers try_grant_request(const LockTarget& target, Request& request);
   void remove_request(const LockTarget& target, Queue::iterator request);
   void notify_waiters(const LockTarget& target) const;

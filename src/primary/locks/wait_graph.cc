@@ -11,7 +11,8 @@ constexpr Duration kMaximumCheckInterval = 200ms;
 
 }  // namespace
 
-Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blockers()> try_acquire, TimePoint deadline) {
+Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blockers()> try_acquire, TimePoint deadline,
+                                      Duration minimum_interval) {
   const TransactionId waiter = owner.get_transaction();
   bool has_edges = false;
   const absl::Cleanup leave_graph = [&] {
@@ -37,9 +38,9 @@ Task<Status> WaitGraph::wait_for_lock(LockOwner& owner, absl::FunctionRef<Blocke
                                     fmt::join(blockers, " or "))};
       }
       interval = std::min(2 * interval, kMaximumCheckInterval);
-      next_check = now + interval;
+      next_check = now + std::max(interval, minimum_interval);
     }
-    co_await owner.wait_for_notification(next_check - now);
+    co_await owner.wait_for_notification(std::min(next_check, deadline) - now);
   }
 }
 
@@ -59,7 +60,7 @@ std::set<TransactionId> WaitGraph::list_transitive_blockers(std::vector<Transact
 bool WaitGraph::set_edges(TransactionId waiter, const Blockers& blockers, uint64_t release_count) {
   const std::scoped_lock lock(mutex_);
   if (release_count != release_count_) return true;
-  edges_[waiter] = blockers;
+  if (std::exchange(edges_[waiter], blockers) == blockers) return true;  // only a new edge closes a cycle
   if (!find_reachable({waiter}).contains(waiter)) return true;
   edges_.erase(waiter);
   return false;

@@ -15,9 +15,10 @@ using Blockers = absl::InlinedVector<TransactionId, 2>;
 class WaitGraph {
  public:
   // Waits until try_acquire() returns no blockers; it is called again after owner.notify(). Fails with owner's
-  // interrupt, with kDeadlockDetected if this wait closes a cycle, or with kLockNotAvailable at deadline.
+  // interrupt, with kDeadlockDetected if this wait closes a cycle, or with kLockNotAvailable at deadline. The checks
+  // for a cycle are at least minimum_interval apart.
   Task<Status> wait_for_lock(LockOwner& owner, absl::FunctionRef<Blockers()> try_acquire,
-                             TimePoint deadline = TimePoint::max());
+                             TimePoint deadline = TimePoint::max(), Duration minimum_interval = {});
 
   // Those that still wait for blocker add their edges again at their next check.
   void remove_edges_to(TransactionId blocker);

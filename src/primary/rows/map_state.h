@@ -44,6 +44,9 @@ class MapState : public std::enable_shared_from_this<MapState> {
 
   bool is_dropped() const { return is_dropped_.load(); }
   void mark_dropped() { is_dropped_ = true; }
+  // For the map of a staging table: the map will be dropped, and no query reads it.
+  bool is_abandoned() const { return is_abandoned_.load(); }
+  void mark_abandoned() { is_abandoned_ = true; }
 
   // Rarely writes, so that the cache line stays shared between cores.
   void record_row_read(Lsn snapshot) {
@@ -86,6 +89,7 @@ class MapState : public std::enable_shared_from_this<MapState> {
   std::atomic<bool> has_staged_publish_ = false;
   std::atomic<bool> is_reading_greatest_key_ = false;
   std::atomic<bool> is_dropped_ = false;
+  std::atomic<bool> is_abandoned_ = false;
   RecentVersions recent_versions_;
 
   mutable SpinningMutex mutex_;

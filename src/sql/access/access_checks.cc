@@ -5,15 +5,19 @@
 namespace sidedb {
 
 const SessionAuthorization& get_authorization(const SessionState& session) {
-  SessionAuthorization& authorization = session.connection.get_settings().get_authorization();
-  authorization.update_access(session.engine.get_catalog()->access);
-  return authorization;
+  SessionSettings& settings = session.connection.get_settings();
+  settings.update_access(session.engine.get_catalog()->access);
+  return settings.get_authorization();
 }
 
 Status check_relation_privileges(const SessionState& session, const CatalogRelation& relation,
                                  PrivilegeSet privileges) {
   const CatalogPointer catalog = session.engine.get_catalog();
   return get_authorization(session).check_requirements(list_requirements(*catalog, relation, privileges));
+}
+
+bool may_read_table(const SessionState& session, const Table& table) {
+  return get_authorization(session).has_any_privilege(ObjectKind::kTable, table.get_object_id(), kSelectPrivilege);
 }
 
 Status check_relation_owner(const SessionState& session, const CatalogRelation& relation) {

@@ -11,6 +11,8 @@ const SessionAuthorization& get_authorization(const SessionState& session);
 
 // As list_requirements().
 Status check_relation_privileges(const SessionState& session, const CatalogRelation& relation, PrivilegeSet privileges);
+// Whether the current user has SELECT, without which no error may show stored values of table.
+bool may_read_table(const SessionState& session, const Table& table);
 // Also needs USAGE on the relation's schema.
 Status check_relation_owner(const SessionState& session, const CatalogRelation& relation);
 Status check_owner(const SessionState& session, const NamedObject& object);

@@ -19,6 +19,20 @@ Error make_invalid_privilege_error(std::string_view name, ObjectKind kind) {
                     get_object_noun(kind));
 }
 
+// A GRANT or REVOKE for one kind of object. It does not refer to the parse tree.
+struct GrantEdit {
+  std::vector<RoleId> grantees;
+  PrivilegeSet privileges = 0;
+  bool is_grant = false;
+
+  void apply_to_grants(Grants& grants) const {
+    for (const RoleId grantee : grantees) {
+      grants[grantee] = is_grant ? grants[grantee] | privileges : grants[grantee] & ~privileges;
+      if (grants[grantee] == 0) grants.erase(grantee);
+    }
+  }
+};
+
 // What one statement grants or revokes, and to or from whom.
 class GrantEditor {
  public:
@@ -33,13 +47,9 @@ class GrantEditor {
     return editor;
   }
 
-  Status edit_grants(ObjectKind kind, Grants& grants) const {
+  Result<GrantEdit> make_edit(ObjectKind kind) const {
     SIDEDB_ASSIGN(const PrivilegeSet privileges, read_privileges(kind));
-    for (const RoleId grantee : grantees_) {
-      grants[grantee] = statement_.is_grant != 0 ? grants[grantee] | privileges : grants[grantee] & ~privileges;
-      if (grants[grantee] == 0) grants.erase(grantee);
-    }
-    return Ok{};
+    return GrantEdit{grantees_, privileges, statement_.is_grant != 0};
   }
 
  private:
@@ -163,6 +173,23 @@ Result<std::vector<DefaultPrivilegeKey>> list_default_keys(const DdlContext& con
   return keys;
 }
 
+// The roles may have been dropped since the statement.
+ChangeAccess edit_default_privileges(const AccessControl& access, std::span<const DefaultPrivilegeKey> keys,
+                                     const GrantEdit& edit) {
+  ChangeAccess change;
+  for (const DefaultPrivilegeKey& key : keys) {
+    if (!access.roles.contains(key.creator)) continue;
+    const auto previous = access.default_privileges.find(key);
+    Grants grants = previous == access.default_privileges.end() ? Grants() : previous->second;
+    edit.apply_to_grants(grants);
+    std::erase_if(grants,
+                  [&](const auto& grant) { return grant.first != kPublicRole && !access.roles.contains(grant.first); });
+    if (!key.schema) grants.erase(key.creator);
+    change.default_privileges[key] = std::move(grants);
+  }
+  return change;
+}
+
 }  // namespace
 
 Task<Status> change_privileges(DdlContext& context, const PgQuery__GrantStmt& statement) {
@@ -174,7 +201,8 @@ Task<Status> change_privileges(DdlContext& context, const PgQuery__GrantStmt& st
   for (const NamedObject& object : objects) {
     const ObjectAccess& previous = get_object_access(*access, object.id);
     Grants grants = get_grants(previous, object.kind);
-    SIDEDB_CO_TRY(editor.edit_grants(object.kind, grants));
+    SIDEDB_CO_ASSIGN(const GrantEdit edit, editor.make_edit(object.kind));
+    edit.apply_to_grants(grants);
     SIDEDB_CO_ASSIGN(const bool may_grant, check_may_grant(context, statement, object));
     if (!may_grant) continue;
     if (object.kind == ObjectKind::kDatabase && (grants[kPublicRole] & kConnectPrivilege) == 0) {
@@ -192,21 +220,15 @@ Task<Status> change_default_privileges(DdlContext& context, const PgQuery__Alter
   SIDEDB_CO_TRY(co_await context.lock_schema());
   SIDEDB_CO_ASSIGN(const GrantEditor editor, GrantEditor::create(context, *statement.action));
   SIDEDB_CO_ASSIGN(const auto keys, list_default_keys(context, SIDEDB_NODE_LIST(statement, options), kind));
-  const AccessPointer access = context.get_catalog()->access;
-  ChangeAccess change;
+  SIDEDB_CO_ASSIGN(const GrantEdit edit, editor.make_edit(kind));
   for (const DefaultPrivilegeKey& key : keys) {
-    const auto previous = access->default_privileges.find(key);
-    Grants grants = previous == access->default_privileges.end() ? Grants() : previous->second;
     // Only the entry for all schemas could take away from the creator's own privileges.
-    if (!key.schema) grants[key.creator] = get_all_privileges(kind);
-    SIDEDB_CO_TRY(editor.edit_grants(kind, grants));
-    if (!key.schema && grants[key.creator] != get_all_privileges(kind)) {
+    if (!key.schema && !edit.is_grant && std::ranges::count(edit.grantees, key.creator) > 0) {
       co_return make_unsupported_error("revoking a default privilege from the creating role itself");
     }
-    if (!key.schema) grants.erase(key.creator);
-    change.default_privileges[key] = std::move(grants);
   }
-  co_return context.change_catalog(std::move(change));
+  co_return context.change_access(
+      [keys, edit](const AccessControl& access) { return edit_default_privileges(access, keys, edit); });
 }
 
 }  // namespace sidedb

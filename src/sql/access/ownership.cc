@@ -35,6 +35,24 @@ Result<std::vector<RoleId>> resolve_old_owners(const DdlContext& context, ParseN
   return roles;
 }
 
+// Returns whether one of roles had a grant.
+bool remove_grants(Grants& grants, std::span<const RoleId> roles) {
+  return std::erase_if(grants, [&](const auto& grant) { return std::ranges::count(roles, grant.first) > 0; }) > 0;
+}
+
+// Those that roles have defined or get.
+ChangeAccess remove_default_privileges(const AccessControl& access, std::span<const RoleId> roles) {
+  ChangeAccess change;
+  for (auto [key, grants] : access.default_privileges) {
+    if (std::ranges::count(roles, key.creator) > 0) {
+      change.default_privileges[key] = {};
+    } else if (remove_grants(grants, roles)) {
+      change.default_privileges[key] = std::move(grants);
+    }
+  }
+  return change;
+}
+
 }  // namespace
 
 ObjectAccess define_new_object_access(const AccessControl& access, const DefaultPrivilegeKey& key) {
@@ -133,16 +151,17 @@ Task<Status> reassign_owned(DdlContext& context, const PgQuery__ReassignOwnedStm
   for (const auto& [id, object] : access->objects) {
     if (std::ranges::count(roles, object.owner) > 0) change.objects[id] = transfer_ownership(object, owner);
   }
-  co_return context.change_catalog(std::move(change));
+  for (const CatalogPointer catalog = context.get_catalog(); const Schema& schema : catalog->schemas) {
+    if (change.objects.contains(schema.id) && get_object_access(*access, schema.id).owner != owner)
+      SIDEDB_CO_TRY(check_may_create_schema(context, owner));
+  }
+  co_return change.objects.empty() ? Ok{} : context.change_catalog(std::move(change));
 }
 
 Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& statement) {
   SIDEDB_CO_TRY(co_await context.lock_schema());
   SIDEDB_CO_ASSIGN(const std::vector<RoleId> roles, resolve_old_owners(context, SIDEDB_NODE_LIST(statement, roles)));
   const auto is_listed = [&](RoleId role) { return std::ranges::count(roles, role) > 0; };
-  const auto remove_grants = [&](Grants& grants) {
-    return std::erase_if(grants, [&](const auto& grant) { return is_listed(grant.first); }) > 0;
-  };
   const EffectiveRoles current_roles = get_authorization(context.get_session()).get_current_roles();
   const auto check_may_revoke = [&](RoleId grantor) -> Status {
     if (current_roles.has_privileges_of(grantor)) return Ok{};
@@ -150,27 +169,22 @@ Task<Status> drop_owned(DdlContext& context, const PgQuery__DropOwnedStmt& state
   };
   // Without the entries of dropped objects.
   const AccessPointer access = apply_access_change(*context.get_catalog(), {});
-  ChangeAccess change;
+  ChangeAccess change = remove_default_privileges(*access, roles);
   for (auto [id, object] : access->objects) {
     if (is_listed(object.owner)) {
       Error error = make_unsupported_error("DROP OWNED for a role that owns objects");
       error.hint = "Drop them by name, or run REASSIGN OWNED first.";
       co_return error;
     }
-    if (object.grants && remove_grants(*object.grants)) {
+    if (object.grants && remove_grants(*object.grants, roles)) {
       SIDEDB_CO_TRY(check_may_revoke(object.owner));
       change.objects[id] = std::move(object);
     }
   }
-  for (auto [key, grants] : access->default_privileges) {
-    if (is_listed(key.creator)) {
-      change.default_privileges[key] = {};
-    } else if (remove_grants(grants)) {
-      SIDEDB_CO_TRY(check_may_revoke(key.creator));
-      change.default_privileges[key] = std::move(grants);
-    }
-  }
-  co_return context.change_catalog(std::move(change));
+  for (const auto& [key, grants] : change.default_privileges) SIDEDB_CO_TRY(check_may_revoke(key.creator));
+  if (!change.objects.empty()) co_return context.change_catalog(std::move(change));
+  co_return context.change_access(
+      [roles](const AccessControl& newest) { return remove_default_privileges(newest, roles); });
 }
 
 }  // namespace sidedb

@@ -118,6 +118,15 @@ Status put_role(const DdlContext& context, RoleId id, DatabaseRole role) {
   return context.change_catalog(ChangeAccess{.roles = {{id, std::move(role)}}});
 }
 
+Status set_password(const DdlContext& context, RoleId id, const std::string& verifier) {
+  return context.change_access([id, verifier](const AccessControl& access) {
+    if (!access.roles.contains(id)) return ChangeAccess{};
+    DatabaseRole role = access.roles.at(id);
+    role.password_verifier = verifier;
+    return ChangeAccess{.roles = {{id, std::move(role)}}};
+  });
+}
+
 Status add_membership(const DdlContext& context, RoleId parent, RoleId member_id) {
   const AccessPointer access = context.get_catalog()->access;
   DatabaseRole member = access->roles.at(member_id);
@@ -225,6 +234,7 @@ Task<Status> alter_role(DdlContext& context, const PgQuery__AlterRoleStmt& state
   if (!sets_own_password) SIDEDB_CO_TRY(check_is_superuser(context, "alter role"));
   const AccessPointer access = context.get_catalog()->access;
   SIDEDB_CO_TRY(check_is_changeable(*access, id));
+  if (sets_own_password) co_return set_password(context, id, *options.password_verifier);
   DatabaseRole role = access->roles.at(id);
   options.apply_attributes(role);
   SIDEDB_CO_TRY(put_role(context, id, std::move(role)));

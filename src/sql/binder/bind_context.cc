@@ -51,6 +51,7 @@ QueryBindingState& BindContext::get_query_state() {
 }
 
 Status BindContext::add_explicit_collation(std::string_view name) {
+  if (view_ != nullptr) return Ok{};  // its creation has accepted them
   const std::string previous = std::exchange(explicit_collation_, name);
   if (previous.empty() || previous == name || (is_column_collation(previous) && is_column_collation(name))) return Ok{};
   return make_unsupported_error(fmt::format(R"(COLLATE "{}" together with COLLATE "{}")", name, previous));
@@ -89,11 +90,12 @@ TableReference& BindContext::add_table_reference(std::shared_ptr<const Table> ta
       TableReference{std::move(table), std::move(name), plan_.table_references.size(), std::move(codec)});
 }
 
-ExpressionPointer BindContext::bind_column(TableReference& reference, size_t column_index) {
+ExpressionPointer BindContext::bind_column(TableReference& reference, size_t column_index, bool is_row_field) {
   auto position = std::ranges::lower_bound(reference.column_slots, column_index, {}, &ColumnSlot::column_index);
   if (position == reference.column_slots.end() || position->column_index != column_index) {
-    position = reference.column_slots.insert(position, {column_index, allocate_slots()});
+    position = reference.column_slots.insert(position, {column_index, allocate_slots(), is_row_field});
   }
+  position->is_only_row_field &= is_row_field;
   return make_slot_reference(reference.table->columns[column_index].type, position->slot);
 }
 
@@ -131,6 +133,8 @@ ExpressionPointer BindContext::bind_sequence(const Sequence& sequence) {
   const std::pair dependency(sequence.id, QualifiedName{sequence.schema_name, sequence.name});
   if (std::ranges::count(plan_.sequences, dependency) == 0) {
     plan_.sequences.push_back(dependency);
+    if (const Schema* schema = catalog_.find_schema(sequence.schema_name))
+      plan_.add_privilege_requirement({describe_object(*schema), kUsagePrivilege});
     if (find_relation(catalog_, {"", sequence.name}, get_search_path()).sequence == &sequence)
       plan_.add_shadowing_names(dependency.second, get_search_path());
   }

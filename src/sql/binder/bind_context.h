@@ -68,7 +68,7 @@ class BindContext {
   // For the target of a modification.
   Result<TableReference*> add_table_reference(const PgQuery__RangeVar& relation);
   TableReference& add_table_reference(std::shared_ptr<const Table> table, std::string name);
-  ExpressionPointer bind_column(TableReference& reference, size_t column_index);
+  ExpressionPointer bind_column(TableReference& reference, size_t column_index, bool is_row_field = false);
   // A parameter whose type is not known yet has type kUnknown until it is coerced.
   Result<ExpressionPointer> bind_parameter(int32_t number);
   // For the second use of an operand: an untyped parameter gets the type that the first use has inferred.

@@ -109,6 +109,8 @@ class InsertBinder {
     // A short row of VALUES becomes one with all columns of the table.
     Computation::count_allocation(table_.columns.size() * sizeof(ExpressionPointer));
     SIDEDB_TRY(Computation::check_current());
+    if (rows_.empty())
+      target_.assigned_columns.insert(column_indexes_.begin(), column_indexes_.begin() + std::ssize(values));
     ExpressionList& row = rows_.emplace_back(table_.columns.size());
     for (size_t i = 0; i < values.size(); ++i) {
       if (!values[i]) continue;

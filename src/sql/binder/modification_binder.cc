@@ -59,6 +59,9 @@ class ModificationBinder {
     const bool is_selected_by_key = reads_only_primary_key(*target_);
     SIDEDB_ASSIGN(RowAssignments assignments,
                   bind_assignments(context_, scope_, *target_->table, SIDEDB_NODE_LIST(statement, target_list)));
+    for (size_t i = 0; i < assignments.column_values.size(); ++i) {
+      if (assignments.column_values[i]) target_->assigned_columns.insert(i);
+    }
     SIDEDB_TRY(bind_returning_list(SIDEDB_NODE_LIST(statement, returning_list)));
     require_privileges(kUpdatePrivilege);
     SIDEDB_ASSIGN(PlanNodePointer input, plan_locked_rows(RowLockMode::kNoKeyUpdate));

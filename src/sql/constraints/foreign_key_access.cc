@@ -74,8 +74,9 @@ bool needs_parent(const ForeignKey& foreign_key, const KeyValues& values) {
 }
 
 Task<Result<std::optional<ForeignKeyAccess>>> ForeignKeyAccess::lock_tables(SessionState& session, ObjectId child_table,
-                                                                            ObjectId constraint) {
-  SIDEDB_CO_ASSIGN(const auto child, co_await lock_table(session, child_table, TableLockMode::kRowExclusive));
+                                                                            ObjectId constraint, bool writes_children) {
+  const TableLockMode child_mode = writes_children ? TableLockMode::kRowExclusive : TableLockMode::kRowShare;
+  SIDEDB_CO_ASSIGN(const auto child, co_await lock_table(session, child_table, child_mode));
   if (!child) co_return std::nullopt;
   const auto definition = std::ranges::find(child->foreign_keys, constraint, &ForeignKey::id);
   if (definition == child->foreign_keys.end()) co_return std::nullopt;
@@ -84,14 +85,16 @@ Task<Result<std::optional<ForeignKeyAccess>>> ForeignKeyAccess::lock_tables(Sess
   SIDEDB_CHECK(parent != nullptr, "foreign key {} has no referenced table", definition->name);
   SIDEDB_CO_ASSIGN(auto child_constraints, TableConstraints::get_instance(session, child));
   SIDEDB_CO_ASSIGN(auto parent_constraints, TableConstraints::get_instance(session, parent));
-  co_return ForeignKeyAccess(std::move(child_constraints), std::move(parent_constraints), *definition);
+  co_return ForeignKeyAccess(std::move(child_constraints), std::move(parent_constraints), *definition, writes_children);
 }
 
 ForeignKeyAccess::ForeignKeyAccess(std::shared_ptr<const TableConstraints> child,
-                                   std::shared_ptr<const TableConstraints> parent, const ForeignKey& definition)
+                                   std::shared_ptr<const TableConstraints> parent, const ForeignKey& definition,
+                                   bool can_write_children)
     : child_(std::move(child)),
       parent_(std::move(parent)),
       definition_(&definition),
+      can_write_children_(can_write_children),
       parent_key_{get_parent().table->id, &get_parent().codec.get_primary_key_codec()},
       child_key_{get_child().table->id, &get_child().codec.get_primary_key_codec()} {
   const std::vector<Index>& parent_indexes = get_parent().table->indexes;
@@ -127,14 +130,13 @@ void ForeignKeyAccess::prefetch_parent(ExecutionContext& context, const KeyValue
 }
 
 Task<Result<std::vector<std::string>>> ForeignKeyAccess::list_parent_keys(ExecutionContext& context, std::string prefix,
-                                                                          bool reads_snapshot) const {
+                                                                          bool reads_snapshot, Lsn lsn) const {
   std::vector<std::string> keys;
   if (!definition_->referenced_index) {
     keys.push_back(std::move(prefix));
     co_return keys;
   }
   EngineSession& engine = context.get_engine();
-  Lsn lsn;
   constexpr size_t kRowLimit = 16;
   for (std::optional<KeyRange> range = make_prefix_range(prefix); range;) {
     auto read = reads_snapshot ? engine.read_range(parent_key_.map, *range, Direction::kForward, kRowLimit)
@@ -146,12 +148,15 @@ Task<Result<std::vector<std::string>>> ForeignKeyAccess::list_parent_keys(Execut
   co_return keys;
 }
 
-Task<Result<bool>> ForeignKeyAccess::has_parent(ExecutionContext& context, const KeyValues& values) const {
+Task<Result<bool>> ForeignKeyAccess::has_parent(ExecutionContext& context, const KeyValues& values, Lsn lsn) const {
   const auto prefix = encode_prefix(*get_parent().table, definition_->referenced_columns, *parent_key_.codec, values);
   if (!prefix) co_return false;
-  SIDEDB_CO_ASSIGN(const std::vector<std::string> keys, co_await list_parent_keys(context, *prefix, false));
+  SIDEDB_CO_ASSIGN(const std::vector<std::string> keys, co_await list_parent_keys(context, *prefix, false, lsn));
+  EngineSession& engine = context.get_engine();
+  const MapId table = get_parent().table->id;
   for (const std::string& key : keys) {
-    SIDEDB_CO_ASSIGN(const RowPointer row, co_await context.get_engine().read_latest_row(get_parent().table->id, key));
+    auto read = lsn ? read_row_at(engine, table, key, lsn) : engine.read_latest_row(table, key);
+    SIDEDB_CO_ASSIGN(const RowPointer row, co_await std::move(read));
     SIDEDB_CO_ASSIGN(const bool is_match, is_parent_with_values(row, values));
     if (is_match) co_return true;
   }
@@ -232,6 +237,9 @@ Task<Result<std::vector<KeyedRow>>> ForeignKeyAccess::lock_children(ExecutionCon
   const auto prefix = encode_prefix(table, definition_->columns, *child_key_.codec, values);
   if (!prefix) co_return children;
   absl::flat_hash_set<std::string> locked_keys;  // stale entries may lead to one row several times
+  Lsn lsn;                                       // of the search; zero for prefetched children
+  // A child can move to another key without a lock on its parent. So the search is repeated if a row has left its key.
+  bool is_complete = true;
   const auto lock_batch = [&](std::span<KeyedRow> batch) -> Task<Result<Flow>> {
     if (const Status status = context.count_examined_rows(batch.size()); !status) {
       Error error = status.get_error();
@@ -253,11 +261,23 @@ Task<Result<std::vector<KeyedRow>>> ForeignKeyAccess::lock_children(ExecutionCon
     }
     for (KeyedRow& child : batch) {
       SIDEDB_CO_ASSIGN(bool is_match, is_child_with_values(child.row, values));
-      if (!is_match || !locked_keys.insert(child.key).second) continue;
-      SIDEDB_CO_ASSIGN(child.row, co_await lock_row_with_timeout(*context.session, table.id, child.key, mode,
-                                                                 mode == RowLockMode::kKeyShare));
-      SIDEDB_CO_ASSIGN(is_match, is_child_with_values(child.row, values));
-      if (is_match) children.push_back(std::move(child));
+      if (locked_keys.contains(child.key) || (!is_match && child_key_.map == table.id)) continue;
+      if (is_match) {
+        SIDEDB_CO_ASSIGN(child.row, co_await lock_row_with_timeout(*context.session, table.id, child.key, mode,
+                                                                   mode == RowLockMode::kKeyShare));
+        SIDEDB_CO_ASSIGN(is_match, is_child_with_values(child.row, values));
+        is_complete &= is_match;
+      } else if (lsn) {
+        SIDEDB_CO_ASSIGN(const RowPointer indexed_row,
+                         co_await read_row_at(context.get_engine(), table.id, child.key, lsn));
+        SIDEDB_CO_ASSIGN(const bool was_match, is_child_with_values(indexed_row, values));
+        is_complete &= !was_match;
+      } else {
+        is_complete = false;
+      }
+      if (!is_match) continue;
+      locked_keys.insert(child.key);
+      children.push_back(std::move(child));
       if (children.size() == row_limit) co_return Flow::kStop;
     }
     co_return Flow::kContinue;
@@ -265,7 +285,10 @@ Task<Result<std::vector<KeyedRow>>> ForeignKeyAccess::lock_children(ExecutionCon
   if (auto prefetched = prefetched_children_.extract(*prefix)) {
     SIDEDB_CO_TRY(co_await lock_batch(prefetched.mapped()));
   } else {
-    SIDEDB_CO_TRY(co_await visit_latest_rows(context, child_key_.map, make_prefix_range(*prefix), lock_batch));
+    is_complete = false;
+  }
+  while (!std::exchange(is_complete, true) && children.size() < row_limit) {
+    SIDEDB_CO_TRY(co_await visit_latest_rows(context, child_key_.map, make_prefix_range(*prefix), lock_batch, &lsn));
   }
   co_return children;
 }

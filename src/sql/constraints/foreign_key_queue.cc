@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/access/access_checks.h"
 #include "sql/binder/assignment_binder.h"
 #include "sql/constraints/violation_errors.h"
 #include "sql/executor/table_writer.h"
@@ -33,8 +34,13 @@ class ForeignKeyScopeNode : public PlanNode {
 Task<Status> check_no_children(ExecutionContext& context, const ForeignKeyAccess& access, const KeyValues& values) {
   SIDEDB_CO_ASSIGN(const auto children, co_await access.lock_children(context, values, RowLockMode::kKeyShare, 1));
   if (children.empty()) co_return Ok{};
-  co_return make_referenced_row_error(*access.get_child().table, access.get_definition(), *access.get_parent().table,
-                                      values);
+  const Table& child = *access.get_child().table;
+  const Table& parent = *access.get_parent().table;
+  // The transaction may continue after the error, which shows the child. This read makes its commit validate that.
+  if (context.session->transaction.isolation_level == IsolationLevel::kSerializable)
+    SIDEDB_CO_TRY(co_await context.get_engine().read_row(child.id, children.front().key));
+  co_return make_referenced_row_error(child, access.get_definition(), parent, values,
+                                      may_read_table(*context.session, parent));
 }
 
 // What an action other than a cascading delete assigns to the child rows. new_values are those of the parent.
@@ -133,12 +139,11 @@ Status ForeignKeyQueue::add_events(ExecutionContext& context, const TableReferen
     KeyValues values = extract_values(foreign_key.columns, new_cells);
     const bool keeps_values = values == extract_values(foreign_key.columns, old_cells);
     if (!new_row.row || (keeps_values && old_row.key == new_row.key)) continue;
+    if (keeps_values && !context.get_engine().has_written_key(table.id, old_row.key)) continue;
     // In PostgreSQL any insert leaves a deferred check pending, which excludes DDL.
     if (!needs_parent(foreign_key, values) && (old_row.row || !foreign_key.is_deferrable)) continue;
     Event event{EventKind::kChildWritten, table.get_object_id(), foreign_key.id, table.id, std::move(values)};
     event.child_key = new_row.key;
-    event.may_lack_parent =
-        keeps_values && !foreign_key.is_validated && !context.get_engine().has_written_key(table.id, old_row.key);
     SIDEDB_TRY(add_event(context, keeps_values ? moved_child_events_ : events_, std::move(event)));
   }
   return Ok{};
@@ -165,6 +170,13 @@ Task<Result<const ForeignKeyAccess*>> ForeignKeyQueue::find_access(SessionState&
   if (is_new) {
     SIDEDB_CO_ASSIGN(entry->second,
                      co_await ForeignKeyAccess::lock_tables(session, event.child_table, event.constraint));
+  }
+  if (entry->second && !entry->second->can_write_children()) {
+    const ReferentialAction action = get_action(entry->second->get_definition(), event);
+    if (action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict) {
+      SIDEDB_CO_ASSIGN(entry->second,
+                       co_await ForeignKeyAccess::lock_tables(session, event.child_table, event.constraint, true));
+    }
   }
   co_return entry->second ? &*entry->second : nullptr;
 }
@@ -246,14 +258,15 @@ Task<Status> ForeignKeyQueue::check_event(ExecutionContext& context, const Forei
   const bool is_parent_event = event.kind != EventKind::kChildWritten;
   if (!needs_parent(access.get_definition(), event.values)) co_return Ok{};
   SIDEDB_CO_ASSIGN(const bool has_parent, co_await access.lock_parent(context, event.values, is_parent_event));
-  if (has_parent || event.may_lack_parent) co_return Ok{};
+  if (has_parent) co_return Ok{};
   if (is_parent_event) co_return co_await check_no_children(context, access, event.values);
   SIDEDB_CO_ASSIGN(const RowPointer row,
                    co_await context.get_engine().read_latest_row(event.written_map, event.child_key));
   SIDEDB_CO_ASSIGN(const bool is_current, access.is_child_with_values(row, event.values));
   if (!is_current) co_return Ok{};
-  co_return make_missing_parent_error(*access.get_child().table, access.get_definition(), *access.get_parent().table,
-                                      event.values);
+  const Table& child = *access.get_child().table;
+  co_return make_missing_parent_error(child, access.get_definition(), *access.get_parent().table, event.values,
+                                      may_read_table(*context.session, child));
 }
 
 bool ForeignKeyQueue::is_deferred(const ForeignKey& foreign_key) const {
@@ -274,10 +287,14 @@ Task<Status> ForeignKeyQueue::set_deferred(SessionState& session, std::span<cons
   }
   for (const ObjectId constraint : constraints) timing.deferral_overrides[constraint] = is_deferred;
   timing_ = std::make_shared<const Timing>(std::move(timing));
+  // The result shows the transaction's writes, so the reply must wait for the commits that they derive from.
+  if (!deferred_events_.empty()) session.begin_statement();
   return check_deferred_events(session, false);
 }
 
 Task<Status> ForeignKeyQueue::check_deferred_events(SessionState& session, bool is_commit) {
+  is_checking_commit_ = is_commit;
+  const absl::Cleanup end_checks = [this] { is_checking_commit_ = false; };
   ExecutionContext context{.session = &session};
   AccessCache cache;
   for (size_t i = 0; i < deferred_events_.size(); ++i) {

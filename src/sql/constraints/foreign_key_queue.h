@@ -36,6 +36,7 @@ class ForeignKeyQueue {
   // SET CONSTRAINTS. No constraints means ALL.
   Task<Status> set_deferred(SessionState& session, std::span<const ObjectId> constraints, bool is_deferred);
   Task<Status> check_deferred_events(SessionState& session, bool is_commit);
+  bool is_checking_commit() const { return is_checking_commit_; }
   // Whether a write to table has a deferred check that has not run.
   bool has_unchecked_events(MapId table) const;
 
@@ -54,7 +55,6 @@ class ForeignKeyQueue {
     KeyValues values;      // of the new child row or the old parent row
     KeyValues new_values;  // kParentUpdated
     std::string child_key;
-    bool may_lack_parent = false;     // a committed row only moves to another key, and the constraint is NOT VALID
     uint64_t checking_statement = 0;  // Timing::statement_count when it was checked; 0 while it is pending
 
     size_t estimate_memory_bytes() const;
@@ -74,10 +74,11 @@ class ForeignKeyQueue {
   static Task<Status> check_event(ExecutionContext& context, const ForeignKeyAccess& access, const Event& event);
 
   std::deque<Event> events_;
-  // A child that only moves to another key locks its parent too, or a concurrent search for children could miss it.
+  // A child that the transaction has written is checked again at a new key, because its check may still be pending.
   // These events run last, because an action of the same statement may still update the child.
   std::deque<Event> moved_child_events_;
   bool is_in_statement_ = false;
+  bool is_checking_commit_ = false;
   std::deque<Event> deferred_events_;
   uint64_t deferred_bytes_ = 0;
   std::shared_ptr<const Timing> timing_;  // null before the first SET CONSTRAINTS

@@ -8,15 +8,23 @@ constexpr size_t kMaximumBatchRows = 256;
 
 }  // namespace
 
-Task<Status> visit_latest_rows(ExecutionContext& context, MapId map, KeyRange range, BatchVisitor visit_batch) {
+Task<Status> visit_latest_rows(ExecutionContext& context, MapId map, KeyRange range, BatchVisitor visit_batch,
+                               Lsn* read_lsn) {
   Lsn lsn;
   for (size_t row_limit = kFirstBatchRows;; row_limit = kMaximumBatchRows) {
     SIDEDB_CO_ASSIGN(RowBatch batch, co_await context.get_engine().read_latest_range(map, range, row_limit, lsn));
+    if (read_lsn != nullptr) *read_lsn = lsn;
     SIDEDB_CO_ASSIGN(const Flow flow, co_await visit_batch(batch.rows));
     if (flow == Flow::kStop || !batch.remaining) co_return Ok{};
     range = *std::move(batch.remaining);
     SIDEDB_CO_TRY(co_await context.yield_and_check_interruption());
   }
+}
+
+Task<Result<RowPointer>> read_row_at(EngineSession& engine, MapId map, std::string_view key, Lsn lsn) {
+  KeyRange range{std::string(key), make_next_key(key)};
+  SIDEDB_CO_ASSIGN(const RowBatch batch, co_await engine.read_latest_range(map, std::move(range), 1, lsn));
+  co_return batch.rows.empty() ? RowPointer() : batch.rows.front().row;
 }
 
 Task<Status> read_latest_indexed_rows(EngineSession& engine, MapId table, const KeyCodec& index_codec,

@@ -10,7 +10,12 @@ namespace sidedb {
 using BatchVisitor = absl::FunctionRef<Task<Result<Flow>>(std::span<KeyedRow>)>;
 
 // Awaits visit_batch with the rows that range has at the time of the call, in key order, until it returns kStop.
-Task<Status> visit_latest_rows(ExecutionContext& context, MapId map, KeyRange range, BatchVisitor visit_batch);
+// read_lsn, unless it is null, has the position of those rows from the first batch on.
+Task<Status> visit_latest_rows(ExecutionContext& context, MapId map, KeyRange range, BatchVisitor visit_batch,
+                               Lsn* read_lsn = nullptr);
+
+// The row of key at lsn, which is the position of an earlier read of the statement.
+Task<Result<RowPointer>> read_row_at(EngineSession& engine, MapId map, std::string_view key, Lsn lsn);
 
 // Replaces each of the entries of an index of table by its newest row, which may be null or have other values.
 Task<Status> read_latest_indexed_rows(EngineSession& engine, MapId table, const KeyCodec& index_codec,

@@ -13,21 +13,22 @@ RowExpressions::RowExpressions(std::shared_ptr<const Table> table) {
 }
 
 Result<ExpressionPointer> RowExpressions::bind_expression(const Catalog& catalog, const ParseNode& node,
-                                                          std::string_view clause_name, TimeZone time_zone) {
-  BindContext context(catalog, {time_zone}, plan_);
+                                                          std::string_view clause_name, const BindOptions& options) {
+  BindContext context(catalog, options, plan_);
   return ExpressionBinder(context, {clause_name, {&plan_.table_references.front()}}).bind_expression(node);
 }
 
 Result<ExpressionPointer> RowExpressions::bind_check(const Catalog& catalog, const ParseNode& node,
                                                      TimeZone time_zone) {
-  SIDEDB_ASSIGN(ExpressionPointer condition, bind_expression(catalog, node, "check constraints", time_zone));
+  SIDEDB_ASSIGN(ExpressionPointer condition, bind_expression(catalog, node, "check constraints", {time_zone}));
   return BindContext(catalog, {time_zone}, plan_)
       .coerce_for_assignment(std::move(condition), {TypeId::kBoolean}, "argument of CHECK");
 }
 
-Result<ExpressionPointer> RowExpressions::bind_check(const Catalog& catalog, const CheckConstraint& check) {
+Result<ExpressionPointer> RowExpressions::bind_check(const Catalog& catalog, const CheckConstraint& check,
+                                                     TimeZone time_zone) {
   SIDEDB_ASSIGN(const ParsedExpression parsed, parse_expression(check.expression));
-  return bind_check(catalog, parsed.get_node());
+  return bind_check(catalog, parsed.get_node(), time_zone);
 }
 
 ExecutionContext RowExpressions::make_context(SessionState& session) const {

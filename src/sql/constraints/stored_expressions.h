@@ -6,6 +6,8 @@
 
 namespace sidedb {
 
+struct BindOptions;
+
 // Expressions over the columns of one table. Immutable once they are bound.
 class RowExpressions {
  public:
@@ -18,9 +20,9 @@ class RowExpressions {
 
   // The result may be an untyped literal. clause_name is for error messages. Subqueries and aggregates are refused.
   Result<ExpressionPointer> bind_expression(const Catalog& catalog, const ParseNode& node, std::string_view clause_name,
-                                            TimeZone time_zone);
+                                            const BindOptions& options);
   Result<ExpressionPointer> bind_check(const Catalog& catalog, const ParseNode& node, TimeZone time_zone = {});
-  Result<ExpressionPointer> bind_check(const Catalog& catalog, const CheckConstraint& check);
+  Result<ExpressionPointer> bind_check(const Catalog& catalog, const CheckConstraint& check, TimeZone time_zone = {});
 
   // A context for the expressions, into whose frame get_reference() loads rows.
   ExecutionContext make_context(SessionState& session) const;

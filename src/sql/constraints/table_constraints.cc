@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/access/access_checks.h"
 #include "sql/constraints/foreign_key_queue.h"
 #include "sql/constraints/latest_rows.h"
 #include "sql/constraints/violation_errors.h"
@@ -58,6 +59,7 @@ Task<Status> TableConstraints::prepare_write(ExecutionContext& context, const Ke
                                              const KeyedRow& new_row, std::span<const size_t> verified_indexes) const {
   for (size_t i = 0; i < indexes_.size(); ++i) {
     const MaintainedIndex& index = indexes_[i];
+    if (index.is_pending && context.get_engine().is_index_abandoned(index.definition->id)) continue;
     if (index.is_pending || (index.definition->is_unique && std::ranges::count(verified_indexes, i) == 0)) {
       SIDEDB_CO_TRY(co_await prepare_index_write(context, i, old_row, new_row));
     }
@@ -141,14 +143,16 @@ Task<Status> TableConstraints::check_value_is_unique(ExecutionContext& context, 
     if (visible_value.prefix != prefix)
       co_return Error{ErrorCode::kSerializationFailure, "could not serialize access due to concurrent update"};
   }
-  co_return make_duplicate_error(index_position, row.row);
+  co_return make_duplicate_error(*context.session, index_position, row.row);
 }
 
-Error TableConstraints::make_duplicate_error(size_t index_position, const RowPointer& row) const {
+Error TableConstraints::make_duplicate_error(const SessionState& session, size_t index_position,
+                                             const RowPointer& row) const {
   const MaintainedIndex& index = indexes_[index_position];
   CellList cells;
   const Status status = get_reference().decode_row(*row, cells);
-  return status ? make_unique_error(get_table(), index.definition->name, index.codec.format_key(cells))
+  return status ? make_unique_error(get_table(), index.definition->name,
+                                    may_read_table(session, get_table()) ? index.codec.format_key(cells) : "")
                 : status.get_error();
 }
 

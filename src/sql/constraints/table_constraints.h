@@ -37,7 +37,7 @@ class TableConstraints {
   // Fails if a row with another key has the value.
   Task<Status> check_value_is_unique(ExecutionContext& context, size_t index_position, const std::string& prefix,
                                      const KeyedRow& row) const;
-  Error make_duplicate_error(size_t index_position, const RowPointer& row) const;
+  Error make_duplicate_error(const SessionState& session, size_t index_position, const RowPointer& row) const;
 
  private:
   struct MaintainedIndex {

@@ -22,7 +22,7 @@ Task<Status> UniqueCheckBatch::add_row(const KeyedRow& row, size_t row_number) {
                      co_await constraints_.lock_unique_value(context_, position, row.row));
     if (!prefix) continue;
     if (!added_prefixes_.emplace(position, *prefix).second)
-      co_return constraints_.make_duplicate_error(position, row.row);
+      co_return constraints_.make_duplicate_error(*context_.session, position, row.row);
     values_.push_back({position, *std::move(prefix), row, row_number});
   }
   co_return Ok{};

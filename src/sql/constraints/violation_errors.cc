@@ -19,13 +19,19 @@ std::string abbreviate_value(std::string text) {
   return text.substr(0, size) + "...";
 }
 
+std::string format_failing_cell(SqlType type, const Cell& cell) {
+  return abbreviate_value(format_value(type.id, convert_cell_to_value(type, cell)));
+}
+
+std::string describe_key(const Table& table, std::span<const ColumnId> columns, std::span<const Value> values,
+                         bool shows_values) {
+  return shows_values ? "Key " + format_key_values(table, columns, values) : "Key";
+}
+
 std::string describe_failing_row(const Table& table, std::span<const Cell> cells) {
   std::vector<std::string> values;
   values.reserve(cells.size());
-  for (size_t i = 0; i < cells.size(); ++i) {
-    const SqlType type = table.columns[i].type;
-    values.push_back(abbreviate_value(format_value(type.id, convert_cell_to_value(type, cells[i]))));
-  }
+  for (size_t i = 0; i < cells.size(); ++i) values.push_back(format_failing_cell(table.columns[i].type, cells[i]));
   return fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
 }
 
@@ -60,31 +66,44 @@ Error make_check_error(const Table& table, const CheckConstraint& check, std::sp
       describe_failing_row(table, cells));
 }
 
+std::string describe_failing_columns(const Table& table, std::span<const Cell> cells,
+                                     const std::set<size_t>& column_indexes) {
+  if (column_indexes.empty()) return "";
+  std::vector<std::string_view> names;
+  std::vector<std::string> values;
+  for (const size_t i : column_indexes) {
+    names.push_back(table.columns[i].name);
+    values.push_back(format_failing_cell(table.columns[i].type, cells[i]));
+  }
+  return fmt::format("Failing row contains ({}) = ({}).", fmt::join(names, ", "), fmt::join(values, ", "));
+}
+
 Error make_unique_error(const Table& table, std::string_view key_name, std::string_view key_text) {
   return make_constraint_error(ErrorCode::kUniqueViolation, table, key_name,
                                fmt::format(R"(duplicate key value violates unique constraint "{}")", key_name),
-                               fmt::format("Key {} already exists.", key_text));
+                               key_text.empty() ? "" : fmt::format("Key {} already exists.", key_text));
 }
 
 Error make_missing_parent_error(const Table& child, const ForeignKey& foreign_key, const Table& parent,
-                                std::span<const Value> values) {
-  return make_constraint_error(ErrorCode::kForeignKeyViolation, child, foreign_key.name,
-                               fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")",
-                                           child.name, foreign_key.name),
-                               std::ranges::any_of(values, &Value::is_null)
-                                   ? "MATCH FULL does not allow mixing of null and nonnull key values."
-                                   : fmt::format(R"(Key {} is not present in table "{}".)",
-                                                 format_key_values(child, foreign_key.columns, values), parent.name));
+                                std::span<const Value> values, bool shows_values) {
+  return make_constraint_error(
+      ErrorCode::kForeignKeyViolation, child, foreign_key.name,
+      fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")", child.name,
+                  foreign_key.name),
+      std::ranges::any_of(values, &Value::is_null)
+          ? "MATCH FULL does not allow mixing of null and nonnull key values."
+          : fmt::format(R"({} is not present in table "{}".)",
+                        describe_key(child, foreign_key.columns, values, shows_values), parent.name));
 }
 
 Error make_referenced_row_error(const Table& child, const ForeignKey& foreign_key, const Table& parent,
-                                std::span<const Value> values) {
+                                std::span<const Value> values, bool shows_values) {
   return make_constraint_error(
       ErrorCode::kForeignKeyViolation, child, foreign_key.name,
       fmt::format(R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")", parent.name,
                   foreign_key.name, child.name),
-      fmt::format(R"(Key {} is still referenced from table "{}".)",
-                  format_key_values(parent, foreign_key.referenced_columns, values), child.name));
+      fmt::format(R"({} is still referenced from table "{}".)",
+                  describe_key(parent, foreign_key.referenced_columns, values, shows_values), child.name));
 }
 
 Error make_existing_null_error(const Table& table, const Column& column) {

@@ -90,14 +90,14 @@ class ColumnEditor {
     return add_column_sequence(context_, id_, column_.id, &identity);
   }
 
-  Status change_identity(ParseNodeList option_nodes) const {
-    if (!is_identity()) return make_no_identity_error();
-    SIDEDB_ASSIGN(const auto options, SequenceOptions::read(option_nodes, {"generated"}));
-    SIDEDB_TRY(
-        change_sequence(context_, context_.get_catalog()->sequences.at(column_.default_value.sequence), options));
+  Task<Status> change_identity(ParseNodeList option_nodes) const {
+    if (!is_identity()) co_return make_no_identity_error();
+    SIDEDB_CO_ASSIGN(const auto options, SequenceOptions::read(option_nodes, {"generated"}));
+    Sequence sequence = context_.get_catalog()->sequences.at(column_.default_value.sequence);
+    SIDEDB_CO_TRY(co_await change_sequence(context_, std::move(sequence), options));
     const PgQuery__DefElem* generated = options.find_option("generated");
-    if (generated == nullptr) return Ok{};
-    return context_.edit_column(id_, column_.id, [&](Column& column) {
+    if (generated == nullptr) co_return Ok{};
+    co_return context_.edit_column(id_, column_.id, [&](Column& column) {
       column.identity = generated->arg->integer->ival == 'a' ? IdentityKind::kAlways : IdentityKind::kByDefault;
     });
   }
@@ -159,12 +159,9 @@ Task<Status> alter_column(DdlContext& context, ObjectId table, const PgQuery__Al
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
       co_return editor.add_identity(*command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
-      co_return editor.change_identity(SIDEDB_NODE_LIST(*command.def->list, items));
+      co_return co_await editor.change_identity(SIDEDB_NODE_LIST(*command.def->list, items));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
       co_return co_await editor.drop_identity(command.missing_ok != 0);
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
-      co_return co_await change_column_type(context, table, definition->columns[column_index],
-                                            *command.def->column_def);
     default:
       co_return editor.set_hint(command);
   }

@@ -8,10 +8,10 @@ namespace sidedb {
 // Appends the column's constraints to constraints, for the caller to add.
 Task<Status> add_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command,
                         std::vector<ConstraintDeclaration>& constraints);
-// ALTER COLUMN, which names an existing one.
+// ALTER COLUMN without TYPE, which names an existing one.
 Task<Status> alter_column(DdlContext& context, ObjectId table, const PgQuery__AlterTableCmd& command);
-// ALTER COLUMN ... TYPE.
-Task<Status> change_column_type(DdlContext& context, ObjectId table, const Column& column,
-                                const PgQuery__ColumnDef& definition);
+// All of a statement's ALTER COLUMN ... TYPE. Constraints are validated after the last.
+Task<Status> change_column_types(DdlContext& context, ObjectId table,
+                                 std::span<const PgQuery__AlterTableCmd* const> commands);
 
 }  // namespace sidedb

@@ -1,6 +1,7 @@
 // ALTER COLUMN ... TYPE.
 #include <algorithm>
 
+#include "sql/access/access_checks.h"
 #include "sql/binder/assignment_binder.h"
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/column_definition.h"
@@ -9,6 +10,7 @@
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
 #include "sql/parser/expression_text.h"
+#include "sql/parser/quoting.h"
 #include "sql/system/expression_printer.h"
 
 namespace sidedb {
@@ -38,8 +40,9 @@ Result<ExpressionPointer> bind_conversion(const DdlContext& context, RowExpressi
   TableReference& reference = expressions.get_plan().table_references.front();
   ExpressionPointer value = bind_context.bind_column(reference, reference.table->get_column_index(new_column.id));
   if (using_expression != nullptr) {
-    SIDEDB_ASSIGN(value,
-                  expressions.bind_expression(*catalog, *using_expression, "transform expressions", options.time_zone));
+    SIDEDB_ASSIGN(value, expressions.bind_expression(*catalog, *using_expression, "transform expressions", options));
+    SIDEDB_TRY(
+        get_authorization(context.get_session()).check_requirements(expressions.get_plan().privilege_requirements));
   }
   return coerce_to_column(bind_context, std::move(value), new_column);
 }
@@ -52,6 +55,15 @@ Result<ColumnDefault> convert_default(const DdlContext& context, const Column& o
     return make_unsupported_error("a type other than an integer for a column whose default is a sequence");
   }
   SIDEDB_ASSIGN(ParsedExpression parsed, parse_expression(old_column.default_value.expression));
+  if (old_column.default_value.kind == DefaultKind::kConstant) {
+    // The expression may have had another value in the time zone in which it was written.
+    const std::string& value = old_column.default_value.constant_text;
+    SIDEDB_ASSIGN(const ColumnDefault in_utc, rebuild_column_default(context, old_column, parsed.get_node()));
+    if (in_utc.constant_text != value) {
+      SIDEDB_ASSIGN(parsed, parse_expression(fmt::format("{}::{}", quote_literal(value),
+                                                         get_catalog_type_name(old_column.type.id))));
+    }
+  }
   const ParseNode& node = parsed.get_node();
   const bool is_untyped =
       node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
@@ -59,14 +71,19 @@ Result<ColumnDefault> convert_default(const DdlContext& context, const Column& o
     SIDEDB_ASSIGN(parsed, parse_expression(fmt::format("{}::{}", old_column.default_value.expression,
                                                        get_catalog_type_name(old_column.type.id))));
   }
-  return build_column_default(context, new_column, parsed.get_node());
+  return rebuild_column_default(context, new_column, parsed.get_node());
 }
 
-// As in PostgreSQL, the literals and conversions of the column's checks keep the types that they have now.
-Status fix_check_types(const DdlContext& context, ColumnId column, Table& table) {
-  for (CheckConstraint& check : table.checks) {
+bool has_common_column(std::span<const ColumnId> columns, std::span<const ColumnId> other_columns) {
+  return std::ranges::find_first_of(columns, other_columns) != columns.end();
+}
+
+// As in PostgreSQL, the literals and conversions of the column's checks keep the types that they have in original.
+Status fix_check_types(const DdlContext& context, const Table& original, ColumnId column, Table& table) {
+  for (size_t i = 0; i < table.checks.size(); ++i) {
+    CheckConstraint& check = table.checks[i];
     if (std::ranges::count(check.columns, column) == 0) continue;
-    Result<std::string> text = normalize_check(SystemCatalog(context.get_session()), table, check);
+    Result<std::string> text = normalize_check(SystemCatalog(context.get_session()), original, original.checks[i]);
     if (!text) {
       Error error = make_unsupported_error(fmt::format("this type change under check constraint \"{}\"", check.name));
       error.hint = "Drop the constraint, and add it again afterwards.";
@@ -77,31 +94,33 @@ Status fix_check_types(const DdlContext& context, ColumnId column, Table& table)
   return Ok{};
 }
 
-Task<Status> revalidate_foreign_keys(DdlContext& context, ObjectId table, ColumnId column, bool have_values_changed) {
+Task<Status> revalidate_foreign_keys(DdlContext& context, ObjectId table, std::span<const ColumnId> changed_columns,
+                                     std::span<const ColumnId> rewritten_columns) {
   const std::shared_ptr<const Table> definition = context.get_table(table);
   std::set<ObjectId> children(definition->referencing_tables.begin(), definition->referencing_tables.end());
   children.insert(table);
   for (const ObjectId child_id : children) {
     const std::shared_ptr<const Table> child = context.get_table(child_id);
     for (const ForeignKey& key : child->foreign_keys) {
-      const bool is_affected =
-          (child_id == table && std::ranges::count(key.columns, column) > 0) ||
-          (key.referenced_table == table && std::ranges::count(key.referenced_columns, column) > 0);
-      if (!is_affected) continue;
+      const auto uses_any_column = [&](std::span<const ColumnId> columns) {
+        return (child_id == table && has_common_column(key.columns, columns)) ||
+               (key.referenced_table == table && has_common_column(key.referenced_columns, columns));
+      };
+      if (!uses_any_column(changed_columns)) continue;
       SIDEDB_CO_TRY(co_await context.lock_table(child_id));
       SIDEDB_CO_TRY(co_await context.lock_table(key.referenced_table));
       SIDEDB_CO_TRY(check_foreign_key_types(*child, key, *context.get_table(key.referenced_table)));
-      if (have_values_changed && key.is_validated)
+      if (uses_any_column(rewritten_columns) && key.is_validated)
         SIDEDB_CO_TRY(co_await validate_foreign_key(context, child_id, key.id));
     }
   }
   co_return Ok{};
 }
 
-}  // namespace
-
-Task<Status> change_column_type(DdlContext& context, ObjectId table, const Column& column,
-                                const PgQuery__ColumnDef& definition) {
+// original is the table before the statement's first type change. Returns whether the column's values were rewritten.
+Task<Result<bool>> change_column_type(DdlContext& context, const Table& original, const Column& column,
+                                      const PgQuery__ColumnDef& definition) {
+  const ObjectId table = original.get_object_id();
   if (!list_dependent_views(*context.get_catalog(), table, column.id).empty()) {
     co_return Error{ErrorCode::kFeatureNotSupported, "cannot alter type of a column used by a view or rule"};
   }
@@ -110,7 +129,7 @@ Task<Status> change_column_type(DdlContext& context, ObjectId table, const Colum
   Column& new_column = new_table.columns[new_table.get_column_index(column.id)];
   SIDEDB_CO_TRY(set_column_type(context, new_column, definition));
   if (column.type.id != new_column.type.id && !is_widening(column.type, new_column.type))
-    SIDEDB_CO_TRY(fix_check_types(context, column.id, new_table));
+    SIDEDB_CO_TRY(fix_check_types(context, original, column.id, new_table));
   ColumnConversion conversion{column.id, &expressions};
   SIDEDB_CO_ASSIGN(conversion.value, bind_conversion(context, expressions, new_column, definition.raw_default));
   SIDEDB_CO_ASSIGN(new_column.default_value, convert_default(context, column, new_column));
@@ -121,7 +140,8 @@ Task<Status> change_column_type(DdlContext& context, ObjectId table, const Colum
   if (column.identity != IdentityKind::kNone) {
     Sequence sequence = context.get_catalog()->sequences.at(column.default_value.sequence);
     SIDEDB_CO_TRY(set_sequence_type(sequence, new_column.type.id));
-    SIDEDB_CO_TRY(change_sequence(context, std::move(sequence), {}));
+    const SequenceOptions no_options;
+    SIDEDB_CO_TRY(co_await change_sequence(context, std::move(sequence), no_options));
   }
 
   // The column's old value is in the first slot.
@@ -130,8 +150,7 @@ Task<Status> change_column_type(DdlContext& context, ObjectId table, const Colum
   const bool is_cast_of_column = source.kind == ExpressionKind::kSlot && source.index == 0;
   const bool keeps_values = is_cast_of_column && is_widening(column.type, new_column.type) &&
                             is_widening(column.type, conversion.value->type);
-  if (is_cast_of_column && conversion.value->type == new_column.type &&
-      (conversion.value->volatility == Volatility::kImmutable || context.get_bind_options().time_zone == TimeZone())) {
+  if (is_cast_of_column && conversion.value->type == new_column.type) {
     conversion.loader_cast = conversion.value->cast_context;
   }
   if (keeps_values) {
@@ -139,12 +158,33 @@ Task<Status> change_column_type(DdlContext& context, ObjectId table, const Colum
   } else {
     SIDEDB_CO_TRY(co_await rewrite_table(context, new_table, conversion));
   }
-  for (const CheckConstraint& check : new_table.checks) {
-    if (std::ranges::count(check.columns, column.id) == 0) continue;
+  co_return !keeps_values;
+}
+
+}  // namespace
+
+Task<Status> change_column_types(DdlContext& context, ObjectId table,
+                                 std::span<const PgQuery__AlterTableCmd* const> commands) {
+  const std::shared_ptr<const Table> original = context.get_table(table);
+  std::vector<ColumnId> changed_columns;
+  std::vector<ColumnId> rewritten_columns;
+  for (const PgQuery__AlterTableCmd* command : commands) {
+    const std::shared_ptr<const Table> current = context.get_table(table);
+    SIDEDB_CO_ASSIGN(const size_t column_index, resolve_column_name(*current, command->name));
+    const Column& column = current->columns[column_index];
+    SIDEDB_CO_ASSIGN(const bool is_rewritten,
+                     co_await change_column_type(context, *original, column, *command->def->column_def));
+    changed_columns.push_back(column.id);
+    if (is_rewritten) rewritten_columns.push_back(column.id);
+  }
+
+  const std::shared_ptr<const Table> definition = context.get_table(table);
+  for (const CheckConstraint& check : definition->checks) {
+    if (!has_common_column(check.columns, changed_columns)) continue;
     SIDEDB_CO_TRY(RowExpressions(context.get_table(table)).bind_check(*context.get_catalog(), check));
     if (check.is_validated) SIDEDB_CO_TRY(co_await validate_check(context, table, check));
   }
-  co_return co_await revalidate_foreign_keys(context, table, column.id, !keeps_values);
+  co_return co_await revalidate_foreign_keys(context, table, changed_columns, rewritten_columns);
 }
 
 }  // namespace sidedb

@@ -227,6 +227,10 @@ Task<Status> alter_table(DdlContext& context, const PgQuery__AlterTableStmt& sta
   std::vector<ConstraintDeclaration> constraints;
   passes.try_emplace(Pass::kAddConstraint);
   for (const auto& [pass, commands] : passes) {
+    if (pass == Pass::kChangeType) {
+      SIDEDB_CO_TRY(co_await change_column_types(context, table, commands));
+      continue;
+    }
     for (const auto* command : commands) SIDEDB_CO_TRY(co_await run_command(context, table, *command, constraints));
     if (pass != Pass::kAddConstraint) continue;
     sort_constraints(constraints);

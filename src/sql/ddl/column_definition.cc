@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/access/access_checks.h"
 #include "sql/binder/assignment_binder.h"
 #include "sql/binder/bind_context.h"
 #include "sql/ddl/sequence_definition.h"
@@ -154,6 +155,7 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
   Plan plan;
   BindContext session_binding(*catalog, context.get_bind_options(), plan);
   SIDEDB_ASSIGN(const ExpressionPointer value, bind_default_expression(session_binding, expression, column));
+  SIDEDB_TRY(get_authorization(context.get_session()).check_requirements(plan.privilege_requirements));
   SIDEDB_ASSIGN(const std::string text, format_expression(expression));
   SIDEDB_ASSIGN(result.expression, map_sequence_names(text, qualify_name));
   classify_default(*value, column, result);
@@ -164,6 +166,18 @@ Result<ColumnDefault> build_column_default(const DdlContext& context, const Colu
       const auto stored_value,
       bind_column_default(stored_binding, {.name = column.name, .type = column.type, .default_value = result}));
   SIDEDB_TRY(check_independent_of_time_zone(*value, *stored_value));
+  return result;
+}
+
+Result<ColumnDefault> rebuild_column_default(const DdlContext& context, const Column& column,
+                                             const ParseNode& expression) {
+  const CatalogPointer catalog = context.get_catalog();
+  Plan plan;
+  BindContext binding(*catalog, {}, plan);
+  SIDEDB_ASSIGN(const ExpressionPointer value, bind_default_expression(binding, expression, column));
+  ColumnDefault result;
+  SIDEDB_ASSIGN(result.expression, format_expression(expression));
+  classify_default(*value, column, result);
   return result;
 }
 

@@ -22,6 +22,9 @@ Result<ColumnId> append_column(Table& table, Column column);
 
 Result<ColumnDefault> build_column_default(const DdlContext& context, const Column& column,
                                            const ParseNode& expression);
+// The same for the expression of a stored default, whose meaning does not depend on the session or its role.
+Result<ColumnDefault> rebuild_column_default(const DdlContext& context, const Column& column,
+                                             const ParseNode& expression);
 bool does_default_use_sequence(const Catalog& catalog, const Column& column, SequenceId sequence);
 
 // The catalog's expressions are bound in UTC. Fails if that changes the meaning of one that was bound in the session's

@@ -77,7 +77,7 @@ Task<Status> create_index(DdlContext& context, const PgQuery__IndexStmt& stateme
   if (std::string_view(statement.access_method) != "btree") {
     co_return make_unsupported_error(fmt::format("index access method \"{}\"", statement.access_method));
   }
-  if (statement.concurrent != 0) SIDEDB_CO_TRY(context.check_outside_block("CREATE INDEX CONCURRENTLY"));
+  if (statement.concurrent != 0) SIDEDB_CO_TRY(context.check_starts_transaction("CREATE INDEX CONCURRENTLY"));
   SIDEDB_CO_ASSIGN(std::shared_ptr<const Table> table, co_await find_online_table(context, statement));
   const bool is_online = table != nullptr;
   if (!is_online) {

@@ -33,9 +33,24 @@ BindOptions DdlContext::get_bind_options() const {
   return {.time_zone = session_.connection.get_settings().get_time_zone(), .search_path = &get_search_path()};
 }
 
+std::string DdlContext::get_time_zone_name() const { return std::string(session_.get_setting("TimeZone")->value); }
+
 Status DdlContext::check_outside_block(std::string_view command) const {
   if (!is_in_block_) return Ok{};
   return make_error(ErrorCode::kActiveSqlTransaction, "{} cannot run inside a transaction block", command);
+}
+
+Status DdlContext::check_starts_transaction(std::string_view command) const {
+  SIDEDB_TRY(check_outside_block(command));
+  if (!session_.transaction.snapshot_object_id) return Ok{};
+  return make_error(ErrorCode::kActiveSqlTransaction, "{} cannot be executed within a pipeline", command);
+}
+
+Task<Status> DdlContext::commit_statement() const {
+  Status status = co_await session_.engine.commit();
+  session_.engine.begin_transaction();
+  session_.transaction.snapshot_object_id.reset();
+  co_return status;
 }
 
 void DdlContext::send_notice(std::string message, ErrorCode code) const {
@@ -76,7 +91,6 @@ Task<Status> DdlContext::lock_map(MapId map, TableLockMode mode) {
   co_return co_await session_.engine.lock_table(map, mode);
 }
 
-// The table comes first, so that waiting for its users does not block the DDL of other tables.
 Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, TableLockMode mode,
                                                         PrivilegeSet privileges) {
   const auto find_permitted_relation = [&]() -> Result<CatalogRelation> {
@@ -96,7 +110,10 @@ Task<Result<CatalogRelation>> DdlContext::lock_relation(QualifiedName name, Tabl
     // This first check keeps other users from queuing for the lock, which would block the table's transactions.
     SIDEDB_CO_ASSIGN(CatalogRelation relation, find_permitted_relation());
     const MapId locked_map = get_lock_id(relation);
-    if (locked_map) SIDEDB_CO_TRY(co_await lock_map(locked_map, mode));
+    if (locked_map) {
+      const LockTimeoutScope timeout(session_);
+      SIDEDB_CO_TRY(co_await session_.engine.lock_table_and_schema(locked_map, mode));
+    }
     SIDEDB_CO_TRY(co_await lock_schema());
     SIDEDB_CO_ASSIGN(relation, find_permitted_relation());
     if (!get_lock_id(relation) || get_lock_id(relation) == locked_map) co_return relation;
@@ -124,6 +141,10 @@ Task<Status> DdlContext::lock_table(ObjectId table) {
 
 Task<Status> DdlContext::lock_view(const View& view) {
   return lock_map(view.get_lock_id(), TableLockMode::kAccessExclusive);
+}
+
+Task<Status> DdlContext::lock_sequence(SequenceId sequence) {
+  return lock_map(get_lock_id(sequence), TableLockMode::kAccessExclusive);
 }
 
 Error DdlContext::make_missing_error(const QualifiedName& name, std::string_view noun) const {

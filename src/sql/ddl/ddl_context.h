@@ -18,15 +18,21 @@ class DdlContext {
   CatalogPointer get_catalog() const { return session_.engine.get_catalog(); }
   const SearchPath& get_search_path() const;
   BindOptions get_bind_options() const;
+  // For load_time_zone() on another node.
+  std::string get_time_zone_name() const;
   bool is_in_block() const { return is_in_block_; }
   // kActiveSqlTransaction, naming command, inside a transaction block.
   Status check_outside_block(std::string_view command) const;
+  // The same, and also after an earlier statement of a pipeline. For a statement that ends with commit_statement().
+  Status check_starts_transaction(std::string_view command) const;
+  // Commits, and starts another transaction of the engine for the rest of the pipeline.
+  Task<Status> commit_statement() const;
   void send_notice(std::string message, ErrorCode code = ErrorCode::kSuccessfulCompletion) const;
   // Returns error, or if is_skipped (IF EXISTS or IF NOT EXISTS) sends it as a notice.
   Status fail_unless_skipped(const Error& error, bool is_skipped) const;
 
   Task<Status> lock_schema();
-  // Locks the relation's table or view, if it has one, and then the schema. Returns the relation under those locks, or
+  // Locks the relation's table or view, if it has one, and the schema. Returns the relation under those locks, or
   // kNone. It stays valid until the next call. The current user must own it, unless privileges is set: it must then
   // be a table on which the user has those.
   Task<Result<CatalogRelation>> lock_relation(QualifiedName name, TableLockMode mode = TableLockMode::kAccessExclusive,
@@ -41,6 +47,7 @@ class DdlContext {
   // The schema is locked already.
   Task<Status> lock_table(ObjectId table);
   Task<Status> lock_view(const View& view);
+  Task<Status> lock_sequence(SequenceId sequence);
   // kObjectInUse if the session has an open query on table, or a deferred check of a write to it.
   Status check_table_not_in_use(const Table& table) const;
   // For a relation that lock_relation() has not found. noun is such as "table".
@@ -55,6 +62,8 @@ class DdlContext {
   // A PutTable loses the pending indexes that no longer fit the table, whose builds then fail. A new relation gets
   // the current user as its owner.
   Status change_catalog(CatalogChange change) const;
+  // As EngineSession::change_access().
+  Status change_access(const AccessEdit& edit) const { return session_.engine.change_access(edit); }
   Status edit_table(ObjectId table, absl::FunctionRef<void(Table&)> edit) const;
   Status edit_column(ObjectId table, ColumnId column, absl::FunctionRef<void(Column&)> edit) const;
 

@@ -1,5 +1,6 @@
 #include "sql/ddl/ddl_statements.h"
 
+#include <absl/cleanup/cleanup.h>
 #include "sql/access/access_statements.h"
 
 namespace sidedb {
@@ -111,6 +112,8 @@ Result<Command> make_command(DdlContext& context, const ParseNode& node, std::st
 Task<Result<ExecutionResult>> execute_ddl_statement(SessionState& session, const ParseTree& tree, bool is_in_block) {
   const ParseNode& statement = tree.get_statement(0);
   DdlContext context(session, is_in_block);
+  // Any role can run a statement that changes nothing, which must not block the others.
+  const absl::Cleanup unlock_schema = [&] { session.engine.unlock_unchanged_schema(); };
   if (statement.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT) {
     co_return co_await create_table_as(context, *statement.create_table_as_stmt);
   }

@@ -2,36 +2,46 @@
 #include <algorithm>
 
 #include "sql/access/access_checks.h"
+#include "sql/bulk_ddl.h"
 #include "sql/ddl/ddl_statements.h"
 #include "sql/ddl/object_dropper.h"
 #include "sql/ddl/schema_statements.h"
 #include "sql/ddl/sequence_definition.h"
 #include "sql/ddl/table_building.h"
-#include "sql/ddl/yielding_lock.h"
 
 namespace sidedb {
 namespace {
 
-Status truncate_table(DdlContext& context, ObjectId table, bool restarts_sequences) {
+Task<Status> truncate_table(DdlContext& context, ObjectId table, bool restarts_sequences) {
   Table truncated = *context.get_table(table);
   ++truncated.truncation_count;
-  SIDEDB_TRY(replace_maps(context, std::move(truncated)));
-  if (!restarts_sequences) return Ok{};
+  SIDEDB_CO_TRY(replace_maps(context, std::move(truncated)));
+  if (!restarts_sequences) co_return Ok{};
   for (Sequence& sequence : list_owned_sequences(*context.get_catalog(), *context.get_table(table))) {
-    SIDEDB_TRY(check_owner(context.get_session(), {ObjectKind::kSequence, sequence.get_object_id(), sequence.name}));
+    SIDEDB_CO_TRY(check_owner(context.get_session(), {ObjectKind::kSequence, sequence.get_object_id(), sequence.name}));
+    SIDEDB_CO_TRY(co_await context.lock_sequence(sequence.id));
     sequence.start = sequence.declared_start;
     sequence.reserved_count = 0;
-    SIDEDB_TRY(context.change_catalog(PutSequence{std::move(sequence)}));
+    SIDEDB_CO_TRY(context.change_catalog(PutSequence{std::move(sequence)}));
   }
-  return Ok{};
+  co_return Ok{};
 }
 
-Task<Status> lock_concurrently(DdlContext& context, const QualifiedName& index) {
-  const CatalogPointer catalog = context.get_catalog();
-  const CatalogRelation relation = find_relation(*catalog, index, context.get_search_path());
-  if (!relation.table || context.get_session().transaction.snapshot_object_id) co_return Ok{};
-  SIDEDB_CO_TRY(check_relation_owner(context.get_session(), relation));
-  co_return co_await lock_table_in_short_attempts(context.get_session(), relation.table->id);
+// Open transactions may still read the index, so it stays pending, and thus maintained, until they have ended.
+Task<Status> drop_index_concurrently(DdlContext& context, ObjectDropper& dropper, ObjectId table, ObjectId index_id) {
+  SIDEDB_CO_TRY(co_await dropper.drop_index_dependents(table, index_id));
+  Table definition = *context.get_table(table);
+  const auto index = std::ranges::find(definition.indexes, index_id, &Index::get_object_id);
+  const MapId table_map = definition.id;
+  const MapId index_map = index->id;
+  definition.pending_indexes.push_back(*index);
+  definition.indexes.erase(index);
+  SIDEDB_CO_TRY(context.change_catalog(PutTable{std::move(definition)}));
+  SIDEDB_CO_TRY(co_await context.commit_statement());
+
+  const LockTimeoutScope timeout(context.get_session());
+  co_await context.get_session().engine.get_bulk_ddl_service()->drop_pending_index(table_map, index_map);
+  co_return Ok{};
 }
 
 }  // namespace
@@ -39,13 +49,19 @@ Task<Status> lock_concurrently(DdlContext& context, const QualifiedName& index) 
 Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statement) {
   const std::optional<RelationKind> kind = find_relation_kind(statement.remove_type);
   if (!kind) co_return co_await drop_schemas(context, statement);
-  if (statement.concurrent != 0) SIDEDB_CO_TRY(context.check_outside_block("DROP INDEX CONCURRENTLY"));
+  if (statement.concurrent != 0) {
+    SIDEDB_CO_TRY(context.check_starts_transaction("DROP INDEX CONCURRENTLY"));
+    if (statement.n_objects > 1 || statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE)
+      co_return make_unsupported_error("DROP INDEX CONCURRENTLY with several indexes or with CASCADE");
+  }
+  const bool is_concurrent =
+      statement.concurrent != 0 && context.get_session().engine.get_bulk_ddl_service() != nullptr;
+  const TableLockMode mode = is_concurrent ? TableLockMode::kShareUpdateExclusive : TableLockMode::kAccessExclusive;
   std::set<ObjectId> relations;
   std::map<ObjectId, ObjectId> index_tables;
   for (const ParseNode* object : SIDEDB_NODE_LIST(statement, objects)) {
     SIDEDB_CO_ASSIGN(const QualifiedName name, read_relation_name(SIDEDB_NODE_LIST(*object->list, items)));
-    if (statement.concurrent != 0 && statement.n_objects == 1) SIDEDB_CO_TRY(co_await lock_concurrently(context, name));
-    SIDEDB_CO_ASSIGN(const CatalogRelation relation, co_await context.lock_relation(name));
+    SIDEDB_CO_ASSIGN(const CatalogRelation relation, co_await context.lock_relation(name, mode));
     if (!relation) {
       SIDEDB_CO_TRY(context.fail_unless_skipped(context.make_missing_error(name, get_relation_noun(*kind)),
                                                 statement.missing_ok != 0));
@@ -63,7 +79,10 @@ Task<Status> drop_objects(DdlContext& context, const PgQuery__DropStmt& statemen
     }
   }
   ObjectDropper dropper(context, statement.behavior);
-  for (const auto& [index, table] : index_tables) SIDEDB_CO_TRY(co_await dropper.drop_index(table, index));
+  for (const auto& [index, table] : index_tables) {
+    if (is_concurrent) co_return co_await drop_index_concurrently(context, dropper, table, index);
+    SIDEDB_CO_TRY(co_await dropper.drop_index(table, index));
+  }
   co_return co_await dropper.drop_relations(std::move(relations));
 }
 
@@ -94,7 +113,7 @@ Task<Status> truncate_tables(DdlContext& context, const PgQuery__TruncateStmt& s
   }
   for (const ObjectId table : tables) {
     SIDEDB_CO_TRY(context.check_table_not_in_use(*context.get_table(table)));
-    SIDEDB_CO_TRY(truncate_table(context, table, statement.restart_seqs != 0));
+    SIDEDB_CO_TRY(co_await truncate_table(context, table, statement.restart_seqs != 0));
   }
   co_return Ok{};
 }

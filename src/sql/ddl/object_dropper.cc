@@ -129,12 +129,16 @@ Task<Status> ObjectDropper::drop_foreign_keys(ObjectId child, ForeignKeyFilter i
   co_return Ok{};
 }
 
-Task<Status> ObjectDropper::drop_index(ObjectId table, ObjectId index) {
-  const auto is_dropped = [&](const Index& candidate) { return candidate.get_object_id() == index; };
+Task<Status> ObjectDropper::drop_index_dependents(ObjectId table, ObjectId index) {
   const auto is_dependent = [&](const ForeignKey& key) { return key.referenced_index == index; };
   const std::shared_ptr<const Table> definition = context_.get_table(table);
-  const std::string description = "index " + std::ranges::find_if(definition->indexes, is_dropped)->name;
-  SIDEDB_CO_TRY(co_await drop_referencing_keys(table, is_dependent, description));
+  const std::string description = "index " + std::ranges::find(definition->indexes, index, &Index::get_object_id)->name;
+  co_return co_await drop_referencing_keys(table, is_dependent, description);
+}
+
+Task<Status> ObjectDropper::drop_index(ObjectId table, ObjectId index) {
+  const auto is_dropped = [&](const Index& candidate) { return candidate.get_object_id() == index; };
+  SIDEDB_CO_TRY(co_await drop_index_dependents(table, index));
   co_return context_.edit_table(table, [&](Table& edited) { std::erase_if(edited.indexes, is_dropped); });
 }
 

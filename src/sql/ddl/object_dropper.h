@@ -16,6 +16,8 @@ class ObjectDropper {
   // Tables, views or sequences, which may depend on each other.
   Task<Status> drop_relations(std::set<ObjectId> relations);
   Task<Status> drop_index(ObjectId table, ObjectId index);
+  // The same, but the index stays.
+  Task<Status> drop_index_dependents(ObjectId table, ObjectId index);
   // The table has the constraint.
   Task<Status> drop_constraint(ObjectId table, std::string name);
   Task<Status> drop_column(ObjectId table, ColumnId column);

@@ -28,7 +28,11 @@ Task<Result<ScanOutcome>> try_scan(DdlContext& context, std::vector<Table> table
     if (!is_large || session.engine.has_written(tables[i].id)) co_return ScanOutcome{};
     tables[i] = {.id = tables[i].id, .name = fmt::format("t{}", i), .columns = std::move(tables[i].columns)};
   }
-  auto row = co_await session.engine.get_bulk_ddl_service()->find_first_row(std::move(tables), std::move(query));
+  FindFirstRow request{.tables = std::move(tables),
+                       .query = std::move(query),
+                       .time_zone_name = context.get_time_zone_name(),
+                       .extra_float_digits = session.connection.get_settings().get_text_options().extra_float_digits};
+  auto row = co_await session.engine.get_bulk_ddl_service()->find_first_row(std::move(request));
   if (row) co_return ScanOutcome{true, *std::move(row)};
   if (session.interruption) co_return *session.interruption;
   context.send_notice(
@@ -95,11 +99,17 @@ Task<Status> validate_not_null(DdlContext& context, ObjectId table, ColumnId col
 
 Task<Status> validate_check(DdlContext& context, ObjectId table, const CheckConstraint& check) {
   const std::shared_ptr<const Table> definition = context.get_table(table);
-  SIDEDB_CO_ASSIGN(const ScanOutcome scan, co_await try_scan_check(context, *definition, check.expression));
-  if (scan.first_row) co_return make_existing_check_error(*definition, check);
-  if (scan.has_run) co_return Ok{};
   RowExpressions expressions(definition);
   SIDEDB_CO_ASSIGN(const ExpressionPointer condition, expressions.bind_check(*context.get_catalog(), check));
+  // The literals of a stored check are in UTC, but a scan worker would read them in the session's time zone.
+  SIDEDB_CO_ASSIGN(const ExpressionPointer scan_condition,
+                   expressions.bind_check(*context.get_catalog(), check, context.get_bind_options().time_zone));
+  if (are_expressions_equal(*condition, *scan_condition)) {
+    SIDEDB_CO_ASSIGN(const ScanOutcome scan, co_await try_scan_check(context, *definition, check.expression));
+    if (scan.first_row) co_return make_existing_check_error(*definition, check);
+    if (scan.has_run) co_return Ok{};
+  }
+
   ExecutionContext execution = expressions.make_context(context.get_session());
   const auto check_rows = [&](std::span<KeyedRow> rows) -> Task<Result<Flow>> {
     for (KeyedRow& row : rows) {
@@ -124,26 +134,26 @@ Task<Status> validate_foreign_key(DdlContext& context, ObjectId table, ObjectId 
   }
   if (scan.has_run) co_return Ok{};
   ExecutionContext execution{.session = &context.get_session()};
+  Lsn lsn;
   const auto check_rows = [&](std::span<KeyedRow> rows) -> Task<Result<Flow>> {
-    std::vector<std::pair<const KeyedRow*, KeyValues>> references;
+    std::vector<KeyValues> references;
     CellList cells;
     for (const KeyedRow& row : rows) {
       SIDEDB_CO_TRY(access->get_child().decode_row(*row.row, cells));
       KeyValues values = extract_key_values(child, foreign_key.columns, cells);
       if (!needs_parent(foreign_key, values)) continue;
-      access->prefetch_parent(execution, references.emplace_back(&row, std::move(values)).second);
+      access->prefetch_parent(execution, references.emplace_back(std::move(values)));
     }
-    for (const auto& [row, values] : references) {
+    for (const KeyValues& values : references) {
       SIDEDB_CO_ASSIGN(const bool has_parent, co_await access->has_parent(execution, values));
       if (has_parent) continue;
       // During VALIDATE CONSTRAINT, a transaction may have removed the child and then its parent.
-      SIDEDB_CO_ASSIGN(const auto newest_row, co_await execution.get_engine().read_latest_row(child.id, row->key));
-      SIDEDB_CO_ASSIGN(const bool is_current, access->is_child_with_values(newest_row, values));
-      if (is_current) co_return make_missing_parent_error(child, foreign_key, parent, values);
+      SIDEDB_CO_ASSIGN(const bool had_parent, co_await access->has_parent(execution, values, lsn));
+      if (!had_parent) co_return make_missing_parent_error(child, foreign_key, parent, values);
     }
     co_return Flow::kContinue;
   };
-  co_return co_await visit_latest_rows(execution, child.id, {}, check_rows);
+  co_return co_await visit_latest_rows(execution, child.id, {}, check_rows, &lsn);
 }
 
 }  // namespace sidedb

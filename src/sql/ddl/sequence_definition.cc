@@ -87,6 +87,10 @@ Status SequenceOptions::apply(Sequence& sequence, bool is_new) const {
   return check_within_limits(sequence, "RESTART", sequence.start);
 }
 
+bool SequenceOptions::has_value_option() const {
+  return std::ranges::any_of(kOptionNames, [&](std::string_view name) { return options_.contains(name); });
+}
+
 Status check_sequence_type(TypeId type) {
   if (is_integer_type(type)) return Ok{};
   return Error{ErrorCode::kInvalidParameterValue,
@@ -108,11 +112,17 @@ Result<SequenceId> add_sequence(DdlContext& context, Sequence sequence) {
   return id;
 }
 
-Status change_sequence(DdlContext& context, Sequence sequence, const SequenceOptions& options) {
-  SIDEDB_TRY(options.apply(sequence, false));
-  const bool is_restarted = options.find_option("restart") != nullptr;
-  return context.change_catalog(
-      PutSequence{std::move(sequence), is_restarted ? SequencePart::kAll : SequencePart::kAllButPosition});
+Task<Status> change_sequence(DdlContext& context, Sequence sequence, const SequenceOptions& options) {
+  SIDEDB_CO_TRY(options.apply(sequence, false));
+  SIDEDB_CO_TRY(co_await context.lock_sequence(sequence.id));
+  if (options.find_option("restart") != nullptr) co_return context.change_catalog(PutSequence{std::move(sequence)});
+
+  SIDEDB_CO_ASSIGN(Sequence state, context.get_session().engine.get_sequence_state(sequence.id));
+  const PutSequence change{std::move(sequence), SequencePart::kAllButPosition};
+  if (!options.has_value_option() && state.type == change.sequence.type) co_return context.change_catalog(change);
+  apply_sequence_change(state, change);
+  SIDEDB_CO_TRY(check_within_limits(state, "RESTART", get_last_reserved_value(state).value_or(state.start)));
+  co_return context.change_catalog(PutSequence{std::move(state)});
 }
 
 Status add_column_sequence(DdlContext& context, ObjectId table, ColumnId column, IdentityKind identity,

@@ -15,6 +15,8 @@ class SequenceOptions {
   const PgQuery__DefElem* find_option(std::string_view name) const;
   // A new sequence gets defaults for its type, and an existing one keeps what is not given.
   Status apply(Sequence& sequence, bool is_new) const;
+  // Whether an option that apply() reads is given.
+  bool has_value_option() const;
 
  private:
   // absent_value if the option is not given, and default_value if it has no argument, as in NO MAXVALUE.
@@ -29,8 +31,9 @@ Status check_sequence_type(TypeId type);
 Status set_sequence_type(Sequence& sequence, TypeId type);
 // Gives sequence an id and creates it.
 Result<SequenceId> add_sequence(DdlContext& context, Sequence sequence);
-// Applies options to an existing sequence and stores it.
-Status change_sequence(DdlContext& context, Sequence sequence, const SequenceOptions& options);
+// Applies options to an existing sequence and stores it. As in PostgreSQL, unless only its owner changes, its position
+// then belongs to the transaction: a rollback undoes later calls of nextval() and setval() too.
+Task<Status> change_sequence(DdlContext& context, Sequence sequence, const SequenceOptions& options);
 
 // Creates sequence, with a generated name unless it has one, as owned by the column, and makes it the column's default.
 Status add_column_sequence(DdlContext& context, ObjectId table, ColumnId column, IdentityKind identity,

@@ -56,7 +56,7 @@ Task<Status> alter_sequence(DdlContext& context, const PgQuery__AlterSeqStmt& st
   SIDEDB_CO_ASSIGN(const auto options, SequenceOptions::read(SIDEDB_NODE_LIST(statement, options), {"owned_by"}));
   Sequence sequence = *relation.sequence;
   SIDEDB_CO_TRY(apply_owner_option(context, options, sequence));
-  co_return change_sequence(context, std::move(sequence), options);
+  co_return co_await change_sequence(context, std::move(sequence), options);
 }
 
 }  // namespace sidedb

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/bulk_ddl.h"
+#include "sql/constraints/latest_rows.h"
 #include "sql/constraints/violation_errors.h"
 
 namespace sidedb {
@@ -24,11 +25,10 @@ Task<Status> check_value_is_unique(EngineSession& engine, const Table& table, co
     SIDEDB_CO_ASSIGN(RowBatch entries, co_await engine.read_latest_range(index.id, *range, kEntryLimit, lsn));
     for (const KeyedRow& entry : entries.rows) {
       const std::string key = entry.key.substr(prefix.size());
-      const KeyRange row_range{key, make_next_key(key)};
-      SIDEDB_CO_ASSIGN(const RowBatch batch, co_await engine.read_latest_range(table.id, row_range, 1, lsn));
-      if (batch.rows.empty()) continue;
+      SIDEDB_CO_ASSIGN(const RowPointer row, co_await read_row_at(engine, table.id, key, lsn));
+      if (!row) continue;
       std::string value;
-      SIDEDB_CO_TRY(table_codec.decode_row(*batch.rows.front().row, cells));
+      SIDEDB_CO_TRY(table_codec.decode_row(*row, cells));
       SIDEDB_CO_TRY(codec.append_key(value, cells));
       if (value == prefix && ++row_count == 2) {
         co_return make_existing_duplicate_error(table, index.name, codec.format_key(cells));
@@ -74,6 +74,8 @@ class OnlineIndexBuild {
       SIDEDB_CO_TRY(co_await check_index_is_unique(context_, *table_, index_));
     }
     SIDEDB_CO_TRY(co_await begin_locked_transaction());
+    // The snapshot also tells later statements of a pipeline that they must not restart this transaction.
+    session_.begin_statement();
     co_return make_index_usable();
   }
 
@@ -99,8 +101,7 @@ class OnlineIndexBuild {
   Task<Status> begin_locked_transaction() {
     restart_transaction();
     const LockTimeoutScope timeout(session_);
-    SIDEDB_CO_TRY(co_await session_.engine.lock_table(table_->id, TableLockMode::kShareUpdateExclusive));
-    SIDEDB_CO_TRY(co_await session_.engine.lock_schema());
+    SIDEDB_CO_TRY(co_await session_.engine.lock_table_and_schema(table_->id, TableLockMode::kShareUpdateExclusive));
     co_return refresh_definition();
   }
 
@@ -125,9 +126,7 @@ class OnlineIndexBuild {
     index_.id = staging_table_->id;
     SIDEDB_CO_TRY(
         context_.edit_table(table_->get_object_id(), [&](Table& table) { table.pending_indexes.push_back(index_); }));
-    Status status = co_await session_.engine.commit();
-    session_.engine.begin_transaction();
-    co_return status;
+    co_return co_await context_.commit_statement();
   }
 
   Status make_index_usable() {
@@ -176,7 +175,9 @@ Task<Status> stage_rewritten_table(DdlContext& context, Table definition, bool i
   for (const Column& column : definition.columns)
     layout.columns.push_back({column.id, column.name, column.type, column.is_not_null});
   for (const Index& index : definition.indexes) layout.indexes.push_back({{}, index.name, index.columns});
-  TableCopy copy{.source = context.get_table(definition.object_id), .is_explicit_cast = is_explicit_cast};
+  TableCopy copy{.source = context.get_table(definition.object_id),
+                 .is_explicit_cast = is_explicit_cast,
+                 .time_zone_name = context.get_time_zone_name()};
   SIDEDB_CO_ASSIGN(copy.target, service.create_staging_table(definition.object_id, std::move(layout)));
   SIDEDB_CO_TRY(co_await service.copy_table(copy));
   definition.id = copy.target->id;

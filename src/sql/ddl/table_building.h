@@ -14,7 +14,7 @@ struct ColumnConversion {
   ColumnId column;
   const RowExpressions* expressions = nullptr;  // of the table's current definition
   ExpressionPointer value;                      // has the column's new type
-  std::optional<CastContext> loader_cast;       // set if value only casts the column, as it would in UTC
+  std::optional<CastContext> loader_cast;       // set if value only casts the column
 };
 
 // Copies the rows into new maps for definition, which has the same columns as the current one but may have another

@@ -7,7 +7,7 @@ namespace sidedb {
 Status TableReference::load_row(RowFrame& frame, KeyedRow row) const {
   const DetachableSection section(row.row.get_memory_bytes());
   RowReader reader(*row.row);
-  for (const auto& [column_index, slot] : column_slots) {
+  for (const auto& [column_index, slot, is_only_row_field] : column_slots) {
     const Column& column = table->columns[column_index];
     while (reader.get_column() < column.id && reader.read_next()) {
     }

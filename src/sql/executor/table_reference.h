@@ -1,6 +1,7 @@
 // One use of a table in a statement, and the frame slots of the columns that the statement reads from it.
 #pragma once
 
+#include <set>
 #include "sql/executor/execution_context.h"
 #include "types/table_codec.h"
 
@@ -11,6 +12,7 @@ using CellList = absl::InlinedVector<Cell, 32>;
 struct ColumnSlot {
   size_t column_index = 0;  // in Table::columns
   size_t slot = 0;
+  bool is_only_row_field = false;  // the statement reads the column only as a part of the whole row
 };
 
 // The binder adds column slots; it is immutable afterwards.
@@ -23,6 +25,7 @@ struct TableReference {
   bool returns_written_rows = false;     // the statement has RETURNING
   bool is_scanned = false;
   TableLockMode lock_mode = TableLockMode::kAccessShare;  // kRowShare if it locks rows, kRowExclusive if it writes them
+  std::set<size_t> assigned_columns;                      // the indexes of the columns that an INSERT or UPDATE names
 
   bool are_rows_locked() const { return lock_mode != TableLockMode::kAccessShare; }
 

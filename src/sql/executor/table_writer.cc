@@ -1,5 +1,6 @@
 #include "sql/executor/table_writer.h"
 
+#include "sql/access/access_checks.h"
 #include "sql/constraints/table_constraints.h"
 #include "sql/constraints/violation_errors.h"
 #include "sql/executor/original_rows.h"
@@ -45,13 +46,24 @@ Task<Result<RowPointer>> TableWriter::build_row(const ExpressionList& column_val
   }
   if (violated_column != nullptr) co_return make_null_value_error(*violated_column, buffer);
   RowPointer row = take_row(buffer);
-  if (constraints_) SIDEDB_CO_TRY(co_await constraints_->check_row(context_, row));
+  if (constraints_) {
+    const Status status = co_await constraints_->check_row(context_, row);
+    if (status.has_error(ErrorCode::kCheckViolation)) co_return hide_unreadable_columns(status.get_error(), *row);
+    SIDEDB_CO_TRY(status);
+  }
   co_return row;
 }
 
 Error TableWriter::make_null_value_error(const Column& column, std::string_view row) {
   const Status status = reference_.decode_row(row, cells_);
-  return status ? make_not_null_error(table_, column, cells_) : status.get_error();
+  return status ? hide_unreadable_columns(make_not_null_error(table_, column, cells_), row) : status.get_error();
+}
+
+Error TableWriter::hide_unreadable_columns(Error error, std::string_view row) {
+  if (may_read_table(*context_.session, table_)) return error;
+  if (const Status status = reference_.decode_row(row, cells_); !status) return status.get_error();
+  error.detail = describe_failing_columns(table_, cells_, reference_.assigned_columns);
+  return error;
 }
 
 Result<std::string> TableWriter::compute_primary_key(std::string_view row) {
@@ -77,8 +89,9 @@ Task<Result<RowPointer>> TableWriter::lock_new_key(std::string_view key) {
 
 Error TableWriter::make_duplicate_key_error(std::string_view row) {
   if (const Status status = reference_.decode_row(row, cells_); !status) return status.get_error();
+  const KeyCodec& codec = reference_.codec.get_primary_key_codec();
   return make_unique_error(table_, table_.primary_key_name,
-                           reference_.codec.get_primary_key_codec().format_key(cells_));
+                           may_read_table(*context_.session, table_) ? codec.format_key(cells_) : "");
 }
 
 Task<Result<KeyedRow>> TableWriter::update_row(const KeyedRow& old_row, const RowAssignments& assignments) {

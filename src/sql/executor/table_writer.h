@@ -47,6 +47,8 @@ class TableWriter {
   // The encoded primary key and unique index values of row.
   Result<std::vector<std::string>> list_unique_values(const RowPointer& row);
   Error make_null_value_error(const Column& column, std::string_view row);
+  // For a violation whose detail shows row: a role without SELECT sees only the columns that it has assigned.
+  Error hide_unreadable_columns(Error error, std::string_view row);
   Result<std::string> compute_index_key(size_t index_position, const KeyedRow& row, const CellList& cells) const;
 
   const TableReference& reference_;

@@ -13,6 +13,8 @@ Result<Value> find_sequence_id(const FunctionCall& call) {
   const SearchPath& search_path = call.context.session->connection.get_settings().get_search_path();
   SIDEDB_ASSIGN(const Sequence* sequence,
                 resolve_sequence_name(*call.context.get_engine().get_catalog(), call.get_string(0), search_path));
+  SIDEDB_TRY(
+      check_relation_privileges(*call.context.session, {.kind = RelationKind::kSequence, .sequence = sequence}, 0));
   return Value::make_integer(sequence->id.value);
 }
 
@@ -21,6 +23,7 @@ Task<Result<Value>> advance_sequence(FunctionCall call) {
   SIDEDB_CO_TRY(session.check_writable("nextval()"));
   const SequenceId sequence = get_sequence_id(call);
   SIDEDB_CO_TRY(check_sequence_privileges(session, sequence, kUsagePrivilege | kUpdatePrivilege));
+  const LockTimeoutScope timeout(session);
   SIDEDB_CO_ASSIGN(const int64_t value, co_await session.engine.get_next_sequence_value(sequence));
   session.current_sequence_values[sequence] = value;
   session.last_used_sequence = sequence;
@@ -32,6 +35,7 @@ Task<Result<Value>> assign_sequence_value(FunctionCall call) {
   SIDEDB_CO_TRY(session.check_writable("setval()"));
   SIDEDB_CO_TRY(check_sequence_privileges(session, get_sequence_id(call), kUpdatePrivilege));
   const bool is_called = call.arguments.size() == 2 || call.arguments[2].get_boolean();
+  const LockTimeoutScope timeout(session);
   SIDEDB_CO_TRY(co_await session.engine.set_sequence_value(get_sequence_id(call), call.get_integer(1), is_called));
   if (is_called) session.current_sequence_values[get_sequence_id(call)] = call.get_integer(1);
   co_return call.arguments[1];

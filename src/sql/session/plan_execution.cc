@@ -30,6 +30,7 @@ Result<PlanPointer> plan_again(SessionState& session, const SqlStatement& statem
 // user may execute.
 Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& statement) {
   const LockTimeoutScope timeout(session);
+  get_authorization(session);  // for "$user" in the search path
   const uint64_t search_path_hash = session.connection.get_settings().get_search_path_hash();
   while (true) {
     if (statement.search_path_hash != search_path_hash ||
@@ -51,10 +52,18 @@ Task<Result<PlanPointer>> lock_tables(SessionState& session, SqlStatement& state
   }
 }
 
-// An index that was created after a transaction's snapshot has no entries in that snapshot.
-MapId get_newest_usable_index(const TransactionProperties& transaction) {
-  return has_transaction_snapshot(transaction.isolation_level) ? MapId(*transaction.snapshot_object_id)
-                                                               : MapId::get_maximum();
+// An index that was created or rebuilt after a transaction's snapshot has no entries in that snapshot.
+MapId get_newest_usable_index(const SessionState& session, const Plan& plan) {
+  if (!has_transaction_snapshot(session.transaction.isolation_level) || !plan.newest_scanned_index)
+    return MapId::get_maximum();
+  uint32_t newest_id = *session.transaction.snapshot_object_id;
+  for (const TableReference& reference : plan.table_references) {
+    for (const Index& index : reference.table->indexes) {
+      if (!session.engine.is_map_in_snapshot(index.id))
+        newest_id = std::min(newest_id, index.get_object_id().value - 1);
+    }
+  }
+  return MapId(newest_id);
 }
 
 void prefetch_plan_rows(const Plan& plan, std::span<const Value> parameters, EngineSession& engine) {
@@ -152,8 +161,7 @@ Status begin_execution(Portal& portal, PlanPointer& plan, ExecutionContext& cont
   if (portal.is_holdable && (!plan->writing_command.empty() || !plan->sequences.empty()))
     return make_unsupported_error("a cursor WITH HOLD that locks rows or uses a sequence");
   session.begin_statement();
-  if (const MapId newest_index = get_newest_usable_index(session.transaction);
-      plan->newest_scanned_index > newest_index) {
+  if (const MapId newest_index = get_newest_usable_index(session, *plan); plan->newest_scanned_index > newest_index) {
     SIDEDB_ASSIGN(plan, plan_again(session, statement, newest_index));
   }
   if (plan->key_prefetches.size() > 1) prefetch_plan_rows(*plan, context.parameters, session.engine);

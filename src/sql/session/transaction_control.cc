@@ -23,7 +23,8 @@ Error make_no_block_error(std::string_view command) {
 }
 
 std::optional<int64_t> TransactionControl::get_start_timestamp() const {
-  const bool is_open = state_ == State::kImplicit || state_ == State::kInBlock || !savepoints_.empty();
+  const bool is_open = state_ == State::kImplicit || state_ == State::kInBlock || !savepoints_.empty() ||
+                       (properties_.foreign_key_queue && properties_.foreign_key_queue->is_checking_commit());
   return is_open ? std::optional(properties_.start_timestamp) : std::nullopt;
 }
 

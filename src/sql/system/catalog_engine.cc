@@ -69,7 +69,7 @@ class CatalogEngine final : public EngineSession {
   }
   Task<Result<int64_t>> get_next_sequence_value(SequenceId) override { return refuse_call<int64_t>(); }
   Task<Status> set_sequence_value(SequenceId, int64_t, bool) override { return refuse_call<Ok>(); }
-  Result<std::optional<int64_t>> get_last_sequence_value(SequenceId) override {
+  Result<Sequence> get_sequence_state(SequenceId) override {
     return Error{ErrorCode::kFeatureNotSupported, "the last_value of a sequence is available only on the primary"};
   }
 

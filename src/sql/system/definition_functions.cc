@@ -1,3 +1,4 @@
+#include "sql/access/access_checks.h"
 #include "sql/binder/bind_context.h"
 #include "sql/functions/set_returning_functions.h"
 #include "sql/parser/quoting.h"
@@ -89,11 +90,16 @@ Result<Value> get_last_sequence_value(const FunctionCall& call) {
   SIDEDB_ASSIGN(const RelationEntry* relation, find_relation_argument(call));
   if (relation == nullptr || relation->sequence == nullptr)
     return Error{ErrorCode::kWrongObjectType, "the argument of pg_sequence_last_value is not a sequence"};
-  const Result<std::optional<int64_t>> value =
-      call.context.get_engine().get_last_sequence_value(relation->sequence->id);
+  const Sequence& sequence = *relation->sequence;
+  const NamedObject object{ObjectKind::kSequence, sequence.get_object_id(), sequence.name};
+  if (!get_authorization(*call.context.session)
+           .has_any_privilege(object.kind, object.id, kSelectPrivilege | kUsagePrivilege))
+    return make_permission_error(object);
+  const Result<Sequence> state = call.context.get_engine().get_sequence_state(sequence.id);
   // The catalog alone shows that a sequence has not been used.
-  if (!value && relation->sequence->reserved_count != 0) return value.get_error();
-  return value && *value ? Value::make_integer(**value) : Value();
+  if (!state && sequence.reserved_count != 0) return state.get_error();
+  const std::optional<int64_t> value = get_last_reserved_value(state ? *state : sequence);
+  return value ? Value::make_integer(*value) : Value();
 }
 
 Result<Value> get_function_arguments(const FunctionCall& call) {

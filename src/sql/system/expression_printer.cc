@@ -38,7 +38,7 @@ bool has_mixed_operator(std::string_view symbol, TypeId left, TypeId right) {
 class ExpressionPrinter {
  public:
   ExpressionPrinter(const SystemCatalog& catalog, const Table& table, bool is_pretty)
-      : catalog_(catalog), expressions_(catalog.get_catalog().find_table(table.id)), is_pretty_(is_pretty) {}
+      : catalog_(catalog), expressions_(std::make_shared<const Table>(table)), is_pretty_(is_pretty) {}
 
   // The conversion of the result to type is shown only for an untyped literal.
   Result<std::string> print_expression(std::string_view text, SqlType type) {

@@ -23,7 +23,9 @@ WHERE tables.oid = indrelid AND indexes.oid = indexrelid AND pg_namespace.oid = 
 SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner,
        seqtypid::regtype AS data_type,
        seqstart AS start_value, seqmin AS min_value, seqmax AS max_value, seqincrement AS increment_by,
-       seqcycle AS cycle, seqcache AS cache_size, pg_sequence_last_value(seqrelid::regclass) AS last_value
+       seqcycle AS cycle, seqcache AS cache_size,
+       CASE WHEN has_sequence_privilege(seqrelid, 'SELECT,USAGE') THEN pg_sequence_last_value(seqrelid::regclass) END
+         AS last_value
 FROM pg_sequence, pg_class, pg_namespace WHERE pg_class.oid = seqrelid AND pg_namespace.oid = relnamespace)"},
     {"pg_user", R"(
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,

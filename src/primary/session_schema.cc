@@ -1,0 +1,48 @@
+// The methods of Session that lock the schema, and report what other transactions' DDL has done to a map.
+#include "primary/session.h"
+
+namespace sidedb {
+namespace {
+
+// It doubles with each attempt, so that a statement eventually gets both locks although each always has a holder.
+constexpr Duration kFirstSchemaLockTimeout = 20ms;
+
+}  // namespace
+
+Task<Status> Session::lock_table_and_schema(MapId table, TableLockMode mode) {
+  const auto release_new_locks = [this, mark = locks_.get_mark()] {
+    locks_.release_transaction_locks(mark);
+    shared_.wait_graph.remove_edges_to(owner_.get_transaction());
+  };
+  for (Duration timeout = kFirstSchemaLockTimeout;; timeout *= 2) {
+    SIDEDB_CO_TRY(co_await lock_table(table, mode, LockWaitPolicy::kWait));
+    const Result<bool> schema_lock =
+        co_await locks_.acquire_lock(kSchemaLockTable, TableLockMode::kAccessExclusive, LockScope::kTransaction,
+                                     LockWaitPolicy::kWait, get_monotonic_time() + timeout);
+    if (schema_lock) co_return Ok{};
+    if (!schema_lock.has_error(ErrorCode::kLockNotAvailable)) co_return schema_lock.get_error();
+    SIDEDB_CO_TRY(owner_.check_interrupt());
+    release_new_locks();
+
+    SIDEDB_CO_TRY(co_await lock_schema());
+    const Status table_lock = co_await lock_table(table, mode, LockWaitPolicy::kFail);
+    if (table_lock) co_return Ok{};
+    release_new_locks();
+  }
+}
+
+void Session::unlock_unchanged_schema() {
+  if (!catalog_.needs_schema_lock()) locks_.release_transaction_lock(kSchemaLockTable, TableLockMode::kAccessExclusive);
+}
+
+bool Session::is_index_abandoned(MapId index) {
+  const Result<MapState*> state = catalog_.find_map(index);
+  return state && (*state)->is_abandoned();
+}
+
+bool Session::is_map_in_snapshot(MapId map) {
+  const Result<MapState*> state = catalog_.find_map(map);
+  return state && (*state)->get_first_complete_lsn() <= snapshot_;
+}
+
+}  // namespace sidedb
