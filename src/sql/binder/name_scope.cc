@@ -86,6 +86,37 @@ Result<ScopedColumns> resolve_qualifier(const NameScope& scope, const PgQuery__C
   return resolve_range(scope, name);
 }
 
+// nullopt if every reference to column, which is one of those of source, would be ambiguous.
+std::optional<StarUse::ColumnName> find_unambiguous_name(const NameScope& scope, const ScopedColumns& source,
+                                                         const Target& column) {
+  const auto denotes_column = [&](std::span<const Target> columns) {
+    const Result<const Target*> found = find_column(columns, column.name);
+    return found && *found != nullptr && (*found)->expression == column.expression && (*found)->table == column.table;
+  };
+  if (source.range == nullptr && denotes_column(source.columns)) return StarUse::ColumnName{"", column.name};
+  for (const RangeVariable& range : source.owner->names->ranges) {
+    const Result<ScopedColumns> named = resolve_range(scope, {"", range.name});
+    if (named && denotes_column(named->columns)) return StarUse::ColumnName{range.name, column.name};
+  }
+  return std::nullopt;
+}
+
+StarUse describe_star(const NameScope& scope, const ScopedColumns& source, int32_t location) {
+  StarUse use{location};
+  for (const Target& column : source.columns) {
+    std::optional<StarUse::ColumnName> name = find_unambiguous_name(scope, source, column);
+    if (!name) return {location};
+    use.columns.push_back(*std::move(name));
+  }
+  return use;
+}
+
+// As reference_column(), for a field of a whole row.
+ExpressionPointer reference_row_field(BindContext& context, const Target& column) {
+  if (column.table == nullptr) return reference_column(context, column);
+  return context.bind_column(*column.table, column.column_index, /*is_row_field=*/true);
+}
+
 }  // namespace
 
 Status QueryBindingState::count_relation() {
@@ -99,7 +130,7 @@ Result<ExpressionPointer> resolve_column(BindContext& context, const NameScope& 
   const ParseNode& last_field = *SIDEDB_NODE_LIST(reference, fields).back();
   const auto import_row = [&](const ScopedColumns& row) {
     return make_whole_row(*row.range, [&](const Target& column) {
-      return import_value(context, scope, *row.owner, reference_column(context, column));
+      return import_value(context, scope, *row.owner, reference_row_field(context, column));
     });
   };
   if (last_field.node_case != PG_QUERY__NODE__NODE_STRING) {
@@ -131,6 +162,8 @@ Result<std::vector<Target>> expand_star(BindContext& context, const NameScope& s
   } else if (scope.names->ranges.empty()) {
     return Error{ErrorCode::kSyntaxError, "SELECT * with no tables specified is not valid"};
   }
+  if (std::vector<StarUse>* uses = scope.get_root().star_uses)
+    uses->push_back(describe_star(scope, source, star.location));
   std::vector<Target> targets;
   for (const Target& column : source.columns) {
     targets.push_back({column.name, import_value(context, scope, *source.owner, reference_column(context, column))});

@@ -24,6 +24,18 @@ struct RelationUse {
   QualifiedName written_name;
   CatalogRelation relation;
   const TableReference* reference = nullptr;  // of a table
+  int32_t location = -1;                      // of the name in the query
+};
+
+// A * in a select list, and the column references that can replace it.
+struct StarUse {
+  struct ColumnName {
+    std::string range_name;  // empty if the column needs no qualifier
+    std::string name;
+  };
+
+  int32_t location = -1;
+  std::vector<ColumnName> columns;  // empty if no reference denotes one of them
 };
 
 // One link of a chain from the innermost query outward. A link sets only some of the fields, and what they point to
@@ -39,6 +51,7 @@ struct NameScope {
   // Only without a parent.
   const View* view = nullptr;  // the one that is being expanded
   std::vector<RelationUse>* relation_uses = nullptr;
+  std::vector<StarUse>* star_uses = nullptr;
 
   const NameScope& get_root() const { return parent == nullptr ? *this : parent->get_root(); }
 };

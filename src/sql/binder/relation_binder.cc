@@ -53,6 +53,18 @@ Result<FromItem> bind_uncataloged_relation(BindContext& context, const NameScope
   return make_from_item(context, SystemSource{relation}, relation->columns);
 }
 
+// The text was valid when it was stored. If it no longer is, an earlier version accepted what this one does not.
+Result<FromItem> bind_stored_view(BindContext& context, const View& view) {
+  Result<FromItem> item = bind_view_query(context, view.definition, &view);
+  if (item) return item;
+  const Error& cause = item.get_error();
+  const std::string sqlstate = format_sqlstate(cause.code);
+  if (!sqlstate.starts_with("22") && !sqlstate.starts_with("42")) return item;
+  return Error{ErrorCode::kFeatureNotSupported,
+               fmt::format("the definition of view \"{}\" is no longer supported", view.name), cause.message,
+               "Read it with pg_get_viewdef(), and correct it with CREATE OR REPLACE VIEW."};
+}
+
 }  // namespace
 
 Result<FromItem> bind_view_query(BindContext& context, std::string_view text, const View* view) {
@@ -76,13 +88,14 @@ Result<FromItem> bind_relation(BindContext& context, const NameScope& scope, con
   TableReference* reference = nullptr;
   if (const std::shared_ptr<const View>& view = named.relation.view) {
     context.get_plan().views.push_back(view);
-    SIDEDB_ASSIGN(item, bind_view_query(context, view->definition, view.get()));
+    SIDEDB_ASSIGN(item, bind_stored_view(context, *view));
   } else {
     reference = &context.add_table_reference(named.relation.table,
                                              relation.alias == nullptr ? name.name : relation.alias->aliasname);
     item = {make_row_source(BaseTableSource{reference}), list_table_names(*reference)};
   }
-  if (root.relation_uses != nullptr) root.relation_uses->push_back({name, named.relation, reference});
+  if (root.relation_uses != nullptr)
+    root.relation_uses->push_back({name, named.relation, reference, relation.location});
   SIDEDB_TRY(named.expose_columns(item.names, relation.alias));
   return item;
 }

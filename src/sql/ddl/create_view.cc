@@ -38,7 +38,7 @@ void add_relation(View& view, const RelationUse& use) {
   }
   if (use.reference == nullptr) return;
   for (const ColumnSlot& column : use.reference->column_slots)
-    relation->columns[column.column_index].is_referenced = true;
+    relation->columns[column.column_index].is_referenced |= !column.is_only_row_field;
 }
 
 // As in PostgreSQL, a regclass literal keeps denoting the relation that it names now.

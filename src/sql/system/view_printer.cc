@@ -4,7 +4,11 @@
 
 #include <algorithm>
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <set>
 #include "sql/binder/from_binder.h"
+#include "sql/binder/select_binder.h"
 #include "sql/parser/expression_text.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
@@ -13,82 +17,242 @@
 namespace sidedb {
 namespace {
 
+// What a view's query names.
 struct QueryNames {
-  std::map<size_t, const PgQuery__RangeVar*, std::greater<>> relations;  // by offset
-  std::vector<std::string_view> with_queries;
-  std::vector<std::string_view> unqualified_columns;
-  bool uses_all_columns = false;
+  std::vector<const PgQuery__RangeVar*> relations;  // without the references to WITH queries
+  std::vector<const PgQuery__ColumnRef*> schema_qualified_columns;
+  std::vector<StarUse> stars;
+  std::set<std::string, std::less<>> with_queries;
+  std::set<std::string, std::less<>> identifiers;
+  std::set<std::string, std::less<>> range_references;  // the names without a schema that may denote a FROM item
+  bool has_natural_join = false;
+  bool has_view_column_names = true;  // its result columns have the names of the view's
 };
 
-QueryNames collect_names(const ParseNode& query) {
+// The text of a view that can no longer be bound is still printed, with what its syntax shows.
+void add_bound_names(const Catalog& catalog, const View& view, const ParseNode& query, QueryNames& names) {
+  Plan plan;
+  BindContext context(catalog, {}, plan);
+  const auto view_scope = context.enter_view(&view);
+  std::vector<RelationUse> uses;
+  const Result<QueryBlockPointer> block =
+      bind_query(context, {.view = &view, .relation_uses = &uses, .star_uses = &names.stars}, *query.select_stmt);
+  for (const StarUse& star : names.stars) {
+    for (const auto& [range_name, name] : star.columns) {
+      names.range_references.insert(range_name);
+      names.identifiers.insert(name);
+    }
+  }
+  std::erase_if(names.relations, [&](const PgQuery__RangeVar* relation) {
+    return *relation->schemaname == '\0' && names.with_queries.contains(relation->relname) &&
+           std::ranges::count(uses, relation->location, &RelationUse::location) == 0;
+  });
+  names.has_view_column_names =
+      !block || std::ranges::equal(list_result_columns(**block), view.columns, {}, &ResultColumn::name, &Column::name);
+}
+
+QueryNames collect_names(const Catalog& catalog, const View& view, const ParseNode& query) {
   QueryNames names;
   visit_nodes(query, [&](const ParseNode& node) {
-    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) names.relations[node.range_var->location] = node.range_var;
+    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) names.relations.push_back(node.range_var);
     if (node.node_case == PG_QUERY__NODE__NODE_COMMON_TABLE_EXPR)
-      names.with_queries.emplace_back(node.common_table_expr->ctename);
-    if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF && node.column_ref->n_fields == 1 &&
-        node.column_ref->fields[0]->node_case == PG_QUERY__NODE__NODE_STRING)
-      names.unqualified_columns.push_back(get_string(*node.column_ref->fields[0]));
-    names.uses_all_columns |= node.node_case == PG_QUERY__NODE__NODE_A_STAR ||
-                              (node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR && node.join_expr->is_natural != 0);
+      names.with_queries.emplace(node.common_table_expr->ctename);
+    if (node.node_case == PG_QUERY__NODE__NODE_STRING) names.identifiers.emplace(get_string(node));
+    names.has_natural_join |= node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR && node.join_expr->is_natural != 0;
+    if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return;
+    if (node.column_ref->n_fields > 2) {
+      names.schema_qualified_columns.push_back(node.column_ref);
+    } else if (node.column_ref->fields[0]->node_case == PG_QUERY__NODE__NODE_STRING) {
+      names.range_references.emplace(get_string(*node.column_ref->fields[0]));
+    }
   });
+  add_bound_names(catalog, view, query, names);
   return names;
 }
 
-// The relation's name, or a subquery that restores the columns that it had when the view was created.
-std::string format_source(const SystemCatalog& catalog, const ViewRelation& binding, const QueryNames& names,
-                          bool has_column_aliases) {
-  const RelationEntry& relation = *catalog.find_relation(compute_oid(binding.object_id));
-  bool needs_subquery = std::ranges::any_of(relation.get_user_columns(), [&](const Column& column) {
-    const bool is_added = binding.columns.empty() || column.id > binding.columns.back().id;
-    return is_added && (names.uses_all_columns || std::ranges::count(names.unqualified_columns, column.name) > 0);
-  });
-  std::vector<std::string> targets;
-  for (const ViewColumn& old_column : binding.columns) {
-    const Column* column = catalog.find_user_column(relation.oid, old_column.id.value);
-    std::string& target = targets.emplace_back(column == nullptr ? "NULL" : quote_identifier(column->name));
-    if (column != nullptr && column->name == old_column.name) continue;
-    target += " AS " + quote_identifier(old_column.name);
-    needs_subquery |= column != nullptr || has_column_aliases;
-  }
-  const std::string name = catalog.format_relation_name(relation);
-  return needs_subquery ? fmt::format("(SELECT {} FROM {})", fmt::join(targets, ", "), name) : name;
-}
+// Edits a view's text so that it has its old meaning with the relations' current names and columns.
+class ViewTextEditor {
+ public:
+  ViewTextEditor(const SystemCatalog& catalog, const View& view, std::span<const Token> tokens, QueryNames names)
+      : catalog_(catalog), view_(view), tokens_(tokens), names_(std::move(names)) {}
 
-// Edits text from its end, so that the offsets of the earlier tokens stay valid.
-Status replace_relation_names(const SystemCatalog& catalog, const View& view, std::span<const Token> tokens,
-                              std::string& text) {
-  SIDEDB_ASSIGN(const auto tree, ParseTree::parse(text));
-  const QueryNames names = collect_names(tree->get_statement(0));
-  for (const auto& [offset, written] : names.relations) {
-    const auto binding = std::ranges::find_if(view.relations, [&](const ViewRelation& relation) {
-      return relation.written_name == written->relname && relation.written_schema_name == written->schemaname;
+  void edit_text(std::string& text) {
+    if (std::ranges::any_of(view_.relations, [&](const ViewRelation& binding) { return has_added_column(binding); })) {
+      for (const StarUse& star : names_.stars) replace_star(star);
+    }
+    for (const PgQuery__RangeVar* written : names_.relations) {
+      const auto binding = std::ranges::find_if(view_.relations, [&](const ViewRelation& relation) {
+        return relation.written_name == written->relname && relation.written_schema_name == written->schemaname;
+      });
+      if (binding != view_.relations.end()) replace_relation(*written, *binding);
+    }
+    for (const auto& [begin, replacement] : replacements_)
+      text.replace(begin, replacement.end - begin, replacement.text);
+  }
+
+ private:
+  struct Replacement {
+    size_t end = 0;
+    std::string text;
+  };
+
+  size_t find_token(size_t offset) const {
+    return std::ranges::lower_bound(tokens_, offset, {}, &Token::begin) - tokens_.begin();
+  }
+
+  bool has_token(size_t index, PgQuery__Token kind) const {
+    return index < tokens_.size() && tokens_[index].kind == kind;
+  }
+
+  // An earlier replacement that starts at the same token takes precedence.
+  void replace_tokens(size_t first, size_t last, std::string text) {
+    // As in SELECT*FROM"t", only the replaced characters may separate it from its neighbors.
+    const auto is_word_at = [&](size_t offset) {
+      return offset < view_.definition.size() && absl::ascii_isalpha(view_.definition[offset]);
+    };
+    if (is_word_at(tokens_[first].begin - 1)) text.insert(0, " ");
+    if (is_word_at(tokens_[last].end)) text += ' ';
+    replacements_.try_emplace(tokens_[first].begin, tokens_[last].end, std::move(text));
+  }
+
+  const RelationEntry& get_relation(const ViewRelation& binding) const {
+    return *catalog_.find_relation(compute_oid(binding.object_id));
+  }
+
+  bool has_added_column(const ViewRelation& binding) const {
+    return std::ranges::any_of(get_relation(binding).get_user_columns(), [&](const Column& column) {
+      return binding.columns.empty() || column.id > binding.columns.back().id;
     });
-    if (binding == view.relations.end()) continue;
-    const bool has_alias = written->alias != nullptr;
-    std::string source = format_source(catalog, *binding, names, has_alias && written->alias->n_colnames > 0);
-    const bool is_qualified = !binding->written_schema_name.empty();
-    const std::string old_name = quote_identifier(written->relname);
-    if (!is_qualified && source == old_name) continue;
-    const auto token = std::ranges::lower_bound(tokens, offset, {}, &Token::begin);
-    const bool is_renamed = source != old_name && !source.ends_with("." + old_name);
-    const bool needs_name = token[-1].kind == PG_QUERY__TOKEN__TABLE || token[-1].kind == PG_QUERY__TOKEN__ONLY;
-    if ((is_renamed && needs_name) || (!is_qualified && std::ranges::count(names.with_queries, written->relname) > 0))
-      return make_unsupported_error(
-          fmt::format(R"(the definition of view "{}" with the new name of {})", view.name, old_name));
-    if (is_renamed && !has_alias) source += " " + old_name;
-    text.replace(offset, token[is_qualified ? 2 : 0].end - offset, source);
   }
-  return Ok{};
-}
 
-// Whether the view's columns have other names than those of its query.
-Result<bool> has_renamed_columns(const SystemCatalog& catalog, const View& view) {
-  Plan plan;
-  BindContext context(catalog.get_catalog(), {}, plan);
-  SIDEDB_ASSIGN(const FromItem query, bind_view_query(context, view.definition, &view));
-  return !std::ranges::equal(query.names.columns, view.columns, {}, &Target::name, &Column::name);
-}
+  std::string generate_alias() {
+    while (true) {
+      std::string alias = fmt::format("alias_{}", ++alias_count_);
+      if (!names_.identifiers.contains(alias)) return alias;
+    }
+  }
+
+  void replace_star(const StarUse& star) {
+    // The parser invents the name of a subquery without an alias.
+    const auto has_written_qualifier = [&](const StarUse::ColumnName& column) {
+      return absl::StrContainsIgnoreCase(view_.definition, column.range_name);
+    };
+    if (star.location < 0 || star.columns.empty() || !std::ranges::all_of(star.columns, has_written_qualifier)) {
+      has_remaining_star_ = true;
+      return;
+    }
+    std::vector<std::string> references;
+    references.reserve(star.columns.size());
+    for (const auto& [range_name, name] : star.columns)
+      references.push_back((range_name.empty() ? "" : quote_identifier(range_name) + ".") + quote_identifier(name));
+    const size_t first = find_token(star.location);
+    size_t last = first;
+    while (has_token(last + 1, PG_QUERY__TOKEN__ASCII_46)) last += 2;
+    replace_tokens(first, last, fmt::to_string(fmt::join(references, ", ")));
+  }
+
+  // For each current column, the name by which the query knows it. An added one gets a name that the query does not
+  // use.
+  std::vector<std::string> list_column_aliases(const PgQuery__RangeVar& written, const ViewRelation& binding) {
+    const ParseNodeList written_aliases =
+        written.alias == nullptr ? ParseNodeList() : SIDEDB_NODE_LIST(*written.alias, colnames);
+    std::vector<std::string> aliases;
+    size_t needed_count = 0;
+    for (const Column& column : get_relation(binding).get_user_columns()) {
+      const size_t index = std::ranges::find(binding.columns, column.id, &ViewColumn::id) - binding.columns.begin();
+      std::string alias = column.name;
+      if (index < binding.columns.size()) {
+        alias = index < written_aliases.size() ? get_string(*written_aliases[index]) : binding.columns[index].name;
+      } else if (!has_remaining_star_ && (names_.has_natural_join || names_.identifiers.contains(alias))) {
+        alias = generate_alias();
+      }
+      aliases.push_back(quote_identifier(alias));
+      if (alias != column.name) needed_count = aliases.size();
+    }
+    aliases.resize(needed_count);
+    return aliases;
+  }
+
+  // A subquery without the added columns. Unlike the relation, it has no primary key or row type.
+  std::string format_old_columns(const ViewRelation& binding, std::string_view relation_name) const {
+    std::vector<std::string> targets;
+    for (const ViewColumn& old_column : binding.columns) {
+      if (const Column* column = catalog_.find_user_column(get_relation(binding).oid, old_column.id.value))
+        targets.push_back(quote_identifier(column->name));
+    }
+    return fmt::format("(SELECT {} FROM {})", fmt::join(targets, ", "), relation_name);
+  }
+
+  void replace_relation(const PgQuery__RangeVar& written, const ViewRelation& binding) {
+    const RelationEntry& relation = get_relation(binding);
+    std::string source = names_.with_queries.contains(relation.name) ? relation.format_qualified_name()
+                                                                     : catalog_.format_relation_name(relation);
+    const bool needs_subquery = has_remaining_star_ && has_added_column(binding);
+    const std::vector<std::string> column_aliases = list_column_aliases(written, binding);
+    const size_t first = find_token(written.location);
+    size_t last = first;
+    while (has_token(last + 1, PG_QUERY__TOKEN__ASCII_46)) last += 2;
+    const bool keeps_alias =
+        written.alias == nullptr ? relation.name == written.relname : written.alias->n_colnames == 0;
+    if (keeps_alias && !needs_subquery && column_aliases.empty()) {
+      replace_column_qualifiers(written, relation.format_qualified_name());
+      return replace_tokens(first, last, std::move(source));
+    }
+    const std::string alias = quote_identifier(choose_alias(written, binding));
+    replace_column_qualifiers(written, alias);
+    source = fmt::format("{} {}", needs_subquery ? format_old_columns(binding, source) : source, alias);
+    if (!column_aliases.empty()) source += fmt::format(" ({})", fmt::join(column_aliases, ", "));
+    replace_from_item(first, last, written.alias, std::move(source));
+  }
+
+  std::string choose_alias(const PgQuery__RangeVar& written, const ViewRelation& binding) {
+    if (written.alias != nullptr) return written.alias->aliasname;
+    // Tables of two schemas may have the same name, but aliases may not.
+    const bool has_namesake = std::ranges::any_of(view_.relations, [&](const ViewRelation& other) {
+      return other.written_name == binding.written_name && other.object_id != binding.object_id;
+    });
+    return has_namesake && !names_.range_references.contains(binding.written_name) ? generate_alias()
+                                                                                   : binding.written_name;
+  }
+
+  // Replaces the name from token first to token last, together with its ONLY, * and alias.
+  void replace_from_item(size_t first, size_t last, const PgQuery__Alias* alias, std::string text) {
+    if (has_token(first - 1, PG_QUERY__TOKEN__ASCII_40) && has_token(first - 2, PG_QUERY__TOKEN__ONLY)) {
+      --first;
+      ++last;
+    }
+    if (has_token(first - 1, PG_QUERY__TOKEN__ONLY)) --first;
+    if (has_token(last + 1, PG_QUERY__TOKEN__ASCII_42)) ++last;
+    if (alias != nullptr) last += has_token(last + 1, PG_QUERY__TOKEN__AS) ? 2 : 1;
+    if (alias != nullptr && alias->n_colnames > 0) last += 2 * alias->n_colnames + 1;
+    if (has_token(first - 1, PG_QUERY__TOKEN__TABLE)) {
+      --first;
+      text.insert(0, "SELECT * FROM ");
+    }
+    replace_tokens(first, last, std::move(text));
+  }
+
+  // In the references of the form schema.table.column to written.
+  void replace_column_qualifiers(const PgQuery__RangeVar& written, const std::string& qualifier) {
+    if (written.alias != nullptr) return;
+    for (const PgQuery__ColumnRef* column : names_.schema_qualified_columns) {
+      const size_t table_index = column->n_fields - 2;
+      if (get_string(*column->fields[table_index]) != written.relname) continue;
+      if (*written.schemaname != '\0' && get_string(*column->fields[table_index - 1]) != written.schemaname) continue;
+      const size_t first = find_token(column->location);
+      replace_tokens(first, first + 2 * table_index, qualifier);
+    }
+  }
+
+  const SystemCatalog& catalog_;
+  const View& view_;
+  std::span<const Token> tokens_;
+  QueryNames names_;
+  // By offset, from the end, so that applying one leaves the offsets of the others valid.
+  std::map<size_t, Replacement, std::greater<>> replacements_;
+  size_t alias_count_ = 0;
+  bool has_remaining_star_ = false;  // a * would show added columns
+};
 
 }  // namespace
 
@@ -97,10 +261,11 @@ Result<std::string> print_view_query(const SystemCatalog& catalog, const Relatio
   SIDEDB_ASSIGN(const std::vector<Token> tokens, scan_tokens(text));
   text.resize(tokens.back().end);  // a comment may follow
   if (view.view == nullptr) return fmt::format(" {};", text.substr(tokens.front().begin));
-  SIDEDB_TRY(replace_relation_names(catalog, *view.view, tokens, text));
+  SIDEDB_ASSIGN(const auto tree, ParseTree::parse(text));
+  const QueryNames query_names = collect_names(catalog.get_catalog(), *view.view, tree->get_statement(0));
+  ViewTextEditor(catalog, *view.view, tokens, query_names).edit_text(text);
   text.erase(0, tokens.front().begin);
-  SIDEDB_ASSIGN(const bool needs_column_list, has_renamed_columns(catalog, *view.view));
-  if (!needs_column_list) return fmt::format(" {};", text);
+  if (query_names.has_view_column_names) return fmt::format(" {};", text);
   std::vector<std::string> names;
   names.reserve(view.view->columns.size());
   for (const Column& column : view.view->columns) names.push_back(quote_identifier(column.name));

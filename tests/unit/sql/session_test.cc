@@ -213,6 +213,30 @@ TEST_F(SqlSessionTest, SortBeyondMemoryBytesFails) {
   EXPECT_TRUE(execute_portal(portal, rows).has_error(ErrorCode::kOutOfMemory));
 }
 
+TEST_F(SqlSessionTest, ViewsOfAnEarlierReleaseRunOrFailAlone) {
+  run_query("CREATE VIEW stored AS SELECT ''::text AS x");
+  const auto store_definition = [&](std::string_view definition) {
+    View view = *database_.catalog->views.begin()->second;
+    view.definition = definition;
+    const CatalogChange change = PutView{std::move(view)};
+    database_.catalog = *database_.catalog->apply({&change, 1}, Lsn(database_.catalog->lsn.value + 1));
+  };
+  store_definition(R"(SELECT 'a' COLLATE "POSIX" AS x WHERE 'a' < 'b' COLLATE "C")");
+  EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre("a"));
+
+  for (const char* definition : {"SELECT '1.5 weeks0'::interval::text AS x", "SELECT '=r/sidedb'::aclitem::text AS x",
+                                 R"(SELECT s."?column?"::text AS x FROM (SELECT (SELECT 1::int)) s)"}) {
+    store_definition(definition);
+    EXPECT_TRUE(run_synchronously(loop_, [&] {
+                  return session_->prepare_statement("SELECT x FROM stored", {});
+                }).has_error(ErrorCode::kFeatureNotSupported));
+    EXPECT_THAT(run_query("SELECT definition FROM pg_views WHERE schemaname = 'public'"),
+                ElementsAre(fmt::format(" {};", definition)));
+  }
+  run_query("CREATE OR REPLACE VIEW stored AS SELECT 'b'::text AS x");
+  EXPECT_THAT(run_query("SELECT x FROM stored"), ElementsAre("b"));
+}
+
 TEST_F(SqlSessionTest, DefaultsAreClassifiedForLoaders) {
   run_query(
       "CREATE TABLE t (a int DEFAULT NULL, b numeric(4,2) DEFAULT 1 + 2, c serial, d timestamptz DEFAULT "

@@ -1,0 +1,14 @@
+# Views of release 0.1.0 failed after the upgrade
+
+Seen by model testers in two upgrades. A view is stored as text, and the binder had become stricter. One view that it
+refused also made `pg_views` fail.
+
+**Fix.** A stored view may mix collations again, because they all sort alike. The definition of any view is printed, even
+if it cannot be bound. Reading such a view fails with `0A000` and the cause, and `CREATE OR REPLACE VIEW` corrects it. This
+applies to a subquery's former column name `"?column?"`, `pg_typeof` of an array of rows, input of `aclitem`, and malformed
+intervals. A row as a JSON key keeps PostgreSQL's `22023`: release 0.1.0 returned invalid JSON for it.
+
+A `CHECK` with such an expression still fails each write until it is dropped.
+
+**Tests.** Twelve such views were created with the executable of 0.1.0, and read after the upgrade.
+`ViewsOfAnEarlierReleaseRunOrFailAlone` puts such definitions into a catalog.

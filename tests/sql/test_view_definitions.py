@@ -1,0 +1,50 @@
+"""The text of pg_get_viewdef has the result of its view, also after the view's tables have changed."""
+
+import pytest
+from support.sql_results import run_simple_query
+
+QUERIES = [
+    "WITH orders AS (SELECT id FROM orders WHERE total > 0), sales AS (SELECT 7) SELECT id FROM orders",
+    "WITH sales AS (SELECT 7 AS other) SELECT id, other FROM orders, sales",
+    "SELECT o.*, count(*) FROM orders o GROUP BY o.id",
+    "SELECT *, to_jsonb(orders) FROM ONLY (orders) GROUP BY id",
+    "SELECT shop.orders.*, shop.orders.id AS copy FROM shop.orders",
+    "SELECT shop.orders.total FROM orders *",
+    "SELECT shop.orders.total, archive.orders.year FROM shop.orders, archive.orders",
+    "SELECT*FROM orders NATURAL JOIN items",
+    "SELECT * FROM orders FULL JOIN items USING (id) WHERE note = 'a'",
+    "SELECT second, total FROM orders AS o (first, second)",
+    "SELECT count(*) FROM (SELECT * FROM orders a, orders b) pairs",
+    "SELECT total, one FROM (SELECT 1 AS one), orders WHERE EXISTS (SELECT * FROM orders o, (SELECT 2 AS id))",
+    "TABLE ONLY orders ORDER BY total",
+]
+CHANGES = [
+    "RESET search_path",
+    "ALTER TABLE shop.orders RENAME total TO amount",
+    "ALTER TABLE shop.orders ADD note text, ADD total int",
+    "ALTER TABLE shop.orders SET SCHEMA public",
+    "ALTER TABLE orders RENAME TO sales",
+    "ALTER TABLE sales DROP unused CASCADE",
+]
+
+
+@pytest.mark.parametrize("query", QUERIES)
+def test_definition_has_result_of_view(cluster, postgres, query):
+    with cluster.connect_primary(autocommit=False) as primary, postgres.connect() as reference:
+        reference.execute("BEGIN")
+        for server in (primary, reference):
+            server.execute(f"""CREATE SCHEMA shop; CREATE SCHEMA archive; SET search_path = shop;
+                CREATE TABLE orders (unused int, id int PRIMARY KEY, total int); INSERT INTO orders VALUES (0, 1, 5);
+                CREATE TABLE items AS SELECT 1 AS id, 'a' AS note; CREATE TABLE archive.orders AS SELECT 2020 AS year;
+                CREATE VIEW report AS {query}""")
+        for change in CHANGES:
+            for server in (primary, reference):
+                server.execute(change)
+            definitions = primary.execute("SELECT definition FROM pg_views WHERE schemaname = 'shop'").fetchall()
+            expected = run_simple_query(reference, "SELECT * FROM shop.report")
+            assert bool(definitions) == (expected.sqlstate is None), change
+            for (definition,) in definitions:
+                assert run_simple_query(reference, definition) == expected, definition
+                assert run_simple_query(primary, definition) == expected, definition
+        for server in (primary, reference):
+            server.rollback()
