@@ -124,6 +124,7 @@ Task<Status> rename_object(DdlContext& context, const PgQuery__RenameStmt& state
   if (kind == RelationKind::kView || kind == RelationKind::kSequence)
     SIDEDB_CO_TRY(check_relation_kind(relation, *kind));
   const QualifiedName old_name = relation.get_qualified_name();
+  SIDEDB_CO_TRY(check_may_create_in(context.get_session(), old_name.schema_name));
   const QualifiedName new_name{old_name.schema_name, statement.newname};
   if (!relation.table || relation.kind == RelationKind::kTable)
     co_return co_await set_relation_name(context, relation.get_object_id(), new_name);

@@ -62,11 +62,14 @@ WHERE relkind IN ('r', 'v') AND attnum > 0
       AND (pg_has_role(relowner, 'USAGE')
            OR has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"views", R"(
-SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
-       definition::varchar AS view_definition, 'NONE'::varchar AS check_option, 'NO'::varchar(3) AS is_updatable,
+SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+       CASE WHEN pg_has_role(relowner, 'USAGE') THEN pg_get_viewdef(pg_class.oid) END::varchar AS view_definition,
+       'NONE'::varchar AS check_option, 'NO'::varchar(3) AS is_updatable,
        'NO'::varchar(3) AS is_insertable_into, 'NO'::varchar(3) AS is_trigger_updatable,
        'NO'::varchar(3) AS is_trigger_deletable, 'NO'::varchar(3) AS is_trigger_insertable_into
-FROM pg_views)"},
+FROM pg_class, pg_namespace WHERE pg_namespace.oid = relnamespace AND relkind = 'v'
+      AND (pg_has_role(relowner, 'USAGE')
+           OR has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"sequences", R"(
 SELECT current_database() AS sequence_catalog, nspname AS sequence_schema, relname AS sequence_name,
        format_type(seqtypid, NULL)::varchar AS data_type, typlen * 8 AS numeric_precision,
@@ -75,7 +78,8 @@ SELECT current_database() AS sequence_catalog, nspname AS sequence_schema, relna
        'NO'::varchar(3) AS cycle_option
 FROM pg_sequence, pg_class, pg_namespace, pg_type
 WHERE pg_class.oid = seqrelid AND pg_namespace.oid = relnamespace AND pg_type.oid = seqtypid
-      AND seqrelid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i'))"},
+      AND seqrelid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i')
+      AND (pg_has_role(relowner, 'USAGE') OR has_sequence_privilege(seqrelid, 'SELECT, UPDATE, USAGE')))"},
     {"table_constraints", R"(
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
        current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
@@ -89,16 +93,19 @@ FROM (SELECT conrelid, conname, contype, condeferrable, condeferred, indnullsnot
       UNION ALL
       SELECT table_oid, constraint_name, 'c', false, false, NULL FROM information_schema._not_null_constraints
      ) constraints, pg_class, pg_namespace
-WHERE pg_class.oid = conrelid AND pg_namespace.oid = relnamespace)"},
+WHERE pg_class.oid = conrelid AND pg_namespace.oid = relnamespace
+      AND (pg_has_role(relowner, 'USAGE')
+           OR has_table_privilege(pg_class.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"check_constraints", R"(
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
        pg_get_expr(conbin, conrelid)::varchar AS check_clause
-FROM pg_constraint, pg_namespace WHERE pg_namespace.oid = connamespace AND contype = 'c'
+FROM pg_constraint, pg_class, pg_namespace
+WHERE pg_class.oid = conrelid AND pg_namespace.oid = connamespace AND contype = 'c' AND pg_has_role(relowner, 'USAGE')
 UNION
 SELECT current_database(), nspname, constraint_name, (attname || ' IS NOT NULL')::varchar
-FROM information_schema._not_null_constraints)"},
+FROM information_schema._not_null_constraints WHERE pg_has_role(relowner, 'USAGE'))"},
     {"_not_null_constraints", R"(
-SELECT attrelid AS table_oid, nspname, attname,
+SELECT attrelid AS table_oid, relowner, nspname, attname,
        concat_ws('_', relnamespace, attrelid, attnum, 'not_null')::name AS constraint_name
 FROM pg_attribute, pg_class, pg_namespace
 WHERE attnotnull AND attnum > 0 AND pg_class.oid = attrelid AND relkind = 'r' AND pg_namespace.oid = relnamespace)"},
@@ -109,13 +116,16 @@ SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, c
        array_position(indkey::int2[], confkey[array_position(conkey, attnum)]) + 1 AS position_in_unique_constraint
 FROM pg_constraint, pg_index, pg_class, pg_namespace, pg_attribute
 WHERE indexrelid = conindid AND pg_class.oid = conrelid AND pg_namespace.oid = connamespace AND attrelid = conrelid
-      AND attnum = ANY (conkey))"},
+      AND attnum = ANY (conkey)
+      AND (pg_has_role(relowner, 'USAGE')
+           OR has_table_privilege(pg_class.oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"referential_constraints", R"(
 WITH actions (code, rule) AS (
   VALUES ('a'::"char", 'NO ACTION'::varchar), ('r', 'RESTRICT'), ('c', 'CASCADE'), ('n', 'SET NULL'),
          ('d', 'SET DEFAULT')
 ), constraints AS (
-  SELECT current_database() AS catalog_name, nspname, conname, contype, conindid, confmatchtype, confupdtype, confdeltype
+  SELECT current_database() AS catalog_name, nspname, conname, contype, conindid, confmatchtype, confupdtype, confdeltype,
+         conrelid
   FROM pg_constraint, pg_namespace WHERE pg_namespace.oid = connamespace
 )
 SELECT own.catalog_name AS constraint_catalog, own.nspname AS constraint_schema, own.conname AS constraint_name,
@@ -125,7 +135,10 @@ SELECT own.catalog_name AS constraint_catalog, own.nspname AS constraint_schema,
        (SELECT rule FROM actions WHERE code = own.confupdtype) AS update_rule,
        (SELECT rule FROM actions WHERE code = own.confdeltype) AS delete_rule
 FROM constraints own LEFT JOIN constraints target ON target.conindid = own.conindid AND target.contype <> 'f'
-WHERE own.contype = 'f')"},
+     JOIN pg_class ON pg_class.oid = own.conrelid
+WHERE own.contype = 'f'
+      AND (pg_has_role(relowner, 'USAGE')
+           OR has_table_privilege(pg_class.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')))"},
     {"constraint_column_usage", R"(
 SELECT current_database() AS table_catalog, table_schemas.nspname AS table_schema, relname AS table_name,
        attname AS column_name, current_database() AS constraint_catalog, own_schemas.nspname AS constraint_schema,
@@ -133,7 +146,7 @@ SELECT current_database() AS table_catalog, table_schemas.nspname AS table_schem
 FROM pg_constraint, pg_class, pg_attribute, pg_namespace own_schemas, pg_namespace table_schemas
 WHERE pg_class.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END AND attrelid = pg_class.oid
       AND attnum = ANY (coalesce(confkey, conkey)) AND own_schemas.oid = connamespace
-      AND table_schemas.oid = relnamespace)"},
+      AND table_schemas.oid = relnamespace AND pg_has_role(relowner, 'USAGE'))"},
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "catalog/privileges.h"
+#include "sql/access/access_checks.h"
 #include "sql/parser/parse_nodes.h"
 #include "sql/parser/quoting.h"
 #include "sql/system/builtin_objects.h"
@@ -93,6 +94,10 @@ Result<uint32_t> resolve_object_name(const SystemCatalog& catalog, TypeId refere
   if (reference_type == kRegprocedure) return resolve_signature(name);
   SIDEDB_ASSIGN(const QualifiedName parsed, parse_qualified_name(name));
   if (reference_type == kRegclass) {
+    if (const Schema* schema = catalog.get_catalog().find_schema(parsed.schema_name)) {
+      const PrivilegeRequirement usage{describe_object(*schema), kUsagePrivilege};
+      SIDEDB_TRY(get_authorization(catalog.get_session()).check_requirements({&usage, 1}));
+    }
     if (const RelationEntry* relation = catalog.find_relation(parsed.schema_name, parsed.name)) return relation->oid;
     return make_error(ErrorCode::kUndefinedTable, "relation \"{}\" does not exist", parsed);
   }
