@@ -32,7 +32,7 @@ const AccessPointer& get_initial_access() {
   return access;
 }
 
-AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change) {
+AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change, size_t maximum_dropped_count) {
   auto access = std::make_shared<AccessControl>(*catalog.access);
   for (const auto& [id, role] : change.roles) {
     access->last_role = std::max(access->last_role, id);
@@ -47,7 +47,9 @@ AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& ch
   for (const auto& [key, grants] : change.default_privileges) access->default_privileges[key] = grants;
 
   const absl::flat_hash_set<ObjectId> ids = list_object_ids(catalog);
-  std::erase_if(access->objects, [&](const auto& entry) { return !ids.contains(entry.first); });
+  const auto is_dropped = [&](const auto& entry) { return !ids.contains(entry.first); };
+  if (std::cmp_greater(std::ranges::count_if(access->objects, is_dropped), maximum_dropped_count))
+    std::erase_if(access->objects, is_dropped);
   std::erase_if(access->default_privileges, [&](const auto& entry) {
     return entry.second.empty() || (entry.first.schema && !ids.contains(*entry.first.schema));
   });

@@ -5,7 +5,11 @@
 
 namespace sidedb {
 
-// catalog.access after change, without the entries of objects that catalog no longer has.
-AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change);
+// A scan at an earlier position needs the last grants of a dropped object.
+constexpr size_t kMaximumDroppedAccessCount = 1000;
+
+// catalog.access after change. The entries of objects that catalog no longer has are removed if there are more than
+// maximum_dropped_count.
+AccessPointer apply_access_change(const Catalog& catalog, const ChangeAccess& change, size_t maximum_dropped_count = 0);
 
 }  // namespace sidedb

@@ -136,7 +136,7 @@ class ChangeApplier {
   }
 
   Status apply(const ChangeAccess& change) {
-    catalog_.access = apply_access_change(catalog_, change);
+    catalog_.access = apply_access_change(catalog_, change, kMaximumDroppedAccessCount);
     return Ok{};
   }
 

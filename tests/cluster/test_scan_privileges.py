@@ -5,6 +5,7 @@ import itertools
 import psycopg
 import pytest
 from psycopg import errors
+from support.sql_results import run_simple_query
 
 NUMBERS = itertools.count()
 
@@ -66,3 +67,16 @@ def test_grant_applies_to_an_earlier_snapshot_that_shows_no_more(administrator, 
     administrator.execute("ALTER TABLE rates ADD note text; CREATE INDEX ON rates (terms)")
     administrator.execute(f"GRANT SELECT ON rates, outer_view TO {analyst.info.user}")
     assert analyst.execute("SELECT count(*) FROM rates, outer_view").fetchone() == (1,)
+
+
+@pytest.mark.parametrize("relation", ["rates", "outer_view"])
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_dropped_relation_keeps_its_last_grants(administrator, analyst, relation, is_revoked):
+    role = analyst.info.user
+    administrator.execute(f"GRANT SELECT ON {relation} TO {role}")
+    analyst.execute(f"COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE {relation}")
+    if is_revoked:
+        administrator.execute(f"REVOKE SELECT ON {relation} FROM {role}")
+    administrator.execute(f"DROP TABLE rates CASCADE; CREATE TABLE rates (id int); GRANT SELECT ON rates TO {role}")
+    outcome = run_simple_query(analyst, f"SELECT id FROM {relation}")
+    assert (outcome.sqlstate, outcome.rows) == (("42501", []) if is_revoked else (None, [(b"1",)]))
