@@ -89,8 +89,7 @@ class Proxy {
     std::vector<Future<Status>> deliveries;
     for (const Backend& backend : pool_.get_backends()) {
       // Behind a load balancer, the session may belong to another gateway.
-      if (backend.connection_count == 0 && !(backend.is_serving && (is_primary_ || backend.active_query_count > 0)))
-        continue;
+      if (backend.connection_count == 0 && !backend.is_serving) continue;
       deliveries.push_back(start_task(deliver_cancel_request(backend.config.get_sql_address(), packet)));
     }
     // A stopped node does not complete the handshake.

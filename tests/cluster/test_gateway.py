@@ -2,7 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import select
 import signal
+import socket
+import threading
 
 import psycopg
 import pytest
@@ -31,6 +34,34 @@ def test_cancel_request_reaches_the_primary(cluster):
         result = executor.submit(primary.execute, "SELECT pg_sleep(600)")
         wait_until(lambda: primary.cancel() or result.done(), "the statement is canceled")
         assert isinstance(result.exception(), errors.QueryCanceled)
+
+
+def forward_connection(listener, address):
+    with contextlib.suppress(OSError), listener.accept()[0] as client, socket.create_connection(address) as server:
+        while True:
+            source = select.select([client, server], [], [])[0][0]
+            if not (data := source.recv(65536)):
+                return
+            (server if source is client else client).sendall(data)
+
+
+def test_cancel_request_reaches_a_waiting_statement_of_another_gateway(cluster):
+    """A load balancer passes the session to the worker, as another gateway would, and cancel requests to this one."""
+    host, port = cluster.get_node("scan-1")["address"].split(":")
+    gateway_port = int(psycopg.conninfo.conninfo_to_dict(cluster.scan_url)["port"])
+    with socket.create_server((host, 0)) as listener, concurrent.futures.ThreadPoolExecutor() as executor:
+
+        def forward_next_connection(server_port):
+            threading.Thread(target=forward_connection, args=(listener, (host, server_port)), daemon=True).start()
+
+        forward_next_connection(int(port) + 2)
+        with cluster.connect_scan(port=listener.getsockname()[1]) as scan:
+            scan.execute("SET statement_timeout = '60s'; SET sidedb.snapshot_lsn = 1000000000000")
+            result = executor.submit(scan.execute, "SELECT 1")
+            while concurrent.futures.wait([result], timeout=0.1).not_done:
+                forward_next_connection(gateway_port)
+                scan.cancel_safe()
+            assert "user request" in str(result.exception())
 
 
 def test_failed_workers_are_skipped(create_cluster):
