@@ -1,16 +1,23 @@
 #include "duckdb_adapter/duckdb_library.h"
 
-#include <dlfcn.h>
+#include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <duckdb/common/radix_partitioning.hpp>
 #include <duckdb/common/types/row/tuple_data_iterator.hpp>
+#include <duckdb/execution/aggregate_hashtable.hpp>
+#include <duckdb/execution/executor.hpp>
 #include <duckdb/execution/join_hashtable.hpp>
+#include <duckdb/execution/operator/join/physical_iejoin.hpp>
+#include <duckdb/execution/radix_partitioned_hashtable.hpp>
 #include <duckdb/main/database.hpp>
+#include <duckdb/parallel/pipeline_executor.hpp>
 #include <duckdb/planner/expression/bound_window_expression.hpp>
 #include <duckdb/planner/subquery/flatten_dependent_join.hpp>
 #include <duckdb/planner/subquery/has_correlated_expressions.hpp>
+#include <duckdb/storage/buffer/buffer_pool.hpp>
 
 namespace duckdb {
 
@@ -26,6 +33,13 @@ class RadixHTGlobalSinkState : public GlobalSinkState {
   idx_t number_of_threads;
   atomic<bool> any_combined;
 };
+// Likewise.
+struct RadixHTConfig {
+  // NOLINTNEXTLINE(readability-identifier-naming): the library's name
+  void SetRadixBitsInternal(idx_t radix_bits, bool is_external);
+
+  RadixHTGlobalSinkState* sink;
+};
 class RadixHTLocalSinkState;
 // NOLINTNEXTLINE(readability-identifier-naming): the library's name
 void MaybeRepartition(ClientContext& context, RadixHTGlobalSinkState& global_state, RadixHTLocalSinkState& local_state);
@@ -34,6 +48,9 @@ void MaybeRepartition(ClientContext& context, RadixHTGlobalSinkState& global_sta
 
 namespace sidedb {
 namespace {
+
+// The calling thread is in MaybeRepartition(), where a hash aggregate reserves its memory.
+constinit thread_local bool is_reserving_for_aggregate = false;
 
 // Distributes the rows of source over partition_count partitions, by the hashes in their last column.
 void split_partitions(duckdb::PartitionedTupleData& source, duckdb::idx_t partition_count,
@@ -117,11 +134,42 @@ void duckdb::RadixPartitionedTupleData::RepartitionFinalizeStates(PartitionedTup
 // branch of a union. With Combine() above, it may.
 void duckdb::MaybeRepartition(ClientContext& context, RadixHTGlobalSinkState& global_state,
                               RadixHTLocalSinkState& local_state) {
-  static const auto kLibraryFunction = reinterpret_cast<decltype(&MaybeRepartition)>(dlsym(
-      RTLD_NEXT,
-      "_ZN6duckdb16MaybeRepartitionERNS_13ClientContextERNS_22RadixHTGlobalSinkStateERNS_21RadixHTLocalSinkStateE"));
+  static const auto kLibraryFunction = sidedb::find_library_function<decltype(MaybeRepartition)>(
+      "_ZN6duckdb16MaybeRepartitionERNS_13ClientContextERNS_22RadixHTGlobalSinkStateERNS_21RadixHTLocalSinkStateE");
   global_state.any_combined = false;
+  sidedb::is_reserving_for_aggregate = true;
+  const absl::Cleanup end_reservation = [] { sidedb::is_reserving_for_aggregate = false; };
   kLibraryFunction(context, global_state, local_state);
+}
+
+// The most that one operator reserves. A hash aggregate briefly needs as much again, to double its table or to spill.
+duckdb::idx_t duckdb::BufferPool::GetQueryMaxMemory() const {
+  return sidedb::is_reserving_for_aggregate ? GetMaxMemory() / 2 : GetMaxMemory();
+}
+
+// A hash aggregate that spills has 256 partitions, in each of which each thread pins two blocks of 256 KiB. Here they
+// are so few that those take at most half of the memory.
+void duckdb::RadixHTConfig::SetRadixBitsInternal(idx_t radix_bits, bool is_external) {
+  constexpr idx_t kBytesPerPartition = idx_t{1} << 20;
+  constexpr idx_t kMinimumPartitionCount = 32;
+  static const auto kLibraryMethod = sidedb::find_library_function<void(RadixHTConfig*, idx_t, bool)>(
+      "_ZN6duckdb13RadixHTConfig20SetRadixBitsInternalEmb");
+  const idx_t thread_bytes = DBConfig::GetConfig(*sink->context).options.maximum_memory / sink->number_of_threads;
+  const idx_t partition_count = std::max(thread_bytes / kBytesPerPartition, kMinimumPartitionCount);
+  kLibraryMethod(this, std::min<idx_t>(radix_bits, std::bit_width(partition_count) - 1), is_external);
+}
+
+// On one or two threads, each grouping set and each DISTINCT aggregate starts with a table of 2 MiB for each thread. A
+// smaller one grows to that size when it must.
+duckdb::unique_ptr<duckdb::GroupedAggregateHashTable> duckdb::RadixPartitionedHashTable::CreateHT(
+    ClientContext& context, const idx_t capacity, const idx_t radix_bits) const {
+  constexpr idx_t kLargeInitialCapacity = 262'144;
+  using Method = unique_ptr<GroupedAggregateHashTable>(const RadixPartitionedHashTable*, ClientContext&, idx_t, idx_t);
+  static const auto kLibraryMethod =
+      sidedb::find_library_function<Method>("_ZNK6duckdb25RadixPartitionedHashTable8CreateHTERNS_13ClientContextEmm");
+  return kLibraryMethod(this, context,
+                        capacity == kLargeInitialCapacity ? GroupedAggregateHashTable::InitialCapacity() : capacity,
+                        radix_bits);
 }
 
 // The original tests only that each of its own keys is among the other's, so (a, a) passes for (a, b), and both windows
@@ -161,4 +209,38 @@ void duckdb::JoinHashTable::ScanStructure::NextRightSemiOrAntiJoin(DataChunk& ke
     AdvancePointers();
   }
   finished = true;
+}
+
+// When an operator such as LIMIT needs no more input, the original ends the pipeline at once. That loses the rows which
+// later operators hold back: the small chunks of filters and joins, and the groups of a partial aggregate. Here it
+// counts as the end of the source instead, after which all operators are flushed.
+duckdb::OperatorResultType duckdb::PipelineExecutor::Execute(DataChunk& input, DataChunk& result, idx_t initial_index) {
+  static const auto kLibraryMethod =
+      sidedb::find_library_function<OperatorResultType(PipelineExecutor*, DataChunk&, DataChunk&, idx_t)>(
+          "_ZN6duckdb16PipelineExecutor7ExecuteERNS_9DataChunkES2_m");
+  const OperatorResultType outcome = kLibraryMethod(this, input, result, initial_index);
+  if (outcome != OperatorResultType::FINISHED) return outcome;
+  exhausted_source = true;
+  finished_processing_idx = -1;
+  return OperatorResultType::NEED_MORE_INPUT;
+}
+
+// Before it returns the unmatched rows, each thread of an outer range join spins until the others have returned their
+// matches. They never do after an interrupt, an error or a LIMIT, or while the client reads no rows.
+bool duckdb::Pipeline::ScheduleParallel(shared_ptr<Event>& event) {
+  static const auto kLibraryMethod = sidedb::find_library_function<bool(Pipeline*, shared_ptr<Event>&)>(
+      "_ZN6duckdb8Pipeline16ScheduleParallelERNS_10shared_ptrINS_5EventELb1EEE");
+  if (source->type == PhysicalOperatorType::IE_JOIN && source->Cast<PhysicalIEJoin>().join_type != JoinType::INNER)
+    return false;
+  return kLibraryMethod(this, event);
+}
+
+// The original destroys the pipelines of recursive queries before it waits for the tasks, which may be using them.
+void duckdb::Executor::CancelTasks() {
+  static const auto kLibraryMethod =
+      sidedb::find_library_function<void(Executor*)>("_ZN6duckdb8Executor11CancelTasksEv");
+  auto recursive_queries = std::exchange(recursive_ctes, {});
+  kLibraryMethod(this);
+  recursive_ctes = std::move(recursive_queries);
+  kLibraryMethod(this);
 }

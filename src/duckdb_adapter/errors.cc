@@ -18,6 +18,7 @@ struct ErrorRule {
 // The first match applies. The translator has checked the statement, so any other error is an internal one.
 constexpr ErrorRule kErrorRules[] = {
     {ExceptionType::PARSER, "expression depth", ErrorCode::kStatementTooComplex},
+    {ExceptionType::BINDER, "expression depth", ErrorCode::kStatementTooComplex},
     {ExceptionType::BINDER, "recursion depth", ErrorCode::kStatementTooComplex},
     {ExceptionType::CONVERSION, "out of range", ErrorCode::kNumericValueOutOfRange},
     {ExceptionType::OUT_OF_RANGE, "", ErrorCode::kNumericValueOutOfRange},
@@ -53,11 +54,12 @@ Error convert_error(const duckdb::ErrorData& error) {
   const size_t line_end = message.find('\n');
   if (code == ErrorCode::kOutOfMemory) {
     // The rest of DuckDB's message recommends settings that cannot be changed here.
-    return {code,
-            message.substr(0, line_end),
-            {},
-            "Raise memory_bytes or lower thread_count of the scan workers: a grouping that spills needs up to 128 MiB "
-            "per thread."};
+    return {
+        code,
+        message.substr(0, line_end),
+        {},
+        "Raise memory_bytes or lower thread_count of the scan workers: a grouping that spills needs at least 32 MiB "
+        "per thread."};
   }
   // Later lines quote the translated statement.
   return {code, message.substr(0, line_end)};

@@ -1,10 +1,9 @@
 #include "duckdb_adapter/planning_guard.h"
 
-#include <dlfcn.h>
-
 #include <duckdb/optimizer/filter_pushdown.hpp>
 
 #include "allocator/allocation_hook.h"
+#include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 #include "runtime/memory_pressure.h"
 #include "runtime/thread_priority.h"
@@ -62,10 +61,9 @@ Status PlanningGuard::check_limits() {
 // This pass visits the input of each aggregate and window twice, and allocates nothing meanwhile. The dynamic linker
 // prefers this definition, which counts a step and calls the library's.
 duckdb::unique_ptr<duckdb::LogicalOperator> duckdb::FilterPushdown::FinishPushdown(unique_ptr<LogicalOperator> op) {
-  using Method = unique_ptr<LogicalOperator> (*)(FilterPushdown*, unique_ptr<LogicalOperator>);
-  static const auto kLibraryMethod = reinterpret_cast<Method>(dlsym(
-      RTLD_NEXT,
-      "_ZN6duckdb14FilterPushdown14FinishPushdownENS_10unique_ptrINS_15LogicalOperatorESt14default_deleteIS2_ELb1EEE"));
+  using Method = unique_ptr<LogicalOperator>(FilterPushdown*, unique_ptr<LogicalOperator>);
+  static const auto kLibraryMethod = sidedb::find_library_function<Method>(
+      "_ZN6duckdb14FilterPushdown14FinishPushdownENS_10unique_ptrINS_15LogicalOperatorESt14default_deleteIS2_ELb1EEE");
   sidedb::PlanningGuard::count_step();
   return kLibraryMethod(this, std::move(op));
 }

@@ -117,3 +117,25 @@ def test_planning_ends_without_a_timeout(cluster):
 def test_pattern_with_many_wildcards_is_matched(cluster):
     with cluster.connect_scan() as scan:
         assert scan.execute(f"SELECT count(*) FROM notes WHERE body LIKE '{'%a_' * 20}b'").fetchone() == (0,)
+
+
+def test_too_many_subqueries_are_refused(cluster):
+    with cluster.connect_scan() as scan, pytest.raises(errors.StatementTooComplex):
+        scan.execute(f"SELECT ARRAY[{', '.join(f'(SELECT {i})' for i in range(1100))}]")
+
+
+def test_outer_range_join_ends_before_its_last_row(create_cluster):
+    """Its larger input has two sorted blocks, for two threads, and only one of them has matches."""
+    cluster = create_cluster("--scan-workers=1")
+    query = """SELECT n FROM
+        (SELECT * FROM generate_series(1, 100000) UNION ALL SELECT * FROM generate_series(-100000, -1)) s (n)
+        LEFT JOIN generate_series(1, 5000) m ON n BETWEEN 50000 + m AND 90000 + m"""
+    with cluster.connect_scan() as scan:
+        scan.pgconn.send_query(f"BEGIN; DECLARE pairs CURSOR FOR {query}; MOVE 300000 pairs; COMMIT".encode())
+        try:
+            wait_until(
+                lambda: scan.pgconn.consume_input() or not scan.pgconn.is_busy(), "the reply arrives", timeout=60
+            )
+        finally:
+            scan.close()
+    wait_until(lambda: cluster.get_node("scan-1")["metrics"]["active_queries"] == 0, "the query has ended", timeout=60)

@@ -14,3 +14,14 @@ def test_grouping_of_a_large_and_a_small_input(create_cluster, thread_count):
             groups = f"SELECT count(*) AS n, max(i) AS m FROM ({' UNION ALL '.join(inputs)}) u GROUP BY i, i % 1000003"
             query = f"SELECT count(m), count(*) FILTER (WHERE n = 2) FROM ({groups}) g"
             assert scan.execute(query).fetchone() == (4_000_000, 20_000)
+
+
+def test_groupings_fit_in_little_memory(create_cluster):
+    settings = ["scan_worker.thread_count=1", "scan_worker.memory_bytes=100000000"]
+    with create_cluster("--scan-workers=1", settings=settings).connect_scan() as scan:
+        groups = f"SELECT count(*) AS n FROM ({LARGE_INPUT} UNION ALL {SMALL_INPUT}) u GROUP BY i"
+        assert scan.execute(f"SELECT count(*), sum(n) FROM ({groups}) g").fetchone() == (4_000_000, 4_020_000)
+        keys = "SELECT DISTINCT i FROM generate_series(1, 4000000::bigint) i"
+        assert scan.execute(f"SELECT count(*) FROM ({keys}) g").fetchone() == (4_000_000,)
+        counts = ", ".join(f"count(DISTINCT i % {divisor})" for divisor in range(1, 61))
+        assert scan.execute(f"SELECT {counts} FROM ({SMALL_INPUT}) s").fetchone() == tuple(range(1, 61))

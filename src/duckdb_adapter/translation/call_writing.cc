@@ -231,8 +231,8 @@ OptionalFragment ExpressionWriter::write_regular_expression(const Expression& ca
   const std::string_view flags = name.ends_with('*') ? "i" : "";
   if (source == nullptr || !RegularExpression::compile_pattern(*source, flags)) return std::nullopt;
   std::string text = translate_pattern(*source, flags)->root.text;
-  // DuckDB rewrites a pattern outside any group as LIKE, and misplaces anchors in doing so.
-  if (source->find_first_of("^$.\\") != std::string::npos) text = fmt::format("({})", text);
+  // DuckDB rewrites a pattern outside any group as LIKE, and mistakes anchors and empty matches.
+  if (source->find_first_of("^$.\\(|{") != std::string::npos) text = fmt::format("({})", text);
   const Fragment pattern = write_constant({kText}, Value::make_string(std::move(text)));
   return Fragment{
       fmt::format("({}regexp_matches({}, {}))", name.starts_with('!') ? "NOT " : "", arguments[0].sql, pattern.sql),

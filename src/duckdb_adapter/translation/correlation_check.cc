@@ -33,10 +33,13 @@ void CorrelationCheck::check_block(const QueryBlock& query, std::span<const Targ
   if (!query.set_calls.empty() && (is_sorted_or_limited || query.has_single_group()))
     context_.refuse_shape("this use of a set-returning function in a correlated subquery");
   // For an outer row without matches, DuckDB omits the total if it takes the targets for NULL then. It examines only
-  // the operators of their expressions.
-  const auto has_aggregate = [&](const Target& target) { return context_.contains_aggregate(*target.expression); };
+  // the operators of their expressions, and not their subqueries.
+  const auto is_supported = [&](const Target& target) {
+    return context_.contains_aggregate(*target.expression) &&
+           !context_.contains_slot(*target.expression, SlotKind::kSubquery);
+  };
   if (query.has_single_group() && (query.having_predicate || query.distinct_keys || is_sorted_or_limited ||
-                                   !std::ranges::all_of(targets, has_aggregate)))
+                                   !std::ranges::all_of(targets, is_supported)))
     context_.refuse_shape("this form of an aggregate without GROUP BY in a correlated subquery");
 }
 

@@ -5,6 +5,15 @@
 #include "duckdb_adapter/errors.h"
 
 namespace sidedb {
+namespace {
+
+// For each set and thread, DuckDB has a hash table of megabytes that it cannot spill.
+constexpr size_t kMaximumNativeSetCount = 16;
+
+// The column of write_joined_sets() that tells whether a set has the key.
+std::string write_key_flag(size_t key) { return fmt::format("\"has key {}\"", key); }
+
+}  // namespace
 
 void Grouping::add_keys(const QueryBlock& query, const ExpressionList& values) {
   sets_.resize(std::max<size_t>(query.grouping_sets.size(), 1));
@@ -100,18 +109,23 @@ void Grouping::add_dependent_column(size_t slot) {
   context_.refuse_shape("a subquery that reads a computed group key");
 }
 
+bool Grouping::has_many_sets() const { return sets_.size() > kMaximumNativeSetCount; }
+
 Fragment Grouping::write_grouping_function(const ExpressionList& arguments) const {
   std::vector<std::string> keys;
-  for (const ExpressionPointer& argument : arguments)
-    keys.push_back(write_grouping_key(keys_[find_key(*argument).value()].value));
-  return write_native_cast(fmt::format("GROUPING({})", absl::StrJoin(keys, ", ")), {TypeId::kInteger});
+  std::string flag_bits = "0";
+  for (const ExpressionPointer& argument : arguments) {
+    const size_t key = find_key(*argument).value();
+    keys.push_back(write_grouping_key(keys_[key].value));
+    flag_bits = fmt::format("(2 * {} + CASE WHEN first({}) THEN 0 ELSE 1 END)", flag_bits, write_key_flag(key));
+  }
+  return write_native_cast(has_many_sets() ? flag_bits : fmt::format("GROUPING({})", absl::StrJoin(keys, ", ")),
+                           {TypeId::kInteger});
 }
 
-std::string Grouping::write_relation(std::string_view input) {
-  std::vector<Target> columns;
+std::string Grouping::write_native_sets(std::string_view input) const {
   std::vector<Fragment> values;
   for (size_t key = 0; key < keys_.size(); ++key) {
-    columns.push_back({"", keys_[key].column});
     Fragment& value = values.emplace_back(keys_[key].value);
     if (!needs_grouping_key(value.type)) continue;
     const std::string member = fmt::format("first({})", value.sql);
@@ -119,16 +133,61 @@ std::string Grouping::write_relation(std::string_view input) {
                     ? member
                     : fmt::format("CASE WHEN GROUPING({}) = 0 THEN {} END", write_grouping_key(value), member);
   }
-  columns.insert(columns.end(), aggregate_columns_.begin(), aggregate_columns_.end());
   values.insert(values.end(), aggregates_.begin(), aggregates_.end());
   const auto append_key = [&](std::string* output, size_t key) { *output += write_grouping_key(keys_[key].value); };
   const auto append_set = [&](std::string* output, const KeySet& set) {
     *output += "(" + absl::StrJoin(set, ", ", append_key) + ")";
   };
-  return context_.write_alias(
-      fmt::format("(SELECT {} FROM {} GROUP BY GROUPING SETS ({}))",
-                  values.empty() ? "count(*)" : join_fragments(values), input, absl::StrJoin(sets_, ", ", append_set)),
-      columns);
+  return fmt::format("SELECT {} FROM {} GROUP BY GROUPING SETS ({})",
+                     values.empty() ? "count(*)" : join_fragments(values), input,
+                     absl::StrJoin(sets_, ", ", append_set));
+}
+
+// Joins each row with each set, and groups by the set's index and its keys, which needs only one hash table. A second
+// query adds the totals of the empty sets if there is no row.
+std::string Grouping::write_joined_sets(std::string_view input) const {
+  std::string set_columns = "\"set index\"";
+  std::string group_keys = set_columns;
+  std::vector<Fragment> values;
+  for (size_t key = 0; key < keys_.size(); ++key) {
+    const auto mask_value = [&](std::string_view sql) {
+      return fmt::format("CASE WHEN {} THEN {} END", write_key_flag(key), sql);
+    };
+    const Fragment& value = keys_[key].value;
+    set_columns += ", " + write_key_flag(key);
+    group_keys += ", " + mask_value(write_grouping_key(value));
+    values.push_back(
+        {needs_grouping_key(value.type) ? fmt::format("first({})", mask_value(value.sql)) : mask_value(value.sql)});
+  }
+  std::vector<std::string> set_rows;
+  for (const KeySet& set : sets_) {
+    std::string row = std::to_string(set_rows.size());
+    for (size_t key = 0; key < keys_.size(); ++key) row += set.contains(key) ? ", true" : ", false";
+    set_rows.push_back("(" + row + ")");
+  }
+  const auto write_select = [&](std::vector<Fragment> columns) {
+    columns.insert(columns.end(), aggregates_.begin(), aggregates_.end());
+    return fmt::format("SELECT {} FROM (FROM {}), (VALUES {}) AS sets({})",
+                       columns.empty() ? "count(*)" : join_fragments(columns), input, absl::StrJoin(set_rows, ", "),
+                       set_columns);
+  };
+  std::string groups = fmt::format("{} GROUP BY {}", write_select(values), group_keys);
+  const auto empty_set_count = std::ranges::count(sets_, KeySet());
+  if (empty_set_count == 0) return groups;
+  return fmt::format(
+      "WITH {0} AS MATERIALIZED ({1}) FROM {0} UNION ALL "
+      "SELECT totals.* FROM ({2} WHERE false GROUP BY ()) AS totals, range({3}) WHERE NOT EXISTS (FROM {0})",
+      context_.generate_name("groups"), groups, write_select(std::vector<Fragment>(keys_.size(), {"NULL"})),
+      empty_set_count);
+}
+
+std::string Grouping::write_relation(std::string_view input) {
+  std::vector<Target> columns;
+  columns.reserve(keys_.size() + aggregate_columns_.size());
+  for (const Key& key : keys_) columns.push_back({"", key.column});
+  columns.insert(columns.end(), aggregate_columns_.begin(), aggregate_columns_.end());
+  return context_.write_alias("(" + (has_many_sets() ? write_joined_sets(input) : write_native_sets(input)) + ")",
+                              columns);
 }
 
 }  // namespace sidedb

@@ -35,6 +35,11 @@ class Grouping {
   ExpressionPointer substitute_slot(const ExpressionPointer& reference);
   void add_dependent_column(size_t slot);
   Fragment write_grouping_function(const ExpressionList& arguments) const;
+  // Whether the sets are so many that write_joined_sets() computes them.
+  bool has_many_sets() const;
+  // These two return a query with the keys, and then the aggregates.
+  std::string write_native_sets(std::string_view input) const;
+  std::string write_joined_sets(std::string_view input) const;
 
   TranslationContext& context_;
   size_t first_slot_;

@@ -52,7 +52,9 @@ std::optional<std::string> write_range_offset(const Value& offset, Fragment& sor
     const auto [months, days, microseconds] = offset.get_interval();
     sort_key.sql = write_native_cast(sort_key.sql, {kTimestamp}).sql;
     if (months == 0 && days >= 0 && microseconds >= 0 && (type != kTimestampTz || is_in_utc || days == 0)) {
-      return fmt::format("(to_days({}) + to_microseconds({}))", days, microseconds);
+      // An offset does not move an infinite key, so it would act as the offset 0. NULL selects the key's peers.
+      return fmt::format("(CASE WHEN isfinite({}) THEN to_days({}) + to_microseconds({}) END)", sort_key.sql, days,
+                         microseconds);
     }
   }
   return std::nullopt;
@@ -114,9 +116,17 @@ std::string ExpressionTranslator::write_window(const Window& window, WindowCall 
   };
   const std::string start = write_bound(call.start, "UNBOUNDED PRECEDING");
   const std::string end = write_bound(call.end, "UNBOUNDED FOLLOWING");
-  // DuckDB's grammar rejects these two frames, which only the offset 0 can have caused.
-  if ((start.ends_with("FOLLOWING") && end == "CURRENT ROW") || (start == "CURRENT ROW" && end.ends_with("PRECEDING")))
-    context_.refuse_shape("a frame that starts after its end");
+  if (call.start.offset && call.start.kind == call.end.kind) {
+    const auto evaluate_offset = [&](const FrameBound& bound) {
+      return evaluate_constant(*translate_expression(bound.offset), "a frame offset");
+    };
+    const bool is_preceding = call.start.kind == FrameBoundKind::kPreceding;
+    const std::optional<Value> near_offset = evaluate_offset(is_preceding ? call.end : call.start);
+    const std::optional<Value> far_offset = evaluate_offset(is_preceding ? call.start : call.end);
+    // DuckDB gives such a frame a negative size.
+    if (near_offset && far_offset && compare_values(call.start.offset->type.id, *near_offset, *far_offset) > 0)
+      context_.refuse_shape("a frame that starts after its end");
+  }
   for (size_t i = 0; i < window.order.size(); ++i)
     sort_keys[i].sql = write_sort_key(sort_keys[i]) + write_sort_direction(window.order[i]);
   return fmt::format("{}{}{}{} {} BETWEEN {} AND {}{}", partition_keys.empty() ? "" : "PARTITION BY ",
