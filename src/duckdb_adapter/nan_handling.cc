@@ -60,6 +60,11 @@ class NanAwareQuery final : public Query {
     query_->interrupt(error);
   }
 
+  uint64_t transfer_memory(uint64_t maximum_bytes) override {
+    const std::scoped_lock lock(mutex_);
+    return query_->transfer_memory(maximum_bytes);
+  }
+
  private:
   Status check_interruption() {
     const std::scoped_lock lock(mutex_);

@@ -46,6 +46,7 @@ class DuckdbQuery final : public Query {
   }
 
   void interrupt(const Error& error) override { connection_.interrupt(error); }
+  uint64_t transfer_memory(uint64_t maximum_bytes) override { return connection_.transfer_memory(maximum_bytes); }
 
  private:
   template <typename Function>

@@ -16,6 +16,8 @@ constexpr Duration kMaximumIdleSleep = 2ms;
 // While a plan waits for other workers, it notices this late that one of its tasks has failed or has produced rows.
 constexpr Duration kMinimumInputWait = 10ms;
 constexpr Duration kMaximumInputWait = 500ms;
+// An estimate of the context, the plan and the operators of a small query.
+constexpr uint64_t kConnectionBytes = uint64_t{64} << 10;
 
 }  // namespace
 
@@ -48,6 +50,16 @@ Status QueryConnection::check_interruption() {
   const std::scoped_lock lock(mutex_);
   if (interruption_) return *interruption_;
   return Ok{};
+}
+
+uint64_t QueryConnection::transfer_memory(uint64_t maximum_bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (!connection_) return 0;
+  uint64_t size_bytes =
+      kConnectionBytes + *state_->batch_bytes + transfer_query_memory(*connection_->context, maximum_bytes);
+  // As many segments wait for room in a full queue.
+  if (state_->exchange_inputs) size_bytes += 2 * state_->exchange_inputs->count_queued_bytes();
+  return std::min(size_bytes, maximum_bytes);
 }
 
 duckdb::Connection& QueryConnection::get_connection() {

@@ -10,7 +10,7 @@
 
 namespace sidedb {
 
-// Calls block and must not overlap, except for interrupt(). Those that return no Result throw.
+// Calls block and must not overlap, except for the thread-safe ones. Those that return no Result throw.
 class QueryConnection {
  public:
   // request and routines must outlive the connection.
@@ -30,6 +30,8 @@ class QueryConnection {
   // Thread-safe. The pending run_call() and all later ones fail with error.
   void interrupt(const Error& error);
   Status check_interruption();
+  // Thread-safe. See Query::transfer_memory().
+  uint64_t transfer_memory(uint64_t maximum_bytes);
 
   // An interrupt closes them.
   void set_exchange_inputs(std::shared_ptr<ExchangeInputs> inputs);

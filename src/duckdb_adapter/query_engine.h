@@ -31,6 +31,7 @@ struct QueryRequest {
   // The results of functions without arguments that depend on the session, such as now().
   std::map<std::string_view, Value> session_functions;
   SearchPath search_path = get_default_search_path();
+  std::optional<TimeZone> literal_time_zone;  // by default, that of text_options
   // For current_setting(). Only describe(), start() and the first fetch_rows() call it.
   std::function<Result<std::string>(std::string_view name)> get_setting;
   // start() calls it, if it is set, before it reads anything.
@@ -58,7 +59,7 @@ struct EncodedRows {
 };
 
 // One query, with a DuckDB connection of its own. Calls, the destructor too, block and must not overlap, except for
-// interrupt(). It must not outlive its engine.
+// the thread-safe ones. It must not outlive its engine.
 class Query {
  public:
   virtual ~Query() = default;
@@ -71,6 +72,9 @@ class Query {
   virtual Result<EncodedRows> fetch_rows(const DataRowEncoder& encoder, uint64_t row_limit) = 0;
   // Thread-safe. The pending call and all later ones fail with error.
   virtual void interrupt(const Error& error) = 0;
+  // Thread-safe. Returns the bytes that the query holds and cannot spill, at most maximum_bytes. The caller accounts
+  // for them, so they do not count toward the engine's memory_bytes until the next call or the query's destruction.
+  virtual uint64_t transfer_memory(uint64_t maximum_bytes) = 0;
 };
 
 struct FragmentRequest {

@@ -4,9 +4,15 @@
 
 #include <duckdb/common/local_file_system.hpp>
 #include <duckdb/common/virtual_file_system.hpp>
+#include <duckdb/execution/nested_loop_join.hpp>
+#include <duckdb/execution/operator/join/physical_range_join.hpp>
 #include <duckdb/main/client_context.hpp>
 #include <duckdb/main/client_context_state.hpp>
+#include <duckdb/main/database.hpp>
+#include <duckdb/storage/buffer/buffer_pool.hpp>
+#include <duckdb/storage/standard_buffer_manager.hpp>
 
+#include "duckdb_adapter/duckdb_library.h"
 #include "duckdb_adapter/errors.h"
 #include "runtime/bulk_pacing.h"
 #include "runtime/file_system.h"
@@ -16,12 +22,41 @@
 namespace sidedb {
 namespace {
 
-// Smaller blocks are not counted: a vector's strings are in blocks that double in size.
+// Smaller blocks do not count toward the limit: a vector's strings are in blocks that double in size.
 constexpr size_t kLargeBlockBytes = size_t{256} << 10;
 // A query that has spilled less is not the one that filled the disk.
 constexpr uint64_t kSmallSpillBytes = uint64_t{16} << 20;
 // The other queries may exceed a limit by this much.
 constexpr uint64_t kOverdraftBytes = uint64_t{128} << 20;
+
+constexpr const char* kObserverKey = "sidedb_resources";
+
+// The large blocks that the buffer manager has created for one query. Thread-safe.
+class ManagedBlocks {
+ public:
+  void add_block(const duckdb::shared_ptr<duckdb::BlockHandle>& block) {
+    const std::scoped_lock lock(mutex_);
+    if (blocks_.size() == blocks_.capacity()) {
+      std::erase_if(blocks_, [](const auto& other) { return other.expired(); });
+      blocks_.reserve(2 * blocks_.size());
+    }
+    blocks_.emplace_back(block);
+  }
+
+  // Those that are in memory, and that the buffer manager can spill.
+  uint64_t count_evictable_bytes() {
+    const std::scoped_lock lock(mutex_);
+    uint64_t size_bytes = 0;
+    for (const auto& weak_block : blocks_) {
+      if (const auto block = weak_block.lock(); block && block->CanUnload()) size_bytes += block->GetMemoryUsage();
+    }
+    return size_bytes;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<duckdb::weak_ptr<duckdb::BlockHandle>> blocks_;
+};
 
 struct QueryUsage {
   // Only during one of the query's tasks.
@@ -29,6 +64,8 @@ struct QueryUsage {
 
   const duckdb::ClientContext& context;
   std::atomic<uint64_t> spilled_bytes = 0;  // written by its tasks, which may evict the blocks of other queries
+  std::atomic<uint64_t> small_block_bytes = 0;
+  ManagedBlocks managed_blocks;
 };
 using UsagePointer = std::shared_ptr<QueryUsage>;
 
@@ -39,26 +76,34 @@ thread_local std::optional<PacedJob> library_job;
 
 UsagePointer get_current_usage() { return running_tasks.empty() ? nullptr : running_tasks.back(); }
 
-class TaskObserver final : public duckdb::ClientContextState {
- public:
-  explicit TaskObserver(const duckdb::ClientContext& context) : usage_(std::make_shared<QueryUsage>(context)) {}
+void check_task_interrupt() {
+  if (!running_tasks.empty() && running_tasks.back()->is_interrupted()) throw duckdb::InterruptException();
+}
 
-  void OnTaskStart(duckdb::ClientContext& context) override {
-    set_pause_interrupt(&context.interrupted);
-    running_tasks.push_back(usage_);
-    if (class_state_ != nullptr && !is_paced_thread()) library_job.emplace(*class_state_, *executor_);
+// Precedes each small block, which is thereby attributed to its query without a lock.
+class alignas(std::max_align_t) SmallBlockHeader {
+ public:
+  static duckdb::data_ptr_t allocate_block(uint64_t size_bytes) {
+    duckdb::data_ptr_t header = duckdb::Allocator::DefaultAllocate(nullptr, sizeof(SmallBlockHeader) + size_bytes);
+    new (header) SmallBlockHeader(size_bytes);
+    return header + sizeof(SmallBlockHeader);
   }
-  void OnTaskStop(duckdb::ClientContext& /*context*/) override {
-    running_tasks.pop_back();
-    if (running_tasks.empty()) library_job.reset();
-    set_pause_interrupt(running_tasks.empty() ? nullptr : &running_tasks.back()->context.interrupted);
+
+  static void free_block(duckdb::data_ptr_t block) {
+    auto* const header = reinterpret_cast<SmallBlockHeader*>(block) - 1;
+    const uint64_t size_bytes = header->size_bytes_;
+    if (header->owner_) header->owner_->small_block_bytes -= size_bytes;
+    std::destroy_at(header);
+    duckdb::Allocator::DefaultFree(nullptr, block - sizeof(SmallBlockHeader), sizeof(SmallBlockHeader) + size_bytes);
   }
 
  private:
-  const UsagePointer usage_;
-  // Of the thread that has created the connection.
-  BulkClassState* const class_state_ = get_current_class_state();
-  Executor* const executor_ = Executor::current;
+  explicit SmallBlockHeader(uint64_t size_bytes) : size_bytes_(size_bytes) {
+    if (owner_) owner_->small_block_bytes += size_bytes;
+  }
+
+  const UsagePointer owner_ = get_current_usage();
+  const uint64_t size_bytes_;
 };
 
 // The large blocks of the buffer manager and of vectors.
@@ -67,7 +112,7 @@ class BlockLedger {
   explicit BlockLedger(uint64_t memory_bytes) : memory_bytes_(memory_bytes) {}
 
   duckdb::data_ptr_t allocate_block(uint64_t size_bytes) {
-    if (size_bytes < kLargeBlockBytes) return duckdb::Allocator::DefaultAllocate(nullptr, size_bytes);
+    if (size_bytes < kLargeBlockBytes) return SmallBlockHeader::allocate_block(size_bytes);
     UsagePointer owner = get_current_usage();
     const std::scoped_lock lock(mutex_);
     check_limit(owner.get(), size_bytes);
@@ -79,7 +124,8 @@ class BlockLedger {
   }
 
   void free_block(duckdb::data_ptr_t block, uint64_t size_bytes) {
-    if (size_bytes >= kLargeBlockBytes) {
+    if (size_bytes < kLargeBlockBytes) return SmallBlockHeader::free_block(block);
+    {
       const std::scoped_lock lock(mutex_);
       if (const auto entry = blocks_.extract(block)) {
         const auto& [owner, counted_bytes] = entry.mapped();
@@ -91,6 +137,15 @@ class BlockLedger {
     duckdb::Allocator::DefaultFree(nullptr, block, size_bytes);
   }
 
+  uint64_t get_owned_bytes(const QueryUsage& owner) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = bytes_by_owner_.find(&owner);
+    return entry == bytes_by_owner_.end() ? 0 : entry->second;
+  }
+
+  // The part of the blocks for which sessions account. It raises the limits.
+  std::atomic<uint64_t> transferred_bytes = 0;
+
  private:
   struct Block {
     UsagePointer owner;  // null outside a task
@@ -99,10 +154,11 @@ class BlockLedger {
 
   // The buffer manager keeps its blocks within memory_bytes, and vectors get as much again.
   void check_limit(const QueryUsage* owner, uint64_t size_bytes) const {
-    if (used_bytes_ + size_bytes <= 2 * memory_bytes_) return;
+    const uint64_t limit_bytes = 2 * memory_bytes_ + transferred_bytes;
+    if (used_bytes_ + size_bytes <= limit_bytes) return;
     const auto largest = std::ranges::max_element(bytes_by_owner_, {}, [](const auto& entry) { return entry.second; });
     const bool is_largest = largest == bytes_by_owner_.end() || largest->first == owner;
-    if (!is_largest && used_bytes_ + size_bytes <= 2 * memory_bytes_ + kOverdraftBytes) return;
+    if (!is_largest && used_bytes_ + size_bytes <= limit_bytes + kOverdraftBytes) return;
     Error error =
         make_error(ErrorCode::kOutOfMemory,
                    "the values of the rows in progress exceed memory_bytes ({}) of the scan worker", memory_bytes_);
@@ -140,6 +196,59 @@ struct LedgerAllocation final : duckdb::PrivateAllocatorData {
   }
 
   const std::shared_ptr<BlockLedger> ledger;
+};
+
+struct LedgerBufferPool final : duckdb::BufferPool {
+  LedgerBufferPool(const duckdb::DBConfigOptions& options, std::shared_ptr<BlockLedger> shared_ledger)
+      : BufferPool(options.maximum_memory, options.buffer_manager_track_eviction_timestamps,
+                   options.allocator_bulk_deallocation_flush_threshold),
+        ledger(std::move(shared_ledger)) {}
+
+  // It reuses no evicted buffer, which the ledger would still attribute to its previous query.
+  EvictionResult EvictBlocks(duckdb::MemoryTag tag, duckdb::idx_t size_bytes, duckdb::idx_t limit_bytes,
+                             duckdb::unique_ptr<duckdb::FileBuffer>* /*reusable_buffer*/) override {
+    return BufferPool::EvictBlocks(tag, size_bytes, limit_bytes + ledger->transferred_bytes, nullptr);
+  }
+
+  const std::shared_ptr<BlockLedger> ledger;
+};
+
+class TaskObserver final : public duckdb::ClientContextState {
+ public:
+  explicit TaskObserver(const duckdb::ClientContext& context) : usage_(std::make_shared<QueryUsage>(context)) {}
+  ~TaskObserver() override {
+    if (ledger_) ledger_->transferred_bytes -= transferred_bytes_;
+  }
+
+  // Calls must not overlap.
+  uint64_t transfer_memory(std::shared_ptr<BlockLedger> ledger, uint64_t maximum_bytes) {
+    ledger_ = std::move(ledger);
+    // In this order, a block that is evicted meanwhile does not count as pinned.
+    const uint64_t evictable_bytes = usage_->managed_blocks.count_evictable_bytes();
+    const uint64_t pinned_bytes = std::max(ledger_->get_owned_bytes(*usage_), evictable_bytes) - evictable_bytes;
+    const uint64_t previous_bytes = std::exchange(transferred_bytes_, std::min(pinned_bytes, maximum_bytes));
+    ledger_->transferred_bytes += transferred_bytes_ - previous_bytes;
+    return std::min(pinned_bytes + usage_->small_block_bytes, maximum_bytes);
+  }
+
+  void OnTaskStart(duckdb::ClientContext& context) override {
+    set_pause_interrupt(&context.interrupted);
+    running_tasks.push_back(usage_);
+    if (class_state_ != nullptr && !is_paced_thread()) library_job.emplace(*class_state_, *executor_);
+  }
+  void OnTaskStop(duckdb::ClientContext& /*context*/) override {
+    running_tasks.pop_back();
+    if (running_tasks.empty()) library_job.reset();
+    set_pause_interrupt(running_tasks.empty() ? nullptr : &running_tasks.back()->context.interrupted);
+  }
+
+ private:
+  const UsagePointer usage_;
+  std::shared_ptr<BlockLedger> ledger_;  // null before transfer_memory()
+  uint64_t transferred_bytes_ = 0;
+  // Of the thread that has created the connection.
+  BulkClassState* const class_state_ = get_current_class_state();
+  Executor* const executor_ = Executor::current;
 };
 
 // DuckDB writes only spill files. The free space is that of the disk, so all nodes on it share one reserve.
@@ -198,13 +307,54 @@ void limit_query_resources(duckdb::DBConfig& config, const QueryEngineOptions& o
   // Vectors outside a chunk refer to the allocator of the process, which therefore is replaced only once.
   [[maybe_unused]] static const auto kAllocator = duckdb::Allocator::DefaultAllocatorReference() =
       LedgerAllocation::create_allocator(ledger);
+  config.buffer_pool = duckdb::make_shared_ptr<LedgerBufferPool>(config.options, ledger);
   config.file_system = duckdb::make_uniq<duckdb::VirtualFileSystem>(duckdb::make_uniq<SpillFileSystem>(options));
   // DuckDB's own limit would be the free space at the first spill, for the life of the process.
   config.options.maximum_swap_space = std::numeric_limits<int64_t>::max();
 }
 
 void track_query_resources(duckdb::ClientContext& context) {
-  context.registered_state->Insert("sidedb_resources", duckdb::make_shared_ptr<TaskObserver>(context));
+  context.registered_state->Insert(kObserverKey, duckdb::make_shared_ptr<TaskObserver>(context));
+}
+
+uint64_t transfer_query_memory(duckdb::ClientContext& context, uint64_t maximum_bytes) {
+  return context.registered_state->Get<TaskObserver>(kObserverKey)
+      ->transfer_memory(static_cast<LedgerBufferPool&>(context.db->GetBufferPool()).ledger, maximum_bytes);
 }
 
 }  // namespace sidedb
+
+// The methods below wrap those of the library, as in duckdb_library.cc.
+
+duckdb::shared_ptr<duckdb::BlockHandle> duckdb::StandardBufferManager::RegisterMemory(MemoryTag tag, idx_t block_size,
+                                                                                      idx_t block_header_size,
+                                                                                      bool can_destroy) {
+  static const auto kLibraryMethod =
+      sidedb::find_library_function<shared_ptr<BlockHandle>(StandardBufferManager*, MemoryTag, idx_t, idx_t, bool)>(
+          "_ZN6duckdb21StandardBufferManager14RegisterMemoryENS_9MemoryTagEmmb");
+  shared_ptr<BlockHandle> block = kLibraryMethod(this, tag, block_size, block_header_size, can_destroy);
+  if (const auto usage = sidedb::get_current_usage(); usage && block->GetMemoryUsage() >= sidedb::kLargeBlockBytes)
+    usage->managed_blocks.add_block(block);
+  return block;
+}
+
+// A join without an equality calls one of these two until it finds a match, and ignores an interrupt meanwhile.
+duckdb::idx_t duckdb::NestedLoopJoinInner::Perform(idx_t& ltuple, idx_t& rtuple, DataChunk& left_conditions,
+                                                   DataChunk& right_conditions, SelectionVector& lvector,
+                                                   SelectionVector& rvector, const vector<JoinCondition>& conditions) {
+  static const auto kLibraryFunction = sidedb::find_library_function<decltype(Perform)>(
+      "_ZN6duckdb19NestedLoopJoinInner7PerformERmS1_RNS_9DataChunkES3_RNS_15SelectionVectorES5_RKNS_6vectorINS_"
+      "13JoinConditionELb1EEE");
+  sidedb::check_task_interrupt();
+  return kLibraryFunction(ltuple, rtuple, left_conditions, right_conditions, lvector, rvector, conditions);
+}
+
+duckdb::idx_t duckdb::PhysicalRangeJoin::SelectJoinTail(const ExpressionType& condition, Vector& left, Vector& right,
+                                                        const SelectionVector* sel, idx_t count,
+                                                        SelectionVector* true_sel) {
+  static const auto kLibraryFunction = sidedb::find_library_function<decltype(SelectJoinTail)>(
+      "_ZN6duckdb17PhysicalRangeJoin14SelectJoinTailERKNS_14ExpressionTypeERNS_6VectorES5_PKNS_"
+      "15SelectionVectorEmPS6_");
+  sidedb::check_task_interrupt();
+  return kLibraryFunction(condition, left, right, sel, count, true_sel);
+}

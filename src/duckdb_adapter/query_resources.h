@@ -14,5 +14,7 @@ namespace sidedb {
 void limit_query_resources(duckdb::DBConfig& config, const QueryEngineOptions& options);
 // Call it for each connection that runs a query.
 void track_query_resources(duckdb::ClientContext& context);
+// As Query::transfer_memory(), for what the tasks of a tracked connection have taken from DuckDB's allocators.
+uint64_t transfer_query_memory(duckdb::ClientContext& context, uint64_t maximum_bytes);
 
 }  // namespace sidedb

@@ -32,7 +32,8 @@ class QueryState : public duckdb::ClientContextState {
 
   // If it is set, it is called once: after DuckDB's passes over the next plan, and before the engine's own rules.
   std::function<void(duckdb::Binder&, duckdb::unique_ptr<duckdb::LogicalOperator>&)> rewrite_plan;
-  std::shared_ptr<ExchangeInputs> exchange_inputs;  // null if the plan has no exchange reader
+  std::shared_ptr<ExchangeInputs> exchange_inputs;                            // null if the plan has no exchange reader
+  const ByteCounter batch_bytes = std::make_shared<std::atomic<uint64_t>>();  // of all its table scans
 
  private:
   static constexpr const char* kKey = "sidedb";

@@ -234,7 +234,8 @@ duckdb::unique_ptr<duckdb::GlobalTableFunctionState> start_scan(ClientContext& c
   request.range = compute_key_range(table, request.bounds);
   std::vector<IndexRange> index_ranges = list_index_ranges(table, request.bounds);
   scan->batches = QueryState::get_request(context).tables->start_scan(
-      {table.id, std::move(request), input.bind_data->Cast<TableBinding>().ranges, std::move(index_ranges)});
+      {table.id, std::move(request), input.bind_data->Cast<TableBinding>().ranges, std::move(index_ranges),
+       QueryState::get_state(context).batch_bytes});
   return scan;
 }
 
@@ -285,8 +286,9 @@ void add_key_filter(duckdb::LogicalGet& scan, size_t position, std::shared_ptr<c
   scan.bind_data->Cast<TableBinding>().key_filters.emplace_back(position, std::move(keys));
 }
 
-void report_decimal_scans(ClientContext& context, duckdb::LogicalOperator& plan) {
-  for (auto& child : plan.children) report_decimal_scans(context, *child);
+void report_decimal_scans(ClientContext& context, duckdb::LogicalOperator& plan, bool is_repeated) {
+  is_repeated |= plan.type == duckdb::LogicalOperatorType::LOGICAL_RECURSIVE_CTE;
+  for (auto& child : plan.children) report_decimal_scans(context, *child, is_repeated);
   if (plan.type != duckdb::LogicalOperatorType::LOGICAL_GET) return;
   const auto& scan = plan.Cast<duckdb::LogicalGet>();
   if (scan.function.name != kTableScanFunction) return;
@@ -299,6 +301,8 @@ void report_decimal_scans(ClientContext& context, duckdb::LogicalOperator& plan)
   binding.progress->table = binding.table;
   binding.progress->range = get_scan_target(scan).range;
   binding.progress->ranges = binding.ranges;
+  // It never counts as finished, because the next iteration may read other rows.
+  if (is_repeated) ++binding.progress->unfinished_thread_count;
   QueryState::get_request(context).add_decimal_scan(binding.progress);
 }
 

@@ -25,7 +25,8 @@ ScanTarget get_scan_target(const duckdb::LogicalGet& scan);
 // complete.
 void add_key_filter(duckdb::LogicalGet& scan, size_t position, std::shared_ptr<const JoinKeySet> keys);
 // Passes the plan's scans of DECIMAL columns to QueryRequest::add_decimal_scan. An optimizer rule calls it.
-void report_decimal_scans(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+// is_repeated: plan is part of a recursive query.
+void report_decimal_scans(duckdb::ClientContext& context, duckdb::LogicalOperator& plan, bool is_repeated = false);
 
 // The function's arguments are the id of a table in the catalog of the query's TableSource, and optionally an index in
 // QueryRequest::scan_ranges.

@@ -1,6 +1,7 @@
 // What a query reads: the tables at one log position.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 
@@ -12,6 +13,7 @@
 namespace sidedb {
 
 using ScanBatchPointer = std::shared_ptr<const ScanBatch>;
+using ByteCounter = std::shared_ptr<std::atomic<uint64_t>>;
 
 // The batches of one scan, in any order. Thread-safe. Destroying it abandons the scan.
 class BatchStream {
@@ -33,6 +35,7 @@ struct TableScan {
   ScanRequest request;                       // TableSource fills in its lsn
   std::vector<KeyRange> ranges{KeyRange()};  // disjoint; the scan reads their keys that are in request.range
   std::vector<IndexRange> index_ranges;      // the most promising first
+  ByteCounter batch_bytes;                   // unless it is null, it includes each batch until that is destroyed
 };
 
 // Thread-safe.

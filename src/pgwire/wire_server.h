@@ -38,6 +38,7 @@ class WireServer {
   Task<> serve_connection(std::unique_ptr<Stream> stream);
   size_t get_connection_count() const;
   uint64_t get_memory_bytes() const { return memory_.get_size_bytes(); }
+  MemoryPool& get_memory_pool() { return memory_; }
   // Ends every open connection with a FATAL error, interrupting its handler. New connections are still accepted.
   void terminate_connections(const Error& error);
 

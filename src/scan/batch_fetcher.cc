@@ -25,7 +25,7 @@ constexpr size_t kMaximumCandidateRanges = 32;
 // Everything but the queue and the atomic fields belongs to the loop.
 struct Scan {
   Scan(const TableScan& scan, ScanSchedule unread_ranges)
-      : table(scan.table), request(scan.request), schedule(std::move(unread_ranges)) {}
+      : table(scan.table), request(scan.request), schedule(std::move(unread_ranges)), queue(scan.batch_bytes) {}
 
   size_t count_common_columns(const Scan& other) const {
     return std::ranges::count_if(
@@ -298,7 +298,9 @@ class SharingBatchFetcher final : public BatchFetcher {
     }
     if (fetched.row_count == 0) return;
     uint64_t chunk_bytes = 0;
+    uint64_t referenced_bytes = 0;  // with the chunks that other members share
     for (const ChunkSpanPointer& span : fetched.batch->get_segment_spans()) {
+      referenced_bytes += span->get_size_bytes();
       if (step.counted_spans.insert(span.get()).second) chunk_bytes += span->get_size_bytes();
     }
     step.reservation->add_bytes(std::max(chunk_bytes, fetched.received_bytes));
@@ -306,7 +308,7 @@ class SharingBatchFetcher final : public BatchFetcher {
     const auto owner = std::make_shared<std::pair<ScanBatchPointer, std::shared_ptr<BufferReservation>>>(
         fetched.batch, step.reservation);
     member.scan->queued_ranges.push_back(member.unread.range);
-    member.scan->queue.add_batch({owner, fetched.batch.get()});
+    member.scan->queue.add_batch({owner, fetched.batch.get()}, std::max(referenced_bytes, fetched.received_bytes));
   }
 
   Task<> run_member(StepPointer step, MemberIterator member) {

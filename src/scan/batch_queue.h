@@ -11,7 +11,14 @@ namespace sidedb {
 // Thread-safe.
 class BatchQueue {
  public:
-  void add_batch(ScanBatchPointer batch) {
+  // See TableScan::batch_bytes.
+  explicit BatchQueue(ByteCounter batch_bytes) : batch_bytes_(std::move(batch_bytes)) {}
+
+  void add_batch(ScanBatchPointer batch, uint64_t size_bytes) {
+    if (batch_bytes_) {
+      *batch_bytes_ += size_bytes;
+      batch = {batch.get(), [batch, size_bytes, counter = batch_bytes_](const ScanBatch*) { *counter -= size_bytes; }};
+    }
     {
       const std::scoped_lock lock(mutex_);
       if (!error_) batches_.push_back(std::move(batch));
@@ -48,6 +55,7 @@ class BatchQueue {
   }
 
  private:
+  const ByteCounter batch_bytes_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<ScanBatchPointer> batches_;

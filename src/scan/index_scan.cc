@@ -28,7 +28,7 @@ struct IndexScan {
   TableScan scan;
   Notifier batch_taken;
   std::atomic<size_t> queued_batch_count = 0;
-  BatchQueue queue;
+  BatchQueue queue{scan.batch_bytes};
   std::unique_ptr<BatchStream> table_batches;  // set before the queue finishes, if no index is used
   std::atomic<bool> is_abandoned = false;
 };
@@ -79,9 +79,10 @@ Task<Status> read_rows(std::shared_ptr<IndexScan> state, PrimaryKeys keys) {
       }
     }
     SIDEDB_CO_ASSIGN(std::string bytes, writer.finish_batch());
+    const uint64_t size_bytes = bytes.size();
     SIDEDB_CO_ASSIGN(const ScanBatchPointer batch, ScanBatch::parse_bytes(std::move(bytes)));
     ++state->queued_batch_count;
-    state->queue.add_batch(batch);
+    state->queue.add_batch(batch, size_bytes);
   }
   co_return Ok{};
 }

@@ -8,7 +8,7 @@
 
 namespace sidedb {
 
-// It counts as an active query while it exists.
+// It counts as an active query until it is destroyed or aborted.
 class RunningQuery {
  public:
   RunningQuery(std::unique_ptr<Query> query, Executor& pool, ScanMetrics& metrics,
@@ -17,24 +17,43 @@ class RunningQuery {
     ++metrics_.active_queries;
   }
   RunningQuery(const RunningQuery&) = delete;
-  ~RunningQuery() {
+  ~RunningQuery() { destroy_query(); }
+
+  bool is_distributed() const { return dispatcher_ && dispatcher_->has_started_stages(); }
+  void interrupt(const Error& error) {
+    if (query_) query_->interrupt(error);
+  }
+  // Like interrupt(), but also frees the query's memory, once no call is pending.
+  void abort_query(const Error& error) {
+    abort_error_ = error;
+    interrupt(error);
+    if (!has_pending_call_) destroy_query();
+  }
+  uint64_t transfer_memory(uint64_t maximum_bytes) { return abort_error_ ? 0 : query_->transfer_memory(maximum_bytes); }
+
+  // Calls function(Query&), which returns a Result, on the pool.
+  template <typename Function>
+  Task<std::invoke_result_t<Function, Query&>> run_call(Function function) {
+    if (abort_error_) co_return *abort_error_;
+    has_pending_call_ = true;
+    auto result = co_await run_blocking(pool_, [&] { return function(*query_); });
+    has_pending_call_ = false;
+    if (abort_error_) destroy_query();
+    co_return result;
+  }
+
+ private:
+  void destroy_query() {
+    if (!query_) return;
     pool_.post([query = std::move(query_), &metrics = metrics_]() mutable {
       query.reset();
       --metrics.active_queries;
     });
   }
 
-  bool is_distributed() const { return dispatcher_ && dispatcher_->has_started_stages(); }
-  void interrupt(const Error& error) { query_->interrupt(error); }
-
-  // Calls function(Query&) on the pool.
-  template <typename Function>
-  auto run_call(Function function) {
-    return run_blocking(pool_, [this, function = std::move(function)] { return function(*query_); });
-  }
-
- private:
-  std::unique_ptr<Query> query_;
+  std::unique_ptr<Query> query_;  // null after destroy_query()
+  std::optional<Error> abort_error_;
+  bool has_pending_call_ = false;
   Executor& pool_;
   ScanMetrics& metrics_;
   std::shared_ptr<const StageDispatcher> dispatcher_;  // that of the query's request

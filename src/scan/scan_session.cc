@@ -5,7 +5,7 @@
 #include "common/error_reason.h"
 #include "scan/copy_load.h"
 #include "scan/fragments/query_coordinator.h"
-#include "scan/running_query.h"
+#include "scan/suspended_queries.h"
 #include "sql/binder/statement_binder.h"
 #include "sql/parser/expression_text.h"
 #include "sql/session/lock_statement.h"
@@ -23,6 +23,8 @@ constexpr std::string_view kDistributionSetting = "sidedb.distribution";
 constexpr std::string_view kDistributionModes[] = {"off", "auto", "always"};
 constexpr Duration kShortCallDuration = 200ms;
 constexpr Duration kLsnPollInterval = 20ms;
+// A query whose client takes longer to read some rows counts as suspended.
+constexpr Duration kSlowClientDelay = 200ms;
 
 // One with a plan runs on the row executor of src/sql instead of DuckDB.
 struct ScanStatement : SqlStatement {
@@ -32,8 +34,44 @@ struct ScanStatement : SqlStatement {
 };
 
 struct ScanPortal : PortalState {
+  explicit ScanPortal(SuspendedQueries& session_queries) : suspended_queries(session_queries) {}
+  ~ScanPortal() override { end_query(); }
+
+  void end_query() {
+    if (query) suspended_queries.remove_query(*query);
+    query.reset();
+  }
+
+  SuspendedQueries& suspended_queries;
   std::unique_ptr<RunningQuery> query;
   bool has_sent_rows = false;
+};
+
+// All that a statement on the row executor refers to. So it can continue after later statements and transactions.
+struct RowExecutorPortal : PortalState {
+  RowExecutorPortal(const ScanServices& services, SessionContext& connection, const SnapshotPointer& snapshot,
+                    CatalogPointer catalog, TransactionProperties current_transaction)
+      : pacer(services.bulk_budget, connection.get_computation_control()),
+        reader(services.snapshots.create_row_reader(snapshot, pacer)),
+        engine(create_catalog_engine(std::move(catalog), snapshot->get_lsn(), &reader)),
+        settings(services.settings),
+        transaction(std::move(current_transaction)),
+        session{*engine, connection, settings, transaction} {
+    settings.statement_row_budget = UINT64_MAX;
+    session.yield_statement = [this] { return pacer.yield_statement(); };
+  }
+
+  StatementPacer pacer;
+  SnapshotRowReader reader;
+  const std::unique_ptr<EngineSession> engine;
+  Settings settings;
+  TransactionProperties transaction;
+  SessionState session;
+  Portal plan_portal;  // for execute_plan()
+  Error memory_error =
+      make_error(ErrorCode::kOutOfMemory,
+                 "the statement runs on the row executor, which does not spill, and exceeds memory_bytes ({})",
+                 settings.memory_bytes);
 };
 
 using PendingRows = Future<Result<EncodedRows>>;
@@ -73,6 +111,7 @@ class ScanSession final : public BaseSession {
     const PgQuery__Node__NodeCase type = statement->get_node().node_case;
     if (type == PG_QUERY__NODE__NODE_COPY_STMT || type == PG_QUERY__NODE__NODE_LOCK_STMT) co_return statement;
     SIDEDB_CO_TRY(check_is_query(statement->get_node()));
+    statement->time_zone = get_connection().get_settings().get_time_zone();
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
     SIDEDB_CO_ASSIGN(QueryDescription description, co_await choose_executor(*statement, snapshot));
     statement->parameter_types = std::move(description.parameter_types);
@@ -98,26 +137,36 @@ class ScanSession final : public BaseSession {
     if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT) return execute_load(*node.copy_stmt, writer);
     if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return execute_lock(*node.lock_stmt);
     if (auto* result = dynamic_cast<PendingResult*>(portal.state.get())) return result->write_rows(writer);
+    if (dynamic_cast<RowExecutorPortal*>(portal.state.get()) != nullptr) return run_row_executor(portal, writer);
     if (portal.state) return execute_query(portal, writer);
     return choose_and_run_executor(portal, writer);
   }
 
   // DuckDB's refusal may depend on parameters, on the rows, or on a view that was replaced after the statement was
   // prepared. So the row executor takes over whenever it comes before the first row. It also decides whether the error
-  // of a subquery is real, because it evaluates a subquery only for the rows that need it.
+  // of a subquery or a cursor is real, because it computes only the rows that are needed.
   Task<Result<ExecutionResult>> choose_and_run_executor(Portal& portal, ResultWriter& writer) {
     auto& statement = static_cast<ScanStatement&>(*portal.statement);
-    if (statement.plan) co_return co_await execute_on_row_executor(portal, writer);
+    if (statement.plan) {
+      SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
+      create_row_executor(portal, snapshot);
+      co_return co_await run_row_executor(portal, writer);
+    }
     Result<ExecutionResult> result = co_await execute_query(portal, writer);
     if (result || (portal.state && static_cast<ScanPortal&>(*portal.state).has_sent_rows)) co_return result;
     const bool is_refused = result.has_error(ErrorCode::kFeatureNotSupported);
-    if (!is_refused && !may_be_guarded(result.get_error(), statement)) co_return result;
+    const bool is_guarded = may_be_guarded(result.get_error(), statement);
+    const bool may_be_unfetched =
+        writer.get_remaining_row_count() != kNoRowLimit && is_data_exception(result.get_error().code);
+    if (!is_refused && !is_guarded && !may_be_unfetched) co_return result;
     portal.state.reset();
     SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
     const Result<PlanPointer> plan = plan_for_row_executor(statement, snapshot->get_catalog());
     if (!plan || (*plan)->columns != statement.columns) co_return result;
     statement.plan = *plan;
-    result = co_await execute_on_row_executor(portal, writer);
+    RowExecutorPortal& state = create_row_executor(portal, snapshot);
+    if (!is_refused && !is_guarded) state.memory_error = result.get_error();
+    result = co_await run_row_executor(portal, writer);
     if (!is_refused) statement.plan.reset();
     co_return result;
   }
@@ -150,7 +199,6 @@ class ScanSession final : public BaseSession {
 
   Result<PlanPointer> plan_for_row_executor(ScanStatement& statement, const Catalog& catalog) {
     const Computation computation(get_connection().get_computation_control());
-    statement.time_zone = get_connection().get_settings().get_time_zone();
     BindOptions options{statement.time_zone, statement.parameter_types};
     options.search_path = &get_connection().get_settings().get_search_path();
     SIDEDB_ASSIGN(PlanPointer plan, plan_statement(statement.get_node(), catalog, options));
@@ -158,31 +206,34 @@ class ScanSession final : public BaseSession {
     return plan;
   }
 
-  Task<Result<ExecutionResult>> execute_on_row_executor(Portal& portal, ResultWriter& writer) {
-    SIDEDB_CO_ASSIGN(const SnapshotPointer snapshot, co_await acquire_snapshot());
-    if (!static_cast<ScanStatement&>(*portal.statement).plan->table_references.empty())
-      co_await services_.snapshots.refresh_row_counts(snapshot->get_catalog());
-    StatementPacer pacer(services_.bulk_budget, get_connection().get_computation_control());
-    SnapshotRowReader reader = services_.snapshots.create_row_reader(snapshot, pacer);
-    const auto engine = create_catalog_engine(attach_newest_access(snapshot), snapshot->get_lsn(), &reader);
-    Settings settings = services_.settings;
-    settings.statement_row_budget = UINT64_MAX;
-    SessionState state{*engine, get_connection(), settings, get_transaction()};
-    state.interruption = interruption_;
-    state.yield_statement = [&] { return pacer.yield_statement(); };
-    wake_waiter_ = [&](const Error& error) {
-      state.interruption = error;
-      reader.interrupt(error);
+  RowExecutorPortal& create_row_executor(Portal& portal, const SnapshotPointer& snapshot) {
+    auto state = std::make_unique<RowExecutorPortal>(services_, get_connection(), snapshot,
+                                                     attach_newest_access(snapshot), get_transaction());
+    state->plan_portal = {portal.statement, std::move(portal.parameters)};
+    portal.state = std::move(state);
+    return static_cast<RowExecutorPortal&>(*portal.state);
+  }
+
+  Task<Result<ExecutionResult>> run_row_executor(Portal& portal, ResultWriter& writer) {
+    auto& state = static_cast<RowExecutorPortal&>(*portal.state);
+    auto* const pending_result = static_cast<PendingResult*>(state.plan_portal.state.get());
+    if (pending_result == nullptr && !static_cast<ScanStatement&>(*portal.statement).plan->table_references.empty())
+      co_await services_.snapshots.refresh_row_counts(*state.engine->get_catalog());
+    state.pacer.end_wait();
+    state.session.interruption = interruption_;
+    wake_waiter_ = [&state](const Error& error) {
+      state.session.interruption = error;
+      state.reader.interrupt(error);
     };
-    Result<ExecutionResult> result = co_await execute_plan(state, portal, writer);
+    Task<Result<ExecutionResult>> execution = pending_result != nullptr
+                                                  ? pending_result->write_rows(writer)
+                                                  : execute_plan(state.session, state.plan_portal, writer);
+    Result<ExecutionResult> result = co_await execution;
     wake_waiter_ = nullptr;
+    if (result.has_error(ErrorCode::kOutOfMemory)) result = state.memory_error;
+    if (result && result->is_suspended) co_return result;
     if (result) ++services_.metrics.completed_queries;
-    if (result.has_error(ErrorCode::kOutOfMemory)) {
-      co_return make_error(
-          ErrorCode::kOutOfMemory,
-          "the statement runs on the row executor, which does not spill, and exceeds memory_bytes ({})",
-          settings.memory_bytes);
-    }
+    portal.state.reset();  // with its snapshot
     co_return result;
   }
 
@@ -218,12 +269,13 @@ class ScanSession final : public BaseSession {
 
   Task<Result<ExecutionResult>> execute_query(Portal& portal, ResultWriter& writer) {
     if (!portal.state) {
-      auto state = std::make_unique<ScanPortal>();
+      auto state = std::make_unique<ScanPortal>(suspended_queries_);
       SIDEDB_CO_ASSIGN(state->query,
                        co_await start_query(static_cast<ScanStatement&>(*portal.statement), portal.parameters));
       portal.state = std::move(state);
     }
-    std::unique_ptr<RunningQuery>& query = static_cast<ScanPortal&>(*portal.state).query;
+    auto& state = static_cast<ScanPortal&>(*portal.state);
+    const std::unique_ptr<RunningQuery>& query = state.query;
     ExecutionResult result{"SELECT", 0};
     const auto start_fetch = [&]() -> std::optional<PendingRows> {
       if (!query || writer.get_remaining_row_count() == 0) return std::nullopt;
@@ -236,16 +288,21 @@ class ScanSession final : public BaseSession {
       SIDEDB_CO_ASSIGN(const EncodedRows rows, co_await *next_rows);
       writer.write_encoded_rows(rows.messages, rows.row_count);
       *result.row_count += rows.row_count;
-      static_cast<ScanPortal&>(*portal.state).has_sent_rows |= rows.row_count > 0;
-      if (rows.is_last) query.reset();
+      state.has_sent_rows |= rows.row_count > 0;
+      if (rows.is_last) state.end_query();
       // The query produces the next rows while these are sent.
       next_rows = start_fetch();
       if (!writer.should_flush()) continue;
+      ScopedTimer slow_client_timer;
+      // If the query is aborted, its next call returns the error.
+      if (query)
+        slow_client_timer.start_timer(kSlowClientDelay, [&] { std::ignore = suspended_queries_.add_query(*query); });
       const Status flushed = co_await writer.flush();
       if (!flushed && next_rows) co_await abandon_fetch(*query, *next_rows, flushed.get_error());
       SIDEDB_CO_TRY(flushed);
     }
     result.is_suspended = query != nullptr;
+    if (query) SIDEDB_CO_TRY(suspended_queries_.add_query(*query));
     if (!query) ++services_.metrics.completed_queries;
     if (get_node_type(portal) == PG_QUERY__NODE__NODE_EXPLAIN_STMT) result = {"EXPLAIN", {}, result.is_suspended};
     co_return result;
@@ -307,6 +364,7 @@ class ScanSession final : public BaseSession {
                                         name));
       return std::move(setting.value);
     };
+    request.literal_time_zone = statement.time_zone;
     request.dispatcher = dispatcher;
     request.check_privileges = std::bind_front(&SessionAuthorization::check_requirements, &get_authorization());
     request.search_path = get_connection().get_settings().get_search_path();
@@ -461,6 +519,7 @@ class ScanSession final : public BaseSession {
   }
 
   ScanServices services_;
+  SuspendedQueries suspended_queries_{services_.session_memory, services_.settings.memory_bytes};
   SnapshotPointer transaction_snapshot_;  // if has_transaction_snapshot(), after the first query
   AccessPointer access_;                  // what the last snapshot's statement is checked against
   std::optional<Error> interruption_;

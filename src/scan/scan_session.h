@@ -18,6 +18,7 @@ struct ScanServices {
   Semaphore& query_threads;        // with coordinator_threads, one unit for each thread of query_pool
   Semaphore& coordinator_threads;  // for the long calls of distributed queries
   Duration queue_timeout;          // the longest wait for query_threads
+  MemoryPool& session_memory;
   ScanMetrics& metrics;
   LoadDriver& load_driver;
   const Settings& settings;

@@ -95,6 +95,7 @@ class ScanWorker final : public Node {
             query_threads_,
             coordinator_threads_,
             config_.settings.scan_queue_timeout_ms * 1ms,
+            wire_server_.get_memory_pool(),
             metrics_,
             *load_driver_,
             config_.settings,

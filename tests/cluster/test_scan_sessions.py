@@ -149,10 +149,12 @@ def test_query_beyond_the_memory_limit_fails_alone(create_cluster):
         suspended_rows = other_session.cursor().stream(rows.format(1_000_000))
         next(suspended_rows)
         with pytest.raises(errors.OutOfMemory) as error:
-            scan.execute(f"SELECT count(*) FROM (SELECT DISTINCT * FROM ({rows.format(3_000_000)}) t) t")
+            scan.execute(f"SELECT cardinality(array_agg(text)) FROM ({rows.format(3_000_000)}) t")
         assert "memory_bytes" in error.value.diag.message_hint
         assert sum(1 for _ in suspended_rows) == 999_999
-        # A sort of the same rows spills.
+        # A grouping and a sort of the same rows spill.
+        distinct_rows = f"SELECT DISTINCT * FROM ({rows.format(3_000_000)}) t"
+        assert fetch_value(scan, f"SELECT count(*) FROM ({distinct_rows}) t") == 3_000_000
         numbered_rows = f"SELECT row_number() OVER (ORDER BY text) AS n FROM ({rows.format(3_000_000)}) t"
         assert fetch_value(scan, f"SELECT max(n) FROM ({numbered_rows}) t") == 3_000_000
 
@@ -247,3 +249,13 @@ def test_cursor_encodes_each_fetch_with_the_current_settings(scan):
     assert {time for _, time in first_rows} == {b"2020-01-01 00:00:00+00"}
     assert {time for _, time in later_rows} == {b"2020-01-01 09:00:00+09"}
     assert sorted(int(number) for number, _ in first_rows + later_rows) == list(range(1, 200001))
+
+
+@pytest.mark.parametrize(
+    "condition", ["true", "id > 0 OR id = (SELECT generate_series(1, 2))"], ids=["DuckDB", "retried"]
+)
+def test_prepared_statement_keeps_the_time_zone_of_its_literals(primary, scan, condition):
+    scan.execute("SET TIME ZONE 'UTC'")
+    scan.execute(f"PREPARE midnight AS SELECT timestamptz '2024-01-02'::text FROM counters WHERE {condition}")
+    scan.execute("SET TIME ZONE 'Asia/Tokyo'")
+    assert fetch_value(scan, "EXECUTE midnight") == "2024-01-02 09:00:00+09"

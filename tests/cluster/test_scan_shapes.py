@@ -40,6 +40,9 @@ DUCKDB_QUERIES = [
     " AS total FROM (TABLE serials UNION ALL TABLE serials) u) s",
     "SELECT count(*) FROM (SELECT row_number() OVER () AS n, count(*) OVER (ROWS UNBOUNDED PRECEDING) AS m"
     " FROM serials) s WHERE n <> m",
+    "SELECT id, count(*) OVER (ORDER BY t DESC RANGE BETWEEN '2 days' PRECEDING AND '1 day' PRECEDING),"
+    " count(*) OVER (ORDER BY t::date RANGE BETWEEN '1 day' FOLLOWING AND '2 days' FOLLOWING) FROM"
+    " (SELECT id, CASE dock WHEN 1 THEN timestamp 'infinity' WHEN 2 THEN '-infinity' END AS t FROM crates) s",
     # Correlated subqueries
     "SELECT id, EXISTS (SELECT FROM crates i WHERE i.id = o.id AND i.weight <> o.slot) FROM crates o",
     "SELECT id FROM crates o WHERE NOT EXISTS (SELECT FROM crates i WHERE o.slot IS DISTINCT FROM i.slot)",
@@ -58,6 +61,13 @@ DUCKDB_QUERIES = [
     "SELECT id FROM crates WHERE weight * -1 <> (-2147483648)::int",
     "SELECT id FROM crates WHERE label LIKE 'ÿ_s'",
     "SELECT count(*) FROM crates a JOIN (crates a CROSS JOIN docks d (d1, d2)) j ON j.d1 = 1",
+    "SELECT id, label ~ '(?:)e', label ~ 'e(?:)', label ~ 'ÿe|ÿe' FROM crates",
+    # Operators that hold rows back, above a LIMIT that ends its input early
+    "SELECT sum(n) FROM (SELECT count(*) AS n FROM (TABLE serials LIMIT 5000) s GROUP BY bucket) g",
+    "SELECT count(*) FROM (SELECT s.id FROM serials s JOIN crates c ON c.id = bucket LIMIT 10) s WHERE id > 0",
+    "SELECT count(*) FROM (SELECT id FROM serials GROUP BY id LIMIT 10) s JOIN (VALUES (0), (1)) v (k) ON k = id % 2",
+    "SELECT count(*) FROM (SELECT n FROM generate_series(1, 2050) n JOIN docks ON id = n / 9000 + 1 LIMIT 10) s"
+    " WHERE n > 0",
     # Joins above LIMIT and OFFSET
     "SELECT count(*) FROM (SELECT id FROM serials ORDER BY id LIMIT 5) s JOIN docks d USING (id) WHERE capacity = 1",
     "SELECT s.id FROM (SELECT id FROM serials ORDER BY id OFFSET 10) s JOIN docks d USING (id)",
@@ -87,6 +97,13 @@ DUCKDB_QUERIES = [
     # Analytic views
     "SELECT * FROM dock_totals",
     "SELECT * FROM dock_totals WHERE dock IS NULL",
+    # Many grouping sets
+    "SELECT dock, slot, label, tags, weight / 3.0, grouping(slot, tags, dock), count(*), count(DISTINCT slot),"
+    " array_agg(id ORDER BY id) FROM crates GROUP BY CUBE (dock, slot, label, tags, weight / 3.0)",
+    "SELECT dock, tags, grouping(id, dock), count(*), max(label) FROM crates WHERE id < 0"
+    " GROUP BY GROUPING SETS ((), CUBE (id, dock, slot, label, tags))",
+    "SELECT id, label, dock FROM crates GROUP BY id, CUBE (dock, slot, weight, tags, id + 1) HAVING slot IS NULL",
+    f"SELECT count(*) FROM (SELECT FROM crates GROUP BY CUBE ({', '.join(f'id + {i}' for i in range(10))})) g",
     # Set operations that cast their operands
     "SELECT DISTINCT id + 9007199254740990 FROM crates UNION ALL SELECT 1::float8",
     # Ordered input
@@ -113,7 +130,13 @@ DUCKDB_QUERIES = [
 ]  # fmt: skip
 
 ROW_EXECUTOR_QUERIES = [
+    # Frames that start after their end
+    "SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING) FROM crates",
+    "SELECT id, count(*) OVER (ORDER BY id GROUPS BETWEEN 3 FOLLOWING AND 1 FOLLOWING) FROM crates",
+    "SELECT id, last_value(id) OVER (ORDER BY id RANGE BETWEEN 3 FOLLOWING AND 1 FOLLOWING EXCLUDE TIES) FROM crates",
     # Correlated subqueries
+    "SELECT id, (SELECT max(slot) NOT IN (SELECT id FROM docks WHERE id < 0) FROM crates WHERE dock = d.id)"
+    " FROM docks d",
     "SELECT id FROM crates o WHERE EXISTS (SELECT FROM (SELECT slot FROM crates WHERE o.weight > weight) i"
     " WHERE i.slot <> o.weight)",
     "SELECT id, (SELECT 1 FROM docks d WHERE d.id = c.id HAVING max(capacity) IS NULL) FROM crates c",
@@ -331,3 +354,15 @@ def test_nan_in_scaled_numeric_column(cluster, postgres, connections):
     ):
         assert_same_outcome(connections, query)
         assert runs_on_duckdb(connections[0], query), query
+
+
+def test_recursive_query_meets_a_nan_in_a_late_iteration(cluster, connections):
+    with cluster.connect_primary() as primary:
+        primary.execute("""
+            CREATE TABLE parts (id bigint PRIMARY KEY, parent int, price numeric(10, 2), name text);
+            INSERT INTO parts SELECT n, n + 5000, CASE n WHEN 51111 THEN 'NaN' ELSE 1.0 END, n
+            FROM generate_series(1, 60000) n""")
+    query = """WITH RECURSIVE w AS (SELECT *, 0 AS depth FROM parts WHERE id <= 5000 UNION ALL
+        SELECT p.*, depth + 1 FROM w {} parts p ON w.parent = p.id WHERE depth < 11) TABLE w"""
+    for join in ["JOIN", "LEFT JOIN"] * 4:
+        assert connections[0].execute(query.format(join)).rowcount == 60000

@@ -53,6 +53,15 @@ bool ExchangeInputs::is_complete() const {
                              [](const Queue& queue) { return queue.outcome && *queue.outcome; });
 }
 
+uint64_t ExchangeInputs::count_queued_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  uint64_t size_bytes = 0;
+  for (const Queue& queue : std::views::values(queues_)) {
+    for (const SegmentBytes& segment : std::views::keys(queue.segments)) size_bytes += segment->size();
+  }
+  return size_bytes;
+}
+
 std::optional<Result<SegmentBytes>> ExchangeInputs::take_segment(ReaderId reader, Callback resume_task) {
   Queue& queue = queues_.at(reader);
   const std::scoped_lock lock(mutex_);

@@ -29,6 +29,7 @@ class ExchangeInputs {
   void close_inputs();
   // Whether every input has been added in full.
   bool is_complete() const;
+  uint64_t count_queued_bytes() const;
 
   uint64_t get_expected_bytes(ReaderId reader) const { return queues_.at(reader).expected_bytes; }
   // The next segment, or null after the last. If there is none yet, it returns nullopt and keeps resume_task,

@@ -72,7 +72,7 @@ TranslatedQuery translate_query(const QueryRequest& request, std::span<const Typ
   Plan plan;
   // As constants, parameters are pushed into scans and can be arguments that must be constant.
   BindContext binding(request.tables->get_catalog(),
-                      {.time_zone = request.text_options.time_zone,
+                      {.time_zone = request.literal_time_zone.value_or(request.text_options.time_zone),
                        .parameter_types = parameter_types,
                        .functions = &get_scan_functions(),
                        .search_path = &request.search_path,

@@ -24,6 +24,7 @@ class CatalogEngine final : public EngineSession {
   void begin_transaction() override {}
   void set_isolation_level(IsolationLevel) override {}
   void begin_statement() override {}
+  std::shared_ptr<StatementView> retain_statement_view() override { return std::make_shared<StatementView>(); }
   Task<Status> commit() override { co_return Ok{}; }
   void rollback() override {}
   void create_savepoint() override {}

@@ -1,0 +1,94 @@
+"""Cursors of the scan endpoint compute only what is fetched, and hold memory at their own session's expense."""
+
+import contextlib
+import random
+import select
+
+import pytest
+from psycopg import errors
+from support.cluster import run_cluster, wait_until
+from support.sql_results import run_simple_query
+
+# While its result streams, it holds half of memory_bytes that cannot spill.
+JOIN_QUERY = """SELECT a.padding, b.padding
+    FROM (SELECT n, repeat('x', 1000) || n AS padding FROM generate_series(1, 60000) n) a
+    JOIN (SELECT n, repeat('y', 1000) || n AS padding FROM generate_series(1, 60000) n) b USING (n)"""
+GROUPING_QUERY = "SELECT count(*) FROM (SELECT DISTINCT repeat('z', 100) || n FROM generate_series(1, 600000) n) g"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster"), "--scan-workers=1") as started_cluster:
+        with started_cluster.connect_primary() as primary:
+            primary.execute("CREATE TABLE events (id int PRIMARY KEY, note text)")
+        with started_cluster.connect_scan() as scan, scan.cursor().copy("COPY events FROM STDIN") as copy:
+            generator = random.Random(1)
+            copy.write("".join(f"{key}\t{generator.randbytes(200).hex()}\n" for key in range(1, 100_001)))
+        yield started_cluster
+
+
+@pytest.fixture
+def scan(cluster):
+    with cluster.connect_scan() as connection:
+        yield connection
+
+
+def count_active_queries(cluster):
+    return cluster.get_node("scan-1")["metrics"]["active_queries"]
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_cursor_on_the_row_executor_streams(scan, is_held):
+    query = """SELECT id, now(), repeat(note, 100), CASE WHEN id = 0 THEN (SELECT 10 / id FROM events WHERE id = 5) END
+        FROM events ORDER BY id"""
+    scan.execute(f"BEGIN; DECLARE export CURSOR {'WITH' if is_held else 'WITHOUT'} HOLD FOR {query}")
+    (start_time,) = scan.execute("SELECT now()").fetchone()
+    if is_held:
+        scan.execute("COMMIT")
+    for key in (1, 2001, 4001):
+        assert scan.execute("FETCH 1 export").fetchone()[:2] == (key, start_time)
+        scan.execute("MOVE 1999 export; SELECT count(*) FROM pg_class")
+
+
+def test_cursor_fails_only_at_the_failing_row(scan):
+    scan.execute("BEGIN; DECLARE shares CURSOR FOR SELECT 100 / (40 - id) FROM events ORDER BY id")
+    assert scan.execute("FETCH 39 shares").fetchall()[-1] == (100,)
+    with pytest.raises(errors.DivisionByZero):
+        scan.execute("FETCH 1 shares")
+
+
+@pytest.mark.xfail(strict=True, raises=errors.DivisionByZero, reason="DuckDB computes rows ahead of a cursor")
+def test_cursor_returns_all_rows_before_a_late_failing_row(scan):
+    scan.execute("BEGIN; DECLARE shares CURSOR FOR SELECT 100 / (2000000 - n) FROM generate_series(1, 3000000) n")
+    assert scan.execute("FETCH ABSOLUTE 1999999 shares").fetchall() == [(100,)]
+
+
+def test_open_cursors_count_as_session_memory(cluster, scan):
+    with cluster.connect_scan() as other_session:
+        other_session.execute("BEGIN; DECLARE export CURSOR FOR TABLE events")
+        with pytest.raises(errors.OutOfMemory, match="fewer cursors"), scan.transaction():
+            for index in range(200):
+                scan.execute(f"DECLARE export_{index} CURSOR FOR TABLE events")
+            for index in range(200):
+                scan.execute(f"FETCH 1 export_{index}")
+        assert other_session.execute("MOVE ALL export").rowcount == 100_000
+
+
+@pytest.mark.parametrize("uses_cursor", [True, False], ids=["idle cursors", "unread results"])
+def test_waiting_clients_fail_instead_of_other_queries(cluster, scan, uses_cursor):
+    wait_until(lambda: count_active_queries(cluster) == 0, "earlier queries have ended")
+    with contextlib.ExitStack() as stack:
+        readers = [stack.enter_context(contextlib.closing(cluster.connect_scan())) for _ in range(6)]
+        for reader in readers:
+            if uses_cursor:
+                run_simple_query(reader, f"BEGIN; DECLARE export CURSOR FOR {JOIN_QUERY}")
+            else:
+                reader.pgconn.send_query(JOIN_QUERY.encode())
+                select.select([reader], [], [], 120)
+        wait_until(
+            lambda: run_simple_query(scan, GROUPING_QUERY).rows == [(b"600000",)], "the grouping fits", timeout=30
+        )
+        if uses_cursor:
+            assert b"MOVE 60000" in [run_simple_query(reader, "MOVE ALL export").command_tag for reader in readers]
+        else:
+            assert 60000 in [reader.pgconn.get_result().ntuples for reader in readers]
