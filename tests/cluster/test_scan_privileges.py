@@ -80,3 +80,15 @@ def test_dropped_relation_keeps_its_last_grants(administrator, analyst, relation
     administrator.execute(f"DROP TABLE rates CASCADE; CREATE TABLE rates (id int); GRANT SELECT ON rates TO {role}")
     outcome = run_simple_query(analyst, f"SELECT id FROM {relation}")
     assert (outcome.sqlstate, outcome.rows) == (("42501", []) if is_revoked else (None, [(b"1",)]))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=errors.InsufficientPrivilege, reason="the grants of at most 1,000 dropped objects are kept"
+)
+def test_dropped_relation_keeps_its_grants_among_many(administrator, analyst):
+    role = analyst.info.user
+    administrator.execute("; ".join(f"CREATE VIEW view_{index} AS TABLE rates" for index in range(1000)))
+    administrator.execute(f"GRANT SELECT ON ALL TABLES IN SCHEMA {role} TO {role}")
+    analyst.execute("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sidedb_snapshot_lsn()")
+    administrator.execute(f"DROP TABLE rates CASCADE; GRANT USAGE ON SCHEMA {role} TO {role}")
+    assert analyst.execute("SELECT id FROM rates").fetchall() == [(1,)]
